@@ -1,0 +1,82 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+)
+
+//go:generate go tool msgp -file error.go -io=false -tests=false
+//msgp:vartuple Error Empty
+
+// Code classifies an Error. The values are part of the wire format.
+type Code uint8
+
+// The error codes.
+const (
+	// CodeInternal is an unexpected failure. The request may have taken effect.
+	CodeInternal Code = iota + 1
+	// CodeNoReply is a timeout or a broken connection. The request may have taken effect.
+	CodeNoReply
+	// CodeUnavailable is a failure to reach enough devices. The request may have taken effect.
+	CodeUnavailable
+	// CodeUnreachable means that the request was never sent.
+	CodeUnreachable
+	// CodeOverloaded means that the request was refused for lack of capacity and had no effect.
+	CodeOverloaded
+	// CodeInvalid means that the request is malformed or misrouted and had no effect.
+	CodeInvalid
+	// CodeForbidden means that the caller may not make the request.
+	CodeForbidden
+	// CodeStaleMap means that the two sides disagree on the placement epoch or the catalog.
+	CodeStaleMap
+	// CodeRecovering means that the device does not vote in the partition yet.
+	CodeRecovering
+	// CodeNoSpace means that the device is full or offline and stored nothing.
+	CodeNoSpace
+	// CodeNotFound means that the named entity does not exist.
+	CodeNotFound
+	// CodeCorrupt means that bytes failed a checksum.
+	CodeCorrupt
+	// CodeConflict means that the current state does not permit the request, which had no effect.
+	CodeConflict
+	// CodeNotLeader means that the process does not lead the controllers or the partition.
+	CodeNotLeader
+)
+
+// Error is the only error type that crosses a transport.
+type Error struct {
+	Code    Code
+	Message string
+	// Revision is the catalog revision of the refusing process, for CodeStaleMap.
+	Revision uint64
+}
+
+// Empty is a message without fields.
+type Empty struct{}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an *Error with a formatted message.
+func Errorf(code Code, format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// ToError returns an *Error with the text of err, and the code of the first *Error in its chain or
+// else CodeInternal.
+func ToError(err error) *Error {
+	if inner, found := errors.AsType[*Error](err); found {
+		return &Error{Code: inner.Code, Message: err.Error(), Revision: inner.Revision}
+	}
+	return &Error{Code: CodeInternal, Message: err.Error()}
+}
+
+// GetCode returns the code that ToError assigns to err, or 0 if err is nil.
+func GetCode(err error) Code {
+	if err == nil {
+		return 0
+	}
+	if inner, found := errors.AsType[*Error](err); found {
+		return inner.Code
+	}
+	return CodeInternal
+}

@@ -1,0 +1,47 @@
+package rpc
+
+import "fmt"
+
+// Handler serves one method.
+type Handler struct {
+	Method *Descriptor
+	// MayBlock means that Serve needs its own task.
+	MayBlock bool
+	serve    func(caller Peer, request Message, respond func(Message, error))
+}
+
+// Serve runs the handler. respond receives either a reply or an *Error.
+func (h *Handler) Serve(caller Peer, request Message, respond func(Message, error)) {
+	h.serve(caller, request, func(reply Message, err error) {
+		if err != nil {
+			respond(nil, ToError(err))
+			return
+		}
+		respond(reply, nil)
+	})
+}
+
+// Mux holds the handlers of a process. All are registered before the first request is served.
+type Mux struct{ handlers map[MethodID]*Handler }
+
+// NewMux returns a Mux without handlers.
+func NewMux() *Mux { return &Mux{handlers: map[MethodID]*Handler{}} }
+
+func (m *Mux) add(handler *Handler) {
+	if existing := m.handlers[handler.Method.ID]; existing != nil {
+		panic(fmt.Sprintf("rpc: %s and %s share method_id=%#x", existing.Method.Name, handler.Method.Name, handler.Method.ID))
+	}
+	m.handlers[handler.Method.ID] = handler
+}
+
+// FindHandler returns the handler of method if the role of caller may call it.
+func (m *Mux) FindHandler(caller Peer, method MethodID) (*Handler, error) {
+	handler := m.handlers[method]
+	if handler == nil {
+		return nil, Errorf(CodeInvalid, "unknown method_id=%#x", method)
+	}
+	if handler.Method.Callers&caller.Role == 0 {
+		return nil, Errorf(CodeForbidden, "role=%v may not call %s", caller.Role, handler.Method.Name)
+	}
+	return handler, nil
+}

@@ -1,0 +1,91 @@
+// Package sched is the only source of time, concurrency and randomness for protocol code.
+//
+// Code that runs in the seeded simulation follows these rules:
+//   - It starts tasks with Runtime.Go and blocks only on a Signal, or on a type of this package
+//     that is built on one. It uses no go statement, channel, select, sync.Cond or sync.WaitGroup.
+//   - It may use sync.Mutex and sync/atomic, but never blocks while it holds a mutex.
+//   - The order of its effects never depends on the iteration order of a map.
+package sched
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Runtime provides the clock, tasks and random numbers of one process.
+type Runtime interface {
+	// Now returns the local time. Only differences between its results are meaningful.
+	Now() time.Time
+	// Go runs task concurrently.
+	Go(task func())
+	// Sleep blocks the calling task for duration.
+	Sleep(duration time.Duration)
+	// NewSignal returns a Signal that has no pending notification.
+	NewSignal() Signal
+	// Uint64 returns a uniformly distributed random number.
+	Uint64() uint64
+}
+
+// Signal wakes one waiting task. It stores at most one pending notification.
+type Signal interface {
+	// Notify never blocks, and may be called from any task or callback.
+	Notify()
+	// Wait consumes a notification. It returns false if none arrives before deadline.
+	// The zero deadline never expires.
+	Wait(deadline time.Time) bool
+}
+
+// System is the production Runtime.
+type System struct{}
+
+// Now implements Runtime.
+func (System) Now() time.Time { return time.Now() }
+
+// Go implements Runtime.
+func (System) Go(task func()) { go task() }
+
+// Sleep implements Runtime.
+func (System) Sleep(duration time.Duration) { time.Sleep(duration) }
+
+// NewSignal implements Runtime.
+func (System) NewSignal() Signal { return make(channelSignal, 1) }
+
+// Uint64 implements Runtime. The generator is ChaCha8 with a seed from the operating system.
+func (System) Uint64() uint64 { return rand.Uint64() }
+
+type channelSignal chan struct{}
+
+func (s channelSignal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s channelSignal) Wait(deadline time.Time) bool {
+	if deadline.IsZero() || len(s) > 0 {
+		<-s
+		return true
+	}
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case <-s:
+		return true
+	case <-timer.C:
+		return false
+	}
+}
+
+// Jitter returns a random duration in [duration/2, duration*3/2].
+func Jitter(runtime Runtime, duration time.Duration) time.Duration {
+	return duration/2 + time.Duration(runtime.Uint64()%uint64(duration+1))
+}
+
+// Earliest returns the earlier of a and b.
+func Earliest(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,80 @@
+package storage
+
+import (
+	"time"
+
+	"ringstore/internal/sched"
+)
+
+// OperationKind selects the effect of an Operation. The values are part of the log format.
+type OperationKind uint8
+
+// The operation kinds.
+const (
+	OperationSet OperationKind = iota + 1
+	OperationDelete
+	OperationPutBlob
+	OperationSetBlobHeader
+	OperationDeleteBlob
+)
+
+// PreparedBlob holds the bytes of a blob that is not committed yet.
+type PreparedBlob struct {
+	// Data holds the bytes if they are written to the segment log.
+	Data []byte
+	// FileID names the synced file that holds the bytes otherwise, and FileSize is its length.
+	FileID   uint64
+	FileSize int
+}
+
+// Operation is one change in a Batch.
+type Operation struct {
+	Kind OperationKind
+	Key  []byte
+	// Value is the value of a key, or the header of a blob.
+	Value []byte
+	Blob  PreparedBlob
+}
+
+// Batch is a list of changes that commit atomically. It does not copy its slices.
+type Batch struct {
+	Operations []Operation
+	// UsesReserve lets a batch that is needed to keep reading or to free space commit on a full device.
+	UsesReserve bool
+}
+
+// Set stores a non-empty value under key.
+func (b *Batch) Set(key, value []byte) {
+	b.Operations = append(b.Operations, Operation{Kind: OperationSet, Key: key, Value: value})
+}
+
+// Delete removes key.
+func (b *Batch) Delete(key []byte) {
+	b.Operations = append(b.Operations, Operation{Kind: OperationDelete, Key: key})
+}
+
+// PutBlob stores a blob under key and replaces any previous one.
+func (b *Batch) PutBlob(key, header []byte, blob PreparedBlob) {
+	b.Operations = append(b.Operations, Operation{Kind: OperationPutBlob, Key: key, Value: header, Blob: blob})
+}
+
+// SetBlobHeader replaces the header of the blob under key. It does nothing if there is none.
+func (b *Batch) SetBlobHeader(key, header []byte) {
+	b.Operations = append(b.Operations, Operation{Kind: OperationSetBlobHeader, Key: key, Value: header})
+}
+
+// DeleteBlob removes the blob under key and frees its bytes. Only package fence calls it.
+func (b *Batch) DeleteBlob(key []byte) {
+	b.Operations = append(b.Operations, Operation{Kind: OperationDeleteBlob, Key: key})
+}
+
+// CommitAndWait commits batch and blocks until it is durable.
+func CommitAndWait(runtime sched.Runtime, store Store, batch *Batch) error {
+	var commitErr error
+	signal := runtime.NewSignal()
+	if err := store.Commit(batch, func(err error) { commitErr = err; signal.Notify() }); err != nil {
+		return err
+	}
+	signal.Wait(time.Time{})
+	return commitErr
+}

@@ -1,0 +1,77 @@
+// Package storage is the durable state of one device: an ordered key-value space and an ordered
+// space of blobs, changed together by atomic batches.
+package storage
+
+import "ringstore/internal/rpc"
+
+// Errors of a Store.
+var (
+	// ErrNoSpace refuses a batch because the disk is full. Reads continue.
+	ErrNoSpace = rpc.Errorf(rpc.CodeNoSpace, "device is full")
+	// ErrOverloaded refuses a batch because the commit queue is full.
+	ErrOverloaded = rpc.Errorf(rpc.CodeOverloaded, "device commit queue is full")
+	// ErrOffline refuses every call after a failed write or sync, index corruption, or Close.
+	ErrOffline = rpc.Errorf(rpc.CodeNoSpace, "device is offline")
+	// ErrBlobNotFound means that the blob space has no such key.
+	ErrBlobNotFound = rpc.Errorf(rpc.CodeNotFound, "blob not found")
+	// ErrBlobUnreadable means that the index names bytes that are missing or cannot be read.
+	ErrBlobUnreadable = rpc.Errorf(rpc.CodeCorrupt, "blob is unreadable")
+)
+
+// The first byte of a key in the key-value space names its owner.
+const (
+	PrefixPartitionState = 'p'
+	PrefixRecord         = 'r'
+	PrefixChange         = 'c'
+	PrefixFence          = 'f'
+	PrefixNode           = 'n'
+)
+
+// Store is one device. Reads see only durable state. All methods are safe for concurrent use.
+type Store interface {
+	// Get returns a copy of the value of key, or nil if there is none.
+	Get(key []byte) ([]byte, error)
+	// NewIterator returns an unpositioned iterator over a snapshot of the keys in [lower, upper).
+	NewIterator(lower, upper []byte) (Iterator, error)
+
+	// ScanBlobs visits the blobs in [lower, upper) in key order until visit returns false. The
+	// slices are valid only during the call, and visit must not block.
+	ScanBlobs(lower, upper []byte, visit func(key, header []byte, size int) bool) error
+	// ReadBlob returns the header and size of a blob, and reads its bytes from offset into the
+	// slice that allocate returns, which must not extend past size. A nil allocate reads no bytes.
+	ReadBlob(key []byte, offset int, allocate func(size int) []byte) (header []byte, size int, err error)
+	// PrepareBlob readies data for Batch.PutBlob. It blocks while it writes and syncs a blob that
+	// is large enough for its own file. data must not change until the batch has committed.
+	PrepareBlob(data []byte) (PreparedBlob, error)
+
+	// Commit queues batch and never blocks. If it returns an error, nothing was written and done
+	// is not called. Otherwise batches become durable and then visible, atomically and in the order
+	// of their Commit calls, and their callbacks run in that order on another task. done must not
+	// block. It receives an error only if the device has gone offline; the batch may be durable.
+	// An empty batch writes nothing and completes after all earlier batches.
+	Commit(batch *Batch, done func(error)) error
+
+	// Status returns the current counters.
+	Status() Status
+}
+
+// Iterator reads keys in ascending order. Its slices are valid until it moves.
+type Iterator interface {
+	SeekGE(key []byte) bool
+	Last() bool
+	Next() bool
+	Key() []byte
+	Value() []byte
+	// Close returns any error that ended the iteration early.
+	Close() error
+}
+
+// Status describes a device.
+type Status struct {
+	// Sequence counts the durable non-empty batches since the device was formatted.
+	Sequence            uint64
+	UsedBytes           uint64
+	FreeBytes           uint64
+	IsFull, IsOffline   bool
+	IsUnderDiskPressure bool
+}
