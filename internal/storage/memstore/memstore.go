@@ -1,0 +1,210 @@
+// Package memstore is an in-memory storage.Store for the seeded simulation and for unit tests.
+package memstore
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"ringstore/internal/sched"
+	"ringstore/internal/storage"
+)
+
+const capacityBytes = 1 << 40
+
+// Options configures a Store. The zero value commits without delay.
+type Options struct {
+	// MinCommitLatency and MaxCommitLatency bound the uniformly random duration of a group commit.
+	MinCommitLatency, MaxCommitLatency time.Duration
+	// OnDurable runs after each non-empty batch has become visible and before its callback. It may
+	// read the Store and must not block.
+	OnDurable func(batch *storage.Batch)
+}
+
+type queuedBatch struct {
+	batch storage.Batch
+	done  func(error)
+}
+
+// Store implements storage.Store. It runs a task only while batches are queued.
+type Store struct {
+	runtime sched.Runtime
+	options Options
+
+	mutex        sync.Mutex
+	state        Snapshot
+	queue        []queuedBatch
+	isCommitting bool
+	isFull       bool
+	isOffline    bool
+	isCrashed    bool
+}
+
+// New returns an empty Store.
+func New(runtime sched.Runtime, options Options) *Store {
+	return Open(runtime, &Snapshot{values: new(btree.Map[string, []byte]), blobs: new(btree.Map[string, blob])}, options)
+}
+
+// Open returns a Store whose durable state is snapshot. The snapshot stays unchanged.
+func Open(runtime sched.Runtime, snapshot *Snapshot, options Options) *Store {
+	return &Store{runtime: runtime, options: options, state: snapshot.clone()}
+}
+
+// Snapshot returns the durable state in constant time. It also works after Crash and while offline.
+func (s *Store) Snapshot() *Snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	snapshot := s.state.clone()
+	return &snapshot
+}
+
+// Crash makes a random prefix of the queued batches durable, drops the rest, and calls none of
+// their callbacks. The Store is offline afterwards; Open its Snapshot to restart.
+func (s *Store) Crash() {
+	s.mutex.Lock()
+	queue := s.queue
+	s.queue, s.isCrashed = nil, true
+	s.mutex.Unlock()
+	for _, queued := range queue[:s.runtime.Uint64()%uint64(len(queue)+1)] {
+		s.mutex.Lock()
+		s.state.applyBatch(&queued.batch)
+		s.mutex.Unlock()
+		s.reportDurable(&queued.batch)
+	}
+}
+
+// SetFull selects whether batches that do not use the reserve are refused with storage.ErrNoSpace.
+func (s *Store) SetFull(isFull bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFull = isFull
+}
+
+// SetOffline selects whether every call, and every queued batch, fails with storage.ErrOffline.
+func (s *Store) SetOffline(isOffline bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isOffline = isOffline
+}
+
+// CorruptBlob flips a bit of the byte at offset, modulo the size, in the blob under key. It returns
+// false if there is no such blob or the blob is empty.
+func (s *Store) CorruptBlob(key []byte, offset int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored, _ := s.state.blobs.Get(string(key))
+	if len(stored.data) == 0 {
+		return false
+	}
+	stored.data = bytes.Clone(stored.data)
+	stored.data[offset%len(stored.data)] ^= 1
+	s.state.blobs.Set(string(key), stored)
+	return true
+}
+
+func (s *Store) checkOnlineLocked() error {
+	if s.isOffline || s.isCrashed {
+		return storage.ErrOffline
+	}
+	return nil
+}
+
+func (s *Store) checkWritableLocked(usesReserve bool) error {
+	err := s.checkOnlineLocked()
+	if err == nil && s.isFull && !usesReserve {
+		return storage.ErrNoSpace
+	}
+	return err
+}
+
+// PrepareBlob implements storage.Store.
+func (s *Store) PrepareBlob(data []byte) (storage.PreparedBlob, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return storage.PreparedBlob{Data: data}, s.checkWritableLocked(false)
+}
+
+// Commit implements storage.Store.
+func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
+	s.mutex.Lock()
+	if err := s.checkWritableLocked(batch.UsesReserve || len(batch.Operations) == 0); err != nil {
+		s.mutex.Unlock()
+		return err
+	}
+	s.queue = append(s.queue, queuedBatch{batch: *batch, done: done})
+	wasCommitting := s.isCommitting
+	s.isCommitting = true
+	s.mutex.Unlock()
+	if !wasCommitting {
+		s.runtime.Go(s.commitQueue)
+	}
+	return nil
+}
+
+// commitQueue commits groups until the queue is empty. A batch stays queued during the latency of
+// its group, so that Crash can keep or drop it.
+func (s *Store) commitQueue() {
+	for {
+		s.mutex.Lock()
+		groupSize := len(s.queue)
+		s.isCommitting = groupSize > 0
+		s.mutex.Unlock()
+		if groupSize == 0 {
+			return
+		}
+		latency := s.options.MinCommitLatency
+		if spread := s.options.MaxCommitLatency - latency; spread > 0 {
+			latency += time.Duration(s.runtime.Uint64() % uint64(spread+1))
+		}
+		if latency > 0 {
+			s.runtime.Sleep(latency)
+		}
+		for range groupSize {
+			s.commitOldestBatch()
+		}
+	}
+}
+
+func (s *Store) commitOldestBatch() {
+	s.mutex.Lock()
+	if s.isCrashed {
+		s.mutex.Unlock()
+		return
+	}
+	queued := s.queue[0]
+	s.queue[0], s.queue = queuedBatch{}, s.queue[1:]
+	err := s.checkOnlineLocked()
+	if err == nil {
+		s.state.applyBatch(&queued.batch)
+	}
+	s.mutex.Unlock()
+	if err == nil {
+		s.reportDurable(&queued.batch)
+	}
+	queued.done(err)
+}
+
+func (s *Store) reportDurable(batch *storage.Batch) {
+	if s.options.OnDurable != nil && len(batch.Operations) > 0 {
+		s.options.OnDurable(batch)
+	}
+}
+
+// Status implements storage.Store.
+func (s *Store) Status() storage.Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := storage.Status{
+		Sequence:            s.state.sequence,
+		UsedBytes:           s.state.blobBytes,
+		IsFull:              s.isFull,
+		IsOffline:           s.checkOnlineLocked() != nil,
+		IsUnderDiskPressure: s.isFull,
+	}
+	if !s.isFull {
+		status.FreeBytes = capacityBytes - status.UsedBytes
+	}
+	return status
+}

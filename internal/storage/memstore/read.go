@@ -1,0 +1,106 @@
+package memstore
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tidwall/btree"
+
+	"ringstore/internal/storage"
+)
+
+// Get implements storage.Store.
+func (s *Store) Get(key []byte) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkOnlineLocked(); err != nil {
+		return nil, err
+	}
+	value, _ := s.state.values.Get(string(key))
+	return bytes.Clone(value), nil
+}
+
+// ScanBlobs implements storage.Store.
+func (s *Store) ScanBlobs(lower, upper []byte, visit func(key, header []byte, size int) bool) error {
+	s.mutex.Lock()
+	blobs, err := s.state.blobs.Copy(), s.checkOnlineLocked()
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	blobs.Ascend(string(lower), func(key string, stored blob) bool {
+		return isBelow(key, upper) && visit([]byte(key), stored.header, len(stored.data))
+	})
+	return nil
+}
+
+// ReadBlob implements storage.Store.
+func (s *Store) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
+	s.mutex.Lock()
+	stored, found := s.state.blobs.Get(string(key))
+	err := s.checkOnlineLocked()
+	s.mutex.Unlock()
+	if err != nil {
+		return nil, 0, err
+	}
+	if !found {
+		return nil, 0, storage.ErrBlobNotFound
+	}
+	size := len(stored.data)
+	if allocate != nil {
+		if data := allocate(size); len(data) > 0 {
+			if offset < 0 || offset+len(data) > size {
+				return nil, 0, fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), size)
+			}
+			copy(data, stored.data[offset:])
+		}
+	}
+	return bytes.Clone(stored.header), size, nil
+}
+
+// NewIterator implements storage.Store.
+func (s *Store) NewIterator(lower, upper []byte) (storage.Iterator, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkOnlineLocked(); err != nil {
+		return nil, err
+	}
+	return &iterator{cursor: s.state.values.Copy().Iter(), lower: string(lower), upper: bytes.Clone(upper)}, nil
+}
+
+// isBelow reports whether key is below the exclusive bound upper, where nil is unbounded.
+func isBelow(key string, upper []byte) bool { return upper == nil || key < string(upper) }
+
+type iterator struct {
+	cursor       btree.MapIter[string, []byte]
+	lower        string
+	upper        []byte
+	isPositioned bool
+}
+
+func (i *iterator) checkBounds(isValid bool) bool {
+	i.isPositioned = true
+	return isValid && i.cursor.Key() >= i.lower && isBelow(i.cursor.Key(), i.upper)
+}
+
+func (i *iterator) SeekGE(key []byte) bool {
+	return i.checkBounds(i.cursor.Seek(max(string(key), i.lower)))
+}
+
+func (i *iterator) Last() bool {
+	if i.upper != nil && i.cursor.Seek(string(i.upper)) {
+		return i.checkBounds(i.cursor.Prev())
+	}
+	return i.checkBounds(i.cursor.Last())
+}
+
+func (i *iterator) Next() bool {
+	if !i.isPositioned {
+		return i.SeekGE(nil)
+	}
+	return i.checkBounds(i.cursor.Next())
+}
+
+func (i *iterator) Key() []byte   { return []byte(i.cursor.Key()) }
+func (i *iterator) Value() []byte { return i.cursor.Value() }
+func (i *iterator) Close() error  { return nil }
