@@ -1,0 +1,116 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"strings"
+
+	"ringstore/internal/rpc"
+)
+
+// nameSuffix holds the version of the certificate format.
+const nameSuffix = ".v1.ringstore.invalid"
+
+// Credentials is the identity of one process and the authority that it trusts. It implements rpc.Credentials.
+type Credentials struct {
+	peer      rpc.Peer
+	keyPair   tls.Certificate
+	authority *x509.Certificate
+	config    *tls.Config
+}
+
+func formatName(clusterID string, peer rpc.Peer) string {
+	return peer.String() + "." + clusterID + nameSuffix
+}
+
+func newCredentials(keyPair tls.Certificate, authority *x509.Certificate) (*Credentials, error) {
+	if err := keyPair.Leaf.CheckSignatureFrom(authority); err != nil {
+		return nil, fmt.Errorf("certificate is not signed by its authority: %w", err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(authority)
+	c := &Credentials{keyPair: keyPair, authority: authority, config: &tls.Config{
+		Certificates: []tls.Certificate{keyPair},
+		RootCAs:      roots,
+		ClientCAs:    roots,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:   tls.VersionTLS13,
+		// One cheap key exchange and no tickets, because every pair of nodes shakes hands.
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}}
+	c.config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := c.IdentifyPeer(state)
+		return err
+	}
+	var err error
+	if c.peer, err = c.identifyHolder(keyPair.Leaf); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// LoadCredentials reads a file that Credentials.Save wrote.
+func LoadCredentials(path string) (*Credentials, error) {
+	keyPair, err := loadKeyPair(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(keyPair.Certificate) != 2 {
+		return nil, fmt.Errorf("load credentials: path=%q has certificate_count=%d, expected 2", path, len(keyPair.Certificate))
+	}
+	authority, err := x509.ParseCertificate(keyPair.Certificate[1])
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: path=%q: %w", path, err)
+	}
+	keyPair.Certificate = keyPair.Certificate[:1]
+	credentials, err := newCredentials(keyPair, authority)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: path=%q: %w", path, err)
+	}
+	return credentials, nil
+}
+
+// Save durably writes the private key, the certificate and the authority's certificate to one PEM file
+// with mode 0600.
+func (c *Credentials) Save(path string) error {
+	chain := c.keyPair
+	chain.Certificate = [][]byte{c.keyPair.Leaf.Raw, c.authority.Raw}
+	return saveKeyPair(path, chain)
+}
+
+// ClusterID returns the ID of the cluster.
+func (c *Credentials) ClusterID() string { return c.authority.Subject.CommonName }
+
+// Peer returns the identity of the holder.
+func (c *Credentials) Peer() rpc.Peer { return c.peer }
+
+// ServerConfig returns a shared configuration that accepts only members of the cluster.
+func (c *Credentials) ServerConfig() *tls.Config { return c.config }
+
+// ClientConfig returns a configuration that accepts only expected.
+func (c *Credentials) ClientConfig(expected rpc.Peer) *tls.Config {
+	config := c.config.Clone()
+	config.ServerName = formatName(c.ClusterID(), expected)
+	return config
+}
+
+// IdentifyPeer returns the identity of the other side of a handshake that used a configuration of c.
+func (c *Credentials) IdentifyPeer(state tls.ConnectionState) (rpc.Peer, error) {
+	if len(state.VerifiedChains) == 0 {
+		return rpc.Peer{}, errors.New("peer has no verified certificate")
+	}
+	return c.identifyHolder(state.VerifiedChains[0][0])
+}
+
+func (c *Credentials) identifyHolder(certificate *x509.Certificate) (rpc.Peer, error) {
+	if len(certificate.DNSNames) == 1 {
+		if name, found := strings.CutSuffix(certificate.DNSNames[0], "."+c.ClusterID()+nameSuffix); found {
+			return rpc.ParsePeer(name)
+		}
+	}
+	return rpc.Peer{}, fmt.Errorf("certificate with names=%q is not a member of cluster_id=%q", certificate.DNSNames, c.ClusterID())
+}

@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+// MaxFrameSize bounds the encoded size of a message plus its payload.
+const MaxFrameSize = 32 << 20
+
+const frameHeaderSize = 16
+
+type frameKind uint16
+
+// The values are part of the wire format.
+const (
+	frameRequest frameKind = iota + 1
+	frameReply
+	frameError
+	framePing
+	framePong
+	// frameRetire asks the receiver to start no more calls on the connection.
+	frameRetire
+)
+
+// frameHeader precedes the encoded message and the payload of a frame.
+type frameHeader struct {
+	kind                     frameKind
+	method                   MethodID
+	callID                   uint32
+	messageSize, payloadSize int
+}
+
+func (h frameHeader) encode(destination []byte) {
+	binary.LittleEndian.PutUint16(destination, uint16(h.kind))
+	binary.LittleEndian.PutUint16(destination[2:], uint16(h.method))
+	binary.LittleEndian.PutUint32(destination[4:], h.callID)
+	binary.LittleEndian.PutUint32(destination[8:], uint32(h.messageSize))
+	binary.LittleEndian.PutUint32(destination[12:], uint32(h.payloadSize))
+}
+
+func decodeFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
+	h := frameHeader{
+		kind:        frameKind(binary.LittleEndian.Uint16(encoded[:])),
+		method:      MethodID(binary.LittleEndian.Uint16(encoded[2:])),
+		callID:      binary.LittleEndian.Uint32(encoded[4:]),
+		messageSize: int(binary.LittleEndian.Uint32(encoded[8:])),
+		payloadSize: int(binary.LittleEndian.Uint32(encoded[12:])),
+	}
+	if h.kind < frameRequest || h.kind > frameRetire {
+		return h, fmt.Errorf("unknown frame_kind=%d", h.kind)
+	}
+	return h, checkFrameSize(h.messageSize + h.payloadSize)
+}
+
+func checkFrameSize(size int) error {
+	if size > MaxFrameSize {
+		return fmt.Errorf("frame_size=%d exceeds the limit of %d bytes", size, MaxFrameSize)
+	}
+	return nil
+}
+
+// outboundFrame is a frame in the queue of a connection. It holds one reference to payload.Owner.
+type outboundFrame struct {
+	kind   frameKind
+	method MethodID
+	callID uint32
+	// message is nil for a control frame.
+	message Message
+	payload Payload
+	// size is an upper bound of the encoded size of message, plus the size of payload.
+	size int
+}
+
+func newOutboundFrame(kind frameKind, message Message) outboundFrame {
+	payload := getPayload(message)
+	return outboundFrame{kind: kind, message: message, payload: payload, size: message.Msgsize() + len(payload.Data)}
+}
+
+// appendHeaderAndMessage appends everything but the payload.
+func (f *outboundFrame) appendHeaderAndMessage(destination []byte) (_ []byte, err error) {
+	start := len(destination)
+	destination = append(destination, make([]byte, frameHeaderSize)...)
+	if f.message != nil {
+		if destination, err = f.message.MarshalMsg(destination); err != nil {
+			return nil, fmt.Errorf("encode %T: %w", f.message, err)
+		}
+	}
+	frameHeader{
+		kind: f.kind, method: f.method, callID: f.callID,
+		messageSize: len(destination) - start - frameHeaderSize, payloadSize: len(f.payload.Data),
+	}.encode(destination[start:])
+	return destination, nil
+}
+
+// decodeMessage fills message, which may alias encoded afterwards, and attaches payload to it.
+func decodeMessage(message Message, encoded []byte, payload Payload) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("decoder panicked: %v", value)
+		}
+	}()
+	// Skip proves that every declared length is backed by bytes. A generated decoder would allocate
+	// first, and running out of memory is not recoverable.
+	for rest := encoded; len(rest) > 0; {
+		if rest, err = msgp.Skip(rest); err != nil {
+			return err
+		}
+	}
+	if _, err = message.UnmarshalMsg(encoded); err != nil || len(payload.Data) == 0 {
+		return err
+	}
+	carrier, isCarrier := message.(PayloadCarrier)
+	if !isCarrier {
+		return errors.New("message type has no payload")
+	}
+	*carrier.PayloadField() = payload
+	return nil
+}

@@ -1,0 +1,135 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+)
+
+const (
+	protocolVersion = 1
+	helloMagic      = "RSRP"
+	helloSize       = 8
+
+	connectTimeout   = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+)
+
+// lane is the purpose of a connection. The values are part of the wire format.
+type lane uint8
+
+const (
+	laneDefault lane = iota
+	laneBulk
+	// laneStream carries raw bytes, not frames.
+	laneStream
+)
+
+var errUnknownAddress = errors.New("address is unknown")
+
+// hello is the first message in each direction. The dialer sends its own first.
+type hello struct {
+	lane lane
+	// isServing means that the sender answers requests on this connection.
+	isServing bool
+}
+
+func writeHello(writer io.Writer, h hello) error {
+	encoded := append([]byte(helloMagic), protocolVersion, byte(h.lane), 0, 0)
+	if h.isServing {
+		encoded[6] = 1
+	}
+	_, err := writer.Write(encoded)
+	return err
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var encoded [helloSize]byte
+	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	h := hello{lane: lane(encoded[5]), isServing: encoded[6] == 1}
+	if string(encoded[:4]) != helloMagic || encoded[4] != protocolVersion || h.lane > laneStream {
+		return hello{}, fmt.Errorf("unsupported hello: magic=%q protocol_version=%d lane=%d, expected protocol_version=%d",
+			encoded[:4], encoded[4], h.lane, protocolVersion)
+	}
+	return h, nil
+}
+
+// runHandshake runs exchange under the handshake timeout, and closes s if it fails.
+func runHandshake(ctx context.Context, s *socket, exchange func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { _ = s.Close() })
+	err := exchange()
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = s.Close()
+		return fmt.Errorf("handshake with address=%v: %w", s.RemoteAddr(), err)
+	}
+	return nil
+}
+
+// dial returns an authenticated socket on which peer has accepted the lane.
+func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket, error) {
+	address, found := e.resolve(peer)
+	if !found {
+		return nil, errUnknownAddress
+	}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{Conn: conn}
+	s.secure = tls.Client(s, e.credentials.ClientConfig(peer))
+	return s, runHandshake(ctx, s, func() error {
+		if err := writeHello(s.secure, hello{lane: requested, isServing: e.mux.Load() != nil}); err != nil {
+			return err
+		}
+		_, err := readHello(s.secure)
+		return err
+	})
+}
+
+func (e *Endpoint) acceptConnection(conn net.Conn) {
+	s := &socket{Conn: conn}
+	s.secure = tls.Server(s, e.credentials.ServerConfig())
+	var (
+		peer     Peer
+		received hello
+	)
+	err := runHandshake(e.lifetime, s, func() (err error) {
+		if received, err = readHello(s.secure); err != nil {
+			return err
+		}
+		if peer, err = e.credentials.IdentifyPeer(s.secure.ConnectionState()); err != nil {
+			return err
+		}
+		if received.lane == laneStream && (peer.Role != RoleController || e.streams.Load() == nil) {
+			return fmt.Errorf("stream from %v to %v is not permitted", peer, e.self)
+		}
+		return writeHello(s.secure, hello{lane: received.lane, isServing: true})
+	})
+	switch {
+	case err != nil:
+		if !errors.Is(err, io.EOF) && e.lifetime.Err() == nil {
+			slog.Warn("rpc: refused a connection", "error", err)
+		}
+	case received.lane == laneStream:
+		e.streams.Load().deliver(s.secure)
+	default:
+		if tcp, isTCP := conn.(*net.TCPConn); isTCP {
+			// A failure only leaves the kernel's probes enabled.
+			_ = tcp.SetKeepAlive(false)
+		}
+		e.getRemotePeer(peer).addInbound(s, received)
+	}
+}

@@ -1,0 +1,149 @@
+package rpc
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	minPingDelay = 50 * time.Millisecond
+	// maxPingDelay is reached during a long poll.
+	maxPingDelay      = 10 * time.Second
+	pingBackoffFactor = 4
+
+	minSuspicionDelay = 100 * time.Millisecond
+	maxSuspicionDelay = 2 * time.Second
+)
+
+// liveness decides when a silent connection is pinged, suspected and closed. It does no I/O.
+type liveness struct {
+	lastCallAt instant
+	// pingAt is the earliest time of the next ping, or 0 while nothing is awaited.
+	pingAt    instant
+	pingDelay time.Duration
+	// pingSentAt is the time of the ping that no inbound bytes have followed yet, or 0.
+	pingSentAt instant
+	// waitingSince is pingSentAt, moved forward whenever this process was stalled.
+	waitingSince instant
+}
+
+// observation is the input of liveness.decide.
+type observation struct {
+	now, lastInbound               instant
+	hasCalls, wasStalled           bool
+	suspicionDelay, silenceTimeout time.Duration
+}
+
+type livenessAction uint8
+
+const (
+	actionNone livenessAction = iota
+	actionPing
+	actionSuspect
+	actionClose
+)
+
+// recordCall returns the time at which decide is due.
+func (l *liveness) recordCall(now instant) instant {
+	l.lastCallAt, l.pingDelay = now, minPingDelay
+	if l.pingAt == 0 || l.pingAt > now+minPingDelay {
+		l.pingAt = now + minPingDelay
+	}
+	// An earlier pingAt belongs to an earlier call, which has scheduled the decision.
+	return now + minPingDelay
+}
+
+// decide returns what to do now, and the time at which it is next due.
+func (l *liveness) decide(o observation) (livenessAction, instant) {
+	if l.pingSentAt != 0 && o.lastInbound >= l.pingSentAt {
+		l.pingSentAt = 0
+	}
+	if l.pingSentAt != 0 {
+		return l.decideUnanswered(o)
+	}
+	if !o.hasCalls && o.lastInbound >= l.lastCallAt {
+		l.pingAt = 0
+		return actionNone, never
+	}
+	if at := max(l.pingAt, o.lastInbound+l.pingDelay); o.now < at {
+		return actionNone, at
+	}
+	l.pingSentAt, l.waitingSince = o.now, o.now
+	l.pingDelay = min(pingBackoffFactor*l.pingDelay, maxPingDelay)
+	return actionPing, o.now + o.suspicionDelay
+}
+
+func (l *liveness) decideUnanswered(o observation) (livenessAction, instant) {
+	if o.wasStalled {
+		l.waitingSince = o.now
+	}
+	switch waited := o.now - l.waitingSince; {
+	case waited >= o.silenceTimeout:
+		return actionClose, never
+	case waited >= o.suspicionDelay:
+		return actionSuspect, min(o.now+waited, l.waitingSince+o.silenceTimeout)
+	default:
+		return actionNone, l.waitingSince + o.suspicionDelay
+	}
+}
+
+func (r *remotePeer) getSuspicionDelay() time.Duration {
+	return min(minSuspicionDelay+3*time.Duration(r.roundTrip.Load()), maxSuspicionDelay)
+}
+
+func (c *connection) recordPong(now instant) {
+	c.mutex.Lock()
+	sentAt := c.liveness.pingSentAt
+	c.liveness.pingSentAt = 0
+	c.mutex.Unlock()
+	if sentAt != 0 {
+		// The cap keeps one long pause of the peer from delaying the detection of the next.
+		sample := min(now-sentAt, c.remote.getSuspicionDelay())
+		c.remote.roundTrip.Store(max(int64(sample), c.remote.roundTrip.Load()*3/4))
+	}
+}
+
+func (c *connection) sweep(now instant, wasStalled bool) {
+	e, remote := c.endpoint, c.remote
+	c.mutex.Lock()
+	if c.isClosed.Load() {
+		c.mutex.Unlock()
+		return
+	}
+	callCount := len(c.table.calls)
+	nextDeadline := c.table.failExpired(e, remote.peer, now)
+	if len(c.table.calls) < callCount {
+		c.dropExpiredFramesLocked()
+	}
+	if c.queue.length == 0 && len(c.queue.items) > maxIdleQueueCapacity {
+		c.queue = fifo[outboundFrame]{}
+	}
+	action, nextDecision := c.liveness.decide(observation{
+		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: len(c.table.calls) > 0, wasStalled: wasStalled,
+		suspicionDelay: remote.getSuspicionDelay(), silenceTimeout: e.limits.silenceTimeout,
+	})
+	if action == actionPing {
+		c.enqueueLocked(outboundFrame{kind: framePing})
+	}
+	c.schedule = 0
+	c.schedule.advance(&e.monitor, c, min(nextDeadline, nextDecision))
+	c.mutex.Unlock()
+
+	switch action {
+	case actionSuspect:
+		remote.suspectIfSilent(now)
+	case actionClose:
+		c.close(fmt.Errorf("peer was silent for timeout=%v", e.limits.silenceTimeout))
+	}
+}
+
+// suspectIfSilent does nothing if another connection of the peer has received bytes recently.
+func (r *remotePeer) suspectIfSilent(now instant) {
+	isSilent := func() bool { return now-instant(r.lastInbound.Load()) >= minSuspicionDelay }
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The second check closes the race with recordInbound, which reads isSuspected without the lock.
+	if isSilent() && !r.isSuspected.Swap(true) && !isSilent() {
+		r.isSuspected.Store(false)
+	}
+}

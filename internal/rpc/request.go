@@ -1,0 +1,61 @@
+package rpc
+
+// largeRequestSize is the size above which a request may use only 7/8 of limits.requestBytes. The rest
+// keeps small requests flowing while bulk data is refused.
+const largeRequestSize = 64 << 10
+
+// inboundRequest is the job that serves one request of a peer. It holds a share of the Endpoint's limits
+// and one reference to payload.Owner until respond.
+type inboundRequest struct {
+	connection *connection
+	handler    *Handler
+	callID     uint32
+	message    []byte
+	payload    Payload
+}
+
+func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
+	mux := e.mux.Load()
+	if mux == nil {
+		return nil, Errorf(CodeUnreachable, "%v does not serve requests", e.self)
+	}
+	return mux.FindHandler(caller, method)
+}
+
+// admitRequest reserves capacity, which releaseRequest returns, unless it fails.
+func (e *Endpoint) admitRequest(caller Peer, header *frameHeader) (*Handler, error) {
+	handler, err := e.findHandler(caller, header.method)
+	if err != nil {
+		return nil, err
+	}
+	size, maxBytes := header.messageSize+header.payloadSize, e.limits.requestBytes
+	if size > largeRequestSize {
+		maxBytes -= maxBytes / 8
+	}
+	handlerCount, requestBytes := e.handlerCount.Add(1), e.requestBytes.Add(int64(size))
+	if handlerCount > e.limits.handlerCount || requestBytes > maxBytes {
+		e.releaseRequest(size)
+		return nil, Errorf(CodeOverloaded, "%v is overloaded: handler_count=%d request_bytes=%d", e.self, handlerCount, requestBytes)
+	}
+	return handler, nil
+}
+
+func (e *Endpoint) releaseRequest(size int) {
+	e.handlerCount.Add(-1)
+	e.requestBytes.Add(-int64(size))
+}
+
+func (r *inboundRequest) run() {
+	request := r.handler.Method.NewRequest()
+	if err := decodeMessage(request, r.message, r.payload); err != nil {
+		r.respond(nil, Errorf(CodeInvalid, "malformed request for %s: %v", r.handler.Method.Name, err))
+		return
+	}
+	r.handler.serve(r.connection.remote.peer, request, r.respond)
+}
+
+func (r *inboundRequest) respond(reply Message, err error) {
+	r.payload.Owner.Release()
+	r.connection.endpoint.releaseRequest(len(r.message) + len(r.payload.Data))
+	r.connection.enqueueReply(r.callID, reply, err)
+}
