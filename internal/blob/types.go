@@ -14,6 +14,7 @@ import (
 //go:generate go tool msgp -file types.go -io=false -tests=false
 //msgp:vartuple Ref Origin Header Copy Receipt
 //msgp:ignore Upload
+//msgp:limit arrays:1024 maps:16
 
 // ID is the random ID of a blob. It equals the ID of the write that introduces the blob.
 type ID [16]byte

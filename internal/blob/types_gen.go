@@ -9,6 +9,12 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
+// Size limits for msgp deserialization
+const (
+	z94b1f360limitArrays = 1024
+	z94b1f360limitMaps   = 16
+)
+
 // MarshalMsg implements msgp.Marshaler
 func (z Class) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -68,11 +74,22 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Data, bts, err = msgp.ReadBytesZC(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Data")
 			return
 		}
+		if zb0002 > z94b1f360limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		z.Data = bts[:zb0002]
+		bts = bts[zb0002:]
 		if zb0001--; zb0001 == 0 {
 			break
 		}
@@ -169,6 +186,10 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Digests")
+			return
+		}
+		if zb0002 > z94b1f360limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Digests) >= int(zb0002) {
@@ -439,6 +460,10 @@ func (z *Receipts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+	if zb0002 > z94b1f360limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap((*z)) >= int(zb0002) {
 		(*z) = (*z)[:zb0002]
 	} else {
@@ -554,6 +579,10 @@ func (z *Ref) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Devices")
+			return
+		}
+		if zb0002 > z94b1f360limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Devices) >= int(zb0002) {

@@ -1,0 +1,71 @@
+package blob
+
+import (
+	"math/bits"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	// extentTimeout bounds the transfer of one extent, hedges and retries included.
+	extentTimeout = 15 * time.Second
+	// A refusal that a newer Map may resolve is retried with exponential backoff, for about 2.5 s.
+	firstRetryDelay = 5 * time.Millisecond
+	maxRetryCount   = 9
+	sizeClassCount  = 4
+)
+
+// Client writes, reads and repairs blobs. It is safe for concurrent use.
+type Client struct {
+	// LocalNode is the node whose replicas are read first, or 0. It may be set before the first call.
+	LocalNode ring.NodeID
+
+	environment           catalog.Environment
+	putHedges, readHedges hedgeSet
+}
+
+// NewClient returns a Client that starts no task while it is idle.
+func NewClient(environment catalog.Environment) *Client { return &Client{environment: environment} }
+
+// hedgeSet holds one rpc.Hedge for transfers below 32 KiB, 256 KiB and 2 MiB, and one for the rest.
+type hedgeSet [sizeClassCount]rpc.Hedge
+
+func (h *hedgeSet) selectHedge(size int) *rpc.Hedge {
+	return &h[min((bits.Len(uint(size>>15))+2)/3, sizeClassCount-1)]
+}
+
+func (c *Client) makeExtentDeadline() time.Time {
+	return c.environment.Runtime.Now().Add(extentTimeout)
+}
+
+// waitBeforeRetry returns false, without waiting, if retryCount or deadline permits no further attempt.
+func (c *Client) waitBeforeRetry(retryCount int, deadline time.Time) bool {
+	runtime := c.environment.Runtime
+	delay := sched.Jitter(runtime, firstRetryDelay<<retryCount)
+	if retryCount >= maxRetryCount || !runtime.Now().Add(delay).Before(deadline) {
+		return false
+	}
+	runtime.Sleep(delay)
+	return true
+}
+
+// locateOwner returns the current Map and the placement of the object key owner.
+func (c *Client) locateOwner(owner catalog.Key) (*catalog.Map, ring.Placement, error) {
+	if err := checkOwnerKind(owner); err != nil {
+		return nil, ring.Placement{}, err
+	}
+	m := c.environment.Maps.Current()
+	placement, err := m.Locate(owner)
+	return m, placement, err
+}
+
+func checkOwnerKind(owner catalog.Key) error {
+	if owner.Kind() != catalog.KindObject {
+		return rpc.Errorf(rpc.CodeInvalid, "owner=%v is not an object key", owner)
+	}
+	return nil
+}
