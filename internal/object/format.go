@@ -1,0 +1,85 @@
+package object
+
+import (
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/object/checksum"
+)
+
+//go:generate go tool msgp -file format.go -io=false -tests=false -unexported
+//msgp:vartuple objectValue descriptor pageRef page openUpload part manifest
+//msgp:limit arrays:65536 maps:16
+
+// objectValue is the value of the record of an object key.
+//
+// Invariants:
+//   - Versions and Pages are ordered by descending timestamp, and timestamps are distinct.
+//   - At most one version is null. It is never in a page, nor between the ends of one.
+//   - If there are pages, Versions holds a version that is not null, and all such versions are newer
+//     than every page. So the current version is Versions[0], and a PUT never needs a page.
+type objectValue struct {
+	// LastTimestamp is the highest timestamp that the key has issued.
+	LastTimestamp int64
+	Versions      []descriptor
+	Pages         []pageRef
+	// Uploads is ordered by ascending timestamp.
+	Uploads []openUpload
+}
+
+// descriptor is one version or delete marker.
+type descriptor struct {
+	// Timestamp, in Unix microseconds, is the time of the commit and orders the versions of a key.
+	Timestamp int64
+	// Nonce is random. With Timestamp it identifies the version, even after the key was reclaimed.
+	Nonce          uint32
+	IsNull         bool
+	IsDeleteMarker bool
+	// NoncurrentSince is the Timestamp of the version that superseded this one, or 0.
+	NoncurrentSince int64
+	Size            int64
+	// MD5 is that of the bytes or, if PartCount is positive, of the parts' MD5 digests.
+	MD5      [16]byte
+	Checksum checksum.Value
+	// Blob holds the bytes or, if PartCount is positive, the manifest.
+	Blob      blob.Ref
+	PartCount int
+	// Upload is the multipart upload that created the version, or nil.
+	Upload     *catalog.UploadID
+	Attributes Attributes
+}
+
+// pageRef names a page and the timestamps at its ends.
+type pageRef struct {
+	Blob         blob.Ref
+	Newest       int64
+	Oldest       int64
+	VersionCount int
+}
+
+// page is an immutable blob with consecutive noncurrent versions, newest first.
+type page struct {
+	Versions []descriptor
+}
+
+// openUpload is a multipart upload that is neither completed nor aborted.
+type openUpload struct {
+	ID                catalog.UploadID
+	Timestamp         int64
+	ChecksumAlgorithm checksum.Algorithm
+	ChecksumType      checksum.Type
+	Attributes        Attributes
+}
+
+// part is the value of the record of a part key, and an element of a manifest.
+type part struct {
+	Number    int
+	Timestamp int64
+	MD5       [16]byte
+	Checksum  checksum.Value
+	Blob      blob.Ref
+}
+
+// manifest is an immutable blob with the parts of a completed upload, in order.
+type manifest struct {
+	Parts []part
+}

@@ -1,0 +1,53 @@
+package object
+
+import (
+	"time"
+
+	"ringstore/internal/object/checksum"
+	"ringstore/internal/register"
+)
+
+// Summary is what the listing index holds about a key. It is zero for a tombstone.
+type Summary struct {
+	// Current is nil if the key has no version, or if its current version is a delete marker.
+	Current *CurrentVersion
+	// HasOtherVersions means that a delete marker or a noncurrent version exists, so that a
+	// listing of versions needs Service.ListVersions.
+	HasOtherVersions bool
+	// Uploads holds the open multipart uploads, oldest first.
+	Uploads []UploadInfo
+}
+
+// CurrentVersion describes the version that a GET returns.
+type CurrentVersion struct {
+	// VersionID is never "".
+	VersionID VersionID
+	Size      int64
+	// ETag has no quotes.
+	ETag string
+	// LastModified has whole milliseconds.
+	LastModified      time.Time
+	ChecksumAlgorithm checksum.Algorithm
+	ChecksumType      checksum.Type
+}
+
+// Summarize decodes the state of the record of an object key.
+func Summarize(state register.State) (Summary, error) {
+	var summary Summary
+	var value objectValue
+	if err := value.decodeState(&state); err != nil {
+		return summary, err
+	}
+	summary.HasOtherVersions = len(value.Versions) > 0
+	if current := value.findCurrent(); current != nil && !current.IsDeleteMarker {
+		summary.HasOtherVersions = len(value.Versions) > 1 || len(value.Pages) > 0
+		summary.Current = &CurrentVersion{
+			current.formatID(), current.Size, current.formatETag(), convertTimestamp(current.Timestamp),
+			current.Checksum.Algorithm, current.Checksum.Type(),
+		}
+	}
+	for index := range value.Uploads {
+		summary.Uploads = append(summary.Uploads, value.Uploads[index].makeInfo())
+	}
+	return summary, nil
+}
