@@ -1,0 +1,74 @@
+package ring
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrTooFewNodes means that fewer than Policy.MinListLength nodes have a positive weight.
+var ErrTooFewNodes = errors.New("too few nodes with a positive weight")
+
+// Member is a device that can store partitions.
+type Member struct {
+	Device DeviceID
+	Node   NodeID
+	// Zone is the failure domain of the node. The empty string is a zone like any other.
+	Zone string
+	// Weight is the relative capacity of the device. Weight 0 drains it, as does omitting it.
+	Weight uint32
+}
+
+// Move is the list that partition Index should have.
+type Move struct {
+	Index  int
+	Target List
+}
+
+// Build returns a ring in which every placement has the given epoch. The result depends only on
+// the arguments, and not on the order of members.
+func Build(policy Policy, partitionCount int, members []Member, epoch Epoch) (*Ring, error) {
+	if err := checkShape(policy, partitionCount); err != nil {
+		return nil, fmt.Errorf("build ring: %w", err)
+	}
+	if epoch == 0 {
+		return nil, errors.New("build ring: epoch=0 is reserved")
+	}
+	layout, err := newTopology(policy, partitionCount, members)
+	if err != nil {
+		return nil, fmt.Errorf("build ring: %w", err)
+	}
+	rows := solve(layout, layout.newRowTable())
+	r := newRing(policy, partitionCount)
+	var list List
+	for index := range partitionCount {
+		list = layout.appendDeviceIDs(list[:0], rows.getRow(index))
+		r.setPlacement(epoch, Change{Index: index, Current: list})
+	}
+	return r, nil
+}
+
+// Plan returns, ordered by index, the partitions whose Placement.Target must change for r to fit
+// members. It is deterministic, and returns no move once all of its moves are targets.
+func Plan(r *Ring, members []Member) ([]Move, error) {
+	layout, err := newTopology(r.policy, r.partitionCount, members)
+	if err != nil {
+		return nil, fmt.Errorf("plan ring: %w", err)
+	}
+	rows := layout.newRowTable()
+	for index := range r.partitionCount {
+		for position, device := range r.Placement(index).Target() {
+			rows.getRow(index)[position] = layout.deviceIndexes[device]
+		}
+	}
+	rows = solve(layout, rows)
+	var moves []Move
+	var list List
+	for index := range r.partitionCount {
+		list = layout.appendDeviceIDs(list[:0], rows.getRow(index))
+		if !slices.Equal(list, r.Placement(index).Target()) {
+			moves = append(moves, Move{Index: index, Target: slices.Clone(list)})
+		}
+	}
+	return moves, nil
+}
