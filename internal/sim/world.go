@@ -1,0 +1,185 @@
+// Package sim runs production code in one thread under a seeded schedule, with a virtual clock and
+// network. A seed replays exactly.
+package sim
+
+import (
+	"container/heap"
+	"iter"
+	"math/rand/v2"
+	"time"
+)
+
+// StartTime is the virtual time at which every World begins.
+var StartTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// World owns the clock, the random source and all tasks. It is not safe for concurrent use.
+type World struct {
+	Random *rand.Rand
+	// MaxTaskDelay bounds the random delay before a runnable task runs.
+	MaxTaskDelay time.Duration
+	// TaskStallRate is the probability that a runnable task is delayed by up to MaxTaskStall instead.
+	TaskStallRate float64
+	MaxTaskStall  time.Duration
+
+	elapsed    time.Duration
+	events     eventQueue
+	eventCount uint64
+	tasks      []*task
+	idleTasks  []*task
+	running    *task
+	isClosed   bool
+}
+
+type event struct {
+	at      time.Duration
+	order   uint64
+	process *Process
+	run     func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+}
+
+// Push and Pop only complete heap.Interface. The World uses heap.Fix, which boxes no value.
+func (q *eventQueue) Push(any) { panic("sim: eventQueue.Push") }
+func (q *eventQueue) Pop() any { panic("sim: eventQueue.Pop") }
+
+// task is a reusable coroutine.
+type task struct {
+	body    func()
+	process *Process
+	resume  func() (struct{}, bool)
+	stop    func()
+	yield   func(struct{}) bool
+}
+
+// worldClosed is the panic value that unwinds blocked tasks in Close.
+type worldClosed struct{}
+
+// NewWorld returns a World whose schedule is determined by seed. The caller must Close it.
+func NewWorld(seed uint64) *World {
+	return &World{Random: rand.New(rand.NewPCG(seed, 1)), MaxTaskDelay: 20 * time.Microsecond}
+}
+
+// Now returns the true virtual time.
+func (w *World) Now() time.Time { return StartTime.Add(w.elapsed) }
+
+// EventCount returns the number of events scheduled so far. Equal runs have equal counts.
+func (w *World) EventCount() uint64 { return w.eventCount }
+
+// DrawBool returns true with the given probability.
+func (w *World) DrawBool(probability float64) bool {
+	return probability > 0 && w.Random.Float64() < probability
+}
+
+// DrawDuration returns a uniformly distributed duration in [0, limit].
+func (w *World) DrawDuration(limit time.Duration) time.Duration {
+	return time.Duration(w.Random.Int64N(int64(limit) + 1))
+}
+
+// Schedule calls run after delay, outside any task. run must not block.
+func (w *World) Schedule(delay time.Duration, run func()) { w.scheduleOn(nil, delay, run) }
+
+func (w *World) scheduleOn(process *Process, delay time.Duration, run func()) {
+	w.eventCount++
+	w.events = append(w.events, event{w.elapsed + max(delay, 0), w.eventCount, process, run})
+	heap.Fix(&w.events, len(w.events)-1)
+}
+
+func (w *World) drawTaskDelay() time.Duration {
+	if w.DrawBool(w.TaskStallRate) {
+		return w.DrawDuration(w.MaxTaskStall)
+	}
+	return w.DrawDuration(w.MaxTaskDelay)
+}
+
+// RunUntil runs events until isDone returns true or timeout has passed, and returns isDone's result.
+func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
+	end := w.elapsed + timeout
+	for !isDone() {
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.elapsed = end
+			return isDone()
+		}
+		next, last := w.events[0], len(w.events)-1
+		w.events[0], w.events[last] = w.events[last], event{}
+		if w.events = w.events[:last]; last > 0 {
+			heap.Fix(&w.events, 0)
+		}
+		w.elapsed = next.at
+		switch process := next.process; {
+		case process != nil && process.isKilled:
+		case process != nil && process.isPaused:
+			process.deferred = append(process.deferred, next.run)
+		default:
+			next.run()
+		}
+	}
+	return true
+}
+
+// RunFor runs all events of the next duration.
+func (w *World) RunFor(duration time.Duration) { w.RunUntil(duration, func() bool { return false }) }
+
+// Close ends all tasks.
+func (w *World) Close() {
+	w.isClosed = true
+	for _, t := range w.tasks {
+		w.running = t
+		t.stop()
+	}
+}
+
+func (w *World) startTask(process *Process, body func()) {
+	var t *task
+	if last := len(w.idleTasks) - 1; last >= 0 {
+		t, w.idleTasks = w.idleTasks[last], w.idleTasks[:last]
+	} else {
+		t = &task{}
+		t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) { w.runTaskLoop(t, yield) })
+		w.tasks = append(w.tasks, t)
+	}
+	t.process, t.body = process, body
+	w.resumeTask(t)
+}
+
+func (w *World) runTaskLoop(t *task, yield func(struct{}) bool) {
+	defer func() {
+		// Deferred calls of an unwinding task may fail on state that other tasks have left half changed.
+		if w.isClosed {
+			_ = recover()
+		}
+	}()
+	t.yield = yield
+	for {
+		t.body()
+		t.body, w.idleTasks = nil, append(w.idleTasks, t)
+		if !yield(struct{}{}) {
+			return
+		}
+	}
+}
+
+func (w *World) resumeTask(t *task) {
+	w.running = t
+	t.resume()
+	w.running = nil
+}
+
+func (w *World) getRunningTask() *task {
+	if w.running == nil {
+		panic("sim: blocking call outside a task")
+	}
+	return w.running
+}
+
+func (t *task) suspend() {
+	if !t.yield(struct{}{}) {
+		panic(worldClosed{})
+	}
+}
