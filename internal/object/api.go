@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
-	"ringstore/internal/object/checksum"
+	"ringstore/internal/checksum"
 	"ringstore/internal/object/lifecycle"
 	"ringstore/internal/register"
 )

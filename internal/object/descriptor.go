@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/object/lifecycle"
 )
 
 const versionIDSize = 12
@@ -18,6 +19,56 @@ func formatVersionID(timestamp int64, nonce uint32) VersionID {
 	binary.BigEndian.PutUint64(raw[:], uint64(timestamp))
 	binary.BigEndian.PutUint32(raw[8:], nonce)
 	return VersionID(hex.EncodeToString(raw[:]))
+}
+
+func parseVersionID(id VersionID) (selector, error) {
+	if id == "" || id == NullVersion {
+		return selector{IsNull: id == NullVersion}, nil
+	}
+	raw, err := hex.DecodeString(string(id))
+	if err != nil || len(raw) != versionIDSize || int64(binary.BigEndian.Uint64(raw)) <= 0 {
+		return selector{}, newError(CodeInvalidArgument, "version_id=%.64q is malformed", id)
+	}
+	return selector{Timestamp: int64(binary.BigEndian.Uint64(raw)), Nonce: binary.BigEndian.Uint32(raw[8:])}, nil
+}
+
+// makeSelector returns the selector that matches only d.
+func (d *descriptor) makeSelector() selector { return selector{Timestamp: d.Timestamp, Nonce: d.Nonce} }
+
+// checkReadable returns S3's error if version, which s selected, is nil or a delete marker.
+func checkReadable(version *descriptor, s selector) error {
+	isCurrent := s == selector{}
+	switch {
+	case version == nil && isCurrent:
+		return &Error{Code: CodeNoSuchKey, Message: "the key does not exist"}
+	case version == nil:
+		return &Error{Code: CodeNoSuchVersion, Message: "the version does not exist"}
+	case version.IsDeleteMarker && isCurrent:
+		return &Error{Code: CodeNoSuchKey, Message: "the current version is a delete marker", DeleteMarker: version.formatID()}
+	case version.IsDeleteMarker:
+		return &Error{Code: CodeMethodNotAllowed, Message: "the version is a delete marker", DeleteMarker: version.formatID()}
+	}
+	return nil
+}
+
+// formatVisibleID returns "" in a bucket that has never had versioning.
+func (c *Configuration) formatVisibleID(version *descriptor) VersionID {
+	if c.Versioning == Unversioned && version.IsNull {
+		return ""
+	}
+	return version.formatID()
+}
+
+// makeLifecycleVersion takes the number of newer versions, the current one included.
+func (d *descriptor) makeLifecycleVersion(name string, newerCount int, isOnlyVersion bool) lifecycle.Version {
+	version := lifecycle.Version{
+		Name: name, Size: d.Size, Tags: d.Attributes.Tags, IsDeleteMarker: d.IsDeleteMarker,
+		ModifiedAt: convertTimestamp(d.Timestamp), IsOnlyVersion: isOnlyVersion,
+	}
+	if newerCount > 0 {
+		version.NoncurrentSince, version.NewerNoncurrentCount = convertTimestamp(d.NoncurrentSince), newerCount-1
+	}
+	return version
 }
 
 func (d *descriptor) formatID() VersionID {

@@ -3,7 +3,7 @@ package object
 import (
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
-	"ringstore/internal/object/checksum"
+	"ringstore/internal/checksum"
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported

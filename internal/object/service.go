@@ -111,3 +111,6 @@ func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (V
 func (s *Service) IsBucketEmpty(bucket catalog.BucketID, revision catalog.Revision) (bool, error) {
 	return false, errPending
 }
+
+// maxBufferedSize is the limit of a body that is held in memory.
+const maxBufferedSize = 1 << 20

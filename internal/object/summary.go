@@ -3,7 +3,7 @@ package object
 import (
 	"time"
 
-	"ringstore/internal/object/checksum"
+	"ringstore/internal/checksum"
 	"ringstore/internal/register"
 )
 

@@ -1,6 +1,27 @@
 package object
 
-import "ringstore/internal/register"
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/register"
+)
+
+// The bounds of a record. Sizes are msgp's upper estimates, in bytes.
+const (
+	// Above either spill bound, a writer moves all but keptVersionCount versions to a page.
+	spillVersionCount = 16
+	spillVersionsSize = 32 << 10
+	keptVersionCount  = 2
+	// At either of these bounds, no version is added until a spill has succeeded.
+	maxRecordVersionCount = 256
+	maxRecordVersionsSize = 512 << 10
+
+	maxPageCount   = 1024
+	maxUploadCount = 256
+	maxUploadsSize = 256 << 10
+)
 
 func (v *objectValue) decodeState(state *register.State) error {
 	if len(state.Value) == 0 && state.IsTombstone {
@@ -9,9 +30,104 @@ func (v *objectValue) decodeState(state *register.State) error {
 	return decode(state.Value, v)
 }
 
+// decodeRecord leaves v empty for an absent key.
+func (v *objectValue) decodeRecord(record *register.Record) error {
+	if record == nil {
+		return nil
+	}
+	return v.decodeState(&record.State)
+}
+
+func (v *objectValue) encodeState() *register.State {
+	state := &register.State{Value: encode(v), IsTombstone: len(v.Versions) == 0 && len(v.Uploads) == 0}
+	if current := v.findCurrent(); current != nil && current.Size <= maxBufferedSize && current.Blob.Size > 0 {
+		probeBlob := current.Blob.ID
+		state.ProbeBlob = &probeBlob
+	}
+	return state
+}
+
 func (v *objectValue) findCurrent() *descriptor {
 	if len(v.Versions) == 0 {
 		return nil
 	}
 	return &v.Versions[0]
+}
+
+// findVersionIndex returns the index in versions of the one that s selects, or -1.
+func findVersionIndex(versions []descriptor, s selector) int {
+	for index := range versions {
+		version := &versions[index]
+		if s == (selector{}) || s.IsNull && version.IsNull || version.Timestamp == s.Timestamp && version.Nonce == s.Nonce {
+			return index
+		}
+	}
+	return -1
+}
+
+// findPageIndex returns the index of the only page that can hold the version that s selects, or -1.
+func (v *objectValue) findPageIndex(s selector) int {
+	return slices.IndexFunc(v.Pages, func(ref pageRef) bool { return ref.Oldest <= s.Timestamp && s.Timestamp <= ref.Newest })
+}
+
+func (v *objectValue) findUploadIndex(id catalog.UploadID) int {
+	return slices.IndexFunc(v.Uploads, func(upload openUpload) bool { return upload.ID == id })
+}
+
+// countNewerVersions counts the versions above timestamp, except in a page that covers timestamp.
+func (v *objectValue) countNewerVersions(timestamp int64) int {
+	count := 0
+	for index := range v.Versions {
+		if v.Versions[index].Timestamp > timestamp {
+			count++
+		}
+	}
+	for _, ref := range v.Pages {
+		if ref.Oldest > timestamp {
+			count += ref.VersionCount
+		}
+	}
+	return count
+}
+
+// hasNullVersionBetween reports whether the null version lies in the interval (oldest, newest).
+func (v *objectValue) hasNullVersionBetween(oldest, newest int64) bool {
+	index := findVersionIndex(v.Versions, selector{IsNull: true})
+	return index >= 0 && oldest < v.Versions[index].Timestamp && v.Versions[index].Timestamp < newest
+}
+
+// isPagingValid checks the invariants of objectValue that concern pages.
+func (v *objectValue) isPagingValid() bool {
+	var upperBound int64
+	for index := range v.Versions {
+		if !v.Versions[index].IsNull {
+			upperBound = v.Versions[index].Timestamp
+		}
+	}
+	for _, ref := range v.Pages {
+		if ref.Newest >= upperBound || v.hasNullVersionBetween(ref.Oldest, ref.Newest) {
+			return false
+		}
+		upperBound = ref.Oldest
+	}
+	return true
+}
+
+func (v *objectValue) shouldSpill() bool {
+	return len(v.Versions) > spillVersionCount || len(v.Versions) > keptVersionCount+1 && sumSizes(v.Versions) > spillVersionsSize
+}
+
+func sumSizes[T any, P interface {
+	*T
+	Msgsize() int
+}](messages []T) int {
+	size := 0
+	for index := range messages {
+		size += P(&messages[index]).Msgsize()
+	}
+	return size
+}
+
+func sortVersions(versions []descriptor) {
+	slices.SortFunc(versions, func(a, b descriptor) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
 }

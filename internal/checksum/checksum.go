@@ -102,18 +102,31 @@ func (t Type) String() string { return typeNames[t] }
 
 // DefaultType returns the type of a multipart upload that names only the algorithm.
 func (a Algorithm) DefaultType() Type {
-	if a == CRC64NVME {
+	switch a {
+	case None:
+		return Unspecified
+	case CRC64NVME:
 		return FullObject
+	default:
+		return Composite
 	}
-	return Composite
 }
 
-// SupportsType reports whether a multipart upload may combine a with checksumType.
+// IsValid reports whether a is None or one of Algorithms.
+func (a Algorithm) IsValid() bool { return int(a) < len(properties) }
+
+// SupportsType reports whether a multipart upload may combine a with checksumType. None goes only
+// with Unspecified.
 func (a Algorithm) SupportsType(checksumType Type) bool {
-	if checksumType == FullObject {
+	switch {
+	case !a.IsValid():
+		return false
+	case a == None:
+		return checksumType == Unspecified
+	case checksumType == FullObject:
 		return properties[a].polynomial != 0
 	}
-	return a != None && a != CRC64NVME
+	return checksumType == Composite && a != CRC64NVME
 }
 
 // Value is a checksum. The zero Value is no checksum.

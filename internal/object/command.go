@@ -1,0 +1,106 @@
+package object
+
+import (
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+)
+
+//go:generate go tool msgp -file command.go -io=false -tests=false -unexported
+//msgp:vartuple command result selector pagedVersion putCommand deleteCommand editCommand repageCommand
+//msgp:vartuple removeCommand uploadCommand
+//msgp:replace VersionID with:string
+//msgp:limit arrays:4096 maps:16
+
+// command has exactly one operation. New operations are appended.
+type command struct {
+	// LocalTime is the wall clock of the issuer, in Unix microseconds.
+	LocalTime int64
+	// Nonce is that of the version that the command may add.
+	Nonce uint32
+	// Page is set if the version that the operation selects lies in a page.
+	Page *pagedVersion
+
+	Put          *putCommand
+	Delete       *deleteCommand
+	Edit         *editCommand
+	CreateUpload *openUpload
+	AbortUpload  *uploadCommand
+	PutPart      *part
+	Repage       *repageCommand
+
+	// Only a node may issue the operations below.
+	Expire       *removeCommand
+	Purge        *removeCommand
+	ExpireUpload *uploadCommand
+	ClearPart    *uploadCommand
+}
+
+// selector names a version. The zero selector names the current one, and IsNull the null one.
+type selector struct {
+	IsNull    bool
+	Timestamp int64
+	Nonce     uint32
+}
+
+// pagedVersion is what the issuer of a command read in a page, and the page that it wrote in its
+// place. Pages are immutable, so both hold as long as the record names PageID.
+type pagedVersion struct {
+	PageID blob.ID
+	// Version is nil if the page lacks the selected version.
+	Version *descriptor
+	// NewerCount is the index of Version in the page.
+	NewerCount int
+	// Replacement is the page after the operation, or nil if that is empty.
+	Replacement *pageRef
+}
+
+// putCommand adds Version. If Version.Upload is set, it also closes that upload and takes its Attributes.
+type putCommand struct {
+	Version    descriptor
+	Conditions WriteConditions
+}
+
+type deleteCommand struct {
+	Selector         selector
+	Conditions       DeleteConditions
+	BypassGovernance bool
+}
+
+// editCommand changes the attributes of a version that are set in it.
+type editCommand struct {
+	Selector         selector
+	ReplacesTags     bool
+	Attributes       Attributes
+	SetsRetention    bool
+	BypassGovernance bool
+}
+
+// removeCommand names an exact version: Selector.IsNull is false also for a null version.
+type removeCommand struct {
+	Selector selector
+}
+
+type uploadCommand struct {
+	ID catalog.UploadID
+}
+
+// repageCommand moves versions between the record and its pages, and changes nothing that a client sees.
+type repageCommand struct {
+	// Replaced holds the pages that Added and Promoted supersede.
+	Replaced []blob.ID
+	Added    *pageRef
+	// Spilled holds the versions of the record that Added contains, as its writer read them.
+	Spilled []descriptor
+	// Promoted holds the versions of Replaced that move to the record.
+	Promoted []descriptor
+}
+
+// result is the Outcome.Result of every command.
+type result struct {
+	Refusal        *Error
+	Timestamp      int64
+	VersionID      VersionID
+	IsDeleteMarker bool
+	// ShouldSpill asks the issuer to move old versions to a page.
+	ShouldSpill bool
+}

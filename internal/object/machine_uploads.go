@@ -1,0 +1,70 @@
+package object
+
+import (
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/register"
+	"ringstore/internal/rpc"
+)
+
+func newNoSuchUploadError(id catalog.UploadID) *Error {
+	return newError(CodeNoSuchUpload, "upload_id=%x does not exist, or was completed or aborted", id)
+}
+
+func (u *update) createUpload() error {
+	upload := *u.command.CreateUpload
+	if err := u.checkNewLock(upload.Attributes.Lock); err != nil {
+		return err
+	}
+	if len(u.value.Uploads) >= maxUploadCount || sumSizes(u.value.Uploads) >= maxUploadsSize {
+		return newError(CodeInvalidRequest, "the key has %d open multipart uploads (limit: %d uploads, %d bytes of metadata); complete or abort one",
+			len(u.value.Uploads), maxUploadCount, maxUploadsSize)
+	}
+	upload.Timestamp = u.issueTimestamp()
+	u.value.Uploads = append(u.value.Uploads, upload)
+	return nil
+}
+
+// closeUpload is final: the ID of an upload is that of the write that opened it, which applies once.
+func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
+	index := u.value.findUploadIndex(id)
+	if index < 0 {
+		return openUpload{}, newNoSuchUploadError(id)
+	}
+	upload := u.value.Uploads[index]
+	u.value.Uploads = slices.Delete(u.value.Uploads, index, index+1)
+	return upload, nil
+}
+
+func (u *update) abortUpload() error {
+	_, err := u.closeUpload(u.command.AbortUpload.ID)
+	return err
+}
+
+func (u *update) expireUpload() error {
+	upload, err := u.closeUpload(u.command.ExpireUpload.ID)
+	if err != nil || u.bucket.State == catalog.BucketPurging {
+		return err
+	}
+	initiatedAt := convertTimestamp(upload.Timestamp)
+	return u.checkDue(u.configuration.Lifecycle.FindAbort(u.input.Key.Name(), initiatedAt, u.input.Map.Settings.LifecycleDay))
+}
+
+// putPart retires no blob: a CompleteUpload that read the previous part may still commit.
+func (u *update) putPart() (*register.State, error) {
+	stored := *u.command.PutPart
+	if _, partNumber := u.input.Key.Part(); stored.Number != int(partNumber) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "part_number=%d does not match key=%v", stored.Number, u.input.Key)
+	}
+	stored.Timestamp = u.issueTimestamp()
+	return &register.State{Value: encode(&stored)}, nil
+}
+
+// clearPart relies on its issuer having read that the upload is closed.
+func (u *update) clearPart() (*register.State, error) {
+	if upload, _ := u.input.Key.Part(); upload != u.command.ClearPart.ID {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "upload_id=%x does not match key=%v", u.command.ClearPart.ID, u.input.Key)
+	}
+	return &register.State{IsTombstone: true}, nil
+}

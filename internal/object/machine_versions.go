@@ -1,0 +1,292 @@
+package object
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/object/lifecycle"
+	"ringstore/internal/rpc"
+)
+
+// Refusals that tell the issuer what to do before it tries again. No client sees these codes.
+const (
+	// codeNeedsPage means that the command lacks the page of its version, or names a replaced page.
+	codeNeedsPage Code = "NeedsPage"
+	// codeNeedsPromotion means that the command would leave no version above the pages.
+	codeNeedsPromotion Code = "NeedsPromotion"
+	// codeNeedsSpill means that the record is full.
+	codeNeedsSpill Code = "NeedsSpill"
+)
+
+// location is a version that a command has selected.
+type location struct {
+	// version is nil if it does not exist.
+	version *descriptor
+	// index is in objectValue.Pages if isPaged, and otherwise in objectValue.Versions.
+	index   int
+	isPaged bool
+}
+
+func (u *update) locateVersion(s selector) (location, error) {
+	if index := findVersionIndex(u.value.Versions, s); index >= 0 {
+		return location{version: &u.value.Versions[index], index: index}, nil
+	}
+	pageIndex, paged := u.value.findPageIndex(s), u.command.Page
+	switch {
+	case pageIndex < 0:
+		return location{}, nil
+	case paged == nil || paged.PageID != u.value.Pages[pageIndex].Blob.ID:
+		return location{}, &Error{Code: codeNeedsPage}
+	case paged.Version != nil && (paged.Version.Timestamp != s.Timestamp || paged.Version.Nonce != s.Nonce):
+		return location{}, rpc.Errorf(rpc.CodeInvalid, "command for key=%v carries version_id=%s, which it does not select", u.input.Key, paged.Version.formatID())
+	}
+	return location{version: paged.Version, index: pageIndex, isPaged: true}, nil
+}
+
+// replacePage installs the page that the issuer wrote.
+func (u *update) replacePage(index int) {
+	u.retireBlob(u.value.Pages[index].Blob)
+	if replacement := u.command.Page.Replacement; replacement != nil {
+		u.value.Pages[index] = *replacement
+	} else {
+		u.value.Pages = slices.Delete(u.value.Pages, index, index+1)
+	}
+}
+
+// removeVersion is the only function that drops a version, so no path skips the lock check.
+func (u *update) removeVersion(target location, bypassGovernance bool) error {
+	if err := target.version.Attributes.Lock.checkRemoval(u.input.ClusterTime, bypassGovernance); err != nil {
+		return err
+	}
+	u.retireBlob(target.version.Blob)
+	if target.isPaged {
+		u.replacePage(target.index)
+		return nil
+	}
+	u.value.Versions = slices.Delete(u.value.Versions, target.index, target.index+1)
+	if !u.value.isPagingValid() {
+		return &Error{Code: codeNeedsPromotion}
+	}
+	if current := u.value.findCurrent(); current != nil {
+		current.NoncurrentSince = 0
+	}
+	return nil
+}
+
+// removeNullVersion removes the null version, if there is one.
+func (u *update) removeNullVersion() error {
+	index := findVersionIndex(u.value.Versions, selector{IsNull: true})
+	if index < 0 {
+		return nil
+	}
+	return u.removeVersion(location{version: &u.value.Versions[index], index: index}, false)
+}
+
+// addVersion makes version current. Unless versioning is enabled, it replaces the null version.
+func (u *update) addVersion(version descriptor) error {
+	if version.IsNull = u.configuration.Versioning != VersioningEnabled; version.IsNull {
+		if err := u.removeNullVersion(); err != nil {
+			return err
+		}
+	} else if len(u.value.Versions) >= maxRecordVersionCount || sumSizes(u.value.Versions) >= maxRecordVersionsSize {
+		return &Error{Code: codeNeedsSpill}
+	}
+	version.Timestamp, version.Nonce, version.NoncurrentSince = u.issueTimestamp(), u.command.Nonce, 0
+	if current := u.value.findCurrent(); current != nil {
+		current.NoncurrentSince = version.Timestamp
+	}
+	u.value.Versions = slices.Insert(u.value.Versions, 0, version)
+	return nil
+}
+
+func (u *update) putVersion() error {
+	version := u.command.Put.Version
+	if version.Upload != nil {
+		upload, err := u.closeUpload(*version.Upload)
+		if err != nil {
+			return err
+		}
+		version.Attributes = upload.Attributes
+	} else if err := u.checkNewLock(version.Attributes.Lock); err != nil {
+		return err
+	}
+	if err := u.command.Put.Conditions.check(u.value.findCurrent()); err != nil {
+		return err
+	}
+	if err := u.addVersion(version); err != nil {
+		return err
+	}
+	added := u.value.findCurrent()
+	if retention := &added.Attributes.Lock.Retention; retention.Mode == NoRetention {
+		*retention = u.configuration.Lock.makeDefaultRetention(convertTimestamp(added.Timestamp))
+	}
+	if !added.IsNull {
+		u.result.VersionID = added.formatID()
+	}
+	return nil
+}
+
+// deleteVersion changes the record even if the version is missing: a DELETE always writes.
+func (u *update) deleteVersion() error {
+	request := u.command.Delete
+	target, err := u.locateVersion(request.Selector)
+	if err != nil {
+		return err
+	}
+	if target.version != nil {
+		if err := request.Conditions.check(target.version); err != nil {
+			return err
+		}
+	}
+	switch {
+	case request.Selector == selector{} && (target.version != nil || request.Conditions.isEmpty()):
+		return u.deleteCurrent()
+	case target.version == nil:
+		return nil
+	}
+	u.result.VersionID, u.result.IsDeleteMarker = target.version.formatID(), target.version.IsDeleteMarker
+	return u.removeVersion(target, request.BypassGovernance)
+}
+
+// deleteCurrent is a DELETE without a version ID.
+func (u *update) deleteCurrent() error {
+	if u.configuration.Versioning == Unversioned {
+		return u.removeNullVersion()
+	}
+	if err := u.addVersion(descriptor{IsDeleteMarker: true}); err != nil {
+		return err
+	}
+	u.result.VersionID, u.result.IsDeleteMarker = u.value.findCurrent().formatID(), true
+	return nil
+}
+
+func (u *update) editVersion() error {
+	edit := u.command.Edit
+	if err := u.checkNewLock(edit.Attributes.Lock); err != nil {
+		return err
+	}
+	if edit.SetsRetention && u.configuration.Lock == nil {
+		return newMissingLockError()
+	}
+	target, err := u.locateVersion(edit.Selector)
+	if err != nil {
+		return err
+	}
+	if err := checkReadable(target.version, edit.Selector); err != nil {
+		return err
+	}
+	if edit.SetsRetention {
+		current := target.version.Attributes.Lock.Retention
+		if err := current.checkChange(edit.Attributes.Lock.Retention, u.input.ClusterTime, edit.BypassGovernance); err != nil {
+			return err
+		}
+	}
+	u.result.VersionID = u.configuration.formatVisibleID(target.version)
+	if target.isPaged {
+		u.replacePage(target.index)
+	} else {
+		edit.applyTo(&target.version.Attributes)
+	}
+	return nil
+}
+
+func (e *editCommand) applyTo(attributes *Attributes) {
+	if e.ReplacesTags {
+		attributes.Tags = e.Attributes.Tags
+	}
+	if e.SetsRetention {
+		attributes.Lock.Retention = e.Attributes.Lock.Retention
+	}
+	if e.Attributes.Lock.LegalHold != LegalHoldUnset {
+		attributes.Lock.LegalHold = e.Attributes.Lock.LegalHold
+	}
+}
+
+// movePagedVersions succeeds only if every page and version that the issuer read is unchanged.
+func (u *update) movePagedVersions() error {
+	request, value := u.command.Repage, &u.value
+	conflict := &Error{Code: codeNeedsPage}
+	for _, id := range request.Replaced {
+		index := slices.IndexFunc(value.Pages, func(ref pageRef) bool { return ref.Blob.ID == id })
+		if index < 0 {
+			return conflict
+		}
+		u.retireBlob(value.Pages[index].Blob)
+		value.Pages = slices.Delete(value.Pages, index, index+1)
+	}
+	for _, spilled := range request.Spilled {
+		index := findVersionIndex(value.Versions, spilled.makeSelector())
+		if index <= 0 || spilled.IsNull || !bytes.Equal(encode(&value.Versions[index]), encode(&spilled)) {
+			return conflict
+		}
+		value.Versions = slices.Delete(value.Versions, index, index+1)
+	}
+	value.Versions = append(value.Versions, request.Promoted...)
+	sortVersions(value.Versions)
+	if request.Added != nil {
+		value.Pages = append(value.Pages, *request.Added)
+		slices.SortFunc(value.Pages, func(a, b pageRef) int { return cmp.Compare(b.Newest, a.Newest) })
+	}
+	if !value.isPagingValid() || len(value.Pages) > maxPageCount {
+		return conflict
+	}
+	return nil
+}
+
+// locateExactVersion refuses a selector that could match a later version.
+func (u *update) locateExactVersion(s selector) (location, error) {
+	if s.IsNull || s.Timestamp == 0 {
+		return location{}, rpc.Errorf(rpc.CodeInvalid, "removal for key=%v names no exact version", u.input.Key)
+	}
+	target, err := u.locateVersion(s)
+	if err == nil && target.version == nil {
+		err = newError(CodeNoSuchVersion, "version_id=%s of key=%v does not exist", formatVersionID(s.Timestamp, s.Nonce), u.input.Key)
+	}
+	return target, err
+}
+
+func (u *update) checkDue(expiration lifecycle.Expiration, applies bool) error {
+	switch {
+	case u.bucket.State != catalog.BucketActive:
+		return newError(CodePreconditionFailed, "bucket_id=%d is not active: state=%d", u.bucket.ID, u.bucket.State)
+	case !applies:
+		return newError(CodePreconditionFailed, "no lifecycle rule applies to key=%v", u.input.Key)
+	case u.input.ClusterTime.Before(expiration.DueAt):
+		return newError(CodePreconditionFailed, "rule_id=%q is not due for key=%v: due_at=%s cluster_time=%s", expiration.RuleID,
+			u.input.Key, expiration.DueAt.UTC().Format(time.RFC3339Nano), u.input.ClusterTime.UTC().Format(time.RFC3339Nano))
+	}
+	return nil
+}
+
+func (u *update) expireVersion() error {
+	target, err := u.locateExactVersion(u.command.Expire.Selector)
+	if err != nil {
+		return err
+	}
+	newerCount := u.value.countNewerVersions(target.version.Timestamp)
+	if target.isPaged {
+		newerCount += u.command.Page.NewerCount
+	}
+	subject := target.version.makeLifecycleVersion(u.input.Key.Name(), newerCount, len(u.value.Versions) == 1 && len(u.value.Pages) == 0)
+	if err := u.checkDue(u.configuration.Lifecycle.FindExpiration(subject, u.input.Map.Settings.LifecycleDay)); err != nil {
+		return err
+	}
+	if newerCount == 0 && !target.version.IsDeleteMarker {
+		return u.deleteCurrent()
+	}
+	return u.removeVersion(target, false)
+}
+
+func (u *update) purgeVersion() error {
+	if u.bucket.State != catalog.BucketPurging {
+		return newError(CodePreconditionFailed, "bucket_id=%d is not being purged: state=%d", u.bucket.ID, u.bucket.State)
+	}
+	target, err := u.locateExactVersion(u.command.Purge.Selector)
+	if err != nil {
+		return err
+	}
+	return u.removeVersion(target, false)
+}
