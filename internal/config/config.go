@@ -1,0 +1,112 @@
+// Package config defines, loads and validates the TOML file of each kind of process, and connects a
+// process to its cluster.
+//
+// The tag `toml` names a key, `help` documents it, and `path` marks a value that is relative to the file.
+package config
+
+// File is the configuration of one process: *Controller, *Node, *Gateway, *Daemon or *Admin.
+type File interface {
+	setDefaults()
+	validate(v *validator)
+}
+
+// Cluster holds what every process needs to reach its cluster.
+type Cluster struct {
+	// CredentialsPath also gives the process its role and ID.
+	CredentialsPath string `toml:"credentials" path:"" help:"PEM file with the certificate and private key of this process"`
+	// Controllers holds the address of the controller with ID i at index i-1.
+	Controllers []string `toml:"controllers" help:"HOST:PORT of every controller, in order of ID"`
+}
+
+// Process holds the keys of every long-running process.
+type Process struct {
+	Cluster
+	MetricsAddress string `toml:"metrics_address,omitempty" help:"[HOST]:PORT that serves /metrics (default none)"`
+	HasProfiling   bool   `toml:"profiling,omitempty" help:"also serve /debug/pprof/ on metrics_address"`
+	MaxThreads     int    `toml:"max_threads,omitempty" help:"threads that run Go code at once (default one per core)"`
+	LogLevel       string `toml:"log_level,omitempty" help:"debug, info (default), warn or error"`
+	LogFormat      string `toml:"log_format,omitempty" help:"text (default) or json"`
+}
+
+// S3 configures the S3 front end of a node or gateway.
+type S3 struct {
+	S3Address          string   `toml:"s3_address,omitempty" help:"[HOST]:PORT that serves S3"`
+	TLSCertificatePath string   `toml:"tls_certificate,omitempty" path:"" help:"PEM certificate chain that makes s3_address serve HTTPS"`
+	TLSKeyPath         string   `toml:"tls_key,omitempty" path:"" help:"PEM private key of tls_certificate"`
+	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
+}
+
+// Controller configures `ringstore controller`.
+type Controller struct {
+	Process
+	RPCAddress    string `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
+	DataDirectory string `toml:"data_directory" path:"" help:"directory of the Raft log and snapshots"`
+}
+
+// Node configures `ringstore node`.
+type Node struct {
+	Process
+	S3
+	RPCAddress     string   `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
+	StateDirectory string   `toml:"state_directory" path:"" help:"directory of the cached catalog"`
+	HasGateway     bool     `toml:"gateway" help:"serve S3 on s3_address (default true)"`
+	Devices        []Device `toml:"device"`
+}
+
+// Device is one disk of a node.
+type Device struct {
+	// Name is the device's name in the catalog.
+	Name      string `toml:"name"`
+	Directory string `toml:"directory" path:""`
+	// IndexDirectory is empty if the index is inside Directory.
+	IndexDirectory string `toml:"index_directory,omitempty" path:""`
+	// CapacityBytes and CacheBytes are 0 for the defaults of the storage engine.
+	CapacityBytes int64 `toml:"capacity_bytes,omitempty"`
+	CacheBytes    int64 `toml:"cache_bytes,omitempty"`
+}
+
+// Gateway configures `ringstore gateway`.
+type Gateway struct {
+	Process
+	S3
+}
+
+// Daemon configures `ringstore daemon`. The ID in its credentials is that of its node.
+type Daemon struct {
+	Process
+	Roles []string `toml:"roles,omitempty" help:"any of replicator, reconstructor, auditor, expirer and purger (default all)"`
+}
+
+// Admin configures the administrative commands.
+type Admin struct {
+	Cluster
+	AuthorityPath string `toml:"authority,omitempty" path:"" help:"PEM file of the certificate authority, for commands that issue credentials"`
+}
+
+// The values of Daemon.Roles.
+const (
+	RoleReplicator    = "replicator"
+	RoleReconstructor = "reconstructor"
+	RoleAuditor       = "auditor"
+	RoleExpirer       = "expirer"
+	RolePurger        = "purger"
+)
+
+// ListDaemonRoles returns every role of a daemon.
+func ListDaemonRoles() []string {
+	return []string{RoleReplicator, RoleReconstructor, RoleAuditor, RoleExpirer, RolePurger}
+}
+
+func (*Admin) setDefaults() {}
+
+func (p *Process) setDefaults() { p.LogLevel, p.LogFormat = "info", "text" }
+
+func (n *Node) setDefaults() {
+	n.Process.setDefaults()
+	n.HasGateway = true
+}
+
+func (d *Daemon) setDefaults() {
+	d.Process.setDefaults()
+	d.Roles = ListDaemonRoles()
+}

@@ -1,0 +1,152 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const maxThreadCount = 4096
+
+var domainPattern = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
+
+// validator collects the errors of one file.
+type validator struct {
+	path string
+	// origins maps a key, such as "device[0].name", to the line, variable or flag that set it.
+	origins map[string]string
+	errs    []error
+}
+
+func (v *validator) validateFile(file File) error {
+	file.validate(v)
+	return errors.Join(v.errs...)
+}
+
+func (v *validator) check(isValid bool, key, format string, arguments ...any) bool {
+	if !isValid {
+		origin, found := v.origins[key]
+		if table, _, _ := strings.Cut(key, "."); !found {
+			if origin, found = v.origins[table]; !found {
+				origin = v.path
+			}
+		}
+		v.errs = append(v.errs, fmt.Errorf("%s: %s: %s", origin, key, fmt.Sprintf(format, arguments...)))
+	}
+	return isValid
+}
+
+func (v *validator) checkRequired(key, value string) bool {
+	return v.check(value != "", key, "a value is required")
+}
+
+func (v *validator) checkChoice(key, value string, choices ...string) {
+	v.check(slices.Contains(choices, value), key, "%q is not one of %s", value, strings.Join(choices, ", "))
+}
+
+func (v *validator) checkListenAddress(key, address string) {
+	if v.checkRequired(key, address) {
+		_, isValid := parseHost(address)
+		v.check(isValid, key, "%q is not [HOST]:PORT with a port from 1 to 65535", address)
+	}
+}
+
+func parseHost(address string) (host string, isValid bool) {
+	host, portText, err := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	return host, err == nil && portErr == nil && port > 0
+}
+
+// CheckAddress returns an error unless other processes can dial address.
+func CheckAddress(address string) error {
+	if host, isValid := parseHost(address); !isValid || host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%q is not HOST:PORT with a specific host and a port from 1 to 65535", address)
+	}
+	return nil
+}
+
+func (c *Cluster) validate(v *validator) {
+	v.checkRequired("credentials", c.CredentialsPath)
+	v.check(len(c.Controllers)%2 == 1, "controllers", "address_count=%d, expected an odd count such as 3 or 5", len(c.Controllers))
+	for index, address := range c.Controllers {
+		err := CheckAddress(address)
+		v.check(err == nil, "controllers", "%v", err)
+		v.check(!slices.Contains(c.Controllers[:index], address), "controllers", "%q is repeated", address)
+	}
+}
+
+func (p *Process) validate(v *validator) {
+	p.Cluster.validate(v)
+	if p.MetricsAddress != "" || p.HasProfiling {
+		v.checkListenAddress("metrics_address", p.MetricsAddress)
+	}
+	v.check(p.MaxThreads >= 0 && p.MaxThreads <= maxThreadCount, "max_threads", "%d is not from 0 to %d", p.MaxThreads, maxThreadCount)
+	v.checkChoice("log_level", p.LogLevel, "debug", "info", "warn", "error")
+	v.checkChoice("log_format", p.LogFormat, "text", "json")
+}
+
+func (s *S3) validate(v *validator) {
+	v.checkListenAddress("s3_address", s.S3Address)
+	v.check(s.TLSCertificatePath == "" || s.TLSKeyPath != "", "tls_certificate", "tls_key is required with it")
+	v.check(s.TLSKeyPath == "" || s.TLSCertificatePath != "", "tls_key", "tls_certificate is required with it")
+	for _, domain := range s.Domains {
+		v.check(domainPattern.MatchString(domain), "domains", "%q is not a lower-case DNS name without a port", domain)
+	}
+}
+
+func (c *Controller) validate(v *validator) {
+	c.Process.validate(v)
+	v.checkListenAddress("rpc_address", c.RPCAddress)
+	v.checkRequired("data_directory", c.DataDirectory)
+}
+
+func (g *Gateway) validate(v *validator) {
+	g.Process.validate(v)
+	g.S3.validate(v)
+}
+
+func (d *Daemon) validate(v *validator) {
+	d.Process.validate(v)
+	v.check(len(d.Roles) > 0, "roles", "at least one role is required")
+	for index, role := range d.Roles {
+		v.checkChoice("roles", role, ListDaemonRoles()...)
+		v.check(!slices.Contains(d.Roles[:index], role), "roles", "%q is repeated", role)
+	}
+}
+
+func (n *Node) validate(v *validator) {
+	n.Process.validate(v)
+	if n.HasGateway {
+		n.S3.validate(v)
+	}
+	v.checkListenAddress("rpc_address", n.RPCAddress)
+	keysByDirectory := map[string]string{}
+	checkDirectory := func(key, directory string) {
+		if v.checkRequired(key, directory) {
+			directory = filepath.Clean(directory)
+			v.check(keysByDirectory[directory] == "", key, "%q is also the value of %s", directory, keysByDirectory[directory])
+			keysByDirectory[directory] = key
+		}
+	}
+	checkDirectory("state_directory", n.StateDirectory)
+	v.check(len(n.Devices) > 0, "device", "at least one [[device]] table is required")
+	names := map[string]bool{}
+	for index, device := range n.Devices {
+		prefix := fmt.Sprintf("device[%d].", index)
+		if v.checkRequired(prefix+"name", device.Name) {
+			v.check(!names[device.Name], prefix+"name", "%q is repeated", device.Name)
+			names[device.Name] = true
+		}
+		checkDirectory(prefix+"directory", device.Directory)
+		if device.IndexDirectory != "" {
+			checkDirectory(prefix+"index_directory", device.IndexDirectory)
+		}
+		v.check(device.CapacityBytes >= 0, prefix+"capacity_bytes", "%d is negative", device.CapacityBytes)
+		v.check(device.CacheBytes >= 0, prefix+"cache_bytes", "%d is negative", device.CacheBytes)
+	}
+}
