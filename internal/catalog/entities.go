@@ -40,7 +40,19 @@ type Device struct {
 	LostIncarnation Incarnation
 	// IsOffline means that the node runs but cannot use the disk.
 	IsOffline bool
+	// IsOut means that the controller moves partitions away because the device has stayed down.
+	IsOut bool
+	// IsRemoved means that an administrator has ordered the device out of the rings.
+	IsRemoved bool
+	// IsDrained means that the device should hold nothing, is on no list, and has reported that it
+	// holds no copy that the cluster needs.
+	IsDrained bool
+	// OfflineSince is the cluster time, in Unix milliseconds, at which IsOffline was set.
+	OfflineSince int64
 }
+
+// IsAssignable reports whether the rings should give the device partitions.
+func (d *Device) IsAssignable() bool { return d.Weight > 0 && !d.IsOut && !d.IsRemoved }
 
 // Tenant owns buckets and access keys.
 type Tenant struct {
@@ -48,6 +60,8 @@ type Tenant struct {
 	Name string
 	// Revision is that of the last restricting change to the tenant or its keys.
 	Revision Revision
+	// IsPurging means that an administrator has ordered all of its buckets purged. It creates no more.
+	IsPurging bool
 }
 
 // AccessKey is an S3 credential.
@@ -74,6 +88,13 @@ const (
 	BucketPurged
 )
 
+func (s BucketState) String() string {
+	if s > BucketPurged {
+		return "invalid"
+	}
+	return [...]string{"active", "deleting", "deleted", "purging", "purged"}[s]
+}
+
 // Bucket is the catalog entry of a bucket. The entry of a deleted or purged bucket stays for good.
 type Bucket struct {
 	ID     BucketID
@@ -88,4 +109,33 @@ type Bucket struct {
 	// Configurations holds encoded documents, such as lifecycle rules, by name. The package that
 	// defines a document validates and interprets it.
 	Configurations map[string][]byte
+	// StateSince is the cluster time, in Unix milliseconds, at which State last changed.
+	StateSince int64
+	// PurgeAfter is the cluster time, in Unix milliseconds, at which the grace period of a purge ends.
+	PurgeAfter int64
+}
+
+// IsFinished reports whether the bucket is deleted or purged. Neither state ever changes.
+func (b *Bucket) IsFinished() bool { return b.State == BucketDeleted || b.State == BucketPurged }
+
+// RebuildOrder is an administrator's consent to rebuild a partition from a minority of its voters.
+// The entry stays for good, as an audit record.
+type RebuildOrder struct {
+	// Revision is the one that added the order, and identifies it.
+	Revision  Revision
+	Partition ring.PartitionID
+	// Epoch is the only placement epoch at which the order is valid.
+	Epoch ring.Epoch
+	// OrderedAt is in Unix milliseconds of cluster time.
+	OrderedAt int64
+	Reason    string
+	// IsFinished means that the partition was rebuilt, so the order permits nothing more.
+	IsFinished bool
+}
+
+// Identity holds the properties of a cluster that never change.
+type Identity struct {
+	ClusterID  string
+	Region     string
+	HashSecret [2]uint64
 }

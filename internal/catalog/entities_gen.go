@@ -83,9 +83,9 @@ func (z AccessKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -116,6 +116,12 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendBytes(o, za0002)
 	}
+	// string "StateSince"
+	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o = msgp.AppendInt64(o, z.StateSince)
+	// string "PurgeAfter"
+	o = append(o, 0xaa, 0x50, 0x75, 0x72, 0x67, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendInt64(o, z.PurgeAfter)
 	return
 }
 
@@ -223,6 +229,18 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Configurations[za0001] = za0002
 			}
+		case "StateSince":
+			z.StateSince, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StateSince")
+				return
+			}
+		case "PurgeAfter":
+			z.PurgeAfter, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PurgeAfter")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -244,6 +262,7 @@ func (z *Bucket) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.BytesPrefixSize + len(za0002)
 		}
 	}
+	s += 11 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
@@ -306,9 +325,9 @@ func (z BucketState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 11
 	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -336,6 +355,18 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsOffline"
 	o = append(o, 0xa9, 0x49, 0x73, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65)
 	o = msgp.AppendBool(o, z.IsOffline)
+	// string "IsOut"
+	o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x75, 0x74)
+	o = msgp.AppendBool(o, z.IsOut)
+	// string "IsRemoved"
+	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsRemoved)
+	// string "IsDrained"
+	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsDrained)
+	// string "OfflineSince"
+	o = append(o, 0xac, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o = msgp.AppendInt64(o, z.OfflineSince)
 	return
 }
 
@@ -407,6 +438,30 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsOffline")
 				return
 			}
+		case "IsOut":
+			z.IsOut, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsOut")
+				return
+			}
+		case "IsRemoved":
+			z.IsRemoved, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRemoved")
+				return
+			}
+		case "IsDrained":
+			z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDrained")
+				return
+			}
+		case "OfflineSince":
+			z.OfflineSince, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OfflineSince")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -421,7 +476,92 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Device) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 10 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ClusterID"
+	o = append(o, 0x83, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ClusterID)
+	// string "Region"
+	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Region)
+	// string "HashSecret"
+	o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x68, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.HashSecret {
+		o = msgp.AppendUint64(o, z.HashSecret[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ClusterID":
+			z.ClusterID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterID")
+				return
+			}
+		case "Region":
+			z.Region, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Region")
+				return
+			}
+		case "HashSecret":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HashSecret")
+				return
+			}
+			if zb0002 != uint32(2) {
+				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0002}
+				return
+			}
+			for za0001 := range z.HashSecret {
+				z.HashSecret[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HashSecret", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Identity) Msgsize() (s int) {
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 7 + msgp.StringPrefixSize + len(z.Region) + 11 + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size))
 	return
 }
 
@@ -555,6 +695,115 @@ func (z *Node) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RebuildOrder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Revision"
+	o = append(o, 0x86, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Revision))
+	// string "Partition"
+	o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Partition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Partition")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "OrderedAt"
+	o = append(o, 0xa9, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.OrderedAt)
+	// string "Reason"
+	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Reason)
+	// string "IsFinished"
+	o = append(o, 0xaa, 0x49, 0x73, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsFinished)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RebuildOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Revision":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revision")
+					return
+				}
+				z.Revision = Revision(zb0002)
+			}
+		case "Partition":
+			bts, err = z.Partition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partition")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "OrderedAt":
+			z.OrderedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OrderedAt")
+				return
+			}
+		case "Reason":
+			z.Reason, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reason")
+				return
+			}
+		case "IsFinished":
+			z.IsFinished, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsFinished")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RebuildOrder) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint64Size + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 10 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Reason) + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Revision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -583,11 +832,11 @@ func (z Revision) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Tenant) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -595,6 +844,9 @@ func (z Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Revision"
 	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Revision))
+	// string "IsPurging"
+	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x75, 0x72, 0x67, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.IsPurging)
 	return
 }
 
@@ -642,6 +894,12 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Revision = Revision(zb0003)
 			}
+		case "IsPurging":
+			z.IsPurging, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPurging")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -655,8 +913,8 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Tenant) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size
+func (z *Tenant) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 10 + msgp.BoolSize
 	return
 }
 

@@ -3,6 +3,10 @@
 package catalog
 
 import (
+	"cmp"
+	"iter"
+	"slices"
+
 	"github.com/dchest/siphash"
 	"github.com/tidwall/btree"
 
@@ -22,13 +26,28 @@ type Map struct {
 	// Rings holds nil for a policy that has too few nodes.
 	Rings [ring.PolicyCount]*ring.Ring
 	// Nodes and Devices are indexed by ID, and hold nil for unused IDs.
-	Nodes   []*Node
-	Devices []*Device
+	Nodes    []*Node
+	Devices  []*Device
+	Settings Settings
+	// AreRemovalsPaused means that the controllers issue no removal permit.
+	AreRemovalsPaused bool
+	// RebuildOrders is ordered by revision.
+	RebuildOrders []*RebuildOrder
 
 	tenants       *btree.Map[TenantID, *Tenant]
 	accessKeys    *btree.Map[string, *AccessKey]
 	buckets       *btree.Map[BucketID, *Bucket]
 	bucketsByName *btree.Map[string, *Bucket]
+}
+
+// HasRing reports whether policy is valid and has a ring.
+func (m *Map) HasRing(policy ring.Policy) bool {
+	return policy < ring.PolicyCount && m.Rings[policy] != nil
+}
+
+// Fingerprint tells apart the catalogs of two initializations under one cluster ID.
+func (m *Map) Fingerprint() uint64 {
+	return siphash.Hash(m.HashSecret[0], m.HashSecret[1], []byte(m.ClusterID))
 }
 
 // FindPlacement returns the placement of partition.
@@ -118,4 +137,108 @@ func (m *Map) FindBucket(id BucketID) *Bucket {
 func (m *Map) FindBucketByName(name string) *Bucket {
 	bucket, _ := m.bucketsByName.Get(name)
 	return bucket
+}
+
+// FindNodeByName returns the newest node with the name, or nil. A removed node's name may be reused.
+func (m *Map) FindNodeByName(name string) *Node {
+	for _, node := range slices.Backward(m.Nodes) {
+		if node != nil && node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
+// ListNodeDevices returns the devices of node in order of ID, removed ones included.
+func (m *Map) ListNodeDevices(node ring.NodeID) []*Device {
+	var devices []*Device
+	for device := range m.AllDevices() {
+		if device.Node == node {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
+// FindDeviceByName returns the newest device of node with the name, or nil.
+func (m *Map) FindDeviceByName(node ring.NodeID, name string) *Device {
+	for _, device := range slices.Backward(m.Devices) {
+		if device != nil && device.Node == node && device.Name == name {
+			return device
+		}
+	}
+	return nil
+}
+
+// FindTenantByName returns nil if no tenant has the name. It scans all tenants.
+func (m *Map) FindTenantByName(name string) *Tenant {
+	for tenant := range m.AllTenants() {
+		if tenant.Name == name {
+			return tenant
+		}
+	}
+	return nil
+}
+
+// FindRebuildOrder returns the unfinished order that is valid for placement, or nil.
+func (m *Map) FindRebuildOrder(placement ring.Placement) *RebuildOrder {
+	for _, order := range m.RebuildOrders {
+		if order.Partition == placement.Partition && order.Epoch == placement.Epoch && !order.IsFinished {
+			return order
+		}
+	}
+	return nil
+}
+
+// AllNodes iterates over the nodes in order of ID.
+func (m *Map) AllNodes() iter.Seq[*Node] { return iterateSlice(m.Nodes) }
+
+// AllDevices iterates over the devices in order of ID.
+func (m *Map) AllDevices() iter.Seq[*Device] { return iterateSlice(m.Devices) }
+
+// AllTenants iterates over the tenants in order of ID.
+func (m *Map) AllTenants() iter.Seq[*Tenant] { return iterateTree(m.tenants) }
+
+// AllAccessKeys iterates over the keys that are not revoked, in order of ID.
+func (m *Map) AllAccessKeys() iter.Seq[*AccessKey] { return iterateTree(m.accessKeys) }
+
+// AllBuckets iterates over the buckets in any state, in order of ID.
+func (m *Map) AllBuckets() iter.Seq[*Bucket] { return iterateTree(m.buckets) }
+
+// AllBucketsByName iterates over the buckets that are not finished, in order of name.
+func (m *Map) AllBucketsByName() iter.Seq[*Bucket] { return iterateTree(m.bucketsByName) }
+
+// AllPlacements iterates over the partitions of all rings in order of ID.
+func (m *Map) AllPlacements() iter.Seq[ring.Placement] {
+	return func(yield func(ring.Placement) bool) {
+		for _, policyRing := range m.Rings {
+			for index := 0; policyRing != nil && index < policyRing.PartitionCount(); index++ {
+				if !yield(policyRing.Placement(index)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// TenantCount returns the number of tenants.
+func (m *Map) TenantCount() int { return m.tenants.Len() }
+
+// BucketCount returns the number of buckets in any state.
+func (m *Map) BucketCount() int { return m.buckets.Len() }
+
+func iterateSlice[T any](values []*T) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for _, value := range values {
+			if value != nil && !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+func iterateTree[K cmp.Ordered, V any](tree *btree.Map[K, V]) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		tree.Scan(func(_ K, value V) bool { return yield(value) })
+	}
 }

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringstore/internal/ring"
+)
+
+//go:generate go tool msgp -file delta.go -io=false -tests=false
+//msgp:limit arrays:16777216
+
+const deltaFormatVersion = 1
+
+// Delta leads from one revision of the Map to the next. Each entity replaces the one with its ID.
+// A snapshot is a Delta from the empty Map.
+type Delta struct {
+	Revision Revision
+	Identity *Identity `msg:",omitempty"`
+	// Epoch is the new ring epoch, or 0 if no ring changes.
+	Epoch       ring.Epoch
+	NewRings    []*ring.Ring  `msg:",omitempty"`
+	RingChanges []RingChanges `msg:",omitempty"`
+
+	Nodes             []*Node         `msg:",omitempty"`
+	Devices           []*Device       `msg:",omitempty"`
+	Settings          *Settings       `msg:",omitempty"`
+	AreRemovalsPaused *bool           `msg:",omitempty"`
+	RebuildOrders     []*RebuildOrder `msg:",omitempty"`
+
+	Tenants           []*Tenant    `msg:",omitempty"`
+	AccessKeys        []*AccessKey `msg:",omitempty"`
+	RevokedAccessKeys []string     `msg:",omitempty"`
+	Buckets           []*Bucket    `msg:",omitempty"`
+}
+
+// RingChanges holds the new placements of one ring.
+type RingChanges struct {
+	Policy  ring.Policy
+	Changes []ring.Change
+}
+
+// Encode returns a format version byte followed by the MessagePack form of d.
+func (d *Delta) Encode() []byte {
+	encoded, err := d.MarshalMsg([]byte{deltaFormatVersion})
+	if err != nil {
+		panic(fmt.Sprintf("catalog: encode revision=%d: %v", d.Revision, err))
+	}
+	// MarshalMsg allocates for the worst case, and callers retain the result.
+	return slices.Clone(encoded)
+}
+
+// DecodeDelta is the inverse of Delta.Encode.
+func DecodeDelta(encoded []byte) (*Delta, error) {
+	if len(encoded) == 0 {
+		return nil, errors.New("decode catalog delta: the input is empty")
+	}
+	if encoded[0] != deltaFormatVersion {
+		return nil, fmt.Errorf("decode catalog delta: unknown format_version=%d", encoded[0])
+	}
+	delta := new(Delta)
+	if _, err := delta.UnmarshalMsg(encoded[1:]); err != nil {
+		return nil, fmt.Errorf("decode catalog delta: %w", err)
+	}
+	return delta, nil
+}
+
+// WithoutAccessKeys returns d as a process that authenticates no client may see it.
+func (d *Delta) WithoutAccessKeys() *Delta {
+	redacted := *d
+	redacted.AccessKeys = nil
+	return &redacted
+}
+
+// Snapshot returns the Delta from which NewMapFromSnapshot rebuilds m.
+func (m *Map) Snapshot() *Delta {
+	return &Delta{
+		Revision:          m.Revision,
+		Identity:          &Identity{m.ClusterID, m.Region, m.HashSecret},
+		Epoch:             m.Epoch,
+		NewRings:          slices.Collect(iterateSlice(m.Rings[:])),
+		Nodes:             slices.Collect(m.AllNodes()),
+		Devices:           slices.Collect(m.AllDevices()),
+		Settings:          new(m.Settings),
+		AreRemovalsPaused: new(m.AreRemovalsPaused),
+		RebuildOrders:     m.RebuildOrders,
+		Tenants:           slices.Collect(m.AllTenants()),
+		AccessKeys:        slices.Collect(m.AllAccessKeys()),
+		Buckets:           slices.Collect(m.AllBuckets()),
+	}
+}
+
+// NewMapFromSnapshot is the inverse of Map.Snapshot.
+func NewMapFromSnapshot(snapshot *Delta) (*Map, error) {
+	m := NewMap()
+	m.Revision = snapshot.Revision - 1
+	return m.Apply(snapshot)
+}
+
+// DecodeSnapshot returns the Map of an encoded snapshot.
+func DecodeSnapshot(encoded []byte) (*Map, error) {
+	snapshot, err := DecodeDelta(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return NewMapFromSnapshot(snapshot)
+}

@@ -1,0 +1,152 @@
+package catalog
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"ringstore/internal/rpc"
+)
+
+//go:generate go tool msgp -file settings.go -io=false -tests=false
+//msgp:ignore SettingDescription
+
+// Settings holds the cluster-wide parameters. Describe documents each of them.
+type Settings struct {
+	NodeDownAfter      time.Duration
+	NodeOutAfter       time.Duration
+	RepairAfter        time.Duration
+	CheckpointInterval time.Duration
+	TombstoneRetention time.Duration
+	TrashRetention     time.Duration
+	PurgeGrace         time.Duration
+	LifecycleDay       time.Duration
+	OrphanAge          time.Duration
+
+	MoveLimit       int64
+	DeviceMoveLimit int64
+	MaxOutPercent   int64
+
+	TenantBreakerPercent  int64
+	TenantBreakerMinimum  int64
+	ClusterBreakerPercent int64
+	ClusterBreakerMinimum int64
+}
+
+// SettingDescription is one setting in the form that Settings.Set accepts.
+type SettingDescription struct {
+	Name    string `json:"name"`
+	Value   string `json:"value"`
+	Summary string `json:"summary"`
+}
+
+const (
+	day                = 24 * time.Hour
+	maxSettingDuration = 3650 * day
+	maxSettingCount    = 1 << 40
+)
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() Settings {
+	return Settings{
+		NodeDownAfter:         5 * time.Second,
+		NodeOutAfter:          30 * time.Minute,
+		RepairAfter:           5 * time.Minute,
+		CheckpointInterval:    30 * time.Second,
+		TombstoneRetention:    7 * day,
+		TrashRetention:        3 * day,
+		PurgeGrace:            3 * day,
+		LifecycleDay:          day,
+		OrphanAge:             day,
+		MoveLimit:             4096,
+		DeviceMoveLimit:       64,
+		MaxOutPercent:         20,
+		TenantBreakerPercent:  10,
+		TenantBreakerMinimum:  10_000,
+		ClusterBreakerPercent: 2,
+		ClusterBreakerMinimum: 100_000,
+	}
+}
+
+type settingField struct {
+	name, summary string
+	format        func() string
+	parse         func(text string) error
+}
+
+func bindSetting[T time.Duration | int64](name string, field *T, minimum, maximum T, summary, syntax string, parse func(string) (T, error)) settingField {
+	return settingField{name, summary, func() string { return fmt.Sprint(*field) }, func(text string) error {
+		value, err := parse(text)
+		if err != nil || value < minimum || value > maximum {
+			return rpc.Errorf(rpc.CodeInvalid, "setting %s=%q: expected %s from %v to %v", name, text, syntax, minimum, maximum)
+		}
+		*field = value
+		return nil
+	}}
+}
+
+func bindDuration(name string, field *time.Duration, minimum time.Duration, summary string) settingField {
+	return bindSetting(name, field, minimum, maxSettingDuration, summary, "a duration (such as 90s or 72h)", time.ParseDuration)
+}
+
+func bindCount(name string, field *int64, minimum, maximum int64, summary string) settingField {
+	return bindSetting(name, field, minimum, maximum, summary, "an integer", func(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) })
+}
+
+func (s *Settings) bindFields() []settingField {
+	return []settingField{
+		bindDuration("node-down-after", &s.NodeDownAfter, 2*time.Second, "time without a heartbeat after which a node is marked down"),
+		bindDuration("node-out-after", &s.NodeOutAfter, time.Millisecond, "time that a device stays down before its partitions move away"),
+		bindDuration("repair-after", &s.RepairAfter, 0, "time that a device stays down before its older objects are copied to handoffs"),
+		bindDuration("checkpoint-interval", &s.CheckpointInterval, time.Millisecond, "time between the checkpoints of a partition that changes"),
+		bindDuration("tombstone-retention", &s.TombstoneRetention, 0, "minimum age of a tombstone that is reclaimed"),
+		bindDuration("trash-retention", &s.TrashRetention, 0, "time that a removed blob stays in the trash"),
+		bindDuration("purge-grace", &s.PurgeGrace, 0, "time between a purge order and the first removal"),
+		bindDuration("lifecycle-day", &s.LifecycleDay, time.Millisecond, "length of a day in lifecycle rules"),
+		bindDuration("orphan-age", &s.OrphanAge, 0, "minimum age of an unreferenced blob that is collected"),
+		bindCount("move-limit", &s.MoveLimit, 1, maxSettingCount, "partitions that move at once in the cluster"),
+		bindCount("device-move-limit", &s.DeviceMoveLimit, 1, maxSettingCount, "partitions that move to one device at once"),
+		bindCount("max-out-percent", &s.MaxOutPercent, 0, 100, "share of devices that may be down for automatic move-out to continue"),
+		bindCount("tenant-breaker-percent", &s.TenantBreakerPercent, 0, 100, "share of a tenant's objects that expiry, purge and orphan collection may remove per hour"),
+		bindCount("tenant-breaker-minimum", &s.TenantBreakerMinimum, 0, maxSettingCount, "removals per hour that never trip a tenant's breaker"),
+		bindCount("cluster-breaker-percent", &s.ClusterBreakerPercent, 0, 100, "share of all objects that expiry, purge and orphan collection may remove per hour"),
+		bindCount("cluster-breaker-minimum", &s.ClusterBreakerMinimum, 0, maxSettingCount, "removals per hour that never trip the cluster's breaker"),
+	}
+}
+
+// Set parses value into the setting name. After an error, s is unchanged.
+func (s *Settings) Set(name, value string) error {
+	var names []string
+	for _, field := range s.bindFields() {
+		if field.name == name {
+			return field.parse(value)
+		}
+		names = append(names, field.name)
+	}
+	return rpc.Errorf(rpc.CodeInvalid, "unknown setting %q: expected one of %s", name, strings.Join(names, ", "))
+}
+
+// WithAssignments returns s with the assignments, each of the form NAME=VALUE, applied in order.
+func (s *Settings) WithAssignments(assignments []string) (Settings, error) {
+	updated := *s
+	for _, assignment := range assignments {
+		name, value, found := strings.Cut(assignment, "=")
+		if !found {
+			return *s, rpc.Errorf(rpc.CodeInvalid, "setting %q: expected NAME=VALUE", assignment)
+		}
+		if err := updated.Set(name, value); err != nil {
+			return *s, err
+		}
+	}
+	return updated, nil
+}
+
+// Describe returns every setting with its current value.
+func (s *Settings) Describe() []SettingDescription {
+	var descriptions []SettingDescription
+	for _, field := range s.bindFields() {
+		descriptions = append(descriptions, SettingDescription{field.name, field.format(), field.summary})
+	}
+	return descriptions
+}

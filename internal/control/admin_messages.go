@@ -1,0 +1,160 @@
+package control
+
+import (
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+)
+
+//go:generate go tool msgp -file admin_messages.go -io=false -tests=false
+//msgp:limit arrays:65536 maps:64
+
+// AdminChange holds exactly one administrative operation.
+type AdminChange struct {
+	ID RequestID
+	// Initialize fails with rpc.CodeConflict if the cluster is initialized. Its reply follows the
+	// creation of the rings for which the spec has enough nodes.
+	Initialize       *ClusterSpec      `msg:",omitempty"`
+	ChangeMembership *MembershipChange `msg:",omitempty"`
+	// ChangeSettings holds assignments of the form NAME=VALUE.
+	ChangeSettings []string `msg:",omitempty"`
+
+	CreateTenant    *TenantCreation    `msg:",omitempty"`
+	CreateAccessKey *catalog.AccessKey `msg:",omitempty"`
+	// RevokeAccessKey holds the ID of the key.
+	RevokeAccessKey string `msg:",omitempty"`
+
+	AbortMoves *MoveAbort `msg:",omitempty"`
+	// ResumeMoves lets the partitions that AbortMoves holds back move again.
+	ResumeMoves bool `msg:",omitempty"`
+
+	// PauseRemovals takes effect after all outstanding permits have returned or lapsed.
+	PauseRemovals  bool          `msg:",omitempty"`
+	ResumeRemovals bool          `msg:",omitempty"`
+	ResetBreaker   *BreakerReset `msg:",omitempty"`
+
+	OrderPurge *PurgeSelector `msg:",omitempty"`
+	// CancelPurge makes purging buckets active again. Objects already removed stay in the trash.
+	CancelPurge *PurgeSelector `msg:",omitempty"`
+
+	// StepClusterTime advances cluster time by at most this much, and never past reference time.
+	StepClusterTime time.Duration   `msg:",omitempty"`
+	OrderRebuild    *RebuildRequest `msg:",omitempty"`
+}
+
+// ClusterSpec describes a new cluster.
+type ClusterSpec struct {
+	Region         string
+	PartitionCount int
+	// Settings holds assignments of the form NAME=VALUE.
+	Settings []string
+	Nodes    []NodeSpec
+}
+
+// NodeSpec describes a new node.
+type NodeSpec struct {
+	// ID is the one in the node's certificate. 0 selects the highest ID so far plus one.
+	ID      ring.NodeID
+	Name    string
+	Zone    string
+	Address string
+	Devices []DeviceSpec
+}
+
+// DeviceSpec describes a new device. Device IDs are issued in the order of the specs.
+type DeviceSpec struct {
+	Name   string
+	Weight uint32
+}
+
+// DeviceSelector names one device of a node, or all of them if Device is empty.
+type DeviceSelector struct {
+	Node   string
+	Device string
+}
+
+// DeviceWeight gives the selected devices a weight.
+type DeviceWeight struct {
+	Selector DeviceSelector
+	Weight   uint32
+}
+
+// NodeAddress gives a node a new address.
+type NodeAddress struct {
+	Node    string
+	Address string
+}
+
+// MembershipChange is applied as a whole, in the order of its fields. To replace a node or a
+// device, remove it and add its successor in one change. The successor may have the same name.
+type MembershipChange struct {
+	Remove   []DeviceSelector
+	AddNodes []NodeSpec
+	// AddDevices adds devices to existing nodes.
+	AddDevices []DeviceWeight
+	// Reweight also cancels the removal of a device that it selects, unless the name was reused.
+	Reweight  []DeviceWeight
+	Readdress []NodeAddress
+}
+
+// Preview describes the moves that remain if a MembershipChange is applied.
+type Preview struct {
+	Policies []PolicyPreview `json:"policies"`
+	Devices  []DevicePreview `json:"devices"`
+}
+
+// PolicyPreview counts the changes to one ring.
+type PolicyPreview struct {
+	Policy string `json:"policy"`
+	// IsNew means that the change creates the ring.
+	IsNew                bool `json:"is_new"`
+	PartitionCount       int  `json:"partitions"`
+	MovingPartitionCount int  `json:"moving_partitions"`
+	MovingPositionCount  int  `json:"moving_positions"`
+}
+
+// DevicePreview counts the list positions of a device, over all rings, before and after a change.
+type DevicePreview struct {
+	Node        string `json:"node"`
+	Device      string `json:"device"`
+	CountBefore int    `json:"positions_before"`
+	CountAfter  int    `json:"positions_after"`
+}
+
+// TenantCreation adds a tenant with its first key.
+type TenantCreation struct {
+	Name string
+	// AccessKey comes from GenerateAccessKey. Its Tenant is ignored.
+	AccessKey catalog.AccessKey
+}
+
+// MoveAbort returns joint partitions to their old lists. They do not move again until ResumeMoves
+// or the next membership change. With IsAll, no partition does.
+type MoveAbort struct {
+	IsAll      bool
+	Partitions []ring.PartitionID
+}
+
+// BreakerReset closes the breaker of a tenant, or that of the cluster if Tenant is 0, and clears its count.
+type BreakerReset struct {
+	Tenant catalog.TenantID
+	// Allowance is a number of further removals that count against neither breaker. It lets an
+	// intended large purge finish.
+	Allowance int64
+}
+
+// PurgeSelector names exactly one bucket or one tenant.
+type PurgeSelector struct {
+	Bucket catalog.BucketID
+	Tenant catalog.TenantID
+}
+
+// RebuildRequest orders a partition to be rebuilt from a minority of its voters.
+type RebuildRequest struct {
+	Partition ring.PartitionID
+	// Epoch must be the current placement epoch.
+	Epoch ring.Epoch
+	// Reason is required. It is kept in the catalog.
+	Reason string
+}

@@ -1,0 +1,130 @@
+package control
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"ringstore/internal/catalog"
+)
+
+const (
+	catalogFileName    = "catalog.log"
+	catalogFileVersion = 1
+	frameHeaderSize    = 8
+	minRewriteSize     = 1 << 20
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// catalogFile persists a node's Map. It holds a version byte and then frames of the form
+// length(4) crc32c(4) body: a snapshot followed by consecutive deltas.
+type catalogFile struct {
+	directory string
+	// file is nil unless it is known to end with the frame of the published revision.
+	file *os.File
+	// appendBudget is the number of bytes that may be appended before the file is rewritten.
+	appendBudget int
+}
+
+func appendFrame(buffer, body []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(body)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(body, castagnoliTable))
+	return append(buffer, body...)
+}
+
+// load returns the Map of the intact frames. The controllers supply what a torn or corrupt tail held.
+func (f *catalogFile) load() (*catalog.Map, error) {
+	path := filepath.Join(f.directory, catalogFileName)
+	m := catalog.NewMap()
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
+		return m, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the catalog: %w", err)
+	}
+	if data[0] != catalogFileVersion {
+		return nil, fmt.Errorf("load path=%s: unsupported version=%d", path, data[0])
+	}
+	for data = data[1:]; len(data) > frameHeaderSize; {
+		end := frameHeaderSize + int(binary.LittleEndian.Uint32(data))
+		if end == frameHeaderSize || end > len(data) || crc32.Checksum(data[frameHeaderSize:end], castagnoliTable) != binary.LittleEndian.Uint32(data[4:]) {
+			break
+		}
+		if m.Revision == 0 {
+			m, err = catalog.DecodeSnapshot(data[frameHeaderSize:end])
+		} else {
+			m, _, err = applyEncodedDelta(m, data[frameHeaderSize:end])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("load path=%s: %w", path, err)
+		}
+		data = data[end:]
+	}
+	return m, nil
+}
+
+// save makes m durable. deltas lead from the previously saved Map to m, or are empty.
+func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
+	var frames []byte
+	for _, delta := range deltas {
+		frames = appendFrame(frames, delta)
+	}
+	var err error
+	if f.appendBudget -= len(frames); f.file == nil || len(frames) == 0 || f.appendBudget < 0 {
+		err = f.rewrite(m)
+	} else {
+		err = f.writeDurably(frames)
+	}
+	if err != nil {
+		f.close()
+		return fmt.Errorf("persist catalog revision=%d: %w", m.Revision, err)
+	}
+	return nil
+}
+
+func (f *catalogFile) writeDurably(data []byte) error {
+	if _, err := f.file.Write(data); err != nil {
+		return err
+	}
+	return f.file.Sync()
+}
+
+// rewrite syncs a temporary file, renames it, then syncs the directory.
+func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
+	f.close()
+	if err := os.MkdirAll(f.directory, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(f.directory, catalogFileName)
+	if f.file, err = os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
+		return err
+	}
+	data := appendFrame([]byte{catalogFileVersion}, m.Snapshot().Encode())
+	if err := f.writeDurably(data); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	f.appendBudget = max(minRewriteSize, len(data))
+	directory, err := os.Open(f.directory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+func (f *catalogFile) close() {
+	if f.file != nil {
+		// Every successful write was synced, so a failure to close loses nothing.
+		_ = f.file.Close()
+		f.file = nil
+	}
+}

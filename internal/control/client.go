@@ -1,0 +1,98 @@
+package control
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	defaultTimeout = 15 * time.Second
+	// queryAttemptTimeout bounds an attempt that the leader answers within one Raft commit.
+	queryAttemptTimeout = 2 * time.Second
+	// changeAttemptTimeout also covers the leader's wait for permits or for the nodes.
+	changeAttemptTimeout = 6 * time.Second
+	minRetryDelay        = 10 * time.Millisecond
+	maxRetryDelay        = 300 * time.Millisecond
+)
+
+// Client calls the controllers' leader, follows redirects and retries until its timeout. It is safe
+// for concurrent use and runs in the seeded simulation. If no leader answers in time, the error has
+// rpc.CodeUnavailable and a change may have taken effect.
+type Client struct {
+	runtime         sched.Runtime
+	transport       rpc.Transport
+	controllerCount uint32
+	timeout         time.Duration
+	// leaderID is the controller to ask first. Copies of the Client share it.
+	leaderID *atomic.Uint32
+}
+
+// NewClient returns a Client of the controllers with IDs 1 to controllerCount. Its timeout is 15 s.
+func NewClient(runtime sched.Runtime, transport rpc.Transport, controllerCount int) *Client {
+	client := &Client{runtime, transport, uint32(controllerCount), defaultTimeout, new(atomic.Uint32)}
+	client.leaderID.Store(1)
+	return client
+}
+
+// WithTimeout returns a Client whose calls give up after timeout.
+func (c *Client) WithTimeout(timeout time.Duration) *Client {
+	client := *c
+	client.timeout = timeout
+	return &client
+}
+
+func (c *Client) makeRequestID() (id RequestID) {
+	binary.LittleEndian.PutUint64(id[:], c.runtime.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], c.runtime.Uint64())
+	return id
+}
+
+func isRetryable(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeNotLeader || code == rpc.CodeUnreachable || code == rpc.CodeNoReply
+}
+
+// tryControllers makes one pass over the controllers, starting at the presumed leader. request must
+// be idempotent.
+func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration, deadline time.Time) (reply Reply, err error) {
+	for range c.controllerCount {
+		id := c.leaderID.Load()
+		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request, sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
+		if !isRetryable(err) {
+			break
+		}
+		nextID := parseRedirect(err)
+		if nextID == 0 || nextID == id || nextID > c.controllerCount {
+			nextID = id%c.controllerCount + 1
+		}
+		c.leaderID.CompareAndSwap(id, nextID)
+		if !c.runtime.Now().Before(deadline) {
+			break
+		}
+	}
+	return reply, err
+}
+
+func callLeader[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration) (Reply, error) {
+	deadline := c.runtime.Now().Add(c.timeout)
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		reply, err := tryControllers(c, method, request, attemptTimeout, deadline)
+		if !isRetryable(err) {
+			return reply, err
+		}
+		pause := sched.Jitter(c.runtime, delay)
+		if !c.runtime.Now().Add(pause).Before(deadline) {
+			return reply, wrapUnavailable(fmt.Errorf("%s within timeout=%v: %w", method.Name, c.timeout, err))
+		}
+		c.runtime.Sleep(pause)
+	}
+}
+
+func wrapUnavailable(err error) error {
+	return rpc.Errorf(rpc.CodeUnavailable, "no controller leader answered: %v", err)
+}

@@ -1,0 +1,187 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	// HeartbeatInterval is the time between the heartbeats of a node.
+	HeartbeatInterval = time.Second
+
+	minSyncInterval      = 20 * time.Millisecond
+	syncAttemptTimeout   = time.Second
+	peerFetchTimeout     = time.Second
+	snapshotChunkTimeout = 20 * time.Second
+	maxPollRetryDelay    = time.Second
+	// maxClockSampleDelay is the longest round trip whose reference time is used. A longer one may
+	// include a pause of this process.
+	maxClockSampleDelay = time.Second
+)
+
+type revisionRequest struct {
+	revision catalog.Revision
+	holder   rpc.Peer
+}
+
+// Sync returns once Current contains every change committed before the call. Concurrent calls share
+// a request, of which there are at most 50 a second. While no leader is reachable it fails at once,
+// with rpc.CodeUnavailable.
+func (f *Follower) Sync() error { return f.syncs.Run() }
+
+func (f *Follower) syncOnce() error {
+	if !f.isConnected.Load() {
+		return rpc.Errorf(rpc.CodeUnavailable, "sync the catalog: no controller leader is reachable")
+	}
+	err := f.poll(true, syncAttemptTimeout)
+	if rpc.GetCode(err) == rpc.CodeUnavailable {
+		f.isConnected.Store(false)
+	}
+	return err
+}
+
+// RequestRevision implements catalog.Source. A request is dropped while another one waits; its
+// sender repeats it with its next refused call.
+func (f *Follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
+	if revision > f.Current().Revision {
+		select {
+		case f.revisionRequests <- revisionRequest{revision, holder}:
+		default:
+		}
+	}
+}
+
+// RegisterHandlers lets other processes fetch recent deltas from this node, so that a revision
+// spreads while the controllers are down.
+func (f *Follower) RegisterHandlers(mux *rpc.Mux) {
+	fetchPeerDeltasMethod.HandleAsync(mux, func(caller rpc.Peer, request *PollRequest, respond func(*PollReply, error)) {
+		revision := f.Current().Revision
+		respond(&PollReply{Revision: revision, Deltas: f.history.ListDeltas(request.Revision, revision, caller.Role)}, nil)
+	})
+}
+
+func (f *Follower) serveRevisionRequests() {
+	for {
+		select {
+		case <-f.lifetime.Done():
+			return
+		case request := <-f.revisionRequests:
+			if err := f.fetchRevision(request); err != nil {
+				f.config.Logger.Debug("could not fetch a catalog revision", "revision", request.revision, "error", err)
+				sleep(f.lifetime, minSyncInterval)
+			}
+		}
+	}
+}
+
+func (f *Follower) fetchRevision(request revisionRequest) error {
+	if revision := f.Current().Revision; revision < request.revision && request.holder.Role == rpc.RoleNode {
+		reply, err := fetchPeerDeltasMethod.Call(sched.System{}, f.client.transport, request.holder, &PollRequest{Revision: revision}, time.Now().Add(peerFetchTimeout))
+		if err == nil {
+			if err := f.applyDeltas(reply); err != nil {
+				return err
+			}
+		}
+	}
+	if f.Current().Revision >= request.revision {
+		return nil
+	}
+	return f.Sync()
+}
+
+func (f *Follower) followLeader() {
+	delay, isFailing := minRetryDelay, false
+	for f.lifetime.Err() == nil {
+		// After a failure the poll asks for an immediate reply, so that Sync works again without delay.
+		isReconnecting, timeout := !f.isConnected.Load(), MaxPollWait+time.Second
+		if isReconnecting {
+			timeout = queryAttemptTimeout
+		}
+		err := f.poll(isReconnecting, timeout)
+		f.isConnected.Store(err == nil)
+		switch {
+		case err == nil && isFailing:
+			f.config.Logger.Info("following the controllers again", "revision", f.Current().Revision)
+		case err != nil && !isFailing && f.lifetime.Err() == nil:
+			f.config.Logger.Warn("cannot follow the controllers; using the cached catalog", "revision", f.Current().Revision, "error", err)
+		}
+		if isFailing = err != nil; isFailing {
+			sleep(f.lifetime, sched.Jitter(sched.System{}, delay))
+			delay = min(delay+delay/4, maxPollRetryDelay)
+		} else {
+			delay = minRetryDelay
+		}
+	}
+}
+
+// poll makes one request to the leader and catches up with the revision of its reply.
+func (f *Follower) poll(isLinearizable bool, attemptTimeout time.Duration) error {
+	for {
+		m, sentAt := f.Current(), time.Now()
+		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))
+		reply, err := tryControllers(f.client, PollMethod, &PollRequest{m.Revision, m.ClusterID, isLinearizable}, attemptTimeout, deadline)
+		if isRetryable(err) {
+			return wrapUnavailable(err)
+		}
+		if err != nil {
+			return err
+		}
+		isClockSet := f.updateClock(reply, sentAt)
+		if err := f.applyDeltas(reply); err != nil {
+			return err
+		}
+		if f.Current().Revision < reply.Revision {
+			if err := f.fetchSnapshot(); err != nil {
+				return err
+			}
+		}
+		if f.Current().Revision >= reply.Revision && (isClockSet || f.isConnected.Load()) {
+			return nil
+		}
+	}
+}
+
+// updateClock reports whether the reply was prompt enough to set the reference time.
+func (f *Follower) updateClock(reply *PollReply, sentAt time.Time) bool {
+	now := time.Now()
+	isPrompt := now.Sub(sentAt)-reply.WaitDuration <= maxClockSampleDelay
+	for {
+		previous := f.clock.Load()
+		sample := *previous
+		if clusterTime := time.UnixMilli(reply.ClusterTime); clusterTime.After(sample.clusterTime) {
+			sample.clusterTime = clusterTime
+		}
+		if isPrompt {
+			sample.referenceTime, sample.receivedAt = time.UnixMilli(reply.ReferenceTime), now
+		}
+		if f.clock.CompareAndSwap(previous, &sample) {
+			return isPrompt
+		}
+	}
+}
+
+// fetchSnapshot publishes a recent snapshot, which may be a few revisions behind the leader.
+func (f *Follower) fetchSnapshot() error {
+	var encoded []byte
+	for reply := new(SnapshotReply); !reply.IsLast; encoded = append(encoded, reply.Data...) {
+		var err error
+		reply, err = tryControllers(f.client, FetchSnapshotMethod, &SnapshotRequest{reply.Revision, len(encoded)}, snapshotChunkTimeout, time.Now().Add(snapshotChunkTimeout))
+		if err != nil {
+			return wrapUnavailable(fmt.Errorf("fetch a snapshot at offset=%d: %w", len(encoded), err))
+		}
+	}
+	m, err := catalog.DecodeSnapshot(encoded)
+	if err != nil {
+		return err
+	}
+	f.publishMutex.Lock()
+	defer f.publishMutex.Unlock()
+	if m.Revision <= f.Current().Revision {
+		return nil
+	}
+	return f.publishLocked(m, nil)
+}

@@ -1,0 +1,70 @@
+package control
+
+import (
+	"slices"
+	"sync"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/rpc"
+)
+
+const (
+	maxHistoryLength = 1024
+	maxHistorySize   = 1 << 20
+)
+
+// MayReadAccessKeys reports whether a process with role receives the access keys.
+func MayReadAccessKeys(role rpc.Role) bool {
+	return role&(rpc.RoleNode|rpc.RoleGateway|rpc.RoleAdmin) != 0
+}
+
+// History holds the latest consecutive deltas, encoded. The zero value is empty, and it is safe for
+// concurrent use.
+type History struct {
+	mutex sync.Mutex
+	// entries[i] leads from revision base+i to base+i+1.
+	base    catalog.Revision
+	entries []historyEntry
+	size    int
+}
+
+type historyEntry struct{ complete, withoutAccessKeys []byte }
+
+// Append adds delta, whose encoding is encoded. After a gap in revisions it forgets all older deltas.
+func (h *History) Append(delta *catalog.Delta, encoded []byte) {
+	entry := historyEntry{encoded, encoded}
+	if len(delta.AccessKeys) > 0 {
+		entry.withoutAccessKeys = delta.WithoutAccessKeys().Encode()
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if delta.Revision != h.base+catalog.Revision(len(h.entries))+1 {
+		h.base, h.entries, h.size = delta.Revision-1, nil, 0
+	}
+	h.entries = append(h.entries, entry)
+	h.size += len(encoded)
+	for len(h.entries) > maxHistoryLength || h.size > maxHistorySize {
+		h.size -= len(h.entries[0].complete)
+		h.entries = slices.Delete(h.entries, 0, 1)
+		h.base++
+	}
+}
+
+// ListDeltas returns the deltas from revision after up to revision through, as role may see them.
+// It returns nil unless it has all of them.
+func (h *History) ListDeltas(after, through catalog.Revision, role rpc.Role) [][]byte {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if after >= through || after < h.base || through > h.base+catalog.Revision(len(h.entries)) {
+		return nil
+	}
+	deltas := make([][]byte, 0, through-after)
+	for _, entry := range h.entries[after-h.base : through-h.base] {
+		if MayReadAccessKeys(role) {
+			deltas = append(deltas, entry.complete)
+		} else {
+			deltas = append(deltas, entry.withoutAccessKeys)
+		}
+	}
+	return deltas
+}

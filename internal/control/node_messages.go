@@ -1,0 +1,135 @@
+package control
+
+import (
+	"cmp"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+)
+
+//go:generate go tool msgp -file node_messages.go -io=false -tests=false
+//msgp:limit arrays:1048576 maps:64
+//msgp:vartuple Position DevicePosition DeviceHeartbeat Heartbeat PartitionEpoch BucketObjectCount
+
+// Position is how far a device's log is durable. It is zero for an empty disk.
+type Position struct {
+	Incarnation catalog.Incarnation
+	Sequence    uint64
+}
+
+// Compare orders positions by incarnation, then by sequence.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Sequence, other.Sequence))
+}
+
+// DevicePosition is the Position of one device.
+type DevicePosition struct {
+	Device   ring.DeviceID
+	Position Position
+}
+
+// StartRequest reports what a node found on its disks.
+type StartRequest struct {
+	ID      RequestID
+	Devices []DevicePosition
+}
+
+// StartedDevice is the controller's answer for one device.
+type StartedDevice struct {
+	Incarnation catalog.Incarnation
+	// HasLostData means that the disk is old or empty. Device.LostIncarnation is then Incarnation.
+	HasLostData bool
+	// IsFirst means that no incarnation of the device was ever confirmed, so it has never voted.
+	IsFirst bool
+}
+
+// StartReply answers a StartRequest.
+type StartReply struct {
+	// Revision contains the new incarnations.
+	Revision catalog.Revision
+	// Devices is in the order of the request.
+	Devices []StartedDevice
+}
+
+// ConfirmRequest reports the positions of devices that have persisted their new incarnations.
+type ConfirmRequest struct{ Devices []DevicePosition }
+
+// DeviceHeartbeat is the state of one device.
+type DeviceHeartbeat struct {
+	Device ring.DeviceID
+	// Position must be durable: a disk that later starts below it is treated as old.
+	Position      Position
+	UsedBytes     int64
+	CapacityBytes int64
+	IsOffline     bool
+}
+
+// Statistics holds a node's gauges. Status sums them over the nodes that are up.
+type Statistics struct {
+	RecoveringPartitionCount int64 `json:"recovering_partitions"`
+	DegradedObjectCount      int64 `json:"degraded_objects"`
+	LostObjectCount          int64 `json:"lost_objects"`
+}
+
+// Add adds every gauge of other to s.
+func (s *Statistics) Add(other Statistics) {
+	s.RecoveringPartitionCount += other.RecoveringPartitionCount
+	s.DegradedObjectCount += other.DegradedObjectCount
+	s.LostObjectCount += other.LostObjectCount
+}
+
+// Heartbeat is sent by every node once a second.
+type Heartbeat struct {
+	// Revision is the one that the node has persisted. The Follower sets it.
+	Revision   catalog.Revision
+	Devices    []DeviceHeartbeat
+	Statistics Statistics
+}
+
+// PartitionEpoch names one placement of a partition.
+type PartitionEpoch struct {
+	Partition ring.PartitionID
+	Epoch     ring.Epoch
+}
+
+// Report holds facts that a node has established; any of its fields may be set. An entry that is
+// stale, or that names a partition of which the node is not a primary, is ignored: the node reports
+// again for as long as its Map shows that the entry is needed.
+type Report struct {
+	ID RequestID
+	// FinishedMoves names joint placements whose new list is complete. The next batched ring epoch
+	// commits them.
+	FinishedMoves []PartitionEpoch `msg:",omitempty"`
+	// FinishedRebuilds names the placements of rebuild orders that have been carried out.
+	FinishedRebuilds []PartitionEpoch `msg:",omitempty"`
+	Drained          []DrainReport    `msg:",omitempty"`
+	Purged           []PurgeReport    `msg:",omitempty"`
+	ObjectCounts     *ObjectCounts    `msg:",omitempty"`
+	// RefusedRemovalCount is the number of removal requests that the node has refused since its last
+	// report, without those for which the controller refused the permit.
+	RefusedRemovalCount uint32 `msg:",omitempty"`
+}
+
+// DrainReport states that a device of the node holds nothing that the cluster needs at a ring epoch.
+type DrainReport struct {
+	Device ring.DeviceID
+	Epoch  ring.Epoch
+}
+
+// PurgeReport states that partitions hold no object of a purging bucket.
+type PurgeReport struct {
+	Bucket catalog.BucketID
+	// Revision is that of the bucket's entry, which identifies the purge order.
+	Revision   catalog.Revision
+	Partitions []PartitionEpoch
+}
+
+// ObjectCounts replaces the node's earlier counts, from which the breakers' limits follow. A node
+// counts the objects of the partitions in which it has position 0.
+type ObjectCounts struct{ Buckets []BucketObjectCount }
+
+// BucketObjectCount is the number of objects of one bucket on one node.
+type BucketObjectCount struct {
+	Bucket catalog.BucketID
+	Count  uint64
+}

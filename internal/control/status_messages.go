@@ -1,0 +1,69 @@
+package control
+
+import (
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+)
+
+//go:generate go tool msgp -file status_messages.go -io=false -tests=false
+//msgp:limit arrays:1048576 maps:64
+
+// Status is the leader's view of the cluster. Revision is 0 before initialization.
+type Status struct {
+	ClusterID string           `json:"cluster_id"`
+	LeaderID  uint32           `json:"leader_id"`
+	Revision  catalog.Revision `json:"revision"`
+	Epoch     ring.Epoch       `json:"ring_epoch"`
+	// ClusterTime and ReferenceTime are in Unix milliseconds.
+	ClusterTime   int64 `json:"cluster_time_ms"`
+	ReferenceTime int64 `json:"reference_time_ms"`
+
+	UpNodeCount int `json:"nodes_up"`
+	// DownNodeCount omits removed nodes that are on no list.
+	DownNodeCount int `json:"nodes_down"`
+	// MovingPartitionCount counts the joint partitions and those that wait to move.
+	MovingPartitionCount int `json:"moving_partitions"`
+	JointPartitionCount  int `json:"joint_partitions"`
+	// HasHeldMoves means that an abort holds moves back.
+	HasHeldMoves bool `json:"moves_held"`
+
+	AreRemovalsPaused       bool               `json:"removals_paused"`
+	RefusedRemovalCount     uint64             `json:"refused_removals"`
+	IsClusterBreakerTripped bool               `json:"cluster_breaker_tripped"`
+	TrippedTenants          []catalog.TenantID `json:"tripped_tenants"`
+
+	Statistics Statistics   `json:"statistics"`
+	Nodes      []NodeStatus `json:"nodes"`
+}
+
+// NodeStatus is the state of one node.
+type NodeStatus struct {
+	ID      ring.NodeID `json:"id"`
+	Name    string      `json:"name"`
+	Zone    string      `json:"zone"`
+	Address string      `json:"address"`
+	IsDown  bool        `json:"down"`
+	// HasHeartbeat means that this leader has had a heartbeat since the node last started. Without
+	// one, Statistics and the usage of the devices are unknown and zero.
+	HasHeartbeat      bool             `json:"has_heartbeat"`
+	Revision          catalog.Revision `json:"revision"`
+	IsSafeToSwitchOff bool             `json:"safe_to_switch_off"`
+	Statistics        Statistics       `json:"statistics"`
+	Devices           []DeviceStatus   `json:"devices"`
+}
+
+// DeviceStatus is the state of one device.
+type DeviceStatus struct {
+	ID          ring.DeviceID       `json:"id"`
+	Name        string              `json:"name"`
+	Weight      uint32              `json:"weight"`
+	Incarnation catalog.Incarnation `json:"incarnation"`
+	IsOffline   bool                `json:"offline"`
+	IsOut       bool                `json:"out"`
+	IsRemoved   bool                `json:"removed"`
+	IsDrained   bool                `json:"drained"`
+	// PartitionCount is the number of placements that list the device.
+	PartitionCount int   `json:"partitions"`
+	UsedBytes      int64 `json:"used_bytes"`
+	CapacityBytes  int64 `json:"capacity_bytes"`
+}
