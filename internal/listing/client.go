@@ -1,0 +1,180 @@
+package listing
+
+import (
+	"fmt"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+// maxFanOut is the limit of shards that one request asks at a time.
+const maxFanOut = 64
+
+// VersionLister reads the versions of one key from its record. object.Service implements it.
+type VersionLister interface {
+	ListVersions(target object.Target, marker object.VersionID, maxCount int) (object.VersionList, error)
+}
+
+// Client reads the index. It is safe for concurrent use.
+//
+// Its methods pass on the errors of the Authorizer and of the VersionLister. rpc.CodeNotFound means
+// that the bucket has been deleted or purged, and any other failure is worth a retry.
+type Client struct {
+	caller
+	versions VersionLister
+	shardMapCache
+}
+
+// NewClient returns a Client.
+func NewClient(environment catalog.Environment, router register.Router, versions VersionLister) *Client {
+	return &Client{caller: caller{environment, router}, versions: versions}
+}
+
+// traversal is the progress of one request through the shards of a bucket.
+type traversal struct {
+	*Client
+	bucket   catalog.BucketID
+	deadline time.Time
+	// missCount counts the boundaries that the cache lacked.
+	missCount int
+}
+
+func (c *Client) startTraversal(bucket catalog.BucketID) *traversal {
+	return &traversal{Client: c, bucket: bucket, deadline: c.makeDeadline(callTimeout)}
+}
+
+// findShards returns at most count known shards that intersect [from, end). The Name of the first is from.
+func (t *traversal) findShards(from, end string, count int) []boundary {
+	known := t.getShardMap(t.bucket)
+	known = known[known.findIndex(from):]
+	shards := []boundary{{from, known[0].Shard}}
+	for _, next := range known[1:min(count, len(known))] {
+		if next.Name < end {
+			shards = append(shards, next)
+		}
+	}
+	return shards
+}
+
+// learnBoundary caches the successor that a shard has named. One miss is a recent split, and a
+// second suggests a cache that is far behind.
+func (t *traversal) learnBoundary(next boundary) {
+	if !t.getShardMap(t.bucket).lacks(next) {
+		return
+	}
+	t.addBoundaries(t.bucket, next)
+	if t.missCount++; t.missCount != 2 {
+		return
+	}
+	// The map only saves requests: without it, the chain of successors reaches every shard.
+	if boundaries, err := t.fetchBoundaries(t.bucket, sched.Earliest(t.deadline, t.makeDeadline(attemptTimeout))); err == nil {
+		t.addBoundaries(t.bucket, boundaries...)
+	}
+}
+
+// scanItems returns the first limit items of v, from the name from on. While the shards return too
+// few, it asks more of them at a time, for a share of the items each.
+func (t *traversal) scanItems(query Query, v view, from string, limit int) ([]item, error) {
+	var items []item
+	end := query.Prefix + endOfNames
+	for fanOut := 1; len(items) < limit && from < end; {
+		shards := t.findShards(from, end, fanOut)
+		replies, errs := make([]*scanReply, len(shards)), make([]error, len(shards))
+		sched.ForEach(t.Runtime, len(shards), len(shards), func(index int) {
+			share := limit - len(items)
+			if index > 0 {
+				share = share/len(shards) + 1
+			}
+			replies[index], errs[index] = t.scanShard(query, v, shards[index], share)
+		})
+		if errs[0] != nil {
+			return nil, errs[0]
+		}
+		previousCount := len(items)
+		for index, reply := range replies {
+			if errs[index] != nil || shards[index].Name > from {
+				break
+			}
+			t.learnBoundary(reply.Next)
+			items, from = appendItems(items, reply.Items), max(from, reply.Resume)
+		}
+		if (len(items)-previousCount)*4 < limit {
+			fanOut = min(fanOut*8, maxFanOut)
+		}
+	}
+	return items[:min(limit, len(items))], nil
+}
+
+// appendItems omits a common prefix that an earlier shard has returned too.
+func appendItems(items, following []item) []item {
+	if len(items) == 0 {
+		return following[:len(following):len(following)]
+	}
+	if len(following) > 0 && following[0].Name == items[len(items)-1].Name {
+		following = following[1:]
+	}
+	return append(items, following...)
+}
+
+func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*scanReply, error) {
+	return callShard(t.caller, scanMethod, shardKey{t.bucket, start.Shard}, t.deadline, func(m *catalog.Map, address shardAddress) (request *scanRequest, err error) {
+		request = &scanRequest{Address: address, View: v, Prefix: query.Prefix, Delimiter: query.Delimiter, From: start.Name, Limit: min(limit, maxListLength)}
+		if query.Authorizer != nil {
+			request.Access, err = query.Authorizer.Authorize(m)
+		}
+		return request, err
+	})
+}
+
+// GetUsage returns the sum of the counts of the shards of bucket. It lags as a listing does.
+func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
+	var total Usage
+	t := c.startTraversal(bucket)
+	for from := ""; from < endOfNames; {
+		shards := t.findShards(from, endOfNames, maxFanOut)
+		replies, errs := make([]*usageReply, len(shards)), make([]error, len(shards))
+		sched.ForEach(c.Runtime, len(shards), len(shards), func(index int) {
+			replies[index], errs[index] = c.fetchUsage(shardKey{bucket, shards[index].Shard}, t.deadline)
+		})
+		for index, reply := range replies {
+			if errs[index] != nil {
+				return Usage{}, fmt.Errorf("get usage of bucket_id=%d: %w", bucket, errs[index])
+			}
+			t.learnBoundary(reply.Next)
+			// A reply counts only if its range starts where the counted ranges end.
+			if shards[index].Name == from && (from == "" || !t.getShardMap(bucket).lacks(boundary{Name: from})) {
+				total.ObjectCount += reply.Usage.ObjectCount
+				total.ByteCount += reply.Usage.ByteCount
+				from = reply.Next.Name
+			}
+		}
+	}
+	return total, nil
+}
+
+func (c caller) fetchUsage(shard shardKey, deadline time.Time) (*usageReply, error) {
+	return callShard(c, usageMethod, shard, deadline, func(_ *catalog.Map, address shardAddress) (*shardRequest, error) {
+		return &shardRequest{address}, nil
+	})
+}
+
+// ClearFinishedBuckets turns the index records of deleted and purged buckets in a hot partition into
+// tombstones, which ordinary reclaim then frees. It is idempotent, and only nodes and daemons may call it.
+func (c *Client) ClearFinishedBuckets(partition ring.PartitionID) error {
+	_, err := callPartition(c.caller, clearMethod, partition, c.makeDeadline(callTimeout), func(_ *catalog.Map, route catalog.Route) (*clearRequest, error) {
+		return &clearRequest{route}, nil
+	})
+	if err != nil {
+		return fmt.Errorf("clear index of finished buckets in partition=%v: %w", partition, err)
+	}
+	return nil
+}
+
+func wrapCorruption(name string, err error) error {
+	return rpc.Errorf(rpc.CodeCorrupt, "name=%q: %v", name, err)
+}
