@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file command.go -io=false -tests=false -unexported
 //msgp:vartuple command result selector pagedVersion putCommand deleteCommand editCommand repageCommand
-//msgp:vartuple removeCommand uploadCommand
+//msgp:vartuple removeCommand uploadCommand restoreCommand
 //msgp:replace VersionID with:string
 //msgp:limit arrays:4096 maps:16
 
@@ -29,10 +29,8 @@ type command struct {
 	Repage       *repageCommand
 
 	// Only a node may issue the operations below.
-	Expire       *removeCommand
-	Purge        *removeCommand
-	ExpireUpload *uploadCommand
-	ClearPart    *uploadCommand
+	Remove      *removeCommand
+	RepageTrash *repageCommand
 }
 
 // selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -58,6 +56,14 @@ type pagedVersion struct {
 type putCommand struct {
 	Version    descriptor
 	Conditions WriteConditions
+	// Restore is set if Version is a copy of a trashed version. Only a node may set it.
+	Restore *restoreCommand
+}
+
+// restoreCommand names the trashed version that a putCommand takes out of the trash.
+type restoreCommand struct {
+	Selector        selector
+	SupersedesNewer bool
 }
 
 type deleteCommand struct {
@@ -75,9 +81,13 @@ type editCommand struct {
 	BypassGovernance bool
 }
 
-// removeCommand names an exact version: Selector.IsNull is false also for a null version.
+// removeCommand executes a Removal.
 type removeCommand struct {
+	Kind RemovalKind
+	// Selector names an exact version: IsNull is false also for a null version.
 	Selector selector
+	Upload   catalog.UploadID
+	Permit   Permit
 }
 
 type uploadCommand struct {

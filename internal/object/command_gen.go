@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -33,16 +33,9 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Put == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Put.Version.MarshalMsg(o)
+		o, err = z.Put.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Put", "Version")
-			return
-		}
-		o, err = z.Put.Conditions.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Put", "Conditions")
+			err = msgp.WrapError(err, "Put")
 			return
 		}
 	}
@@ -102,43 +95,21 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Expire == nil {
+	if z.Remove == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Expire.MarshalMsg(o)
+		o, err = z.Remove.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Expire")
+			err = msgp.WrapError(err, "Remove")
 			return
 		}
 	}
-	if z.Purge == nil {
+	if z.RepageTrash == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Purge.MarshalMsg(o)
+		o, err = z.RepageTrash.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Purge")
-			return
-		}
-	}
-	if z.ExpireUpload == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 1
-		o = append(o, 0x91)
-		o, err = z.ExpireUpload.ID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ExpireUpload", "ID")
-			return
-		}
-	}
-	if z.ClearPart == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 1
-		o = append(o, 0x91)
-		o, err = z.ClearPart.ID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ClearPart", "ID")
+			err = msgp.WrapError(err, "RepageTrash")
 			return
 		}
 	}
@@ -199,36 +170,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Put == nil {
 				z.Put = new(putCommand)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Put.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Put")
 				return
-			}
-			for zb0002 > 0 {
-				bts, err = z.Put.Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Put", "Version")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				bts, err = z.Put.Conditions.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Put", "Conditions")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -301,22 +246,22 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.AbortUpload == nil {
 				z.AbortUpload = new(uploadCommand)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AbortUpload")
 				return
 			}
-			for zb0003 > 0 {
+			for zb0002 > 0 {
 				bts, err = z.AbortUpload.ID.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortUpload", "ID")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -371,14 +316,14 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Expire = nil
+			z.Remove = nil
 		} else {
-			if z.Expire == nil {
-				z.Expire = new(removeCommand)
+			if z.Remove == nil {
+				z.Remove = new(removeCommand)
 			}
-			bts, err = z.Expire.UnmarshalMsg(bts)
+			bts, err = z.Remove.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Expire")
+				err = msgp.WrapError(err, "Remove")
 				return
 			}
 		}
@@ -390,89 +335,15 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Purge = nil
+			z.RepageTrash = nil
 		} else {
-			if z.Purge == nil {
-				z.Purge = new(removeCommand)
+			if z.RepageTrash == nil {
+				z.RepageTrash = new(repageCommand)
 			}
-			bts, err = z.Purge.UnmarshalMsg(bts)
+			bts, err = z.RepageTrash.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Purge")
+				err = msgp.WrapError(err, "RepageTrash")
 				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.ExpireUpload = nil
-		} else {
-			if z.ExpireUpload == nil {
-				z.ExpireUpload = new(uploadCommand)
-			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ExpireUpload")
-				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.ExpireUpload.ID.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ExpireUpload", "ID")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.ClearPart = nil
-		} else {
-			if z.ClearPart == nil {
-				z.ClearPart = new(uploadCommand)
-			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ClearPart")
-				return
-			}
-			for zb0005 > 0 {
-				bts, err = z.ClearPart.ID.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ClearPart", "ID")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -501,7 +372,7 @@ func (z *command) Msgsize() (s int) {
 	if z.Put == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Put.Version.Msgsize() + z.Put.Conditions.Msgsize()
+		s += z.Put.Msgsize()
 	}
 	if z.Delete == nil {
 		s += msgp.NilSize
@@ -533,25 +404,15 @@ func (z *command) Msgsize() (s int) {
 	} else {
 		s += z.Repage.Msgsize()
 	}
-	if z.Expire == nil {
+	if z.Remove == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Expire.Msgsize()
+		s += z.Remove.Msgsize()
 	}
-	if z.Purge == nil {
+	if z.RepageTrash == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Purge.Msgsize()
-	}
-	if z.ExpireUpload == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + z.ExpireUpload.ID.Msgsize()
-	}
-	if z.ClearPart == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + z.ClearPart.ID.Msgsize()
+		s += z.RepageTrash.Msgsize()
 	}
 	return
 }
@@ -909,8 +770,8 @@ func (z *pagedVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -920,6 +781,15 @@ func (z *putCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Conditions")
 		return
+	}
+	if z.Restore == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Restore.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restore")
+			return
+		}
 	}
 	return
 }
@@ -949,6 +819,25 @@ func (z *putCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Restore = nil
+		} else {
+			if z.Restore == nil {
+				z.Restore = new(restoreCommand)
+			}
+			bts, err = z.Restore.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restore")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -964,19 +853,39 @@ func (z *putCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putCommand) Msgsize() (s int) {
 	s = 1 + z.Version.Msgsize() + z.Conditions.Msgsize()
+	if z.Restore == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Restore.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *removeCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Kind.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Kind")
+		return
+	}
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Selector.IsNull)
 	o = msgp.AppendInt64(o, z.Selector.Timestamp)
 	o = msgp.AppendUint32(o, z.Selector.Nonce)
+	o, err = z.Upload.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Upload")
+		return
+	}
+	o, err = z.Permit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Permit")
+		return
+	}
 	return
 }
 
@@ -989,6 +898,14 @@ func (z *removeCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		bts, err = z.Kind.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -1031,6 +948,22 @@ func (z *removeCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Upload.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Permit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Permit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1045,7 +978,7 @@ func (z *removeCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *removeCommand) Msgsize() (s int) {
-	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + z.Kind.Msgsize() + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Upload.Msgsize() + z.Permit.Msgsize()
 	return
 }
 
@@ -1224,6 +1157,97 @@ func (z *repageCommand) Msgsize() (s int) {
 	for za0003 := range z.Promoted {
 		s += z.Promoted[za0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *restoreCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Selector.IsNull)
+	o = msgp.AppendInt64(o, z.Selector.Timestamp)
+	o = msgp.AppendUint32(o, z.Selector.Nonce)
+	o = msgp.AppendBool(o, z.SupersedesNewer)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *restoreCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selector")
+			return
+		}
+		for zb0002 > 0 {
+			z.Selector.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selector", "IsNull")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Selector.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selector", "Timestamp")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Selector.Nonce, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selector", "Nonce")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SupersedesNewer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupersedesNewer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *restoreCommand) Msgsize() (s int) {
+	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
@@ -34,6 +35,14 @@ func parseVersionID(id VersionID) (selector, error) {
 
 // makeSelector returns the selector that matches only d.
 func (d *descriptor) makeSelector() selector { return selector{Timestamp: d.Timestamp, Nonce: d.Nonce} }
+
+// isSmall reports whether the bytes are one blob that a probe may return and the cache may hold.
+func (d *descriptor) isSmall() bool {
+	return d.PartCount == 0 && 0 < d.Size && d.Size <= maxSmallBlobSize
+}
+
+// getClientTimestamp returns the Timestamp of the client write that d is, or was restored from.
+func (d *descriptor) getClientTimestamp() int64 { return cmp.Or(d.OriginalTimestamp, d.Timestamp) }
 
 // checkReadable returns S3's error if version, which s selected, is nil or a delete marker.
 func checkReadable(version *descriptor, s selector) error {

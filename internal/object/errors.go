@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 )
 
@@ -93,6 +94,17 @@ func GetCode(err error) Code {
 
 func newError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// convertCommitError converts an error of register.Records.Commit.
+func convertCommitError(err error) error {
+	if errors.Is(err, register.ErrBlobFenced) {
+		return &Error{Code: CodeSlowDown, Message: err.Error()}
+	}
+	if code := rpc.GetCode(err); code == rpc.CodeUnavailable || code == rpc.CodeNoReply || code == rpc.CodeInternal {
+		return convertError(err, CodeServiceUnavailable)
+	}
+	return convertError(err, CodeSlowDown)
 }
 
 // convertError turns a failure of a lower layer into an *Error, which has transientCode unless the

@@ -24,6 +24,10 @@ type objectValue struct {
 	Pages         []pageRef
 	// Uploads is ordered by ascending timestamp.
 	Uploads []openUpload
+	// Trash and TrashPages hold, in no order, the versions that expiry and purge removed. The record
+	// still references their blobs. The ends of a trash page are TrashedAt values.
+	Trash      []descriptor
+	TrashPages []pageRef
 }
 
 // descriptor is one version or delete marker.
@@ -46,6 +50,11 @@ type descriptor struct {
 	// Upload is the multipart upload that created the version, or nil.
 	Upload     *catalog.UploadID
 	Attributes Attributes
+	// OriginalTimestamp is the Timestamp at which a client wrote a version that was later restored, or 0.
+	OriginalTimestamp int64
+	// TrashedAt, in Unix milliseconds of cluster time, and TrashedBy are set only in the trash.
+	TrashedAt int64
+	TrashedBy RemovalKind
 }
 
 // pageRef names a page and the timestamps at its ends.
@@ -56,7 +65,7 @@ type pageRef struct {
 	VersionCount int
 }
 
-// page is an immutable blob with consecutive noncurrent versions, newest first.
+// page is an immutable blob with consecutive noncurrent versions, newest first, or with trashed versions.
 type page struct {
 	Versions []descriptor
 }

@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendUint32(o, z.Nonce)
 	o = msgp.AppendBool(o, z.IsNull)
@@ -49,6 +49,13 @@ func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Attributes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attributes")
+		return
+	}
+	o = msgp.AppendInt64(o, z.OriginalTimestamp)
+	o = msgp.AppendInt64(o, z.TrashedAt)
+	o, err = z.TrashedBy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TrashedBy")
 		return
 	}
 	return
@@ -170,6 +177,30 @@ func (z *descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OriginalTimestamp, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OriginalTimestamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TrashedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TrashedBy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashedBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -190,7 +221,7 @@ func (z *descriptor) Msgsize() (s int) {
 	} else {
 		s += z.Upload.Msgsize()
 	}
-	s += z.Attributes.Msgsize()
+	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize()
 	return
 }
 
@@ -268,8 +299,8 @@ func (z *manifest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *objectValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.LastTimestamp)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
@@ -292,6 +323,22 @@ func (z *objectValue) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Uploads[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Uploads", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trash)))
+	for za0004 := range z.Trash {
+		o, err = z.Trash[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trash", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TrashPages)))
+	for za0005 := range z.TrashPages {
+		o, err = z.TrashPages[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashPages", za0005)
 			return
 		}
 	}
@@ -390,6 +437,56 @@ func (z *objectValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trash")
+			return
+		}
+		if zb0005 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Trash) >= int(zb0005) {
+			z.Trash = (z.Trash)[:zb0005]
+		} else {
+			z.Trash = make([]descriptor, zb0005)
+		}
+		for za0004 := range z.Trash {
+			bts, err = z.Trash[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trash", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashPages")
+			return
+		}
+		if zb0006 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.TrashPages) >= int(zb0006) {
+			z.TrashPages = (z.TrashPages)[:zb0006]
+		} else {
+			z.TrashPages = make([]pageRef, zb0006)
+		}
+		for za0005 := range z.TrashPages {
+			bts, err = z.TrashPages[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrashPages", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -415,6 +512,14 @@ func (z *objectValue) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Uploads {
 		s += z.Uploads[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Trash {
+		s += z.Trash[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.TrashPages {
+		s += z.TrashPages[za0005].Msgsize()
 	}
 	return
 }

@@ -93,17 +93,17 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 			count++
 		}
 	}
-	consider(c.Put != nil, applyPut, catalog.KindObject, permitClient)
+	consider(c.Put != nil && c.Put.Restore == nil, applyPut, catalog.KindObject, permitClient)
+	consider(c.Put != nil && c.Put.Restore != nil, applyRestore, catalog.KindObject, permitNode)
 	consider(c.Delete != nil, applyDelete, catalog.KindObject, permitClient)
 	consider(c.Edit != nil, applyEdit, catalog.KindObject, permitClient)
 	consider(c.CreateUpload != nil, applyCreateUpload, catalog.KindObject, permitClient)
 	consider(c.AbortUpload != nil, applyAbortUpload, catalog.KindObject, permitClient)
 	consider(c.PutPart != nil, (*update).putPart, catalog.KindPart, permitClient)
 	consider(c.Repage != nil, applyRepage, catalog.KindObject, permitPaging)
-	consider(c.Expire != nil, applyExpire, catalog.KindObject, permitNode)
-	consider(c.Purge != nil, applyPurge, catalog.KindObject, permitNode)
-	consider(c.ExpireUpload != nil, applyExpireUpload, catalog.KindObject, permitNode)
-	consider(c.ClearPart != nil, (*update).clearPart, catalog.KindPart, permitNode)
+	consider(c.RepageTrash != nil, applyRepageTrash, catalog.KindObject, permitNode)
+	consider(c.Remove != nil && c.Remove.Kind != ClearPart, applyRemove, catalog.KindObject, permitNode)
+	consider(c.Remove != nil && c.Remove.Kind == ClearPart, (*update).clearPart, catalog.KindPart, permitNode)
 	if count != 1 ||
 		c.Put != nil && !c.Put.Version.Checksum.Algorithm.IsValid() ||
 		c.PutPart != nil && !c.PutPart.Checksum.Algorithm.IsValid() ||
@@ -120,9 +120,9 @@ var (
 	applyCreateUpload = modifyObject((*update).createUpload)
 	applyAbortUpload  = modifyObject((*update).abortUpload)
 	applyRepage       = modifyObject((*update).movePagedVersions)
-	applyExpire       = modifyObject((*update).expireVersion)
-	applyPurge        = modifyObject((*update).purgeVersion)
-	applyExpireUpload = modifyObject((*update).expireUpload)
+	applyRepageTrash  = modifyObject((*update).movePagedTrash)
+	applyRemove       = modifyObject((*update).executeRemoval)
+	applyRestore      = modifyObject((*update).restoreVersion)
 )
 
 // modifyObject returns the operation that runs modify on update.value.
@@ -134,7 +134,6 @@ func modifyObject(modify func(u *update) error) operation {
 		if err := modify(u); err != nil {
 			return nil, err
 		}
-		u.result.ShouldSpill = u.value.shouldSpill()
 		return u.value.encodeState(), nil
 	}
 }

@@ -26,7 +26,7 @@ func (u *update) createUpload() error {
 	return nil
 }
 
-// closeUpload is final: the ID of an upload is that of the write that opened it, which applies once.
+// closeUpload is final: the ID of an upload is random, and the write that opened it applies once.
 func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 	index := u.value.findUploadIndex(id)
 	if index < 0 {
@@ -42,15 +42,6 @@ func (u *update) abortUpload() error {
 	return err
 }
 
-func (u *update) expireUpload() error {
-	upload, err := u.closeUpload(u.command.ExpireUpload.ID)
-	if err != nil || u.bucket.State == catalog.BucketPurging {
-		return err
-	}
-	initiatedAt := convertTimestamp(upload.Timestamp)
-	return u.checkDue(u.configuration.Lifecycle.FindAbort(u.input.Key.Name(), initiatedAt, u.input.Map.Settings.LifecycleDay))
-}
-
 // putPart retires no blob: a CompleteUpload that read the previous part may still commit.
 func (u *update) putPart() (*register.State, error) {
 	stored := *u.command.PutPart
@@ -59,12 +50,4 @@ func (u *update) putPart() (*register.State, error) {
 	}
 	stored.Timestamp = u.issueTimestamp()
 	return &register.State{Value: encode(&stored)}, nil
-}
-
-// clearPart relies on its issuer having read that the upload is closed.
-func (u *update) clearPart() (*register.State, error) {
-	if upload, _ := u.input.Key.Part(); upload != u.command.ClearPart.ID {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "upload_id=%x does not match key=%v", u.command.ClearPart.ID, u.input.Key)
-	}
-	return &register.State{IsTombstone: true}, nil
 }

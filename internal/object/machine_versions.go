@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/object/lifecycle"
 	"ringstore/internal/rpc"
 )
 
@@ -61,7 +58,11 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	if err := target.version.Attributes.Lock.checkRemoval(u.input.ClusterTime, bypassGovernance); err != nil {
 		return err
 	}
-	u.retireBlob(target.version.Blob)
+	if u.command.Remove == nil {
+		u.retireBlob(target.version.Blob)
+	} else if err := u.addToTrash(*target.version); err != nil {
+		return err
+	}
 	if target.isPaged {
 		u.replacePage(target.index)
 		return nil
@@ -91,7 +92,7 @@ func (u *update) addVersion(version descriptor) error {
 		if err := u.removeNullVersion(); err != nil {
 			return err
 		}
-	} else if len(u.value.Versions) >= maxRecordVersionCount || sumSizes(u.value.Versions) >= maxRecordVersionsSize {
+	} else if u.value.isFull() {
 		return &Error{Code: codeNeedsSpill}
 	}
 	version.Timestamp, version.Nonce, version.NoncurrentSince = u.issueTimestamp(), u.command.Nonce, 0
@@ -99,6 +100,7 @@ func (u *update) addVersion(version descriptor) error {
 		current.NoncurrentSince = version.Timestamp
 	}
 	u.value.Versions = slices.Insert(u.value.Versions, 0, version)
+	u.result.ShouldSpill = u.value.shouldSpill()
 	return nil
 }
 
@@ -120,7 +122,7 @@ func (u *update) putVersion() error {
 		return err
 	}
 	added := u.value.findCurrent()
-	if retention := &added.Attributes.Lock.Retention; retention.Mode == NoRetention {
+	if retention := &added.Attributes.Lock.Retention; retention.Mode == NoRetention && !added.IsDeleteMarker {
 		*retention = u.configuration.Lock.makeDefaultRetention(convertTimestamp(added.Timestamp))
 	}
 	if !added.IsNull {
@@ -205,17 +207,37 @@ func (e *editCommand) applyTo(attributes *Attributes) {
 	}
 }
 
+// exchangePages drops the replaced pages of request from pages, and appends its added page.
+func (u *update) exchangePages(pages *[]pageRef, request *repageCommand) error {
+	sourceCount, destinationCount := len(request.Spilled), len(request.Promoted)
+	for _, id := range request.Replaced {
+		index := slices.IndexFunc(*pages, func(ref pageRef) bool { return ref.Blob.ID == id })
+		if index < 0 {
+			return &Error{Code: codeNeedsPage}
+		}
+		sourceCount += (*pages)[index].VersionCount
+		u.retireBlob((*pages)[index].Blob)
+		*pages = slices.Delete(*pages, index, index+1)
+	}
+	if request.Added != nil {
+		destinationCount += request.Added.VersionCount
+		*pages = append(*pages, *request.Added)
+	}
+	switch {
+	case sourceCount != destinationCount:
+		return rpc.Errorf(rpc.CodeInvalid, "command for key=%v takes %d versions and stores %d", u.input.Key, sourceCount, destinationCount)
+	case len(*pages) > maxPageCount:
+		return newError(CodeInvalidRequest, "the key has reached its limit of %d pages of versions", maxPageCount)
+	}
+	return nil
+}
+
 // movePagedVersions succeeds only if every page and version that the issuer read is unchanged.
 func (u *update) movePagedVersions() error {
 	request, value := u.command.Repage, &u.value
 	conflict := &Error{Code: codeNeedsPage}
-	for _, id := range request.Replaced {
-		index := slices.IndexFunc(value.Pages, func(ref pageRef) bool { return ref.Blob.ID == id })
-		if index < 0 {
-			return conflict
-		}
-		u.retireBlob(value.Pages[index].Blob)
-		value.Pages = slices.Delete(value.Pages, index, index+1)
+	if err := u.exchangePages(&value.Pages, request); err != nil {
+		return err
 	}
 	for _, spilled := range request.Spilled {
 		index := findVersionIndex(value.Versions, spilled.makeSelector())
@@ -226,67 +248,9 @@ func (u *update) movePagedVersions() error {
 	}
 	value.Versions = append(value.Versions, request.Promoted...)
 	sortVersions(value.Versions)
-	if request.Added != nil {
-		value.Pages = append(value.Pages, *request.Added)
-		slices.SortFunc(value.Pages, func(a, b pageRef) int { return cmp.Compare(b.Newest, a.Newest) })
-	}
-	if !value.isPagingValid() || len(value.Pages) > maxPageCount {
+	slices.SortFunc(value.Pages, func(a, b pageRef) int { return cmp.Compare(b.Newest, a.Newest) })
+	if !value.isPagingValid() {
 		return conflict
 	}
 	return nil
-}
-
-// locateExactVersion refuses a selector that could match a later version.
-func (u *update) locateExactVersion(s selector) (location, error) {
-	if s.IsNull || s.Timestamp == 0 {
-		return location{}, rpc.Errorf(rpc.CodeInvalid, "removal for key=%v names no exact version", u.input.Key)
-	}
-	target, err := u.locateVersion(s)
-	if err == nil && target.version == nil {
-		err = newError(CodeNoSuchVersion, "version_id=%s of key=%v does not exist", formatVersionID(s.Timestamp, s.Nonce), u.input.Key)
-	}
-	return target, err
-}
-
-func (u *update) checkDue(expiration lifecycle.Expiration, applies bool) error {
-	switch {
-	case u.bucket.State != catalog.BucketActive:
-		return newError(CodePreconditionFailed, "bucket_id=%d is not active: state=%d", u.bucket.ID, u.bucket.State)
-	case !applies:
-		return newError(CodePreconditionFailed, "no lifecycle rule applies to key=%v", u.input.Key)
-	case u.input.ClusterTime.Before(expiration.DueAt):
-		return newError(CodePreconditionFailed, "rule_id=%q is not due for key=%v: due_at=%s cluster_time=%s", expiration.RuleID,
-			u.input.Key, expiration.DueAt.UTC().Format(time.RFC3339Nano), u.input.ClusterTime.UTC().Format(time.RFC3339Nano))
-	}
-	return nil
-}
-
-func (u *update) expireVersion() error {
-	target, err := u.locateExactVersion(u.command.Expire.Selector)
-	if err != nil {
-		return err
-	}
-	newerCount := u.value.countNewerVersions(target.version.Timestamp)
-	if target.isPaged {
-		newerCount += u.command.Page.NewerCount
-	}
-	subject := target.version.makeLifecycleVersion(u.input.Key.Name(), newerCount, len(u.value.Versions) == 1 && len(u.value.Pages) == 0)
-	if err := u.checkDue(u.configuration.Lifecycle.FindExpiration(subject, u.input.Map.Settings.LifecycleDay)); err != nil {
-		return err
-	}
-	if newerCount == 0 && !target.version.IsDeleteMarker {
-		return u.deleteCurrent()
-	}
-	return u.removeVersion(target, false)
-}
-
-func (u *update) purgeVersion() error {
-	if u.bucket.State != catalog.BucketPurging {
-		return newError(CodePreconditionFailed, "bucket_id=%d is not being purged: state=%d", u.bucket.ID, u.bucket.State)
-	}
-	target, err := u.locateExactVersion(u.command.Purge.Selector)
-	if err != nil {
-		return err
-	}
-	return u.removeVersion(target, false)
 }

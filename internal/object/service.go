@@ -1,116 +1,200 @@
 // Package object implements S3's object operations as updates of records and immutable blobs.
+//
+// Machine decides each update at the coordinator, without I/O. Service runs at a gateway: it moves
+// the bytes, and then issues the one command that is the commit point of the operation.
+// docs/objects.md describes both.
 package object
 
 import (
-	"io"
+	"errors"
+	"time"
+	"unicode/utf8"
 
+	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/sched"
 )
 
-// Service runs object operations at a gateway. It is safe for concurrent use.
-type Service struct{}
+const (
+	// maxBufferedSize is the limit of a body that is held in memory.
+	maxBufferedSize = 1 << 20
+	// maxAttemptCount bounds the attempts of a write whose earlier attempts had no effect.
+	maxAttemptCount = 12
+	// conflictDelay is the backoff after the first repeated conflict. It doubles with each further one.
+	conflictDelay = 2 * time.Millisecond
+)
 
-// Body is the selected bytes of one version.
-type Body struct{}
+// Records is the part of register.Client that a Service uses.
+type Records interface {
+	register.Records
+	// FindBucketPartitions returns the partitions in which a quorum at revision could not rule out
+	// live records of bucket.
+	FindBucketPartitions(bucket catalog.BucketID, revision catalog.Revision) ([]ring.PartitionID, error)
+}
 
-var errPending = newError(CodeInternalError, "not implemented")
+// Service runs object operations. It is safe for concurrent use, and starts no task while it is idle.
+type Service struct {
+	runtime sched.Runtime
+	maps    catalog.Source
+	records Records
+	blobs   *blob.Client
 
-// WriteTo writes the bytes once. An error after the first byte must abort the response.
-func (b *Body) WriteTo(io.Writer) (int64, error) { return 0, errPending }
+	configurations configurationCache
+	smallBlobs     blobCache
+	pages          cache[blob.ID, *page]
+	manifests      cache[blob.ID, *manifest]
+}
 
-// Bytes returns all bytes if they are in memory (always, up to 1 MiB). They are valid until Close.
-func (b *Body) Bytes() ([]byte, bool) { return nil, false }
-
-// Close releases the buffers.
-func (b *Body) Close() {}
+// NewService returns a Service with empty caches.
+func NewService(environment catalog.Environment, records Records, blobs *blob.Client) *Service {
+	return &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs}
+}
 
 // GetConfiguration returns the decoded documents of bucket from a cache.
 func (s *Service) GetConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
-	return DecodeConfiguration(bucket)
+	return s.configurations.getConfiguration(bucket)
 }
 
-// Put stores a new version.
-func (s *Service) Put(input PutInput) (PutOutput, error) { return PutOutput{}, errPending }
-
-// Get returns a version with its Body.
-func (s *Service) Get(input GetInput) (GetOutput, error) { return GetOutput{}, errPending }
-
-// Head is Get without a Body. Its Info also answers GetObjectTagging and GetObjectAttributes.
-func (s *Service) Head(input GetInput) (GetOutput, error) { return GetOutput{}, errPending }
-
-// HeadWithParts is Head with one page of the parts of a multipart version, for GetObjectAttributes.
-func (s *Service) HeadWithParts(input GetInput, selection PartPage) (GetOutput, PartList, error) {
-	return GetOutput{}, PartList{}, errPending
+// handle is one request's access to one object.
+type handle struct {
+	*Service
+	key           catalog.Key
+	authorizer    register.Authorizer
+	bucket        *catalog.Bucket
+	configuration *Configuration
 }
 
-// Delete removes a version or adds a delete marker. A missing key or version is a success.
-func (s *Service) Delete(input DeleteInput) (DeleteOutput, error) { return DeleteOutput{}, errPending }
-
-// Copy stores the bytes of the source as a new version.
-func (s *Service) Copy(input CopyInput) (CopyOutput, error) { return CopyOutput{}, errPending }
-
-// CreateUpload opens a multipart upload.
-func (s *Service) CreateUpload(input CreateUploadInput) (UploadInfo, error) {
-	return UploadInfo{}, errPending
+func (s *Service) openTarget(target Target) (handle, error) {
+	switch {
+	case len(target.Name) > catalog.MaxNameLength:
+		return handle{}, newError(CodeKeyTooLong, "key_length=%d exceeds %d bytes", len(target.Name), catalog.MaxNameLength)
+	case target.Name == "" || !utf8.ValidString(target.Name):
+		return handle{}, newError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
+	}
+	return s.makeHandle(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
 }
 
-// UploadPart stores one part.
-func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) { return PartInfo{}, errPending }
-
-// UploadPartCopy stores a range of the source as one part.
-func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutput, error) {
-	return UploadPartCopyOutput{}, errPending
+// openKey is openTarget for internal work.
+func (s *Service) openKey(key catalog.Key) (handle, error) {
+	if key.Kind() != catalog.KindObject {
+		return handle{}, newError(CodeInvalidArgument, "key=%v is not an object key", key)
+	}
+	return s.makeHandle(key, nil)
 }
 
-// CompleteUpload closes an upload and adds its version.
-func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
-	return PutOutput{}, errPending
+func (s *Service) makeHandle(key catalog.Key, authorizer register.Authorizer) (handle, error) {
+	bucket := s.maps.Current().FindBucket(key.Bucket())
+	if bucket == nil {
+		return handle{}, newError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
+	}
+	configuration, err := s.GetConfiguration(bucket)
+	return handle{s, key, authorizer, bucket, configuration}, err
 }
 
-// AbortUpload closes an upload.
-func (s *Service) AbortUpload(target Target, uploadID string) error { return errPending }
-
-// ListParts returns one page of the parts of an open upload.
-func (s *Service) ListParts(target Target, uploadID string, selection PartPage) (ListPartsOutput, error) {
-	return ListPartsOutput{}, errPending
+// readValue returns the latest value, which is empty for an absent key.
+func (h *handle) readValue() (objectValue, error) {
+	value, _, err := h.probeValue(false)
+	return value, err
 }
 
-// PutTags replaces the tags of a version and returns its ID. Empty tags is DeleteObjectTagging.
-func (s *Service) PutTags(target Target, versionID VersionID, tags []Tag) (VersionID, error) {
-	return "", errPending
+// probeValue is readValue that, if withBlob, also returns unverified copies of a small current version.
+func (h *handle) probeValue(withBlob bool) (value objectValue, copies []blob.Copy, err error) {
+	read, err := h.records.Read(h.key, register.ReadOptions{Authorizer: h.authorizer, WithBlob: withBlob})
+	if err != nil {
+		return value, nil, convertError(err, CodeServiceUnavailable)
+	}
+	err = value.decodeRecord(read.Record)
+	return value, read.Copies, err
 }
 
-// GetRetention returns the retention of a version.
-func (s *Service) GetRetention(target Target, versionID VersionID) (Retention, error) {
-	return Retention{}, errPending
+// scanLiveRecords visits the records of partition in [lower, upper) that are not tombstones, until
+// visit returns false or an error.
+func (s *Service) scanLiveRecords(
+	partition ring.PartitionID, lower, upper catalog.Key, authorizer register.Authorizer, visit func(register.Entry) (bool, error),
+) error {
+	for lower != "" {
+		entries, next, err := s.records.Scan(partition, lower, upper, register.MaxBatchSize, register.ReadOptions{Authorizer: authorizer})
+		if err != nil {
+			return convertError(err, CodeServiceUnavailable)
+		}
+		for _, entry := range entries {
+			if !entry.Record.IsLive() {
+				continue
+			}
+			if proceed, err := visit(entry); !proceed || err != nil {
+				return err
+			}
+		}
+		lower = next
+	}
+	return nil
 }
 
-// PutRetention replaces the retention of a version.
-func (s *Service) PutRetention(target Target, versionID VersionID, retention Retention, bypassGovernance bool) error {
-	return errPending
+// mutation is a command and the blob, if any, that it introduces.
+type mutation struct {
+	// key is the object key or one of its part keys.
+	key     catalog.Key
+	command command
+	// blobRef points into command and receives the Ref of the blob. It is nil if there is no blob.
+	blobRef *blob.Ref
+	// data holds a buffered blob, which each attempt uploads under a new ID.
+	data []byte
+	// referenced holds existing blobs that must meet the write rule.
+	referenced []blob.Ref
 }
 
-// GetLegalHold reports whether a version is under legal hold.
-func (s *Service) GetLegalHold(target Target, versionID VersionID) (bool, error) {
-	return false, errPending
+// beginWrite marks the blob of a part with its upload.
+func (h *handle) beginWrite(key catalog.Key, class blob.Class) (register.Write, error) {
+	write, err := h.records.Begin(key, class)
+	if key != h.key {
+		upload, _ := key.Part()
+		write.Origin.Upload = &upload
+	}
+	return write, convertError(err, CodeSlowDown)
 }
 
-// PutLegalHold sets or clears the legal hold of a version.
-func (s *Service) PutLegalHold(target Target, versionID VersionID, isOn bool) error {
-	return errPending
+// commitBuffered uploads m.data and applies m.command.
+func (h *handle) commitBuffered(m *mutation) (result, error) {
+	for attempt := 1; ; attempt++ {
+		write, err := h.beginWrite(m.key, blob.Buffered)
+		if err != nil {
+			return result{}, err
+		}
+		var upload *blob.Upload
+		if len(m.data) > 0 {
+			if upload, err = h.blobs.UploadBytes(h.key, write.ID, write.Origin, m.data); err != nil {
+				return result{}, convertError(err, CodeSlowDown)
+			}
+		}
+		encoded, err := h.sendCommand(write, m, upload)
+		if !errors.Is(err, register.ErrBlobFenced) || attempt == maxAttemptCount {
+			return decodeResult(encoded, err)
+		}
+	}
 }
 
-// ListVersions returns at most maxCount versions of one key that are older than marker, or from the
-// newest on if marker is "".
-func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (VersionList, error) {
-	return VersionList{}, errPending
+// sendCommand returns the arguments of decodeResult.
+func (h *handle) sendCommand(write register.Write, m *mutation, upload *blob.Upload) ([]byte, error) {
+	if upload != nil {
+		*m.blobRef = upload.Ref
+	}
+	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
+	return h.records.Commit(write, register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced})
 }
 
-// IsBucketEmpty reports whether bucket has no version or delete marker. revision is that of the
-// change to catalog.BucketDeleting.
-func (s *Service) IsBucketEmpty(bucket catalog.BucketID, revision catalog.Revision) (bool, error) {
-	return false, errPending
+// decodeResult returns a refusal as an error.
+func decodeResult(encoded []byte, commitErr error) (result, error) {
+	if commitErr != nil {
+		return result{}, convertCommitError(commitErr)
+	}
+	var decoded result
+	if err := decode(encoded, &decoded); err != nil {
+		return result{}, err
+	}
+	if decoded.Refusal != nil {
+		return result{}, decoded.Refusal
+	}
+	return decoded, nil
 }
-
-// maxBufferedSize is the limit of a body that is held in memory.
-const maxBufferedSize = 1 << 20

@@ -14,9 +14,13 @@ const (
 	spillVersionCount = 16
 	spillVersionsSize = 32 << 10
 	keptVersionCount  = 2
+	spillInterval     = 16
 	// At either of these bounds, no version is added until a spill has succeeded.
 	maxRecordVersionCount = 256
 	maxRecordVersionsSize = 512 << 10
+	// At either of these bounds, the trash moves to a page before it takes another version.
+	maxRecordTrashCount = 256
+	maxRecordTrashSize  = 128 << 10
 
 	maxPageCount   = 1024
 	maxUploadCount = 256
@@ -39,8 +43,8 @@ func (v *objectValue) decodeRecord(record *register.Record) error {
 }
 
 func (v *objectValue) encodeState() *register.State {
-	state := &register.State{Value: encode(v), IsTombstone: len(v.Versions) == 0 && len(v.Uploads) == 0}
-	if current := v.findCurrent(); current != nil && current.Size <= maxBufferedSize && current.Blob.Size > 0 {
+	state := &register.State{Value: encode(v), IsTombstone: len(v.Versions)+len(v.Uploads)+len(v.Trash)+len(v.TrashPages) == 0}
+	if current := v.findCurrent(); current != nil && current.isSmall() {
 		probeBlob := current.Blob.ID
 		state.ProbeBlob = &probeBlob
 	}
@@ -53,6 +57,8 @@ func (v *objectValue) findCurrent() *descriptor {
 	}
 	return &v.Versions[0]
 }
+
+func (v *objectValue) hasOneVersion() bool { return len(v.Versions) == 1 && len(v.Pages) == 0 }
 
 // findVersionIndex returns the index in versions of the one that s selects, or -1.
 func findVersionIndex(versions []descriptor, s selector) int {
@@ -113,8 +119,21 @@ func (v *objectValue) isPagingValid() bool {
 	return true
 }
 
+// shouldSpill holds only at every spillInterval-th version of a long record, so that concurrent
+// writers of one key do not all write the same page.
 func (v *objectValue) shouldSpill() bool {
-	return len(v.Versions) > spillVersionCount || len(v.Versions) > keptVersionCount+1 && sumSizes(v.Versions) > spillVersionsSize
+	if len(v.Versions) > spillVersionCount {
+		return len(v.Versions)%spillInterval == 1
+	}
+	return len(v.Versions) > keptVersionCount+1 && sumSizes(v.Versions) > spillVersionsSize
+}
+
+func (v *objectValue) isFull() bool {
+	return len(v.Versions) >= maxRecordVersionCount || sumSizes(v.Versions) >= maxRecordVersionsSize
+}
+
+func (v *objectValue) isTrashFull() bool {
+	return len(v.Trash) >= maxRecordTrashCount || sumSizes(v.Trash) >= maxRecordTrashSize
 }
 
 func sumSizes[T any, P interface {

@@ -1,0 +1,81 @@
+package object
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+)
+
+const (
+	// maxSmallBlobSize is the limit of a blob that is always read whole, and may be cached.
+	maxSmallBlobSize   = 256 << 10
+	blobCacheCapacity  = 16 << 20
+	blobCacheSlotCount = 8192
+)
+
+// blobCache holds small blobs. It is direct-mapped by object key, so that a GET knows before it
+// probes whether it needs the bytes. An entry is used only if the record names its blob ID, and so
+// is never invalidated.
+//
+// A blob is admitted at its second consecutive read in a slot. So a scan, or a key that is written
+// as often as it is read, allocates nothing and evicts nothing.
+type blobCache struct {
+	slots         [blobCacheSlotCount]blobCacheSlot
+	size          atomic.Int64
+	evictionIndex atomic.Uint32
+}
+
+type blobCacheSlot struct {
+	entry atomic.Pointer[cachedBlob]
+	// candidate is a prefix of the ID of the last blob that missed.
+	candidate atomic.Uint64
+}
+
+type cachedBlob struct {
+	key  catalog.Key
+	id   blob.ID
+	data []byte
+}
+
+func (b *cachedBlob) getSize() int64 {
+	if b == nil {
+		return 0
+	}
+	return int64(len(b.key) + len(b.data) + cacheEntryOverhead)
+}
+
+func (c *blobCache) selectSlot(key catalog.Key) *blobCacheSlot {
+	return &c.slots[xxh3.HashString(string(key))%blobCacheSlotCount]
+}
+
+// findBlob returns the cached blob of some version of key, or nil.
+func (c *blobCache) findBlob(key catalog.Key) *cachedBlob {
+	if entry := c.selectSlot(key).entry.Load(); entry != nil && entry.key == key {
+		return entry
+	}
+	return nil
+}
+
+// recordMiss reports a verified blob that the cache lacked. It does not retain data.
+func (c *blobCache) recordMiss(key catalog.Key, id blob.ID, data []byte) {
+	slot, prefix := c.selectSlot(key), binary.LittleEndian.Uint64(id[:])
+	if slot.candidate.Swap(prefix) != prefix {
+		if c.findBlob(key) != nil {
+			c.replaceEntry(slot, nil)
+		}
+		return
+	}
+	c.replaceEntry(slot, &cachedBlob{key, id, bytes.Clone(data)})
+	for count := 0; count < blobCacheSlotCount && c.size.Load() > blobCacheCapacity; count++ {
+		c.replaceEntry(&c.slots[c.evictionIndex.Add(1)%blobCacheSlotCount], nil)
+	}
+}
+
+func (c *blobCache) replaceEntry(slot *blobCacheSlot, entry *cachedBlob) {
+	c.size.Add(entry.getSize() - slot.entry.Swap(entry).getSize())
+}

@@ -1,0 +1,134 @@
+package object
+
+import (
+	"bytes"
+	"io"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/buffer"
+	"ringstore/internal/catalog"
+	"ringstore/internal/checksum"
+)
+
+// copyChunkSize is the number of bytes that a copy reads at a time: a whole number of extents.
+const copyChunkSize = 8 << 20
+
+// section is a byte range of the concatenation of the blobs of parts.
+type section struct {
+	blobs          *blob.Client
+	owner          catalog.Key
+	parts          []part
+	offset, length int64
+}
+
+// makeSection reads the manifest, if version has one.
+func (h *handle) makeSection(version *descriptor, offset, length int64) (section, error) {
+	parts, err := h.readVersionParts(version)
+	return section{h.blobs, h.key, parts, offset, length}, err
+}
+
+func (s *section) writeBytes(writer io.Writer) error {
+	offset, remaining := uint64(s.offset), uint64(s.length)
+	for index := 0; index < len(s.parts) && remaining > 0; index++ {
+		ref := &s.parts[index].Blob
+		if offset >= ref.Size {
+			offset -= ref.Size
+			continue
+		}
+		length := min(remaining, ref.Size-offset)
+		if err := s.blobs.ReadRange(writer, s.owner, *ref, offset, length, nil); err != nil {
+			return convertError(err, CodeServiceUnavailable)
+		}
+		offset, remaining = 0, remaining-length
+	}
+	if remaining > 0 {
+		return newError(CodeInternalError, "the parts of key=%v end %d bytes before offset=%d", s.owner, remaining, s.offset+s.length)
+	}
+	return nil
+}
+
+// readBytes returns all bytes in a buffer that the caller releases.
+func (s *section) readBytes() (*buffer.Buffer, error) {
+	pooled := buffer.Get(int(s.length))
+	if err := s.writeBytes(bytes.NewBuffer(pooled.Data[:0])); err != nil {
+		pooled.Release()
+		return nil, err
+	}
+	return pooled, nil
+}
+
+// sectionReader is the source of a copy.
+type sectionReader struct {
+	// section holds the bytes after chunk.
+	section section
+	chunk   *buffer.Buffer
+	unread  []byte
+}
+
+func (r *sectionReader) makePayload(algorithm checksum.Algorithm) Payload {
+	return Payload{Reader: r, Size: r.section.length, Checksum: checksum.Value{Algorithm: algorithm}}
+}
+
+func (r *sectionReader) Read(destination []byte) (count int, err error) {
+	if len(r.unread) == 0 {
+		r.releaseBuffer()
+		next := r.section
+		if next.length = min(next.length, copyChunkSize); next.length == 0 {
+			return 0, io.EOF
+		}
+		if r.chunk, err = next.readBytes(); err != nil {
+			return 0, err
+		}
+		r.unread = r.chunk.Data
+		r.section.offset += next.length
+		r.section.length -= next.length
+	}
+	count = copy(destination, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+func (r *sectionReader) releaseBuffer() {
+	r.chunk.Release()
+	r.chunk, r.unread = nil, nil
+}
+
+// Body is the selected bytes of one version.
+type Body struct {
+	// streamed is nil if data holds the bytes. pooled, if not nil, owns data.
+	streamed *section
+	data     []byte
+	pooled   *buffer.Buffer
+}
+
+// WriteTo writes the bytes once. An error after the first byte must abort the response.
+func (b *Body) WriteTo(writer io.Writer) (int64, error) {
+	if b.streamed == nil {
+		count, err := writer.Write(b.data)
+		return int64(count), err
+	}
+	counter := countingWriter{destination: writer}
+	err := b.streamed.writeBytes(&counter)
+	return counter.byteCount, err
+}
+
+// Bytes returns all bytes if they are in memory (always, up to 1 MiB). They are valid until Close,
+// and must not be modified.
+func (b *Body) Bytes() ([]byte, bool) { return b.data, b.streamed == nil }
+
+// Close releases the buffers.
+func (b *Body) Close() {
+	b.pooled.Release()
+	b.data, b.pooled = nil, nil
+}
+
+type countingWriter struct {
+	destination io.Writer
+	byteCount   int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.destination.Write(data)
+	w.byteCount += int64(count)
+	return count, err
+}

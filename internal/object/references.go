@@ -1,0 +1,134 @@
+package object
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/register"
+)
+
+// Verdict is what a chosen record proves about a stored blob of its key.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Keep means that nothing is proven: a write may still introduce the blob, or it may be referenced.
+	Keep Verdict = iota
+	// Referenced means that the blob is in References.Blobs.
+	Referenced
+	// NeedsFence means that the blob is old and unreferenced. It becomes Garbage once an update has
+	// raised the record's fence for the blob's class.
+	NeedsFence
+	// Garbage means that neither this record nor any later one references the blob.
+	Garbage
+)
+
+func (v Verdict) String() string {
+	return [...]string{Keep: "keep", Referenced: "referenced", NeedsFence: "needs-fence", Garbage: "garbage"}[v]
+}
+
+// References holds the blobs that one chosen record references. The zero References keeps every blob.
+type References struct {
+	// Blobs is ordered by ID, and holds no empty blob.
+	Blobs []blob.Ref
+
+	record      *register.Record
+	openUploads []catalog.UploadID
+	isComplete  bool
+}
+
+// ListReferences returns the blobs that record, the chosen record of the object key or nil,
+// references: those of its versions and its trash, their pages, manifests and parts, and the parts
+// of its open uploads. After an error the result holds the blobs that could be listed, and
+// classifies no blob as garbage.
+func (s *Service) ListReferences(key catalog.Key, record *register.Record) (References, error) {
+	h, err := s.openKey(key)
+	var value objectValue
+	if err = cmp.Or(err, value.decodeRecord(record)); err != nil {
+		return References{}, err
+	}
+	collector := referenceCollector{handle: h, references: References{record: record}}
+	collector.addVersions(value.Versions)
+	collector.addVersions(value.Trash)
+	for _, ref := range slices.Concat(value.Pages, value.TrashPages) {
+		collector.addBlob(ref.Blob)
+		versions, err := h.readPage(ref)
+		collector.recordError(err)
+		collector.addVersions(versions)
+	}
+	for index := range value.Uploads {
+		id := value.Uploads[index].ID
+		collector.references.openUploads = append(collector.references.openUploads, id)
+		collector.recordError(h.scanParts(id, 0, func(stored *part) bool {
+			collector.addBlob(stored.Blob)
+			return true
+		}))
+	}
+	slices.SortFunc(collector.references.Blobs, func(a, b blob.Ref) int { return compareBlobID(a, b.ID) })
+	collector.references.isComplete = collector.firstErr == nil
+	return collector.references, collector.firstErr
+}
+
+type referenceCollector struct {
+	handle     handle
+	references References
+	firstErr   error
+}
+
+func (c *referenceCollector) recordError(err error) { c.firstErr = cmp.Or(c.firstErr, err) }
+
+func (c *referenceCollector) addBlob(ref blob.Ref) {
+	if ref.Size > 0 {
+		c.references.Blobs = append(c.references.Blobs, ref)
+	}
+}
+
+func (c *referenceCollector) addVersions(versions []descriptor) {
+	for index := range versions {
+		c.addBlob(versions[index].Blob)
+		if versions[index].PartCount == 0 {
+			continue
+		}
+		parts, err := c.handle.readVersionParts(&versions[index])
+		c.recordError(err)
+		for partIndex := range parts {
+			c.addBlob(parts[partIndex].Blob)
+		}
+	}
+}
+
+func compareBlobID(ref blob.Ref, id blob.ID) int { return bytes.Compare(ref.ID[:], id[:]) }
+
+// FindBlob returns the element of r.Blobs with the ID.
+func (r *References) FindBlob(id blob.ID) (blob.Ref, bool) {
+	if index, found := slices.BinarySearchFunc(r.Blobs, id, compareBlobID); found {
+		return r.Blobs[index], true
+	}
+	return blob.Ref{}, false
+}
+
+// Classify returns the verdict on a stored blob of the key. The record must come from a linearizable
+// read, with its History, that began after the copy was seen: an earlier one may precede the
+// creation of the upload to which the blob belongs.
+func (r *References) Classify(id blob.ID, origin blob.Origin, clusterTime time.Time, orphanAge time.Duration) Verdict {
+	if _, found := r.FindBlob(id); found {
+		return Referenced
+	}
+	isPart := origin.Upload != nil
+	switch {
+	case !r.isComplete || origin.Class >= blob.ClassCount || r.record != nil && r.record.History == nil:
+		return Keep
+	case isPart && slices.Contains(r.openUploads, *origin.Upload):
+		// A CompleteUpload that read this part before it was replaced may still commit.
+		return Keep
+	case r.record != nil && (isPart || r.record.ExcludesBlob(id, origin)):
+		return Garbage
+	case clusterTime.Sub(time.UnixMilli(origin.CreatedAt)) >= orphanAge:
+		return NeedsFence
+	}
+	return Keep
+}

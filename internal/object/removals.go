@@ -1,0 +1,158 @@
+package object
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/register"
+)
+
+// maxPlannedVersionCount is the limit of versions of one key in one plan. The next pass plans the rest.
+const maxPlannedVersionCount = 1024
+
+// PlanRemovals returns the removals that are due for record, the chosen record of an object or part
+// key, in the order in which to execute them. It changes nothing. Locked versions are left out.
+func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Removal, error) {
+	if !record.IsLive() {
+		return nil, nil
+	}
+	if key.Kind() == catalog.KindPart {
+		if _, isClosed, err := s.openPartKey(key); err != nil || !isClosed {
+			return nil, err
+		}
+		return []Removal{{Kind: ClearPart, Key: key}}, nil
+	}
+	h, err := s.openKey(key)
+	if err != nil {
+		return nil, err
+	}
+	planner := removalPlanner{handle: h, clusterTime: s.maps.ClusterTime(), settings: &s.maps.Current().Settings}
+	if err := planner.value.decodeRecord(record); err != nil {
+		return nil, err
+	}
+	if planner.value.dropExpiredTrash(planner.clusterTime, planner.settings.TrashRetention) {
+		planner.removals = append(planner.removals, Removal{Kind: EmptyTrash, Key: key})
+	}
+	planner.isPurging = isPurgeDue(h.bucket, planner.clusterTime)
+	if planner.isPurging || h.bucket.State == catalog.BucketActive && h.configuration.Lifecycle != nil {
+		planner.planUploads()
+		err = planner.planVersions()
+	}
+	return planner.removals, err
+}
+
+// openPartKey returns the handle of the object of a part key, and whether its upload is closed.
+func (s *Service) openPartKey(key catalog.Key) (h handle, isClosed bool, err error) {
+	if key.Kind() != catalog.KindPart {
+		return h, false, newError(CodeInvalidArgument, "key=%v is not a part key", key)
+	}
+	if h, err = s.openKey(key.Owner()); err != nil {
+		return h, false, err
+	}
+	value, err := h.readValue()
+	id, _ := key.Part()
+	return h, err == nil && value.findUploadIndex(id) < 0, err
+}
+
+type removalPlanner struct {
+	handle
+	value       objectValue
+	clusterTime time.Time
+	settings    *catalog.Settings
+	isPurging   bool
+
+	removals []Removal
+	// visitedCount and plannedCount count versions.
+	visitedCount, plannedCount int
+}
+
+func (p *removalPlanner) planUploads() {
+	for index := range p.value.Uploads {
+		upload := &p.value.Uploads[index]
+		abort, applies := p.configuration.Lifecycle.FindAbort(p.key.Name(), convertTimestamp(upload.Timestamp), p.settings.LifecycleDay)
+		if p.isPurging {
+			p.removals = append(p.removals, Removal{Kind: PurgeUpload, Key: p.key, Upload: upload.ID})
+		} else if applies && !p.clusterTime.Before(abort.DueAt) {
+			p.removals = append(p.removals, Removal{Kind: ExpireUpload, Key: p.key, Upload: upload.ID, RuleID: abort.RuleID})
+		}
+	}
+}
+
+// planVersions visits the pages from the oldest on, and the current version last.
+func (p *removalPlanner) planVersions() error {
+	for _, ref := range slices.Backward(p.value.Pages) {
+		if p.plannedCount >= maxPlannedVersionCount {
+			return nil
+		}
+		versions, err := p.readPage(ref)
+		if err != nil {
+			return err
+		}
+		newerCount := p.value.countNewerVersions(ref.Newest)
+		for index := range slices.Backward(versions) {
+			p.planVersion(&versions[index], newerCount+index)
+		}
+	}
+	for index := range slices.Backward(p.value.Versions) {
+		version := &p.value.Versions[index]
+		p.planVersion(version, p.value.countNewerVersions(version.Timestamp))
+	}
+	return nil
+}
+
+func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
+	isLocked, isCurrent := version.Attributes.Lock.IsActive(p.clusterTime), newerCount == 0
+	removal := Removal{Kind: PurgeVersion, Key: p.key, Size: version.Size}
+	var isDue bool
+	if p.isPurging {
+		isDue = !isLocked && (!isCurrent || p.plannedCount == p.visitedCount)
+	} else {
+		subject := version.makeLifecycleVersion(p.key.Name(), newerCount, p.value.hasOneVersion())
+		expiration, applies := p.configuration.Lifecycle.FindExpiration(subject, p.settings.LifecycleDay)
+		// The expiry of a locked current version only adds a delete marker.
+		isDue = applies && !p.clusterTime.Before(expiration.DueAt) && (!isLocked || isCurrent)
+		removal.Kind, removal.RuleID = ExpireVersion, expiration.RuleID
+	}
+	p.visitedCount++
+	if isDue && p.plannedCount < maxPlannedVersionCount {
+		removal.VersionID = formatVersionID(version.Timestamp, version.Nonce)
+		p.removals = append(p.removals, removal)
+		p.plannedCount++
+	}
+}
+
+// ExecuteRemoval applies removal in one update, which checks the permit and evaluates the bucket
+// state, the rule, the lock and the exact version again. Only a node may call it.
+//
+// After an error whose Code has a 4xx status, the removal was refused and had no effect.
+func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
+	request := &removeCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit}
+	var h handle
+	var err error
+	if removal.Kind == ClearPart {
+		var isClosed bool
+		if h, isClosed, err = s.openPartKey(removal.Key); err == nil && !isClosed {
+			err = newError(CodePreconditionFailed, "the upload of key=%v is open", removal.Key)
+		}
+	} else {
+		h, err = s.openKey(removal.Key)
+	}
+	if err != nil {
+		return err
+	}
+	if removal.Kind == ExpireVersion || removal.Kind == PurgeVersion {
+		if request.Selector, err = parseExactVersionID(removal.VersionID); err != nil {
+			return err
+		}
+	}
+	_, err = h.commitWithPaging(&mutation{key: removal.Key, command: command{Remove: request}})
+	return err
+}
+
+func parseExactVersionID(id VersionID) (selector, error) {
+	if id == "" || id == NullVersion {
+		return selector{}, newError(CodeInvalidArgument, "version_id=%q names no exact version", id)
+	}
+	return parseVersionID(id)
+}

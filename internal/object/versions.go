@@ -1,0 +1,139 @@
+package object
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Delete removes a version or adds a delete marker. A missing key or version is a success.
+func (s *Service) Delete(input DeleteInput) (DeleteOutput, error) {
+	request := &deleteCommand{Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
+	applied, err := s.modifyVersion(input.Target, input.VersionID, command{Delete: request}, &request.Selector)
+	if err != nil {
+		return DeleteOutput{}, err
+	}
+	return DeleteOutput{cmp.Or(applied.VersionID, input.VersionID), applied.IsDeleteMarker}, nil
+}
+
+// modifyVersion sets selected, which points into c, from id, and applies c.
+func (s *Service) modifyVersion(target Target, id VersionID, c command, selected *selector) (result, error) {
+	h, err := s.openTarget(target)
+	if err != nil {
+		return result{}, err
+	}
+	if *selected, err = parseVersionID(id); err != nil {
+		return result{}, err
+	}
+	return h.commitWithPaging(&mutation{key: h.key, command: c})
+}
+
+func (s *Service) editVersion(target Target, id VersionID, edit *editCommand) (VersionID, error) {
+	if err := edit.Attributes.validate(); err != nil {
+		return "", err
+	}
+	applied, err := s.modifyVersion(target, id, command{Edit: edit}, &edit.Selector)
+	return applied.VersionID, err
+}
+
+// PutTags replaces the tags of a version and returns its ID. Empty tags is DeleteObjectTagging.
+func (s *Service) PutTags(target Target, versionID VersionID, tags []Tag) (VersionID, error) {
+	return s.editVersion(target, versionID, &editCommand{ReplacesTags: true, Attributes: Attributes{Tags: tags}})
+}
+
+// PutRetention replaces the retention of a version.
+func (s *Service) PutRetention(target Target, versionID VersionID, retention Retention, bypassGovernance bool) error {
+	edit := &editCommand{SetsRetention: true, BypassGovernance: bypassGovernance, Attributes: Attributes{Lock: Lock{Retention: retention}}}
+	_, err := s.editVersion(target, versionID, edit)
+	return err
+}
+
+// PutLegalHold sets or clears the legal hold of a version.
+func (s *Service) PutLegalHold(target Target, versionID VersionID, isOn bool) error {
+	status := LegalHoldOff
+	if isOn {
+		status = LegalHoldOn
+	}
+	_, err := s.editVersion(target, versionID, &editCommand{Attributes: Attributes{Lock: Lock{LegalHold: status}}})
+	return err
+}
+
+func (s *Service) readLock(target Target, id VersionID) (Lock, error) {
+	h, version, err := s.openVersion(target, id)
+	if err != nil {
+		return Lock{}, err
+	}
+	if h.configuration.Lock == nil && version.Attributes.Lock == (Lock{}) {
+		return Lock{}, newMissingLockError()
+	}
+	return version.Attributes.Lock, nil
+}
+
+// GetRetention returns the retention of a version.
+func (s *Service) GetRetention(target Target, versionID VersionID) (Retention, error) {
+	lock, err := s.readLock(target, versionID)
+	if err == nil && lock.Retention.Mode == NoRetention {
+		err = newError(CodeNoSuchObjectLockConfiguration, "the version has no retention")
+	}
+	return lock.Retention, err
+}
+
+// GetLegalHold reports whether a version is under legal hold.
+func (s *Service) GetLegalHold(target Target, versionID VersionID) (bool, error) {
+	lock, err := s.readLock(target, versionID)
+	if err == nil && lock.LegalHold == LegalHoldUnset {
+		err = newError(CodeNoSuchObjectLockConfiguration, "the version has no legal hold status")
+	}
+	return lock.LegalHold == LegalHoldOn, err
+}
+
+// ListVersions returns at most maxCount versions of one key that are older than marker, or from the
+// newest on if marker is "" or names a null version that no longer exists.
+func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (VersionList, error) {
+	h, err := s.openTarget(target)
+	start, markerErr := parseVersionID(marker)
+	if err = cmp.Or(err, markerErr); err != nil {
+		return VersionList{}, err
+	}
+	value, err := h.readValue()
+	if err != nil {
+		return VersionList{}, err
+	}
+	upperBound := cmp.Or(start.Timestamp, math.MaxInt64)
+	if index := findVersionIndex(value.Versions, start); start.IsNull && index >= 0 {
+		upperBound = value.Versions[index].Timestamp
+	}
+	maxCount = max(min(maxCount, MaxPageSize), 0)
+	versions, err := h.readVersionsBelow(&value, upperBound, maxCount+1)
+	if err != nil {
+		return VersionList{}, err
+	}
+	list := VersionList{IsTruncated: len(versions) > maxCount}
+	for index := range min(len(versions), maxCount) {
+		list.Versions = append(list.Versions, versions[index].makeInfo())
+	}
+	return list, nil
+}
+
+// readVersionsBelow returns the newest maxCount versions with a timestamp below upperBound, newest first.
+func (h *handle) readVersionsBelow(value *objectValue, upperBound int64, maxCount int) ([]descriptor, error) {
+	var selected []descriptor
+	selectVersions := func(versions []descriptor) {
+		if index := slices.IndexFunc(versions, func(version descriptor) bool { return version.Timestamp < upperBound }); index >= 0 {
+			selected = append(selected, versions[index:]...)
+		}
+	}
+	for _, ref := range value.Pages {
+		if ref.Oldest >= upperBound || len(selected) >= maxCount {
+			continue
+		}
+		versions, err := h.readPage(ref)
+		if err != nil {
+			return nil, err
+		}
+		selectVersions(versions)
+	}
+	selectVersions(value.Versions)
+	sortVersions(selected)
+	return selected[:min(len(selected), maxCount)], nil
+}
