@@ -8,7 +8,6 @@ import (
 
 	"ringstore/internal/checksum"
 	"ringstore/internal/object"
-	"ringstore/internal/register"
 	"ringstore/internal/version"
 )
 
@@ -93,15 +92,6 @@ func (e entry) isTombstone() bool { return e.getViews() == 0 }
 func (e entry) isShownIn(v view) bool { return e.getViews()&(1<<v) != 0 }
 
 func (e entry) size() int64 { return int64(binary.BigEndian.Uint64(e[sizeOffset:])) }
-
-// encodeRecord returns the entry of the record of an object key.
-func encodeRecord(record *register.Record) (entry, error) {
-	summary, err := object.Summarize(record.State)
-	if err != nil {
-		return nil, err
-	}
-	return makeEntry(record.Version, summary), nil
-}
 
 // supersedes reports whether e replaces stored. The higher source version wins. Two entries of one
 // version differ only when a rebuild corrects the index, and then a tombstone is final.

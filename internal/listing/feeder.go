@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/object"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/sched"
@@ -37,6 +38,9 @@ type change struct {
 	isRecovered bool
 }
 
+// summarizer decodes the state of an object key.
+type summarizer func(state register.State) (object.Summary, error)
+
 // fedWaiter is a call of WaitUntilFed.
 type fedWaiter struct {
 	sequence       uint64
@@ -61,7 +65,8 @@ type source struct {
 type Feeder struct {
 	caller
 	shardMapCache
-	records register.Records
+	records   register.Records
+	summarize summarizer
 	// changeCount is written under mutex.
 	changeCount atomic.Int64
 
@@ -90,7 +95,7 @@ var _ register.Feed = (*Feeder)(nil)
 // NewFeeder returns a Feeder that reads the records of published keys through records.
 func NewFeeder(environment catalog.Environment, router register.Router, records register.Records) *Feeder {
 	return &Feeder{
-		caller: caller{environment, router}, records: records,
+		caller: caller{environment, router}, records: records, summarize: object.Summarize,
 		sources: map[ring.PartitionID]*source{}, streams: map[shardKey]*stream{}, unreadKeys: map[catalog.Key]struct{}{},
 	}
 }
@@ -128,7 +133,7 @@ func (f *Feeder) IsBacklogged() bool {
 func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.Entry, since time.Time, done func()) {
 	var value entry
 	if published.Record != nil && published.Key.Kind() == catalog.KindObject {
-		value = encodeOrLog(published)
+		value = f.encodeRecord(published)
 	}
 	if value != nil {
 		f.publishChange(&change{key: published.Key, partition: partition, value: value, since: since, done: done})
@@ -137,13 +142,14 @@ func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.En
 	}
 }
 
-// encodeOrLog returns nil for a record that cannot be decoded, which no retry would change.
-func encodeOrLog(published register.Entry) entry {
-	value, err := encodeRecord(published.Record)
+// encodeRecord returns nil for a record that cannot be decoded, which no retry would change.
+func (f *Feeder) encodeRecord(published register.Entry) entry {
+	summary, err := f.summarize(published.Record.State)
 	if err != nil {
 		slog.Error("record cannot be indexed", "key", published.Key, "version", published.Record.Version, "error", err)
+		return nil
 	}
-	return value
+	return makeEntry(published.Record.Version, summary)
 }
 
 func (f *Feeder) publishChange(published *change) {

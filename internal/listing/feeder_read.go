@@ -74,7 +74,7 @@ func (f *Feeder) readValues(partition ring.PartitionID, batch []*change) error {
 	values := make(map[catalog.Key]entry, len(results))
 	for _, result := range results {
 		if result.Record != nil {
-			values[result.Key] = encodeOrLog(result)
+			values[result.Key] = f.encodeRecord(result)
 		}
 	}
 	for _, unread := range batch {

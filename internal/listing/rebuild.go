@@ -30,13 +30,16 @@ type rebuild struct {
 // and removes the entries of absent keys. It is idempotent and safe under concurrent writes. Only
 // nodes and daemons may call it.
 func (c *Client) Rebuild(records register.Records, bucket catalog.BucketID) error {
-	m := c.Maps.Current()
+	return rebuild{c, bucket, NewFeeder(c.Environment, c.router, records)}.runSteps()
+}
+
+func (r rebuild) runSteps() error {
+	defer r.feeder.Close()
+	m, bucket := r.Maps.Current(), r.bucket
 	described := m.FindBucket(bucket)
 	if described == nil || described.IsFinished() {
 		return rpc.Errorf(rpc.CodeNotFound, "bucket_id=%d does not exist", bucket)
 	}
-	r := rebuild{c, bucket, NewFeeder(c.Environment, c.router, records)}
-	defer r.feeder.Close()
 	partitionCount := m.Rings[described.Policy].PartitionCount()
 	for _, step := range []func() error{
 		r.restoreHeaders,

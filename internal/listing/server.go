@@ -160,11 +160,20 @@ func (s *Server) handleDrop(peer rpc.Peer, request *shardRequest) (*rpc.Empty, e
 	if store.key.id == rootShard {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v is a root shard and cannot be dropped", store.key)
 	}
-	s.mutex.Lock()
-	if element := s.shards[store.key]; element != nil {
-		s.closeShardLocked(element)
+	// Without a header no session loads, so no commit follows the end of the current session.
+	headerKey := store.key.makeHeaderKey()
+	if err := store.eraseRange(headerKey, headerKey.Next(), nil); err != nil {
+		return nil, err
 	}
-	s.mutex.Unlock()
+	dropped, err := s.openShard(peer, request.Address, catalog.Access{})
+	if err != nil {
+		return nil, err
+	}
+	// An error means that the session has already ended.
+	_ = dropped.runAfterCommit(func() error {
+		dropped.closeWithError(rpc.Errorf(rpc.CodeNotFound, "%v was dropped", store.key))
+		return nil
+	})
 	owner := store.prefix.Owner()
 	return &rpc.Empty{}, store.eraseRange(owner, owner.PrefixEnd(), nil)
 }

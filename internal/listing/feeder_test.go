@@ -1,0 +1,169 @@
+package listing
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/catalog/catalogtest"
+	"ringstore/internal/object"
+	"ringstore/internal/register"
+	"ringstore/internal/rpc"
+	"ringstore/internal/version"
+)
+
+func (c *testCluster) locateRoot() (*modelPartition, testNode) {
+	_, partition, node := c.locateKey(shardKey{testBucket, rootShard}.makeHeaderKey())
+	return partition, node
+}
+
+// findRemoteName returns a name whose coordinator is not that of the root shard.
+func (c *testCluster) findRemoteName() string {
+	_, rootNode := c.locateRoot()
+	for index := 0; ; index++ {
+		if _, _, node := c.locateKey(catalog.MakeObjectKey(testBucket, formatName(index))); node != rootNode {
+			return formatName(index)
+		}
+	}
+}
+
+func TestAcknowledgedWriteIsListedAtOnce(t *testing.T) {
+	c := newTestCluster(t, 1, 8)
+	c.runTask(func() error {
+		for index := range 400 {
+			summary := object.Summary{}
+			if c.world.DrawBool(0.7) {
+				summary = makeObjectSummary(int64(index + 1))
+			}
+			c.writeSummary(formatName(c.world.Random.IntN(150)), summary)
+			if err := checkIndex(c.client, c.sizes); err != nil {
+				return fmt.Errorf("after write %d: %w", index, err)
+			}
+		}
+		return nil
+	})
+}
+
+func TestWarmFeederReadsNoRecordAndBecomesIdle(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(200)
+	c.readCount = 0
+	c.writeSequence(2000)
+	c.world.RunFor(time.Minute)
+	eventCount := c.world.EventCount()
+	c.world.RunFor(time.Hour)
+	if idleEventCount := c.world.EventCount() - eventCount; c.readCount != 0 || c.sumBacklogs() != 0 || idleEventCount != 0 {
+		t.Errorf("read_count=%d backlog=%d idle_event_count=%d, expected 0 each", c.readCount, c.sumBacklogs(), idleEventCount)
+	}
+}
+
+func TestDelayedUpdateDoesNotReviveReclaimedDelete(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	name := c.findRemoteName()
+	root, _ := c.locateRoot()
+	c.runTask(func() error {
+		c.writeSummary(name, makeObjectSummary(1))
+		c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			c.network.Intercept = nil
+			return time.Minute, false
+		}
+		c.writeSummary(name, makeObjectSummary(2))
+		c.writeSummary(name, object.Summary{})
+		return nil
+	})
+	c.world.RunFor(10 * time.Second)
+	if root.reclaimIndexTombstones(); root.reclaimedThrough.IsZero() {
+		t.Fatal("no tombstone was reclaimed")
+	}
+	c.world.RunFor(2 * time.Minute)
+	c.checkIndex()
+	c.writeSequence(50)
+	c.checkIndex()
+}
+
+func TestReclaimBetweenAcknowledgementAndCommitLosesNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	root, _ := c.locateRoot()
+	c.writeSequence(100)
+	c.runTask(func() error {
+		c.writeSummary(formatName(0), object.Summary{})
+		c.gateway.Sleep(time.Second)
+		c.writeSummary("new", makeObjectSummary(1))
+		root.reclaimIndexTombstones()
+		return nil
+	})
+	c.readCount = 0
+	c.world.RunFor(5 * time.Second)
+	if c.checkIndex(); c.readCount != 1 {
+		t.Errorf("read_count=%d, expected one read of the refused key", c.readCount)
+	}
+}
+
+func TestPausedShardDelaysOneWriteAndBlocksCheckpoints(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(50)
+	name := c.findRemoteName()
+	partition, _, source := c.locateKey(catalog.MakeObjectKey(testBucket, name))
+	_, rootNode := c.locateRoot()
+	rootNode.process.Pause()
+	c.runTask(func() error {
+		first, second := c.writeSummary(name, makeObjectSummary(7)), c.writeSummary(name, makeObjectSummary(8))
+		if first > maxClientDelay+2*timerInterval || second > 0 {
+			return fmt.Errorf("virtual delays are %v and %v, expected at most %v and 0", first, second, maxClientDelay)
+		}
+		return nil
+	})
+	for _, expected := range []bool{false, true} {
+		isFed := !expected
+		source.process.Run(time.Hour, func() { isFed = source.feeder.WaitUntilFed(partition, source.process.Now().Add(10*time.Second)) })
+		if isFed != expected {
+			t.Fatalf("WaitUntilFed() = %t, expected %t", isFed, expected)
+		}
+		rootNode.process.Resume()
+	}
+	c.checkIndex()
+}
+
+func TestBacklogThrottlesAndIsBounded(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	key := catalog.MakeObjectKey(testBucket, "key")
+	id, partition, node := c.locateKey(key)
+	published := register.Entry{Key: key, Record: partition.storeState(key, encodeTestState(object.Summary{}))}
+	for count := range maxChangeCount + 1 {
+		if node.feeder.IsBacklogged() != (count >= backlogLimit) {
+			t.Fatalf("IsBacklogged() = %t at backlog=%d", node.feeder.IsBacklogged(), count)
+		}
+		node.feeder.PublishRecord(id, published, node.process.Now(), nil)
+	}
+	if node.feeder.Backlog() != maxChangeCount {
+		t.Fatalf("backlog=%d, expected %d", node.feeder.Backlog(), maxChangeCount)
+	}
+	c.deleteBucket()
+	isFed := true
+	node.process.Run(time.Hour, func() { isFed = node.feeder.WaitUntilFed(id, time.Time{}) })
+	if isFed || node.feeder.Backlog() != 0 {
+		t.Errorf("is_fed=%t backlog=%d after a dropped change, expected false and 0", isFed, node.feeder.Backlog())
+	}
+}
+
+func (c *testCluster) deleteBucket() {
+	c.publisher.Publish(catalogtest.UpdateBucket(c.publisher.Latest(), testBucket, func(bucket *catalog.Bucket) { bucket.State = catalog.BucketDeleted }))
+}
+
+func TestServerRefusesMalformedUpdates(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	valid := makeTombstone(version.Version{})
+	for _, malformed := range []update{{Value: valid}, {Name: "\xff", Value: valid}, {Name: "a"}, {Name: "a", Value: append([]byte{formatVersion + 1}, valid[1:]...)}} {
+		c.runTask(func() error {
+			_, err := callShard(c.client.caller, feedMethod, shardKey{testBucket, rootShard}, c.client.makeDeadline(callTimeout),
+				func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
+					return &feedRequest{Address: address, Updates: []update{malformed}}, nil
+				})
+			if rpc.GetCode(err) != rpc.CodeInvalid {
+				t.Errorf("update=%+v: error=%v, expected CodeInvalid", malformed, err)
+			}
+			return nil
+		})
+	}
+}

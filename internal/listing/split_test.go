@@ -1,0 +1,123 @@
+package listing
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"testing"
+	"time"
+
+	"flag"
+	"ringstore/internal/object"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+var seedFactor = flag.Int("seed-factor", 1, "multiplies the number of seeds of the fault simulations")
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	os.Exit(m.Run())
+}
+
+func runSeeds(t *testing.T, seedCount int, run func(t *testing.T, seed uint64)) {
+	for seed := range uint64(seedCount * *seedFactor) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			run(t, seed)
+		})
+	}
+}
+
+func TestAscendingNamesSplitWithFewCopies(t *testing.T) {
+	const objectCount, splitThreshold = 20000, 4000
+	c := newTestCluster(t, 1, splitThreshold)
+	// The rate of writes determines how many arrive during a split, and are copied.
+	c.network.MaxDelay = 5 * time.Millisecond
+	c.writeSequence(objectCount)
+	c.checkIndex()
+	if shardCount := c.countLiveRecords(headerTag); shardCount < 4 || c.indexWriteCount > objectCount*5/4 {
+		t.Errorf("shard_count=%d index_write_count=%d, expected at least 4 and at most %d", shardCount, c.indexWriteCount, objectCount*5/4)
+	}
+}
+
+// checkStableNames fails if a listing that succeeds lacks one of the objects that never change.
+func checkStableNames(t *testing.T, client *Client, stable map[string]int64) {
+	sizes, err := listSizes(client, 17)
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnavailable {
+		t.Errorf("listing failed: %v", err)
+	}
+	for name, size := range stable {
+		if err == nil && sizes[name] != size {
+			t.Errorf("stable name=%q is listed with size=%d, expected %d", name, sizes[name], size)
+		}
+	}
+}
+
+func (c *testCluster) injectFault() {
+	device, partitionIndex := ring.DeviceID(c.world.Random.IntN(testNodeCount)+1), c.world.Random.IntN(testPartitionCount)
+	switch process := c.nodes[device].process; c.world.Random.IntN(8) {
+	case 0:
+		c.restartNode(device)
+	case 1:
+		process.Pause()
+		c.world.Schedule(c.world.DrawDuration(2*time.Second), process.Resume)
+	case 2, 3:
+		c.electDevice(partitionIndex, device)
+	default:
+		c.partitions[partitionIndex].reclaimIndexTombstones()
+	}
+}
+
+func TestSplitsUnderFaults(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 12)
+		c.writeSequence(40)
+		c.world.RunFor(2 * time.Second)
+		stable, isRunning := maps.Clone(c.sizes), true
+		c.modifyFailureRate, c.network.LossRate, c.network.StallRate, c.network.MaxStall = 0.03, 0.005, 0.005, 5*time.Second
+		c.network.DuplicationRate, c.network.IsIdempotent = 0.05, func(*rpc.Descriptor) bool { return true }
+		c.world.TaskStallRate, c.world.MaxTaskStall = 0.01, 100*time.Millisecond
+		for range 8 {
+			c.gateway.Go(func() {
+				for size := int64(1); isRunning; size++ {
+					c.writeSummary(drawWrite(c.gateway.Uint64(), size))
+					c.gateway.Sleep(c.world.DrawDuration(50 * time.Millisecond))
+				}
+			})
+		}
+		for range 2 {
+			c.gateway.Go(func() {
+				for isRunning {
+					checkStableNames(t, c.client, stable)
+				}
+			})
+		}
+		for range 100 {
+			c.world.RunFor(c.world.DrawDuration(400 * time.Millisecond))
+			c.injectFault()
+		}
+		isRunning, c.modifyFailureRate, c.network.LossRate, c.network.StallRate = false, 0, 0, 0
+		c.world.RunFor(20 * time.Second)
+		c.checkIndex()
+		c.client = NewClient(c.client.Environment, c.client.router, nil)
+		c.checkIndex()
+		if boundaryCount := c.countLiveRecords(boundaryTag); c.sumBacklogs() != 0 || boundaryCount < 8 {
+			t.Errorf("backlog=%d boundary_count=%d, expected 0 and at least 8", c.sumBacklogs(), boundaryCount)
+		}
+		c.world.RunFor(10 * time.Second)
+		if entryCount := c.countLiveRecords(entryTag); entryCount != len(c.sizes) {
+			t.Errorf("entry_count=%d, expected %d: splits have left garbage", entryCount, len(c.sizes))
+		}
+	})
+}
+
+// drawWrite returns a PUT or a DELETE of one of 400 names that lie between those of writeSequence(40).
+func drawWrite(random uint64, size int64) (string, object.Summary) {
+	name := fmt.Sprintf("%s/%d", formatName(int(random%40)), random/40%10)
+	if random/400%3 == 0 {
+		return name, object.Summary{}
+	}
+	return name, makeObjectSummary(size)
+}
