@@ -2,6 +2,7 @@ package blob
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -61,6 +62,16 @@ func (c *Client) locateOwner(owner catalog.Key) (*catalog.Map, ring.Placement, e
 	m := c.environment.Maps.Current()
 	placement, err := m.Locate(owner)
 	return m, placement, err
+}
+
+// isRetryable reports whether the same request may succeed after a short delay.
+func isRetryable(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeStaleMap || code == rpc.CodeOverloaded || code == rpc.CodeNoReply
+}
+
+func isListed(placement ring.Placement, device ring.DeviceID) bool {
+	return slices.Contains(placement.Current, device) || slices.Contains(placement.Next, device)
 }
 
 func checkOwnerKind(owner catalog.Key) error {

@@ -7,21 +7,22 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple putRequest putReply readRequest readReply Query inventoryRequest inventoryReply CopyInfo CorruptOwner corruptionReply
+//msgp:vartuple putRequest putReply readRequest readReply Name Query inventoryRequest InventoryPage CopyInfo CorruptOwner corruptionReply
 //msgp:limit arrays:4096 maps:16
 
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleGateway | rpc.RoleDaemon
 	readerRoles = writerRoles | rpc.RoleAdmin
 
-	// MaxQueryLength is the limit of Query.Owners and of Query.Blobs.
-	MaxQueryLength = 1024
+	// MaxQueryLength is the limit of Query.Blobs.
+	MaxQueryLength      = 1024
+	maxSmallQueryLength = 128
 )
 
 var (
 	putMethod        = rpc.NewMethod[putRequest, putReply](rpc.BlobMethods+1, "blob.put", writerRoles)
 	readMethod       = rpc.NewMethod[readRequest, readReply](rpc.BlobMethods+2, "blob.read", readerRoles)
-	inventoryMethod  = rpc.NewMethod[inventoryRequest, inventoryReply](rpc.BlobMethods+3, "blob.inventory", readerRoles)
+	inventoryMethod  = rpc.NewMethod[inventoryRequest, InventoryPage](rpc.BlobMethods+3, "blob.inventory", readerRoles)
 	corruptionMethod = rpc.NewMethod[rpc.Empty, corruptionReply](rpc.BlobMethods+4, "blob.list_corruption", readerRoles)
 )
 
@@ -50,6 +51,8 @@ type readRequest struct {
 	Alternatives           uint16
 	FirstBlock, BlockCount uint8
 	WithHeader             bool
+	// IsUnlisted states that the caller knows that Route.Device is on neither list.
+	IsUnlisted bool
 }
 
 // IsBulk implements rpc.BulkCarrier.
@@ -64,13 +67,18 @@ type readReply struct {
 	rpc.Payload `msg:"-"`
 }
 
+// Name identifies a blob in its partition.
+type Name struct {
+	Owner catalog.Key
+	ID    ID
+}
+
 // Query selects copies of one partition.
 type Query struct {
-	// Owners holds object keys in ascending order. If it is empty, Lower and Upper apply.
-	Owners []catalog.Key
-	// Blobs, in ascending order, restricts a Query with exactly one owner to these blobs.
-	Blobs []ID
+	// Blobs is ordered by owner, then by ID. If it is empty, Lower and Upper apply.
+	Blobs []Name
 	// Lower and Upper bound the owner to [Lower, Upper). An empty Upper is the end of the partition.
+	// The bound that follows an owner is its PrefixEnd.
 	Lower, Upper catalog.Key
 	// Verify makes the device read each copy and check it against the digest from its upload.
 	Verify bool
@@ -86,9 +94,12 @@ type inventoryRequest struct {
 }
 
 // IsBulk implements rpc.BulkCarrier.
-func (r *inventoryRequest) IsBulk() bool { return len(r.Query.Owners) == 0 }
+func (r *inventoryRequest) IsBulk() bool {
+	return len(r.Query.Blobs) == 0 || len(r.Query.Blobs) > maxSmallQueryLength
+}
 
-type inventoryReply struct {
+// InventoryPage is a part of one device's answer to a Query, in the order of storage keys.
+type InventoryPage struct {
 	Incarnation catalog.Incarnation
 	Copies      []CopyInfo
 	// NextCursor is empty after the last page.

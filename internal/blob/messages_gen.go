@@ -3,8 +3,6 @@
 package blob
 
 import (
-	"ringstore/internal/catalog"
-
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -155,23 +153,193 @@ func (z *CorruptOwner) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *InventoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
-	for za0001 := range z.Owners {
-		o, err = z.Owners[za0001].MarshalMsg(o)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Incarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0001 := range z.Copies {
+		o, err = z.Copies[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Owners", za0001)
+			err = msgp.WrapError(err, "Copies", za0001)
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0002 := range z.Blobs {
-		o, err = z.Blobs[za0002].MarshalMsg(o)
+	o = msgp.AppendBytes(o, z.NextCursor)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InventoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0002)
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Copies) >= int(zb0002) {
+			z.Copies = (z.Copies)[:zb0002]
+		} else {
+			z.Copies = make([]CopyInfo, zb0002)
+		}
+		for za0001 := range z.Copies {
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextCursor")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.NextCursor == nil || uint32(cap(z.NextCursor)) < zb0003 {
+			z.NextCursor = make([]byte, zb0003)
+		} else {
+			z.NextCursor = z.NextCursor[:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.NextCursor, bts[:zb0003])
+		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InventoryPage) Msgsize() (s int) {
+	s = 1 + z.Incarnation.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	s += msgp.BytesPrefixSize + len(z.NextCursor)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Name) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Owner.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Owner")
+		return
+	}
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Name) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Owner.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Name) Msgsize() (s int) {
+	s = 1 + z.Owner.Msgsize() + z.ID.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Blobs[za0001].Owner.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001, "Owner")
+			return
+		}
+		o, err = z.Blobs[za0001].ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001, "ID")
 			return
 		}
 	}
@@ -201,48 +369,49 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Owners")
+			err = msgp.WrapError(err, "Blobs")
 			return
 		}
 		if zb0002 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Owners) >= int(zb0002) {
-			z.Owners = (z.Owners)[:zb0002]
+		if cap(z.Blobs) >= int(zb0002) {
+			z.Blobs = (z.Blobs)[:zb0002]
 		} else {
-			z.Owners = make([]catalog.Key, zb0002)
+			z.Blobs = make([]Name, zb0002)
 		}
-		for za0001 := range z.Owners {
-			bts, err = z.Owners[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Blobs {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Owners", za0001)
+				err = msgp.WrapError(err, "Blobs", za0001)
 				return
 			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Blobs")
-			return
-		}
-		if zb0003 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Blobs) >= int(zb0003) {
-			z.Blobs = (z.Blobs)[:zb0003]
-		} else {
-			z.Blobs = make([]ID, zb0003)
-		}
-		for za0002 := range z.Blobs {
-			bts, err = z.Blobs[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blobs", za0002)
-				return
+			for zb0003 > 0 {
+				bts, err = z.Blobs[za0001].Owner.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001, "Owner")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Blobs[za0001].ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001, "ID")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -287,12 +456,8 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Owners {
-		s += z.Owners[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Blobs {
-		s += z.Blobs[za0002].Msgsize()
+	for za0001 := range z.Blobs {
+		s += 1 + z.Blobs[za0001].Owner.Msgsize() + z.Blobs[za0001].ID.Msgsize()
 	}
 	s += z.Lower.Msgsize() + z.Upper.Msgsize() + msgp.BoolSize
 	return
@@ -399,116 +564,6 @@ func (z *corruptionReply) Msgsize() (s int) {
 	for za0001 := range z.Owners {
 		s += 1 + z.Owners[za0001].Partition.Msgsize() + z.Owners[za0001].Owner.Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *inventoryReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Incarnation.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
-	for za0001 := range z.Copies {
-		o, err = z.Copies[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Copies", za0001)
-			return
-		}
-	}
-	o = msgp.AppendBytes(o, z.NextCursor)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *inventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Incarnation.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Copies")
-			return
-		}
-		if zb0002 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Copies) >= int(zb0002) {
-			z.Copies = (z.Copies)[:zb0002]
-		} else {
-			z.Copies = make([]CopyInfo, zb0002)
-		}
-		for za0001 := range z.Copies {
-			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Copies", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NextCursor")
-			return
-		}
-		if zb0003 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.NextCursor == nil || uint32(cap(z.NextCursor)) < zb0003 {
-			z.NextCursor = make([]byte, zb0003)
-		} else {
-			z.NextCursor = z.NextCursor[:zb0003]
-		}
-		if uint32(len(bts)) < zb0003 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.NextCursor, bts[:zb0003])
-		bts = bts[zb0003:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *inventoryReply) Msgsize() (s int) {
-	s = 1 + z.Incarnation.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Copies {
-		s += z.Copies[za0001].Msgsize()
-	}
-	s += msgp.BytesPrefixSize + len(z.NextCursor)
 	return
 }
 
@@ -818,8 +873,8 @@ func (z *readReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -841,6 +896,7 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.FirstBlock)
 	o = msgp.AppendUint8(o, z.BlockCount)
 	o = msgp.AppendBool(o, z.WithHeader)
+	o = msgp.AppendBool(o, z.IsUnlisted)
 	return
 }
 
@@ -925,6 +981,14 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnlisted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlisted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -939,6 +1003,6 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

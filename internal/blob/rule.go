@@ -31,6 +31,9 @@ func (s bitSet) count() int { return bits.OnesCount16(uint16(s)) }
 
 func (s bitSet) findLowest() int { return bits.TrailingZeros16(uint16(s)) }
 
+// makeRangeSet returns the set of the indexes below count.
+func makeRangeSet(count int) bitSet { return bitSet(uint32(1)<<count - 1) }
+
 // holdings holds the fragments of one extent on each position of a list.
 type holdings [maxListLength]fragmentSet
 
@@ -93,7 +96,6 @@ func (a *assignment) meetsWriteRule() bool {
 }
 
 // fillSlots assigns the empty slots to usable positions: to their own, then to any without a slot.
-// A data slot that is still empty takes the position of a parity slot that the write rule can spare.
 func (a *assignment) fillSlots(usable positionSet) {
 	free := usable
 	for _, position := range a.positions {
@@ -107,12 +109,16 @@ func (a *assignment) fillSlots(usable positionSet) {
 		}
 	}
 	for slot := range a.policy.CopyCount() {
-		if a.positions[slot] != noPosition {
-			continue
-		}
-		if free != 0 {
+		if a.positions[slot] == noPosition && free != 0 {
 			a.positions[slot], free = int8(free.findLowest()), free&(free-1)
-		} else if dataFragments.contains(slot) && (a.collectSlots()&^dataFragments).count() > minParityCount {
+		}
+	}
+}
+
+// replaceParity gives each empty data slot the position of a parity slot beyond minParityCount.
+func (a *assignment) replaceParity(usable positionSet) {
+	for slot := range ring.DataFragmentCount {
+		if a.positions[slot] == noPosition && (a.collectSlots()&^dataFragments).count() > minParityCount {
 			a.takeParityPosition(slot, usable)
 		}
 	}

@@ -67,10 +67,10 @@ type Header struct {
 	TrashedAt int64
 }
 
-// Copy is a whole copy in its stored form: blocks, each followed by its checksum.
+// Copy is a whole copy of one block in its stored form: the payload, then its checksum.
 type Copy struct {
 	Header Header
-	Data   []byte `msg:",zerocopy"`
+	Data   []byte `msg:",zerocopy,limit=65544"`
 }
 
 // Receipt states that one incarnation of a device held a durable copy outside its trash.

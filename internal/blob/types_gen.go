@@ -80,7 +80,7 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Data")
 			return
 		}
-		if zb0002 > z94b1f360limitArrays {
+		if zb0002 > 65544 {
 			err = msgp.ErrLimitExceeded
 			return
 		}

@@ -1,0 +1,166 @@
+package blob
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"ringstore/internal/buffer"
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+// readWindow is the number of spans in transfer while one is written to the caller.
+const readWindow = 2
+
+// ReadRange writes length bytes from offset to writer, and returns writer's errors wrapped. Every
+// byte has passed its block checksum. copies are unverified ones that arrived with the probes. If too
+// few copies are readable, the error has rpc.CodeUnavailable.
+func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, ref Ref, offset, length uint64, copies []Copy) error {
+	if offset > ref.Size || length > ref.Size-offset {
+		return rpc.Errorf(rpc.CodeInvalid, "offset=%d length=%d exceeds size=%d of blob=%x", offset, length, ref.Size, ref.ID)
+	}
+	if length == 0 {
+		return nil
+	}
+	for index := range copies {
+		if replica := &copies[index]; replica.isWholeCopyOf(ring.Hot, ref) {
+			return writeContents(writer, replica.Data[offset:offset+length])
+		}
+	}
+	_, placement, err := c.locateOwner(owner)
+	if err != nil {
+		return err
+	}
+	transfers := pipeline[*rangeReader]{runtime: c.environment.Runtime}
+	writeRange := func(reader *rangeReader) error { return reader.writeRange(writer) }
+	for start, end := int(offset), int(offset+length); start < end; {
+		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, owner: owner, ref: ref}}
+		start += reader.selectSpan(start, end)
+		reader.addProbedFragments(copies)
+		if start == end && len(transfers.pending) == 0 {
+			return writeRange(reader.fetchRange())
+		}
+		transfers.startTask(reader.fetchRange)
+		if err := transfers.drainTo(readWindow, writeRange); err != nil {
+			return err
+		}
+	}
+	return transfers.drainTo(0, writeRange)
+}
+
+// ReadAll returns a whole blob.
+func (c *Client) ReadAll(owner catalog.Key, ref Ref, copies []Copy) ([]byte, error) {
+	contents := bytes.NewBuffer(make([]byte, 0, ref.Size))
+	if err := c.ReadRange(contents, owner, ref, 0, ref.Size, copies); err != nil {
+		return nil, err
+	}
+	return contents.Bytes(), nil
+}
+
+// FetchInline returns a verified copy of an inline blob.
+func (c *Client) FetchInline(owner catalog.Key, id ID, deadline time.Time) (*Copy, error) {
+	_, placement, err := c.locateOwner(owner)
+	if err != nil {
+		return nil, err
+	}
+	if placement.Partition.Policy() != ring.Hot {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "partition=%v has no inline blobs", placement.Partition)
+	}
+	reader := &extentReader{client: c, partition: placement.Partition, owner: owner, ref: Ref{ID: id}, span: span{fragments: 1, blockCount: 1}}
+	defer reader.blocks.release()
+	if err := reader.fetchBlocks(deadline); err != nil {
+		return nil, err
+	}
+	return &Copy{Header: *reader.header, Data: bytes.Clone(reader.blocks[0].Data)}, nil
+}
+
+// isWholeCopyOf reports whether c is an intact copy, one block long, of the only extent of ref.
+func (c *Copy) isWholeCopyOf(policy ring.Policy, ref Ref) bool {
+	header := &c.Header
+	return header.ID == ref.ID && header.Extent == 0 && uint64(header.ExtentSize) == ref.Size && len(c.Data) <= storedBlockSize &&
+		len(header.Digests) == countFragments(policy) && extendBlobDigest(0, header.Digests) == ref.Digest && verifyCopy(policy, header, c.Data) == nil
+}
+
+// rangeReader reads the bytes [start, end) of one extent, which lie in one span.
+type rangeReader struct {
+	extentReader
+	start, end int
+	err        error
+}
+
+// selectSpan selects the longest prefix of the blob's bytes [start, end) that needs the same blocks of
+// each of its fragments, and returns its length.
+func (r *rangeReader) selectSpan(start, end int) int {
+	policy := r.partition.Policy()
+	r.extent, r.start = start/getMaxExtentSize(policy), start%getMaxExtentSize(policy)
+	geometry := makeLayout(policy, r.ref.Size, r.extent)
+	limit, fragmentSize := min(r.start+end-start, geometry.extentSize), geometry.payloadSize()
+	for r.end = r.start; r.end < limit; {
+		fragment, offset := r.end/fragmentSize, r.end%fragmentSize
+		size := min(fragmentSize-offset, limit-r.end)
+		firstBlock := offset / blockSize
+		blockCount := divideRoundingUp(offset+size, blockSize) - firstBlock
+		if r.fragments != 0 && (firstBlock != r.firstBlock || blockCount != r.blockCount) {
+			break
+		}
+		r.fragments |= 1 << fragment
+		r.firstBlock, r.blockCount, r.end = firstBlock, blockCount, r.end+size
+	}
+	return r.end - r.start
+}
+
+func (r *rangeReader) addProbedFragments(copies []Copy) {
+	for index := range copies {
+		if fragment := &copies[index]; fragment.isWholeCopyOf(r.partition.Policy(), r.ref) {
+			r.blocks[fragment.Header.Fragment].Data = fragment.Data
+		}
+	}
+}
+
+func (r *rangeReader) fetchRange() *rangeReader {
+	r.err = r.fetchBlocks(r.client.makeExtentDeadline())
+	return r
+}
+
+func (r *rangeReader) writeRange(writer io.Writer) error {
+	defer r.blocks.release()
+	if r.err != nil {
+		return r.err
+	}
+	if r.fragments.count() > 1 && r.end-r.start <= 2*blockSize {
+		// One copy costs less than a system call for each short fragment.
+		joined := buffer.Get(r.end - r.start)
+		defer joined.Release()
+		for offset := r.start; offset < r.end; {
+			offset += copy(joined.Data[offset-r.start:], r.sliceBlock(offset))
+		}
+		return writeContents(writer, joined.Data)
+	}
+	for offset := r.start; offset < r.end; {
+		contents := r.sliceBlock(offset)
+		if err := writeContents(writer, contents); err != nil {
+			return err
+		}
+		offset += len(contents)
+	}
+	return nil
+}
+
+// sliceBlock returns the bytes of the extent from offset to the end of their block or of the range.
+func (r *rangeReader) sliceBlock(offset int) []byte {
+	fragmentSize := makeLayout(r.partition.Policy(), r.ref.Size, r.extent).payloadSize()
+	fragmentOffset := offset % fragmentSize
+	payload, _ := splitBlock(r.blocks[offset/fragmentSize].Data, fragmentOffset/blockSize-r.firstBlock)
+	payload = payload[fragmentOffset%blockSize:]
+	return payload[:min(len(payload), r.end-offset)]
+}
+
+func writeContents(writer io.Writer, contents []byte) error {
+	if _, err := writer.Write(contents); err != nil {
+		return fmt.Errorf("write blob contents: %w", err)
+	}
+	return nil
+}
