@@ -23,7 +23,7 @@ type Input struct {
 	Command []byte
 	// Current is the latest state. An absent key is a tombstone without a Value.
 	Current State
-	// Version is the version of the proposal. Several commands may share one.
+	// Version lies between the versions of the current and the next record. Several commands may share one.
 	Version version.Version
 	// Map is at least as new as the revision under which the command was authorized.
 	Map                        *catalog.Map
@@ -38,8 +38,8 @@ type Outcome struct {
 	Next *State
 	// Result is returned to the caller. If Next is set it is also stored, so it should be short.
 	Result []byte
-	// Retired holds blobs that Current references and Next does not. Reporting them is optional:
-	// it keeps a replaced inline blob out of a shared proposal.
+	// Retired holds at least the inline blobs that Current references and Next does not. It keeps
+	// them out of a shared proposal, whose re-proposal would otherwise need a collected blob.
 	Retired []blob.ID
 }
 
@@ -51,7 +51,8 @@ type Feed interface {
 	// PublishKeys reports keys whose latest change may never have been fed. The Feed reads them.
 	PublishKeys(partition ring.PartitionID, keys []catalog.Key)
 	// WaitUntilFed reports whether all that was published for partition before the call became
-	// durable in the index before deadline. A checkpoint requires it.
+	// durable in the index before deadline. A checkpoint requires it. After a failure the Feed may
+	// have dropped keys, so the coordinator publishes all changes again.
 	WaitUntilFed(partition ring.PartitionID, deadline time.Time) bool
 	// IsBacklogged reports whether client writes must be refused until the Feed catches up.
 	IsBacklogged() bool

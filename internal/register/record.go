@@ -77,12 +77,3 @@ func (r *Record) IsLive() bool { return r != nil && !r.State.IsTombstone }
 func (r *Record) ExcludesBlob(id blob.ID, origin blob.Origin) bool {
 	return r.History.findWrite(id) != nil || origin.Birth.Less(r.History.BlobFences[origin.Class])
 }
-
-func (h *History) findWrite(id blob.ID) *AppliedWrite {
-	for index := range h.Writes {
-		if h.Writes[index].ID == id {
-			return &h.Writes[index]
-		}
-	}
-	return nil
-}

@@ -1,0 +1,114 @@
+package register
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+	"ringstore/internal/sched"
+	"ringstore/internal/storage"
+	"ringstore/internal/version"
+)
+
+// Disk is a started device.
+type Disk struct {
+	ID ring.DeviceID
+	// Incarnation is the one that the controller issued for this start.
+	Incarnation catalog.Incarnation
+	// IsNew means that no earlier incarnation can have voted, so the device needs no recovery.
+	IsNew bool
+	Store storage.Store
+	Blobs *blob.Device
+}
+
+// device holds the replicas on one disk.
+type device struct {
+	Disk
+	runtime sched.Runtime
+
+	mutex    sync.RWMutex
+	replicas map[ring.PartitionID]*replica
+}
+
+// openDevice loads all replicas. m must be at least as new as the issue of disk.Incarnation.
+func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, error) {
+	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
+	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
+		r := d.getReplica(parsePartition(key))
+		state, err := decodeReplicaState(value)
+		r.state = state
+		r.visible.Store(&visibleState{markers: state.Markers, promise: state.Promise})
+		return true, err
+	})
+	if err = errors.Join(err, d.loadChangeBounds()); err != nil {
+		return nil, fmt.Errorf("load replicas: device=%d: %w", disk.ID, err)
+	}
+	for _, policyRing := range m.Rings {
+		if disk.IsNew || policyRing == nil {
+			continue
+		}
+		for index := range policyRing.PartitionCount() {
+			if placement := policyRing.Placement(index); slices.Contains(placement.Voters(), disk.ID) {
+				d.getReplica(placement.Partition).isRecovering.Store(true)
+			}
+		}
+	}
+	return d, nil
+}
+
+// loadChangeBounds reads the last entry of each partition's change index.
+func (d *device) loadChangeBounds() error {
+	for upper := []byte{storage.PrefixChange + 1}; ; {
+		iterator, err := d.Store.NewIterator([]byte{storage.PrefixChange}, upper)
+		if err != nil {
+			return err
+		}
+		found := iterator.Last()
+		if found {
+			r := d.getReplica(parsePartition(iterator.Key()))
+			r.highest, r.mayHoldTombstones = version.ParseOrdered(iterator.Key()[partitionPrefixSize:]), true
+			upper = makePartitionPrefix(storage.PrefixChange, r.partition, 0)
+		}
+		if err := iterator.Close(); err != nil || !found {
+			return err
+		}
+	}
+}
+
+// getReplica creates an empty replica if the device has none for partition.
+func (d *device) getReplica(partition ring.PartitionID) *replica {
+	d.mutex.RLock()
+	r := d.replicas[partition]
+	d.mutex.RUnlock()
+	if r != nil {
+		return r
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.replicas[partition] == nil {
+		r = &replica{device: d, partition: partition}
+		r.visible.Store(&visibleState{})
+		d.replicas[partition] = r
+	}
+	return d.replicas[partition]
+}
+
+// listReplicas returns, in partition order, the replicas for which isSelected holds.
+func (d *device) listReplicas(isSelected func(*replica) bool) []*replica {
+	d.mutex.RLock()
+	replicas := slices.AppendSeq(make([]*replica, 0, len(d.replicas)), maps.Values(d.replicas))
+	d.mutex.RUnlock()
+	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !isSelected(r) })
+	slices.SortFunc(replicas, func(a, b *replica) int { return int(a.partition) - int(b.partition) })
+	return replicas
+}
+
+// drain waits until every batch that is queued on the device is visible.
+func (d *device) drain() error {
+	return storage.CommitAndWait(d.runtime, d.Store, &storage.Batch{UsesReserve: true})
+}

@@ -1,0 +1,145 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+	"ringstore/internal/version"
+)
+
+// survey is the combined status of some replicas that have promised a ballot.
+type survey struct {
+	members ring.List
+	// checkpoint is the highest CompleteThrough, and source is a member that has it.
+	checkpoint version.Version
+	source     ring.DeviceID
+	floor      version.Version
+	// hasChanges means that a member may hold a record above checkpoint.
+	hasChanges bool
+}
+
+// makeSurvey also applies read rule 1. The survey is filled in even if that fails.
+func makeSurvey(statuses votes[*statusReply]) (survey, error) {
+	result := survey{members: statuses.listDevices(), source: statuses[0].device}
+	var highest version.Version
+	for _, status := range statuses {
+		if held := status.reply.Markers.CompleteThrough; result.checkpoint.Less(held) {
+			result.checkpoint, result.source = held, status.device
+		}
+		result.floor, highest = version.Max(result.floor, status.reply.Markers.Floor), version.Max(highest, status.reply.Highest)
+	}
+	result.hasChanges = result.checkpoint.Less(highest)
+	return result, checkFloor(markers{Floor: result.floor, CompleteThrough: result.checkpoint})
+}
+
+// heldChange is an entry of the change index, with the devices that have it.
+type heldChange struct {
+	change
+	holders ring.List
+}
+
+func (c heldChange) isOnQuorum(placement ring.Placement) bool {
+	return placement.HasQuorum(func(device ring.DeviceID) bool { return slices.Contains(c.holders, device) })
+}
+
+// scanChanges visits, page by page, the changes in (surveyed.checkpoint, through] of all members.
+func (l *leader) scanChanges(surveyed survey, through version.Version, visit func([]heldChange) error) error {
+	for cursor := surveyed.checkpoint; surveyed.hasChanges && cursor.Less(through); {
+		replies, err := callDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest { return &changesRequest{h, cursor, through} })
+		if err != nil {
+			return err
+		}
+		end := through
+		for _, v := range replies {
+			if surveyed.checkpoint.Less(v.reply.Markers.Floor) {
+				return rpc.Errorf(rpc.CodeConflict, "device=%d has passed checkpoint=%v", v.device, surveyed.checkpoint)
+			}
+			if v.reply.HasMore {
+				end = version.Min(end, v.reply.Changes[len(v.reply.Changes)-1].Version)
+			}
+		}
+		if err := visit(combineChanges(replies, end)); err != nil {
+			return err
+		}
+		cursor = end
+	}
+	return nil
+}
+
+func combineChanges(replies votes[*changesReply], through version.Version) (changes []heldChange) {
+	indexes := make(map[version.Version]int, len(replies[0].reply.Changes))
+	for _, v := range replies {
+		for _, c := range v.reply.Changes {
+			if through.Less(c.Version) {
+				break
+			}
+			index, found := indexes[c.Version]
+			if !found {
+				index, indexes[c.Version] = len(changes), len(changes)
+				changes = append(changes, heldChange{c, make(ring.List, 0, len(replies))})
+			}
+			changes[index].holders = append(changes[index].holders, v.device)
+		}
+	}
+	return changes
+}
+
+// startMerge enables local reads: at once if promises show no changes, or else in the background.
+func (l *leader) startMerge(promises votes[*statusReply]) {
+	local := promises.find(l.ballot.Device)
+	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil && local.reply.Markers.CompleteThrough == surveyed.checkpoint {
+		l.isMerged = true
+		l.mergeFinished.Set()
+		return
+	}
+	runtime := l.server.environment.Runtime
+	runtime.Go(func() {
+		defer l.mergeFinished.Set()
+		for delay := minRetryDelay; l.IsCurrent() && l.mergeChanges() != nil; delay = min(2*delay, unreachableTimeout) {
+			runtime.Sleep(sched.Jitter(runtime, delay))
+		}
+	})
+}
+
+// mergeChanges finds the keys for which a quorum may hold another record of an earlier ballot than
+// the local replica does. It also feeds all changes, because their coordinator may not have.
+func (l *leader) mergeChanges() error {
+	self := l.ballot.Device
+	f := newRound(l, statusMethod, nil, makeStatusRequest)
+	f.isDone = func(statuses votes[*statusReply]) bool {
+		return statuses.hasSucceeded(self) && l.placement.HasQuorum(statuses.hasSucceeded)
+	}
+	statuses, err := runRound(l, f)
+	if err != nil {
+		return err
+	}
+	surveyed, err := makeSurvey(statuses)
+	if err == nil {
+		err = l.installPrimaries(surveyed, votes[*statusReply]{*statuses.find(self)})
+	}
+	if err != nil {
+		return err
+	}
+	uncertain := map[catalog.Key]struct{}{}
+	err = l.scanChanges(surveyed, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
+		keys := make([]catalog.Key, len(changes))
+		for index, c := range changes {
+			if keys[index] = c.Key; !c.isOnQuorum(l.placement) || !slices.Contains(c.holders, self) {
+				uncertain[c.Key] = struct{}{}
+			}
+		}
+		slices.Sort(keys)
+		l.server.feed.PublishKeys(l.placement.Partition, slices.Compact(keys))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isMerged, l.uncertain = true, uncertain
+	return nil
+}

@@ -1,0 +1,190 @@
+package register
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	// backgroundConcurrency is the number of partitions that a node recovers or reports at once.
+	backgroundConcurrency = 64
+	minRecoveryDelay      = 50 * time.Millisecond
+	maxRecoveryDelay      = time.Second
+)
+
+func (s *Server) listRecovering() []*replica {
+	return s.listReplicas(func(r *replica) bool { return r.isRecovering.Load() })
+}
+
+// runRecovery asks primaries to activate the local replicas until none is recovering.
+func (s *Server) runRecovery() {
+	runtime := s.environment.Runtime
+	for delay := minRecoveryDelay; !s.isResigned.Load(); delay = min(2*delay, maxRecoveryDelay) {
+		replicas := s.listRecovering()
+		if len(replicas) == 0 {
+			return
+		}
+		// Nodes that start together begin at different partitions.
+		offset := int(runtime.Uint64() % uint64(len(replicas)))
+		sched.ForEach(runtime, len(replicas), backgroundConcurrency, func(index int) { s.requestRecovery(replicas[(offset+index)%len(replicas)]) })
+		runtime.Sleep(sched.Jitter(runtime, delay))
+	}
+}
+
+func (s *Server) requestRecovery(r *replica) {
+	m := s.environment.Maps.Current()
+	placement, _ := m.FindPlacement(r.partition)
+	if !slices.Contains(placement.Voters(), r.device.ID) {
+		// No quorum of this or any later placement relies on the past votes of the device.
+		r.isRecovering.Store(false)
+	}
+	for _, primary := range placement.Primaries() {
+		if !r.isRecovering.Load() || !s.environment.IsReachable(m, primary) {
+			continue
+		}
+		request := &header{Route: m.MakeRoute(placement, primary)}
+		_, err := callDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(maintenanceTimeout))
+		if code := rpc.GetCode(err); err == nil || code == rpc.CodeConflict || code == rpc.CodeStaleMap {
+			return
+		}
+	}
+}
+
+func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, error) {
+	d, err := s.checkPrimaryRoute(caller, request.Route)
+	if err == nil {
+		err = checkRevision(d.m, request.Route.Revision)
+	}
+	if err == nil {
+		err = s.checkCandidate(d, false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if d.isLeadingRecovery.Swap(true) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "recovery of partition=%v is in progress", d.partition)
+	}
+	defer d.isLeadingRecovery.Store(false)
+	return &rpc.Empty{}, s.recoverVoters(d)
+}
+
+// collectStatuses returns the status of every voter that answers before it is suspected.
+func (s *Server) collectStatuses(d destination) votes[*statusReply] {
+	voters, runtime := d.placement.Voters(), s.environment.Runtime
+	statuses := make(votes[*statusReply], len(voters))
+	sched.ForEach(runtime, len(voters), len(voters), func(index int) {
+		if request := (&header{Route: d.m.MakeRoute(d.placement, voters[index])}); s.environment.IsReachable(d.m, voters[index]) {
+			if reply, err := callDevice(s.environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
+				statuses[index] = vote[*statusReply]{voters[index], callSucceeded, reply}
+			}
+		}
+	})
+	return slices.DeleteFunc(statuses, func(status vote[*statusReply]) bool { return status.state != callSucceeded })
+}
+
+// recoverVoters activates every recovering voter of a partition that answers.
+func (s *Server) recoverVoters(d destination) error {
+	statuses := s.collectStatuses(d)
+	s.recordStatuses(d, statuses)
+	var targets votes[*statusReply]
+	var announced []deviceIncarnation
+	for _, status := range statuses {
+		if status.reply.IsRecovering {
+			targets, announced = append(targets, status), append(announced, deviceIncarnation{status.device, status.reply.Incarnation})
+		}
+	}
+	if targets == nil {
+		return nil
+	}
+	hasLoss := slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !target.reply.IsIntact })
+	wasLeading := d.findLeader(d.placement) != nil
+	l, promises, err := s.prepareRecovery(d, statuses, announced)
+	if err != nil {
+		return err
+	}
+	if !wasLeading {
+		defer l.retire()
+	}
+	if err := l.synchronize(promises, targets); err != nil {
+		return err
+	}
+	_, err = callDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
+		h.Incarnation = findIncarnation(announced, h.Route.Device)
+		return &prepareRequest{h, l.incarnations}
+	})
+	if surveyed, _ := makeSurvey(promises); hasLoss && surveyed.hasChanges {
+		d.setNeedsCheckpoint(true)
+	}
+	s.counters.recoveries.Add(1)
+	return err
+}
+
+// prepareRecovery wins a ballot from a quorum of active voters or, if there is none, from all voters.
+func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], announced []deviceIncarnation) (l *leader, promises votes[*statusReply], err error) {
+	hasActiveQuorum, isRebuild := d.placement.HasQuorum(makeActiveTest(statuses)), false
+	if hasActiveQuorum {
+		err = d.checkActive(header{})
+	} else {
+		isRebuild, err = checkParticipants(d, statuses)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	err = rpc.Errorf(rpc.CodeConflict, "an election of partition=%v was in progress", d.partition)
+	d.runElection(func() {
+		if hasActiveQuorum {
+			l, promises, err = s.takeOver(d, announced)
+		} else {
+			l, promises, err = s.prepareBallot(d, announced, statuses)
+		}
+	})
+	if err == nil && isRebuild {
+		promises, err = l.adoptSurvivors(promises)
+	}
+	return l, promises, err
+}
+
+// checkParticipants verifies that statuses omit only voters that are marked down, and that a quorum
+// of them is intact. isRebuild means that an administrator has waived the second condition.
+func checkParticipants(d destination, statuses votes[*statusReply]) (isRebuild bool, err error) {
+	for _, voter := range d.placement.Voters() {
+		if !statuses.hasSucceeded(voter) && (!d.m.IsDeviceDown(voter) || voter == d.device.ID) {
+			return false, rpc.Errorf(rpc.CodeUnreachable, "device=%d of partition=%v neither answers nor is marked down", voter, d.partition)
+		}
+	}
+	if d.placement.HasQuorum(func(device ring.DeviceID) bool {
+		return statuses.hasSucceeded(device) && statuses.find(device).reply.IsIntact
+	}) {
+		return false, nil
+	}
+	if d.m.FindRebuildOrder(d.placement) == nil || !d.placement.HasQuorum(statuses.hasSucceeded) {
+		return false, rpc.Errorf(rpc.CodeConflict, "partition=%v has no quorum of intact voters", d.partition)
+	}
+	return true, nil
+}
+
+// adoptSurvivors declares what the participants hold to be the whole partition. If no replica is
+// complete through the highest floor, the most complete primary claims that checkpoint.
+func (l *leader) adoptSurvivors(promises votes[*statusReply]) (votes[*statusReply], error) {
+	for _, participant := range l.participants {
+		participant.reply.IsIntact = true
+	}
+	surveyed, err := makeSurvey(promises)
+	slog.Warn("rebuilding a partition from a minority: later changes may be lost", "partition", l.placement.Partition.String(),
+		"surviving_checkpoint", surveyed.checkpoint.String(), "latest_known_checkpoint", surveyed.floor.String())
+	if err == nil {
+		return promises, nil
+	}
+	if !slices.Contains(l.placement.Primaries(), surveyed.source) {
+		surveyed.source = l.ballot.Device
+	}
+	if _, err = callDevices(l, commitMethod, ring.List{surveyed.source}, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.floor} }); err != nil {
+		return nil, err
+	}
+	return callDevices(l, statusMethod, nil, makeStatusRequest)
+}
