@@ -18,6 +18,9 @@ const (
 	// pollInterval is the time without a request after which a stream asks for the commit progress.
 	pollInterval  = 2 * commitDelay
 	timerInterval = 25 * time.Millisecond
+	// observationAge is long enough for an observation to precede the reads of the queued changes,
+	// and short enough for it to stay above the reclaimed tombstones.
+	observationAge = time.Minute
 	// immediateRetryCount is the number of consecutive failures that are retried without a delay.
 	immediateRetryCount = 1
 	// maxIdleStreamCount bounds the streams that are kept only for their routes and observations.
@@ -45,6 +48,9 @@ type stream struct {
 	// observed is a version that the shard reported before the local time observedAt, or zero.
 	observed   version.Version
 	observedAt time.Time
+	// candidate is the observation that replaces observed once it has the age observationAge.
+	candidate   version.Version
+	candidateAt time.Time
 
 	queue        []*change
 	acknowledged []acknowledgedBatch
@@ -54,6 +60,18 @@ type stream struct {
 	isSlow          bool
 	failureCount    int
 	retryAt, pollAt time.Time
+}
+
+func (s *stream) renewObservation(reply *feedReply, now time.Time) {
+	switch {
+	case s.observed.IsZero() || s.observed.Less(reply.MinObserved):
+		s.observed, s.observedAt = reply.Observed, now
+	case now.Sub(s.candidateAt) >= observationAge:
+		s.observed, s.observedAt = s.candidate, s.candidateAt
+	default:
+		return
+	}
+	s.candidate, s.candidateAt = reply.Observed, now
 }
 
 func (f *Feeder) findShardKey(routed *change) shardKey {
@@ -240,10 +258,7 @@ func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, 
 			f.startMapFetchLocked(s.key.bucket)
 		}
 	}
-	// The oldest valid observation is the best, because it precedes the most reads.
-	if s.observed.IsZero() || s.observed.Less(reply.MinObserved) {
-		s.observed, s.observedAt = reply.Observed, now
-	}
+	s.renewObservation(reply, now)
 	f.dispatchChangesLocked(unsent)
 }
 
