@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/config"
+	"ringstore/internal/listing"
+	"ringstore/internal/object"
+	"ringstore/internal/register"
+	"ringstore/internal/rpc"
+	"ringstore/internal/s3"
+)
+
+// shutdownTimeout is how long the S3 requests in progress may take to finish.
+const shutdownTimeout = 10 * time.Second
+
+// clients holds the client side of every layer.
+type clients struct {
+	connection *config.Connection
+	blobs      *blob.Client
+	records    *register.Client
+	objects    *object.Service
+	listings   *listing.Client
+}
+
+func newClients(connection *config.Connection) *clients {
+	environment := connection.Environment
+	c := &clients{connection: connection, blobs: blob.NewClient(environment)}
+	c.records = register.NewClient(environment, c.blobs)
+	c.objects = object.NewService(environment, c.records, c.blobs)
+	c.listings = listing.NewClient(environment, c.records, c.objects)
+	return c
+}
+
+// RunGateway serves S3 without any device until ctx ends.
+func RunGateway(ctx context.Context, settings config.Gateway) error {
+	connection, err := settings.Connect(ctx, rpc.RoleGateway, "")
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return newClients(connection).serveS3(ctx, settings.S3, func() bool { return true })
+}
+
+func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func() bool) error {
+	handler := s3.NewHandler(s3.Dependencies{
+		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.objects, Listings: c.listings, IsReady: isReady,
+	})
+	server, err := s3.NewServer(handler, s3.ServerOptions{CertificateFile: settings.TLSCertificatePath, KeyFile: settings.TLSKeyPath})
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.S3Address)
+	if err != nil {
+		return fmt.Errorf("listen on s3_address: %w", err)
+	}
+	slog.Info("gateway started", "s3_address", settings.S3Address)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}
