@@ -6,6 +6,7 @@ package config
 
 // File is the configuration of one process: *Controller, *Node, *Gateway, *Daemon or *Admin.
 type File interface {
+	SetCluster(cluster Cluster)
 	setDefaults()
 	validate(v *validator)
 }
@@ -17,6 +18,9 @@ type Cluster struct {
 	// Controllers holds the address of the controller with ID i at index i-1.
 	Controllers []string `toml:"controllers" help:"HOST:PORT of every controller, in order of ID"`
 }
+
+// SetCluster replaces the keys that all files share.
+func (c *Cluster) SetCluster(cluster Cluster) { *c = cluster }
 
 // Process holds the keys of every long-running process.
 type Process struct {

@@ -72,12 +72,24 @@ func CheckAddress(address string) error {
 
 func (c *Cluster) validate(v *validator) {
 	v.checkRequired("credentials", c.CredentialsPath)
-	v.check(len(c.Controllers)%2 == 1, "controllers", "address_count=%d, expected an odd count such as 3 or 5", len(c.Controllers))
-	for index, address := range c.Controllers {
-		err := CheckAddress(address)
-		v.check(err == nil, "controllers", "%v", err)
-		v.check(!slices.Contains(c.Controllers[:index], address), "controllers", "%q is repeated", address)
+	err := CheckControllers(c.Controllers)
+	v.check(err == nil, "controllers", "%v", err)
+}
+
+// CheckControllers returns an error unless addresses is a valid value of the key controllers.
+func CheckControllers(addresses []string) error {
+	if len(addresses)%2 == 0 {
+		return fmt.Errorf("address_count=%d, expected an odd count such as 3 or 5", len(addresses))
 	}
+	for index, address := range addresses {
+		if err := CheckAddress(address); err != nil {
+			return err
+		}
+		if slices.Contains(addresses[:index], address) {
+			return fmt.Errorf("%q is repeated", address)
+		}
+	}
+	return nil
 }
 
 func (p *Process) validate(v *validator) {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Credentials authenticates a process and its peers. *pki.Credentials implements it.
@@ -65,6 +67,7 @@ type Endpoint struct {
 	peers sync.Map
 
 	handlerCount, requestBytes atomic.Int64
+	refusalLog                 rate.Sometimes
 
 	// lifetime is canceled by Close, under mutex.
 	lifetime    context.Context
@@ -82,7 +85,7 @@ func NewEndpoint(credentials Credentials, resolve Resolver) *Endpoint {
 func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endpoint {
 	e := &Endpoint{
 		self: credentials.Peer(), credentials: credentials, resolve: resolve, limits: limits,
-		connections: map[*connection]struct{}{},
+		connections: map[*connection]struct{}{}, refusalLog: rate.Sometimes{Interval: time.Second},
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.loopback.endpoint = e
@@ -97,7 +100,10 @@ func (e *Endpoint) Peer() Peer { return e.self }
 // which must be a TCP listener. It is called at most once, after all handlers are registered.
 func (e *Endpoint) Serve(listener net.Listener, mux *Mux) {
 	e.mux.Store(mux)
-	context.AfterFunc(e.lifetime, func() { _ = listener.Close() })
+	// Close waits for this goroutine, so the port is free when it returns.
+	if !e.startGoroutine(func() { <-e.lifetime.Done(); _ = listener.Close() }) {
+		_ = listener.Close()
+	}
 	e.startGoroutine(func() {
 		for {
 			socket, err := listener.Accept()

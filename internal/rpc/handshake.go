@@ -30,7 +30,10 @@ const (
 	laneStream
 )
 
-var errUnknownAddress = errors.New("address is unknown")
+var (
+	errUnknownAddress   = errors.New("address is unknown")
+	errUnsupportedHello = errors.New("unsupported hello")
+)
 
 // hello is the first message in each direction. The dialer sends its own first.
 type hello struct {
@@ -55,8 +58,8 @@ func readHello(reader io.Reader) (hello, error) {
 	}
 	h := hello{lane: lane(encoded[5]), isServing: encoded[6] == 1}
 	if string(encoded[:4]) != helloMagic || encoded[4] != protocolVersion || h.lane > laneStream {
-		return hello{}, fmt.Errorf("unsupported hello: magic=%q protocol_version=%d lane=%d, expected protocol_version=%d",
-			encoded[:4], encoded[4], h.lane, protocolVersion)
+		return hello{}, fmt.Errorf("%w: magic=%q protocol_version=%d lane=%d, expected protocol_version=%d",
+			errUnsupportedHello, encoded[:4], encoded[4], h.lane, protocolVersion)
 	}
 	return h, nil
 }
@@ -107,7 +110,10 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		received hello
 	)
 	err := runHandshake(e.lifetime, s, func() (err error) {
-		if received, err = readHello(s.secure); err != nil {
+		if received, err = readHello(s.secure); errors.Is(err, errUnsupportedHello) {
+			// The reply lets the dialer report both versions.
+			return errors.Join(err, writeHello(s.secure, hello{}))
+		} else if err != nil {
 			return err
 		}
 		if peer, err = e.credentials.IdentifyPeer(s.secure.ConnectionState()); err != nil {
@@ -121,7 +127,7 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 	switch {
 	case err != nil:
 		if !errors.Is(err, io.EOF) && e.lifetime.Err() == nil {
-			slog.Warn("rpc: refused a connection", "error", err)
+			e.refusalLog.Do(func() { slog.Warn("rpc: refused a connection", "error", err) })
 		}
 	case received.lane == laneStream:
 		e.streams.Load().deliver(s.secure)

@@ -1,6 +1,7 @@
 // Package rpc is the multiplexed, batching request transport between the processes of a cluster.
 //
-// Delivery is at most once: a transport never resends a request.
+// Delivery is at most once: a transport never resends a request. Handlers run concurrently, so requests
+// that are outstanding together may take effect in any order.
 package rpc
 
 import (

@@ -41,7 +41,6 @@ type socket struct {
 	// The reading goroutine owns these fields.
 	descriptor      uintptr
 	input, unread   []byte
-	isDrained       bool
 	recordHeader    [tlsHeaderSize]byte
 	recordHeaderEnd int
 	recordRemaining int
@@ -73,13 +72,13 @@ func (s *socket) startBatching(writeTimeout time.Duration) (err error) {
 // runReadLoop calls consume whenever the socket is readable, until it returns an error other than
 // errWouldBlock. consume reads from s.secure until that fails.
 //
-// The loop stays inside one RawConn.Read, which preserves readiness edges between iterations. A short
-// read therefore proves that it is safe to wait, and the usual second read that returns EAGAIN is saved.
+// Only EAGAIN proves that it is safe to wait. A short read does not, because the end of the stream may
+// share its readiness edge.
 func (s *socket) runReadLoop(consume func(io.Reader) error) error {
 	var consumeErr error
 	err := s.raw.Read(func(descriptor uintptr) bool {
 		input := buffer.Get(socketBufferSize)
-		s.descriptor, s.input, s.isDrained = descriptor, input.Data, false
+		s.descriptor, s.input = descriptor, input.Data
 		consumeErr = consume(s.secure)
 		s.input, s.unread = nil, nil
 		input.Release()
@@ -112,9 +111,6 @@ func (s *socket) readBytes(destination []byte) (int, error) {
 		return s.Conn.Read(destination)
 	}
 	for len(s.unread) == 0 {
-		if s.isDrained {
-			return 0, errWouldBlock
-		}
 		count, err := readDescriptor(s.descriptor, s.input)
 		switch {
 		case err == syscall.EAGAIN: //nolint:errorlint // It is never wrapped.
@@ -125,7 +121,7 @@ func (s *socket) readBytes(destination []byte) (int, error) {
 		case count == 0:
 			return 0, io.EOF
 		default:
-			s.unread, s.isDrained = s.input[:count], count < len(s.input)
+			s.unread = s.input[:count]
 		}
 	}
 	count := copy(destination, s.unread)
@@ -180,12 +176,4 @@ func (s *socket) flushLocked() error {
 		return err
 	}
 	return s.SetWriteDeadline(time.Time{})
-}
-
-func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
-	return syscall.Read(int(descriptor), destination)
-}
-
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
-	return syscall.Write(int(descriptor), data)
 }

@@ -128,9 +128,8 @@ func (c *connection) dropExpiredFramesLocked() {
 
 // run writes one batch, and queues the connection again if frames remain.
 func (c *connection) run() {
-	if Yield {
-		runtime.Gosched()
-	}
+	// Runnable goroutines add their frames first, so a busy process makes fewer and larger writes.
+	runtime.Gosched()
 	batch := writeBatchPool.Get().(*writeBatch)
 	c.fillBatch(batch)
 	err := batch.writeTo(c.socket)
@@ -151,8 +150,6 @@ func (c *connection) run() {
 	c.isFlushing = false
 	c.scheduleFlushLocked()
 }
-
-var Yield = true
 
 func (c *connection) fillBatch(batch *writeBatch) {
 	now := getInstant()

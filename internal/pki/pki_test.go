@@ -1,0 +1,104 @@
+package pki
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"ringstore/internal/rpc"
+)
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// runHandshake returns the identity that server sees.
+func runHandshake(t *testing.T, clientConfig *tls.Config, server *Credentials) (rpc.Peer, error) {
+	listener := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	outbound := tls.Client(mustSucceed(net.Dial("tcp", listener.Addr().String())), clientConfig)
+	defer outbound.Close()
+	go func() { _, _ = io.Copy(io.Discard, outbound) }()
+	inbound := tls.Server(mustSucceed(listener.Accept()), server.ServerConfig())
+	defer inbound.Close()
+	if err := inbound.HandshakeContext(t.Context()); err != nil {
+		return rpc.Peer{}, err
+	}
+	return server.IdentifyPeer(inbound.ConnectionState())
+}
+
+func TestHandshake(t *testing.T) {
+	authority, daemonPeer := mustSucceed(NewAuthority("alpha")), rpc.Peer{Role: rpc.RoleDaemon, ID: 7}
+	server, daemon := mustSucceed(authority.Issue(rpc.NodePeer(1))), mustSucceed(authority.Issue(daemonPeer))
+	useAuthority := func(clusterID string) func(*tls.Config) {
+		return func(config *tls.Config) {
+			config.Certificates = mustSucceed(mustSucceed(NewAuthority(clusterID)).Issue(daemonPeer)).config.Certificates
+		}
+	}
+	testCases := []struct {
+		name       string
+		dialed     rpc.Peer
+		edit       func(*tls.Config)
+		isAccepted bool
+	}{
+		{"member", server.Peer(), nil, true},
+		{"clock in 1970", server.Peer(), func(config *tls.Config) { config.Time = func() time.Time { return time.Unix(1, 0) } }, true},
+		{"other server ID", rpc.NodePeer(2), nil, false},
+		{"other server role", rpc.Peer{Role: rpc.RoleController, ID: 1}, nil, false},
+		{"no client certificate", server.Peer(), func(config *tls.Config) { config.Certificates = nil }, false},
+		{"client of another cluster", server.Peer(), useAuthority("beta"), false},
+		{"same cluster ID from another authority", server.Peer(), useAuthority("alpha"), false},
+		{"authority as a client", server.Peer(), func(config *tls.Config) { config.Certificates = []tls.Certificate{authority.keyPair} }, false},
+	}
+	for _, testCase := range testCases {
+		config := daemon.ClientConfig(testCase.dialed)
+		if testCase.edit != nil {
+			testCase.edit(config)
+		}
+		if peer, err := runHandshake(t, config, server); (err == nil) != testCase.isAccepted || err == nil && peer != daemonPeer {
+			t.Errorf("%s: peer=%v error=%v, expected is_accepted=%v", testCase.name, peer, err, testCase.isAccepted)
+		}
+	}
+}
+
+func TestSavedFilesRoundTripAndAreChecked(t *testing.T) {
+	directory := t.TempDir()
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+	authority := mustSucceed(NewAuthority(NewClusterID()))
+	mustSucceed(0, authority.Save(getPath("authority")))
+	mustSucceed(0, mustSucceed(authority.Issue(rpc.NodePeer(1))).Save(getPath("node")))
+	server := mustSucceed(LoadCredentials(getPath("node")))
+	client := mustSucceed(mustSucceed(LoadAuthority(getPath("authority"))).Issue(rpc.NodePeer(2)))
+	if peer, err := runHandshake(t, client.ClientConfig(rpc.NodePeer(1)), server); err != nil || peer != rpc.NodePeer(2) || server.ClusterID() != authority.ClusterID() {
+		t.Fatalf("peer=%v cluster_id=%q error=%v, expected node-2 of %q", peer, server.ClusterID(), err, authority.ClusterID())
+	}
+
+	content := mustSucceed(os.ReadFile(getPath("node")))
+	mustSucceed(0, WriteSecretFile(getPath("truncated"), content[:100]))
+	mustSucceed(0, WriteSecretFile(getPath("readable"), content))
+	mustSucceed(0, os.Chmod(getPath("readable"), 0o644))
+	for name, expected := range map[string]string{"authority": "certificate_count=1", "truncated": "parse", "readable": "mode=0644", "missing": "no such file"} {
+		if _, err := LoadCredentials(getPath(name)); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), getPath(name)) {
+			t.Errorf("LoadCredentials(%s): error=%v, expected the path and %q", name, err, expected)
+		}
+	}
+	if _, err := LoadAuthority(getPath("node")); err == nil {
+		t.Error("LoadAuthority accepted the credentials of a node")
+	}
+}
+
+func TestClusterIDMustBeDNSLabel(t *testing.T) {
+	for _, clusterID := range []string{"", "Upper", "two.labels", "*", strings.Repeat("a", 64)} {
+		if _, err := NewAuthority(clusterID); err == nil {
+			t.Errorf("NewAuthority accepted cluster_id=%q", clusterID)
+		}
+	}
+}

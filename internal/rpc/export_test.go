@@ -1,0 +1,30 @@
+package rpc
+
+import (
+	"cmp"
+	"time"
+)
+
+// TestLimits overrides the default limits with its non-zero fields.
+type TestLimits struct {
+	CallCount, QueuedBytes      int
+	HandlerCount, RequestBytes  int64
+	IdleTimeout, SilenceTimeout time.Duration
+}
+
+func NewLimitedEndpoint(credentials Credentials, resolve Resolver, overrides TestLimits) *Endpoint {
+	return newEndpoint(credentials, resolve, limits{
+		callCount:      cmp.Or(overrides.CallCount, defaultLimits.callCount),
+		queuedBytes:    cmp.Or(overrides.QueuedBytes, defaultLimits.queuedBytes),
+		handlerCount:   cmp.Or(overrides.HandlerCount, defaultLimits.handlerCount),
+		requestBytes:   cmp.Or(overrides.RequestBytes, defaultLimits.requestBytes),
+		idleTimeout:    cmp.Or(overrides.IdleTimeout, defaultLimits.idleTimeout),
+		silenceTimeout: cmp.Or(overrides.SilenceTimeout, defaultLimits.silenceTimeout),
+	})
+}
+
+func (e *Endpoint) ConnectionCount() int { return len(e.listConnections()) }
+
+func (e *Endpoint) HasReservedCapacity() bool {
+	return e.handlerCount.Load() != 0 || e.requestBytes.Load() != 0
+}

@@ -1,0 +1,96 @@
+package rpc_test
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/rpc"
+)
+
+func TestDeadPeerIsSuspectedUntilItReturnsAtNewAddress(t *testing.T) {
+	f := newFixture(t)
+	server, client := f.startServer(serverPeer, rpc.TestLimits{}), f.startClient(clientPeer, rpc.TestLimits{})
+	f.startProxy()
+	results := sendRequest(client, holdMethod, &message{}, time.Hour)
+	<-f.responders
+	server.Close()
+	requireCode(t, (<-results).err, rpc.CodeNoReply)
+	if !client.IsSuspected(serverPeer) {
+		t.Fatal("a closed peer is not suspected")
+	}
+	requireCode(t, pingServer(client), rpc.CodeUnreachable)
+
+	f.startServer(serverPeer, rpc.TestLimits{})
+	waitUntil(t, "the suspicion ends without a call", func() bool { return !client.IsSuspected(serverPeer) })
+	requireNoError(t, pingServer(client))
+	if len(f.responders) > 0 || f.echoCount.Load() != 1 {
+		t.Fatal("a failed request was sent after the reconnection")
+	}
+}
+
+func TestPausedPeerIsSuspectedUntilItResumes(t *testing.T) {
+	f := newFixture(t)
+	f.startServer(serverPeer, rpc.TestLimits{})
+	proxy, client := f.startProxy(), f.startClient(clientPeer, rpc.TestLimits{})
+	for _, stage := range []string{"during the handshake", "after the handshake"} {
+		proxy.pause()
+		results := sendRequest(client, echoMethod, &message{}, testTimeout)
+		waitUntil(t, "the peer is suspected "+stage, func() bool { return client.IsSuspected(serverPeer) })
+		proxy.resume()
+		requireNoError(t, (<-results).err)
+		waitUntil(t, "the suspicion ends "+stage, func() bool { return !client.IsSuspected(serverPeer) })
+	}
+}
+
+func TestRequestThatExpiresInQueueIsNeverSent(t *testing.T) {
+	f := newFixture(t)
+	f.startServer(serverPeer, rpc.TestLimits{})
+	proxy, client := f.startProxy(), f.startClient(clientPeer, rpc.TestLimits{})
+	proxy.pause()
+	requireCode(t, (<-sendRequest(client, echoMethod, &message{}, 20*time.Millisecond)).err, rpc.CodeUnreachable)
+	proxy.resume()
+	requireNoError(t, pingServer(client))
+	if count := f.echoCount.Load(); count != 1 {
+		t.Fatalf("echo_count=%d, expected 1", count)
+	}
+}
+
+func TestSilenceTimeoutAppliesToPeerAndNotToHandler(t *testing.T) {
+	t.Parallel()
+	const silenceTimeout = time.Second
+	f := newFixture(t)
+	f.startServer(serverPeer, rpc.TestLimits{})
+	proxy, client := f.startProxy(), f.startClient(clientPeer, rpc.TestLimits{SilenceTimeout: silenceTimeout})
+	results := sendRequest(client, holdMethod, &message{}, time.Hour)
+	time.Sleep(silenceTimeout * 3 / 2)
+	(<-f.responders)()
+	requireNoError(t, (<-results).err)
+
+	proxy.pause()
+	requireCode(t, (<-sendRequest(client, echoMethod, makeMessage(24<<20), time.Hour)).err, rpc.CodeNoReply)
+	proxy.resume()
+	waitUntil(t, "a call succeeds again", func() bool { return pingServer(client) == nil })
+}
+
+func TestPeersShareOneConnectionAndCloseItWhenIdle(t *testing.T) {
+	t.Parallel()
+	f, limits := newFixture(t), rpc.TestLimits{IdleTimeout: time.Second}
+	server, client := f.startServer(serverPeer, limits), f.startServer(clientPeer, limits)
+	f.addresses.Delete(clientPeer)
+	requireNoError(t, pingServer(client))
+	_, err := callEcho(server, clientPeer, &message{})
+	requireNoError(t, err)
+	waitUntil(t, "both sides have closed", func() bool { return server.ConnectionCount()+client.ConnectionCount() == 0 })
+	if client.IsSuspected(serverPeer) || server.IsSuspected(clientPeer) {
+		t.Fatal("closing an idle connection caused a suspicion")
+	}
+	requireNoError(t, pingServer(client))
+}
+
+func TestUnknownAddressIsNotCached(t *testing.T) {
+	f := newFixture(t)
+	client := f.startClient(clientPeer, rpc.TestLimits{})
+	requireCode(t, pingServer(client), rpc.CodeUnreachable)
+	f.startServer(serverPeer, rpc.TestLimits{})
+	requireNoError(t, pingServer(client))
+}

@@ -1,0 +1,51 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLivenessDecisions(t *testing.T) {
+	const millisecond = time.Millisecond
+	var l liveness
+	l.recordCall(1000 * millisecond)
+	steps := []struct {
+		name             string
+		now, lastInbound instant
+		wasStalled       bool
+		expected         livenessAction
+	}{
+		{"before the ping delay", 1010, 900, false, actionNone},
+		{"after the ping delay", 1050, 900, false, actionPing},
+		{"before the suspicion delay", 1100, 900, false, actionNone},
+		{"a pause of this process is not silence of the peer", 60_000, 900, true, actionNone},
+		{"after the suspicion delay", 60_100, 900, false, actionSuspect},
+		{"inbound bytes answer the ping", 60_200, 60_150, false, actionNone},
+		{"the next ping has a longer delay", 60_350, 60_150, false, actionPing},
+		{"after the silence timeout", 75_350, 60_150, false, actionClose},
+	}
+	for _, step := range steps {
+		action, _ := l.decide(observation{
+			now: step.now * millisecond, lastInbound: step.lastInbound * millisecond, hasCalls: true, wasStalled: step.wasStalled,
+			suspicionDelay: minSuspicionDelay, silenceTimeout: defaultLimits.silenceTimeout,
+		})
+		if action != step.expected {
+			t.Fatalf("%s: action=%d, expected %d", step.name, action, step.expected)
+		}
+	}
+	if action, next := l.decide(observation{now: time.Hour, lastInbound: 2 * time.Minute}); action != actionNone || next != never {
+		t.Fatalf("idle connection: action=%d next=%v, expected no timer", action, next)
+	}
+}
+
+func TestHedgeFollowsLatencyAndIgnoresOutlier(t *testing.T) {
+	const latency = 30 * time.Millisecond
+	var hedge Hedge
+	for range 1000 {
+		hedge.AddSample(latency)
+	}
+	hedge.AddSample(time.Hour)
+	if delay := hedge.Delay(); delay < latency || delay > 3*latency {
+		t.Fatalf("delay=%v, expected 1 to 3 times latency=%v", delay, latency)
+	}
+}
