@@ -1,0 +1,84 @@
+// Package admin holds the administrative operations of a cluster, by name instead of by ID. It prints
+// nothing: every result is a value with a JSON form.
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/config"
+	"ringstore/internal/control"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	// DefaultTimeout covers an election among the controllers.
+	DefaultTimeout = 15 * time.Second
+	// InitializationTimeout covers building the largest rings.
+	InitializationTimeout = 5 * time.Minute
+)
+
+// Client administers one cluster. It is safe for concurrent use.
+type Client struct {
+	*control.Client
+	configuration config.Admin
+	timeout       time.Duration
+	// endpoint reaches only the controllers, so it works before the cluster is initialized.
+	endpoint *rpc.Endpoint
+
+	mutex      sync.Mutex
+	connection *config.Connection
+}
+
+// Open loads the credentials and contacts no process. timeout bounds each later call to the
+// controllers. The caller must Close the result.
+func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
+	credentials, err := configuration.LoadCredentials(rpc.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	endpoint := rpc.NewEndpoint(credentials, func(peer rpc.Peer) (string, bool) {
+		return control.ResolveController(configuration.Controllers, peer)
+	})
+	client := control.NewClient(sched.System{}, endpoint, len(configuration.Controllers)).WithTimeout(timeout)
+	return &Client{Client: client, configuration: configuration, timeout: timeout, endpoint: endpoint}, nil
+}
+
+// Close closes all connections.
+func (c *Client) Close() {
+	c.endpoint.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection != nil {
+		c.connection.Close()
+	}
+}
+
+// Connect returns the connection that follows the catalog and reaches the nodes. Its Map contains every
+// change committed before the call. The Client owns it.
+func (c *Client) Connect(ctx context.Context) (_ *config.Connection, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection == nil {
+		c.connection, err = c.configuration.Connect(ctx, rpc.RoleAdmin, "")
+		return c.connection, err
+	}
+	return c.connection, PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+		err := c.connection.Follower.Sync()
+		return rpc.GetCode(err) != rpc.CodeUnavailable, err
+	})
+}
+
+// FetchMap returns a Map that contains every change committed before the call.
+func (c *Client) FetchMap(ctx context.Context) (*catalog.Map, error) {
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return connection.Follower.Current(), nil
+}

@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// PollUntil calls check every interval until it reports isDone, and returns its error. The error of an
+// unfinished check describes what is awaited, and is returned only if ctx ends.
+func PollUntil(ctx context.Context, interval time.Duration, check func() (isDone bool, err error)) error {
+	for {
+		isDone, err := check()
+		if isDone {
+			return err
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			if err == nil {
+				return context.Cause(ctx)
+			}
+			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		}
+	}
+}

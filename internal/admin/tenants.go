@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/rpc"
+)
+
+// Tenant describes a tenant.
+type Tenant struct {
+	// ID is S3's owner ID.
+	ID          string `json:"tenant_id"`
+	Name        string `json:"name"`
+	BucketCount int    `json:"buckets"`
+	KeyCount    int    `json:"keys"`
+	IsPurging   bool   `json:"purging"`
+}
+
+// Key describes an access key. Only the call that creates a key returns its SecretKey.
+type Key struct {
+	TenantID   string `json:"tenant_id"`
+	TenantName string `json:"tenant"`
+	AccessKey  string `json:"access_key"`
+	SecretKey  string `json:"secret_key,omitempty"`
+}
+
+// Bucket describes a bucket.
+type Bucket struct {
+	ID         catalog.BucketID `json:"bucket_id"`
+	Name       string           `json:"name"`
+	TenantName string           `json:"tenant"`
+	Policy     string           `json:"policy"`
+	State      string           `json:"state"`
+	// PurgeAfter is the cluster time at which the grace period of a purge ends.
+	PurgeAfter time.Time `json:"purge_after,omitzero"`
+}
+
+func formatTenantID(id catalog.TenantID) string { return strconv.FormatUint(uint64(id), 10) }
+
+func findTenant(m *catalog.Map, name string) (*catalog.Tenant, error) {
+	if tenant := m.FindTenantByName(name); tenant != nil {
+		return tenant, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeNotFound, "tenant=%q does not exist", name)
+}
+
+// FindBucket returns the bucket with the name, or an error with rpc.CodeNotFound.
+func FindBucket(m *catalog.Map, name string) (*catalog.Bucket, error) {
+	if bucket := m.FindBucketByName(name); bucket != nil {
+		return bucket, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeNotFound, "bucket=%q does not exist", name)
+}
+
+// fetchTenantFilter returns the current Map and the ID of the tenant with the name, or 0 if name is empty.
+func (c *Client) fetchTenantFilter(ctx context.Context, name string) (*catalog.Map, catalog.TenantID, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil || name == "" {
+		return m, 0, err
+	}
+	tenant, err := findTenant(m, name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return m, tenant.ID, nil
+}
+
+// AddTenant creates a tenant and returns its first key.
+func (c *Client) AddTenant(name string) (Key, error) {
+	key, err := c.CreateTenant(name)
+	return describeNewKey(&key, name), err
+}
+
+// ListTenants returns the tenants in order of creation.
+func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucketCounts, keyCounts := map[catalog.TenantID]int{}, map[catalog.TenantID]int{}
+	for bucket := range m.AllBucketsByName() {
+		bucketCounts[bucket.Tenant]++
+	}
+	for key := range m.AllAccessKeys() {
+		keyCounts[key.Tenant]++
+	}
+	tenants := []Tenant{}
+	for tenant := range m.AllTenants() {
+		tenants = append(tenants, Tenant{
+			ID: formatTenantID(tenant.ID), Name: tenant.Name, BucketCount: bucketCounts[tenant.ID], KeyCount: keyCounts[tenant.ID], IsPurging: tenant.IsPurging,
+		})
+	}
+	return tenants, nil
+}
+
+func describeKey(key *catalog.AccessKey, tenantName string) Key {
+	return Key{TenantID: formatTenantID(key.Tenant), TenantName: tenantName, AccessKey: key.ID}
+}
+
+func describeNewKey(key *catalog.AccessKey, tenantName string) Key {
+	description := describeKey(key, tenantName)
+	description.SecretKey = key.Secret
+	return description
+}
+
+// CreateKey adds an access key to a tenant.
+func (c *Client) CreateKey(ctx context.Context, tenantName string) (Key, error) {
+	_, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+	if err != nil {
+		return Key{}, err
+	}
+	key := control.GenerateAccessKey(tenant)
+	_, err = c.Administer(control.AdminChange{CreateAccessKey: &key})
+	return describeNewKey(&key, tenantName), err
+}
+
+// ListKeys returns the keys of a tenant, or of all tenants if tenantName is empty.
+func (c *Client) ListKeys(ctx context.Context, tenantName string) ([]Key, error) {
+	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+	if err != nil {
+		return nil, err
+	}
+	keys := []Key{}
+	for key := range m.AllAccessKeys() {
+		if tenant == 0 || key.Tenant == tenant {
+			keys = append(keys, describeKey(key, m.FindTenant(key.Tenant).Name))
+		}
+	}
+	return keys, nil
+}
+
+// ListBuckets returns the buckets of a tenant, or of all tenants if tenantName is empty, in order of name.
+func (c *Client) ListBuckets(ctx context.Context, tenantName string) ([]Bucket, error) {
+	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+	if err != nil {
+		return nil, err
+	}
+	return describeBuckets(m, func(bucket *catalog.Bucket) bool { return tenant == 0 || bucket.Tenant == tenant }), nil
+}
+
+func describeBuckets(m *catalog.Map, isSelected func(*catalog.Bucket) bool) []Bucket {
+	buckets := []Bucket{}
+	for bucket := range m.AllBucketsByName() {
+		if !isSelected(bucket) {
+			continue
+		}
+		description := Bucket{ID: bucket.ID, Name: bucket.Name, TenantName: m.FindTenant(bucket.Tenant).Name, Policy: bucket.Policy.String(), State: bucket.State.String()}
+		if bucket.State == catalog.BucketPurging {
+			description.PurgeAfter = time.UnixMilli(bucket.PurgeAfter).UTC()
+		}
+		buckets = append(buckets, description)
+	}
+	return buckets
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package devcluster
+
+import "syscall"
+
+func makeChildAttributes() *syscall.SysProcAttr { return nil }

@@ -1,0 +1,113 @@
+package devcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"runtime"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/config"
+	"ringstore/internal/control"
+	"ringstore/internal/pki"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+const (
+	// DeviceName is the name of each node's only device, and of its directory in Process.DataDirectory.
+	DeviceName   = "disk0"
+	deviceWeight = 100
+)
+
+// openAdministration loads or creates the authority, and sets c.issuer and c.Admin.
+func (c *Cluster) openAdministration() error {
+	directory := c.getPath("config")
+	authority, err := pki.LoadAuthority(filepath.Join(directory, admin.AuthorityFileName))
+	if errors.Is(err, fs.ErrNotExist) && !c.layout.IsProvisioned {
+		authority, err = admin.CreateAuthority(directory)
+	}
+	if err != nil {
+		return err
+	}
+	c.issuer = &admin.Issuer{Authority: authority, Directory: directory}
+	for index := range ControllerCount {
+		address, _ := c.layout.getControllerAddresses(index)
+		c.issuer.Controllers = append(c.issuer.Controllers, address)
+	}
+	if c.adminConfigPath, err = c.issuer.WriteAdminFiles(); err != nil {
+		return err
+	}
+	// The file is not loaded, because the environment could override it with another cluster.
+	cluster := config.Cluster{CredentialsPath: filepath.Join(directory, "admin.pem"), Controllers: c.issuer.Controllers}
+	c.Admin, err = admin.Open(config.Admin{Cluster: cluster}, admin.DefaultTimeout)
+	return err
+}
+
+// getNodeThreadCount divides twice the cores among the nodes. With a thread per core in every process,
+// idle threads would spin and each garbage collection would occupy the whole machine.
+func (c *Cluster) getNodeThreadCount() int {
+	coreCount := runtime.GOMAXPROCS(0)
+	return cmp.Or(c.options.MaxThreads, min(max(2*coreCount/c.layout.InitialNodeCount, 2), coreCount))
+}
+
+func (c *Cluster) newProcess(role rpc.Role, index int) *Process {
+	name := fmt.Sprintf("%v-%d", role, index)
+	p := &Process{
+		ProcessDescription: ProcessDescription{Name: name, Role: role.String(), LogPath: c.getPath("logs", name+".log")},
+		peer:               rpc.Peer{Role: role, ID: uint32(index + 1)},
+		lockPath:           c.getPath("locks", name),
+		cluster:            c,
+	}
+	p.Command = []string{c.options.Executable, p.Role, "--config", c.getPath("config", name+".toml"), "--lock-file", p.lockPath}
+	if role != rpc.RoleDaemon {
+		p.DataDirectory = c.getPath("data", name)
+		p.Command = append(p.Command, "--allow-empty")
+	}
+	return p
+}
+
+func (c *Cluster) defineController(index int) *Process {
+	p := c.newProcess(rpc.RoleController, index)
+	file := &config.Controller{DataDirectory: p.DataDirectory}
+	file.RPCAddress, p.MetricsAddress = c.layout.getControllerAddresses(index)
+	file.Process, p.file = p.makeProcessConfig(min(4, runtime.GOMAXPROCS(0))), file
+	return p
+}
+
+func (c *Cluster) defineNode(index int) *Process {
+	p := c.newProcess(rpc.RoleNode, index)
+	p.Endpoint, p.MetricsAddress = c.layout.getNodeAddress(index, portS3), c.layout.getNodeAddress(index, portNodeMetrics)
+	p.file = &config.Node{
+		Process: p.makeProcessConfig(c.getNodeThreadCount()),
+		S3:      config.S3{S3Address: p.Endpoint, Domains: []string{"localhost"}}, HasGateway: true,
+		RPCAddress:     c.layout.getNodeAddress(index, portRPC),
+		StateDirectory: filepath.Join(p.DataDirectory, "state"),
+		Devices:        []config.Device{{Name: DeviceName, Directory: filepath.Join(p.DataDirectory, DeviceName)}},
+	}
+	return p
+}
+
+func (c *Cluster) defineDaemon(index int) *Process {
+	p := c.newProcess(rpc.RoleDaemon, index)
+	p.MetricsAddress = c.layout.getNodeAddress(index, portDaemonMetrics)
+	p.file = &config.Daemon{Process: p.makeProcessConfig((c.getNodeThreadCount() + 1) / 2)}
+	return p
+}
+
+func (p *Process) makeProcessConfig(threadCount int) config.Process {
+	return config.Process{MetricsAddress: p.MetricsAddress, HasProfiling: true, MaxThreads: threadCount}
+}
+
+func (c *Cluster) listNodeSpecs(startIndex, endIndex int) []control.NodeSpec {
+	var specs []control.NodeSpec
+	for index := startIndex; index < endIndex; index++ {
+		specs = append(specs, control.NodeSpec{
+			ID: ring.NodeID(index + 1), Name: fmt.Sprintf("node-%d", index), Address: c.layout.getNodeAddress(index, portRPC),
+			Devices: []control.DeviceSpec{{Name: DeviceName, Weight: deviceWeight}},
+		})
+	}
+	return specs
+}

@@ -1,0 +1,87 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	probeTimeout = 2 * time.Second
+)
+
+// probeClient uses no proxy, and leaves no connection open.
+var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: probeTimeout}
+
+// waitForSuccess repeats check until it returns nil, a process crashes or ctx ends.
+func (c *Cluster) waitForSuccess(ctx context.Context, check func() error) error {
+	return admin.PollUntil(ctx, pollInterval, func() (bool, error) {
+		if err := c.CheckCrashes(); err != nil {
+			return true, err
+		}
+		err := check()
+		return err == nil, err
+	})
+}
+
+func (c *Cluster) waitForLeader(ctx context.Context) (status *control.Status, err error) {
+	err = c.waitForSuccess(ctx, func() error {
+		status, err = c.Admin.WithTimeout(probeTimeout).GetStatus()
+		return err
+	})
+	return status, err
+}
+
+// WaitUntilReady waits until every running node is up, has the current catalog, is active in all of its
+// partitions and serves S3. A paused node never is. It fails at once if a process has crashed.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	for _, node := range c.Nodes() {
+		if err := c.waitForSuccess(ctx, node.probeGateway); err != nil {
+			return err
+		}
+	}
+	status, err := c.waitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	return c.waitForSuccess(ctx, func() error { return c.checkHeartbeats(status.Revision) })
+}
+
+func (p *Process) probeGateway() error {
+	if !p.IsRunning() {
+		return nil
+	}
+	response, err := probeClient.Get("http://" + p.Endpoint + "/-/ready")
+	if err != nil {
+		return fmt.Errorf("%s is not ready: %w", p.Name, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		body, _ := io.ReadAll(io.LimitReader(response.Body, logTailSize))
+		return fmt.Errorf("%s is not ready: status=%d body=%q", p.Name, response.StatusCode, body)
+	}
+	return nil
+}
+
+func (c *Cluster) checkHeartbeats(revision catalog.Revision) error {
+	status, err := c.Admin.WithTimeout(probeTimeout).GetStatus()
+	if err != nil {
+		return err
+	}
+	processes := c.Nodes()
+	for _, node := range status.Nodes {
+		isRunning := int(node.ID) <= len(processes) && processes[node.ID-1].IsRunning()
+		if isRunning && (node.IsDown || !node.HasHeartbeat || node.Revision < revision || node.Statistics.RecoveringPartitionCount > 0) {
+			return fmt.Errorf("%s is not ready: down=%v has_heartbeat=%v revision=%d expected_revision=%d recovering_partitions=%d",
+				node.Name, node.IsDown, node.HasHeartbeat, node.Revision, revision, node.Statistics.RecoveringPartitionCount)
+		}
+	}
+	return nil
+}
