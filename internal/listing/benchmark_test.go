@@ -8,7 +8,7 @@ import (
 	"ringstore/internal/register"
 )
 
-// BenchmarkFeedEntry measures Feeder, encoding and Server for one entry, in requests of 4 entries.
+// BenchmarkFeedEntry measures Feeder, encoding and Server for one entry, with the simulation and the model.
 func BenchmarkFeedEntry(b *testing.B) {
 	c := newTestCluster(b, 1, 0)
 	c.writeSequence(100)

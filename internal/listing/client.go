@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
 	"ringstore/internal/register"
-	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
@@ -161,18 +160,6 @@ func (c caller) fetchUsage(shard shardKey, deadline time.Time) (*usageReply, err
 	return callShard(c, usageMethod, shard, deadline, func(_ *catalog.Map, address shardAddress) (*shardRequest, error) {
 		return &shardRequest{address}, nil
 	})
-}
-
-// ClearFinishedBuckets turns the index records of deleted and purged buckets in a hot partition into
-// tombstones, which ordinary reclaim then frees. It is idempotent, and only nodes and daemons may call it.
-func (c *Client) ClearFinishedBuckets(partition ring.PartitionID) error {
-	_, err := callPartition(c.caller, clearMethod, partition, c.makeDeadline(callTimeout), func(_ *catalog.Map, route catalog.Route) (*clearRequest, error) {
-		return &clearRequest{route}, nil
-	})
-	if err != nil {
-		return fmt.Errorf("clear index of finished buckets in partition=%v: %w", partition, err)
-	}
-	return nil
 }
 
 func wrapCorruption(name string, err error) error {

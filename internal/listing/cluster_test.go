@@ -63,6 +63,15 @@ func listSizes(client *Client, pageSize int) (map[string]int64, error) {
 	}
 }
 
+func compareSizes(sizes, expected map[string]int64) error {
+	for _, name := range slices.Concat(slices.Sorted(maps.Keys(sizes)), slices.Sorted(maps.Keys(expected))) {
+		if sizes[name] != expected[name] {
+			return fmt.Errorf("name=%q is listed with size=%d, expected %d (0 is absent)", name, sizes[name], expected[name])
+		}
+	}
+	return nil
+}
+
 // checkIndex compares the listing and the usage of the bucket with expected.
 func checkIndex(client *Client, expected map[string]int64) error {
 	sizes, err := listSizes(client, 97)
@@ -70,10 +79,8 @@ func checkIndex(client *Client, expected map[string]int64) error {
 		return err
 	}
 	expectedUsage := Usage{ObjectCount: int64(len(expected))}
-	for _, name := range slices.Concat(slices.Sorted(maps.Keys(sizes)), slices.Sorted(maps.Keys(expected))) {
-		if sizes[name] != expected[name] {
-			return fmt.Errorf("name=%q is listed with size=%d, expected %d (0 is absent)", name, sizes[name], expected[name])
-		}
+	if err := compareSizes(sizes, expected); err != nil {
+		return err
 	}
 	for _, size := range expected {
 		expectedUsage.ByteCount += size
@@ -105,6 +112,7 @@ type testCluster struct {
 	// sizes holds the size, which is never 0, of each current object.
 	sizes map[string]int64
 
+	modifyFailureCode                      rpc.Code
 	modifyFailureRate                      float64
 	readCount, visitCount, indexWriteCount int
 }
@@ -163,9 +171,14 @@ func (c *testCluster) locateKey(key catalog.Key) (ring.PartitionID, *modelPartit
 // runTask runs task on the gateway.
 func (c *testCluster) runTask(task func() error) {
 	c.t.Helper()
+	runTask(c.t, c.gateway, task)
+}
+
+func runTask(t testing.TB, process *sim.Process, task func() error) {
+	t.Helper()
 	var err error
-	if isFinished := c.gateway.Run(time.Hour, func() { err = task() }); !isFinished || err != nil {
-		c.t.Fatalf("is_finished=%t error=%v", isFinished, err)
+	if isFinished := process.Run(time.Hour, func() { err = task() }); !isFinished || err != nil {
+		t.Fatalf("is_finished=%t error=%v", isFinished, err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/register"
+	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 	"ringstore/internal/version"
 )
@@ -94,10 +95,25 @@ func (s *shard) commitBatch(updates []update) error {
 		}
 		return &result.next
 	})
+	if rpc.GetCode(err) == rpc.CodeNoSpace {
+		s.discardUpdates(updates)
+		return nil
+	}
 	if err = cmp.Or(err, parseErr); err == nil {
 		s.applyResults(updates, results)
 	}
 	return err
+}
+
+// discardUpdates has the Feeders resend updates, of which any may be stored. The shard keeps
+// serving scans, which clients need in order to free space.
+func (s *shard) discardUpdates(updates []update) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sessionID++
+	for _, change := range updates {
+		s.segments.revealEntry(change.Name, change.Value)
+	}
 }
 
 func (s *shard) applyResults(updates []update, results []mergeResult) {

@@ -185,11 +185,7 @@ func (f *Feeder) PublishKeys(partition ring.PartitionID, keys []catalog.Key) {
 }
 
 func (f *Feeder) admitChangeLocked(published *change) bool {
-	origin := f.sources[published.partition]
-	if origin == nil {
-		origin = &source{}
-		f.sources[published.partition] = origin
-	}
+	origin := f.getSourceLocked(published.partition)
 	count := f.recoveredCount.Load()
 	if !published.isRecovered {
 		count = f.changeCount.Load() - count
@@ -243,21 +239,25 @@ func (f *Feeder) releaseClientLocked(released *change) {
 // and the caller must publish their keys again.
 func (f *Feeder) WaitUntilFed(partition ring.PartitionID, deadline time.Time) bool {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	origin := f.sources[partition]
-	if origin == nil {
-		return true
-	}
-	isComplete := !origin.hasDropped
-	origin.hasDropped = false
-	if origin.changeCount == 0 {
-		return isComplete
-	}
-	waiter := &fedWaiter{sequence: f.sequence, remainingCount: origin.changeCount}
-	origin.waiters = append(origin.waiters, waiter)
+	origin := f.getSourceLocked(partition)
+	isComplete, waiter := !origin.hasDropped, &fedWaiter{sequence: f.sequence, remainingCount: origin.changeCount}
+	origin.hasDropped, origin.waiters = false, append(origin.waiters, waiter)
+	isFed := waiter.remainingCount == 0
 	f.mutex.Unlock()
-	isFed := waiter.isFed.Wait(f.Runtime, deadline)
+
+	isFed = isFed || waiter.isFed.Wait(f.Runtime, deadline)
+
 	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	origin.waiters = slices.DeleteFunc(origin.waiters, func(other *fedWaiter) bool { return other == waiter })
 	return isFed && isComplete
+}
+
+func (f *Feeder) getSourceLocked(partition ring.PartitionID) *source {
+	origin := f.sources[partition]
+	if origin == nil {
+		origin = &source{}
+		f.sources[partition] = origin
+	}
+	return origin
 }

@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:limit arrays:4096 maps:16
 //msgp:vartuple shardAddress boundary header update feedRequest feedReply scanRequest scanReply item
-//msgp:vartuple createRequest createReply boundaryRequest boundaryReply Usage shardRequest usageReply clearRequest
+//msgp:vartuple createRequest createReply boundaryRequest boundaryReply Usage shardRequest usageReply
 
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleDaemon
@@ -27,8 +27,7 @@ var (
 	createMethod        = rpc.NewMethod[createRequest, createReply](rpc.ListingMethods+3, "listing.create", writerRoles)
 	putBoundaryMethod   = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+4, "listing.put_boundary", rpc.RoleNode)
 	getBoundariesMethod = rpc.NewMethod[boundaryRequest, boundaryReply](rpc.ListingMethods+5, "listing.get_boundaries", readerRoles)
-	clearMethod         = rpc.NewMethod[clearRequest, rpc.Empty](rpc.ListingMethods+6, "listing.clear", writerRoles)
-	dropMethod          = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+7, "listing.drop", rpc.RoleNode)
+	dropMethod          = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+6, "listing.drop", rpc.RoleNode)
 )
 
 // shardAddress addresses a request to the coordinator of one shard.
@@ -64,7 +63,7 @@ type header struct {
 type update struct {
 	Name string
 	// Value is an encoded entry.
-	Value []byte `msg:",zerocopy"`
+	Value []byte `msg:",zerocopy,limit=1048576"`
 	// Observed is a version that the receiving shard reported before the source was read, or zero.
 	Observed version.Version
 }
@@ -99,7 +98,7 @@ type scanRequest struct {
 // item is a name with its encoded entry or, if Value is empty, a common prefix.
 type item struct {
 	Name  string
-	Value []byte `msg:",zerocopy"`
+	Value []byte `msg:",zerocopy,limit=1048576"`
 }
 
 type scanReply struct {
@@ -140,6 +139,3 @@ type boundaryRequest struct {
 
 // boundaryReply has maxListLength boundaries unless it is the last page.
 type boundaryReply struct{ Boundaries []boundary }
-
-// clearRequest turns the index records of finished buckets in one partition into tombstones.
-type clearRequest struct{ Route catalog.Route }

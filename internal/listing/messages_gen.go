@@ -343,54 +343,6 @@ func (z *boundaryRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *clearRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o, err = z.Route.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Route")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *clearRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Route.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Route")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *clearRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *createReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -789,7 +741,7 @@ func (z *feedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Updates", za0001, "Value")
 					return
 				}
-				if zb0005 > z2c18a699limitArrays {
+				if zb0005 > 1048576 {
 					err = msgp.ErrLimitExceeded
 					return
 				}
@@ -1032,7 +984,7 @@ func (z *item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Value")
 			return
 		}
-		if zb0002 > z2c18a699limitArrays {
+		if zb0002 > 1048576 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
@@ -1129,7 +1081,7 @@ func (z *scanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Items", za0001, "Value")
 					return
 				}
-				if zb0004 > z2c18a699limitArrays {
+				if zb0004 > 1048576 {
 					err = msgp.ErrLimitExceeded
 					return
 				}
@@ -1564,7 +1516,7 @@ func (z *update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Value")
 			return
 		}
-		if zb0002 > z2c18a699limitArrays {
+		if zb0002 > 1048576 {
 			err = msgp.ErrLimitExceeded
 			return
 		}

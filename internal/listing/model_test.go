@@ -129,7 +129,7 @@ func (l modelLeader) Modify(keys []catalog.Key, _ time.Time, modify func(int, *r
 		}
 	}
 	if l.waitForQuorum(); isFailing {
-		return rpc.Errorf(rpc.CodeUnavailable, "injected failure")
+		return rpc.Errorf(l.cluster.modifyFailureCode, "injected failure")
 	}
 	return l.checkBallot()
 }

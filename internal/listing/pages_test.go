@@ -142,3 +142,19 @@ func TestPageVisitsFewRecords(t *testing.T) {
 	})
 	checkVisitCount(Query{}, objectCount/survivorInterval, objectCount/survivorInterval*3*minGapLength)
 }
+
+func TestKeyWithManyUploads(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	var summary object.Summary
+	for index := range MaxPageSize {
+		summary.Uploads = append(summary.Uploads, object.UploadInfo{UploadID: formatName(index)})
+	}
+	c.runTask(func() error {
+		c.writeSummary("key", summary)
+		page, err := c.client.ListUploads(Query{Bucket: testBucket, MaxKeys: MaxPageSize}, "")
+		if len(page.Uploads) != MaxPageSize {
+			t.Errorf("upload_count=%d, expected %d", len(page.Uploads), MaxPageSize)
+		}
+		return err
+	})
+}

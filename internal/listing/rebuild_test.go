@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
-	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
 
@@ -43,21 +42,4 @@ func TestRebuildRepairsIndex(t *testing.T) {
 		return rebuild{c.client, testBucket, newTestFeeder(c.client.Environment, access, access)}.runSteps()
 	})
 	c.checkIndex()
-}
-
-func TestClearErasesOnlyFinishedBuckets(t *testing.T) {
-	c := newTestCluster(t, 1, 1500)
-	c.writeSequence(2500)
-	clearPartitions := func() {
-		c.world.RunFor(5 * time.Second)
-		for index := range testPartitionCount {
-			c.runTask(func() error { return c.client.ClearFinishedBuckets(ring.MakePartitionID(ring.Hot, index)) })
-		}
-	}
-	clearPartitions()
-	c.checkIndex()
-	c.deleteBucket()
-	if clearPartitions(); c.countLiveRecords("") != 0 {
-		t.Errorf("live_record_count=%d, expected 0", c.countLiveRecords(""))
-	}
 }

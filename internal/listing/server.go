@@ -2,7 +2,6 @@ package listing
 
 import (
 	"container/list"
-	"math"
 	"sync"
 
 	"ringstore/internal/catalog"
@@ -51,7 +50,6 @@ func NewServer(environment catalog.Environment, leaders register.Leaders, router
 	dropMethod.Handle(mux, s.handleDrop)
 	putBoundaryMethod.Handle(mux, s.handlePutBoundary)
 	getBoundariesMethod.Handle(mux, s.handleGetBoundaries)
-	clearMethod.Handle(mux, s.handleClear)
 	return s
 }
 
@@ -82,7 +80,7 @@ func (s *Server) findStore(peer rpc.Peer, address shardAddress, access catalog.A
 		return shardStore{}, rpc.Errorf(rpc.CodeNotFound, "bucket_id=%d has been deleted", key.bucket)
 	}
 	leader, err := s.leaders.FindLeader(peer, address.Route)
-	return shardStore{partitionStore{s.Runtime, leader}, key, prefix}, err
+	return shardStore{s.Runtime, leader, key, prefix}, err
 }
 
 // openShard returns the session of the shard at address, and starts one if necessary.
@@ -162,7 +160,7 @@ func (s *Server) handleDrop(peer rpc.Peer, request *shardRequest) (*rpc.Empty, e
 	}
 	// Without a header no session loads, so no commit follows the end of the current session.
 	headerKey := store.key.makeHeaderKey()
-	if err := store.eraseRange(headerKey, headerKey.Next(), nil); err != nil {
+	if err := store.eraseRange(headerKey, headerKey.Next()); err != nil {
 		return nil, err
 	}
 	dropped, err := s.openShard(peer, request.Address, catalog.Access{})
@@ -175,7 +173,7 @@ func (s *Server) handleDrop(peer rpc.Peer, request *shardRequest) (*rpc.Empty, e
 		return nil
 	})
 	owner := store.prefix.Owner()
-	return &rpc.Empty{}, store.eraseRange(owner, owner.PrefixEnd(), nil)
+	return &rpc.Empty{}, store.eraseRange(owner, owner.PrefixEnd())
 }
 
 func (s *Server) handlePutBoundary(peer rpc.Peer, request *boundaryRequest) (*rpc.Empty, error) {
@@ -198,20 +196,4 @@ func (s *Server) handleGetBoundaries(peer rpc.Peer, request *boundaryRequest) (*
 	}
 	boundaries, err := store.readBoundaries(request.Boundary.Name)
 	return &boundaryReply{boundaries}, err
-}
-
-func (s *Server) handleClear(peer rpc.Peer, request *clearRequest) (*rpc.Empty, error) {
-	m := s.LearnFromRoute(peer, request.Route)
-	leader, err := s.leaders.FindLeader(peer, request.Route)
-	if err != nil {
-		return nil, err
-	}
-	lower, _ := catalog.MakeIndexRange(0)
-	upper, _ := catalog.MakeIndexRange(math.MaxUint64)
-	return &rpc.Empty{}, partitionStore{s.Runtime, leader}.eraseRange(lower, upper, func(key catalog.Key) (skipTo catalog.Key) {
-		if !isFinished(m.FindBucket(key.Bucket())) {
-			_, skipTo = catalog.MakeIndexRange(key.Bucket())
-		}
-		return skipTo
-	})
 }

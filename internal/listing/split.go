@@ -301,7 +301,7 @@ func (s *shard) removeLeftovers() error {
 	if err != nil {
 		return err
 	}
-	if err := s.eraseRange(s.prefix+catalog.Key(next.Name), s.prefix+endOfNames, nil); err != nil {
+	if err := s.eraseRange(s.prefix+catalog.Key(next.Name), s.prefix+endOfNames); err != nil {
 		return err
 	}
 	return s.updateHeader(func(h *header) { h.HasLeftovers = false })

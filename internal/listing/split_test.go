@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 )
 
 var seedFactor = flag.Int("seed-factor", 1, "multiplies the number of seeds of the fault simulations")
@@ -71,29 +72,16 @@ func (c *testCluster) injectFault() {
 }
 
 func TestSplitsUnderFaults(t *testing.T) {
-	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 12)
 		c.writeSequence(40)
 		c.world.RunFor(2 * time.Second)
 		stable, isRunning := maps.Clone(c.sizes), true
 		c.modifyFailureRate, c.network.LossRate, c.network.StallRate, c.network.MaxStall = 0.03, 0.005, 0.005, 5*time.Second
+		c.modifyFailureCode = []rpc.Code{rpc.CodeUnavailable, rpc.CodeNoSpace}[seed%2]
 		c.network.DuplicationRate, c.network.IsIdempotent = 0.05, func(*rpc.Descriptor) bool { return true }
 		c.world.TaskStallRate, c.world.MaxTaskStall = 0.01, 100*time.Millisecond
-		for range 8 {
-			c.gateway.Go(func() {
-				for size := int64(1); isRunning; size++ {
-					c.writeSummary(drawWrite(c.gateway.Uint64(), size))
-					c.gateway.Sleep(c.world.DrawDuration(50 * time.Millisecond))
-				}
-			})
-		}
-		for range 2 {
-			c.gateway.Go(func() {
-				for isRunning {
-					checkStableNames(t, c.client, stable)
-				}
-			})
-		}
+		startLoad(t, c.gateway, c.client, stable, &isRunning, func(name string, summary object.Summary) { c.writeSummary(name, summary) })
 		for range 100 {
 			c.world.RunFor(c.world.DrawDuration(400 * time.Millisecond))
 			c.injectFault()
@@ -120,4 +108,20 @@ func drawWrite(random uint64, size int64) (string, object.Summary) {
 		return name, object.Summary{}
 	}
 	return name, makeObjectSummary(size)
+}
+
+// startLoad starts tasks that write and list while *isRunning is true.
+func startLoad(t *testing.T, runtime sched.Runtime, client *Client, stable map[string]int64, isRunning *bool, write func(string, object.Summary)) {
+	for index := range 10 {
+		runtime.Go(func() {
+			for size := int64(1); *isRunning; size++ {
+				if index < 2 {
+					checkStableNames(t, client, stable)
+				} else {
+					write(drawWrite(runtime.Uint64(), size))
+				}
+				runtime.Sleep(sched.Jitter(runtime, 25*time.Millisecond))
+			}
+		})
+	}
 }

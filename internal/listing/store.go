@@ -10,16 +10,11 @@ import (
 	"ringstore/internal/sched"
 )
 
-// partitionStore reads and writes the index records of a partition under one ballot.
-type partitionStore struct {
+// shardStore reads and writes the records of a shard under one ballot.
+type shardStore struct {
 	runtime sched.Runtime
 	leader  register.Leader
-}
-
-// shardStore is the part of a partitionStore that belongs to one shard.
-type shardStore struct {
-	partitionStore
-	key shardKey
+	key     shardKey
 	// prefix is key.makeEntryPrefix().
 	prefix catalog.Key
 }
@@ -40,16 +35,16 @@ func decodeState(state *register.State, message rpc.Message) error {
 	return nil
 }
 
-func (p partitionStore) modifyKeys(keys []catalog.Key, modify func(index int, current *register.Record) *register.State) error {
-	return p.leader.Modify(keys, p.runtime.Now().Add(attemptTimeout), modify)
+func (s shardStore) modifyKeys(keys []catalog.Key, modify func(index int, current *register.Record) *register.State) error {
+	return s.leader.Modify(keys, s.runtime.Now().Add(attemptTimeout), modify)
 }
 
-func (p partitionStore) confirmBallot() error {
-	return p.leader.Confirm(p.runtime.Now().Add(attemptTimeout))
+func (s shardStore) confirmBallot() error {
+	return s.leader.Confirm(s.runtime.Now().Add(attemptTimeout))
 }
 
-func (p partitionStore) putIfAbsent(key catalog.Key, message rpc.Message) error {
-	return p.modifyKeys([]catalog.Key{key}, func(_ int, current *register.Record) *register.State {
+func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) error {
+	return s.modifyKeys([]catalog.Key{key}, func(_ int, current *register.Record) *register.State {
 		if current.IsLive() {
 			return nil
 		}
@@ -57,20 +52,14 @@ func (p partitionStore) putIfAbsent(key catalog.Key, message rpc.Message) error 
 	})
 }
 
-// eraseRange turns the live records in [lower, upper) into tombstones without a value. If
-// findSkip is set and returns a key, the records from its argument up to that key are kept.
-func (p partitionStore) eraseRange(lower, upper catalog.Key, findSkip func(catalog.Key) catalog.Key) error {
-	if err := p.confirmBallot(); err != nil {
+// eraseRange turns the live records in [lower, upper) into tombstones without a value.
+func (s shardStore) eraseRange(lower, upper catalog.Key) error {
+	if err := s.confirmBallot(); err != nil {
 		return err
 	}
 	for {
 		var keys []catalog.Key
-		err := p.leader.Iterate(lower, upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
-			if findSkip != nil {
-				if skipTo := findSkip(key); skipTo != "" {
-					return skipTo, true
-				}
-			}
+		err := s.leader.Iterate(lower, upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
 			if !state.IsTombstone {
 				keys = append(keys, catalog.Key(strings.Clone(string(key))))
 			}
@@ -81,7 +70,7 @@ func (p partitionStore) eraseRange(lower, upper catalog.Key, findSkip func(catal
 		}
 		lower = keys[len(keys)-1].Next()
 		erased := &register.State{IsTombstone: true}
-		if err := p.modifyKeys(keys, func(int, *register.Record) *register.State { return erased }); err != nil {
+		if err := s.modifyKeys(keys, func(int, *register.Record) *register.State { return erased }); err != nil {
 			return err
 		}
 	}
