@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file catalog_messages.go -io=false -tests=false
-//msgp:limit arrays:65536 maps:64
+//msgp:limit arrays:4194304 maps:64
 //msgp:vartuple PollRequest PollReply
 
 // RequestID is a random value that makes a retried request take effect once. Client sets it.
@@ -17,11 +17,11 @@ type RequestID [16]byte
 // PollRequest asks for the deltas after Revision. From a node it also confirms that Revision is persisted.
 type PollRequest struct {
 	Revision catalog.Revision
-	// ClusterID is empty if Revision is 0.
-	ClusterID string
 	// IsLinearizable asks for an immediate reply that reflects every change committed before the
 	// request. Otherwise the leader waits for a change, for at most MaxPollWait.
 	IsLinearizable bool
+	// Fingerprint is that of the caller's Map.
+	Fingerprint uint64
 }
 
 // MaxPollWait bounds the time that the leader holds a PollRequest.
@@ -37,6 +37,8 @@ type PollReply struct {
 	ReferenceTime int64
 	// WaitDuration is the time that the leader held the request.
 	WaitDuration time.Duration
+	// NeedsUpload asks a node for its Map, which is newer than the backup that is being restored.
+	NeedsUpload bool
 }
 
 // SnapshotRequest asks for one chunk of a recent snapshot.

@@ -8,7 +8,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z523aaf36limitArrays = 65536
+	z523aaf36limitArrays = 4194304
 	z523aaf36limitMaps   = 64
 )
 
@@ -686,8 +686,8 @@ func (z *ChangeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -700,6 +700,7 @@ func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ClusterTime)
 	o = msgp.AppendInt64(o, z.ReferenceTime)
 	o = msgp.AppendDuration(o, z.WaitDuration)
+	o = msgp.AppendBool(o, z.NeedsUpload)
 	return
 }
 
@@ -785,6 +786,14 @@ func (z *PollReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsUpload, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsUpload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -803,7 +812,7 @@ func (z *PollReply) Msgsize() (s int) {
 	for za0001 := range z.Deltas {
 		s += msgp.BytesPrefixSize + len(z.Deltas[za0001])
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
+	s += msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -817,8 +826,8 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Revision")
 		return
 	}
-	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendBool(o, z.IsLinearizable)
+	o = msgp.AppendUint64(o, z.Fingerprint)
 	return
 }
 
@@ -839,17 +848,17 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ClusterID, bts, err = msgp.ReadStringBytes(bts)
+		z.IsLinearizable, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ClusterID")
+			err = msgp.WrapError(err, "IsLinearizable")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsLinearizable, bts, err = msgp.ReadBoolBytes(bts)
+		z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsLinearizable")
+			err = msgp.WrapError(err, "Fingerprint")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -869,7 +878,7 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PollRequest) Msgsize() (s int) {
-	s = 1 + z.Revision.Msgsize() + msgp.StringPrefixSize + len(z.ClusterID) + msgp.BoolSize
+	s = 1 + z.Revision.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

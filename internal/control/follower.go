@@ -90,7 +90,7 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 		if err == nil {
 			err = rpc.Errorf(rpc.CodeUnavailable, "the cluster is not initialized")
 		}
-		if rpc.GetCode(err) != rpc.CodeUnavailable || !sleep(ctx, sched.Jitter(sched.System{}, delay)) {
+		if rpc.GetCode(err) != rpc.CodeUnavailable || !Sleep(ctx, sched.Jitter(sched.System{}, delay)) {
 			return fmt.Errorf("fetch the catalog: %w", err)
 		}
 	}
@@ -177,7 +177,7 @@ func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
 		if _, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval); err != nil && rpc.GetCode(err) != rpc.CodeUnavailable {
 			f.config.Logger.Warn("the controller refused a heartbeat", "error", err)
 		}
-		if !sleep(f.lifetime, time.Until(deadline)) {
+		if !Sleep(f.lifetime, time.Until(deadline)) {
 			return
 		}
 	}
@@ -231,8 +231,8 @@ func (f *Follower) publishLocked(m *catalog.Map, deltas [][]byte) error {
 	return nil
 }
 
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// Sleep waits for duration. It returns false if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 		return ctx.Err() == nil

@@ -13,11 +13,10 @@ const (
 	// HeartbeatInterval is the time between the heartbeats of a node.
 	HeartbeatInterval = time.Second
 
-	minSyncInterval      = 20 * time.Millisecond
-	syncAttemptTimeout   = time.Second
-	peerFetchTimeout     = time.Second
-	snapshotChunkTimeout = 20 * time.Second
-	maxPollRetryDelay    = time.Second
+	minSyncInterval    = 20 * time.Millisecond
+	syncAttemptTimeout = time.Second
+	peerFetchTimeout   = time.Second
+	maxPollRetryDelay  = time.Second
 	// maxClockSampleDelay is the longest round trip whose reference time is used. A longer one may
 	// include a pause of this process.
 	maxClockSampleDelay = time.Second
@@ -72,7 +71,7 @@ func (f *Follower) serveRevisionRequests() {
 		case request := <-f.revisionRequests:
 			if err := f.fetchRevision(request); err != nil {
 				f.config.Logger.Debug("could not fetch a catalog revision", "revision", request.revision, "error", err)
-				sleep(f.lifetime, minSyncInterval)
+				Sleep(f.lifetime, minSyncInterval)
 			}
 		}
 	}
@@ -110,7 +109,7 @@ func (f *Follower) followLeader() {
 			f.config.Logger.Warn("cannot follow the controllers; using the cached catalog", "revision", f.Current().Revision, "error", err)
 		}
 		if isFailing = err != nil; isFailing {
-			sleep(f.lifetime, sched.Jitter(sched.System{}, delay))
+			Sleep(f.lifetime, sched.Jitter(sched.System{}, delay))
 			delay = min(delay+delay/4, maxPollRetryDelay)
 		} else {
 			delay = minRetryDelay
@@ -123,12 +122,18 @@ func (f *Follower) poll(isLinearizable bool, attemptTimeout time.Duration) error
 	for {
 		m, sentAt := f.Current(), time.Now()
 		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))
-		reply, err := tryControllers(f.client, PollMethod, &PollRequest{m.Revision, m.ClusterID, isLinearizable}, attemptTimeout, deadline)
+		reply, err := tryControllers(f.client, PollMethod, &PollRequest{m.Revision, isLinearizable, m.Fingerprint()}, attemptTimeout, deadline)
 		if isRetryable(err) {
 			return wrapUnavailable(err)
 		}
 		if err != nil {
 			return err
+		}
+		if reply.NeedsUpload {
+			if err := f.client.upload(m.Snapshot().Encode()); err != nil {
+				return wrapUnavailable(fmt.Errorf("upload catalog revision=%d: %w", m.Revision, err))
+			}
+			continue
 		}
 		isClockSet := f.updateClock(reply, sentAt)
 		if err := f.applyDeltas(reply); err != nil {
@@ -166,13 +171,9 @@ func (f *Follower) updateClock(reply *PollReply, sentAt time.Time) bool {
 
 // fetchSnapshot publishes a recent snapshot, which may be a few revisions behind the leader.
 func (f *Follower) fetchSnapshot() error {
-	var encoded []byte
-	for reply := new(SnapshotReply); !reply.IsLast; encoded = append(encoded, reply.Data...) {
-		var err error
-		reply, err = tryControllers(f.client, FetchSnapshotMethod, &SnapshotRequest{reply.Revision, len(encoded)}, snapshotChunkTimeout, time.Now().Add(snapshotChunkTimeout))
-		if err != nil {
-			return wrapUnavailable(fmt.Errorf("fetch a snapshot at offset=%d: %w", len(encoded), err))
-		}
+	encoded, err := f.client.download(FetchSnapshotMethod)
+	if err != nil {
+		return err
 	}
 	m, err := catalog.DecodeSnapshot(encoded)
 	if err != nil {

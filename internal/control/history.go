@@ -10,7 +10,8 @@ import (
 
 const (
 	maxHistoryLength = 1024
-	maxHistorySize   = 1 << 20
+	// maxHistorySize must not exceed the array limit of PollReply, which also applies to byte strings.
+	maxHistorySize = 4 << 20
 )
 
 // MayReadAccessKeys reports whether a process with role receives the access keys.

@@ -28,6 +28,9 @@ var (
 	RequestPermitMethod   = rpc.NewMethod[PermitRequest, rpc.Empty](rpc.ControllerMethods+12, "control.request_permit", rpc.RoleNode)
 	ReturnPermitMethod    = rpc.NewMethod[PermitReturn, rpc.Empty](rpc.ControllerMethods+13, "control.return_permit", rpc.RoleNode)
 	fetchPeerDeltasMethod = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+14, "control.fetch_peer_deltas", followerRoles)
+	FetchBackupMethod     = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+15, "control.fetch_backup", rpc.RoleAdmin)
+	UploadMethod          = rpc.NewMethod[UploadRequest, rpc.Empty](rpc.ControllerMethods+16, "control.upload", rpc.RoleAdmin|rpc.RoleNode)
+	RestoreMethod         = rpc.NewMethod[RestoreRequest, ChangeReply](rpc.ControllerMethods+17, "control.restore", rpc.RoleAdmin)
 )
 
 // FirstInternalMethod is the first ID of the methods that controllers call on each other.

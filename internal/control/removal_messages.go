@@ -12,7 +12,7 @@ import (
 //msgp:vartuple Lease BucketRemoval PermitRequest PermitReturn
 
 const (
-	// LeaseDuration is the cluster time for which a lease stays live after its last renewal.
+	// LeaseDuration is the time, on the leader's monotonic clock, for which a renewal keeps a lease live.
 	LeaseDuration = 10 * time.Second
 	// LeaseRenewalInterval is how often a daemon renews its lease.
 	LeaseRenewalInterval = 3 * time.Second

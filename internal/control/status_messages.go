@@ -32,8 +32,18 @@ type Status struct {
 	IsClusterBreakerTripped bool               `json:"cluster_breaker_tripped"`
 	TrippedTenants          []catalog.TenantID `json:"tripped_tenants"`
 
-	Statistics Statistics   `json:"statistics"`
-	Nodes      []NodeStatus `json:"nodes"`
+	Statistics  Statistics         `json:"statistics"`
+	Nodes       []NodeStatus       `json:"nodes"`
+	Controllers []ControllerStatus `json:"controllers"`
+}
+
+// ControllerStatus is the state of one controller at the leader's latest probe.
+type ControllerStatus struct {
+	ID          uint32 `json:"id"`
+	Address     string `json:"address"`
+	IsReachable bool   `json:"reachable"`
+	// IsVoter means that the controller has caught up since it started.
+	IsVoter bool `json:"voter"`
 }
 
 // NodeStatus is the state of one node.

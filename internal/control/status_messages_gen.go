@@ -15,6 +15,89 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ControllerStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "ID"
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint32(o, z.ID)
+	// string "Address"
+	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Address)
+	// string "IsReachable"
+	o = append(o, 0xab, 0x49, 0x73, 0x52, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.IsReachable)
+	// string "IsVoter"
+	o = append(o, 0xa7, 0x49, 0x73, 0x56, 0x6f, 0x74, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.IsVoter)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ControllerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z3c42946climitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Address":
+			z.Address, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address")
+				return
+			}
+		case "IsReachable":
+			z.IsReachable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsReachable")
+				return
+			}
+		case "IsVoter":
+			z.IsVoter, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsVoter")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ControllerStatus) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Address) + 12 + msgp.BoolSize + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 11
@@ -347,9 +430,9 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 18
 	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x11, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x12, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
 	// string "LeaderID"
 	o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x49, 0x44)
@@ -422,6 +505,16 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Nodes[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Nodes", za0002)
+			return
+		}
+	}
+	// string "Controllers"
+	o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Controllers)))
+	for za0003 := range z.Controllers {
+		o, err = z.Controllers[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Controllers", za0003)
 			return
 		}
 	}
@@ -586,6 +679,29 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Controllers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Controllers")
+				return
+			}
+			if zb0004 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Controllers) >= int(zb0004) {
+				z.Controllers = (z.Controllers)[:zb0004]
+			} else {
+				z.Controllers = make([]ControllerStatus, zb0004)
+			}
+			for za0003 := range z.Controllers {
+				bts, err = z.Controllers[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -607,6 +723,10 @@ func (z *Status) Msgsize() (s int) {
 	s += 11 + z.Statistics.Msgsize() + 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Nodes {
 		s += z.Nodes[za0002].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0003 := range z.Controllers {
+		s += z.Controllers[za0003].Msgsize()
 	}
 	return
 }

@@ -30,4 +30,8 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+
+	// Raft takes a snapshot at most every snapshotInterval, after snapshotThreshold entries.
+	snapshotInterval  time.Duration
+	snapshotThreshold uint64
 }

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"ringstore/internal/rpc"
+)
+
+//go:generate go tool msgp -file transfer.go -io=false -tests=false
+
+const (
+	// ChunkSize is the largest part of a snapshot or backup in one message.
+	ChunkSize    = 1 << 20
+	chunkTimeout = 20 * time.Second
+)
+
+// UploadRequest carries one chunk of a backup from an administrator, or of a snapshot from a node.
+type UploadRequest struct {
+	Offset int
+	Data   []byte
+	IsLast bool
+}
+
+// IsBulk implements rpc.BulkCarrier.
+func (*UploadRequest) IsBulk() bool { return true }
+
+// RestoreRequest commits the backup that the caller has uploaded.
+type RestoreRequest struct {
+	ID RequestID
+	// IsForced proceeds although some nodes have not reported their catalog revision.
+	IsForced bool
+}
+
+func (c *Client) download(method *rpc.Method[*SnapshotRequest, *SnapshotReply]) (data []byte, err error) {
+	for reply := new(SnapshotReply); !reply.IsLast; data = append(data, reply.Data...) {
+		if reply, err = callLeader(c.WithTimeout(chunkTimeout), method, &SnapshotRequest{reply.Revision, len(data)}, chunkTimeout); err != nil {
+			return nil, fmt.Errorf("%s at offset=%d: %w", method.Name, len(data), err)
+		}
+	}
+	return data, nil
+}
+
+func (c *Client) upload(data []byte) error {
+	for request := new(UploadRequest); !request.IsLast; {
+		offset := request.Offset + len(request.Data)
+		end := min(offset+ChunkSize, len(data))
+		request = &UploadRequest{offset, data[offset:end], end == len(data)}
+		if _, err := callLeader(c, UploadMethod, request, chunkTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Backup returns the controllers' state, with every change committed before the call. It contains
+// the secret keys of all tenants.
+func (c *Client) Backup() ([]byte, error) { return c.download(FetchBackupMethod) }
+
+// Restore initializes empty controllers from a backup and the newest catalog that any node holds, with
+// removals paused. It gives rpc.CodeConflict if the cluster is initialized or, unless isForced, if a
+// node that the catalog lists as up has not contacted the controllers.
+func (c *Client) Restore(backup []byte, isForced bool) (*ChangeReply, error) {
+	if err := c.upload(backup); err != nil {
+		return nil, fmt.Errorf("upload the backup: %w", err)
+	}
+	return callLeader(c, RestoreMethod, &RestoreRequest{c.makeRequestID(), isForced}, c.timeout)
+}

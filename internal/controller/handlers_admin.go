@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/controller/scheduler"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+const (
+	// propagationTimeout bounds the wait for all nodes that are up. It spares a client that goes on
+	// to another gateway a catalog fetch, and is not needed for safety.
+	propagationTimeout = 250 * time.Millisecond
+	// enforcementTimeout bounds the further wait of a restricting change for a device in every quorum.
+	enforcementTimeout = 3 * time.Second
+)
+
+func (l *leader) changeBucket(_ rpc.Peer, change *control.BucketChange) (*control.ChangeReply, error) {
+	result, err := l.propose(state.Command{ID: change.ID, ChangeBucket: change})
+	if err != nil {
+		return nil, err
+	}
+	return l.waitForNodes(result)
+}
+
+func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.ChangeReply, error) {
+	command, propose := state.Command{ID: change.ID, Administer: change}, l.propose
+	if change.Initialize != nil {
+		command = state.Command{ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()}}
+		if err := cmp.Or(l.restoration.checkNoOffers(), binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
+			return nil, err
+		}
+	}
+	if change.PauseRemovals || change.CancelPurge != nil {
+		propose = l.proposeWithoutPermits
+	}
+	result, err := propose(command)
+	logAdminChange(l.logger, change, result.Revision, err)
+	if err == nil && (change.Initialize != nil || change.ChangeMembership != nil || change.AbortMoves != nil || change.ResumeMoves) {
+		err = l.waitForPlan(result.Revision)
+		result.Revision = l.machine.getMap().Revision
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l.waitForNodes(result)
+}
+
+func (l *leader) waitForNodes(result state.Result) (*control.ChangeReply, error) {
+	l.waitUntil(propagationTimeout, func() bool {
+		return accessState(l, func(s *state.State) bool { return l.monitor.HasReachedUpNodes(s.Map(), result.Revision) })
+	})
+	isPending := result.IsRestricting && !l.waitUntil(enforcementTimeout, func() bool { return l.isInForce(result.Revision) })
+	if isPending && l.lifetime.Err() != nil {
+		return nil, l.makeRedirect()
+	}
+	return &control.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, nil
+}
+
+// isInForce reports whether every quorum of every partition has a device that has persisted revision.
+func (l *leader) isInForce(revision catalog.Revision) bool {
+	staleDevices := accessState(l, func(s *state.State) []ring.DeviceID { return l.monitor.ListStaleDevices(s.Map(), revision) })
+	current := l.machine.getMap()
+	l.quorumMutex.Lock()
+	defer l.quorumMutex.Unlock()
+	return !l.quorumFinder.ContainsQuorum(current, staleDevices)
+}
+
+func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
+	// Without a plan, a rebalance that this term inherited would appear to be finished.
+	if err := cmp.Or(l.confirmations.Run(), l.waitForPlan(min(1, l.machine.getMap().Revision))); err != nil {
+		return nil, err
+	}
+	return l.describeCluster(), nil
+}
+
+func (l *leader) describeCluster() *control.Status {
+	status := accessState(l, l.monitor.Describe)
+	status.LeaderID, status.ReferenceTime, status.Controllers = l.id, l.getReferenceTime(), l.describeControllers()
+	status.MovingPartitionCount = max(status.JointPartitionCount, l.progress.Load().movingCount)
+	return status
+}
+
+func (l *leader) previewMembership(_ rpc.Peer, change *control.MembershipChange) (*control.Preview, error) {
+	var edited *catalog.Map
+	var partitionCount int
+	err := accessState(l, func(s *state.State) (err error) {
+		if partitionCount = s.PartitionCount(); !s.IsInitialized() {
+			return state.ErrNotInitialized
+		}
+		edited, err = s.PreviewMembership(change)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return scheduler.Preview(edited, partitionCount)
+}

@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"time"
+
+	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+func (l *leader) startDevices(caller rpc.Peer, request *control.StartRequest) (*control.StartReply, error) {
+	node := ring.NodeID(caller.ID)
+	observed := accessState(l, func(s *state.State) []control.DevicePosition { return l.monitor.ListNewPositions(s, node) })
+	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: &state.Start{Found: request.Devices, Observed: observed}})
+	if err != nil {
+		return nil, err
+	}
+	l.updateMonitor(func(*state.State) { l.monitor.RecordStart(node, time.Now()) })
+	return &control.StartReply{Revision: result.Revision, Devices: result.Started}, nil
+}
+
+func (l *leader) confirmDevices(caller rpc.Peer, request *control.ConfirmRequest) (*rpc.Empty, error) {
+	_, err := l.propose(state.Command{Node: ring.NodeID(caller.ID), Confirm: request})
+	return &rpc.Empty{}, err
+}
+
+func (l *leader) recordHeartbeat(caller rpc.Peer, heartbeat *control.Heartbeat) (*rpc.Empty, error) {
+	return &rpc.Empty{}, accessState(l, func(s *state.State) error {
+		return l.monitor.RecordHeartbeat(s, ring.NodeID(caller.ID), heartbeat, time.Now())
+	})
+}
+
+func (l *leader) recordReport(caller rpc.Peer, report *control.Report) (*control.ChangeReply, error) {
+	command := state.Command{Node: ring.NodeID(caller.ID)}
+	l.updateMonitor(func(s *state.State) {
+		l.monitor.RecordFinishedMoves(s.Map(), command.Node, report.FinishedMoves)
+		command.Report = s.ReduceReport(command.Node, report)
+	})
+	if command.Report == nil {
+		return &control.ChangeReply{Revision: l.machine.getMap().Revision}, nil
+	}
+	// All other fields are idempotent.
+	if report.RefusedRemovalCount > 0 {
+		command.ID = report.ID
+	}
+	result, err := l.propose(command)
+	return &control.ChangeReply{Revision: result.Revision}, err
+}
+
+func (l *leader) acquireLease(caller rpc.Peer, request *control.LeaseRequest) (*control.Lease, error) {
+	node := ring.NodeID(caller.ID)
+	result, err := l.propose(state.Command{ID: request.ID, Node: node, AcquireLease: request})
+	return &control.Lease{Node: node, Name: request.Name, Token: result.LeaseToken}, err
+}
+
+// renewLease needs no quorum: a renewal by a deposed leader permits nothing.
+func (l *leader) renewLease(caller rpc.Peer, lease *control.Lease) (*rpc.Empty, error) {
+	if lease.Node != ring.NodeID(caller.ID) {
+		return nil, rpc.Errorf(rpc.CodeForbidden, "%v cannot renew a lease of node_id=%d", caller, lease.Node)
+	}
+	return &rpc.Empty{}, accessState(l, func(s *state.State) error { return l.monitor.RenewLease(s, *lease, time.Now()) })
+}
+
+// grantPermit gives its command no ID, so that a repeated request is judged by the current state.
+func (l *leader) grantPermit(caller rpc.Peer, request *control.PermitRequest) (*rpc.Empty, error) {
+	if err := accessState(l, func(*state.State) error { return l.monitor.Permits.Reserve(request.ID, time.Now()) }); err != nil {
+		return nil, err
+	}
+	_, err := l.propose(state.Command{Node: ring.NodeID(caller.ID), Permit: request})
+	if err != nil {
+		l.updateMonitor(func(*state.State) { l.monitor.Permits.Cancel(request.ID) })
+		l.logger.Info("refused a removal permit", "node_id", caller.ID, "lease_token", request.Lease.Token, "reason", err)
+	}
+	return &rpc.Empty{}, err
+}
+
+func (l *leader) returnPermit(_ rpc.Peer, request *control.PermitReturn) (*rpc.Empty, error) {
+	l.updateMonitor(func(*state.State) { l.monitor.Permits.Return(request.ID) })
+	return &rpc.Empty{}, nil
+}

@@ -1,0 +1,147 @@
+// Package monitor is the volatile state of a controller leader: heartbeats, confirmed revisions, lease
+// renewals, finished moves and outstanding permits. A new leader starts with an empty Monitor, and
+// every gap in its knowledge only delays a decision. The package has no clock, goroutine or I/O, and
+// nothing in it is safe for concurrent use.
+package monitor
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+// Monitor holds what one leader has observed in its term. Every `now` is a monotonic clock reading.
+type Monitor struct {
+	Permits Permits
+
+	nodes map[ring.NodeID]observation
+	// renewals holds the time of the latest renewal of each lease, by token.
+	renewals      map[uint64]time.Time
+	finishedMoves map[ring.PartitionID]ring.Epoch
+	// listeningSince is the start of the period in which the leader could receive requests.
+	listeningSince      time.Time
+	plannedAt, tickedAt time.Time
+}
+
+type observation struct {
+	seenAt   time.Time
+	revision catalog.Revision
+	// heartbeat is nil until the first one after the node's start.
+	heartbeat *control.Heartbeat
+}
+
+// New returns the Monitor of a leader that has applied all entries of earlier terms before now.
+func New(now time.Time) *Monitor {
+	return &Monitor{
+		Permits:        newPermits(now),
+		nodes:          map[ring.NodeID]observation{},
+		renewals:       map[uint64]time.Time{},
+		finishedMoves:  map[ring.PartitionID]ring.Epoch{},
+		listeningSince: now, plannedAt: now, tickedAt: now,
+	}
+}
+
+// RecordRevision notes that node has persisted revision.
+func (m *Monitor) RecordRevision(node ring.NodeID, revision catalog.Revision) {
+	observed := m.nodes[node]
+	observed.revision = max(observed.revision, revision)
+	m.nodes[node] = observed
+}
+
+// RecordHeartbeat refuses the heartbeat of a process whose incarnations are superseded.
+func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *control.Heartbeat, now time.Time) error {
+	if err := s.CheckNode(node); err != nil {
+		return err
+	}
+	for _, entry := range heartbeat.Devices {
+		device := s.FindOwnedDevice(node, entry.Device)
+		if device == nil {
+			return rpc.Errorf(rpc.CodeForbidden, "heartbeat of node_id=%d lists foreign device=%d", node, entry.Device)
+		}
+		if !entry.IsOffline && entry.Position.Incarnation < device.Incarnation {
+			return rpc.Errorf(rpc.CodeConflict, "heartbeat of device=%d has incarnation=%d, but current_incarnation=%d", device.ID, entry.Position.Incarnation, device.Incarnation)
+		}
+	}
+	m.nodes[node] = observation{now, m.nodes[node].revision, heartbeat}
+	m.RecordRevision(node, min(heartbeat.Revision, s.Map().Revision))
+	return nil
+}
+
+// RecordStart notes that node has received new incarnations.
+func (m *Monitor) RecordStart(node ring.NodeID, now time.Time) {
+	m.nodes[node] = observation{seenAt: now, revision: m.nodes[node].revision}
+}
+
+// ListNewPositions returns the positions of the last heartbeat of node that s has not recorded.
+func (m *Monitor) ListNewPositions(s *state.State, node ring.NodeID) (positions []control.DevicePosition) {
+	if heartbeat := m.nodes[node].heartbeat; heartbeat != nil {
+		for _, entry := range heartbeat.Devices {
+			if position := (control.DevicePosition{Device: entry.Device, Position: entry.Position}); s.IsNewPosition(position) {
+				positions = append(positions, position)
+			}
+		}
+	}
+	return positions
+}
+
+// RenewLease extends lease if it is live.
+func (m *Monitor) RenewLease(s *state.State, lease control.Lease, now time.Time) error {
+	err := s.CheckLease(lease)
+	if err == nil {
+		m.renewals[lease.Token] = now
+	}
+	return err
+}
+
+// RecordFinishedMoves keeps the entries that name a current joint placement of which node is a primary.
+func (m *Monitor) RecordFinishedMoves(current *catalog.Map, node ring.NodeID, moves []control.PartitionEpoch) {
+	for _, move := range moves {
+		if placement, isValid := state.FindReportedPlacement(current, node, move); isValid && placement.IsJoint() {
+			m.finishedMoves[move.Partition] = move.Epoch
+		}
+	}
+}
+
+// ListFinishedMoves returns the placement epochs of the finished moves that are not yet committed.
+func (m *Monitor) ListFinishedMoves(current *catalog.Map) map[ring.PartitionID]ring.Epoch {
+	maps.DeleteFunc(m.finishedMoves, func(partition ring.PartitionID, epoch ring.Epoch) bool {
+		placement, _ := current.FindPlacement(partition)
+		return placement.Epoch != epoch
+	})
+	return maps.Clone(m.finishedMoves)
+}
+
+// findDevice returns an offline entry for a device that the heartbeat omits.
+func findDevice(heartbeat *control.Heartbeat, id ring.DeviceID) control.DeviceHeartbeat {
+	if index := slices.IndexFunc(heartbeat.Devices, func(entry control.DeviceHeartbeat) bool { return entry.Device == id }); index >= 0 {
+		return heartbeat.Devices[index]
+	}
+	return control.DeviceHeartbeat{Device: id, IsOffline: true}
+}
+
+// Describe returns the status of s with the contents of the latest heartbeats.
+func (m *Monitor) Describe(s *state.State) *control.Status {
+	status := s.Describe()
+	for nodeIndex := range status.Nodes {
+		node := &status.Nodes[nodeIndex]
+		observed := m.nodes[node.ID]
+		if node.Revision = observed.revision; observed.heartbeat == nil {
+			continue
+		}
+		node.HasHeartbeat, node.Statistics = true, observed.heartbeat.Statistics
+		if !node.IsDown {
+			status.Statistics.Add(node.Statistics)
+		}
+		for index, device := range node.Devices {
+			entry := findDevice(observed.heartbeat, device.ID)
+			node.Devices[index].UsedBytes, node.Devices[index].CapacityBytes = entry.UsedBytes, entry.CapacityBytes
+		}
+	}
+	return status
+}

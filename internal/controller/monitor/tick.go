@@ -1,0 +1,94 @@
+package monitor
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
+)
+
+const (
+	// PlanInterval is the time between the calls of PlanTick.
+	PlanInterval = 250 * time.Millisecond
+	// tickInterval is the least time between two ticks of an idle cluster: every fourth call of PlanTick.
+	tickInterval = 4*PlanInterval - PlanInterval/2
+	// stallThreshold is the gap between calls of PlanTick that shows that the leader itself was not
+	// running, so that the silence of others is no evidence.
+	stallThreshold = 2 * time.Second
+	// slewDivisor lets cluster time that is behind run a tenth faster than the monotonic clock.
+	slewDivisor = 10
+)
+
+// GetMedianTime returns the lower median of the wall clocks, or false unless they are those of a majority.
+func GetMedianTime(wallClocks []int64, controllerCount int) (int64, bool) {
+	if len(wallClocks) <= controllerCount/2 {
+		return 0, false
+	}
+	return slices.Sorted(slices.Values(wallClocks))[(len(wallClocks)-1)/2], true
+}
+
+// PlanTick returns the next Tick, or nil if none is due. Cluster time stays at or below timeLimit,
+// the controllers' median wall clock in Unix milliseconds, which is 0 if it is unknown.
+func (m *Monitor) PlanTick(s *state.State, now time.Time, timeLimit int64) *state.Tick {
+	if now.Sub(m.plannedAt) > stallThreshold || !s.IsInitialized() {
+		m.listeningSince = now
+	}
+	if m.plannedAt = now; !s.IsInitialized() {
+		m.tickedAt = now
+		return nil
+	}
+	tick := &state.Tick{ExpiredLeases: m.listExpiredLeases(s, now)}
+	m.addLivenessChanges(tick, s, now)
+	elapsed := now.Sub(m.tickedAt)
+	if elapsed < tickInterval && len(tick.DownNodes)+len(tick.UpNodes)+len(tick.OfflineDevices)+len(tick.OnlineDevices)+len(tick.ExpiredLeases) == 0 {
+		return nil
+	}
+	m.tickedAt = now
+	tick.ClusterTime = min(timeLimit, s.ClusterTime()+(elapsed+elapsed/slewDivisor).Milliseconds())
+	for node := range s.Map().AllNodes() {
+		tick.Positions = append(tick.Positions, m.ListNewPositions(s, node.ID)...)
+	}
+	return tick
+}
+
+func (m *Monitor) isSilent(seenAt, now time.Time, timeout time.Duration) bool {
+	return now.Sub(seenAt) >= timeout && now.Sub(m.listeningSince) >= timeout
+}
+
+func (m *Monitor) addLivenessChanges(tick *state.Tick, s *state.State, now time.Time) {
+	current := s.Map()
+	for node := range current.AllNodes() {
+		switch seenAt, timeout := m.nodes[node.ID].seenAt, current.Settings.NodeDownAfter; {
+		case !node.IsDown && m.isSilent(seenAt, now, timeout):
+			tick.DownNodes = append(tick.DownNodes, node.ID)
+		case node.IsDown && now.Sub(seenAt) < min(timeout, 2*control.HeartbeatInterval):
+			tick.UpNodes = append(tick.UpNodes, node.ID)
+		}
+	}
+	for device := range current.AllDevices() {
+		switch heartbeat := m.nodes[device.Node].heartbeat; {
+		case heartbeat == nil || findDevice(heartbeat, device.ID).IsOffline == device.IsOffline:
+		case device.IsOffline:
+			tick.OnlineDevices = append(tick.OnlineDevices, device.ID)
+		default:
+			tick.OfflineDevices = append(tick.OfflineDevices, device.ID)
+		}
+	}
+}
+
+// listExpiredLeases treats the first sight of a lease as a renewal.
+func (m *Monitor) listExpiredLeases(s *state.State, now time.Time) (expired []control.Lease) {
+	for node := range s.Map().AllNodes() {
+		for _, lease := range s.ListLeases(node.ID) {
+			if renewedAt, found := m.renewals[lease.Token]; !found {
+				m.renewals[lease.Token] = now
+			} else if m.isSilent(renewedAt, now, control.LeaseDuration) {
+				expired = append(expired, lease)
+			}
+		}
+	}
+	maps.DeleteFunc(m.renewals, func(_ uint64, renewedAt time.Time) bool { return m.isSilent(renewedAt, now, control.LeaseDuration) })
+	return expired
+}

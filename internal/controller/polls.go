@@ -1,0 +1,133 @@
+package controller
+
+import (
+	"sync"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+const (
+	maxHeldPollCount   = 1 << 16
+	pollExpiryInterval = 250 * time.Millisecond
+	// replySpacing, times the number of replies, is the pause after a round of replies. Revisions that
+	// are committed meanwhile share the next round, and one fsync on each node.
+	replySpacing = 50 * time.Microsecond
+)
+
+// pollQueue holds, in order of arrival, the polls of the followers that are current.
+type pollQueue struct {
+	mutex sync.Mutex
+	held  []heldPoll
+}
+
+type heldPoll struct {
+	role       rpc.Role
+	revision   catalog.Revision
+	receivedAt time.Time
+	respond    func(*control.PollReply, error)
+}
+
+func (l *leader) startPoll(caller rpc.Peer, request *control.PollRequest, respond func(*control.PollReply, error)) {
+	current := l.machine.getMap()
+	if request.Revision > 0 && current.Revision == 0 {
+		respond(l.restoration.recordOffer(caller, request))
+		return
+	}
+	if request.Revision > 0 && request.Fingerprint != current.Fingerprint() {
+		respond(nil, rpc.Errorf(rpc.CodeConflict, "the catalog of %v belongs to another initialization of cluster_id=%q", caller, current.ClusterID))
+		return
+	}
+	if caller.Role == rpc.RoleNode && request.Revision <= current.Revision {
+		l.updateMonitor(func(*state.State) { l.monitor.RecordRevision(ring.NodeID(caller.ID), request.Revision) })
+	}
+	poll := heldPoll{caller.Role, request.Revision, time.Now(), respond}
+	if request.IsLinearizable || request.Revision > current.Revision {
+		go l.answerAfterConfirmation(poll)
+	} else if !l.holdPoll(poll) {
+		l.answerPolls(poll)
+	}
+}
+
+func (l *leader) answerAfterConfirmation(poll heldPoll) {
+	err := l.confirmations.Run()
+	if revision := l.machine.getMap().Revision; err == nil && poll.revision > revision {
+		err = rpc.Errorf(rpc.CodeConflict, "follower_revision=%d is above controller_revision=%d: the controllers have lost state and must be restored", poll.revision, revision)
+	}
+	if err != nil {
+		poll.respond(nil, err)
+		return
+	}
+	l.answerPolls(poll)
+}
+
+// holdPoll returns false if poll must be answered at once.
+func (l *leader) holdPoll(poll heldPoll) bool {
+	l.polls.mutex.Lock()
+	defer l.polls.mutex.Unlock()
+	if l.machine.getMap().Revision != poll.revision || l.lifetime.Err() != nil || len(l.polls.held) >= maxHeldPollCount {
+		return false
+	}
+	l.polls.held = append(l.polls.held, poll)
+	return true
+}
+
+// removeReceivedUntil returns the polls that arrived no later than limit.
+func (q *pollQueue) removeReceivedUntil(limit time.Time) []heldPoll {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for count < len(q.held) && !q.held[count].receivedAt.After(limit) {
+		count++
+	}
+	removed := q.held[:count]
+	q.held = q.held[count:]
+	return removed
+}
+
+func (q *pollQueue) removeAll() []heldPoll {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	removed := q.held
+	q.held = nil
+	return removed
+}
+
+// servePolls answers held polls until the end of the term.
+func (l *leader) servePolls() {
+	expiry := time.NewTicker(pollExpiryInterval)
+	defer expiry.Stop()
+	for {
+		select {
+		case <-l.machine.changed:
+			polls := l.polls.removeAll()
+			l.answerPolls(polls...)
+			control.Sleep(l.lifetime, time.Duration(len(polls))*replySpacing)
+		case <-expiry.C:
+			l.answerPolls(l.polls.removeReceivedUntil(time.Now().Add(pollExpiryInterval - control.MaxPollWait))...)
+		case <-l.lifetime.Done():
+			l.answerPolls(l.polls.removeAll()...)
+			return
+		}
+	}
+}
+
+func (l *leader) answerPolls(polls ...heldPoll) {
+	common := accessState(l, func(s *state.State) control.PollReply {
+		return control.PollReply{Revision: s.Map().Revision, ClusterTime: s.ClusterTime()}
+	})
+	common.ReferenceTime = l.getReferenceTime()
+	for _, poll := range polls {
+		if l.lifetime.Err() != nil {
+			poll.respond(nil, l.makeRedirect())
+			continue
+		}
+		reply := common
+		reply.Deltas, reply.WaitDuration = l.machine.history.ListDeltas(poll.revision, reply.Revision, poll.role), time.Since(poll.receivedAt)
+		poll.respond(&reply, nil)
+	}
+}

@@ -1,0 +1,37 @@
+package controller
+
+import (
+	"cmp"
+
+	"ringstore/internal/control"
+	"ringstore/internal/rpc"
+)
+
+//go:generate go tool msgp -file probe_messages.go -io=false -tests=false -unexported
+
+var probeMethod = rpc.NewMethod[rpc.Empty, probeReply](control.FirstInternalMethod, "controller.probe", rpc.RoleController)
+
+// logPosition identifies the last entry of a Raft log.
+type logPosition struct{ Term, Index uint64 }
+
+func (p logPosition) compare(other logPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// probeReply is what one controller tells another about itself.
+type probeReply struct {
+	// WallClock is in Unix milliseconds.
+	WallClock    int64
+	Term         uint64
+	Log          logPosition
+	AppliedIndex uint64
+	// CallerAppliedIndex is the highest AppliedIndex that the caller has ever reported.
+	CallerAppliedIndex uint64
+	IsLeader           bool
+	IsAdmitted         bool
+	// HasLostData means that the controller started with an old or empty disk and has not caught up.
+	HasLostData bool
+}
+
+// confirmLeaderMethod returns the position of an entry that the leader committed after the call began.
+var confirmLeaderMethod = rpc.NewMethod[rpc.Empty, logPosition](control.FirstInternalMethod+1, "controller.confirm_leader", rpc.RoleController)

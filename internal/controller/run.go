@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"ringstore/internal/control"
+	"ringstore/internal/rpc"
+)
+
+const defaultElectionTimeout = 500 * time.Millisecond
+
+type controller struct {
+	options   Options
+	id        uint32
+	logger    *slog.Logger
+	endpoint  *rpc.Endpoint
+	store     *raftStore
+	transport *gatedTransport
+	machine   *stateMachine
+	raft      *raft.Raft
+	peers     peerTable
+	// isAdmitted means that the controller has caught up with a leader since it started.
+	isAdmitted atomic.Bool
+	// leader is nil unless the controller leads and has applied the entries of all earlier terms.
+	leader atomic.Pointer[leader]
+}
+
+// Run serves as one controller until ctx ends, and then returns nil. Controllers that all have empty
+// disks form a new Raft group, whose catalog an administrator then initializes or restores.
+func Run(ctx context.Context, options Options) error {
+	listener, err := options.listen()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, defaultElectionTimeout)
+	c := &controller{options: options, id: options.Credentials.Peer().ID, logger: cmp.Or(options.Logger, slog.Default()), machine: newStateMachine()}
+	if c.store, err = openRaftStore(options, c.logger); err != nil {
+		return err
+	}
+	defer c.store.Close()
+	c.endpoint = rpc.NewEndpoint(options.Credentials, func(peer rpc.Peer) (string, bool) {
+		return control.ResolveController(options.ControllerAddresses, peer)
+	})
+	defer c.endpoint.Close()
+
+	lifetime, stop := context.WithCancel(ctx)
+	defer stop()
+	if err := c.startRaft(lifetime, listener.Addr()); err != nil {
+		return fmt.Errorf("start Raft in data_directory=%q: %w", options.DataDirectory, err)
+	}
+	c.endpoint.Serve(listener, c.newMux())
+	defer c.registerMetrics()()
+	c.logger.Info("controller started", "controller_id", c.id, "address", listener.Addr().String(), "last_index", c.raft.LastIndex())
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { c.watchLeadership(lifetime) })
+	err = c.watchPeers(lifetime)
+	stop()
+	tasks.Wait()
+	return cmp.Or(err, c.raft.Shutdown().Error())
+}
+
+func (o *Options) listen() (net.Listener, error) {
+	peer, count := o.Credentials.Peer(), len(o.ControllerAddresses)
+	address, found := control.ResolveController(o.ControllerAddresses, peer)
+	switch {
+	case count%2 == 0:
+		return nil, fmt.Errorf("controller_count=%d: expected an odd number, normally 3 or 5", count)
+	case !found:
+		return nil, fmt.Errorf("the credentials were issued to %v, expected one of controller_count=%d controllers", peer, count)
+	case o.Listener != nil:
+		return o.Listener, nil
+	}
+	return net.Listen("tcp", cmp.Or(o.ListenAddress, address))
+}
+
+func (c *controller) controllerCount() int { return len(c.options.ControllerAddresses) }
+
+func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error) {
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger = formatServerID(c.id), newRaftLogger(c.logger)
+	timeout := c.options.ElectionTimeout
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout, config.CommitTimeout = timeout, timeout, timeout, timeout/4
+	config.SnapshotInterval = cmp.Or(c.options.snapshotInterval, 30*time.Second)
+	config.SnapshotThreshold = cmp.Or(c.options.snapshotThreshold, 4096)
+	config.TrailingLogs = config.SnapshotThreshold / 2
+	config.BatchApplyCh = true
+	c.transport = newGatedTransport(ctx, c.endpoint, address, config.Logger)
+	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.snapshots, c.transport)
+	c.transport.owner.Store(c.raft)
+	return err
+}

@@ -1,0 +1,94 @@
+package state
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+const (
+	defaultRegion   = "us-east-1"
+	maxReasonLength = 1024
+)
+
+func (t *transaction) initialize(initialization *Initialization) error {
+	spec := initialization.Spec
+	if t.IsInitialized() {
+		return ErrInitialized
+	}
+	if spec.PartitionCount < 1 || spec.PartitionCount > ring.MaxPartitionCount {
+		return rpc.Errorf(rpc.CodeInvalid, "partition_count=%d is not between 1 and %d", spec.PartitionCount, ring.MaxPartitionCount)
+	}
+	region := cmp.Or(spec.Region, defaultRegion)
+	t.editCatalog().Identity = &catalog.Identity{ClusterID: initialization.ClusterID, Region: region, HashSecret: initialization.HashSecret}
+	if err := cmp.Or(checkName("region", region), t.changeSettings(spec.Settings), t.changeMembership(&control.MembershipChange{AddNodes: spec.Nodes})); err != nil {
+		return err
+	}
+	t.ledger.PartitionCount, t.ledger.ClusterTime = spec.PartitionCount, t.command.ReferenceTime
+	for _, node := range t.delta.Nodes {
+		node.DownSince = t.ledger.ClusterTime
+	}
+	return nil
+}
+
+func (t *transaction) administer(change *control.AdminChange) error {
+	return executeSelected(
+		bindOperation(change.ChangeMembership, t.changeMembership),
+		operation{len(change.ChangeSettings) > 0, func() error { return t.changeSettings(change.ChangeSettings) }},
+		bindOperation(change.CreateTenant, t.createTenant),
+		bindOperation(change.CreateAccessKey, t.createAccessKey),
+		bindOperation(change.RevokeAccessKey, t.revokeAccessKey),
+		bindOperation(change.AbortMoves, t.abortMoves),
+		operation{change.ResumeMoves, t.resumeMoves},
+		bindOperation(change.PauseRemovals, t.setRemovalsPaused),
+		operation{change.ResumeRemovals, func() error { return t.setRemovalsPaused(false) }},
+		bindOperation(change.ResetBreaker, t.resetBreaker),
+		bindOperation(change.OrderPurge, t.orderPurge),
+		bindOperation(change.CancelPurge, t.cancelPurge),
+		bindOperation(change.StepClusterTime, t.stepClusterTime),
+		bindOperation(change.OrderRebuild, t.orderRebuild),
+	)
+}
+
+func (t *transaction) changeSettings(assignments []string) error {
+	settings, err := t.current.Settings.WithAssignments(assignments)
+	t.editCatalog().Settings = &settings
+	return err
+}
+
+func (t *transaction) setRemovalsPaused(isPaused bool) error {
+	t.editCatalog().AreRemovalsPaused = &isPaused
+	return nil
+}
+
+func (t *transaction) stepClusterTime(step time.Duration) error {
+	if step < 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "step=%v is negative: cluster time never decreases", step)
+	}
+	t.ledger.ClusterTime += max(0, min(step.Milliseconds(), t.command.ReferenceTime-t.ledger.ClusterTime))
+	// The empty revision answers the held polls, whose replies carry the new time.
+	t.editCatalog()
+	return nil
+}
+
+func (t *transaction) orderRebuild(request *control.RebuildRequest) error {
+	placement, err := t.getPlacement(request.Partition)
+	switch {
+	case err != nil:
+		return err
+	case strings.TrimSpace(request.Reason) == "" || len(request.Reason) > maxReasonLength:
+		return rpc.Errorf(rpc.CodeInvalid, "a rebuild order needs a reason of 1 to %d bytes", maxReasonLength)
+	case placement.Epoch != request.Epoch:
+		return rpc.Errorf(rpc.CodeConflict, "partition=%v has placement_epoch=%d, not %d", request.Partition, placement.Epoch, request.Epoch)
+	case t.current.FindRebuildOrder(placement) != nil:
+		return rpc.Errorf(rpc.CodeConflict, "partition=%v already has a rebuild order", request.Partition)
+	}
+	delta := t.editCatalog()
+	delta.RebuildOrders = []*catalog.RebuildOrder{{Revision: delta.Revision, Partition: request.Partition, Epoch: request.Epoch, OrderedAt: t.ledger.ClusterTime, Reason: request.Reason}}
+	return nil
+}

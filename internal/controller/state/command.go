@@ -1,0 +1,108 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+)
+
+//go:generate go tool msgp -file command.go -io=false -tests=false
+//msgp:vartuple TenantObjectCount
+
+const commandFormatVersion = 1
+
+// Command is one entry of the replicated log. It holds at most one operation, with every clock
+// reading and random value that the operation needs.
+type Command struct {
+	// ID, unless it is zero, makes a repetition return the first Result.
+	ID control.RequestID
+	// Term is the Raft term in which the leader decided on the command, or 0 for any term.
+	Term uint64
+	// Node is the calling node, or the node of the calling daemon.
+	Node ring.NodeID
+	// ReferenceTime is in Unix milliseconds.
+	ReferenceTime int64
+
+	Initialize   *Initialization         `msg:",omitempty"`
+	Administer   *control.AdminChange    `msg:",omitempty"`
+	ChangeBucket *control.BucketChange   `msg:",omitempty"`
+	Start        *Start                  `msg:",omitempty"`
+	Confirm      *control.ConfirmRequest `msg:",omitempty"`
+	Report       *Report                 `msg:",omitempty"`
+	AcquireLease *control.LeaseRequest   `msg:",omitempty"`
+	Permit       *control.PermitRequest  `msg:",omitempty"`
+	Tick         *Tick                   `msg:",omitempty"`
+	Epoch        *EpochChange            `msg:",omitempty"`
+	// Restore holds an encoded State, which replaces one that is not initialized.
+	Restore []byte `msg:",omitempty"`
+}
+
+// Initialization creates the catalog.
+type Initialization struct {
+	Spec       control.ClusterSpec
+	ClusterID  string
+	HashSecret [2]uint64
+}
+
+// Start issues incarnations.
+type Start struct {
+	// Found holds the positions on the disks.
+	Found []control.DevicePosition
+	// Observed holds the positions of the node's last heartbeat, which no Tick may have recorded yet.
+	Observed []control.DevicePosition
+}
+
+// Report is the part of a control.Report that is replicated.
+type Report struct {
+	FinishedRebuilds    []control.PartitionEpoch
+	Drained             []control.DrainReport
+	Purged              []control.PurgeReport
+	HasObjectCounts     bool
+	ObjectCounts        []TenantObjectCount
+	RefusedRemovalCount uint32
+}
+
+// TenantObjectCount is the number of objects of one tenant that one node has counted.
+type TenantObjectCount struct {
+	Tenant catalog.TenantID
+	Count  int64
+}
+
+// Tick records what the leader has observed since the previous Tick.
+type Tick struct {
+	// ClusterTime is in Unix milliseconds. A value below the current one is ignored.
+	ClusterTime    int64
+	Positions      []control.DevicePosition `msg:",omitempty"`
+	DownNodes      []ring.NodeID            `msg:",omitempty"`
+	UpNodes        []ring.NodeID            `msg:",omitempty"`
+	OfflineDevices []ring.DeviceID          `msg:",omitempty"`
+	OnlineDevices  []ring.DeviceID          `msg:",omitempty"`
+	ExpiredLeases  []control.Lease          `msg:",omitempty"`
+}
+
+// EpochChange is one batch of ring changes.
+type EpochChange struct {
+	// Epoch must directly follow the current ring epoch.
+	Epoch       ring.Epoch
+	NewRings    []*ring.Ring
+	RingChanges []catalog.RingChanges
+}
+
+// Encode returns a format version byte followed by the MessagePack form of c.
+func (c *Command) Encode() ([]byte, error) { return c.MarshalMsg([]byte{commandFormatVersion}) }
+
+// DecodeCommand is the inverse of Command.Encode.
+func DecodeCommand(encoded []byte) (*Command, error) {
+	if len(encoded) == 0 {
+		return nil, errors.New("decode command: the input is empty")
+	}
+	if encoded[0] != commandFormatVersion {
+		return nil, fmt.Errorf("decode command: unknown format_version=%d", encoded[0])
+	}
+	command := new(Command)
+	_, err := command.UnmarshalMsg(encoded[1:])
+	return command, err
+}

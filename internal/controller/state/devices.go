@@ -1,0 +1,117 @@
+package state
+
+import (
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+// CheckNode returns an error unless node is a member of the cluster.
+func (s *State) CheckNode(node ring.NodeID) error {
+	switch {
+	case !s.IsInitialized():
+		return ErrNotInitialized
+	case s.current.FindNode(node) == nil:
+		return rpc.Errorf(rpc.CodeForbidden, "node_id=%d is not a member of the cluster", node)
+	}
+	return nil
+}
+
+// FindOwnedDevice returns nil unless the device exists and belongs to node.
+func (s *State) FindOwnedDevice(node ring.NodeID, id ring.DeviceID) *catalog.Device {
+	if device := s.current.FindDevice(id); device != nil && device.Node == node {
+		return device
+	}
+	return nil
+}
+
+func (t *transaction) checkOwnership(devices []control.DevicePosition) error {
+	if err := t.CheckNode(t.command.Node); err != nil {
+		return err
+	}
+	for index, entry := range devices {
+		if t.FindOwnedDevice(t.command.Node, entry.Device) == nil {
+			return rpc.Errorf(rpc.CodeForbidden, "device=%d does not belong to node_id=%d", entry.Device, t.command.Node)
+		}
+		if slices.ContainsFunc(devices[:index], func(other control.DevicePosition) bool { return other.Device == entry.Device }) {
+			return rpc.Errorf(rpc.CodeInvalid, "device=%d is listed twice", entry.Device)
+		}
+	}
+	return nil
+}
+
+// IsNewPosition reports whether entry is of the device's current incarnation and above its recorded position.
+func (s *State) IsNewPosition(entry control.DevicePosition) bool {
+	device := s.current.FindDevice(entry.Device)
+	return device != nil && device.Incarnation > 0 && device.Incarnation == entry.Position.Incarnation &&
+		entry.Position.Compare(s.ledger.Positions[entry.Device]) > 0
+}
+
+func (s *State) recordPositions(entries []control.DevicePosition) {
+	for _, entry := range entries {
+		if s.IsNewPosition(entry) {
+			s.ledger.Positions[entry.Device] = entry.Position
+		}
+	}
+}
+
+func (t *transaction) startDevices(start *Start) error {
+	if err := t.checkOwnership(start.Found); err != nil {
+		return err
+	}
+	t.recordPositions(start.Observed)
+	delta := t.editCatalog()
+	for _, found := range start.Found {
+		device := *t.current.Devices[found.Device]
+		started := t.issueIncarnation(&device, found.Position)
+		device.Incarnation, device.IsOffline, device.OfflineSince = started.Incarnation, false, 0
+		if started.HasLostData {
+			device.LostIncarnation = started.Incarnation
+		}
+		delta.Devices = append(delta.Devices, &device)
+		t.result.Started = append(t.result.Started, started)
+	}
+	node := *t.current.Nodes[t.command.Node]
+	// A device that its node could not start stays down, from the time at which the node went down.
+	for _, device := range t.current.ListNodeDevices(node.ID) {
+		isStarted := slices.ContainsFunc(start.Found, func(found control.DevicePosition) bool { return found.Device == device.ID })
+		if node.IsDown && !isStarted && !device.IsOffline {
+			offline := *device
+			offline.IsOffline, offline.OfflineSince = true, node.DownSince
+			delta.Devices = append(delta.Devices, &offline)
+		}
+	}
+	node.IsDown, node.DownSince = false, 0
+	delta.Nodes = []*catalog.Node{&node}
+	return nil
+}
+
+func (s *State) issueIncarnation(device *catalog.Device, found control.Position) control.StartedDevice {
+	recorded := s.ledger.Positions[device.ID]
+	if recorded.Incarnation == 0 && max(found.Incarnation, device.Incarnation) <= 1 {
+		return control.StartedDevice{Incarnation: 1, IsFirst: true}
+	}
+	// A disk that persisted the incarnation of a loss and then stopped is above its recorded position,
+	// so the loss is reported again until that incarnation is confirmed.
+	isLossUnconfirmed := device.LostIncarnation > recorded.Incarnation
+	return control.StartedDevice{
+		Incarnation: max(device.Incarnation, found.Incarnation, s.ledger.IncarnationFloor) + 1,
+		HasLostData: found.Compare(recorded) < 0 || isLossUnconfirmed,
+	}
+}
+
+func (t *transaction) confirmDevices(devices []control.DevicePosition) error {
+	if err := t.checkOwnership(devices); err != nil {
+		return err
+	}
+	for _, entry := range devices {
+		if current := t.current.Devices[entry.Device].Incarnation; entry.Position.Incarnation != current || current == 0 {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d confirms incarnation=%d, but current_incarnation=%d", entry.Device, entry.Position.Incarnation, current)
+		}
+	}
+	t.recordPositions(devices)
+	return nil
+}

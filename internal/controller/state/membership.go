@@ -1,0 +1,201 @@
+package state
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+const maxAddressLength = 300
+
+// membershipEditor changes a private copy of a Map's nodes and devices, so that each step of a
+// change sees the steps before it.
+type membershipEditor struct {
+	catalog.Map
+	clusterTime int64
+}
+
+func (s *State) newMembershipEditor() *membershipEditor {
+	e := &membershipEditor{*s.current, s.ledger.ClusterTime}
+	e.Nodes, e.Devices = slices.Clone(e.Nodes), slices.Clone(e.Devices)
+	return e
+}
+
+// PreviewMembership returns the catalog with the nodes and devices that change would give it.
+func (s *State) PreviewMembership(change *control.MembershipChange) (*catalog.Map, error) {
+	e := s.newMembershipEditor()
+	// Each step leaves the editor consistent after an error, so the first error can be selected last.
+	err := cmp.Or(
+		applyEach(change.Remove, e.removeDevices),
+		applyEach(change.AddNodes, e.addNode),
+		applyEach(change.AddDevices, e.addDeviceToNode),
+		applyEach(change.Reweight, e.reweightDevices),
+		applyEach(change.Readdress, e.readdressNode),
+		e.checkNodeCount(),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return &e.Map, nil
+}
+
+func applyEach[T any](values []T, apply func(T) error) error {
+	for _, value := range values {
+		if err := apply(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) changeMembership(change *control.MembershipChange) error {
+	edited, err := t.PreviewMembership(change)
+	if err != nil {
+		return err
+	}
+	delta := t.editCatalog()
+	delta.Nodes, delta.Devices = listReplaced(t.current.Nodes, edited.Nodes), listReplaced(t.current.Devices, edited.Devices)
+	return t.resumeMoves()
+}
+
+// listReplaced returns the entities of edited that original does not share.
+func listReplaced[T any](original, edited []*T) (replaced []*T) {
+	for id, entity := range edited {
+		if entity != nil && (id >= len(original) || entity != original[id]) {
+			replaced = append(replaced, entity)
+		}
+	}
+	return replaced
+}
+
+func (e *membershipEditor) getNode(name string) (*catalog.Node, error) {
+	node := e.FindNodeByName(name)
+	if node == nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "node=%.140q does not exist", name)
+	}
+	return node, nil
+}
+
+// updateDevices calls update on a copy of each selected device whose name has not been reused.
+func (e *membershipEditor) updateDevices(selector control.DeviceSelector, update func(*catalog.Device)) error {
+	node, err := e.getNode(selector.Node)
+	if err != nil {
+		return err
+	}
+	err = rpc.Errorf(rpc.CodeNotFound, "node=%q has no device=%.140q", selector.Node, selector.Device)
+	for _, device := range e.ListNodeDevices(node.ID) {
+		if device == e.FindDeviceByName(node.ID, cmp.Or(selector.Device, device.Name)) {
+			e.Devices[device.ID], err = new(*device), nil
+			update(e.Devices[device.ID])
+		}
+	}
+	return err
+}
+
+func (e *membershipEditor) removeDevices(selector control.DeviceSelector) error {
+	return e.updateDevices(selector, func(device *catalog.Device) { device.IsRemoved = true })
+}
+
+func (e *membershipEditor) reweightDevices(change control.DeviceWeight) error {
+	return e.updateDevices(change.Selector, func(device *catalog.Device) {
+		device.Weight, device.IsRemoved = change.Weight, false
+		device.IsDrained = device.IsDrained && !device.IsAssignable()
+	})
+}
+
+func (e *membershipEditor) isRemoved(node *catalog.Node) bool {
+	return !slices.ContainsFunc(e.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsRemoved })
+}
+
+func (e *membershipEditor) checkAddress(id ring.NodeID, address string) error {
+	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" || len(address) > maxAddressLength {
+		return rpc.Errorf(rpc.CodeInvalid, "address=%.140q: expected HOST:PORT", address)
+	}
+	for node := range e.AllNodes() {
+		if node.Address == address && node.ID != id && !e.isRemoved(node) {
+			return rpc.Errorf(rpc.CodeConflict, "address=%q belongs to node=%q", address, node.Name)
+		}
+	}
+	return nil
+}
+
+func (e *membershipEditor) addNode(spec control.NodeSpec) error {
+	id := cmp.Or(spec.ID, ring.NodeID(max(1, len(e.Nodes))))
+	if err := cmp.Or(checkName("node", spec.Name), checkName("zone", cmp.Or(spec.Zone, "default"))); err != nil {
+		return err
+	}
+	switch holder := e.FindNodeByName(spec.Name); {
+	case id > catalog.MaxMemberID:
+		return rpc.Errorf(rpc.CodeInvalid, "node_id=%d exceeds %d", id, catalog.MaxMemberID)
+	case len(spec.Devices) == 0:
+		return rpc.Errorf(rpc.CodeInvalid, "node=%q has no device", spec.Name)
+	case holder != nil && !e.isRemoved(holder):
+		return rpc.Errorf(rpc.CodeConflict, "node=%q already exists", spec.Name)
+	case e.FindNode(id) != nil:
+		return rpc.Errorf(rpc.CodeConflict, "node_id=%d was issued to node=%q", id, e.Nodes[id].Name)
+	}
+	if err := e.checkAddress(id, spec.Address); err != nil {
+		return err
+	}
+	e.Nodes = append(e.Nodes, make([]*catalog.Node, max(0, int(id)+1-len(e.Nodes)))...)
+	e.Nodes[id] = &catalog.Node{ID: id, Name: spec.Name, Zone: spec.Zone, Address: spec.Address, IsDown: true, DownSince: e.clusterTime}
+	return applyEach(spec.Devices, func(device control.DeviceSpec) error { return e.addDevice(e.Nodes[id], device) })
+}
+
+func (e *membershipEditor) addDeviceToNode(addition control.DeviceWeight) error {
+	node, err := e.getNode(addition.Selector.Node)
+	if err != nil {
+		return err
+	}
+	return e.addDevice(node, control.DeviceSpec{Name: addition.Selector.Device, Weight: addition.Weight})
+}
+
+func (e *membershipEditor) addDevice(node *catalog.Node, spec control.DeviceSpec) error {
+	if err := checkName("device", spec.Name); err != nil {
+		return err
+	}
+	if holder := e.FindDeviceByName(node.ID, spec.Name); holder != nil && !holder.IsRemoved {
+		return rpc.Errorf(rpc.CodeConflict, "node=%q already has device=%q", node.Name, spec.Name)
+	}
+	if len(e.Devices) == 0 {
+		e.Devices = append(e.Devices, nil)
+	}
+	if len(e.Devices) > catalog.MaxMemberID {
+		return rpc.Errorf(rpc.CodeConflict, "all %d device IDs have been issued", catalog.MaxMemberID)
+	}
+	e.Devices = append(e.Devices, &catalog.Device{ID: ring.DeviceID(len(e.Devices)), Node: node.ID, Name: spec.Name, Weight: spec.Weight})
+	return nil
+}
+
+func (e *membershipEditor) readdressNode(change control.NodeAddress) error {
+	node, err := e.getNode(change.Node)
+	if err != nil {
+		return err
+	}
+	e.Nodes[node.ID] = new(*node)
+	e.Nodes[node.ID].Address = change.Address
+	return e.checkAddress(node.ID, change.Address)
+}
+
+func (e *membershipEditor) checkNodeCount() error {
+	nodes := map[ring.NodeID]bool{}
+	for device := range e.AllDevices() {
+		if isInService(device) {
+			nodes[device.Node] = true
+		}
+	}
+	for policy := range ring.Policy(ring.PolicyCount) {
+		if e.HasRing(policy) && len(nodes) < policy.MinListLength() {
+			return rpc.Errorf(rpc.CodeConflict, "the change leaves node_count=%d, but policy=%v needs %d", len(nodes), policy, policy.MinListLength())
+		}
+	}
+	return nil
+}
+
+// isInService reports whether the administrator expects device to hold partitions.
+func isInService(device *catalog.Device) bool { return device.Weight > 0 && !device.IsRemoved }

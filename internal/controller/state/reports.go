@@ -1,0 +1,99 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+)
+
+// maxReportedObjectCount keeps the breakers' arithmetic from overflowing.
+const maxReportedObjectCount = 1 << 36
+
+// FindReportedPlacement returns the placement that reported names, if it is current and node serves
+// one of its record primaries.
+func FindReportedPlacement(m *catalog.Map, node ring.NodeID, reported control.PartitionEpoch) (ring.Placement, bool) {
+	placement, found := m.FindPlacement(reported.Partition)
+	return placement, found && placement.Epoch == reported.Epoch &&
+		slices.ContainsFunc(placement.Primaries(), func(device ring.DeviceID) bool { return m.Devices[device].Node == node })
+}
+
+// ReduceReport returns the part of report that needs a Command, or nil if there is none.
+func (s *State) ReduceReport(node ring.NodeID, report *control.Report) *Report {
+	reduced := &Report{FinishedRebuilds: report.FinishedRebuilds, Drained: report.Drained, Purged: report.Purged, RefusedRemovalCount: report.RefusedRemovalCount}
+	if report.ObjectCounts != nil {
+		reduced.ObjectCounts = s.sumByTenant(report.ObjectCounts.Buckets)
+		reduced.HasObjectCounts = !slices.Equal(reduced.ObjectCounts, s.ledger.ObjectCounts[node])
+	}
+	if len(report.FinishedRebuilds)+len(report.Drained)+len(report.Purged) == 0 && report.RefusedRemovalCount == 0 && !reduced.HasObjectCounts {
+		return nil
+	}
+	return reduced
+}
+
+func (s *State) sumByTenant(entries []control.BucketObjectCount) (counts []TenantObjectCount) {
+	sums := map[catalog.TenantID]int64{}
+	for _, entry := range entries {
+		if bucket := s.current.FindBucket(entry.Bucket); bucket != nil && !bucket.IsFinished() {
+			sums[bucket.Tenant] += int64(min(entry.Count, maxReportedObjectCount))
+		}
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(sums)) {
+		counts = append(counts, TenantObjectCount{tenant, sums[tenant]})
+	}
+	return counts
+}
+
+func (t *transaction) applyReport(report *Report) error {
+	node := t.command.Node
+	if err := t.CheckNode(node); err != nil {
+		return err
+	}
+	t.ledger.RefusedRemovalCount += uint64(report.RefusedRemovalCount)
+	if report.HasObjectCounts {
+		t.addObjectCounts(t.ledger.ObjectCounts[node], -1)
+		t.addObjectCounts(report.ObjectCounts, 1)
+		t.ledger.ObjectCounts[node] = report.ObjectCounts
+	}
+	for _, reported := range report.FinishedRebuilds {
+		t.finishRebuild(reported)
+	}
+	for _, drained := range report.Drained {
+		t.markDrained(drained)
+	}
+	for _, purged := range report.Purged {
+		t.recordPurgeProgress(purged)
+	}
+	return nil
+}
+
+func (s *State) addObjectCounts(counts []TenantObjectCount, sign int64) {
+	for _, entry := range counts {
+		s.tenantObjectCounts[entry.Tenant] += sign * entry.Count
+		s.tenantObjectCounts[allTenants] += sign * entry.Count
+	}
+}
+
+func (t *transaction) finishRebuild(reported control.PartitionEpoch) {
+	placement, isValid := FindReportedPlacement(t.current, t.command.Node, reported)
+	if order := t.current.FindRebuildOrder(placement); isValid && order != nil {
+		finished, delta := *order, t.editCatalog()
+		finished.IsFinished = true
+		delta.RebuildOrders = append(delta.RebuildOrders, &finished)
+	}
+}
+
+// markDrained accepts a report from any epoch since which the device has been on no list, so that
+// the epochs of unrelated moves cannot delay a drain.
+func (t *transaction) markDrained(report control.DrainReport) {
+	device := t.FindOwnedDevice(t.command.Node, report.Device)
+	if device == nil || device.IsDrained || device.IsAssignable() || t.placementCounts[device.ID] > 0 ||
+		report.Epoch < t.ledger.UnlistedEpochs[device.ID] || report.Epoch > t.current.Epoch {
+		return
+	}
+	drained, delta := *device, t.editCatalog()
+	drained.IsDrained = true
+	delta.Devices = append(delta.Devices, &drained)
+}

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"fmt"
+	"hash/crc32"
+
+	"ringstore/internal/catalog"
+)
+
+// An encoded State is version(1) ledger(gob) catalog_snapshot crc32(4). The checksum covers all before it.
+const snapshotFormatVersion = 1
+
+// Snapshot is an immutable copy of a State.
+type Snapshot struct {
+	ledger  []byte
+	catalog *catalog.Map
+}
+
+// Snapshot copies s in a time that is independent of the numbers of partitions and buckets.
+func (s *State) Snapshot() Snapshot {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(&s.ledger); err != nil {
+		panic(fmt.Sprintf("state: encode the ledger: %v", err))
+	}
+	return Snapshot{encoded.Bytes(), s.current}
+}
+
+// Encode returns the form in which Raft snapshots and backups hold the state.
+func (s Snapshot) Encode() []byte {
+	encoded := append(append([]byte{snapshotFormatVersion}, s.ledger...), s.catalog.Snapshot().Encode()...)
+	return binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+}
+
+// Decode is the inverse of Snapshot.Encode.
+func Decode(encoded []byte) (*State, error) {
+	bodySize := len(encoded) - crc32.Size
+	if bodySize < 1 || crc32.ChecksumIEEE(encoded[:bodySize]) != binary.LittleEndian.Uint32(encoded[bodySize:]) {
+		return nil, fmt.Errorf("decode controller state: checksum mismatch with size=%d", len(encoded))
+	}
+	if encoded[0] != snapshotFormatVersion {
+		return nil, fmt.Errorf("decode controller state: unknown format_version=%d", encoded[0])
+	}
+	s, body := New(), bytes.NewBuffer(encoded[1:bodySize])
+	// gob does not read ahead from an io.ByteReader, so the catalog remains in body.
+	err := gob.NewDecoder(body).Decode(&s.ledger)
+	if err == nil {
+		s.current, err = catalog.DecodeSnapshot(body.Bytes())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode controller state: %w", err)
+	}
+	s.countPlacements(catalog.NewMap())
+	for bucket := range s.current.AllBucketsByName() {
+		s.indexBuckets(bucket)
+	}
+	for _, cached := range s.ledger.CachedResults {
+		s.results[cached.ID] = cached.Result
+	}
+	for _, counts := range s.ledger.ObjectCounts {
+		s.addObjectCounts(counts, 1)
+	}
+	return s, nil
+}

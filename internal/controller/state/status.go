@@ -1,0 +1,55 @@
+package state
+
+import (
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+)
+
+// Describe returns the replicated part of the status. Devices is ordered by ID within each node.
+func (s *State) Describe() *control.Status {
+	m := s.current
+	status := &control.Status{
+		ClusterID: m.ClusterID, Revision: m.Revision, Epoch: m.Epoch, ClusterTime: s.ledger.ClusterTime,
+		HasHeldMoves:            s.ledger.Holds.IsAll || len(s.ledger.Holds.Partitions) > 0,
+		AreRemovalsPaused:       m.AreRemovalsPaused,
+		RefusedRemovalCount:     s.ledger.RefusedRemovalCount,
+		IsClusterBreakerTripped: s.ledger.Breakers[allTenants].IsTripped,
+	}
+	for tenant, b := range s.ledger.Breakers {
+		if b.IsTripped && tenant != allTenants {
+			status.TrippedTenants = append(status.TrippedTenants, tenant)
+		}
+	}
+	slices.Sort(status.TrippedTenants)
+	for _, policyRing := range m.Rings {
+		if policyRing != nil {
+			status.JointPartitionCount += policyRing.JointCount()
+		}
+	}
+	devicesByNode := make([][]control.DeviceStatus, len(m.Nodes))
+	for device := range m.AllDevices() {
+		devicesByNode[device.Node] = append(devicesByNode[device.Node], s.describeDevice(device))
+	}
+	for node := range m.AllNodes() {
+		devices := devicesByNode[node.ID]
+		status.Nodes = append(status.Nodes, control.NodeStatus{
+			ID: node.ID, Name: node.Name, Zone: node.Zone, Address: node.Address, IsDown: node.IsDown, Devices: devices,
+			IsSafeToSwitchOff: !slices.ContainsFunc(devices, func(device control.DeviceStatus) bool { return !device.IsDrained }),
+		})
+		if !node.IsDown {
+			status.UpNodeCount++
+		} else if slices.ContainsFunc(devices, func(device control.DeviceStatus) bool { return !device.IsRemoved || device.PartitionCount > 0 }) {
+			status.DownNodeCount++
+		}
+	}
+	return status
+}
+
+func (s *State) describeDevice(device *catalog.Device) control.DeviceStatus {
+	return control.DeviceStatus{
+		ID: device.ID, Name: device.Name, Weight: device.Weight, Incarnation: device.Incarnation, IsOffline: device.IsOffline,
+		IsOut: device.IsOut, IsRemoved: device.IsRemoved, IsDrained: device.IsDrained, PartitionCount: s.placementCounts[device.ID],
+	}
+}

@@ -1,0 +1,86 @@
+package state
+
+import (
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/rpc"
+)
+
+const (
+	minSecretLength = 8
+	maxSecretLength = 128
+)
+
+// copyTenant returns a copy that the caller may change.
+func (s *State) copyTenant(id catalog.TenantID) (*catalog.Tenant, error) {
+	tenant := s.current.FindTenant(id)
+	if tenant == nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "tenant_id=%d does not exist", id)
+	}
+	return new(*tenant), nil
+}
+
+func (s *State) checkTenantIsActive(id catalog.TenantID) error {
+	tenant, err := s.copyTenant(id)
+	if err == nil && tenant.IsPurging {
+		return rpc.Errorf(rpc.CodeConflict, "tenant=%q is being purged", tenant.Name)
+	}
+	return err
+}
+
+// restrictTenant stores tenant at a revision that voids the requests authorized before it.
+func (t *transaction) restrictTenant(tenant *catalog.Tenant) {
+	delta := t.editCatalog()
+	tenant.Revision = delta.Revision
+	delta.Tenants = append(delta.Tenants, tenant)
+	t.result.IsRestricting = true
+}
+
+func (t *transaction) createTenant(creation *control.TenantCreation) error {
+	if err := checkName("tenant", creation.Name); err != nil {
+		return err
+	}
+	if t.current.FindTenantByName(creation.Name) != nil {
+		return rpc.Errorf(rpc.CodeConflict, "tenant=%q already exists", creation.Name)
+	}
+	accessKey := creation.AccessKey
+	accessKey.Tenant = t.ledger.LastTenant + 1
+	if err := t.addAccessKey(&accessKey); err != nil {
+		return err
+	}
+	t.ledger.LastTenant = accessKey.Tenant
+	t.delta.Tenants = []*catalog.Tenant{{ID: accessKey.Tenant, Name: creation.Name, Revision: t.delta.Revision}}
+	return nil
+}
+
+func (t *transaction) createAccessKey(accessKey *catalog.AccessKey) error {
+	if err := t.checkTenantIsActive(accessKey.Tenant); err != nil {
+		return err
+	}
+	return t.addAccessKey(accessKey)
+}
+
+func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
+	if err := checkName("access_key", accessKey.ID); err != nil {
+		return err
+	}
+	if len(accessKey.Secret) < minSecretLength || len(accessKey.Secret) > maxSecretLength {
+		return rpc.Errorf(rpc.CodeInvalid, "secret_length=%d is not between %d and %d", len(accessKey.Secret), minSecretLength, maxSecretLength)
+	}
+	if t.current.FindAccessKey(accessKey.ID) != nil {
+		return rpc.Errorf(rpc.CodeConflict, "access_key=%q already exists", accessKey.ID)
+	}
+	t.editCatalog().AccessKeys = []*catalog.AccessKey{accessKey}
+	t.result.Tenant = accessKey.Tenant
+	return nil
+}
+
+func (t *transaction) revokeAccessKey(id string) error {
+	accessKey := t.current.FindAccessKey(id)
+	if accessKey == nil {
+		return rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
+	}
+	t.editCatalog().RevokedAccessKeys = []string{id}
+	t.restrictTenant(new(*t.current.FindTenant(accessKey.Tenant)))
+	return nil
+}
