@@ -55,7 +55,6 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	defer shards.Close()
 
 	connection.Endpoint.Serve(listener, mux)
-	defer connection.Endpoint.Close()
 	records.Start()
 	defer records.Resign()
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {

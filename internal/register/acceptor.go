@@ -60,7 +60,7 @@ func (d destination) replyWithStatus(err error) (*statusReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.getStatus(d.m)
+	return d.getStatus()
 }
 
 func (s *Server) handlePrepare(caller rpc.Peer, request *prepareRequest) (*statusReply, error) {

@@ -40,25 +40,52 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
 	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
 		r := d.getReplica(parsePartition(key))
-		state, err := decodeReplicaState(value)
-		r.state = state
-		r.visible.Store(&visibleState{markers: state.Markers, promise: state.Promise})
+		err := decodeState("partition state", value, &r.state)
+		r.visible.Store(&visibleState{markers: r.state.Markers, promise: r.state.Promise})
 		return true, err
 	})
 	if err = errors.Join(err, d.loadChangeBounds()); err != nil {
 		return nil, fmt.Errorf("load replicas: device=%d: %w", disk.ID, err)
 	}
+	if disk.IsNew {
+		return d, nil
+	}
+	var partitions []ring.PartitionID
 	for _, policyRing := range m.Rings {
-		if disk.IsNew || policyRing == nil {
-			continue
-		}
-		for index := range policyRing.PartitionCount() {
-			if placement := policyRing.Placement(index); slices.Contains(placement.Voters(), disk.ID) {
+		for placement := range policyRing.PlacementsWithDevices(disk.ID) {
+			if slices.Contains(placement.Voters(), disk.ID) {
+				partitions = append(partitions, placement.Partition)
 				d.getReplica(placement.Partition).isRecovering.Store(true)
 			}
 		}
 	}
+	if err := d.loadLoss(deviceLoss{m.FindDevice(disk.ID).LostIncarnation, partitions}); err != nil {
+		return nil, fmt.Errorf("load the last data loss: device=%d: %w", disk.ID, err)
+	}
 	return d, nil
+}
+
+// loadLoss marks the replicas that the device's latest loss affected. If the disk does not describe
+// that loss yet, it is current, whose batch precedes every vote of this incarnation.
+func (d *device) loadLoss(current deviceLoss) error {
+	var loss deviceLoss
+	encoded, err := d.Store.Get(lossKey)
+	if encoded != nil {
+		err = decodeState("device loss", encoded, &loss)
+	}
+	if err == nil && loss.Incarnation < current.Incarnation {
+		batch := &storage.Batch{UsesReserve: true}
+		batch.Set(lossKey, encodeState(&current))
+		loss, err = current, d.Store.Commit(batch, func(error) {})
+	}
+	for _, partition := range loss.Partitions {
+		// A replica that has left its list since then recovers too, which ends its loss at once.
+		if r := d.getReplica(partition); r.state.ActiveIncarnation < loss.Incarnation {
+			r.hasLostData = true
+			r.isRecovering.Store(true)
+		}
+	}
+	return err
 }
 
 // loadChangeBounds reads the last entry of each partition's change index.

@@ -101,12 +101,6 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 // relayOrTakeOver returns the answer of another coordinator, or nil after it has won a ballot.
 func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*observeReply, error) {
 	d.recordBallot(request.Above)
-	// The first ballot of the first primary at an epoch is below any takeover, so it needs no pre-vote.
-	if d.findHighestBallot().Epoch < d.placement.Epoch && d.device.ID == d.placement.Current[0] {
-		if _, _, err := s.takeOver(d, nil); rpc.GetCode(err) != rpc.CodeNotLeader {
-			return nil, err
-		}
-	}
 	if err := s.runPreVote(d); err != nil {
 		return nil, err
 	}
@@ -130,6 +124,16 @@ func (s *Server) runPreVote(d destination) error {
 	f := newStatusRound(s.environment, d.placement, nil)
 	f.first, f.hedge = d.device.ID, &s.readHedge
 	f.isDone = func(statuses votes[*statusReply]) bool { return d.placement.HasQuorum(makeActiveTest(statuses)) }
+	// Waiting for unreachable voters would delay the recovery that the others need.
+	f.check = func(m *catalog.Map) error {
+		isActive := makeActiveTest(f.votes)
+		if d.placement.HasQuorum(func(device ring.DeviceID) bool {
+			return isActive(device) || !f.votes.hasSucceeded(device) && s.environment.IsReachable(m, device)
+		}) {
+			return nil
+		}
+		return rpc.Errorf(rpc.CodeRecovering, "partition=%v has no quorum of active voters", d.partition)
+	}
 	statuses, err := f.run()
 	s.recordStatuses(d, statuses)
 	return err
@@ -178,8 +182,6 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 	ballot := version.Ballot{Epoch: d.placement.Epoch, Counter: 1, Device: d.device.ID}
 	if highest := d.findHighestBallot(); highest.Epoch == ballot.Epoch {
 		ballot.Counter = highest.Counter + 1
-	} else if d.device.ID != d.placement.Current[0] {
-		ballot.Counter++
 	}
 	d.recordBallot(ballot)
 	l := &leader{

@@ -78,7 +78,8 @@ type fanOut[Reply any] struct {
 	first ring.DeviceID
 	// isDone, if set, replaces the test for all targets or for a quorum. It must not block.
 	isDone func(votes[Reply]) bool
-	// check, if set, ends the round by returning an error. It runs before any request is repeated.
+	// check, if set, ends the round by returning an error. It runs under the mutex, before any
+	// request is repeated.
 	check func(m *catalog.Map) error
 	// onError, if set, sees every failed call. It must not block.
 	onError func(device ring.DeviceID, err error)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 	"ringstore/internal/storage"
@@ -12,10 +14,11 @@ import (
 )
 
 //go:generate go tool msgp -file layout.go -io=false -tests=false -unexported
-//msgp:vartuple replicaState
+//msgp:vartuple replicaState deviceLoss
 
 // The key-value space of a device holds, with big-endian integers:
 //
+//	'n' 'l'                       format(1) deviceLoss
 //	'p' partition(4)              format(1) replicaState
 //	'r' partition(4) key          format(1) Record History
 //	'c' partition(4) version(20)  format(1) tombstone_time(8) key
@@ -37,6 +40,14 @@ type replicaState struct {
 	// ActiveIncarnation is the latest incarnation of the device that was activated in the partition.
 	ActiveIncarnation catalog.Incarnation
 }
+
+// deviceLoss lists the partitions in which a device was a voter when it last started with an old or empty disk.
+type deviceLoss struct {
+	Incarnation catalog.Incarnation
+	Partitions  []ring.PartitionID
+}
+
+var lossKey = []byte{storage.PrefixNode, 'l'}
 
 func makePartitionPrefix(prefix byte, partition ring.PartitionID, suffixSize int) []byte {
 	return binary.BigEndian.AppendUint32(append(make([]byte, 0, partitionPrefixSize+suffixSize), prefix), uint32(partition))
@@ -107,17 +118,17 @@ func decodeRecord(encoded []byte, withHistory bool) (*Record, error) {
 	return record, nil
 }
 
-func encodeReplicaState(state *replicaState) []byte {
+func encodeState(state msgp.Marshaler) []byte {
 	encoded, _ := state.MarshalMsg([]byte{formatVersion})
 	return encoded
 }
 
-func decodeReplicaState(encoded []byte) (state replicaState, err error) {
+func decodeState(kind string, encoded []byte, state msgp.Unmarshaler) error {
 	if len(encoded) == 0 || encoded[0] != formatVersion {
-		return state, makeFormatError("partition state", encoded)
+		return makeFormatError(kind, encoded)
 	}
-	_, err = state.UnmarshalMsg(encoded[1:])
-	return state, err
+	_, err := state.UnmarshalMsg(encoded[1:])
+	return err
 }
 
 func makeFormatError(kind string, encoded []byte) error {

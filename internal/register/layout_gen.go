@@ -3,8 +3,90 @@
 package register
 
 import (
+	"ringstore/internal/ring"
+
 	"github.com/tinylib/msgp/msgp"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *deviceLoss) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Incarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
+	for za0001 := range z.Partitions {
+		o, err = z.Partitions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *deviceLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions")
+			return
+		}
+		if cap(z.Partitions) >= int(zb0002) {
+			z.Partitions = (z.Partitions)[:zb0002]
+		} else {
+			z.Partitions = make([]ring.PartitionID, zb0002)
+		}
+		for za0001 := range z.Partitions {
+			bts, err = z.Partitions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partitions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *deviceLoss) Msgsize() (s int) {
+	s = 1 + z.Incarnation.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Partitions {
+		s += z.Partitions[za0001].Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {

@@ -19,35 +19,13 @@ const (
 // replica without changes causes no request.
 func (s *Server) runMonitor() {
 	runtime := s.environment.Runtime
-	for previous := s.environment.Maps.Current(); !s.isResigned.Load(); {
-		runtime.Sleep(sched.Jitter(runtime, monitorInterval))
-		m, now := s.environment.Maps.Current(), runtime.Now()
-		s.recordJoinedPartitions(previous, m)
-		previous = m
+	for m := s.environment.Maps.Current(); !s.isResigned.Load(); {
+		runtime.Sleep(sched.Jitter(runtime, min(monitorInterval, m.Settings.CheckpointInterval)))
+		m = s.environment.Maps.Current()
+		now := runtime.Now()
 		due := slices.DeleteFunc(s.listReplicas(func(r *replica) bool { return r.hasUnsettledChanges(m, now) }), func(r *replica) bool { return !s.isReportDue(r, m, now) })
 		sched.ForEach(runtime, len(due), backgroundConcurrency, func(index int) { s.reportChanges(due[index]) })
 	}
-}
-
-// recordJoinedPartitions marks as intact the partitions that a device joined after it lost its data.
-func (s *Server) recordJoinedPartitions(previous, m *catalog.Map) {
-	var joined []*replica
-	for _, d := range s.devices {
-		for policy := 0; policy < len(m.Rings) && m.Epoch != previous.Epoch && m.FindDevice(d.ID).LostIncarnation != 0; policy++ {
-			for placement := range m.Rings[policy].PlacementsChangedSince(previous.Rings[policy]) {
-				if slices.Contains(placement.Voters(), d.ID) && !d.getReplica(placement.Partition).isRecovering.Load() {
-					joined = append(joined, d.getReplica(placement.Partition))
-				}
-			}
-		}
-	}
-	sched.ForEach(s.environment.Runtime, len(joined), backgroundConcurrency, func(index int) {
-		// After a failure the replica counts as not intact, which is safe.
-		_ = joined[index].update(func(batch *replicaBatch) error {
-			joined[index].editStateLocked(batch).ActiveIncarnation = joined[index].device.Incarnation
-			return nil
-		})
-	})
 }
 
 // hasUnsettledChanges reports whether the replica waits for a checkpoint. It also frees expired state.

@@ -18,6 +18,9 @@ const (
 )
 
 func (s *Server) listRecovering() []*replica {
+	if s.isRecovered.Load() {
+		return nil
+	}
 	return s.listReplicas(func(r *replica) bool { return r.isRecovering.Load() })
 }
 
@@ -27,6 +30,7 @@ func (s *Server) runRecovery() {
 	for delay := minRecoveryDelay; !s.isResigned.Load(); delay = min(2*delay, maxRecoveryDelay) {
 		replicas := s.listRecovering()
 		if len(replicas) == 0 {
+			s.isRecovered.Store(true)
 			return
 		}
 		// Nodes that start together begin at different partitions.
@@ -40,8 +44,9 @@ func (s *Server) requestRecovery(r *replica) {
 	m := s.environment.Maps.Current()
 	placement, _ := m.FindPlacement(r.partition)
 	if !slices.Contains(placement.Voters(), r.device.ID) {
-		// No quorum of this or any later placement relies on the past votes of the device.
-		r.isRecovering.Store(false)
+		// No quorum of this or any later placement relies on the past votes of the device. The next
+		// pass repeats a failure.
+		_ = r.activate(&prepareRequest{Header: header{Incarnation: r.device.Incarnation}}, placement)
 	}
 	for _, primary := range placement.Primaries() {
 		if !r.isRecovering.Load() || !s.environment.IsReachable(m, primary) {
@@ -70,7 +75,10 @@ func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, er
 		return nil, rpc.Errorf(rpc.CodeConflict, "recovery of partition=%v is in progress", d.partition)
 	}
 	defer d.isLeadingRecovery.Store(false)
-	return &rpc.Empty{}, s.recoverVoters(d)
+	if err = s.recoverVoters(d); err != nil {
+		slog.Debug("recovery failed", "partition", d.partition.String(), "device", d.device.ID, "error", err)
+	}
+	return &rpc.Empty{}, err
 }
 
 // collectStatuses returns the status of every voter that answers before it is suspected.

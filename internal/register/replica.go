@@ -19,8 +19,10 @@ import (
 // Decisions use state and pending, which include queued batches. Replies and probes use only what
 // is durable. The store commits in order, so a batch that is durable implies all earlier ones.
 type replica struct {
-	device       *device
-	partition    ring.PartitionID
+	device    *device
+	partition ring.PartitionID
+	// hasLostData means that the replica is not intact until it has recovered. It never changes.
+	hasLostData  bool
 	isRecovering atomic.Bool
 	// isLeadingRecovery is set while this replica, as a primary, recovers the voters of its partition.
 	isLeadingRecovery atomic.Bool
@@ -143,7 +145,7 @@ func (r *replica) removeRecordLocked(batch *replicaBatch, key catalog.Key, held 
 // commitLocked queues batch. Unless it returns an error, done runs once batch is durable.
 func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	if batch.state != nil {
-		batch.Set(makePartitionPrefix(storage.PrefixPartitionState, r.partition, 0), encodeReplicaState(batch.state))
+		batch.Set(makePartitionPrefix(storage.PrefixPartitionState, r.partition, 0), encodeState(batch.state))
 	}
 	// A probe must know of a removal before the store can show it.
 	previous := *r.visible.Load()
@@ -323,7 +325,7 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 	return err
 }
 
-func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
+func (r *replica) getStatus() (*statusReply, error) {
 	status := r.device.Store.Status()
 	if status.IsOffline {
 		return nil, storage.ErrOffline
@@ -335,7 +337,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
-		IsIntact: !isRecovering || r.state.ActiveIncarnation >= m.FindDevice(r.device.ID).LostIncarnation,
+		IsIntact: !isRecovering || !r.hasLostData,
 	}, nil
 }
 

@@ -21,11 +21,11 @@ type Server struct {
 	devices     []*device
 
 	// sequence is the last sequence number that any ballot of this node has assigned.
-	sequence              atomic.Uint64
-	writeHedge, readHedge rpc.Hedge
-	fullDevices           fullDeviceSet
-	isResigned            atomic.Bool
-	counters              counters
+	sequence                atomic.Uint64
+	writeHedge, readHedge   rpc.Hedge
+	fullDevices             fullDeviceSet
+	isRecovered, isResigned atomic.Bool
+	counters                counters
 }
 
 type counters struct{ ballots, reproposals, checkpoints, installs, recoveries atomic.Uint64 }
