@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -56,7 +57,6 @@ func (f *commandFlags) wrapAction(runAction func(context.Context, *cobra.Command
 		command.SilenceUsage = true
 		ctx, stopSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stopSignals()
-		runtime.GOMAXPROCS(f.threadCount)
 		report, err := runAction(ctx, command)
 		return cmp.Or(err, f.printResult(command.OutOrStdout(), report, err))
 	}
@@ -113,6 +113,7 @@ func (f *commandFlags) runBenchmark(ctx context.Context, command *cobra.Command)
 	if err != nil {
 		return nil, err
 	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cmp.Or(f.threadCount, g.chooseThreadCount())))
 	if f.statePath == "" {
 		return f.runPhases(ctx, g, command.ErrOrStderr())
 	}
@@ -124,6 +125,18 @@ func (f *commandFlags) runBenchmark(ctx context.Context, command *cobra.Command)
 		return report, errors.Join(runErr, err)
 	}
 	return report, errors.Join(runErr, os.Remove(f.statePath+runMarkerSuffix))
+}
+
+// chooseThreadCount limits GOMAXPROCS for small objects, for which waking idle scheduler threads
+// doubles the CPU time per operation.
+func (g *Generator) chooseThreadCount() int {
+	const maxSmallObjectBytes, minThreadCount, coresPerThread = 64 << 10, 4, 6
+	coreCount := runtime.GOMAXPROCS(0)
+	isLarge := func(sizes sizeRange) bool { return sizes.maxBytes > maxSmallObjectBytes }
+	if g.hasOperation(operationMultipart) || slices.ContainsFunc(g.sizes.values, isLarge) {
+		return coreCount
+	}
+	return min(coreCount, max(minThreadCount, coreCount/coresPerThread))
 }
 
 func (f *commandFlags) runPhases(ctx context.Context, g *Generator, progress io.Writer) (*Report, error) {
@@ -140,6 +153,9 @@ func (f *commandFlags) runPhases(ctx context.Context, g *Generator, progress io.
 	}
 	sleepFor(ctx, time.Until(time.Unix(f.startUnixTime, 0)))
 	report, err := g.Run(ctx)
+	if threadCount := runtime.GOMAXPROCS(0); report.DurationSeconds >= 1 && report.GeneratorCPU.Seconds > 0.9*float64(threadCount)*report.DurationSeconds {
+		fmt.Fprintf(progress, "warning: the generator saturated its %d threads and may limit the result; raise --threads or add generators\n", threadCount)
+	}
 	if f.verifiesAfterRun {
 		var verifyErr error
 		report.Verification, verifyErr = g.Verify(ctx)

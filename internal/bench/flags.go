@@ -37,7 +37,6 @@ func (f *commandFlags) addConnectionFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.ProbeTimeout, "probe-timeout", o.ProbeTimeout, "timeout of the probe that decides whether an endpoint is dead")
 	flags.DurationVar(&o.RetryTimeout, "retry-timeout", o.RetryTimeout, "limit of the retries for one key in the preload and the verification")
 	flags.IntSliceVar(&o.ServerPIDs, "pids", nil, "server processes whose CPU time is reported; 0 for none")
-	flags.IntVar(&f.threadCount, "threads", 0, "GOMAXPROCS of the generator; 0 keeps the runtime's value")
 }
 
 func (f *commandFlags) addWorkloadFlags(flags *pflag.FlagSet) {
@@ -60,6 +59,7 @@ func (f *commandFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Prefix, "prefix", o.Prefix, "key prefix, to which a random component is appended")
 	flags.StringVar(&o.Payload, "payload", o.Payload, fmt.Sprintf("payload signing mode, one of %v", payloadModes))
 	flags.BoolVar(&o.Versioning, "versioning", false, "enable versioning on the buckets, which cannot be undone")
+	flags.IntVar(&f.threadCount, "threads", 0, "GOMAXPROCS of the generator (default: a sixth of the cores, at least 4; all for objects above 64KiB)")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the operations, keys and sizes")
 	flags.Int64Var(&f.startUnixTime, "start-at", 0, "Unix time at which the run starts, to align several generators")
 	flags.BoolVar(&f.skipsPreload, "no-preload", false, "do not write every key before a workload that reads or deletes")

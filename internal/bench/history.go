@@ -22,17 +22,23 @@ type write struct {
 // sent and one after its response has arrived, so the order of ticks implies the order in real time.
 type tick uint64
 
+// initialTick precedes the ticks of all operations.
+const initialTick tick = 1
+
 type timedWrite struct {
 	write
-	time tick
+	// time is the tick at which the write entered its current list.
+	time, visibleTime tick
+	// expiry, unless it is 0, is the last tick at which a read that returns the write may begin.
+	expiry tick
 }
 
 // history checks online that one key behaves as a linearizable register.
 //
 // A write is pending until it is acknowledged or read, and then visible. A visible write W is
-// superseded once an operation that began after W became visible has written or read another value.
-// A read may return any write that was not superseded before the read began. A write with an unknown
-// outcome stays pending, because it may take effect at any later time, but only once.
+// superseded once an operation that began after W became visible has written or read another value V.
+// That orders W before V, so no read that began after V became visible may return W. A write with an
+// unknown outcome stays pending, because it may take effect at any later time, but only once.
 type history struct {
 	mutex        sync.Mutex
 	lastSequence uint32
@@ -44,7 +50,7 @@ type history struct {
 // activeHistory exists only while a key has a read in progress or more than one candidate.
 type activeHistory struct {
 	clock tick
-	// Each list is ordered by time, the tick at which the write entered the list.
+	// Each list is ordered by time.
 	pending, visible, superseded []timedWrite
 	// readStarts holds the first tick of each read in progress, in ascending order.
 	readStarts []tick
@@ -59,7 +65,7 @@ func (h *history) lockActive() *activeHistory {
 		h.active = activeHistoryPool.Get().(*activeHistory)
 		h.active.visible = append(h.active.visible[:0], timedWrite{write: h.latest})
 	}
-	h.active.clock++
+	h.active.clock = max(initialTick, h.active.clock) + 1
 	return h.active
 }
 
@@ -93,14 +99,14 @@ func (h *history) beginWrite(value write) write {
 	defer h.unlockActive()
 	h.lastSequence++
 	value.Sequence = h.lastSequence
-	a.pending = append(a.pending, timedWrite{value, a.clock})
+	a.pending = append(a.pending, timedWrite{write: value, time: a.clock})
 	return value
 }
 
 func (h *history) acknowledgeWrite(sequence, etagHash uint32) error {
 	a := h.lockActive()
 	defer h.unlockActive()
-	h.confirmWriteLocked(sequence, 0)
+	h.confirmWriteLocked(sequence, a.clock, 0)
 	for index := range slices.Backward(a.visible) {
 		if a.visible[index].Sequence == sequence {
 			return a.visible[index].mergeETag(etagHash)
@@ -144,8 +150,8 @@ func (h *history) observeWrite(start tick, sequence, etagHash uint32) (write, er
 	for candidate := range a.iterateCandidates(start) {
 		if candidate.Exists && candidate.Sequence == sequence {
 			err := candidate.mergeETag(etagHash)
-			observed := *candidate
-			h.confirmWriteLocked(sequence, start)
+			observed := candidate.write
+			h.confirmWriteLocked(sequence, candidate.visibleTime, start)
 			return observed, err
 		} else if candidate.Exists {
 			kind = wrongStale
@@ -161,10 +167,10 @@ func (h *history) observeWrite(start tick, sequence, etagHash uint32) (write, er
 func (h *history) observeAbsence(start tick) error {
 	a := h.lockActive()
 	defer h.unlockActive()
-	deleteCount, sequence := 0, uint32(0)
+	deleteCount, observed := 0, timedWrite{}
 	for candidate := range a.iterateCandidates(start) {
 		if !candidate.Exists {
-			if deleteCount, sequence = deleteCount+1, candidate.Sequence; deleteCount > 1 {
+			if deleteCount, observed = deleteCount+1, *candidate; deleteCount > 1 {
 				break
 			}
 		}
@@ -173,10 +179,10 @@ func (h *history) observeAbsence(start tick) error {
 	case 0:
 		return newWrongAnswer(wrongLost, "returned no value, expected one of the writes %v", a.listCandidates(start))
 	case 1:
-		h.confirmWriteLocked(sequence, start)
+		h.confirmWriteLocked(observed.Sequence, observed.visibleTime, start)
 	default:
 		// Deletes are indistinguishable, so the read proves nothing about any one of them.
-		a.supersedeVisible(start, func(value *write) bool { return value.Exists })
+		a.supersedeWrites(start, a.clock, func(value *write) bool { return value.Exists })
 	}
 	return nil
 }
@@ -187,29 +193,36 @@ func (h *history) hasCandidate(start tick, isMatch func(write) bool) bool {
 	a := h.lockActive()
 	defer h.unlockActive()
 	for candidate := range a.iterateCandidates(start) {
-		if isMatch(*candidate) {
+		if isMatch(candidate.write) {
 			return true
 		}
 	}
 	return false
 }
 
-// confirmWriteLocked records that write sequence was the value of the key at some time after start.
-func (h *history) confirmWriteLocked(sequence uint32, start tick) {
+// confirmWriteLocked records that write sequence, which is pending or became visible at visibleTime,
+// was the value of the key at some time after start.
+func (h *history) confirmWriteLocked(sequence uint32, visibleTime, start tick) {
 	a := h.active
 	if index, isPending := a.findPending(sequence); isPending {
-		h.latest, start = a.pending[index].write, max(start, a.pending[index].time)
-		a.visible = append(a.visible, timedWrite{h.latest, a.clock})
+		h.latest, visibleTime, start = a.pending[index].write, a.clock, max(start, a.pending[index].time)
+		a.visible = append(a.visible, timedWrite{write: h.latest, time: a.clock, visibleTime: a.clock})
 		a.pending = slices.Delete(a.pending, index, index+1)
 	}
-	a.supersedeVisible(start, func(value *write) bool { return value.Sequence != sequence })
+	a.supersedeWrites(start, max(initialTick, visibleTime), func(value *write) bool { return value.Sequence != sequence })
 }
 
-func (a *activeHistory) supersedeVisible(before tick, isAffected func(*write) bool) {
+// supersedeWrites limits the expiry of the affected writes that were visible before start.
+func (a *activeHistory) supersedeWrites(start, expiry tick, isAffected func(*write) bool) {
+	for index := len(a.superseded) - 1; index >= 0 && a.superseded[index].time > expiry; index-- {
+		if value := &a.superseded[index]; value.visibleTime < start && isAffected(&value.write) {
+			value.expiry = min(value.expiry, expiry)
+		}
+	}
 	retained := a.visible[:0]
 	for index := range a.visible {
-		if value := &a.visible[index]; value.time < before && isAffected(&value.write) {
-			a.superseded = append(a.superseded, timedWrite{value.write, a.clock})
+		if value := &a.visible[index]; value.visibleTime < start && isAffected(&value.write) {
+			a.superseded = append(a.superseded, timedWrite{value.write, a.clock, value.visibleTime, expiry})
 		} else {
 			retained = append(retained, *value)
 		}
@@ -224,12 +237,12 @@ func (a *activeHistory) findPending(sequence uint32) (index int, isPending bool)
 }
 
 // iterateCandidates yields the writes that a read that began at start may return, likely ones first.
-func (a *activeHistory) iterateCandidates(start tick) iter.Seq[*write] {
-	return func(yield func(*write) bool) {
+func (a *activeHistory) iterateCandidates(start tick) iter.Seq[*timedWrite] {
+	return func(yield func(*timedWrite) bool) {
 		minTimes := [...]tick{0, start, 0}
 		for listIndex, list := range [...][]timedWrite{a.visible, a.superseded, a.pending} {
 			for index := len(list) - 1; index >= 0 && list[index].time >= minTimes[listIndex]; index-- {
-				if !yield(&list[index].write) {
+				if value := &list[index]; (value.expiry == 0 || start <= value.expiry) && !yield(value) {
 					return
 				}
 			}
