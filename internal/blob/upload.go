@@ -2,13 +2,11 @@ package blob
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"slices"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
 )
 
 // uploadWindow is the number of extents in transfer while the next one is read.
@@ -20,21 +18,27 @@ func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byt
 }
 
 // UploadStream stores the size bytes of reader, which must end there, and returns reader's errors
-// wrapped. On success every extent meets the write rule, or the result is inline. If too few devices
-// store their copies, the error has rpc.CodeUnavailable.
+// wrapped. size may be UnknownSize. On success every extent meets the write rule, or the result is
+// inline. If too few devices store their copies, the error has rpc.CodeUnavailable.
 func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64) (*Upload, error) {
 	_, placement, err := c.locateOwner(owner)
 	if err != nil {
 		return nil, err
 	}
-	upload := &Upload{Ref: Ref{ID: id, Size: size}, Origin: origin}
-	switch policy := placement.Partition.Policy(); {
-	case size == 0:
-		err = checkEndOfStream(reader, size)
-	case policy == ring.Hot && size <= MaxInlineSize:
-		err = upload.readInline(reader)
+	policy := placement.Partition.Policy()
+	input := extentSplitter{reader: reader, remainingSize: size, maxExtentSize: getMaxExtentSize(policy)}
+	defer input.release()
+	if err := input.advanceExtent(); err != nil {
+		return nil, err
+	}
+	upload := &Upload{Ref: Ref{ID: id}, Origin: origin}
+	switch {
+	case input.extentSize == 0:
+		err = input.checkEndOfStream()
+	case policy == ring.Hot && input.extentSize <= MaxInlineSize:
+		err = upload.readInline(&input)
 	default:
-		err = c.uploadExtents(upload, placement.Partition, owner, reader)
+		err = c.uploadExtents(upload, placement.Partition, owner, &input)
 	}
 	if err != nil {
 		return nil, err
@@ -42,27 +46,16 @@ func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io
 	return upload, nil
 }
 
-func checkEndOfStream(reader io.Reader, size uint64) error {
-	var excess [1]byte
-	switch _, err := io.ReadFull(reader, excess[:]); err {
-	case io.EOF:
-		return nil
-	case nil:
-		return rpc.Errorf(rpc.CodeInvalid, "contents are longer than size=%d", size)
-	default:
-		return fmt.Errorf("read the end of the contents at size=%d: %w", size, err)
-	}
-}
-
-func (u *Upload) readInline(reader io.Reader) error {
+func (u *Upload) readInline(input *extentSplitter) error {
+	u.Ref.Size = uint64(input.extentSize)
 	stored := make([]byte, u.Ref.Size+checksumSize)
-	if err := fillCopy(CopyID{Blob: u.Ref.ID}, stored, reader, int(u.Ref.Size)); err != nil {
+	if err := fillCopy(CopyID{Blob: u.Ref.ID}, stored, input.contents, input.extentSize); err != nil {
 		return err
 	}
 	digests := []uint64{computeCopyDigest(stored)}
 	u.Inline = &Copy{Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests}, stored}
 	u.Ref.Digest = extendBlobDigest(0, digests)
-	return checkEndOfStream(reader, u.Ref.Size)
+	return input.checkEndOfStream()
 }
 
 // storedExtent is the result of the upload of one extent.
@@ -72,18 +65,18 @@ type storedExtent struct {
 	err      error
 }
 
-func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner catalog.Key, reader io.Reader) error {
+func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter) error {
 	transfers := pipeline[storedExtent]{runtime: c.environment.Runtime}
-	lastExtent := countExtents(partition.Policy(), upload.Ref.Size) - 1
 	for extent := 0; ; extent++ {
-		geometry := makeLayout(partition.Policy(), upload.Ref.Size, extent)
+		geometry := layout{partition.Policy(), input.extentSize}
+		upload.Ref.Size += uint64(input.extentSize)
 		writer := &extentWriter{
 			client: c, partition: partition, owner: owner,
 			header: Header{ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin},
 		}
-		err := writer.copies.readData(writer.header.CopyID(), geometry, reader)
-		if err == nil && extent == lastExtent {
-			err = checkEndOfStream(reader, upload.Ref.Size)
+		err := writer.copies.readData(writer.header.CopyID(), geometry, input.contents)
+		if err == nil && input.isLast {
+			err = input.checkEndOfStream()
 		}
 		if err == nil {
 			err = transfers.drainTo(uploadWindow-1, upload.addExtent)
@@ -92,8 +85,11 @@ func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner
 			writer.copies.release()
 			return err
 		}
-		if extent < lastExtent {
+		if !input.isLast {
 			transfers.startTask(writer.encodeAndStore)
+			if err := input.advanceExtent(); err != nil {
+				return err
+			}
 			continue
 		}
 		last := writer.encodeAndStore()

@@ -1,0 +1,118 @@
+package blob
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+func TestReadToleratesFaultTolerance(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		upload, contents := c.uploadBlob(getMaxExtentSize(c.policy) + 300_000)
+		for position := range c.policy.FaultTolerance() {
+			deviceFaults[[]string{"killed", "paused"}[position%2]](c, position)
+		}
+		c.checkContents(upload.Ref, contents)
+		c.getProcess(c.policy.FaultTolerance()).Kill()
+		if _, err := c.readRange(upload.Ref, 0, len(contents)); rpc.GetCode(err) != rpc.CodeUnavailable {
+			t.Errorf("error=%v, expected CodeUnavailable", err)
+		}
+	})
+}
+
+func TestReadUsesBothFragmentsOfOneDevice(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold, 12)
+	c.getProcess(0).Pause()
+	upload, contents := c.uploadBlob(4096)
+	for position := range 5 {
+		c.getProcess(position).Kill()
+	}
+	c.checkContents(upload.Ref, contents)
+}
+
+func TestReadNeverReturnsCorruptBytes(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		upload, contents := c.uploadBlob(1 << 20)
+		for position := range c.policy.FaultTolerance() {
+			c.corruptCopy(upload.Ref, position, storedBlockSize+position)
+		}
+		c.checkContents(upload.Ref, contents)
+		c.corruptCopy(upload.Ref, c.policy.FaultTolerance(), storedBlockSize)
+		if actual, err := c.readRange(upload.Ref, 0, len(contents)); rpc.GetCode(err) != rpc.CodeUnavailable || !bytes.HasPrefix(contents, actual) {
+			t.Errorf("read %d bytes with error=%v, expected a correct prefix and CodeUnavailable", len(actual), err)
+		}
+		c.checkRange(upload.Ref, contents, 0, blockSize)
+
+		var owners []CorruptOwner
+		c.requireSuccess(func() (err error) {
+			owners, err = c.client.ListCorruptOwners(ring.NodeID(c.placement.Current[0]), c.gateway.Now().Add(time.Second))
+			return err
+		})
+		if expected := []CorruptOwner{{c.placement.Partition, c.owner}}; !reflect.DeepEqual(owners, expected) {
+			t.Errorf("corrupt owners=%v, expected %v", owners, expected)
+		}
+	})
+}
+
+func TestRangedReadFetchesOnlyItsBlocks(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		upload, contents := c.uploadBlob(4 << 20)
+		// The range crosses the boundary between the first two cold fragments.
+		reads := c.recordReads()
+		c.checkRange(upload.Ref, contents, len(contents)/8-10, 20)
+		blockCount := 0
+		for _, read := range *reads {
+			blockCount += int(read.BlockCount)
+		}
+		if blockCount != 2 {
+			t.Errorf("block_count=%d, expected 2", blockCount)
+		}
+	})
+}
+
+func TestReadVerifiesAndUsesProbedCopies(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		upload, contents := c.uploadBlob(4096)
+		other, _ := c.uploadBlob(4096)
+		checkReadCount := func(probed *Copy, expectedCount int) {
+			t.Helper()
+			reads := c.recordReads()
+			if c.checkRange(upload.Ref, contents, 0, len(contents), *probed); len(*reads) != expectedCount {
+				t.Errorf("read_count=%d, expected %d", len(*reads), expectedCount)
+			}
+		}
+		device := c.devices[c.placement.Current[1]]
+		probed, _ := device.ReadSmallCopy(c.placement.Partition, c.owner, upload.Ref.ID)
+		checkReadCount(probed, CountDataFragments(c.policy)-1)
+		probed.Data[0]++
+		checkReadCount(probed, CountDataFragments(c.policy))
+		probed, _ = device.ReadSmallCopy(c.placement.Partition, c.owner, other.Ref.ID)
+		checkReadCount(probed, CountDataFragments(c.policy))
+	})
+}
+
+func TestFetchInline(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot, 5)
+	upload, _ := c.uploadBlob(MaxInlineSize)
+	c.corruptCopy(upload.Ref, 0, 0)
+	c.deleteCopy(upload.Ref, 1)
+	var fetched *Copy
+	fetch := func() (err error) {
+		fetched, err = c.client.FetchInline(c.owner, upload.Ref.ID, c.gateway.Now().Add(time.Second))
+		return err
+	}
+	c.requireSuccess(fetch)
+	encoded, _ := fetched.MarshalMsg(nil)
+	decoded := new(Copy)
+	if _, err := decoded.UnmarshalMsg(encoded); err != nil || !reflect.DeepEqual(decoded, upload.Inline) {
+		t.Errorf("fetched copy differs from the uploaded one: error=%v", err)
+	}
+	c.deleteCopy(upload.Ref, 2)
+	if err := c.runTask(fetch); rpc.GetCode(err) != rpc.CodeUnavailable {
+		t.Errorf("error=%v, expected CodeUnavailable", err)
+	}
+}
