@@ -42,7 +42,7 @@ func TestEveryEightFragmentsRebuildTheOthers(t *testing.T) {
 
 // The digest covers the layout, the checksums and the matrix of the code.
 func TestStoredFormatIsStable(t *testing.T) {
-	const expectedDigest = 0
+	const expectedDigest = 0x274a2ded97be4d5c
 	encoded := encodeStripe(t, bytes.Repeat([]byte("ringstore"), 100_001))
 	if digest := extendBlobDigest(0, encoded.computeDigests(ring.Cold)); digest != expectedDigest {
 		t.Errorf("digest=%#x, expected %#x", digest, uint64(expectedDigest))
