@@ -3,6 +3,7 @@ package object
 import (
 	"slices"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"ringstore/internal/object/lifecycle"
@@ -107,13 +108,21 @@ func ValidateTags(tags []Tag, maxCount int) error {
 		switch {
 		case !utf8.ValidString(tag.Key) || !utf8.ValidString(tag.Value):
 			return newError(CodeInvalidTag, "the tag with key=%.64q is not valid UTF-8", tag.Key)
-		case tag.Key == "" || utf8.RuneCountInString(tag.Key) > maxTagKeyLength:
+		case tag.Key == "" || countTagCharacters(tag.Key) > maxTagKeyLength:
 			return newError(CodeInvalidTag, "tag key=%.64q must have 1 to %d characters", tag.Key, maxTagKeyLength)
-		case utf8.RuneCountInString(tag.Value) > maxTagValueLength:
+		case countTagCharacters(tag.Value) > maxTagValueLength:
 			return newError(CodeInvalidTag, "the value of tag key=%q exceeds %d characters", tag.Key, maxTagValueLength)
 		case slices.ContainsFunc(tags[:index], func(other Tag) bool { return other.Key == tag.Key }):
 			return newError(CodeInvalidTag, "tag key=%q is repeated", tag.Key)
 		}
 	}
 	return nil
+}
+
+// countTagCharacters counts UTF-16 code units, as S3 does.
+func countTagCharacters(text string) (count int) {
+	for _, character := range text {
+		count += utf16.RuneLen(character)
+	}
+	return count
 }

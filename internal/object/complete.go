@@ -84,8 +84,8 @@ func (h *handle) completeOpenUpload(upload *openUpload, input *CompleteUploadInp
 		return PutOutput{}, err
 	}
 	for index := range len(parts) - 1 {
-		if size := parts[index].Blob.Size; size < MinPartSize {
-			return PutOutput{}, newError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes", parts[index].Number, size, MinPartSize)
+		if size := parts[index].Blob.Size; size < h.minPartSize {
+			return PutOutput{}, newError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes", parts[index].Number, size, h.minPartSize)
 		}
 	}
 	// An upload that declared no checksum gets one only if this request states one.

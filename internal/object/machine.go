@@ -134,7 +134,16 @@ func modifyObject(modify func(u *update) error) operation {
 		if err := modify(u); err != nil {
 			return nil, err
 		}
-		return u.value.encodeState(), nil
+		switch next := u.value.encodeState(); {
+		case len(next.Value) <= register.MaxValueSize:
+			return next, nil
+		case len(u.value.Versions) > keptVersionCount+2:
+			// The record can spill even without a version that this command has added.
+			return nil, &Error{Code: codeNeedsSpill}
+		default:
+			return nil, newError(CodeInvalidRequest, "the metadata of the key would have size=%d, and the limit is %d bytes; abort uploads or delete versions",
+				len(next.Value), register.MaxValueSize)
+		}
 	}
 }
 

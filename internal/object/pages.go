@@ -4,8 +4,10 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
+	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/blob"
 	"ringstore/internal/sched"
@@ -14,12 +16,15 @@ import (
 const (
 	// A spill extends the newest page while that is smaller than mergedPageSize bytes.
 	mergedPageSize = 128 << 10
-	// promotedVersionCount is the number of versions that return to a record that has none above its pages.
-	promotedVersionCount = 8
+	// promotedVersionsSize is the size in bytes at which no further version returns from a page to the record.
+	promotedVersionsSize = 2 << 10
 	// metadataCacheCapacity bounds the decoded pages of a Service, and its decoded manifests.
 	metadataCacheCapacity = 8 << 20
 	// decodedSizeFactor approximates the memory that one encoded byte occupies once decoded.
 	decodedSizeFactor = 3
+
+	pagingLockCount   = 64
+	pagingLockTimeout = 20 * time.Second
 )
 
 // readMetadataBlob returns a decoded page or manifest, which the caller must not modify.
@@ -83,27 +88,44 @@ func (m *mutation) attachPage(versions []descriptor) *pageRef {
 
 // commitWithPaging is commitBuffered that does the work on pages for which the Machine asks.
 func (h *handle) commitWithPaging(m *mutation) (result, error) {
+	applied, err := h.commitBuffered(m)
+	if isPagingRefusal(err) {
+		applied, err = h.retryWithPaging(m, err)
+	}
+	h.spillIfRequested(applied)
+	return applied, err
+}
+
+func isPagingRefusal(err error) bool {
+	code := GetCode(err)
+	return code == codeNeedsPage || code == codeNeedsPromotion || code == codeNeedsSpill || code == codeNeedsTrashSpill
+}
+
+func (h *handle) retryWithPaging(m *mutation, refusal error) (applied result, err error) {
+	lock := h.pagingLocks[xxh3.HashString(string(h.key))%pagingLockCount]
+	if !lock.Acquire(1, h.runtime.Now().Add(pagingLockTimeout)) {
+		return result{}, newError(CodeSlowDown, "other changes to old versions did not finish within timeout=%v", pagingLockTimeout)
+	}
+	defer lock.Release(1)
 	for attempt := range maxAttemptCount {
-		applied, err := h.commitBuffered(m)
-		var prepare func() error
-		switch GetCode(err) {
-		case codeNeedsPage:
-			prepare = func() error { return h.rewritePage(m) }
-		case codeNeedsPromotion:
-			prepare = h.promoteVersions
-		case codeNeedsSpill:
-			prepare = h.spillVersions
-		case codeNeedsTrashSpill:
-			prepare = h.spillTrash
-		default:
-			h.spillIfRequested(applied)
-			return applied, err
-		}
 		if attempt > 0 {
 			h.runtime.Sleep(sched.Jitter(h.runtime, conflictDelay<<(attempt-1)))
 		}
-		if err := prepare(); err != nil {
+		switch GetCode(refusal) {
+		case codeNeedsPage:
+			err = h.rewritePage(m)
+		case codeNeedsPromotion:
+			err = h.promoteVersions()
+		case codeNeedsSpill:
+			err = h.spillVersions()
+		default:
+			err = h.spillTrash()
+		}
+		if err != nil {
 			return result{}, err
+		}
+		if applied, refusal = h.commitBuffered(m); !isPagingRefusal(refusal) {
+			return applied, refusal
 		}
 	}
 	return result{}, newError(CodeSlowDown, "the version pages of the key changed during each of %d attempts", maxAttemptCount)
@@ -158,7 +180,7 @@ func (h *handle) spillIfRequested(applied result) {
 // spillVersions moves the oldest versions of the record to the newest page.
 func (h *handle) spillVersions() error {
 	value, err := h.readValue()
-	if err != nil || len(value.Versions) <= keptVersionCount+1 {
+	if err != nil || !value.canSpill() {
 		return err
 	}
 	// A page never spans the null version, so the versions on its two sides move separately.
@@ -169,13 +191,9 @@ func (h *handle) spillVersions() error {
 		spilled = spilled[index+1:]
 	}
 	request, contents := &repageCommand{Spilled: spilled}, spilled
-	if len(value.Pages) > 0 {
-		if newest := value.Pages[0]; newest.Blob.Size < mergedPageSize && !value.hasNullVersionBetween(newest.Oldest, spilled[0].Timestamp) {
-			older, err := h.readPage(newest)
-			if err != nil {
-				return err
-			}
-			request.Replaced, contents = []blob.ID{newest.Blob.ID}, slices.Concat(spilled, older)
+	if len(value.Pages) > 0 && !value.hasNullVersionBetween(value.Pages[0].Oldest, spilled[0].Timestamp) {
+		if contents, err = h.mergePage(request, value.Pages[0]); err != nil {
+			return err
 		}
 	}
 	return h.commitRepage(command{Repage: request}, request, contents)
@@ -191,9 +209,28 @@ func (h *handle) promoteVersions() error {
 	if err != nil {
 		return err
 	}
-	count := min(len(versions), promotedVersionCount)
+	count := countPromotedVersions(versions)
 	request := &repageCommand{Replaced: []blob.ID{value.Pages[0].Blob.ID}, Promoted: versions[:count]}
 	return h.commitRepage(command{Repage: request}, request, versions[count:])
+}
+
+// countPromotedVersions returns the length of the prefix of versions that returns to the record.
+func countPromotedVersions(versions []descriptor) int {
+	count := 0
+	for size := 0; count < len(versions) && size < promotedVersionsSize; count++ {
+		size += versions[count].Msgsize()
+	}
+	return count
+}
+
+// mergePage makes request replace the page ref if that is small, and returns the contents of the added page.
+func (h *handle) mergePage(request *repageCommand, ref pageRef) ([]descriptor, error) {
+	if ref.Blob.Size >= mergedPageSize {
+		return request.Spilled, nil
+	}
+	request.Replaced = []blob.ID{ref.Blob.ID}
+	older, err := h.readPage(ref)
+	return slices.Concat(request.Spilled, older), err
 }
 
 // commitRepage applies request, which is the operation of c, with contents as its added page. A

@@ -89,14 +89,17 @@ func (h *handle) commitPayload(m *mutation, payload *Payload) (result, error) {
 
 // commitStreamed uploads prefix and the rest of reader. It has one attempt.
 func (h *handle) commitStreamed(m *mutation, payload *Payload, prefix []byte, reader payloadReader) (result, error) {
-	if err := h.prepareStreamedPut(m.command.Put); err != nil {
+	if err := h.precheckConditions(m.command.Put); err != nil {
 		return result{}, err
 	}
 	write, err := h.beginWrite(m.key, blob.Streamed)
 	if err != nil {
 		return result{}, err
 	}
-	size := uint64(payload.Size)
+	size := uint64(blob.UnknownSize)
+	if payload.Size != UnknownSize {
+		size = uint64(payload.Size)
+	}
 	hasher := startStreamHasher(h.runtime, payload.Checksum.Algorithm)
 	upload, uploadErr := h.blobs.UploadStream(h.key, write.ID, write.Origin, io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), size)
 	computed := hasher.finishDigests(h.runtime)
@@ -112,24 +115,21 @@ func (h *handle) commitStreamed(m *mutation, payload *Payload, prefix []byte, re
 	}
 	m.command.setDigests(&computed)
 	applied, err := decodeResult(h.sendCommand(write, m, upload))
+	if GetCode(err) == codeNeedsSpill {
+		return result{}, cmp.Or(h.spillVersions(), error(newError(CodeSlowDown, "the key receives too many versions at once")))
+	}
 	h.spillIfRequested(applied)
 	return applied, err
 }
 
-// prepareStreamedPut refuses a put whose condition already fails, and makes room in a full record,
-// before the body is transferred. put is nil for a part.
-func (h *handle) prepareStreamedPut(put *putCommand) error {
-	if put == nil || put.Conditions == (WriteConditions{}) && h.configuration.Versioning != VersioningEnabled {
+// precheckConditions refuses a put whose condition already fails, before its body is transferred.
+// put is nil for a part.
+func (h *handle) precheckConditions(put *putCommand) error {
+	if put == nil || put.Conditions == (WriteConditions{}) {
 		return nil
 	}
 	value, err := h.readValue()
-	if err != nil {
-		return err
-	}
-	if err := put.Conditions.check(value.findCurrent()); err != nil || !value.isFull() {
-		return err
-	}
-	return h.spillVersions()
+	return cmp.Or(err, put.Conditions.check(value.findCurrent()))
 }
 
 // Copy stores the bytes of the source as a new version.

@@ -45,11 +45,18 @@ type Service struct {
 	smallBlobs     blobCache
 	pages          cache[blob.ID, *page]
 	manifests      cache[blob.ID, *manifest]
+	// pagingLocks, selected by a hash of the key, keep local requests from rewriting one page at once.
+	pagingLocks [pagingLockCount]*sched.Semaphore
+	minPartSize uint64
 }
 
 // NewService returns a Service with empty caches.
 func NewService(environment catalog.Environment, records Records, blobs *blob.Client) *Service {
-	return &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs}
+	s := &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize}
+	for index := range s.pagingLocks {
+		s.pagingLocks[index] = sched.NewSemaphore(s.runtime, 1)
+	}
+	return s
 }
 
 // GetConfiguration returns the decoded documents of bucket from a cache.

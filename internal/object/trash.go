@@ -47,7 +47,7 @@ func (s *Service) ListTrash(key catalog.Key, record *register.Record) ([]Trashed
 		}
 		versions = append(versions, paged...)
 	}
-	slices.SortFunc(versions, func(a, b descriptor) int { return cmp.Compare(a.getClientTimestamp(), b.getClientTimestamp()) })
+	slices.SortFunc(versions, compareClientTimestamps)
 	trash := make([]TrashedVersion, len(versions))
 	for index := range versions {
 		version := &versions[index]
@@ -132,41 +132,56 @@ func (h *handle) copyAndCompleteParts(put *putCommand, upload *openUpload, parts
 	return h.commitManifest(put, upload, copies)
 }
 
-// readValueWithTrashed is readValue that first moves the trash page with the selected version, if
-// there is one, into the record.
+// readValueWithTrashed is readValue that first moves the selected version into the record, if it is
+// in a trash page.
 func (h *handle) readValueWithTrashed(selected selector) (objectValue, error) {
 	for range maxAttemptCount {
 		value, err := h.readValue()
 		if err != nil || findVersionIndex(value.Trash, selected) >= 0 {
 			return value, err
 		}
-		request := &repageCommand{Spilled: value.Trash}
-		for _, ref := range value.TrashPages {
-			versions, err := h.readPage(ref)
-			if err != nil {
-				return value, err
-			}
-			if findVersionIndex(versions, selected) >= 0 {
-				request.Replaced, request.Promoted = []blob.ID{ref.Blob.ID}, versions
-				break
-			}
-		}
-		if request.Promoted == nil {
-			return value, nil
-		}
-		if err := h.commitRepage(command{RepageTrash: request}, request, request.Spilled); err != nil {
+		if found, err := h.promoteTrashed(&value, selected); err != nil || !found {
 			return value, err
 		}
 	}
 	return objectValue{}, newError(CodeSlowDown, "the trash pages of key=%v changed during each of %d attempts", h.key, maxAttemptCount)
 }
 
-// spillTrash moves a full trash from the record to a new page.
+// promoteTrashed exchanges the trash in the record for the selected version and the next newer ones,
+// which a restore of the whole key needs next.
+func (h *handle) promoteTrashed(value *objectValue, selected selector) (found bool, err error) {
+	for _, ref := range value.TrashPages {
+		versions, err := h.readPage(ref)
+		if err != nil {
+			return false, err
+		}
+		if findVersionIndex(versions, selected) < 0 {
+			continue
+		}
+		versions = slices.SortedFunc(slices.Values(versions), compareClientTimestamps)
+		start := findVersionIndex(versions, selected)
+		end := start + countPromotedVersions(versions[start:])
+		request := &repageCommand{Replaced: []blob.ID{ref.Blob.ID}, Spilled: value.Trash, Promoted: versions[start:end]}
+		return true, h.commitRepage(command{RepageTrash: request}, request, slices.Concat(value.Trash, versions[:start], versions[end:]))
+	}
+	return false, nil
+}
+
+func compareClientTimestamps(a, b descriptor) int {
+	return cmp.Compare(a.getClientTimestamp(), b.getClientTimestamp())
+}
+
+// spillTrash moves a full trash from the record to the last trash page.
 func (h *handle) spillTrash() error {
 	value, err := h.readValue()
 	if err != nil || !value.isTrashFull() {
 		return err
 	}
-	request := &repageCommand{Spilled: value.Trash}
-	return h.commitRepage(command{RepageTrash: request}, request, request.Spilled)
+	request, contents := &repageCommand{Spilled: value.Trash}, value.Trash
+	if len(value.TrashPages) > 0 {
+		if contents, err = h.mergePage(request, value.TrashPages[len(value.TrashPages)-1]); err != nil {
+			return err
+		}
+	}
+	return h.commitRepage(command{RepageTrash: request}, request, contents)
 }

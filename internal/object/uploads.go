@@ -37,7 +37,7 @@ func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type)
 func (h *handle) createUpload(upload *openUpload) error {
 	binary.BigEndian.PutUint64(upload.ID[:], h.runtime.Uint64())
 	binary.BigEndian.PutUint64(upload.ID[8:], h.runtime.Uint64())
-	applied, err := h.commitBuffered(&mutation{key: h.key, command: command{CreateUpload: upload}})
+	applied, err := h.commitWithPaging(&mutation{key: h.key, command: command{CreateUpload: upload}})
 	upload.Timestamp = applied.Timestamp
 	return err
 }

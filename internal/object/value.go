@@ -8,23 +8,23 @@ import (
 	"ringstore/internal/register"
 )
 
-// The bounds of a record. Sizes are msgp's upper estimates, in bytes.
+// The bounds of a record. Sizes are msgp's upper estimates, in bytes. A record that is near several
+// of them at once may reach register.MaxValueSize first.
 const (
 	// Above either spill bound, a writer moves all but keptVersionCount versions to a page.
 	spillVersionCount = 16
-	spillVersionsSize = 32 << 10
+	spillVersionsSize = 16 << 10
 	keptVersionCount  = 2
 	spillInterval     = 16
 	// At either of these bounds, no version is added until a spill has succeeded.
 	maxRecordVersionCount = 256
-	maxRecordVersionsSize = 512 << 10
-	// At either of these bounds, the trash moves to a page before it takes another version.
-	maxRecordTrashCount = 256
-	maxRecordTrashSize  = 128 << 10
+	maxRecordVersionsSize = 48 << 10
+	// At this bound, the trash moves to a page before it takes another version.
+	maxRecordTrashSize = 16 << 10
 
-	maxPageCount   = 1024
+	maxPageCount   = 256
 	maxUploadCount = 256
-	maxUploadsSize = 256 << 10
+	maxUploadsSize = 48 << 10
 )
 
 func (v *objectValue) decodeState(state *register.State) error {
@@ -119,21 +119,24 @@ func (v *objectValue) isPagingValid() bool {
 	return true
 }
 
+// canSpill allows for a null version, which never moves.
+func (v *objectValue) canSpill() bool { return len(v.Versions) > keptVersionCount+1 }
+
 // shouldSpill holds only at every spillInterval-th version of a long record, so that concurrent
 // writers of one key do not all write the same page.
 func (v *objectValue) shouldSpill() bool {
 	if len(v.Versions) > spillVersionCount {
 		return len(v.Versions)%spillInterval == 1
 	}
-	return len(v.Versions) > keptVersionCount+1 && sumSizes(v.Versions) > spillVersionsSize
+	return v.canSpill() && sumSizes(v.Versions) > spillVersionsSize
 }
 
 func (v *objectValue) isFull() bool {
-	return len(v.Versions) >= maxRecordVersionCount || sumSizes(v.Versions) >= maxRecordVersionsSize
+	return len(v.Versions) >= maxRecordVersionCount || v.canSpill() && sumSizes(v.Versions) >= maxRecordVersionsSize
 }
 
 func (v *objectValue) isTrashFull() bool {
-	return len(v.Trash) >= maxRecordTrashCount || sumSizes(v.Trash) >= maxRecordTrashSize
+	return sumSizes(v.Trash) >= maxRecordTrashSize
 }
 
 func sumSizes[T any, P interface {
