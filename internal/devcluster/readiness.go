@@ -39,8 +39,9 @@ func (c *Cluster) waitForLeader(ctx context.Context) (status *control.Status, er
 	return status, err
 }
 
-// WaitUntilReady waits until every running node is up, has the current catalog, is active in all of its
-// partitions and serves S3. A paused node never is. It fails at once if a process has crashed.
+// WaitUntilReady waits until every running controller votes, and every running node has the current
+// catalog, is active in all of its partitions and serves S3. A paused process is never ready. It fails at
+// once if a process has crashed.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	for _, node := range c.Nodes() {
 		if err := c.waitForSuccess(ctx, node.probeGateway); err != nil {
@@ -51,7 +52,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.waitForSuccess(ctx, func() error { return c.checkHeartbeats(status.Revision) })
+	return c.waitForSuccess(ctx, func() error { return c.checkStatus(status.Revision) })
 }
 
 func (p *Process) probeGateway() error {
@@ -70,10 +71,15 @@ func (p *Process) probeGateway() error {
 	return nil
 }
 
-func (c *Cluster) checkHeartbeats(revision catalog.Revision) error {
+func (c *Cluster) checkStatus(revision catalog.Revision) error {
 	status, err := c.Admin.WithTimeout(probeTimeout).GetStatus()
 	if err != nil {
 		return err
+	}
+	for _, controller := range status.Controllers {
+		if p := c.Controllers()[controller.ID-1]; p.IsRunning() && (!controller.IsReachable || !controller.IsVoter) {
+			return fmt.Errorf("%s is not ready: reachable=%v voter=%v", p.Name, controller.IsReachable, controller.IsVoter)
+		}
 	}
 	processes := c.Nodes()
 	for _, node := range status.Nodes {

@@ -1,0 +1,109 @@
+package cli_test
+
+import (
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"ringstore/internal/devcluster"
+	"ringstore/internal/devcluster/devclustertest"
+)
+
+// testAdministration starts no daemon, so moves and purges stay in the state that a command gave them.
+func testAdministration(s *shell) {
+	cluster := devclustertest.Start(s, devcluster.Options{Executable: s.executable, NodeCount: 6, PartitionCount: 32, AreDaemonsStopped: true})
+	description := cluster.Describe()
+	s.environment = []string{"RINGSTORE_CONFIG=" + description.AdminConfigPath}
+	s.waitUntilHealthy()
+	s.requireJSON("status --check", "ring_epoch=1 nodes_up=6 nodes_down=0 moving_partitions=0 degraded_objects=0 refused_removals=0 findings.#=0")
+	s.requireOutput("status", "OK: data is safe")
+	checkTenantCommands(s, description.Endpoints[0])
+	checkRemovalCommands(s, newS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey))
+	checkMembershipCommands(s)
+}
+
+func (s *shell) requireS3Error(err error, expectedCode string) {
+	s.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedCode) {
+		s.Fatalf("error=%v, expected %s", err, expectedCode)
+	}
+}
+
+func checkTenantCommands(s *shell, endpoint string) {
+	connect := func(key document) *s3.Client {
+		return newS3Client(endpoint, key.getText("access_key"), key.getText("secret_key"))
+	}
+	tenant := s.runJSON("tenant create studio", 0)
+	buckets, err := connect(tenant).ListBuckets(s.Context(), nil)
+	s.requireNoError(err)
+	tenant.requireValues("tenant_id=" + *buckets.Owner.ID)
+	s.requireS3Error(s.putObject(connect(tenant), "hot"), "AccessDenied")
+	s.requireFailure("tenant create studio", 1, "studio")
+
+	key := s.runJSON("key create dev", 0)
+	s.requireNoError(s.putObject(connect(key), "hot"))
+	s.requireJSON("tenant list", "tenants.#=2 tenants.0.name=dev tenants.0.keys=2 tenants.0.buckets=1")
+	s.requireJSON("key list dev", "keys.#=2 keys.0.secret_key=<nil>")
+	s.requireJSON("key revoke "+key.getText("access_key"), "applied=true")
+	s.requireS3Error(s.putObject(connect(key), "hot"), "InvalidAccessKeyId")
+	s.requireFailure("key create nobody", 1, `tenant="nobody" does not exist`)
+	s.requireFailure("key revoke ABSENT", 1, "ABSENT")
+}
+
+func checkRemovalCommands(s *shell, client *s3.Client) {
+	s.requireJSON("removals pause", "applied=true")
+	s.runJSON("status --check", 1).requireValues("health=attention findings.0.code=removals_paused")
+	s.requireOutput("removals resume", "running")
+	s.requireJSON("breaker reset dev --allow 10", "removals_paused=false cluster_breaker_tripped=false tripped_tenants.#=0")
+
+	s.requireFailure("settings set purge-grace=1s colour=red", 1, `unknown setting "colour"`)
+	s.requireJSON("purge order --tenant dev --dry-run", "applied=false plan.buckets.#=1 plan.grace_period=72h0m0s")
+	s.requireJSON("settings set purge-grace=5h", "applied=true")
+	s.requireFailure("purge order --yes", 2, "exactly one")
+	s.requireFailure("purge order --yes --bucket= --tenant dev", 2, "exactly one")
+	s.requireFailure("purge order --yes --bucket=", 1, "exactly one")
+	s.requireFailure("purge order --yes --bucket absent", 1, `bucket="absent" does not exist`)
+	s.requireFailure("purge order --bucket hot", 2, "pass --yes")
+	s.requireJSON("purge list", "buckets.#=0")
+	s.requireJSON("purge order --bucket hot --yes", "applied=true plan.grace_period=5h0m0s")
+	s.requireOutput("purge list", "purging from")
+	s.requireS3Error(s.checkObject(client, "hot"), "StatusCode: 4")
+	s.requireJSON("purge cancel --bucket hot", "applied=true")
+	s.requireNoError(s.checkObject(client, "hot"))
+
+	s.requireFailure("time step 1h", 2, "pass --yes")
+	s.requireFailure("time step 0s --yes", 2, "not a positive duration")
+	s.requireJSON("time step 1h --yes", "applied=true")
+	s.requireJSON("partition show hot/31", "has_quorum=true current.#=5")
+	s.requireFailure("partition show hot/32", 1, "does not exist")
+	s.requireFailure("partition rebuild hot/1 --yes", 2, "--reason is required")
+	s.requireJSON("partition rebuild hot/1 --reason test --dry-run", "applied=false plan.partition=hot/1")
+}
+
+func checkMembershipCommands(s *shell) {
+	for _, line := range []string{
+		"node remove node-1", "node reweight node-1 50", "node add new=127.0.0.1:1", "node replace node-1 new=127.0.0.1:1",
+		"device add node-1 disk1=50", "device remove node-1 disk0", "device replace node-1 disk0 disk1", "device reweight node-1 disk0 10",
+	} {
+		if result := s.runJSON(line+" --dry-run", 0); result.getText("applied") != "false" || result.getText("plan.policies.0.moving_partitions") == "0" {
+			s.Fatalf("ringstore %s: result=%v, expected moves that are not applied", line, result.root)
+		}
+	}
+	s.requireJSON("ring progress --wait", "done=true")
+	s.requireFailure("node remove absent", 1, "absent")
+	s.requireFailure("node remove node-1 node-2", 1, "node")
+	s.requireFailure("node add new", 2, "NAME=HOST:PORT")
+	s.requireFailure("node reweight node-1 heavy", 2, `weight="heavy"`)
+	s.requireFailure("node progress node-1", 1, "not being drained")
+
+	s.requireOutput("node remove node-1", "Keep the node running")
+	s.requireJSON("node progress node-1", "done=false safe_to_switch_off=false")
+	s.requireOutput("node list", "removed, not drained")
+	s.requireOutput("ring preview", "node-1")
+	s.requireFailure("ring abort", 2, "either --all")
+	s.requireJSON("ring abort --all", "applied=true")
+	s.requireOutput("status", "ringstore ring resume")
+	s.requireJSON("ring resume", "applied=true")
+	s.requireJSON("node reweight node-1 100", "applied=true")
+	s.requireJSON("device list", "devices.1.node=node-1 devices.1.removed=false")
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/config"
+	"ringstore/internal/control"
+)
+
+func listNodeSubcommands() []*cobra.Command {
+	return []*cobra.Command{
+		newAdminCommand("list", "List the nodes with their state and usage", listNodes),
+		addDryRunFlag(addNodeSpecFlags(newAdminCommand("add "+nodeArgumentSyntax+"...", "Add nodes and write their credentials and configuration", func(in *invocation) error {
+			return in.addNodes("", in.arguments)
+		}))),
+		addDryRunFlag(addNodeSpecFlags(newAdminCommand("replace OLD_NAME "+nodeArgumentSyntax, "Add a node with the zone and devices of another, and remove that one", func(in *invocation) error {
+			return in.addNodes(in.arguments[0], in.arguments[1:])
+		}))),
+		newMembershipCommand("remove NAME...", "Start moving all partitions away from nodes", func(names []string, change *control.MembershipChange) error {
+			for _, name := range names {
+				change.Remove = append(change.Remove, control.DeviceSelector{Node: name})
+			}
+			return nil
+		}),
+		newMembershipCommand("reweight NAME WEIGHT", "Set the weight of every device of a node; this also cancels its removal", func(arguments []string, change *control.MembershipChange) error {
+			return addReweight(change, control.DeviceSelector{Node: arguments[0]}, arguments[1])
+		}),
+		newAdminCommand("set-address NAME HOST:PORT", "Change the address at which other processes reach a node", func(in *invocation) error {
+			if err := config.CheckAddress(in.arguments[1]); err != nil {
+				return usageError{err}
+			}
+			change := control.MembershipChange{Readdress: []control.NodeAddress{{Node: in.arguments[0], Address: in.arguments[1]}}}
+			return in.applyChange(control.AdminChange{ChangeMembership: &change}, "The address of "+in.arguments[0]+" is "+in.arguments[1]+".")
+		}),
+		newProgressCommand("progress NAME", "Show how far a node is drained and whether it is safe to switch off"),
+	}
+}
+
+func addReweight(change *control.MembershipChange, selector control.DeviceSelector, weightText string) error {
+	weight, err := parseWeight(weightText)
+	change.Reweight = append(change.Reweight, control.DeviceWeight{Selector: selector, Weight: weight})
+	return err
+}
+
+func listNodes(in *invocation) error {
+	status, err := in.client.GetStatus()
+	if err != nil {
+		return err
+	}
+	return printList(in.Command, "nodes", status.Nodes, "NODE\tID\tZONE\tADDRESS\tSTATE\tWEIGHT\tPARTITIONS\tSPACE", func(node control.NodeStatus) []any {
+		total := sumDevices(node.Devices)
+		return []any{node.Name, node.ID, node.Zone, node.Address, describeNodeState(node), total.Weight, total.PartitionCount, formatUsage(total)}
+	})
+}
+
+func describeNodeState(node control.NodeStatus) string {
+	state := selectText(node.IsDown, "down", "up")
+	switch {
+	case node.IsSafeToSwitchOff:
+		return state + ", safe to switch off"
+	case !slices.ContainsFunc(node.Devices, func(device control.DeviceStatus) bool { return !device.IsRemoved }):
+		return state + ", removed, not drained"
+	case node.Statistics.RecoveringPartitionCount > 0:
+		return state + ", recovering"
+	}
+	return state
+}

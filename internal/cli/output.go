@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+)
+
+func writeJSON(writer io.Writer, document any) error {
+	encoder := json.NewEncoder(writer)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(document)
+}
+
+// printResult writes document with --json, and otherwise calls writeText, whose tab-separated cells are
+// aligned. A command calls it at most once.
+func printResult(command *cobra.Command, document any, writeText func(io.Writer)) error {
+	if isJSONRequested(command) {
+		return writeJSON(command.OutOrStdout(), document)
+	}
+	table := newTable(command.OutOrStdout())
+	writeText(table)
+	return table.Flush()
+}
+
+func printMessage(command *cobra.Command, document any, message string) error {
+	return printResult(command, document, func(writer io.Writer) { fmt.Fprintln(writer, message) })
+}
+
+// printList writes {name: items}, or a table with the tab-separated header and one row for each item.
+func printList[T any](command *cobra.Command, name string, items []T, header string, listCells func(T) []any) error {
+	return printResult(command, map[string][]T{name: append([]T{}, items...)}, func(writer io.Writer) {
+		fmt.Fprintln(writer, header)
+		for _, item := range items {
+			writeRow(writer, listCells(item)...)
+		}
+	})
+}
+
+func newTable(writer io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+}
+
+func writeRow(writer io.Writer, cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		if texts[index] = fmt.Sprint(cell); texts[index] == "" {
+			texts[index] = "-"
+		}
+	}
+	fmt.Fprintln(writer, strings.Join(texts, "\t"))
+}
+
+func formatBytes(byteCount int64) string {
+	value, unit := float64(byteCount), -1
+	for ; value >= 1024; value /= 1024 {
+		unit++
+	}
+	if unit < 0 {
+		return fmt.Sprintf("%d B", byteCount)
+	}
+	return fmt.Sprintf("%.1f %ciB", value, "KMGTPE"[unit])
+}
+
+func selectText(condition bool, ifTrue, ifFalse string) string {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/control"
+)
+
+func newRemovalsCommand() *cobra.Command {
+	return newGroupCommand("removals", "Pause and resume all removals by daemons",
+		newAdminCommand("pause", "Stop every removal by daemons; client requests and repair continue", func(in *invocation) error {
+			return in.applyChange(control.AdminChange{PauseRemovals: true}, "Removals are paused. No space is freed until `ringstore removals resume`.")
+		}),
+		newAdminCommand("resume", "Let daemons remove data again", func(in *invocation) error {
+			return in.applyChange(control.AdminChange{ResumeRemovals: true}, "Removals are running.")
+		}),
+	)
+}
+
+func newBreakerCommand() *cobra.Command {
+	var allowance int64
+	reset := newAdminCommand("reset [TENANT]", "Close the breaker of a tenant, or that of the cluster", func(in *invocation) error {
+		if err := in.client.ResetBreaker(in.Context(), in.Flags().Arg(0), allowance); err != nil {
+			return err
+		}
+		return showBreakers(in)
+	})
+	reset.Flags().Int64Var(&allowance, "allow", 0, "`count` of further removals that trip no breaker, for an intended large purge")
+	return newGroupCommand("breaker", "Show and reset the circuit breakers that stop mass removals",
+		newAdminCommand("show", "Show the state of the breakers", showBreakers), reset)
+}
+
+func showBreakers(in *invocation) error {
+	removals, err := in.client.GetRemovals(in.Context())
+	if err != nil {
+		return err
+	}
+	return printResult(in.Command, removals, func(writer io.Writer) {
+		writeRow(writer, "Cluster breaker", selectText(removals.IsClusterBreakerTripped, "TRIPPED", "not tripped"))
+		writeRow(writer, "Tripped tenants", cmp.Or(strings.Join(removals.TrippedTenants, ", "), "none"))
+		writeRow(writer, "Removals", selectText(removals.ArePaused, "paused", "not paused"))
+		writeRow(writer, "Refused removals", removals.RefusedCount)
+	})
+}
+
+func newPurgeCommand() *cobra.Command {
+	return newGroupCommand("purge", "Destroy a bucket or all buckets of a tenant, after a grace period",
+		addConfirmationFlags(newPurgePlanCommand("order", "Refuse clients now, and remove every object after the grace period", orderPurge)),
+		newPurgePlanCommand("cancel", "Make purging buckets active again", func(in *invocation, plan admin.PurgePlan, name string) error {
+			return in.applyChange(control.AdminChange{CancelPurge: &plan.Selector}, "Canceled the purge of "+name+". Objects that were already removed are in the trash.")
+		}),
+		newAdminCommand("list", "List the buckets under a purge order", func(in *invocation) error {
+			buckets, err := in.client.ListBuckets(in.Context(), "")
+			if err != nil {
+				return err
+			}
+			buckets = slices.DeleteFunc(buckets, func(bucket admin.Bucket) bool { return bucket.PurgeAfter.IsZero() })
+			return printList(in.Command, "buckets", buckets, bucketHeader, listBucketCells)
+		}),
+	)
+}
+
+func newPurgePlanCommand(use, summary string, run func(in *invocation, plan admin.PurgePlan, name string) error) *cobra.Command {
+	var bucketName, tenantName string
+	command := newAdminCommand(use, summary, func(in *invocation) error {
+		// An unset shell variable in --bucket must not widen the selection to the tenant.
+		if in.Flags().Changed("bucket") == in.Flags().Changed("tenant") {
+			return newUsageError("pass exactly one of --bucket and --tenant")
+		}
+		plan, err := in.client.PlanPurge(in.Context(), bucketName, tenantName)
+		if err != nil {
+			return err
+		}
+		return run(in, plan, cmp.Or(bucketName, tenantName))
+	})
+	command.Flags().StringVar(&bucketName, "bucket", "", "`name` of one bucket")
+	command.Flags().StringVar(&tenantName, "tenant", "", "`name` of a tenant, to select all of its buckets")
+	return command
+}
+
+func orderPurge(in *invocation, plan admin.PurgePlan, name string) error {
+	writePlan := func(writer io.Writer) {
+		fmt.Fprintf(writer, "The purge closes these buckets to clients at once, and destroys ALL their objects after %s:\n", plan.GracePeriod)
+		for _, bucket := range plan.Buckets {
+			fmt.Fprintf(writer, "  %s\tbucket ID %d\ttenant %s\n", bucket.Name, bucket.ID, bucket.TenantName)
+		}
+	}
+	result, err := in.commitConfirmedChange(control.AdminChange{OrderPurge: &plan.Selector}, name, writePlan)
+	if err != nil {
+		return err
+	}
+	return in.printOutcome(result, plan, writePlan, "The purge is ordered. `ringstore purge cancel` stops it.")
+}

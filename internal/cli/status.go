@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/control"
+)
+
+var healthSummaries = map[admin.Health]string{
+	admin.HealthOK:        "data is safe; no node reports a missing copy.",
+	admin.HealthAttention: "no node reports a missing copy, but the cluster needs an operator.",
+	admin.HealthDegraded:  "data is available, but some of it is short of full redundancy.",
+	admin.HealthCritical:  "some data may be unavailable or lost.",
+}
+
+func newStatusCommand() *cobra.Command {
+	command := newAdminCommand("status", "Show whether data is safe and what to do next", func(in *invocation) error {
+		report, err := in.client.GetReport(in.Context())
+		if err != nil {
+			return err
+		}
+		if err := printResult(in.Command, newStatusDocument(report), func(writer io.Writer) { writeReport(writer, report) }); err != nil {
+			return err
+		}
+		if in.isFlagTrue("check") && report.Health != admin.HealthOK {
+			return fmt.Errorf("health=%v", report.Health)
+		}
+		return nil
+	})
+	command.Flags().Bool("check", false, "exit with code 1 unless the health is ok")
+	return command
+}
+
+// newStatusDocument repeats the keys of "statistics" at the top level, where scripts expect them.
+func newStatusDocument(report *admin.Report) any {
+	return struct {
+		control.Statistics
+		*admin.Report
+	}{report.Statistics, report}
+}
+
+func writeReport(writer io.Writer, report *admin.Report) {
+	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), healthSummaries[report.Health])
+	var devices []control.DeviceStatus
+	for _, node := range report.Nodes {
+		devices = append(devices, node.Devices...)
+	}
+	writeRow(writer, "Cluster", report.ClusterID)
+	writeRow(writer, "Controllers", describeControllers(report.Status))
+	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
+	writeRow(writer, "Space", formatUsage(sumDevices(devices)))
+	writeRow(writer, "Ring", fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount))
+	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
+	writeRow(writer, "Removals", fmt.Sprintf("%s, %d refused", selectText(report.AreRemovalsPaused, "paused", "running"), report.RefusedRemovalCount))
+	for _, finding := range report.Findings {
+		label := selectText(finding.Severity == admin.HealthOK, "note", finding.Severity.String())
+		fmt.Fprintf(writer, "\n[%s] %s\n  next: %s\n", label, finding.Message, finding.Action)
+	}
+}
+
+func describeControllers(status *control.Status) string {
+	voterCount, leaderAddress := 0, "unknown"
+	for _, controller := range status.Controllers {
+		if controller.IsReachable && controller.IsVoter {
+			voterCount++
+		}
+		if controller.ID == status.LeaderID {
+			leaderAddress = controller.Address
+		}
+	}
+	return fmt.Sprintf("%d of %d voting, leader %s", voterCount, len(status.Controllers), leaderAddress)
+}
+
+func sumDevices(devices []control.DeviceStatus) (total control.DeviceStatus) {
+	for _, device := range devices {
+		total.PartitionCount += device.PartitionCount
+		total.UsedBytes += device.UsedBytes
+		total.CapacityBytes += device.CapacityBytes
+		if !device.IsRemoved {
+			total.Weight += device.Weight
+		}
+	}
+	return total
+}
+
+func formatUsage(device control.DeviceStatus) string {
+	if device.CapacityBytes == 0 {
+		return "unknown"
+	}
+	return fmt.Sprintf("%s of %s (%.0f%%)", formatBytes(device.UsedBytes), formatBytes(device.CapacityBytes), 100*float64(device.UsedBytes)/float64(device.CapacityBytes))
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/control"
+)
+
+const bucketHeader = "BUCKET\tID\tTENANT\tPOLICY\tSTATE"
+
+func newTenantCommand() *cobra.Command {
+	return newGroupCommand("tenant", "Create and list tenants",
+		newAdminCommand("create NAME", "Create a tenant and its first access key", func(in *invocation) error {
+			return in.printNewKey(in.client.AddTenant(in.arguments[0]))
+		}),
+		newAdminCommand("list", "List the tenants", func(in *invocation) error {
+			tenants, err := in.client.ListTenants(in.Context())
+			if err != nil {
+				return err
+			}
+			return printList(in.Command, "tenants", tenants, "TENANT\tID\tBUCKETS\tKEYS\tSTATE", func(tenant admin.Tenant) []any {
+				return []any{tenant.Name, tenant.ID, tenant.BucketCount, tenant.KeyCount, selectText(tenant.IsPurging, "purging", "active")}
+			})
+		}),
+	)
+}
+
+func newKeyCommand() *cobra.Command {
+	return newGroupCommand("key", "Create, list and revoke S3 access keys",
+		newAdminCommand("create TENANT", "Create an access key", func(in *invocation) error {
+			return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0]))
+		}),
+		newAdminCommand("list [TENANT]", "List the access keys, without their secrets", func(in *invocation) error {
+			keys, err := in.client.ListKeys(in.Context(), in.Flags().Arg(0))
+			if err != nil {
+				return err
+			}
+			return printList(in.Command, "keys", keys, "ACCESS KEY\tTENANT", func(key admin.Key) []any { return []any{key.AccessKey, key.TenantName} })
+		}),
+		newAdminCommand("revoke ACCESS_KEY", "Revoke an access key; no request succeeds with it afterwards", func(in *invocation) error {
+			return in.applyChange(control.AdminChange{RevokeAccessKey: in.arguments[0]}, "Revoked "+in.arguments[0]+".")
+		}),
+	)
+}
+
+func (in *invocation) printNewKey(key admin.Key, err error) error {
+	if err != nil {
+		return err
+	}
+	return printResult(in.Command, key, func(writer io.Writer) {
+		writeRow(writer, "tenant", key.TenantName)
+		writeRow(writer, "tenant_id", key.TenantID)
+		writeRow(writer, "access_key", key.AccessKey)
+		writeRow(writer, "secret_key", key.SecretKey)
+		fmt.Fprintln(writer, "\nStore the secret key now: no command shows it again.")
+	})
+}
+
+func newBucketCommand() *cobra.Command {
+	return newGroupCommand("bucket", "List the buckets of all tenants",
+		newAdminCommand("list [TENANT]", "List the buckets", func(in *invocation) error {
+			buckets, err := in.client.ListBuckets(in.Context(), in.Flags().Arg(0))
+			if err != nil {
+				return err
+			}
+			return printList(in.Command, "buckets", buckets, bucketHeader, listBucketCells)
+		}),
+	)
+}
+
+func listBucketCells(bucket admin.Bucket) []any {
+	state := bucket.State
+	if !bucket.PurgeAfter.IsZero() {
+		state += " from " + bucket.PurgeAfter.Format(time.RFC3339)
+	}
+	return []any{bucket.Name, bucket.ID, bucket.TenantName, bucket.Policy, state}
+}
