@@ -1,6 +1,10 @@
 package catalog
 
-import "ringstore/internal/ring"
+import (
+	"slices"
+
+	"ringstore/internal/ring"
+)
 
 //go:generate go tool msgp -file entities.go -io=false -tests=false
 
@@ -62,6 +66,13 @@ type Tenant struct {
 	Revision Revision
 	// IsPurging means that an administrator has ordered all of its buckets purged. It creates no more.
 	IsPurging bool
+	Quota     Quota
+}
+
+// Quota limits the usage of a tenant or bucket. A field that is 0 sets no limit.
+type Quota struct {
+	MaxByteCount   int64
+	MaxObjectCount int64
 }
 
 // AccessKey is an S3 credential.
@@ -69,6 +80,15 @@ type AccessKey struct {
 	ID     string
 	Secret string
 	Tenant TenantID
+	// IsReadOnly limits the key to the operations that change nothing.
+	IsReadOnly bool
+	// Buckets, unless it is empty, holds the only buckets that the key may use. It then creates none.
+	Buckets []BucketID
+}
+
+// CoversBucket reports whether the scope of the key includes bucket.
+func (k *AccessKey) CoversBucket(bucket BucketID) bool {
+	return len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket)
 }
 
 // BucketState is the stage of a bucket's life. The values are part of the disk format.
@@ -113,6 +133,7 @@ type Bucket struct {
 	StateSince int64
 	// PurgeAfter is the cluster time, in Unix milliseconds, at which the grace period of a purge ends.
 	PurgeAfter int64
+	Quota      Quota
 }
 
 // IsFinished reports whether the bucket is deleted or purged. Neither state ever changes.

@@ -7,11 +7,11 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "Secret"
 	o = append(o, 0xa6, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
@@ -19,6 +19,15 @@ func (z AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Tenant"
 	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Tenant))
+	// string "IsReadOnly"
+	o = append(o, 0xaa, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
+	o = msgp.AppendBool(o, z.IsReadOnly)
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0001 := range z.Buckets {
+		o = msgp.AppendUint64(o, uint64(z.Buckets[za0001]))
+	}
 	return
 }
 
@@ -62,6 +71,35 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Tenant = TenantID(zb0002)
 			}
+		case "IsReadOnly":
+			z.IsReadOnly, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsReadOnly")
+				return
+			}
+		case "Buckets":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if cap(z.Buckets) >= int(zb0003) {
+				z.Buckets = (z.Buckets)[:zb0003]
+			} else {
+				z.Buckets = make([]BucketID, zb0003)
+			}
+			for za0001 := range z.Buckets {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Buckets", za0001)
+						return
+					}
+					z.Buckets[za0001] = BucketID(zb0004)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -75,17 +113,17 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z AccessKey) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 7 + msgp.StringPrefixSize + len(z.Secret) + 7 + msgp.Uint64Size
+func (z *AccessKey) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 7 + msgp.StringPrefixSize + len(z.Secret) + 7 + msgp.Uint64Size + 11 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "ID"
-	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -122,6 +160,15 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "PurgeAfter"
 	o = append(o, 0xaa, 0x50, 0x75, 0x72, 0x67, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendInt64(o, z.PurgeAfter)
+	// string "Quota"
+	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+	// map header, size 2
+	// string "MaxByteCount"
+	o = append(o, 0x82, 0xac, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.Quota.MaxByteCount)
+	// string "MaxObjectCount"
+	o = append(o, 0xae, 0x4d, 0x61, 0x78, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.Quota.MaxObjectCount)
 	return
 }
 
@@ -241,6 +288,41 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PurgeAfter")
 				return
 			}
+		case "Quota":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota")
+				return
+			}
+			for zb0007 > 0 {
+				zb0007--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quota")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "MaxByteCount":
+					z.Quota.MaxByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quota", "MaxByteCount")
+						return
+					}
+				case "MaxObjectCount":
+					z.Quota.MaxObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quota", "MaxObjectCount")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quota")
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -262,7 +344,7 @@ func (z *Bucket) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.BytesPrefixSize + len(za0002)
 		}
 	}
-	s += 11 + msgp.Int64Size + 11 + msgp.Int64Size
+	s += 11 + msgp.Int64Size + 11 + msgp.Int64Size + 6 + 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
 	return
 }
 
@@ -695,6 +777,67 @@ func (z *Node) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Quota) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "MaxByteCount"
+	o = append(o, 0x82, 0xac, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.MaxByteCount)
+	// string "MaxObjectCount"
+	o = append(o, 0xae, 0x4d, 0x61, 0x78, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.MaxObjectCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "MaxByteCount":
+			z.MaxByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxByteCount")
+				return
+			}
+		case "MaxObjectCount":
+			z.MaxObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxObjectCount")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Quota) Msgsize() (s int) {
+	s = 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RebuildOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -834,9 +977,9 @@ func (z Revision) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -847,6 +990,15 @@ func (z *Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsPurging"
 	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x75, 0x72, 0x67, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.IsPurging)
+	// string "Quota"
+	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+	// map header, size 2
+	// string "MaxByteCount"
+	o = append(o, 0x82, 0xac, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.Quota.MaxByteCount)
+	// string "MaxObjectCount"
+	o = append(o, 0xae, 0x4d, 0x61, 0x78, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.Quota.MaxObjectCount)
 	return
 }
 
@@ -900,6 +1052,41 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsPurging")
 				return
 			}
+		case "Quota":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota")
+				return
+			}
+			for zb0004 > 0 {
+				zb0004--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quota")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "MaxByteCount":
+					z.Quota.MaxByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quota", "MaxByteCount")
+						return
+					}
+				case "MaxObjectCount":
+					z.Quota.MaxObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quota", "MaxObjectCount")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Quota")
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -914,7 +1101,7 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tenant) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 10 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
 	return
 }
 

@@ -23,7 +23,8 @@ type AdminChange struct {
 	CreateTenant    *TenantCreation    `msg:",omitempty"`
 	CreateAccessKey *catalog.AccessKey `msg:",omitempty"`
 	// RevokeAccessKey holds the ID of the key.
-	RevokeAccessKey string `msg:",omitempty"`
+	RevokeAccessKey string       `msg:",omitempty"`
+	SetQuota        *QuotaChange `msg:",omitempty"`
 
 	AbortMoves *MoveAbort `msg:",omitempty"`
 	// ResumeMoves lets the partitions that AbortMoves holds back move again.
@@ -127,6 +128,13 @@ type TenantCreation struct {
 	Name string
 	// AccessKey comes from GenerateAccessKey. Its Tenant is ignored.
 	AccessKey catalog.AccessKey
+}
+
+// QuotaChange replaces the quota of exactly one bucket or one tenant.
+type QuotaChange struct {
+	Bucket catalog.BucketID
+	Tenant catalog.TenantID
+	Quota  catalog.Quota
 }
 
 // MoveAbort returns joint partitions to their old lists. They do not move again until ResumeMoves

@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Initialize == nil {
 		zb0001Len--
@@ -46,41 +46,45 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.AbortMoves == nil {
+	if z.SetQuota == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.ResumeMoves == false {
+	if z.AbortMoves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.PauseRemovals == false {
+	if z.ResumeMoves == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ResumeRemovals == false {
+	if z.PauseRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.ResetBreaker == nil {
+	if z.ResumeRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.OrderPurge == nil {
+	if z.ResetBreaker == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.CancelPurge == nil {
+	if z.OrderPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.StepClusterTime == 0 {
+	if z.CancelPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.OrderRebuild == nil {
+	if z.StepClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.OrderRebuild == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -166,6 +170,36 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.RevokeAccessKey)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "SetQuota"
+			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x51, 0x75, 0x6f, 0x74, 0x61)
+			if z.SetQuota == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Bucket"
+				o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+				o, err = z.SetQuota.Bucket.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SetQuota", "Bucket")
+					return
+				}
+				// string "Tenant"
+				o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+				o, err = z.SetQuota.Tenant.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SetQuota", "Tenant")
+					return
+				}
+				// string "Quota"
+				o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+				o, err = z.SetQuota.Quota.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SetQuota", "Quota")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "AbortMoves"
 			o = append(o, 0xaa, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			if z.AbortMoves == nil {
@@ -187,22 +221,22 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "ResumeMoves"
 			o = append(o, 0xab, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.ResumeMoves)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "PauseRemovals"
 			o = append(o, 0xad, 0x50, 0x61, 0x75, 0x73, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.PauseRemovals)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "ResumeRemovals"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.ResumeRemovals)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "ResetBreaker"
 			o = append(o, 0xac, 0x52, 0x65, 0x73, 0x65, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72)
 			if z.ResetBreaker == nil {
@@ -221,7 +255,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.ResetBreaker.Allowance)
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "OrderPurge"
 			o = append(o, 0xaa, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.OrderPurge == nil {
@@ -244,7 +278,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "CancelPurge"
 			o = append(o, 0xab, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.CancelPurge == nil {
@@ -267,12 +301,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "StepClusterTime"
 			o = append(o, 0xaf, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendDuration(o, z.StepClusterTime)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "OrderRebuild"
 			o = append(o, 0xac, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64)
 			if z.OrderRebuild == nil {
@@ -460,6 +494,62 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RevokeAccessKey")
 				return
 			}
+		case "SetQuota":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SetQuota = nil
+			} else {
+				if z.SetQuota == nil {
+					z.SetQuota = new(QuotaChange)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SetQuota")
+					return
+				}
+				if zb0004 > z10c84a7elimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SetQuota")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Bucket":
+						bts, err = z.SetQuota.Bucket.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetQuota", "Bucket")
+							return
+						}
+					case "Tenant":
+						bts, err = z.SetQuota.Tenant.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetQuota", "Tenant")
+							return
+						}
+					case "Quota":
+						bts, err = z.SetQuota.Quota.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetQuota", "Quota")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetQuota")
+							return
+						}
+					}
+				}
+			}
 		case "AbortMoves":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -471,18 +561,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AbortMoves == nil {
 					z.AbortMoves = new(MoveAbort)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortMoves")
 					return
 				}
-				if zb0004 > z10c84a7elimitMaps {
+				if zb0005 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AbortMoves")
@@ -496,20 +586,20 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "Partitions":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0006 uint32
+						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "AbortMoves", "Partitions")
 							return
 						}
-						if zb0005 > z10c84a7elimitArrays {
+						if zb0006 > z10c84a7elimitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.AbortMoves.Partitions) >= int(zb0005) {
-							z.AbortMoves.Partitions = (z.AbortMoves.Partitions)[:zb0005]
+						if cap(z.AbortMoves.Partitions) >= int(zb0006) {
+							z.AbortMoves.Partitions = (z.AbortMoves.Partitions)[:zb0006]
 						} else {
-							z.AbortMoves.Partitions = make([]ring.PartitionID, zb0005)
+							z.AbortMoves.Partitions = make([]ring.PartitionID, zb0006)
 						}
 						for za0002 := range z.AbortMoves.Partitions {
 							bts, err = z.AbortMoves.Partitions[za0002].UnmarshalMsg(bts)
@@ -556,18 +646,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ResetBreaker == nil {
 					z.ResetBreaker = new(BreakerReset)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ResetBreaker")
 					return
 				}
-				if zb0006 > z10c84a7elimitMaps {
+				if zb0007 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ResetBreaker")
@@ -606,18 +696,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.OrderPurge == nil {
 					z.OrderPurge = new(PurgeSelector)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OrderPurge")
 					return
 				}
-				if zb0007 > z10c84a7elimitMaps {
+				if zb0008 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "OrderPurge")
@@ -656,18 +746,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CancelPurge == nil {
 					z.CancelPurge = new(PurgeSelector)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CancelPurge")
 					return
 				}
-				if zb0008 > z10c84a7elimitMaps {
+				if zb0009 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CancelPurge")
@@ -712,18 +802,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.OrderRebuild == nil {
 					z.OrderRebuild = new(RebuildRequest)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OrderRebuild")
 					return
 				}
-				if zb0009 > z10c84a7elimitMaps {
+				if zb0010 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "OrderRebuild")
@@ -799,7 +889,13 @@ func (z *AdminChange) Msgsize() (s int) {
 	} else {
 		s += z.CreateAccessKey.Msgsize()
 	}
-	s += 16 + msgp.StringPrefixSize + len(z.RevokeAccessKey) + 11
+	s += 16 + msgp.StringPrefixSize + len(z.RevokeAccessKey) + 9
+	if z.SetQuota == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + z.SetQuota.Bucket.Msgsize() + 7 + z.SetQuota.Tenant.Msgsize() + 6 + z.SetQuota.Quota.Msgsize()
+	}
+	s += 11
 	if z.AbortMoves == nil {
 		s += msgp.NilSize
 	} else {
@@ -2253,6 +2349,92 @@ func (z *PurgeSelector) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PurgeSelector) Msgsize() (s int) {
 	s = 1 + 7 + z.Bucket.Msgsize() + 7 + z.Tenant.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *QuotaChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Bucket"
+	o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	// string "Tenant"
+	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+	o, err = z.Tenant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenant")
+		return
+	}
+	// string "Quota"
+	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+	o, err = z.Quota.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *QuotaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bucket":
+			bts, err = z.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "Tenant":
+			bts, err = z.Tenant.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tenant")
+				return
+			}
+		case "Quota":
+			bts, err = z.Quota.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *QuotaChange) Msgsize() (s int) {
+	s = 1 + 7 + z.Bucket.Msgsize() + 7 + z.Tenant.Msgsize() + 6 + z.Quota.Msgsize()
 	return
 }
 

@@ -82,6 +82,7 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 // change, and then follows in the background until Close. ctx bounds only the wait.
 func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 	f.client = NewClient(sched.System{}, transport, len(f.config.ControllerAddresses))
+	warningDelay, startedAt := 5*time.Second, time.Now()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := f.poll(true, queryAttemptTimeout)
 		if err == nil && f.Current().Revision > 0 {
@@ -89,6 +90,10 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 		}
 		if err == nil {
 			err = rpc.Errorf(rpc.CodeUnavailable, "the cluster is not initialized")
+		}
+		if time.Since(startedAt) > warningDelay {
+			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.ControllerAddresses, "error", err)
+			warningDelay *= 2
 		}
 		if rpc.GetCode(err) != rpc.CodeUnavailable || !Sleep(ctx, sched.Jitter(sched.System{}, delay)) {
 			return fmt.Errorf("fetch the catalog: %w", err)

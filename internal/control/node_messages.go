@@ -70,6 +70,8 @@ type Statistics struct {
 	RecoveringPartitionCount int64 `json:"recovering_partitions"`
 	DegradedObjectCount      int64 `json:"degraded_objects"`
 	LostObjectCount          int64 `json:"lost_objects"`
+	// ScanningPartitionCount counts the partitions whose degraded objects repair has not all found yet.
+	ScanningPartitionCount int64 `json:"scanning_partitions"`
 }
 
 // Add adds every gauge of other to s.
@@ -77,6 +79,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.RecoveringPartitionCount += other.RecoveringPartitionCount
 	s.DegradedObjectCount += other.DegradedObjectCount
 	s.LostObjectCount += other.LostObjectCount
+	s.ScanningPartitionCount += other.ScanningPartitionCount
 }
 
 // Heartbeat is sent by every node once a second.

@@ -512,16 +512,11 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// map header, size 3
-	// string "RecoveringPartitionCount"
-	o = append(o, 0x83, 0xb8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Statistics.RecoveringPartitionCount)
-	// string "DegradedObjectCount"
-	o = append(o, 0xb3, 0x44, 0x65, 0x67, 0x72, 0x61, 0x64, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Statistics.DegradedObjectCount)
-	// string "LostObjectCount"
-	o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Statistics.LostObjectCount)
+	o, err = z.Statistics.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Statistics")
+		return
+	}
 	return
 }
 
@@ -567,51 +562,10 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var field []byte
-		_ = field
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		bts, err = z.Statistics.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Statistics")
 			return
-		}
-		if zb0003 > zc76a82f1limitMaps {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		for zb0003 > 0 {
-			zb0003--
-			field, bts, err = msgp.ReadMapKeyZC(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Statistics")
-				return
-			}
-			switch msgp.UnsafeString(field) {
-			case "RecoveringPartitionCount":
-				z.Statistics.RecoveringPartitionCount, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Statistics", "RecoveringPartitionCount")
-					return
-				}
-			case "DegradedObjectCount":
-				z.Statistics.DegradedObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Statistics", "DegradedObjectCount")
-					return
-				}
-			case "LostObjectCount":
-				z.Statistics.LostObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Statistics", "LostObjectCount")
-					return
-				}
-			default:
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Statistics")
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -634,7 +588,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	s += 1 + 25 + msgp.Int64Size + 20 + msgp.Int64Size + 16 + msgp.Int64Size
+	s += z.Statistics.Msgsize()
 	return
 }
 
@@ -1816,11 +1770,11 @@ func (z *StartedDevice) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Statistics) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "RecoveringPartitionCount"
-	o = append(o, 0x83, 0xb8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x84, 0xb8, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.RecoveringPartitionCount)
 	// string "DegradedObjectCount"
 	o = append(o, 0xb3, 0x44, 0x65, 0x67, 0x72, 0x61, 0x64, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -1828,6 +1782,9 @@ func (z Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LostObjectCount"
 	o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.LostObjectCount)
+	// string "ScanningPartitionCount"
+	o = append(o, 0xb6, 0x53, 0x63, 0x61, 0x6e, 0x6e, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.ScanningPartitionCount)
 	return
 }
 
@@ -1871,6 +1828,12 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LostObjectCount")
 				return
 			}
+		case "ScanningPartitionCount":
+			z.ScanningPartitionCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ScanningPartitionCount")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1884,7 +1847,7 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Statistics) Msgsize() (s int) {
-	s = 1 + 25 + msgp.Int64Size + 20 + msgp.Int64Size + 16 + msgp.Int64Size
+func (z *Statistics) Msgsize() (s int) {
+	s = 1 + 25 + msgp.Int64Size + 20 + msgp.Int64Size + 16 + msgp.Int64Size + 23 + msgp.Int64Size
 	return
 }

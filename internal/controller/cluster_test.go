@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
+	"ringstore/internal/controller/state/statetest"
 	"ringstore/internal/pki"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -25,6 +27,14 @@ const (
 	testElectionTimeout = 150 * time.Millisecond
 	testTimeout         = 2 * time.Minute
 )
+
+// TestMain runs all tests at once even on few cores, because they mostly wait for timeouts.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "16"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // testCluster is a Raft group on loopback ports. Its nodes are followers without storage.
 type testCluster struct {
@@ -86,17 +96,9 @@ func startCluster(t testing.TB, controllerCount int, configure func(*Options)) *
 	return c
 }
 
-func makeNodeSpec(id int) control.NodeSpec {
-	return control.NodeSpec{Name: fmt.Sprintf("node-%d", id), Address: fmt.Sprintf("node-%d.invalid:1", id), Devices: []control.DeviceSpec{{Name: "disk", Weight: 1}}}
-}
-
 // initialize adds nodes with IDs 1 to nodeCount, and tenant 1.
 func (c *testCluster) initialize(nodeCount, partitionCount int, settings ...string) catalog.AccessKey {
-	spec := &control.ClusterSpec{PartitionCount: partitionCount, Settings: settings}
-	for id := 1; id <= nodeCount; id++ {
-		spec.Nodes = append(spec.Nodes, makeNodeSpec(id))
-	}
-	c.administer(control.AdminChange{Initialize: spec})
+	c.administer(control.AdminChange{Initialize: new(statetest.MakeClusterSpec(nodeCount, partitionCount, settings...))})
 	accessKey, err := c.admin.CreateTenant("tenant")
 	requireNoError(c.t, err)
 	return accessKey
@@ -208,8 +210,12 @@ func (c *testCluster) startNode(id int, found control.Position) *testNode {
 // startNodes returns the nodes indexed by ID.
 func (c *testCluster) startNodes(nodeCount int) []*testNode {
 	nodes := make([]*testNode, nodeCount+1)
+	var tasks sync.WaitGroup
 	for id := 1; id <= nodeCount; id++ {
-		nodes[id] = c.startNode(id, control.Position{})
+		tasks.Go(func() { nodes[id] = c.startNode(id, control.Position{}) })
+	}
+	if tasks.Wait(); c.t.Failed() {
+		c.t.FailNow()
 	}
 	return nodes
 }

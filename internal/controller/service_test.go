@@ -19,12 +19,19 @@ import (
 func TestFollowersReceiveTheCatalog(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, useShortTimeouts)
-	// The snapshot of these rings has more than one chunk.
-	firstKey := c.initialize(12, 60_000)
+	firstKey := c.initialize(12, 16)
+	// Both the first snapshot and a later delta exceed one chunk.
+	createLargeBucket := func(name string) {
+		change := makeBucketCreation(name)
+		change.Create.Configurations = map[string][]byte{"document": make([]byte, control.ChunkSize)}
+		_, err := c.admin.ChangeBucket(change)
+		requireNoError(t, err)
+	}
+	createLargeBucket("videos")
 	node, daemon := c.startNode(1, control.Position{}), c.startFollower(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
 	secondKey, err := c.admin.CreateTenant("second")
 	requireNoError(t, err)
-	c.createBucket("photos")
+	createLargeBucket("photos")
 	requireNoError(t, errors.Join(node.Sync(), daemon.Sync()))
 	for _, accessKey := range []catalog.AccessKey{firstKey, secondKey} {
 		if node.Current().FindAccessKey(accessKey.ID) == nil || daemon.Current().FindAccessKey(accessKey.ID) != nil {

@@ -43,6 +43,7 @@ func (t *transaction) administer(change *control.AdminChange) error {
 		bindOperation(change.CreateTenant, t.createTenant),
 		bindOperation(change.CreateAccessKey, t.createAccessKey),
 		bindOperation(change.RevokeAccessKey, t.revokeAccessKey),
+		bindOperation(change.SetQuota, t.setQuota),
 		bindOperation(change.AbortMoves, t.abortMoves),
 		operation{change.ResumeMoves, t.resumeMoves},
 		bindOperation(change.PauseRemovals, t.setRemovalsPaused),

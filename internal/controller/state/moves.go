@@ -90,6 +90,7 @@ func (s *State) countPlacements(previous *catalog.Map) {
 	for _, device := range formerDevices {
 		if s.placementCounts[device]--; s.placementCounts[device] == 0 {
 			s.ledger.UnlistedEpochs[device] = s.current.Epoch
+			s.clearUnlistedObjectCounts(s.current.Devices[device].Node)
 		}
 	}
 }

@@ -12,10 +12,17 @@ type purgeProgress struct {
 	FinishedCount int
 }
 
+func checkSelector(bucket catalog.BucketID, tenant catalog.TenantID) error {
+	if (bucket == 0) == (tenant == 0) {
+		return rpc.Errorf(rpc.CodeInvalid, "selector with bucket_id=%d tenant_id=%d: expected exactly one of them", bucket, tenant)
+	}
+	return nil
+}
+
 // selectBuckets returns the unfinished buckets that selector names, and a copy of the tenant if it names one.
 func (s *State) selectBuckets(selector *control.PurgeSelector) ([]*catalog.Bucket, *catalog.Tenant, error) {
-	if (selector.Bucket == 0) == (selector.Tenant == 0) {
-		return nil, nil, rpc.Errorf(rpc.CodeInvalid, "purge selector bucket_id=%d tenant_id=%d: expected exactly one of them", selector.Bucket, selector.Tenant)
+	if err := checkSelector(selector.Bucket, selector.Tenant); err != nil {
+		return nil, nil, err
 	}
 	if selector.Bucket != 0 {
 		bucket, err := s.getBucket(selector.Bucket)

@@ -69,6 +69,14 @@ func (t *transaction) applyReport(report *Report) error {
 	return nil
 }
 
+// clearUnlistedObjectCounts drops the counts of a node that is on no list, which may never report again.
+func (s *State) clearUnlistedObjectCounts(node ring.NodeID) {
+	if !slices.ContainsFunc(s.current.ListNodeDevices(node), func(device *catalog.Device) bool { return s.placementCounts[device.ID] > 0 }) {
+		s.addObjectCounts(s.ledger.ObjectCounts[node], -1)
+		delete(s.ledger.ObjectCounts, node)
+	}
+}
+
 func (s *State) addObjectCounts(counts []TenantObjectCount, sign int64) {
 	for _, entry := range counts {
 		s.tenantObjectCounts[entry.Tenant] += sign * entry.Count

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	minSecretLength = 8
-	maxSecretLength = 128
+	minSecretLength   = 8
+	maxSecretLength   = 128
+	maxKeyBucketCount = 1000
 )
 
 // copyTenant returns a copy that the caller may change.
@@ -70,6 +71,14 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 	if t.current.FindAccessKey(accessKey.ID) != nil {
 		return rpc.Errorf(rpc.CodeConflict, "access_key=%q already exists", accessKey.ID)
 	}
+	if len(accessKey.Buckets) > maxKeyBucketCount {
+		return rpc.Errorf(rpc.CodeInvalid, "the key names bucket_count=%d, which exceeds %d", len(accessKey.Buckets), maxKeyBucketCount)
+	}
+	for _, id := range accessKey.Buckets {
+		if bucket := t.current.FindBucket(id); bucket == nil || bucket.Tenant != accessKey.Tenant {
+			return rpc.Errorf(rpc.CodeNotFound, "tenant_id=%d has no bucket_id=%d", accessKey.Tenant, id)
+		}
+	}
 	t.editCatalog().AccessKeys = []*catalog.AccessKey{accessKey}
 	t.result.Tenant = accessKey.Tenant
 	return nil
@@ -83,4 +92,29 @@ func (t *transaction) revokeAccessKey(id string) error {
 	t.editCatalog().RevokedAccessKeys = []string{id}
 	t.restrictTenant(new(*t.current.FindTenant(accessKey.Tenant)))
 	return nil
+}
+
+func (t *transaction) setQuota(change *control.QuotaChange) error {
+	if err := checkSelector(change.Bucket, change.Tenant); err != nil {
+		return err
+	}
+	if quota := change.Quota; quota.MaxByteCount < 0 || quota.MaxObjectCount < 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "quota with max_byte_count=%d max_object_count=%d is negative", quota.MaxByteCount, quota.MaxObjectCount)
+	}
+	if change.Tenant != 0 {
+		tenant, err := t.copyTenant(change.Tenant)
+		if err == nil {
+			tenant.Quota = change.Quota
+			t.restrictTenant(tenant)
+		}
+		return err
+	}
+	bucket, err := t.getBucket(change.Bucket)
+	if err == nil {
+		updated := *bucket
+		updated.Quota = change.Quota
+		t.putBucket(&updated)
+		t.result.IsRestricting = true
+	}
+	return err
 }

@@ -1,0 +1,134 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/controller/state/statetest"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	command := state.Command{ID: control.RequestID{1}, ChangeBucket: &control.BucketChange{Create: &control.BucketCreation{Tenant: 1, Name: "photos"}}}
+	first := d.Execute(command, 0)
+	d.Restart()
+	if second := d.Execute(command, 0); second.Bucket != first.Bucket || d.Map().Revision != first.Revision {
+		t.Errorf("the repetition gave %+v at revision=%d, expected %+v", second, d.Map().Revision, first)
+	}
+	command.ID[0]++
+	d.Execute(command, rpc.CodeConflict)
+}
+
+func TestBucketDeletion(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	id := d.CreateBucket(1, "photos")
+	setState := func(revision catalog.Revision, next catalog.BucketState, expected rpc.Code) catalog.Revision {
+		t.Helper()
+		return d.Execute(state.Command{ChangeBucket: &control.BucketChange{SetState: &control.BucketTransition{Bucket: id, IfRevision: revision, State: next}}}, expected).Revision
+	}
+	setState(d.Map().Revision, catalog.BucketDeleted, rpc.CodeConflict)
+	setState(d.Map().Revision, catalog.BucketPurging, rpc.CodeInvalid)
+	abandoned := setState(d.Map().Revision, catalog.BucketDeleting, 0)
+	d.Restart()
+	d.AdvanceTime(state.DeletionTimeout)
+	current := setState(d.Map().Revision, catalog.BucketDeleting, 0)
+	// The first emptiness check predates a period in which the bucket accepted writes.
+	setState(abandoned, catalog.BucketDeleted, rpc.CodeConflict)
+	setState(setState(current, catalog.BucketDeleted, 0), catalog.BucketActive, rpc.CodeConflict)
+	if successor := d.CreateBucket(1, "photos"); successor == id || d.Map().FindBucket(id).State != catalog.BucketDeleted {
+		t.Errorf("bucket_id=%d was reused or revived", id)
+	}
+}
+
+func TestRestrictingChanges(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	id, quota := d.CreateBucket(1, "photos"), catalog.Quota{MaxByteCount: 7}
+	configuration := state.Command{ChangeBucket: &control.BucketChange{Configure: &control.BucketConfiguration{Bucket: id, IfRevision: d.Map().Revision, Name: "policy", Document: []byte("deny")}}}
+	for index, result := range []state.Result{
+		d.Execute(configuration, 0),
+		d.Administer(control.AdminChange{SetQuota: &control.QuotaChange{Bucket: id, Quota: quota}}, 0),
+		d.Administer(control.AdminChange{SetQuota: &control.QuotaChange{Tenant: 1, Quota: quota}}, 0),
+		d.Administer(control.AdminChange{RevokeAccessKey: "first"}, 0),
+	} {
+		if !result.IsRestricting {
+			t.Errorf("change=%d is not restricting", index)
+		}
+	}
+	d.Execute(configuration, rpc.CodeConflict)
+	d.Restart()
+	m := d.Map()
+	if bucket, tenant := m.FindBucket(id), m.FindTenant(1); string(bucket.Configurations["policy"]) != "deny" || bucket.Quota != quota || tenant.Quota != quota || tenant.Revision != m.Revision || m.FindAccessKey("first") != nil {
+		t.Errorf("bucket=%+v tenant=%+v lack one of the changes", bucket, tenant)
+	}
+}
+
+func TestRefusedChangesHaveNoEffect(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	foreignBucket := d.CreateBucket(d.CreateTenant("second"), "foreign")
+	before := d.Map()
+	for expected, changes := range map[rpc.Code][]control.AdminChange{
+		rpc.CodeInvalid: {
+			{},
+			{PauseRemovals: true, ResumeMoves: true},
+			{ChangeSettings: []string{"purge-grace=0s", "unknown=1"}},
+			{CreateTenant: &control.TenantCreation{Name: "../third", AccessKey: control.GenerateAccessKey(0)}},
+			{CreateTenant: &control.TenantCreation{Name: "third"}},
+			{OrderPurge: &control.PurgeSelector{}},
+			{OrderPurge: &control.PurgeSelector{Bucket: 1, Tenant: 1}},
+			{SetQuota: &control.QuotaChange{Tenant: 1, Quota: catalog.Quota{MaxObjectCount: -1}}},
+			{AbortMoves: &control.MoveAbort{}},
+			{StepClusterTime: -time.Second},
+			{OrderRebuild: &control.RebuildRequest{Epoch: 1, Reason: " "}},
+		},
+		rpc.CodeNotFound: {
+			{RevokeAccessKey: "unknown"},
+			{CreateAccessKey: &catalog.AccessKey{ID: "scoped", Secret: "test-secret", Tenant: 1, Buckets: []catalog.BucketID{foreignBucket}}},
+			{OrderPurge: &control.PurgeSelector{Tenant: 9}},
+			{ResetBreaker: &control.BreakerReset{Tenant: 9}},
+			{AbortMoves: &control.MoveAbort{Partitions: []ring.PartitionID{0, 8}}},
+		},
+		rpc.CodeConflict: {
+			{CreateTenant: &control.TenantCreation{Name: "first"}},
+			{CancelPurge: &control.PurgeSelector{Bucket: foreignBucket}},
+			{OrderRebuild: &control.RebuildRequest{Epoch: 2, Reason: "fire"}},
+		},
+	} {
+		for _, change := range changes {
+			d.Administer(change, expected)
+		}
+	}
+	for _, creation := range []control.BucketCreation{{Tenant: 1, Name: ".internal"}, {Tenant: 1, Name: "cold", Policy: ring.Cold}, {Tenant: 1, Name: "other", Policy: 9}} {
+		d.Execute(state.Command{ChangeBucket: &control.BucketChange{Create: &creation}}, rpc.CodeInvalid)
+	}
+	d.Execute(state.Command{Initialize: &state.Initialization{Spec: statetest.MakeClusterSpec(5, 8)}}, rpc.CodeConflict)
+	if d.Map() != before || d.Holds().Contains(0) || d.CreateTenant("third") != 3 {
+		t.Error("a refused change altered the state")
+	}
+}
+
+func TestTimeStepStopsAtReferenceTime(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	for _, step := range []struct{ reference, expected int64 }{{5000, 2000}, {3000, 3000}, {0, 3000}} {
+		d.Execute(state.Command{ReferenceTime: statetest.StartTime + step.reference, Administer: &control.AdminChange{StepClusterTime: 2 * time.Second}}, 0)
+		if elapsed := d.ClusterTime() - statetest.StartTime; elapsed != step.expected {
+			t.Errorf("elapsed_ms=%d, expected %d", elapsed, step.expected)
+		}
+	}
+}
+
+func TestRebuildOrderIsFinishedByAPrimary(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	placement, _ := d.Map().FindPlacement(0)
+	d.Administer(control.AdminChange{OrderRebuild: &control.RebuildRequest{Epoch: 1, Reason: "three disks lost"}}, 0)
+	for _, position := range []int{4, 0} {
+		d.Execute(state.Command{Node: ring.NodeID(placement.Current[position]), Report: &state.Report{FinishedRebuilds: []control.PartitionEpoch{{Epoch: 1}}}}, 0)
+		if orders := d.Map().RebuildOrders; len(orders) != 1 || orders[0].IsFinished != (position == 0) {
+			t.Errorf("after a report from position=%d: order=%+v", position, orders[0])
+		}
+	}
+}
