@@ -116,3 +116,17 @@ func (d *Device) verifyCopies(partition ring.PartitionID, copies []CopyInfo) ([]
 	}
 	return remaining, nil
 }
+
+// ListPartitions returns, in ascending order, the partitions of which the device holds a copy.
+func (d *Device) ListPartitions() (partitions []ring.PartitionID, err error) {
+	end := makeOwnerPrefix(ring.MakePartitionID(ring.PolicyCount, 0), "")
+	for next, found := ring.PartitionID(0), true; found && err == nil; {
+		found = false
+		err = d.Store.ScanBlobs(makeOwnerPrefix(next, ""), end, func(key, _ []byte, _ int) bool {
+			partition := parseStorageKey(key).Partition
+			partitions, next, found = append(partitions, partition), partition+1, true
+			return false
+		})
+	}
+	return partitions, err
+}

@@ -130,3 +130,15 @@ func (s *Status) IsFullyRedundant() bool {
 	}
 	return true
 }
+
+// CountCorruptCopies returns the number of corrupt copies in all extents.
+func (s *Status) CountCorruptCopies() (count int) {
+	for _, extent := range s.Extents {
+		for _, location := range extent.Locations {
+			if location.IsCorrupt {
+				count++
+			}
+		}
+	}
+	return count
+}

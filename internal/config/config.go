@@ -78,7 +78,8 @@ type Gateway struct {
 // Daemon configures `ringstore daemon`. The ID in its credentials is that of its node.
 type Daemon struct {
 	Process
-	Roles []string `toml:"roles,omitempty" help:"any of replicator, reconstructor, auditor, expirer and purger (default all)"`
+	Roles          []string `toml:"roles,omitempty" help:"any of replicator, reconstructor, auditor, expirer and purger (default all)"`
+	BytesPerSecond int      `toml:"bytes_per_second,omitempty" help:"limit of the background I/O of all roles (default 134217728)"`
 }
 
 // Admin configures the administrative commands.

@@ -124,6 +124,7 @@ func (g *Gateway) validate(v *validator) {
 
 func (d *Daemon) validate(v *validator) {
 	d.Process.validate(v)
+	v.check(d.BytesPerSecond >= 0, "bytes_per_second", "%d is negative", d.BytesPerSecond)
 	v.check(len(d.Roles) > 0, "roles", "at least one role is required")
 	for index, role := range d.Roles {
 		v.checkChoice("roles", role, ListDaemonRoles()...)

@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/listing"
 	"ringstore/internal/object"
+	"ringstore/internal/redundancy"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -53,15 +54,19 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	blob.NewServer(connection.Environment, devices.listBlobDevices()).Register(mux)
 	shards := listing.NewServer(connection.Environment, records, c.records, mux, listing.ServerOptions{})
 	defer shards.Close()
+	repairs, err := redundancy.NewServer(redundancy.NewInspector(connection.Environment, c.records, c.blobs, c.objects), records, devices.listDisks(), connection.Client)
+	if err != nil {
+		return err
+	}
+	repairs.Register(mux)
 
 	connection.Endpoint.Serve(listener, mux)
 	records.Start()
 	defer records.Resign()
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
-		return control.Heartbeat{
-			Devices:    devices.listHeartbeats(),
-			Statistics: control.Statistics{RecoveringPartitionCount: int64(records.Statistics().RecoveringCount)},
-		}
+		statistics := repairs.Statistics()
+		statistics.RecoveringPartitionCount = int64(records.Statistics().RecoveringCount)
+		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: statistics}
 	})
 	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(devices))
 	if !settings.HasGateway {

@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/ring"
+	"ringstore/internal/sched"
+)
+
+const (
+	verifyConcurrency      = 16
+	inspectionAttemptCount = 2
+	// maxFindingCount limits each list of a Verification.
+	maxFindingCount = 100
+)
+
+// Verification is the result of reading every referenced copy.
+type Verification struct {
+	PartitionCount int `json:"partitions"`
+	// ObjectCount counts the keys that a GET finds. The other counts also cover keys that have only
+	// noncurrent versions, trashed versions or open uploads.
+	ObjectCount            int64 `json:"objects"`
+	MisplacedObjectCount   int64 `json:"misplaced_objects"`
+	DegradedObjectCount    int64 `json:"degraded_objects"`
+	UnavailableObjectCount int64 `json:"unavailable_objects"`
+	LostObjectCount        int64 `json:"lost_objects"`
+	CorruptCopyCount       int64 `json:"corrupt_copies"`
+	ByteCount              int64 `json:"bytes"`
+	// UnreadablePartitionCount counts the partitions whose objects may be missing from all other counts.
+	UnreadablePartitionCount int      `json:"unreadable_partitions"`
+	PartitionErrors          []string `json:"partition_errors"`
+	SilentNodes              []string `json:"silent_nodes"`
+	// Impaired holds the worst objects.
+	Impaired []ImpairedObject `json:"impaired"`
+}
+
+// ImpairedObject names an object that is degraded, unavailable or lost.
+type ImpairedObject struct {
+	Bucket string            `json:"bucket"`
+	Key    string            `json:"key"`
+	Health redundancy.Health `json:"health"`
+}
+
+type verifier struct {
+	inspector *redundancy.Inspector
+	maps      catalog.Source
+
+	mutex         sync.Mutex
+	result        Verification
+	silentDevices map[ring.DeviceID]struct{}
+}
+
+// VerifyCluster makes the nodes read every copy that a chosen record references, and changes nothing.
+// reportProgress is called after each partition, one call at a time.
+func (c *Client) VerifyCluster(ctx context.Context, reportProgress func(doneCount, totalCount int)) (*Verification, error) {
+	inspector, environment, err := c.connectInspector(ctx)
+	if err != nil {
+		return nil, err
+	}
+	v := &verifier{
+		inspector: inspector, maps: environment.Maps, silentDevices: map[ring.DeviceID]struct{}{},
+		result: Verification{PartitionErrors: []string{}, Impaired: []ImpairedObject{}},
+	}
+	var partitions []ring.PartitionID
+	for placement := range environment.Maps.Current().AllPlacements() {
+		partitions = append(partitions, placement.Partition)
+	}
+	sched.ForEach(environment.Runtime, len(partitions), verifyConcurrency, func(index int) {
+		err := v.verifyPartition(ctx, partitions[index])
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if err != nil {
+			if v.result.UnreadablePartitionCount++; len(v.result.PartitionErrors) < maxFindingCount {
+				v.result.PartitionErrors = append(v.result.PartitionErrors, partitions[index].String()+": "+err.Error())
+			}
+		}
+		v.result.PartitionCount++
+		reportProgress(v.result.PartitionCount, len(partitions))
+	})
+	v.result.SilentNodes = listNodeNames(environment.Maps.Current(), slices.Collect(maps.Keys(v.silentDevices)))
+	return &v.result, ctx.Err()
+}
+
+// retryInspection repeats inspect, which fails if the placement changes while it runs.
+func retryInspection(ctx context.Context, inspect func() error) error {
+	attemptCount := 0
+	return PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+		err := inspect()
+		attemptCount++
+		return err == nil || attemptCount == inspectionAttemptCount, err
+	})
+}
+
+func (v *verifier) verifyPartition(ctx context.Context, partition ring.PartitionID) (err error) {
+	for cursor := redundancy.FirstCursor; cursor != "" && err == nil && ctx.Err() == nil; {
+		err = retryInspection(ctx, func() error {
+			placement, _ := v.maps.Current().FindPlacement(partition)
+			next, err := v.inspector.InspectPage(placement, cursor, redundancy.ReadContents, func(objects []redundancy.Object) {
+				for index := range objects {
+					v.addObject(&objects[index])
+				}
+				cursor = objects[len(objects)-1].Key.Next()
+			})
+			if err == nil {
+				cursor = next
+			}
+			return err
+		})
+	}
+	return err
+}
+
+func (v *verifier) addObject(inspected *redundancy.Object) {
+	m := v.maps.Current()
+	health := inspected.ComputeHealth(m)
+	// A record that does not decode is unavailable.
+	summary, _ := object.Summarize(inspected.Record.State)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if summary.Current != nil {
+		v.result.ObjectCount++
+	}
+	for _, device := range listSilentDevices(inspected) {
+		v.silentDevices[device] = struct{}{}
+	}
+	for _, status := range inspected.Blobs {
+		v.result.ByteCount += int64(status.Ref.Size)
+		v.result.CorruptCopyCount += int64(status.CountCorruptCopies())
+	}
+	switch health {
+	case redundancy.Misplaced:
+		v.result.MisplacedObjectCount++
+	case redundancy.Degraded:
+		v.result.DegradedObjectCount++
+	case redundancy.Unavailable:
+		v.result.UnavailableObjectCount++
+	case redundancy.Lost:
+		v.result.LostObjectCount++
+	}
+	if health >= redundancy.Degraded {
+		v.result.addImpaired(ImpairedObject{m.FindBucket(inspected.Key.Bucket()).Name, inspected.Key.Name(), health})
+	}
+}
+
+func (v *Verification) addImpaired(added ImpairedObject) {
+	index, _ := slices.BinarySearchFunc(v.Impaired, added, func(a, b ImpairedObject) int {
+		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
+	})
+	v.Impaired = slices.Insert(v.Impaired, index, added)
+	v.Impaired = v.Impaired[:min(len(v.Impaired), maxFindingCount)]
+}

@@ -1,0 +1,129 @@
+// Package daemon is the background process beside a node. It has no authority: it opens no data
+// directory and writes no record, and nodes check each of its requests when they execute it.
+//
+// A role is a set of jobs. Each job runs on its own task, one pass after another, and follows the rules
+// of package sched, so that it runs in the seeded simulation.
+package daemon
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/config"
+	"ringstore/internal/control"
+	"ringstore/internal/object"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	// warningInterval separates two log entries about the failures of one job.
+	warningInterval      = 30 * time.Second
+	partitionConcurrency = 4
+)
+
+// roles holds the constructor of the jobs of each role.
+var roles = map[string]func(d *Daemon) []job{
+	config.RoleReplicator:    func(d *Daemon) []job { return newRepairJobs(d, ring.Hot) },
+	config.RoleReconstructor: func(d *Daemon) []job { return newRepairJobs(d, ring.Cold) },
+}
+
+// job is one recurring activity of a role.
+type job struct {
+	name string
+	// interval is the mean delay after a pass that does not return hasMore.
+	interval time.Duration
+	// runPass does a bounded amount of work. The process may be paused or killed at any point of it.
+	runPass func() (hasMore bool, err error)
+}
+
+// Options configures a Daemon.
+type Options struct {
+	Node  ring.NodeID
+	Roles []string
+	// BytesPerSecond limits the I/O of all roles together. 0 is redundancy.DefaultBytesPerSecond.
+	BytesPerSecond int
+	// Controller is required by the roles that request removals.
+	Controller *control.Client
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Daemon holds the clients that its roles share.
+type Daemon struct {
+	options     Options
+	environment catalog.Environment
+	blobs       *blob.Client
+	records     *register.Client
+	objects     *object.Service
+	inspector   *redundancy.Inspector
+	throttle    *redundancy.Throttle
+	stopped     sched.Event
+}
+
+// Start starts the jobs of options.Roles.
+func Start(environment catalog.Environment, options Options) *Daemon {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	d := &Daemon{options: options, environment: environment, blobs: blob.NewClient(environment)}
+	d.blobs.LocalNode = options.Node
+	d.records = register.NewClient(environment, d.blobs)
+	d.objects = object.NewService(environment, d.records, d.blobs)
+	d.inspector = redundancy.NewInspector(environment, d.records, d.blobs, d.objects)
+	d.throttle = redundancy.NewThrottle(environment.Runtime, cmp.Or(options.BytesPerSecond, redundancy.DefaultBytesPerSecond))
+	for _, role := range options.Roles {
+		newJobs := roles[role]
+		if newJobs == nil {
+			options.Logger.Warn("role is not implemented", "role", role)
+			continue
+		}
+		for _, j := range newJobs(d) {
+			environment.Runtime.Go(func() { d.runJob(role, j) })
+		}
+	}
+	return d
+}
+
+// Stop keeps further passes from starting. It does not wait for those in progress.
+func (d *Daemon) Stop() { d.stopped.Set() }
+
+func (d *Daemon) runJob(role string, j job) {
+	runtime, logger := d.environment.Runtime, d.options.Logger.With("role", role, "job", j.name)
+	passes, failures := passCounter.WithLabelValues(role, j.name), failedPassCounter.WithLabelValues(role, j.name)
+	var warnAfter time.Time
+	for !d.stopped.IsSet() {
+		hasMore, err := j.runPass()
+		passes.Inc()
+		if err != nil {
+			failures.Inc()
+			// A conflict is a race with a change of ballot or placement, or a wait for a checkpoint.
+			if now := runtime.Now(); now.After(warnAfter) && rpc.GetCode(err) != rpc.CodeConflict {
+				warnAfter = now.Add(warningInterval)
+				logger.Warn("pass failed and will be repeated", "error", err)
+			} else {
+				logger.Debug("pass failed and will be repeated", "error", err)
+			}
+		}
+		if !hasMore {
+			d.stopped.Wait(runtime, runtime.Now().Add(sched.Jitter(runtime, j.interval)))
+		}
+	}
+}
+
+// processEach calls process for the items in order, partitionConcurrency at a time. It returns the
+// number of successes and the first error.
+func processEach[Item any](d *Daemon, items []Item, process func(Item) error) (successCount int, firstErr error) {
+	errs := make([]error, len(items))
+	sched.ForEach(d.environment.Runtime, len(items), partitionConcurrency, func(index int) { errs[index] = process(items[index]) })
+	for _, err := range errs {
+		if err == nil {
+			successCount++
+		}
+	}
+	return successCount, cmp.Or(errs...)
+}

@@ -1,0 +1,71 @@
+package daemon
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+)
+
+// inspectionCost is the number of bytes that the throttle charges for the survey of one object.
+const inspectionCost = 4 << 10
+
+// repairRole is the replicator for the hot policy, and the reconstructor for the cold one.
+type repairRole struct {
+	*Daemon
+	policy  ring.Policy
+	node    redundancy.Client
+	backlog *backlog
+}
+
+func newRepairJobs(d *Daemon, policy ring.Policy) []job {
+	node := redundancy.Client{Environment: d.environment, Node: d.options.Node}
+	role := &repairRole{d, policy, node, newBacklog(node, policy)}
+	return []job{
+		{"changes", time.Second, (&changesJob{repairRole: role}).runPass},
+		{"scans", time.Second, (&scansJob{repairRole: role}).runPass},
+		{"moves", time.Second, (&movesJob{repairRole: role}).runPass},
+	}
+}
+
+// listWork returns the node's joint or changed partitions of the role's policy.
+func (r *repairRole) listWork(isJoint bool) ([]register.Work, error) {
+	work, err := r.records.ListWork(r.options.Node)
+	return slices.DeleteFunc(work, func(w register.Work) bool { return w.IsJoint != isJoint || w.Partition.Policy() != r.policy }), err
+}
+
+// makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.
+func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool) func([]redundancy.Object) {
+	availability := r.digestAvailability(r.environment.Maps.Current(), placement)
+	return func(objects []redundancy.Object) {
+		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, r.throttle)
+		if err != nil {
+			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
+		}
+		inspectedObjectCounter.WithLabelValues(r.policy.String()).Add(float64(len(objects)))
+		repairedCopyCounter.WithLabelValues(r.policy.String()).Add(float64(copyCount))
+		m := r.environment.Maps.Current()
+		for _, inspected := range objects {
+			health := inspected.ComputeHealth(m)
+			if health == redundancy.Lost {
+				r.options.Logger.Error("object has too few copies", "partition", placement.Partition, "key", inspected.Key)
+			}
+			r.backlog.recordHealth(placement.Partition, inspected.Key, health, availability)
+		}
+		r.throttle.WaitForBudget(len(objects) * inspectionCost)
+	}
+}
+
+// digestAvailability changes when a repair that has failed may succeed. It is never 0.
+func (r *repairRole) digestAvailability(m *catalog.Map, placement ring.Placement) uint64 {
+	digest := uint64(placement.Epoch)
+	for _, device := range placement.Devices() {
+		if r.environment.IsReachable(m, device) {
+			digest = extendDigest(digest, device, uint64(m.FindDevice(device).Incarnation))
+		}
+	}
+	return digest | 1
+}

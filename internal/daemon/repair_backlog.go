@@ -1,0 +1,259 @@
+package daemon
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/ring"
+	"ringstore/internal/sched"
+)
+
+const (
+	// maxBacklogSize bounds the memory for keys. Further objects are only counted, and a scan finds them.
+	maxBacklogSize  = 16 << 20
+	keyOverheadSize = 48
+	minRetryDelay   = 2 * time.Second
+	maxRetryDelay   = 30 * time.Minute
+	// rescanDelayFactor slows the retries that need a scan.
+	rescanDelayFactor = 16
+)
+
+// backlog holds the unfinished scans and the incomplete objects of one policy. The node stores the
+// cursors and counts. The keys are only in memory.
+type backlog struct {
+	node   redundancy.Client
+	policy ring.Policy
+	// exchangeLock orders the requests to the node, so that an older entry never replaces a newer one.
+	exchangeLock *sched.Semaphore
+
+	mutex    sync.Mutex
+	isLoaded bool
+	entries  map[ring.PartitionID]*backlogEntry
+	// unsettled holds the partitions that may be unfinished or differ from their stored Progress.
+	unsettled map[ring.PartitionID]struct{}
+	keysSize  int
+	// incarnationSum is that of the node's devices at the last load.
+	incarnationSum uint64
+}
+
+type backlogEntry struct {
+	// Progress.Incomplete counts keys and the objects that did not fit.
+	redundancy.Progress
+	// stored is the Progress that the node is known to hold, or nil.
+	stored *redundancy.Progress
+	keys   map[catalog.Key]redundancy.Health
+	// beforeScan holds the counts from before the current scan, which stay valid until it ends.
+	beforeScan redundancy.Counts
+
+	// availability is the digest at the last attempt, or 0 if an attempt is due at once.
+	availability uint64
+	attemptedAt  time.Time
+	retryDelay   time.Duration
+}
+
+func newBacklog(node redundancy.Client, policy ring.Policy) *backlog {
+	return &backlog{
+		node: node, policy: policy, exchangeLock: sched.NewSemaphore(node.Environment.Runtime, 1),
+		entries: map[ring.PartitionID]*backlogEntry{}, unsettled: map[ring.PartitionID]struct{}{},
+	}
+}
+
+func (e *backlogEntry) isUnfinished() bool {
+	return e.Cursor != "" || e.Incomplete != (redundancy.Counts{})
+}
+
+func (e *backlogEntry) hasAllKeys() bool {
+	return e.Incomplete.Misplaced+e.Incomplete.Degraded+e.Incomplete.Lost == int64(len(e.keys))
+}
+
+func (e *backlogEntry) makeProgress() redundancy.Progress {
+	progress := e.Progress
+	progress.Incomplete = redundancy.Counts{
+		Misplaced: max(e.Incomplete.Misplaced, e.beforeScan.Misplaced),
+		Degraded:  max(e.Incomplete.Degraded, e.beforeScan.Degraded),
+		Lost:      max(e.Incomplete.Lost, e.beforeScan.Lost),
+	}
+	return progress
+}
+
+// editEntry calls edit under b.mutex.
+func (b *backlog) editEntry(partition ring.PartitionID, edit func(entry *backlogEntry)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.entries[partition] == nil {
+		empty := redundancy.Progress{Partition: partition}
+		b.entries[partition] = &backlogEntry{Progress: empty, stored: &empty}
+	}
+	b.unsettled[partition] = struct{}{}
+	edit(b.entries[partition])
+}
+
+// load precedes every other method. It fetches the stored entries at first, and again after each restart
+// of the node, whose disks may be old or empty. An entry in memory then replaces the stored one.
+func (b *backlog) load() error {
+	b.exchangeLock.Acquire(1, time.Time{})
+	defer b.exchangeLock.Release(1)
+	var incarnationSum uint64
+	for _, device := range b.node.Environment.Maps.Current().ListNodeDevices(b.node.Node) {
+		incarnationSum += uint64(device.Incarnation)
+	}
+	if b.isLoaded && incarnationSum == b.incarnationSum {
+		return nil
+	}
+	stored, err := b.node.LoadProgress(b.policy)
+	if err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isLoaded, b.incarnationSum = true, incarnationSum
+	for partition, entry := range b.entries {
+		entry.stored, b.unsettled[partition] = nil, struct{}{}
+	}
+	for _, progress := range stored {
+		if b.entries[progress.Partition] == nil {
+			b.entries[progress.Partition], b.unsettled[progress.Partition] = &backlogEntry{Progress: progress, stored: &progress}, struct{}{}
+		}
+	}
+	return nil
+}
+
+// save returns once the node has stored every change made before the call.
+func (b *backlog) save() error {
+	b.exchangeLock.Acquire(1, time.Time{})
+	defer b.exchangeLock.Release(1)
+	changed := b.collectChanges()
+	if err := b.node.SaveProgress(changed); err != nil {
+		return err
+	}
+	for _, progress := range changed {
+		b.editEntry(progress.Partition, func(entry *backlogEntry) { entry.stored = &progress })
+	}
+	return nil
+}
+
+func (b *backlog) collectChanges() (changed []redundancy.Progress) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, partition := range slices.Sorted(maps.Keys(b.unsettled)) {
+		entry := b.entries[partition]
+		if progress := entry.makeProgress(); entry.stored == nil || *entry.stored != progress {
+			changed, entry.stored = append(changed, progress), nil
+		} else if !entry.isUnfinished() {
+			delete(b.unsettled, partition)
+			if entry.keys = nil; entry.FaultDigest == 0 {
+				delete(b.entries, partition)
+			}
+		}
+	}
+	return changed
+}
+
+// recordHealth notes the result of a repair that began under the given digest of availability.
+func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, health redundancy.Health, availability uint64) {
+	b.editEntry(partition, func(entry *backlogEntry) {
+		if !entry.isUnfinished() {
+			entry.availability, entry.attemptedAt, entry.retryDelay = availability, b.node.Environment.Runtime.Now(), minRetryDelay
+		} else if health != redundancy.Complete && availability != entry.availability {
+			entry.availability = 0
+		}
+		b.setHealthLocked(entry, key, health)
+	})
+}
+
+// recordCorruption makes an attempt due, unless key is already known to be incomplete.
+func (b *backlog) recordCorruption(partition ring.PartitionID, key catalog.Key) {
+	b.editEntry(partition, func(entry *backlogEntry) {
+		if _, isKnown := entry.keys[key]; !isKnown && entry.hasAllKeys() {
+			b.setHealthLocked(entry, key, redundancy.Degraded)
+			entry.availability = 0
+		}
+	})
+}
+
+func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health redundancy.Health) {
+	if previous, isKnown := entry.keys[key]; isKnown {
+		entry.Incomplete.AddObjects(previous, -1)
+		delete(entry.keys, key)
+		b.keysSize -= len(key) + keyOverheadSize
+	}
+	entry.Incomplete.AddObjects(health, 1)
+	if health == redundancy.Complete || b.keysSize >= maxBacklogSize {
+		return
+	}
+	if entry.keys == nil {
+		entry.keys = map[catalog.Key]redundancy.Health{}
+	}
+	entry.keys[key] = health
+	b.keysSize += len(key) + keyOverheadSize
+}
+
+// requireScan starts a scan unless the latest one has the same faultDigest.
+func (b *backlog) requireScan(partition ring.PartitionID, faultDigest uint64) {
+	b.editEntry(partition, func(entry *backlogEntry) {
+		if entry.FaultDigest != faultDigest {
+			entry.FaultDigest, entry.availability = faultDigest, 0
+			b.startScanLocked(entry)
+		}
+	})
+}
+
+func (b *backlog) startScanLocked(entry *backlogEntry) {
+	entry.beforeScan = entry.makeProgress().Incomplete
+	for key := range entry.keys {
+		b.keysSize -= len(key) + keyOverheadSize
+	}
+	entry.Cursor, entry.Incomplete, entry.keys = redundancy.FirstCursor, redundancy.Counts{}, nil
+}
+
+func (b *backlog) listUnfinished() []ring.PartitionID {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.unsettled)), func(partition ring.PartitionID) bool { return !b.entries[partition].isUnfinished() })
+}
+
+// isDue reports whether availability has changed since the last attempt, or its retry delay has passed.
+func (b *backlog) isDue(partition ring.PartitionID, availability uint64) (isDue bool) {
+	b.editEntry(partition, func(entry *backlogEntry) {
+		delay := entry.retryDelay
+		if entry.Cursor == "" && !entry.hasAllKeys() {
+			delay *= rescanDelayFactor
+		}
+		isDue = availability != entry.availability || b.node.Environment.Runtime.Now().Sub(entry.attemptedAt) >= delay
+	})
+	return isDue
+}
+
+// beginAttempt returns the cursor of the scan, or else the keys to retry, and schedules the next retry.
+func (b *backlog) beginAttempt(partition ring.PartitionID, availability uint64) (cursor catalog.Key, keys []catalog.Key) {
+	b.editEntry(partition, func(entry *backlogEntry) {
+		if availability != entry.availability {
+			entry.retryDelay = minRetryDelay
+		} else if !entry.attemptedAt.IsZero() {
+			entry.retryDelay = min(2*entry.retryDelay, maxRetryDelay)
+		}
+		entry.availability, entry.attemptedAt = availability, b.node.Environment.Runtime.Now()
+		if entry.Cursor == "" && !entry.hasAllKeys() {
+			b.startScanLocked(entry)
+		}
+		if cursor = entry.Cursor; cursor == "" {
+			keys = slices.Sorted(maps.Keys(entry.keys))
+		}
+	})
+	return cursor, keys
+}
+
+// advanceScan makes the page at next, if there is one, due at once.
+func (b *backlog) advanceScan(partition ring.PartitionID, next catalog.Key) {
+	b.editEntry(partition, func(entry *backlogEntry) {
+		if entry.Cursor = next; next == "" {
+			entry.beforeScan = redundancy.Counts{}
+		} else {
+			entry.attemptedAt = time.Time{}
+		}
+	})
+}

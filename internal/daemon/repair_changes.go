@@ -1,0 +1,92 @@
+package daemon
+
+import (
+	"fmt"
+	"time"
+
+	"ringstore/internal/redundancy"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/sched"
+	"ringstore/internal/version"
+)
+
+// changesJob repairs the blobs of changed keys and then takes checkpoints.
+//
+// Invariant: a checkpoint covers a change only if its object is complete or the node has stored that
+// the partition has incomplete objects.
+type changesJob struct {
+	*repairRole
+	partitions map[ring.PartitionID]*changedPartition
+	pollAt     time.Time
+}
+
+// changedPartition exists while the partition is in the node's work list.
+type changedPartition struct {
+	work register.Work
+	// waitingSince is when the current checkpoint interval began.
+	waitingSince time.Time
+	cursor       version.Version
+	// inspectedLatest is the Work.Latest that cursor covers.
+	inspectedLatest version.Version
+}
+
+func (j *changesJob) runPass() (hasMore bool, err error) {
+	runtime, m := j.environment.Runtime, j.environment.Maps.Current()
+	now, interval := runtime.Now(), m.Settings.CheckpointInterval
+	if m.Rings[j.policy] == nil || len(j.partitions) == 0 && now.Before(j.pollAt) {
+		return false, nil
+	}
+	j.pollAt = now.Add(min(interval/4, idlePollInterval))
+	if err := j.backlog.load(); err != nil {
+		return false, err
+	}
+	work, err := j.listWork(false)
+	if err != nil {
+		return false, err
+	}
+	var due []*changedPartition
+	previous := j.partitions
+	j.partitions = make(map[ring.PartitionID]*changedPartition, len(work))
+	for _, w := range work {
+		state := previous[w.Partition]
+		if state == nil {
+			// The jitter spreads the checkpoints of partitions that changed together.
+			state = &changedPartition{waitingSince: now.Add(sched.Jitter(runtime, interval*2/3) - interval)}
+		}
+		state.work, j.partitions[w.Partition] = w, state
+		if now.Sub(state.waitingSince) >= interval && (w.CanCheckpoint || w.Latest != state.inspectedLatest) {
+			due = append(due, state)
+		}
+	}
+	_, err = processEach(j.Daemon, due, func(state *changedPartition) error {
+		if err := j.processChanges(state); err != nil {
+			return fmt.Errorf("partition=%v: %w", state.work.Partition, err)
+		}
+		state.waitingSince = runtime.Now()
+		return nil
+	})
+	return false, err
+}
+
+func (j *changesJob) processChanges(state *changedPartition) error {
+	partition := state.work.Partition
+	for hasMore := true; hasMore; {
+		page, err := j.records.ListChanges(partition, state.cursor)
+		if err != nil {
+			return err
+		}
+		placement, _ := j.environment.Maps.Current().FindPlacement(partition)
+		if err := j.inspector.InspectKeys(placement, page.Keys, redundancy.ReadIndexes, j.makeRepairer(placement, true)); err != nil {
+			return err
+		}
+		state.cursor, hasMore = page.Through, page.HasMore
+	}
+	if err := j.backlog.save(); err != nil {
+		return err
+	}
+	if state.inspectedLatest = state.work.Latest; !state.work.CanCheckpoint {
+		return nil
+	}
+	return j.records.Checkpoint(partition, state.cursor)
+}

@@ -1,0 +1,80 @@
+package daemon
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+)
+
+// fault is a reason why a device may lack copies that no change index lists.
+type fault struct {
+	lostIncarnation catalog.Incarnation
+	// isOverdue means that the device has been down for repair-after, since downSince.
+	isOverdue bool
+	downSince int64
+}
+
+type faultSet map[ring.DeviceID]fault
+
+func findFaults(m *catalog.Map, clusterTime time.Time) faultSet {
+	faults := faultSet{}
+	for device := range m.AllDevices() {
+		found, downSince := fault{lostIncarnation: device.LostIncarnation}, m.FindNode(device.Node).DownSince
+		if device.IsOffline {
+			downSince = device.OfflineSince
+		}
+		if m.IsDeviceDown(device.ID) && clusterTime.Sub(time.UnixMilli(downSince)) >= m.Settings.RepairAfter {
+			found.isOverdue, found.downSince = true, downSince
+		}
+		if found != (fault{}) {
+			faults[device.ID] = found
+		}
+	}
+	return faults
+}
+
+func listBlobPrimaries(placement ring.Placement) ring.List {
+	return placement.Current[:placement.Partition.Policy().CopyCount()]
+}
+
+// computeDigest returns 0 if no primary of placement has a fault.
+func (f faultSet) computeDigest(placement ring.Placement) (digest uint64) {
+	for _, device := range listBlobPrimaries(placement) {
+		if found, hasFault := f[device]; hasFault {
+			digest = extendDigest(digest, device, uint64(found.lostIncarnation))
+			if found.isOverdue {
+				digest = extendDigest(digest, device, uint64(found.downSince))
+			}
+		}
+	}
+	return digest
+}
+
+func (f faultSet) hasOverduePrimary(placement ring.Placement) bool {
+	return slices.ContainsFunc(listBlobPrimaries(placement), func(device ring.DeviceID) bool { return f[device].isOverdue })
+}
+
+// sortByMargin puts first the placements with the most primaries that are down or have lost data.
+func sortByMargin(m *catalog.Map, placements []ring.Placement) {
+	countImpaired := func(placement ring.Placement) (count int) {
+		for _, device := range listBlobPrimaries(placement) {
+			if entry := m.FindDevice(device); m.IsDeviceDown(device) || entry.LostIncarnation == entry.Incarnation {
+				count++
+			}
+		}
+		return count
+	}
+	slices.SortStableFunc(placements, func(a, b ring.Placement) int { return countImpaired(b) - countImpaired(a) })
+}
+
+func extendDigest(digest uint64, device ring.DeviceID, value uint64) uint64 {
+	var input [12]byte
+	binary.LittleEndian.PutUint32(input[:], uint32(device))
+	binary.LittleEndian.PutUint64(input[4:], value)
+	return xxh3.HashSeed(input[:], digest)
+}

@@ -1,0 +1,119 @@
+package daemon
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/catalog/catalogtest"
+	"ringstore/internal/control"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+// removeDevice starts to replace the device at position with spareDevice. In the unused partition of
+// the other policy, it replaces the device at once.
+func (c *testCluster) removeDevice(position int) {
+	removed := c.getPlacement().Current[position]
+	m := catalogtest.UpdateDevice(c.Map(), removed, func(device *catalog.Device) { device.IsRemoved = true })
+	unused := catalogtest.GetPlacement(m, ring.MakePartitionID(1-c.policy, 0))
+	if index := slices.Index(unused.Current, removed); index >= 0 {
+		m = catalogtest.CommitMove(catalogtest.StartReplacement(m, unused.Partition, index, spareDevice), unused.Partition)
+	}
+	c.Publisher.Publish(catalogtest.StartReplacement(m, c.partition, position, spareDevice))
+}
+
+func (c *testCluster) isMoveReported() bool {
+	return slices.ContainsFunc(c.reports, func(report control.Report) bool {
+		return slices.Contains(report.FinishedMoves, makeMoveID(c.getPlacement()))
+	})
+}
+
+func (c *testCluster) isDrainReported() bool {
+	return slices.ContainsFunc(c.reports, func(report control.Report) bool { return report.Drained != nil })
+}
+
+func (c *testCluster) dropRequests(methodName string) {
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, method.Name == methodName
+	}
+}
+
+func TestMoveIsReportedOnlyWithFullRedundancy(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(4)
+		c.waitForCheckpoint()
+		c.dropRequests("blob.put")
+		c.removeDevice(0)
+		if c.World.RunFor(time.Minute); c.isMoveReported() {
+			t.Fatal("the move was reported before the new primary held its copies")
+		}
+		c.dropRequests("")
+		c.putObjects(4)
+		c.waitUntil("move", c.isMoveReported)
+		c.killDaemons()
+		c.Kill(c.getNodeID(0))
+		c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+		c.waitForHealth(redundancy.Complete)
+		c.checkContents()
+	})
+}
+
+func TestDrainWaitsForCheckpointAndCopies(t *testing.T) {
+	for _, blockedMethod := range []string{"register.checkpoint", "blob.put"} {
+		runForPolicies(t, func(t *testing.T, c *testCluster) {
+			c.putObjects(4)
+			c.removeDevice(1)
+			c.waitUntil("move", c.isMoveReported)
+			c.dropRequests(blockedMethod)
+			c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+			c.RestartWithLoss(spareDevice, nil)
+			if c.World.RunFor(time.Minute); c.isDrainReported() {
+				t.Fatalf("the drain was reported without %s", blockedMethod)
+			}
+			c.dropRequests("")
+			c.World.RunFor(time.Minute)
+			c.waitUntil("drain", c.isDrainReported)
+		})
+	}
+}
+
+func TestLostObjectBlocksDrainButNotMove(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold)
+	c.putObjects(2)
+	c.waitForCheckpoint()
+	c.corruptFirstObject(5)
+	c.waitForHealth(redundancy.Lost)
+	c.removeDevice(11)
+	c.waitUntil("move", c.isMoveReported)
+	c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+	if c.World.RunFor(time.Minute); c.isDrainReported() || c.sumStatistics().LostObjectCount == 0 {
+		t.Errorf("is_drain_reported=%v statistics=%+v", c.isDrainReported(), c.sumStatistics())
+	}
+}
+
+func TestUnavailableObjectBlocksMove(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold)
+	c.putObjects(2)
+	for position := 7; position < 12; position++ {
+		c.stopNode(c.getNodeID(position))
+	}
+	c.removeDevice(6)
+	if c.World.RunFor(time.Minute); c.isMoveReported() {
+		t.Fatal("the move was reported while the objects were unreadable")
+	}
+	for position := 7; position < 11; position++ {
+		c.Restart(c.getNodeID(position))
+	}
+	c.waitUntil("move", c.isMoveReported)
+}
+
+func TestNodeServesOnlyItsOwnDaemon(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	other := c.NewClient(rpc.RoleDaemon)
+	if err := c.runTask(other.Process, redundancy.Client{Environment: other.Environment, Node: 1}.FinishDrains); rpc.GetCode(err) != rpc.CodeForbidden {
+		t.Errorf("error=%v, expected CodeForbidden", err)
+	}
+}

@@ -1,0 +1,107 @@
+package daemon
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/ring"
+)
+
+const (
+	// idlePollInterval separates the requests with which an idle job asks its node for work.
+	idlePollInterval = 5 * time.Second
+	// maxPassLength is the number of partitions after which priorities are evaluated again.
+	maxPassLength = 64
+)
+
+// scansJob repairs what no change index lists. It scans a partition after a fault of one of its
+// primaries, and retries the objects of the backlog, which include those with a corrupt copy.
+type scansJob struct {
+	*repairRole
+	// revision and faults are those for which scans have been started.
+	revision         catalog.Revision
+	faults           faultSet
+	corruptionPollAt time.Time
+}
+
+func (j *scansJob) runPass() (hasMore bool, err error) {
+	m := j.environment.Maps.Current()
+	if m.Rings[j.policy] == nil {
+		return false, nil
+	}
+	if err := j.backlog.load(); err != nil {
+		return false, err
+	}
+	j.startScans(m)
+	if err := cmp.Or(j.collectCorruption(), j.backlog.save()); err != nil {
+		return false, err
+	}
+	var due []ring.Placement
+	for _, partition := range j.backlog.listUnfinished() {
+		if placement, _ := m.FindPlacement(partition); j.backlog.isDue(partition, j.digestAvailability(m, placement)) {
+			due = append(due, placement)
+		}
+	}
+	sortByMargin(m, due)
+	successCount, err := processEach(j.Daemon, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error {
+		if err := j.advancePartition(m, placement); err != nil {
+			return fmt.Errorf("partition=%v: %w", placement.Partition, err)
+		}
+		return nil
+	})
+	return successCount > 0, cmp.Or(err, j.backlog.save())
+}
+
+// startScans covers the partitions in which the node has the first record primary that is up.
+func (j *scansJob) startScans(m *catalog.Map) {
+	faults := findFaults(m, j.environment.Maps.ClusterTime())
+	isUnchanged := m.Revision == j.revision && maps.Equal(faults, j.faults)
+	if j.revision, j.faults = m.Revision, faults; isUnchanged || len(faults) == 0 {
+		return
+	}
+	var local ring.List
+	for _, device := range m.ListNodeDevices(j.options.Node) {
+		local = append(local, device.ID)
+	}
+	for placement := range m.Rings[j.policy].PlacementsWithDevices(local...) {
+		primaries := placement.Primaries()
+		first := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
+		if digest := faults.computeDigest(placement); digest != 0 && first >= 0 && slices.Contains(local, primaries[first]) && !placement.IsJoint() {
+			j.backlog.requireScan(placement.Partition, digest)
+		}
+	}
+}
+
+func (j *scansJob) collectCorruption() error {
+	now := j.environment.Runtime.Now()
+	if now.Before(j.corruptionPollAt) {
+		return nil
+	}
+	j.corruptionPollAt = now.Add(idlePollInterval)
+	owners, err := j.blobs.ListCorruptOwners(j.options.Node, now.Add(time.Minute))
+	for _, corrupt := range owners {
+		if corrupt.Partition.Policy() == j.policy {
+			j.backlog.recordCorruption(corrupt.Partition, corrupt.Owner)
+		}
+	}
+	return err
+}
+
+// advancePartition scans one page, or retries the incomplete objects.
+func (j *scansJob) advancePartition(m *catalog.Map, placement ring.Placement) error {
+	repair := j.makeRepairer(placement, j.faults.hasOverduePrimary(placement))
+	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
+	if cursor == "" {
+		return j.inspector.InspectKeys(placement, keys, redundancy.ReadIndexes, repair)
+	}
+	next, err := j.inspector.InspectPage(placement, cursor, redundancy.ReadIndexes, repair)
+	if err == nil {
+		j.backlog.advanceScan(placement.Partition, next)
+	}
+	return err
+}

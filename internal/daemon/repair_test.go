@@ -1,0 +1,223 @@
+package daemon
+
+import (
+	"fmt"
+	"go/build"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/object"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+func TestDaemonDoesNotImportStorage(t *testing.T) {
+	imported, err := build.ImportDir(".", 0)
+	if err != nil || slices.Contains(imported.Imports, "ringstore/internal/storage") {
+		t.Errorf("imports=%v error=%v", imported.Imports, err)
+	}
+}
+
+func TestCostFollowsChanges(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(20)
+		c.waitForCheckpoint()
+		counts := c.countDaemonRequests()
+		c.World.RunFor(time.Minute)
+		if methods := slices.Sorted(maps.Keys(counts)); !slices.Equal(methods, []string{"blob.list_corruption", "register.list_work"}) {
+			t.Errorf("idle daemons called %v", methods)
+		}
+		c.Restart(c.getNodeID(1))
+		c.WaitUntilActive(time.Minute)
+		c.putObjects(1)
+		c.waitForCheckpoint()
+		if counts["register.scan"] != 0 || counts["blob.inventory"] != c.policy.CopyCount() {
+			t.Errorf("a restart and one PUT caused %v", counts)
+		}
+	})
+}
+
+func TestWritesDuringOutageReturnToPrimary(t *testing.T) {
+	for _, restartsDaemons := range []bool{false, true} {
+		runForPolicies(t, func(t *testing.T, c *testCluster) {
+			// The last cold position does not vote, so checkpoints continue without it.
+			id := c.getNodeID(c.policy.CopyCount() - 1)
+			c.stopNode(id)
+			c.putObjects(10)
+			c.waitForHealth(redundancy.Misplaced)
+			c.World.RunFor(30 * time.Second)
+			if restartsDaemons {
+				c.Restart(c.getNodeID(0))
+				c.restartDaemons()
+			}
+			c.Restart(id)
+			c.waitForHealth(redundancy.Complete)
+			c.waitForCheckpoint()
+		})
+	}
+}
+
+func TestStatisticsCountDegradedWrites(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold)
+	stopped := []ring.NodeID{c.getNodeID(6), c.getNodeID(7), c.getNodeID(12)}
+	for _, id := range stopped {
+		c.stopNode(id)
+	}
+	c.putObjects(10)
+	c.waitForCheckpoint()
+	c.waitForStatistics(control.Statistics{DegradedObjectCount: 10})
+	for _, id := range stopped {
+		c.Restart(id)
+	}
+	c.waitForStatistics(control.Statistics{})
+	c.waitForHealth(redundancy.Complete)
+}
+
+func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(10)
+		c.waitForCheckpoint()
+		id, counts := c.getNodeID(0), c.countDaemonRequests()
+		c.stopNode(id)
+		if c.World.RunFor(c.Map().Settings.RepairAfter - 10*time.Second); counts["blob.put"] != 0 {
+			t.Errorf("put_count=%d before repair-after", counts["blob.put"])
+		}
+		c.waitForHealth(redundancy.Misplaced)
+		c.RestartWithLoss(id, nil)
+		c.waitForHealth(redundancy.Complete)
+	})
+}
+
+func TestEmptyDiskIsRefilledAcrossDaemonRestart(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(redundancy.PageLength + 10)
+		c.waitForCheckpoint()
+		c.RestartWithLoss(c.getNodeID(2), nil)
+		counts := c.countDaemonRequests()
+		if !c.World.RunUntil(time.Minute, func() bool { return counts["blob.put"] > redundancy.PageLength }) || c.sumStatistics().ScanningPartitionCount != 1 {
+			t.Fatalf("the scan did not reach its second page: %v", counts)
+		}
+		c.restartDaemons()
+		counts = c.countDaemonRequests()
+		c.waitForStatistics(control.Statistics{})
+		if counts["blob.inventory"] > len(c.getPlacement().Current) {
+			t.Errorf("inventory_count=%d: the scan did not resume at its second page", counts["blob.inventory"])
+		}
+		c.waitForHealth(redundancy.Complete)
+	})
+}
+
+func TestPartsAreRepaired(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		for _, name := range []string{"open", "completed"} {
+			c.requireSuccess(func() error {
+				target := c.makeTarget(name)
+				upload, err := c.objects.CreateUpload(object.CreateUploadInput{Target: target})
+				if err != nil {
+					return err
+				}
+				part, err := c.objects.UploadPart(object.UploadPartInput{Target: target, UploadID: upload.UploadID, PartNumber: 1, Payload: makePayload(make([]byte, 100_000))})
+				if err == nil && name == "completed" {
+					_, err = c.objects.CompleteUpload(object.CompleteUploadInput{Target: target, UploadID: upload.UploadID, Parts: []object.CompletedPart{{Number: 1, ETag: part.ETag}}})
+				}
+				return err
+			})
+		}
+		c.waitForCheckpoint()
+		counts := c.countDaemonRequests()
+		c.RestartWithLoss(c.getNodeID(1), nil)
+		if c.waitForHealth(redundancy.Complete); counts["blob.put"] != 3 {
+			t.Errorf("put_count=%d, expected two parts and a manifest", counts["blob.put"])
+		}
+	})
+}
+
+// corruptFirstObject damages the copies on the first copyCount positions.
+func (c *testCluster) corruptFirstObject(copyCount int) {
+	c.t.Helper()
+	objects, err := c.inspectObjects()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for position := range copyCount {
+		id := blob.CopyID{Blob: objects[0].Blobs[0].Ref.ID, Fragment: blob.GetPositionFragment(c.policy, position)}
+		node := c.Node(c.getNodeID(position))
+		node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
+		if !node.Store.CorruptBlob(blob.Address{Partition: c.partition, Owner: objects[0].Key, CopyID: id}.StorageKey(), 0) {
+			c.t.Fatalf("position=%d has no copy", position)
+		}
+	}
+}
+
+func TestCorruptCopyIsRebuiltOnceRead(t *testing.T) {
+	runForPolicies(t, func(_ *testing.T, c *testCluster) {
+		c.putObjects(2)
+		c.waitForCheckpoint()
+		c.corruptFirstObject(c.policy.FaultTolerance())
+		c.waitForHealth(redundancy.Degraded)
+		c.waitForHealth(redundancy.Complete)
+		c.waitForStatistics(control.Statistics{})
+	})
+}
+
+func TestBacklogScansForKeysThatDidNotFit(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	b := newBacklog(redundancy.Client{Environment: c.gateway.Environment}, ring.Hot)
+	const keyCount = maxBacklogSize / catalog.MaxNameLength
+	for index := range keyCount {
+		b.recordHealth(c.partition, catalog.MakeObjectKey(1, fmt.Sprintf("%01024d", index)), redundancy.Degraded, 1)
+	}
+	if cursor, _ := b.beginAttempt(c.partition, 1); cursor != redundancy.FirstCursor || b.keysSize != 0 {
+		t.Errorf("cursor=%q keys_size=%d, expected a new scan", cursor, b.keysSize)
+	}
+	if changed := b.collectChanges(); len(changed) != 1 || changed[0].Incomplete.Degraded != keyCount {
+		t.Errorf("progress=%+v, expected %d degraded objects until the scan ends", changed, keyCount)
+	}
+}
+
+func TestRedundancyReturnsAfterRandomFaults(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			c := newTestCluster(t, seed, ring.Policy(seed%2))
+			random, list := c.World.Random, c.getPlacement().Current
+			c.Network.StallRate, c.Network.MaxStall = 0.05, 200*time.Millisecond
+			c.Network.Intercept = func(from, _ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+				return 0, from.Role == rpc.RoleDaemon && c.World.DrawBool(0.02)
+			}
+			lossRound := random.IntN(4)
+			for round := range 4 {
+				positions := random.Perm(len(list))
+				stopped, paused := c.getNodeID(positions[0]), c.Node(c.getNodeID(positions[1])).Process
+				image := c.Node(stopped).Store.Snapshot()
+				c.putObjects(3)
+				c.stopNode(stopped)
+				paused.Pause()
+				c.World.RunFor(c.World.DrawDuration(5 * time.Second))
+				c.putObjects(3)
+				c.World.RunFor(c.World.DrawDuration(20 * time.Second))
+				if c.World.DrawBool(0.5) {
+					c.restartDaemons()
+				}
+				if paused.Resume(); round == lossRound {
+					c.RestartWithLoss(stopped, image)
+				} else {
+					c.Restart(stopped)
+				}
+				c.WaitUntilActive(time.Minute)
+			}
+			c.Network.Intercept = nil
+			// A dropped request ends at its timeout.
+			c.World.RunFor(time.Minute)
+			c.waitForHealth(redundancy.Complete)
+			c.waitForStatistics(control.Statistics{})
+			c.waitForCheckpoint()
+			c.checkContents()
+		})
+	}
+}

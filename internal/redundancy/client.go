@@ -1,0 +1,62 @@
+package redundancy
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+// Client is a daemon's access to the Server of its node. Every call is idempotent and makes one attempt.
+type Client struct {
+	Environment catalog.Environment
+	Node        ring.NodeID
+}
+
+func callNode[Request, Reply rpc.Message](c Client, method *rpc.Method[Request, Reply], request Request) (Reply, error) {
+	runtime := c.Environment.Runtime
+	return method.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), request, runtime.Now().Add(callTimeout))
+}
+
+// LoadProgress returns the stored entries of policy.
+func (c Client) LoadProgress(policy ring.Policy) (entries []Progress, err error) {
+	for lower := ring.MakePartitionID(policy, 0); ; lower = entries[len(entries)-1].Partition + 1 {
+		page, err := callNode(c, loadProgressMethod, &loadRequest{lower})
+		if err != nil {
+			return nil, err
+		}
+		if entries = append(entries, page.Entries...); len(page.Entries) < maxListLength {
+			return entries, nil
+		}
+	}
+}
+
+// SaveProgress stores entries durably.
+func (c Client) SaveProgress(entries []Progress) error {
+	for batch := range slices.Chunk(entries, maxListLength) {
+		if _, err := callNode(c, saveProgressMethod, &progressList{batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FinishMoves asks the node to verify joint placements and to report the complete ones to the
+// controller. The caller repeats it for as long as they stay joint.
+func (c Client) FinishMoves(moves []control.PartitionEpoch) (firstErr error) {
+	for batch := range slices.Chunk(moves, maxListLength) {
+		_, err := callNode(c, finishMovesMethod, &movesRequest{batch})
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// FinishDrains asks the node to report those of its devices that hold nothing that the cluster needs.
+// The caller repeats it for as long as IsDraining holds for one of them.
+func (c Client) FinishDrains() error {
+	_, err := callNode(c, finishDrainsMethod, &rpc.Empty{})
+	return err
+}

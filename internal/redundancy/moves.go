@@ -1,0 +1,113 @@
+package redundancy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	verificationConcurrency = 8
+	// moveRetryDelay separates two attempts on one move, and two reports of it.
+	moveRetryDelay = 2 * time.Second
+)
+
+// moveState is the verification of one joint placement.
+type moveState struct {
+	placement      ring.Placement
+	scope          evidenceScope
+	isSynchronized bool
+	// cursor is empty once every object is verified.
+	cursor  catalog.Key
+	retryAt time.Time
+}
+
+func (s *Server) finishMoves(request *movesRequest) error {
+	runtime, m := s.environment.Runtime, s.environment.Maps.Current()
+	maps.DeleteFunc(s.moves, func(partition ring.PartitionID, state *moveState) bool {
+		return state.scope != makeEvidenceScope(m, partition)
+	})
+	var due []*moveState
+	now := runtime.Now()
+	for _, move := range request.Moves {
+		placement, _ := m.FindPlacement(move.Partition)
+		if !placement.IsJoint() || placement.Epoch != move.Epoch {
+			continue
+		}
+		if s.moves[move.Partition] == nil {
+			s.moves[move.Partition] = &moveState{placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor}
+		}
+		if state := s.moves[move.Partition]; !now.Before(state.retryAt) {
+			state.retryAt, due = now.Add(moveRetryDelay), append(due, state)
+		}
+	}
+	errs := make([]error, len(due))
+	sched.ForEach(runtime, len(due), verificationConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
+
+	var report control.Report
+	m = s.environment.Maps.Current()
+	for _, state := range due {
+		if state.cursor == "" && state.scope == makeEvidenceScope(m, state.placement.Partition) {
+			report.FinishedMoves = append(report.FinishedMoves, control.PartitionEpoch{Partition: state.placement.Partition, Epoch: state.placement.Epoch})
+		}
+	}
+	if report.FinishedMoves != nil {
+		errs = append(errs, s.reporter.Report(report))
+	}
+	return cmp.Or(errs...)
+}
+
+// verifyMove synchronizes the records first. A write that the scan misses is then later, and so meets
+// the write rule on the new list.
+func (s *Server) verifyMove(state *moveState, deadline time.Time) error {
+	for state.cursor != "" && s.environment.Runtime.Now().Before(deadline) {
+		if !state.isSynchronized {
+			if err := s.inspector.records.SynchronizeMove(state.placement); err != nil {
+				return err
+			}
+			state.isSynchronized = true
+		}
+		var blockingErr error
+		next, err := s.inspector.InspectPage(state.placement, state.cursor, ReadIndexes, func(objects []Object) {
+			// A lost blob does not block a move. Its fragments stay on the old list.
+			blockingErr = cmp.Or(blockingErr, s.requireRedundancy(dropLostBlobs(s.environment.Maps.Current(), objects)))
+		})
+		if err = cmp.Or(err, blockingErr); err != nil {
+			return err
+		}
+		state.cursor = next
+	}
+	return nil
+}
+
+// dropLostBlobs also clears the Err of their objects, because the parts of a lost manifest are unknown.
+func dropLostBlobs(m *catalog.Map, objects []Object) []Object {
+	for index := range objects {
+		if inspected := &objects[index]; inspected.ComputeHealth(m) == Lost {
+			inspected.Blobs = slices.DeleteFunc(inspected.Blobs, func(status *blob.Status) bool { return computeBlobHealth(m, status) == Lost })
+			inspected.Err = nil
+		}
+	}
+	return objects
+}
+
+// requireRedundancy fails unless objects are fully redundant on the target list. It first adds the
+// copies that are missing, so that a stream of writes with 10 fragments cannot starve a verification.
+func (s *Server) requireRedundancy(objects []Object) error {
+	_, repairErr := s.inspector.RepairObjects(objects, true, s.throttle)
+	m := s.environment.Maps.Current()
+	for _, inspected := range objects {
+		if health := inspected.ComputeHealth(m); health > Misplaced {
+			return rpc.Errorf(rpc.CodeUnavailable, "key=%v is %v on the target list: repair_error=%v", inspected.Key, health, repairErr)
+		}
+	}
+	return nil
+}

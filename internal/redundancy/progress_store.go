@@ -1,0 +1,129 @@
+package redundancy
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"ringstore/internal/control"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/sched"
+	"ringstore/internal/storage"
+)
+
+// A key is PrefixNode, progressTag and the big-endian partition. A value is progressFormatVersion and
+// an encoded Progress.
+const (
+	progressTag           = 'r'
+	progressFormatVersion = 1
+)
+
+// progressStore keeps every Progress that is not empty on all disks of the node.
+type progressStore struct {
+	runtime sched.Runtime
+	disks   []register.Disk
+
+	mutex      sync.Mutex
+	entries    map[ring.PartitionID]Progress
+	statistics control.Statistics
+}
+
+func loadProgressStore(runtime sched.Runtime, disks []register.Disk) (*progressStore, error) {
+	p := &progressStore{runtime: runtime, disks: disks, entries: map[ring.PartitionID]Progress{}}
+	for _, disk := range disks {
+		if err := p.loadEntries(disk.Store); err != nil {
+			return nil, fmt.Errorf("load repair progress: device=%d: %w", disk.ID, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *progressStore) loadEntries(store storage.Store) (err error) {
+	iterator, err := store.NewIterator([]byte{storage.PrefixNode, progressTag}, []byte{storage.PrefixNode, progressTag + 1})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for isValid := iterator.SeekGE([]byte{storage.PrefixNode, progressTag}); isValid; isValid = iterator.Next() {
+		var entry Progress
+		value := iterator.Value()
+		if value[0] != progressFormatVersion {
+			return fmt.Errorf("unknown format_version=%d", value[0])
+		}
+		if _, err := entry.UnmarshalMsg(value[1:]); err != nil {
+			return err
+		}
+		// If the disks disagree, an entry with incomplete objects wins, and causes a scan.
+		if p.entries[entry.Partition].Incomplete == (Counts{}) {
+			p.setEntry(entry)
+		}
+	}
+	return nil
+}
+
+func (p *Progress) isEmpty() bool { return *p == Progress{Partition: p.Partition} }
+
+func (p *progressStore) setEntry(entry Progress) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.entries[entry.Partition]
+	p.statistics.Add(control.Statistics{
+		DegradedObjectCount:    entry.Incomplete.Degraded - previous.Incomplete.Degraded,
+		LostObjectCount:        entry.Incomplete.Lost - previous.Incomplete.Lost,
+		ScanningPartitionCount: int64(min(len(entry.Cursor), 1) - min(len(previous.Cursor), 1)),
+	})
+	if p.entries[entry.Partition] = entry; entry.isEmpty() {
+		delete(p.entries, entry.Partition)
+	}
+}
+
+// saveEntries succeeds if one disk has stored entries.
+func (p *progressStore) saveEntries(entries []Progress) error {
+	batch := storage.Batch{UsesReserve: true}
+	for _, entry := range entries {
+		key := binary.BigEndian.AppendUint32([]byte{storage.PrefixNode, progressTag}, uint32(entry.Partition))
+		if entry.isEmpty() {
+			batch.Delete(key)
+			continue
+		}
+		value, err := entry.MarshalMsg([]byte{progressFormatVersion})
+		if err != nil {
+			return err
+		}
+		batch.Set(key, value)
+	}
+	errs := make([]error, len(p.disks))
+	sched.ForEach(p.runtime, len(p.disks), len(p.disks), func(index int) {
+		errs[index] = storage.CommitAndWait(p.runtime, p.disks[index].Store, new(batch))
+	})
+	if !slices.Contains(errs, nil) {
+		return fmt.Errorf("save repair progress: %w", cmp.Or(errs...))
+	}
+	for _, entry := range entries {
+		p.setEntry(entry)
+	}
+	return nil
+}
+
+func (p *progressStore) listEntries(request *loadRequest) (*progressList, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	page := &progressList{}
+	for _, partition := range slices.Sorted(maps.Keys(p.entries)) {
+		if partition >= request.Lower && partition.Policy() == request.Lower.Policy() && len(page.Entries) < maxListLength {
+			page.Entries = append(page.Entries, p.entries[partition])
+		}
+	}
+	return page, nil
+}
+
+func (p *progressStore) getStatistics() control.Statistics {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.statistics
+}

@@ -1,0 +1,106 @@
+package redundancy
+
+import (
+	"sync/atomic"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+// Reporter delivers a node's reports to the controller. *control.Client implements it.
+type Reporter interface {
+	Report(report control.Report) error
+}
+
+// Server is the part of repair that has the authority of a node. It acts only on its daemon's requests,
+// and takes no fact from them.
+type Server struct {
+	environment catalog.Environment
+	inspector   *Inspector
+	replicas    *register.Server
+	disks       []register.Disk
+	reporter    Reporter
+	throttle    *Throttle
+	progress    *progressStore
+
+	// moves and drains each belong to one exclusive handler.
+	moves  map[ring.PartitionID]*moveState
+	drains map[drainKey]*drainState
+}
+
+// NewServer loads the repair progress from disks, which must not be empty.
+func NewServer(inspector *Inspector, replicas *register.Server, disks []register.Disk, reporter Reporter) (*Server, error) {
+	environment := inspector.environment
+	progress, err := loadProgressStore(environment.Runtime, disks)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{
+		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
+		throttle: NewThrottle(environment.Runtime, DefaultBytesPerSecond), progress: progress,
+		moves: map[ring.PartitionID]*moveState{}, drains: map[drainKey]*drainState{},
+	}, nil
+}
+
+// Register adds the handlers of s to mux.
+func (s *Server) Register(mux *rpc.Mux) {
+	handleDaemon(s, mux, loadProgressMethod, s.progress.listEntries)
+	handleDaemon(s, mux, saveProgressMethod, s.handleSaveProgress)
+	handleDaemon(s, mux, finishMovesMethod, makeExclusive(s.finishMoves))
+	handleDaemon(s, mux, finishDrainsMethod, makeExclusive(s.finishDrains))
+}
+
+// Statistics returns the gauges of repair for the node's heartbeat.
+func (s *Server) Statistics() control.Statistics { return s.progress.getStatistics() }
+
+// handleDaemon registers a handler that only the node's own daemon may call.
+func handleDaemon[Request, Reply rpc.Message](s *Server, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(Request) (Reply, error)) {
+	node := s.environment.Maps.Current().DevicePeer(s.disks[0].ID)
+	method.Handle(mux, func(caller rpc.Peer, request Request) (reply Reply, err error) {
+		if caller.ID != node.ID {
+			return reply, rpc.Errorf(rpc.CodeForbidden, "%v may not call %s on %v", caller, method.Name, node)
+		}
+		return handle(request)
+	})
+}
+
+// makeExclusive returns a handler that refuses a request while an earlier one runs.
+func makeExclusive[Request any](handle func(Request) error) func(Request) (*rpc.Empty, error) {
+	var isRunning atomic.Bool
+	return func(request Request) (*rpc.Empty, error) {
+		if isRunning.Swap(true) {
+			return nil, rpc.Errorf(rpc.CodeConflict, "an earlier request is in progress")
+		}
+		defer isRunning.Store(false)
+		return &rpc.Empty{}, handle(request)
+	}
+}
+
+func (s *Server) handleSaveProgress(request *progressList) (*rpc.Empty, error) {
+	m := s.environment.Maps.Current()
+	for _, entry := range request.Entries {
+		if _, found := m.FindPlacement(entry.Partition); !found || len(entry.Cursor) > 2*catalog.MaxNameLength {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "invalid progress: partition=%v cursor_length=%d", entry.Partition, len(entry.Cursor))
+		}
+	}
+	return &rpc.Empty{}, s.progress.saveEntries(request.Entries)
+}
+
+// evidenceScope identifies the conditions under which a partial verification stays valid: the same
+// placement, and no restart of a device of the target list. Incarnations only grow.
+type evidenceScope struct {
+	epoch          ring.Epoch
+	incarnationSum uint64
+}
+
+func makeEvidenceScope(m *catalog.Map, partition ring.PartitionID) evidenceScope {
+	placement, _ := m.FindPlacement(partition)
+	scope := evidenceScope{epoch: placement.Epoch}
+	for _, device := range placement.Target() {
+		scope.incarnationSum += uint64(m.FindDevice(device).Incarnation)
+	}
+	return scope
+}
