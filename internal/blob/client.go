@@ -54,14 +54,12 @@ func (c *Client) waitBeforeRetry(retryCount int, deadline time.Time) bool {
 	return true
 }
 
-// locateOwner returns the current Map and the placement of the object key owner.
-func (c *Client) locateOwner(owner catalog.Key) (*catalog.Map, ring.Placement, error) {
+// locateOwner returns the current placement of the object key owner.
+func (c *Client) locateOwner(owner catalog.Key) (ring.Placement, error) {
 	if err := checkOwnerKind(owner); err != nil {
-		return nil, ring.Placement{}, err
+		return ring.Placement{}, err
 	}
-	m := c.environment.Maps.Current()
-	placement, err := m.Locate(owner)
-	return m, placement, err
+	return c.environment.Maps.Current().Locate(owner)
 }
 
 // isRetryable reports whether the same request may succeed after a short delay.

@@ -61,7 +61,10 @@ func newTestCluster(t testing.TB, seed uint64, policy ring.Policy, nodeCount int
 // runForPolicies runs test on a cluster of 14 nodes for each policy.
 func runForPolicies(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	for _, policy := range []ring.Policy{ring.Hot, ring.Cold} {
-		t.Run(policy.String(), func(t *testing.T) { test(t, newTestCluster(t, 1, policy, 14)) })
+		t.Run(policy.String(), func(t *testing.T) {
+			t.Parallel()
+			test(t, newTestCluster(t, 1, policy, 14))
+		})
 	}
 }
 

@@ -30,7 +30,7 @@ func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, ref Ref, offset,
 			return writeContents(writer, replica.Data[offset:offset+length])
 		}
 	}
-	_, placement, err := c.locateOwner(owner)
+	placement, err := c.locateOwner(owner)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (c *Client) ReadAll(owner catalog.Key, ref Ref, copies []Copy) ([]byte, err
 
 // FetchInline returns a verified copy of an inline blob.
 func (c *Client) FetchInline(owner catalog.Key, id ID, deadline time.Time) (*Copy, error) {
-	_, placement, err := c.locateOwner(owner)
+	placement, err := c.locateOwner(owner)
 	if err != nil {
 		return nil, err
 	}

@@ -148,7 +148,7 @@ func (c *Client) EnsureWriteRule(owner catalog.Key, refs []Ref, deadline time.Ti
 		references[index] = Reference{owner, ref}
 	}
 	for retryCount := 0; ; retryCount++ {
-		_, placement, err := c.locateOwner(owner)
+		placement, err := c.locateOwner(owner)
 		if err != nil {
 			return nil, err
 		}

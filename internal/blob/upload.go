@@ -21,7 +21,7 @@ func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byt
 // wrapped. size may be UnknownSize. On success every extent meets the write rule, or the result is
 // inline. If too few devices store their copies, the error has rpc.CodeUnavailable.
 func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64) (*Upload, error) {
-	_, placement, err := c.locateOwner(owner)
+	placement, err := c.locateOwner(owner)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,10 @@ func newTestCluster(t *testing.T, seed uint64, policy ring.Policy) *testCluster 
 
 func runForPolicies(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	for _, policy := range []ring.Policy{ring.Hot, ring.Cold} {
-		t.Run(policy.String(), func(t *testing.T) { test(t, newTestCluster(t, 1, policy)) })
+		t.Run(policy.String(), func(t *testing.T) {
+			t.Parallel()
+			test(t, newTestCluster(t, 1, policy))
+		})
 	}
 }
 

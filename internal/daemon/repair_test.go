@@ -184,6 +184,7 @@ func TestBacklogScansForKeysThatDidNotFit(t *testing.T) {
 func TestRedundancyReturnsAfterRandomFaults(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			c := newTestCluster(t, seed, ring.Policy(seed%2))
 			random, list := c.World.Random, c.getPlacement().Current
 			c.Network.StallRate, c.Network.MaxStall = 0.05, 200*time.Millisecond
