@@ -1,0 +1,121 @@
+package s3
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"ringstore/internal/object"
+	"ringstore/internal/object/lifecycle"
+	"ringstore/internal/sigv4"
+)
+
+const storageClass = "STANDARD"
+
+// standardHeaders lists the headers besides user metadata that are stored with an object.
+var standardHeaders = [...]struct{ name, wireName, overrideParameter, defaultValue string }{
+	{"content-type", "Content-Type", "response-content-type", "binary/octet-stream"},
+	{"cache-control", "Cache-Control", "response-cache-control", ""},
+	{"content-disposition", "Content-Disposition", "response-content-disposition", ""},
+	{"content-encoding", "Content-Encoding", "response-content-encoding", ""},
+	{"content-language", "Content-Language", "response-content-language", ""},
+	{"expires", "Expires", "response-expires", ""},
+}
+
+func isStoredHeader(name string) bool {
+	for index := range standardHeaders {
+		if standardHeaders[index].name == name {
+			return true
+		}
+	}
+	return strings.HasPrefix(name, metadataPrefix)
+}
+
+// checkCannedACL accepts the ACLs that grant nothing beyond the bucket owner, who owns every object.
+func (c *call) checkCannedACL() error {
+	switch name := c.header("x-amz-acl"); name {
+	case "", "private", "bucket-owner-read", "bucket-owner-full-control":
+		return nil
+	default:
+		return newError(codeNotImplemented, "The canned ACL %.64q is not implemented.", name)
+	}
+}
+
+// parseAttributes returns what the headers state about a new object.
+func (c *call) parseAttributes() (attributes object.Attributes, err error) {
+	if err := c.checkCannedACL(); err != nil {
+		return attributes, err
+	}
+	if class := c.header("x-amz-storage-class"); class != "" && class != storageClass {
+		return attributes, newError("InvalidStorageClass", "x-amz-storage-class is %.64q, expected %s. The bucket selects the storage policy.", class, storageClass)
+	}
+	attributes.Headers = collectStoredHeaders(c.request.Headers)
+	tags, err := sigv4.AppendQuery(nil, c.header("x-amz-tagging"))
+	if err != nil {
+		return attributes, newArgumentError("x-amz-tagging", c.header("x-amz-tagging"), "URL query parameters")
+	}
+	for _, tag := range tags {
+		attributes.Tags = append(attributes.Tags, object.Tag{Key: tag.Name, Value: tag.Value})
+	}
+	attributes.Lock, err = c.parseLockHeaders()
+	return attributes, err
+}
+
+// collectStoredHeaders joins repeated headers with commas, and sorts the result by name.
+func collectStoredHeaders(headers sigv4.Fields) (stored []object.Header) {
+	for _, header := range headers {
+		if !isStoredHeader(header.Name) {
+			continue
+		}
+		if header.Name == "content-encoding" {
+			if header.Value = removeChunkedEncoding(header.Value); header.Value == "" {
+				continue
+			}
+		}
+		index, found := slices.BinarySearchFunc(stored, header.Name, func(other object.Header, name string) int { return cmp.Compare(other.Name, name) })
+		if found {
+			stored[index].Value += "," + header.Value
+		} else {
+			stored = slices.Insert(stored, index, object.Header(header))
+		}
+	}
+	return stored
+}
+
+func removeChunkedEncoding(encodings string) string {
+	remaining := slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
+		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(remaining, ","))
+}
+
+// setStoredHeaders sets the headers that were stored with an object, or their overrides in the query.
+func (c *call) setStoredHeaders(stored []object.Header) error {
+	for index := range standardHeaders {
+		standard := &standardHeaders[index]
+		value := c.parameter(standard.overrideParameter)
+		if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' || character == 0x7f }) {
+			return newArgumentError(standard.overrideParameter, value, "no control characters")
+		}
+		for _, header := range stored {
+			if value == "" && header.Name == standard.name {
+				value = header.Value
+			}
+		}
+		c.setHeader(standard.wireName, cmp.Or(value, standard.defaultValue))
+	}
+	for _, header := range stored {
+		if strings.HasPrefix(header.Name, metadataPrefix) {
+			c.responseHeaders = append(c.responseHeaders, sigv4.Field(header))
+		}
+	}
+	return nil
+}
+
+func (c *call) setExpirationHeader(expiration *lifecycle.Expiration) {
+	if expiration != nil {
+		c.setHeader("x-amz-expiration", `expiry-date="`+formatHTTPTime(expiration.DueAt)+`", rule-id="`+escapeRuleID(expiration.RuleID)+`"`)
+	}
+}
+
+func escapeRuleID(id string) string { return string(sigv4.AppendEscaped(nil, id)) }

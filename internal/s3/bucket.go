@@ -1,0 +1,139 @@
+package s3
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/object"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+const (
+	maxListedBuckets = 10000
+	// maxChangeAttempts bounds the retries of a bucket change that loses a race against another.
+	maxChangeAttempts = 16
+)
+
+var errConcurrentChange = newError("OperationAborted", "Another change to the bucket is in progress. Retry the request.")
+
+func (c *call) bucketOwner() *catalog.Tenant { return c.catalog.FindTenant(c.bucket.Tenant) }
+
+// changeBucket commits change. After a success or a conflict, c.catalog reflects the outcome.
+func (c *call) changeBucket(change control.BucketChange) (*control.ChangeReply, error) {
+	reply, err := c.handler.controller.ChangeBucket(change)
+	if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
+		return reply, err
+	}
+	current := c.handler.catalog.Current()
+	if err != nil || current.Revision < reply.Revision {
+		var syncErr error
+		if current, syncErr = c.handler.syncCatalog(); syncErr != nil {
+			return reply, syncErr
+		}
+	}
+	if c.catalog = current; c.bucket != nil {
+		c.bucket = current.FindBucket(c.bucket.ID)
+	}
+	return reply, err
+}
+
+// parseStoragePolicy returns the policy that the LocationConstraint of CreateBucket selects.
+func (c *call) parseStoragePolicy() (ring.Policy, error) {
+	if len(c.document) == 0 {
+		return ring.Hot, nil
+	}
+	root, err := parseXML(c.document, "CreateBucketConfiguration")
+	if err != nil {
+		return ring.Hot, err
+	}
+	switch location := root.getToken("LocationConstraint"); {
+	case location == "" || location == "hot" || location == c.catalog.Region:
+		return ring.Hot, root.checkUsed()
+	case location != "cold":
+		return ring.Hot, newError("InvalidLocationConstraint", "LocationConstraint is %.64q, expected hot, cold or %s.", location, c.catalog.Region)
+	case !c.catalog.HasRing(ring.Cold):
+		return ring.Hot, newError("InvalidLocationConstraint", "The cluster has too few nodes for a cold bucket.")
+	}
+	return ring.Cold, root.checkUsed()
+}
+
+func (c *call) createBucket() error {
+	policy, policyErr := c.parseStoragePolicy()
+	hasLock, lockErr := parseBoolean(c.request.Headers, "x-amz-bucket-object-lock-enabled")
+	if err := cmp.Or(policyErr, lockErr, c.checkCannedACL()); err != nil {
+		return err
+	}
+	creation := &control.BucketCreation{Tenant: c.tenant(), Name: c.bucketName, Policy: policy, Configurations: map[string][]byte{}}
+	if hasLock {
+		creation.Configurations[object.LockDocument] = object.EncodeInitialLock()
+	}
+	_, err := c.changeBucket(control.BucketChange{Create: creation})
+	switch existing := c.catalog.FindBucketByName(c.bucketName); {
+	case err == nil:
+	case rpc.GetCode(err) != rpc.CodeConflict:
+		return err
+	case existing == nil:
+		return errConcurrentChange
+	case existing.Tenant != c.tenant():
+		return newError("BucketAlreadyExists", "The bucket name %q belongs to another tenant.", c.bucketName)
+	case existing.State != catalog.BucketActive:
+		return errConcurrentChange
+	case existing.Policy != policy || len(creation.Configurations) > 0:
+		// As in S3's default region, only a repetition that asks for nothing new succeeds.
+		return newError("BucketAlreadyOwnedByYou", "The tenant already owns the bucket %q.", c.bucketName)
+	}
+	c.setHeader("Location", "/"+c.bucketName)
+	return c.sendEmpty(200)
+}
+
+func (c *call) headBucket() error {
+	c.setHeader("x-amz-bucket-region", c.catalog.Region)
+	c.setHeader("x-ringstore-storage-policy", c.bucket.Policy.String())
+	return c.sendEmpty(200)
+}
+
+// getBucketLocation returns the region and not the storage policy, because clients sign with the result.
+func (c *call) getBucketLocation() error {
+	writer := newResultWriter("LocationConstraint")
+	if region := c.catalog.Region; region != "us-east-1" {
+		writer.writeText(region)
+	}
+	return c.sendXML(200, writer)
+}
+
+func (c *call) listBuckets() error {
+	freeCount, err := parseCount(c.request.Query, "max-buckets", maxListedBuckets)
+	if err != nil || freeCount < 1 || freeCount > maxListedBuckets {
+		return newArgumentError("max-buckets", c.parameter("max-buckets"), "an integer from 1 to 10000")
+	}
+	prefix, marker, region := c.parameter("prefix"), c.parameter("continuation-token"), c.catalog.Region
+	isInRegion := cmp.Or(c.parameter("bucket-region"), region) == region
+	writer := newResultWriter("ListAllMyBucketsResult")
+	writer.addTenant("Owner", c.catalog.FindTenant(c.tenant()))
+	writer.openElement("Buckets")
+	for bucket := range c.catalog.AllBucketsByName() {
+		isVisible := bucket.Tenant == c.tenant() && bucket.State <= catalog.BucketDeleting && c.authorizer.credential.CoversBucket(bucket.ID)
+		if !isVisible || !isInRegion || bucket.Name <= marker || !strings.HasPrefix(bucket.Name, prefix) {
+			continue
+		}
+		if freeCount--; freeCount < 0 {
+			break
+		}
+		marker = bucket.Name
+		writer.openElement("Bucket")
+		writer.addText("Name", bucket.Name)
+		writer.addTime("CreationDate", time.UnixMilli(bucket.CreatedAt))
+		writer.addText("BucketRegion", region)
+		writer.closeElement()
+	}
+	writer.closeElement()
+	if freeCount < 0 {
+		writer.addText("ContinuationToken", marker)
+	}
+	writer.addOptionalText("Prefix", prefix)
+	return c.sendXML(200, writer)
+}

@@ -1,0 +1,162 @@
+package s3
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"io"
+	"math/rand/v2"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
+	"ringstore/internal/sigv4"
+)
+
+const (
+	maxKeyLength = 1024
+	// maxReservation is the memory that one transfer holds at most, whatever its size.
+	maxReservation = 24 << 20
+	// maxUnreservedSize is the size up to which the limit on requests also bounds their memory.
+	maxUnreservedSize = 16 << 10
+)
+
+// exchange is one HTTP request and its response. It is all that operations know of the HTTP server.
+type exchange interface {
+	// Read reads the request body. The first call sends 100 Continue if the client expects it.
+	io.Reader
+	// sendResponse sends a whole response, in one write if it is small.
+	sendResponse(status int, headers sigv4.Fields, body []byte) error
+	// startResponse sends the headers and returns the writer of the body.
+	startResponse(status int, headers sigv4.Fields) io.Writer
+}
+
+// call is the state of one request. The HTTP server sets exchange, contentLength, and Method,
+// RawPath and Headers of request.
+type call struct {
+	exchange exchange
+	request  sigv4.Request
+	// contentLength is -1 for a body with the chunked transfer coding.
+	contentLength int64
+
+	handler         *Handler
+	requestID       string
+	bucketName, key string
+	signature       sigv4.Signature
+	operation       *operation
+	// catalog is the Map under which the request was authorized, and bucket is its entry there.
+	catalog    *catalog.Map
+	bucket     *catalog.Bucket
+	authorizer authorizer
+	// document is the verified body of an operation that does not stream it.
+	document      []byte
+	reservedBytes int64
+
+	responseHeaders sigv4.Fields
+	hasResponded    bool
+
+	headerStorage         [16]sigv4.Field
+	responseHeaderStorage [10]sigv4.Field
+}
+
+func makeRequestID() string {
+	var raw [8]byte
+	binary.BigEndian.PutUint64(raw[:], rand.Uint64())
+	return string(hex.AppendEncode(make([]byte, 0, 2*len(raw)), raw[:]))
+}
+
+// parseTarget decodes the path and the query. It is the only place that does, and it never normalizes a key.
+func (c *call) parseTarget(rawQuery string) (err error) {
+	if c.request.Path, err = url.PathUnescape(c.request.RawPath); err != nil || !strings.HasPrefix(c.request.Path, "/") {
+		return newError("InvalidURI", "The path %.128q is not a valid absolute path.", c.request.RawPath)
+	}
+	if c.request.Path != "/" {
+		if c.bucketName, c.key, err = splitResource(c.request.Path[1:]); err != nil {
+			return err
+		}
+	}
+	c.request.Query, err = sigv4.AppendQuery(nil, rawQuery)
+	return err
+}
+
+// splitResource validates and splits the decoded text "BUCKET" or "BUCKET/KEY".
+func splitResource(resource string) (bucketName, key string, err error) {
+	bucketName, key, _ = strings.Cut(resource, "/")
+	if err := catalog.ValidateBucketName(bucketName); err != nil {
+		return "", "", newError("InvalidBucketName", "%v", err)
+	}
+	return bucketName, key, validateKey(key)
+}
+
+func validateKey(key string) error {
+	if len(key) > maxKeyLength {
+		return newError(object.CodeKeyTooLong, "The key has %d bytes, and the limit is %d.", len(key), maxKeyLength)
+	}
+	if !utf8.ValidString(key) {
+		return newError("InvalidURI", "The key %.128q is not valid UTF-8.", key)
+	}
+	return nil
+}
+
+func (c *call) tenant() catalog.TenantID { return c.authorizer.credential.Tenant }
+
+func (c *call) target() object.Target {
+	return object.Target{Bucket: c.bucket.ID, Name: c.key, Authorizer: &c.authorizer}
+}
+
+func (c *call) header(name string) string { return c.request.Headers.Get(name) }
+
+func (c *call) parameter(name string) string { return c.request.Query.Get(name) }
+
+// reserveMemory admits a transfer of size bytes, which is negative if it is unknown. A call reserves at most once.
+func (c *call) reserveMemory(size int64) error {
+	if size < 0 || size > maxReservation {
+		size = maxReservation
+	}
+	if size <= maxUnreservedSize {
+		return nil
+	}
+	if !c.handler.memory.acquire(c.tenant(), size) {
+		return errSlowDown
+	}
+	c.reservedBytes = size
+	return nil
+}
+
+func (c *call) releaseCapacity() {
+	if c.reservedBytes > 0 {
+		c.handler.memory.release(c.tenant(), c.reservedBytes)
+	}
+	c.handler.requests.release(c.tenant(), 1)
+}
+
+// setHeader adds a response header, unless value is empty.
+func (c *call) setHeader(name, value string) {
+	if value != "" {
+		c.responseHeaders = append(c.responseHeaders, sigv4.Field{Name: name, Value: value})
+	}
+}
+
+func (c *call) send(status int, body []byte) error {
+	c.hasResponded = true
+	return c.exchange.sendResponse(status, c.responseHeaders, body)
+}
+
+func (c *call) sendEmpty(status int) error {
+	if status != 204 && status != 304 {
+		c.setHeader("Content-Length", "0")
+	}
+	return c.send(status, nil)
+}
+
+func (c *call) sendXML(status int, writer *xmlWriter) error {
+	body := writer.finish()
+	c.setHeader("Content-Type", "application/xml")
+	c.setHeader("Content-Length", strconv.Itoa(len(body)))
+	if c.request.Method == "HEAD" {
+		body = nil
+	}
+	return c.send(status, body)
+}

@@ -1,0 +1,166 @@
+package s3
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/object"
+)
+
+const (
+	lockModeHeader    = "x-amz-object-lock-mode"
+	retainUntilHeader = "x-amz-object-lock-retain-until-date"
+	legalHoldHeader   = "x-amz-object-lock-legal-hold"
+)
+
+var (
+	retentionModeNames = []string{object.NoRetention: "", object.Governance: "GOVERNANCE", object.Compliance: "COMPLIANCE"}
+	legalHoldNames     = []string{object.LegalHoldUnset: "", object.LegalHoldOff: "OFF", object.LegalHoldOn: "ON"}
+)
+
+func (c *call) parseLockHeaders() (lock object.Lock, err error) {
+	mode, hold := slices.Index(retentionModeNames, c.header(lockModeHeader)), slices.Index(legalHoldNames, c.header(legalHoldHeader))
+	if mode < 0 {
+		return lock, newArgumentError(lockModeHeader, c.header(lockModeHeader), "GOVERNANCE or COMPLIANCE")
+	}
+	if hold < 0 {
+		return lock, newArgumentError(legalHoldHeader, c.header(legalHoldHeader), "ON or OFF")
+	}
+	lock.Retention.Mode, lock.LegalHold = object.RetentionMode(mode), object.LegalHold(hold)
+	if text, found := c.request.Headers.Find(retainUntilHeader); found {
+		retainUntil, err := time.Parse(time.RFC3339, text)
+		if err != nil {
+			return lock, newArgumentError(retainUntilHeader, text, "an RFC 3339 time")
+		}
+		lock.Retention.RetainUntil = retainUntil.UnixMilli()
+	}
+	return lock, nil
+}
+
+func (c *call) setLockHeaders(lock object.Lock) {
+	if lock.Retention.Mode != object.NoRetention {
+		c.setHeader(lockModeHeader, retentionModeNames[lock.Retention.Mode])
+		c.setHeader(retainUntilHeader, formatXMLTime(time.UnixMilli(lock.Retention.RetainUntil)))
+	}
+	c.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])
+}
+
+func (c *call) getObjectRetention() error {
+	versionID, err := c.parseVersionID()
+	if err != nil {
+		return err
+	}
+	retention, err := c.handler.objects.GetRetention(c.target(), versionID)
+	if err != nil {
+		return err
+	}
+	writer := newResultWriter("Retention")
+	writer.addText("Mode", retentionModeNames[retention.Mode])
+	writer.addTime("RetainUntilDate", time.UnixMilli(retention.RetainUntil))
+	return c.sendXML(200, writer)
+}
+
+// parseRetention returns the zero Retention for an empty element, which removes a retention.
+func parseRetention(document []byte) (retention object.Retention, err error) {
+	root, err := parseXML(document, "Retention", "ObjectLockRetention")
+	if err != nil {
+		return retention, err
+	}
+	mode, retainUntil := slices.Index(retentionModeNames, root.getToken("Mode")), root.findTime("RetainUntilDate")
+	if mode < 0 || (mode > 0) != (retainUntil != nil) {
+		return retention, newMalformedXMLError("A retention requires RetainUntilDate and the Mode GOVERNANCE or COMPLIANCE.")
+	}
+	if retainUntil != nil {
+		retention = object.Retention{Mode: object.RetentionMode(mode), RetainUntil: retainUntil.UnixMilli()}
+	}
+	return retention, root.checkUsed()
+}
+
+func (c *call) putObjectRetention() error {
+	versionID, versionErr := c.parseVersionID()
+	retention, documentErr := parseRetention(c.document)
+	bypassGovernance, headerErr := parseBoolean(c.request.Headers, bypassHeader)
+	if err := cmp.Or(versionErr, documentErr, headerErr); err != nil {
+		return err
+	}
+	if err := c.handler.objects.PutRetention(c.target(), versionID, retention, bypassGovernance); err != nil {
+		return err
+	}
+	return c.sendEmpty(200)
+}
+
+func (c *call) getObjectLegalHold() error {
+	versionID, err := c.parseVersionID()
+	if err != nil {
+		return err
+	}
+	isOn, err := c.handler.objects.GetLegalHold(c.target(), versionID)
+	if err != nil {
+		return err
+	}
+	status := object.LegalHoldOff
+	if isOn {
+		status = object.LegalHoldOn
+	}
+	writer := newResultWriter("LegalHold")
+	writer.addText("Status", legalHoldNames[status])
+	return c.sendXML(200, writer)
+}
+
+func (c *call) putObjectLegalHold() error {
+	versionID, versionErr := c.parseVersionID()
+	root, documentErr := parseXML(c.document, "LegalHold", "ObjectLockLegalHold")
+	if err := cmp.Or(versionErr, documentErr); err != nil {
+		return err
+	}
+	status := root.getToken("Status")
+	if status != "ON" && status != "OFF" || root.checkUsed() != nil {
+		return newMalformedXMLError("A legal hold consists of the Status ON or OFF.")
+	}
+	if err := c.handler.objects.PutLegalHold(c.target(), versionID, status == "ON"); err != nil {
+		return err
+	}
+	return c.sendEmpty(200)
+}
+
+func (c *call) getLockConfiguration() error {
+	configuration, err := c.handler.objects.GetConfiguration(c.bucket)
+	if err != nil {
+		return err
+	}
+	lock := configuration.Lock
+	if lock == nil {
+		return newError("ObjectLockConfigurationNotFoundError", "The bucket has no Object Lock configuration.")
+	}
+	writer := newResultWriter("ObjectLockConfiguration")
+	writer.addText("ObjectLockEnabled", "Enabled")
+	if lock.DefaultMode != object.NoRetention {
+		writer.openElement("Rule")
+		writer.openElement("DefaultRetention")
+		writer.addText("Mode", retentionModeNames[lock.DefaultMode])
+		writer.addPositiveInteger("Days", int64(lock.DefaultDays))
+		writer.addPositiveInteger("Years", int64(lock.DefaultYears))
+	}
+	return c.sendXML(200, writer)
+}
+
+func (c *call) putLockConfiguration() error {
+	root, err := parseXML(c.document, "ObjectLockConfiguration")
+	if err != nil {
+		return err
+	}
+	retention := root.findChild("Rule").findChild("DefaultRetention")
+	mode := slices.Index(retentionModeNames, retention.getToken("Mode"))
+	if mode < 0 || root.getToken("ObjectLockEnabled") != "Enabled" {
+		return newMalformedXMLError("ObjectLockEnabled must be Enabled, and Mode must be GOVERNANCE or COMPLIANCE.")
+	}
+	lock := object.LockConfiguration{
+		DefaultMode: object.RetentionMode(mode),
+		DefaultDays: int(dereference(retention.findInteger32("Days"))), DefaultYears: int(dereference(retention.findInteger32("Years"))),
+	}
+	if err := root.checkUsed(); err != nil {
+		return err
+	}
+	return c.configureBucket(200, object.LockDocument, func(current *object.Configuration) ([]byte, error) { return current.EncodeLock(lock) })
+}

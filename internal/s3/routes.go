@@ -1,0 +1,226 @@
+package s3
+
+import (
+	"slices"
+	"strings"
+
+	"ringstore/internal/object"
+	"ringstore/internal/sigv4"
+)
+
+// resourceKind is what the path of a request names.
+type resourceKind uint8
+
+const (
+	serviceResource resourceKind = iota
+	bucketResource
+	objectResource
+)
+
+// operation is one S3 call. A request that has a parameter or a significant header which its
+// operation does not list is refused, so nothing that a client asks for is ignored.
+type operation struct {
+	name     string
+	resource resourceKind
+	method   string
+	// subresource is the query parameter that selects the operation, if any.
+	subresource string
+	// isCopy means that the header x-amz-copy-source selects the operation.
+	isCopy bool
+	action action
+	handle func(*call) error
+
+	parameters []string
+	// headers holds names, where metadataPrefix stands for all user metadata.
+	headers []string
+	// streamsBody means that handle reads the body. Otherwise the body is a document of at most maxDocumentSize bytes.
+	streamsBody     bool
+	maxDocumentSize int64
+}
+
+const (
+	smallDocumentSize = 64 << 10
+	largeDocumentSize = 8 << 20
+
+	copySourceHeader = "x-amz-copy-source"
+	versionIDHeader  = "x-amz-version-id"
+	bypassHeader     = "x-amz-bypass-governance-retention"
+	metadataPrefix   = "x-amz-meta-"
+)
+
+var (
+	// commonHeaders describe the client or the signature, or are checked for every operation. No
+	// bucket charges the requester, and x-amz-te only offers an encoding of the response.
+	commonHeaders = []string{
+		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te",
+		"x-amz-expected-bucket-owner", "x-amz-request-payer",
+	}
+	payloadHeaders = []string{
+		"x-amz-decoded-content-length", "x-amz-trailer", "x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm",
+		"x-amz-checksum-crc32", "x-amz-checksum-crc32c", "x-amz-checksum-crc64nvme", "x-amz-checksum-sha1", "x-amz-checksum-sha256",
+	}
+	attributeHeaders = []string{
+		metadataPrefix, "x-amz-acl", "x-amz-storage-class", "x-amz-tagging",
+		"x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date", "x-amz-object-lock-legal-hold",
+	}
+	writeConditionHeaders = []string{"if-match", "if-none-match"}
+	readConditionHeaders  = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since"}
+	readHeaders           = slices.Concat(readConditionHeaders, []string{"range", "if-range", "x-amz-checksum-mode"})
+	copySourceHeaders     = []string{
+		copySourceHeader, "x-amz-source-expected-bucket-owner", "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
+		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
+	}
+	listHeaders = []string{"x-amz-optional-object-attributes"}
+
+	versionParameters = []string{"versionId"}
+	readParameters    = []string{
+		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
+		"response-content-language", "response-content-type", "response-expires",
+	}
+)
+
+// operations is searched in order. An operation that a subresource or a header selects precedes the
+// plain one of its method, which refuses every subresource that no other operation has claimed.
+var operations = []operation{
+	{name: "GetObjectTagging", resource: objectResource, method: "GET", subresource: "tagging", action: "GetObjectTagging", handle: (*call).getObjectTagging,
+		parameters: versionParameters},
+	{name: "GetObjectAttributes", resource: objectResource, method: "GET", subresource: "attributes", action: actionGetObject, handle: (*call).getObjectAttributes,
+		parameters: versionParameters, headers: slices.Concat(readConditionHeaders, []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"})},
+	{name: "GetObjectRetention", resource: objectResource, method: "GET", subresource: "retention", action: "GetObjectRetention", handle: (*call).getObjectRetention,
+		parameters: versionParameters},
+	{name: "GetObjectLegalHold", resource: objectResource, method: "GET", subresource: "legal-hold", action: "GetObjectLegalHold", handle: (*call).getObjectLegalHold,
+		parameters: versionParameters},
+	{name: "ListParts", resource: objectResource, method: "GET", subresource: "uploadId", action: "ListMultipartUploadParts", handle: (*call).listParts,
+		parameters: []string{"max-parts", "part-number-marker"}},
+	{name: "GetObject", resource: objectResource, method: "GET", action: actionGetObject, handle: (*call).getObject,
+		parameters: readParameters, headers: readHeaders},
+	{name: "HeadObject", resource: objectResource, method: "HEAD", action: actionGetObject, handle: (*call).getObject,
+		parameters: readParameters, headers: readHeaders},
+
+	{name: "UploadPartCopy", resource: objectResource, method: "PUT", subresource: "uploadId", isCopy: true, action: "PutObject", handle: (*call).uploadPartCopy,
+		parameters: []string{"partNumber"}, headers: slices.Concat(copySourceHeaders, []string{"x-amz-copy-source-range"})},
+	{name: "UploadPart", resource: objectResource, method: "PUT", subresource: "uploadId", action: "PutObject", handle: (*call).uploadPart,
+		parameters: []string{"partNumber"}, streamsBody: true},
+	{name: "PutObjectTagging", resource: objectResource, method: "PUT", subresource: "tagging", action: "PutObjectTagging", handle: (*call).putObjectTagging,
+		parameters: versionParameters, maxDocumentSize: smallDocumentSize},
+	{name: "PutObjectRetention", resource: objectResource, method: "PUT", subresource: "retention", action: "PutObjectRetention", handle: (*call).putObjectRetention,
+		parameters: versionParameters, headers: []string{bypassHeader}, maxDocumentSize: smallDocumentSize},
+	{name: "PutObjectLegalHold", resource: objectResource, method: "PUT", subresource: "legal-hold", action: "PutObjectLegalHold", handle: (*call).putObjectLegalHold,
+		parameters: versionParameters, maxDocumentSize: smallDocumentSize},
+	{name: "CopyObject", resource: objectResource, method: "PUT", isCopy: true, action: "PutObject", handle: (*call).copyObject,
+		headers: slices.Concat(copySourceHeaders, attributeHeaders, writeConditionHeaders, []string{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-checksum-algorithm"})},
+	{name: "PutObject", resource: objectResource, method: "PUT", action: "PutObject", handle: (*call).putObject,
+		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
+
+	{name: "CreateMultipartUpload", resource: objectResource, method: "POST", subresource: "uploads", action: "PutObject", handle: (*call).createUpload,
+		headers: slices.Concat(attributeHeaders, []string{"x-amz-checksum-algorithm", "x-amz-checksum-type"})},
+	{name: completeUploadName, resource: objectResource, method: "POST", subresource: "uploadId", action: "PutObject", handle: (*call).completeUpload,
+		headers: slices.Concat(writeConditionHeaders, []string{"x-amz-checksum-type", "x-amz-mp-object-size"}), maxDocumentSize: largeDocumentSize},
+
+	{name: "AbortMultipartUpload", resource: objectResource, method: "DELETE", subresource: "uploadId", action: "AbortMultipartUpload", handle: (*call).abortUpload},
+	{name: "DeleteObjectTagging", resource: objectResource, method: "DELETE", subresource: "tagging", action: "DeleteObjectTagging", handle: (*call).deleteObjectTagging,
+		parameters: versionParameters},
+	{name: "DeleteObject", resource: objectResource, method: "DELETE", action: actionDeleteObject, handle: (*call).deleteObject,
+		parameters: versionParameters, headers: []string{"if-match", "x-amz-if-match-size", "x-amz-if-match-last-modified-time", bypassHeader}},
+
+	{name: "GetBucketLocation", resource: bucketResource, method: "GET", subresource: "location", action: "GetBucketLocation", handle: (*call).getBucketLocation},
+	{name: "GetBucketVersioning", resource: bucketResource, method: "GET", subresource: "versioning", action: "GetBucketVersioning", handle: (*call).getBucketVersioning},
+	{name: "GetBucketTagging", resource: bucketResource, method: "GET", subresource: "tagging", action: "GetBucketTagging", handle: (*call).getBucketTagging},
+	{name: "GetBucketLifecycleConfiguration", resource: bucketResource, method: "GET", subresource: "lifecycle", action: "GetLifecycleConfiguration", handle: (*call).getBucketLifecycle},
+	{name: "GetObjectLockConfiguration", resource: bucketResource, method: "GET", subresource: "object-lock", action: "GetBucketObjectLockConfiguration", handle: (*call).getLockConfiguration},
+	{name: "ListMultipartUploads", resource: bucketResource, method: "GET", subresource: "uploads", action: "ListBucketMultipartUploads", handle: (*call).listUploads,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
+	{name: "ListObjectVersions", resource: bucketResource, method: "GET", subresource: "versions", action: "ListBucketVersions", handle: (*call).listVersions,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"}, headers: listHeaders},
+	{name: "ListObjectsV2", resource: bucketResource, method: "GET", subresource: "list-type", action: "ListBucket", handle: (*call).listObjectsV2,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "continuation-token", "start-after", "fetch-owner"}, headers: listHeaders},
+	{name: "ListObjects", resource: bucketResource, method: "GET", action: "ListBucket", handle: (*call).listObjects,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "marker"}, headers: listHeaders},
+	{name: "HeadBucket", resource: bucketResource, method: "HEAD", action: "ListBucket", handle: (*call).headBucket},
+
+	{name: "PutBucketVersioning", resource: bucketResource, method: "PUT", subresource: "versioning", action: "PutBucketVersioning", handle: (*call).putBucketVersioning,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketTagging", resource: bucketResource, method: "PUT", subresource: "tagging", action: "PutBucketTagging", handle: (*call).putBucketTagging,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketLifecycleConfiguration", resource: bucketResource, method: "PUT", subresource: "lifecycle", action: "PutLifecycleConfiguration", handle: (*call).putBucketLifecycle,
+		maxDocumentSize: largeDocumentSize},
+	{name: "PutObjectLockConfiguration", resource: bucketResource, method: "PUT", subresource: "object-lock", action: "PutBucketObjectLockConfiguration", handle: (*call).putLockConfiguration,
+		maxDocumentSize: smallDocumentSize},
+	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: actionCreateBucket, handle: (*call).createBucket,
+		headers: []string{"x-amz-acl", "x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}, maxDocumentSize: smallDocumentSize},
+	{name: "DeleteObjects", resource: bucketResource, method: "POST", subresource: "delete", action: actionDeleteObject, handle: (*call).deleteObjects,
+		headers: []string{bypassHeader}, maxDocumentSize: largeDocumentSize},
+	{name: "DeleteBucketTagging", resource: bucketResource, method: "DELETE", subresource: "tagging", action: "PutBucketTagging", handle: (*call).deleteBucketTagging},
+	{name: "DeleteBucketLifecycle", resource: bucketResource, method: "DELETE", subresource: "lifecycle", action: "PutLifecycleConfiguration", handle: (*call).deleteBucketLifecycle},
+	{name: "DeleteBucket", resource: bucketResource, method: "DELETE", action: actionDeleteBucket, handle: (*call).deleteBucket},
+
+	{name: "ListBuckets", resource: serviceResource, method: "GET", action: "ListAllMyBuckets", handle: (*call).listBuckets,
+		parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
+}
+
+// route sets c.operation.
+func (c *call) route() error {
+	resource := objectResource
+	if c.bucketName == "" {
+		resource = serviceResource
+	} else if c.key == "" {
+		resource = bucketResource
+	}
+	for index := range operations {
+		candidate := &operations[index]
+		if candidate.resource == resource && candidate.method == c.request.Method &&
+			(candidate.subresource == "" || c.request.Query.Has(candidate.subresource)) &&
+			(!candidate.isCopy || c.request.Headers.Has(copySourceHeader)) {
+			c.operation = candidate
+			if err := candidate.checkParameters(c.request.Query); err != nil {
+				return err
+			}
+			return candidate.checkHeaders(c.request.Headers)
+		}
+	}
+	if c.request.Method == "POST" && resource != serviceResource {
+		return newError(codeNotImplemented, "This POST operation is not implemented.")
+	}
+	return newError(object.CodeMethodNotAllowed, "The method %.16q is not allowed on this resource.", c.request.Method)
+}
+
+func (o *operation) checkParameters(query sigv4.Fields) error {
+	for index, parameter := range query {
+		switch name := parameter.Name; {
+		case query[:index].Has(name):
+			return newError(object.CodeInvalidArgument, "The query parameter %.64q is repeated.", name)
+		case name != "" && name == o.subresource, slices.Contains(o.parameters, name):
+		case sigv4.IsSignatureParameter(name), sigv4.IsHeaderParameter(name):
+		case strings.HasPrefix(name, "x-"):
+			// S3 leaves these names, such as the SDKs' x-id, to clients.
+		default:
+			return newError(codeNotImplemented, "The query parameter or subresource %.64q is not implemented for %s.", name, o.name)
+		}
+	}
+	return nil
+}
+
+func (o *operation) checkHeaders(headers sigv4.Fields) error {
+	hasBody := o.streamsBody || o.maxDocumentSize > 0
+	for index, header := range headers {
+		name := header.Name
+		if !strings.HasPrefix(name, "x-amz-") && !strings.HasPrefix(name, "if-") && name != "range" && name != "content-range" && name != "content-md5" {
+			continue
+		}
+		if strings.HasPrefix(name, metadataPrefix) {
+			name = metadataPrefix
+		}
+		isList := name == metadataPrefix || name == "x-amz-object-attributes"
+		switch {
+		case !isList && headers[:index].Has(name):
+			return newError(object.CodeInvalidArgument, "The header %.64q is repeated.", name)
+		case slices.Contains(commonHeaders, name), slices.Contains(o.headers, name), name == "content-md5":
+		case hasBody && slices.Contains(payloadHeaders, name):
+		case name == "x-amz-security-token":
+			return newError("InvalidToken", "Temporary credentials are not supported.")
+		default:
+			return newError(codeNotImplemented, "The header %.64q is not implemented for %s.", header.Name, o.name)
+		}
+	}
+	return nil
+}
