@@ -59,21 +59,27 @@ type PurgePlan struct {
 
 // PlanPurge resolves exactly one of bucketName and tenantName. It changes nothing.
 func (c *Client) PlanPurge(ctx context.Context, bucketName, tenantName string) (PurgePlan, error) {
-	if (bucketName == "") == (tenantName == "") {
-		return PurgePlan{}, rpc.Errorf(rpc.CodeInvalid, "bucket=%q tenant=%q: a purge names exactly one of them", bucketName, tenantName)
-	}
-	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+	m, selector, err := c.resolveSelector(ctx, bucketName, tenantName)
 	if err != nil {
 		return PurgePlan{}, err
 	}
-	selector := control.PurgeSelector{Tenant: tenant}
-	if bucketName != "" {
-		bucket, err := FindBucket(m, bucketName)
-		if err != nil {
-			return PurgePlan{}, err
-		}
+	buckets := describeBuckets(m, func(bucket *catalog.Bucket) bool {
+		return bucket.ID == selector.Bucket || bucket.Tenant == selector.Tenant
+	})
+	return PurgePlan{selector, buckets, m.Settings.PurgeGrace.String()}, nil
+}
+
+// resolveSelector returns the current Map and the ID of exactly one of bucketName and tenantName.
+func (c *Client) resolveSelector(ctx context.Context, bucketName, tenantName string) (m *catalog.Map, selector control.PurgeSelector, err error) {
+	if (bucketName == "") == (tenantName == "") {
+		return nil, selector, rpc.Errorf(rpc.CodeInvalid, "bucket=%q tenant=%q: expected exactly one of them", bucketName, tenantName)
+	}
+	if m, selector.Tenant, err = c.fetchTenantFilter(ctx, tenantName); err != nil || bucketName == "" {
+		return m, selector, err
+	}
+	bucket, err := FindBucket(m, bucketName)
+	if err == nil {
 		selector.Bucket = bucket.ID
 	}
-	buckets := describeBuckets(m, func(bucket *catalog.Bucket) bool { return bucket.ID == selector.Bucket || bucket.Tenant == tenant })
-	return PurgePlan{selector, buckets, m.Settings.PurgeGrace.String()}, nil
+	return m, selector, err
 }

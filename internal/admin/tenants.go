@@ -26,6 +26,15 @@ type Key struct {
 	TenantName string `json:"tenant"`
 	AccessKey  string `json:"access_key"`
 	SecretKey  string `json:"secret_key,omitempty"`
+	KeyScope
+}
+
+// KeyScope restricts an access key. The zero value permits all that its tenant may do.
+type KeyScope struct {
+	IsReadOnly bool `json:"read_only"`
+	// BucketNames, unless it is empty, holds the only buckets that the key may use. A later bucket of the
+	// same name is not included.
+	BucketNames []string `json:"buckets,omitempty"`
 }
 
 // Bucket describes a bucket.
@@ -72,7 +81,7 @@ func (c *Client) fetchTenantFilter(ctx context.Context, name string) (*catalog.M
 // AddTenant creates a tenant and returns its first key.
 func (c *Client) AddTenant(name string) (Key, error) {
 	key, err := c.CreateTenant(name)
-	return describeNewKey(&key, name), err
+	return Key{formatTenantID(key.Tenant), name, key.ID, key.Secret, KeyScope{}}, err
 }
 
 // ListTenants returns the tenants in order of creation.
@@ -97,25 +106,36 @@ func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
 	return tenants, nil
 }
 
-func describeKey(key *catalog.AccessKey, tenantName string) Key {
-	return Key{TenantID: formatTenantID(key.Tenant), TenantName: tenantName, AccessKey: key.ID}
-}
-
-func describeNewKey(key *catalog.AccessKey, tenantName string) Key {
-	description := describeKey(key, tenantName)
-	description.SecretKey = key.Secret
-	return description
+func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
+	scope := KeyScope{IsReadOnly: key.IsReadOnly}
+	for _, id := range key.Buckets {
+		bucket := m.FindBucket(id)
+		name := bucket.Name
+		if bucket.IsFinished() {
+			name += " (" + bucket.State.String() + ")"
+		}
+		scope.BucketNames = append(scope.BucketNames, name)
+	}
+	return Key{TenantID: formatTenantID(key.Tenant), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope}
 }
 
 // CreateKey adds an access key to a tenant.
-func (c *Client) CreateKey(ctx context.Context, tenantName string) (Key, error) {
-	_, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+func (c *Client) CreateKey(ctx context.Context, tenantName string, scope KeyScope) (Key, error) {
+	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
 	if err != nil {
 		return Key{}, err
 	}
 	key := control.GenerateAccessKey(tenant)
+	key.IsReadOnly = scope.IsReadOnly
+	for _, name := range scope.BucketNames {
+		bucket, err := FindBucket(m, name)
+		if err != nil {
+			return Key{}, err
+		}
+		key.Buckets = append(key.Buckets, bucket.ID)
+	}
 	_, err = c.Administer(control.AdminChange{CreateAccessKey: &key})
-	return describeNewKey(&key, tenantName), err
+	return Key{formatTenantID(tenant), tenantName, key.ID, key.Secret, scope}, err
 }
 
 // ListKeys returns the keys of a tenant, or of all tenants if tenantName is empty.
@@ -127,7 +147,7 @@ func (c *Client) ListKeys(ctx context.Context, tenantName string) ([]Key, error)
 	keys := []Key{}
 	for key := range m.AllAccessKeys() {
 		if tenant == 0 || key.Tenant == tenant {
-			keys = append(keys, describeKey(key, m.FindTenant(key.Tenant).Name))
+			keys = append(keys, describeKey(m, key))
 		}
 	}
 	return keys, nil

@@ -48,6 +48,20 @@ func checkTenantCommands(s *shell, endpoint string) {
 	s.requireS3Error(s.putObject(connect(key), "hot"), "InvalidAccessKeyId")
 	s.requireFailure("key create nobody", 1, `tenant="nobody" does not exist`)
 	s.requireFailure("key revoke ABSENT", 1, "ABSENT")
+
+	reader := connect(s.runJSON("key create dev --read-only --bucket hot", 0))
+	s.requireNoError(s.checkObject(reader, "hot"))
+	s.requireS3Error(s.putObject(reader, "hot"), "AccessDenied")
+	s.requireOutput("key list", "read-only   hot")
+	s.requireFailure("key create dev --bucket=", 1, `bucket="" does not exist`)
+	s.requireFailure("key create studio --bucket hot", 1, "bucket")
+
+	s.requireJSON("quota set --tenant studio --max-size 2KiB", "quotas.#=1 quotas.0.max_bytes=2048 quotas.0.max_objects=0")
+	s.requireJSON("quota set --tenant studio --max-objects 5", "quotas.0.max_bytes=2048 quotas.0.max_objects=5")
+	s.requireJSON("quota set --bucket hot --max-size 1TB", "quotas.#=2 quotas.1.bucket=hot")
+	s.requireJSON("quota set --bucket hot --max-size 0", "quotas.#=1")
+	s.requireFailure("quota set --bucket hot --max-size large", 2, `--max-size="large"`)
+	s.requireFailure("quota set --bucket hot --max-objects -1", 1, "-1")
 }
 
 func checkRemovalCommands(s *shell, client *s3.Client) {

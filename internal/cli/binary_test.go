@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/devcluster"
 	"ringstore/internal/devcluster/devclustertest"
 )
 
@@ -39,6 +40,7 @@ type shell struct {
 func (s *shell) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(s.executable, arguments...)
 	command.Dir, command.Env = s.directory, append([]string{}, s.environment...)
+	command.SysProcAttr = devcluster.MakeChildAttributes()
 	return command
 }
 

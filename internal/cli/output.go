@@ -7,6 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 )
 
@@ -56,16 +57,7 @@ func writeRow(writer io.Writer, cells ...any) {
 	fmt.Fprintln(writer, strings.Join(texts, "\t"))
 }
 
-func formatBytes(byteCount int64) string {
-	value, unit := float64(byteCount), -1
-	for ; value >= 1024; value /= 1024 {
-		unit++
-	}
-	if unit < 0 {
-		return fmt.Sprintf("%d B", byteCount)
-	}
-	return fmt.Sprintf("%.1f %ciB", value, "KMGTPE"[unit])
-}
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
 
 func selectText(condition bool, ifTrue, ifFalse string) string {
 	if condition {

@@ -67,22 +67,29 @@ func newPurgeCommand() *cobra.Command {
 	)
 }
 
-func newPurgePlanCommand(use, summary string, run func(in *invocation, plan admin.PurgePlan, name string) error) *cobra.Command {
+// newSelectorCommand returns a command that takes exactly one of --bucket and --tenant.
+func newSelectorCommand(use, summary string, run func(in *invocation, bucketName, tenantName string) error) *cobra.Command {
 	var bucketName, tenantName string
 	command := newAdminCommand(use, summary, func(in *invocation) error {
 		// An unset shell variable in --bucket must not widen the selection to the tenant.
 		if in.Flags().Changed("bucket") == in.Flags().Changed("tenant") {
 			return newUsageError("pass exactly one of --bucket and --tenant")
 		}
+		return run(in, bucketName, tenantName)
+	})
+	command.Flags().StringVar(&bucketName, "bucket", "", "`name` of one bucket")
+	command.Flags().StringVar(&tenantName, "tenant", "", "`name` of a tenant, for all of its buckets together")
+	return command
+}
+
+func newPurgePlanCommand(use, summary string, run func(in *invocation, plan admin.PurgePlan, name string) error) *cobra.Command {
+	return newSelectorCommand(use, summary, func(in *invocation, bucketName, tenantName string) error {
 		plan, err := in.client.PlanPurge(in.Context(), bucketName, tenantName)
 		if err != nil {
 			return err
 		}
 		return run(in, plan, cmp.Or(bucketName, tenantName))
 	})
-	command.Flags().StringVar(&bucketName, "bucket", "", "`name` of one bucket")
-	command.Flags().StringVar(&tenantName, "tenant", "", "`name` of a tenant, to select all of its buckets")
-	return command
 }
 
 func orderPurge(in *invocation, plan admin.PurgePlan, name string) error {

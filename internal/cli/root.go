@@ -60,8 +60,10 @@ func newRootCommand() *cobra.Command {
 	)
 	addSection("Inspection:",
 		newStatusCommand(),
+		newLocateCommand(),
+		newVerifyCommand(),
 	)
-	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand())
+	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand())
 	addSection("Cluster:",
 		newClusterCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(), newPartitionCommand(),
 		newSettingsCommand(), newTimeCommand(),

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,16 +33,22 @@ func newTenantCommand() *cobra.Command {
 }
 
 func newKeyCommand() *cobra.Command {
+	var scope admin.KeyScope
+	create := newAdminCommand("create TENANT", "Create an access key", func(in *invocation) error {
+		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], scope))
+	})
+	create.Flags().BoolVar(&scope.IsReadOnly, "read-only", false, "permit only operations that change nothing")
+	create.Flags().StringArrayVar(&scope.BucketNames, "bucket", nil, "permit only the bucket with this `name`; repeatable")
 	return newGroupCommand("key", "Create, list and revoke S3 access keys",
-		newAdminCommand("create TENANT", "Create an access key", func(in *invocation) error {
-			return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0]))
-		}),
+		create,
 		newAdminCommand("list [TENANT]", "List the access keys, without their secrets", func(in *invocation) error {
 			keys, err := in.client.ListKeys(in.Context(), in.Flags().Arg(0))
 			if err != nil {
 				return err
 			}
-			return printList(in.Command, "keys", keys, "ACCESS KEY\tTENANT", func(key admin.Key) []any { return []any{key.AccessKey, key.TenantName} })
+			return printList(in.Command, "keys", keys, "ACCESS KEY\tTENANT\tACCESS\tBUCKETS", func(key admin.Key) []any {
+				return []any{key.AccessKey, key.TenantName, selectText(key.IsReadOnly, "read-only", "read-write"), cmp.Or(strings.Join(key.BucketNames, ", "), "(all)")}
+			})
 		}),
 		newAdminCommand("revoke ACCESS_KEY", "Revoke an access key; no request succeeds with it afterwards", func(in *invocation) error {
 			return in.applyChange(control.AdminChange{RevokeAccessKey: in.arguments[0]}, "Revoked "+in.arguments[0]+".")

@@ -2,7 +2,7 @@ package devcluster
 
 import "syscall"
 
-// makeChildAttributes makes the kernel end the child if this process is killed.
-func makeChildAttributes() *syscall.SysProcAttr {
+// MakeChildAttributes makes the kernel end the child if this process is killed.
+func MakeChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 }

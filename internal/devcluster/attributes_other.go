@@ -4,4 +4,5 @@ package devcluster
 
 import "syscall"
 
-func makeChildAttributes() *syscall.SysProcAttr { return nil }
+// MakeChildAttributes returns nil: only Linux can end a child with its parent.
+func MakeChildAttributes() *syscall.SysProcAttr { return nil }

@@ -71,7 +71,7 @@ func (p *Process) Start() error {
 	}
 	defer log.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, makeChildAttributes()
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, MakeChildAttributes()
 	command.Env = append(listChildEnvironment(), p.cluster.options.Environment...)
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
