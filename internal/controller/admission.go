@@ -16,7 +16,7 @@ const (
 	bootstrapIndex = 1
 	// omissionDelayFactor, times the election timeout, is how long a controller without a leader waits
 	// for all others before it takes part in an election without some of them.
-	omissionDelayFactor = 6
+	omissionDelayFactor = 3
 )
 
 // admission opens a controller's gate after a start. A controller cannot tell from its own disk that
@@ -39,6 +39,7 @@ type admission struct {
 func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error {
 	if !own.HasLostData && hasLostData(own, peers) {
 		a.logger.Warn("the data directory is empty or an old copy; catching up as a non-voter", "last_index", own.Log.Index)
+		a.transport.gate.Store(&gate{minTerm: a.transport.gate.Load().minTerm})
 		return a.store.SetUint64([]byte(dataLossKey), 1)
 	}
 	next := *a.transport.gate.Load()
@@ -99,7 +100,7 @@ func (a *admission) confirmLeader(peers map[uint32]*probeReply, next *gate) bool
 		if !peer.IsLeader {
 			continue
 		}
-		position, err := confirmLeaderMethod.Call(sched.System{}, a.endpoint, control.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(4*a.options.ElectionTimeout))
+		position, err := confirmLeaderMethod.Call(sched.System{}, a.endpoint, control.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(2*probeTimeout))
 		if err == nil {
 			a.requiredIndex, next.minTerm = position.Index, max(next.minTerm, position.Term)
 			return true

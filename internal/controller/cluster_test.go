@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	testElectionTimeout = 150 * time.Millisecond
+	testElectionTimeout = 300 * time.Millisecond
 	testTimeout         = 2 * time.Minute
 )
 
@@ -73,7 +73,7 @@ func waitUntil(t testing.TB, description string, isDone func() bool) {
 }
 
 func useShortTimeouts(options *Options) {
-	options.ElectionTimeout, options.snapshotInterval, options.snapshotThreshold = testElectionTimeout, 100*time.Millisecond, 16
+	options.ElectionTimeout, options.snapshotInterval, options.snapshotThreshold = testElectionTimeout, testElectionTimeout, 16
 }
 
 func startCluster(t testing.TB, controllerCount int, configure func(*Options)) *testCluster {

@@ -26,7 +26,7 @@ type Options struct {
 	DataDirectory string
 	// AllowEmpty permits a DataDirectory without a Raft log, which is otherwise a missing mount.
 	AllowEmpty bool
-	// ElectionTimeout defaults to 500 ms.
+	// ElectionTimeout defaults to 1 s.
 	ElectionTimeout time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger

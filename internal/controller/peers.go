@@ -14,6 +14,8 @@ import (
 	"ringstore/internal/sched"
 )
 
+const probeTimeout = time.Second
+
 // peerTable holds the latest probe of each controller, this one included.
 type peerTable struct {
 	mutex   sync.Mutex
@@ -91,7 +93,7 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 
 // probePeers returns the replies of the other controllers by ID, and records how far their logs reach.
 func (c *controller) probePeers() (map[uint32]*probeReply, error) {
-	results, deadline := make([]*probeReply, c.controllerCount()), time.Now().Add(2*c.options.ElectionTimeout)
+	results, deadline := make([]*probeReply, c.controllerCount()), time.Now().Add(probeTimeout)
 	sched.ForEach(sched.System{}, len(results), len(results), func(index int) {
 		id := uint32(index + 1)
 		if id == c.id {
@@ -125,7 +127,7 @@ func (c *controller) watchPeers(ctx context.Context) error {
 		peers, probeErr := c.probePeers()
 		own, err := c.answerProbe(c.endpoint.Peer(), nil)
 		c.peers.record(c.id, own)
-		interval, err = 2*c.options.ElectionTimeout, cmp.Or(probeErr, err)
+		interval, err = c.options.ElectionTimeout, cmp.Or(probeErr, err)
 		if err == nil && !own.IsAdmitted {
 			interval, err = c.options.ElectionTimeout/5, admission.advance(own, peers)
 		}

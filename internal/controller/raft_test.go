@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -45,6 +46,11 @@ func TestEveryControllerIsReplacedInTurn(t *testing.T) {
 		for index := range 20 {
 			c.createBucket(fmt.Sprintf("bucket-%d-%d", id, index))
 		}
+		// The leader has compacted its log, so the empty controller needs a snapshot.
+		waitUntil(t, "the leader took a snapshot", func() bool {
+			paths, err := filepath.Glob(filepath.Join(c.getDirectory(control.ControllerPeer(c.getStatus().LeaderID)), "snapshots", "*[0-9]"))
+			return err == nil && len(paths) > 0
+		})
 		c.eraseControllers(id)
 		c.startControllers(id)
 		c.waitForVoters(id)

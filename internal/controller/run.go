@@ -16,7 +16,7 @@ import (
 	"ringstore/internal/rpc"
 )
 
-const defaultElectionTimeout = 500 * time.Millisecond
+const defaultElectionTimeout = time.Second
 
 type controller struct {
 	options   Options
