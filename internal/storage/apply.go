@@ -1,0 +1,157 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// applier turns durable frames into index changes. Commits and recovery share it.
+type applier struct {
+	checkpoint checkpoint
+	batch      *pebble.Batch
+	// blobEntries holds the entries that the current frame has changed, nil for a deleted one. An
+	// entry is an encoded location followed by the blob's header.
+	blobEntries      map[string][]byte
+	liveByteDeltas   map[uint64]int64
+	deletedBlobFiles []uint64
+	// key and value are scratch space.
+	key, value []byte
+}
+
+// getLiveBytes returns the log bytes that relocating a blob takes. Counting the operation as well
+// as the data keeps a segment of tiny relocated blobs from looking sparse again.
+func getLiveBytes(key []byte, address location) int64 {
+	return int64(address.size) + int64(len(key)) + maxOperationOverhead + locationBytes
+}
+
+// applyFrame makes a durable frame visible. The caller holds applyMutex.
+func (d *Device) applyFrame(header *frameHeader, operations []byte) error {
+	// After a failure the index may lack an earlier frame, so its checkpoint must not advance.
+	if err := d.getFailure(); err != nil {
+		return err
+	}
+	a := &d.index.applier
+	if a.blobEntries == nil {
+		a.blobEntries, a.liveByteDeltas = map[string][]byte{}, map[uint64]int64{}
+	}
+	clear(a.blobEntries)
+	clear(a.liveByteDeltas)
+	a.deletedBlobFiles = a.deletedBlobFiles[:0]
+	if a.batch = d.index.overlay; a.batch == nil {
+		a.batch = d.index.database.NewBatch()
+		defer a.batch.Close()
+	}
+	if err := decodeOperations(operations, d.applyOperation); err != nil {
+		return err
+	}
+	if err := d.writeCheckpoint(header); err != nil {
+		return err
+	}
+	if d.index.overlay == nil {
+		if err := a.batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	// Files become removable only now that no new lookup can return them.
+	d.index.sequence.Store(header.sequence)
+	d.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
+	d.segments.recordFrame(header, a.liveByteDeltas)
+	d.files.queueRemovals(a.deletedBlobFiles)
+	return nil
+}
+
+func (d *Device) writeCheckpoint(header *frameHeader) error {
+	a := &d.index.applier
+	for segmentID, delta := range a.liveByteDeltas {
+		a.key = appendNumberKey(a.key[:0], segmentKeyPrefix, segmentID)
+		var err error
+		if liveBytes := d.segments.getSegment(segmentID).liveBytes + delta; liveBytes == 0 {
+			err = a.batch.Delete(a.key, nil)
+		} else {
+			a.value = byteOrder.AppendUint64(a.value[:0], uint64(liveBytes))
+			err = a.batch.Set(a.key, a.value, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	a.checkpoint.position, a.checkpoint.checksum = header.position, header.checksum
+	a.key, a.value = append(a.key[:0], checkpointKey...), appendCheckpoint(a.value[:0], &a.checkpoint)
+	return a.batch.Set(a.key, a.value, nil)
+}
+
+func (d *Device) applyOperation(operation loggedOperation) error {
+	a := &d.index.applier
+	switch operation.kind {
+	case OperationSet:
+		return a.batch.Set(operation.key, operation.value, nil)
+	case OperationDelete:
+		return a.batch.Delete(operation.key, nil)
+	}
+	previous, isChanged := a.blobEntries[string(operation.key)]
+	if !isChanged {
+		a.key = appendBlobKey(a.key[:0], operation.key)
+		err := d.retryWhileExhausted(func() (err error) {
+			previous, err = d.index.appendValue(nil, a.key)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	next := computeBlobEntry(previous, operation)
+	if bytes.Equal(previous, next) {
+		return nil
+	}
+	if operation.kind != OperationSetBlobHeader {
+		if err := errors.Join(a.countBlob(operation.key, previous, -1), a.countBlob(operation.key, next, 1)); err != nil {
+			return err
+		}
+	}
+	a.blobEntries[string(operation.key)] = next
+	a.key = appendBlobKey(a.key[:0], operation.key)
+	if next == nil {
+		return a.batch.Delete(a.key, nil)
+	}
+	return a.batch.Set(a.key, next, nil)
+}
+
+// computeBlobEntry returns the entry of a blob after operation. nil stands for no blob.
+func computeBlobEntry(previous []byte, operation loggedOperation) []byte {
+	address, header := operation.location, operation.value
+	switch {
+	case operation.kind == OperationPutBlob:
+	case operation.kind == OperationDeleteBlob || previous == nil:
+		return nil
+	case operation.kind == OperationSetBlobHeader:
+		address = decodeLocation(previous)
+	case bytes.HasPrefix(previous, operation.value):
+		header = previous[locationBytes:]
+	default:
+		// The blob was replaced after compaction read it. Locations are never reused.
+		return previous
+	}
+	return append(appendLocation(make([]byte, 0, locationBytes+len(header)), address), header...)
+}
+
+// countBlob adds (sign 1) or removes (sign -1) the space of an entry.
+func (a *applier) countBlob(key, entry []byte, sign int64) error {
+	if entry == nil {
+		return nil
+	}
+	address := decodeLocation(entry)
+	if !address.isBlobFile {
+		a.liveByteDeltas[address.id] += sign * getLiveBytes(key, address)
+		return nil
+	}
+	a.checkpoint.blobFileBytes += sign * int64(address.size)
+	a.key = appendNumberKey(a.key[:0], blobFileKeyPrefix, address.id)
+	if sign < 0 {
+		a.deletedBlobFiles = append(a.deletedBlobFiles, address.id)
+		return a.batch.Delete(a.key, nil)
+	}
+	a.checkpoint.maxBlobFileID = max(a.checkpoint.maxBlobFileID, address.id)
+	return a.batch.Set(a.key, nil, nil)
+}

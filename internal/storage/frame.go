@@ -1,0 +1,242 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A frame is the unit of one write and one sync: a header, the bytes of its blobs, and its encoded
+// operations. docs/storage.md gives the byte layout.
+const (
+	frameMagic       = "RSL\x01"
+	frameHeaderBytes = 48
+	maxFrameBytes    = maxBatchBytes + maxGroupBytes + frameHeaderBytes
+
+	locationBytes = 17
+	// maxOperationOverhead bounds the encoded bytes of an operation apart from its key and value.
+	maxOperationOverhead = 1 + 2*binary.MaxVarintLen32 + locationBytes
+
+	// operationRelocateBlob moves a blob if it is still at the location that Value encodes.
+	operationRelocateBlob OperationKind = 128
+)
+
+type frameKind uint32
+
+const (
+	frameKindGroup frameKind = iota + 1
+	// frameKindSegmentEnd states that the log continues at the start of the next segment.
+	frameKindSegmentEnd
+)
+
+// errInvalidFrame means that the bytes at a log position are torn, corrupt or not written yet.
+var errInvalidFrame = errors.New("invalid frame")
+
+var byteOrder = binary.BigEndian
+
+type logPosition struct {
+	segmentID uint64
+	offset    int64
+}
+
+func (p logPosition) String() string {
+	return fmt.Sprintf("segment=%d offset=%d", p.segmentID, p.offset)
+}
+
+// fileName identifies a segment or the file of a large blob.
+type fileName struct {
+	isBlobFile bool
+	id         uint64
+}
+
+// location is the address of the bytes of a blob.
+type location struct {
+	fileName
+	offset, size uint32
+}
+
+func appendLocation(encoded []byte, address location) []byte {
+	var kind byte
+	if address.isBlobFile {
+		kind = 1
+	}
+	encoded = byteOrder.AppendUint64(append(encoded, kind), address.id)
+	return byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, address.offset), address.size)
+}
+
+// decodeLocation requires len(encoded) >= locationBytes.
+func decodeLocation(encoded []byte) location {
+	return location{
+		fileName: fileName{isBlobFile: encoded[0] == 1, id: byteOrder.Uint64(encoded[1:])},
+		offset:   byteOrder.Uint32(encoded[9:]),
+		size:     byteOrder.Uint32(encoded[13:]),
+	}
+}
+
+type frameHeader struct {
+	position                        logPosition
+	kind                            frameKind
+	dataBytes, operationBytes       uint32
+	sequence                        uint64
+	dataChecksum, operationChecksum uint64
+	checksum                        uint64
+}
+
+func (h *frameHeader) getSize() int64 {
+	return frameHeaderBytes + int64(h.dataBytes) + int64(h.operationBytes)
+}
+
+func (h *frameHeader) getNextPosition() logPosition {
+	if h.kind == frameKindSegmentEnd {
+		return logPosition{segmentID: h.position.segmentID + 1}
+	}
+	return logPosition{segmentID: h.position.segmentID, offset: h.position.offset + h.getSize()}
+}
+
+// computeHeaderChecksum binds a header to its device and position.
+func computeHeaderChecksum(encoded []byte, salt uint64, position logPosition) uint64 {
+	var input [frameHeaderBytes + 8]byte
+	copy(input[:], encoded[:frameHeaderBytes-8])
+	byteOrder.PutUint64(input[frameHeaderBytes-8:], position.segmentID)
+	byteOrder.PutUint64(input[frameHeaderBytes:], uint64(position.offset))
+	return xxh3.HashSeed(input[:], salt)
+}
+
+// finishFrame computes the lengths and checksums of header and writes it to the start of frame.
+// header.dataBytes must be set.
+func finishFrame(frame []byte, header *frameHeader, salt uint64) {
+	data, operations := splitFrame(frame, header)
+	header.operationBytes = uint32(len(operations))
+	header.dataChecksum, header.operationChecksum = xxh3.Hash(data), xxh3.Hash(operations)
+	copy(frame, frameMagic)
+	byteOrder.PutUint32(frame[4:], uint32(header.kind))
+	byteOrder.PutUint32(frame[8:], header.dataBytes)
+	byteOrder.PutUint32(frame[12:], header.operationBytes)
+	byteOrder.PutUint64(frame[16:], header.sequence)
+	byteOrder.PutUint64(frame[24:], header.dataChecksum)
+	byteOrder.PutUint64(frame[32:], header.operationChecksum)
+	header.checksum = computeHeaderChecksum(frame, salt, header.position)
+	byteOrder.PutUint64(frame[40:], header.checksum)
+}
+
+func splitFrame(frame []byte, header *frameHeader) (data, operations []byte) {
+	dataEnd := frameHeaderBytes + int(header.dataBytes)
+	return frame[frameHeaderBytes:dataEnd], frame[dataEnd:]
+}
+
+func decodeFrameHeader(encoded []byte, salt uint64, position logPosition) (frameHeader, error) {
+	if len(encoded) < frameHeaderBytes || string(encoded[:len(frameMagic)]) != frameMagic {
+		return frameHeader{}, errInvalidFrame
+	}
+	header := frameHeader{
+		position:          position,
+		kind:              frameKind(byteOrder.Uint32(encoded[4:])),
+		dataBytes:         byteOrder.Uint32(encoded[8:]),
+		operationBytes:    byteOrder.Uint32(encoded[12:]),
+		sequence:          byteOrder.Uint64(encoded[16:]),
+		dataChecksum:      byteOrder.Uint64(encoded[24:]),
+		operationChecksum: byteOrder.Uint64(encoded[32:]),
+		checksum:          byteOrder.Uint64(encoded[40:]),
+	}
+	if header.checksum != computeHeaderChecksum(encoded, salt, position) {
+		return frameHeader{}, errInvalidFrame
+	}
+	if header.kind != frameKindGroup && header.kind != frameKindSegmentEnd || header.getSize() > maxFrameBytes {
+		return frameHeader{}, fmt.Errorf("%w: frame at %v has kind=%d size=%d", ErrCorrupt, position, header.kind, header.getSize())
+	}
+	return header, nil
+}
+
+func (d *Device) readFrameHeader(position logPosition) (frameHeader, error) {
+	encoded := make([]byte, frameHeaderBytes)
+	if err := d.readLog(position, encoded); err != nil {
+		return frameHeader{}, err
+	}
+	return decodeFrameHeader(encoded, d.salt, position)
+}
+
+// readOperations returns the verified, encoded operations of a frame.
+func (d *Device) readOperations(header *frameHeader) ([]byte, error) {
+	operations := make([]byte, header.operationBytes)
+	position := header.position
+	position.offset += frameHeaderBytes + int64(header.dataBytes)
+	if err := d.readLog(position, operations); err != nil {
+		return nil, err
+	}
+	if xxh3.Hash(operations) != header.operationChecksum {
+		return nil, errInvalidFrame
+	}
+	return operations, nil
+}
+
+// readLog fills data. It returns errInvalidFrame if the segment is too short.
+func (d *Device) readLog(position logPosition, data []byte) error {
+	handle, err := d.acquireHandle(fileName{id: position.segmentID})
+	if err != nil {
+		return err
+	}
+	defer handle.release()
+	if err = handle.readAt(data, position.offset); errors.Is(err, io.EOF) {
+		return errInvalidFrame
+	}
+	return err
+}
+
+// loggedOperation is an Operation whose blob bytes have a location.
+type loggedOperation struct {
+	kind       OperationKind
+	key, value []byte
+	location   location
+}
+
+func hasLocation(kind OperationKind) bool {
+	return kind == OperationPutBlob || kind == operationRelocateBlob
+}
+
+func isClientOperation(kind OperationKind) bool {
+	return kind >= OperationSet && kind <= OperationDeleteBlob
+}
+
+func appendOperation(encoded []byte, operation *Operation, address location) []byte {
+	encoded = append(encoded, byte(operation.Kind))
+	encoded = append(binary.AppendUvarint(encoded, uint64(len(operation.Key))), operation.Key...)
+	encoded = append(binary.AppendUvarint(encoded, uint64(len(operation.Value))), operation.Value...)
+	if hasLocation(operation.Kind) {
+		encoded = appendLocation(encoded, address)
+	}
+	return encoded
+}
+
+// decodeOperations calls visit for each operation, with slices of encoded.
+func decodeOperations(encoded []byte, visit func(loggedOperation) error) error {
+	for len(encoded) > 0 {
+		operation := loggedOperation{kind: OperationKind(encoded[0])}
+		var hasKey, hasValue bool
+		operation.key, encoded, hasKey = cutField(encoded[1:])
+		operation.value, encoded, hasValue = cutField(encoded)
+		isValid := hasKey && hasValue && (isClientOperation(operation.kind) ||
+			operation.kind == operationRelocateBlob && len(operation.value) == locationBytes)
+		if !isValid || hasLocation(operation.kind) && len(encoded) < locationBytes {
+			return fmt.Errorf("%w: malformed operation of kind=%d", ErrCorrupt, operation.kind)
+		}
+		if hasLocation(operation.kind) {
+			operation.location, encoded = decodeLocation(encoded), encoded[locationBytes:]
+		}
+		if err := visit(operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cutField(encoded []byte) (field, rest []byte, isValid bool) {
+	length, prefixBytes := binary.Uvarint(encoded)
+	if prefixBytes <= 0 || length > math.MaxInt32 || int(length) > len(encoded)-prefixBytes {
+		return nil, nil, false
+	}
+	return encoded[prefixBytes:][:length], encoded[prefixBytes+int(length):], true
+}

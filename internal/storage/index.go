@@ -1,0 +1,195 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	memtableBytes = 8 << 20
+
+	// The device's own keys start with a zero byte. All other keys are the key-value space.
+	blobKeyPrefix     = "\x00b"
+	blobKeyLimit      = "\x00c"
+	blobFileKeyPrefix = "\x00f"
+	segmentKeyPrefix  = "\x00s"
+	segmentKeyLimit   = "\x00t"
+	checkpointKey     = "\x00z"
+
+	checkpointBytes = 40
+)
+
+func isClientKey(key []byte) bool { return len(key) > 0 && key[0] != 0 }
+
+func appendBlobKey(encoded, key []byte) []byte {
+	return append(append(encoded, blobKeyPrefix...), key...)
+}
+
+func appendNumberKey(encoded []byte, prefix string, id uint64) []byte {
+	return byteOrder.AppendUint64(append(encoded, prefix...), id)
+}
+
+// checkpoint is written in the same Pebble batch as the effects of each frame. Pebble has no log of
+// its own here, so after a crash it holds some earlier checkpoint with exactly the effects up to it.
+type checkpoint struct {
+	// position and checksum identify the last applied frame.
+	position logPosition
+	checksum uint64
+	// blobFileBytes is the size of all committed blob files, and maxBlobFileID the highest ID ever committed.
+	blobFileBytes int64
+	maxBlobFileID uint64
+}
+
+func appendCheckpoint(encoded []byte, c *checkpoint) []byte {
+	for _, field := range [...]uint64{c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes), c.maxBlobFileID} {
+		encoded = byteOrder.AppendUint64(encoded, field)
+	}
+	return encoded
+}
+
+func decodeCheckpoint(encoded []byte) checkpoint {
+	return checkpoint{
+		position:      logPosition{segmentID: byteOrder.Uint64(encoded), offset: int64(byteOrder.Uint64(encoded[8:]))},
+		checksum:      byteOrder.Uint64(encoded[16:]),
+		blobFileBytes: int64(byteOrder.Uint64(encoded[24:])),
+		maxBlobFileID: byteOrder.Uint64(encoded[32:]),
+	}
+}
+
+type index struct {
+	database *pebble.DB
+	// overlay holds the replayed tail of the log on a read-only device, and is never committed.
+	overlay *pebble.Batch
+	// reader is overlay if there is one, and database otherwise.
+	reader   pebble.Reader
+	sequence atomic.Uint64
+	// applier is guarded by commitQueue.applyMutex.
+	applier applier
+}
+
+func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
+	notifyCompaction := func() { notify(d.segments.changed) }
+	options := &pebble.Options{
+		FS:                 indexFS{FS: d.fs, device: d},
+		Logger:             indexLogger{d},
+		ReadOnly:           d.options.ReadOnly,
+		ErrorIfNotExists:   !isNew,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		// Pebble charges the active and the recycled memtable to the cache.
+		CacheSize:                   d.options.CacheBytes + 2*memtableBytes,
+		MemTableSize:                memtableBytes,
+		MemTableStopWritesThreshold: 4,
+		// A write that waited for a compaction would wait forever after index corruption.
+		L0StopWritesThreshold: 1 << 20,
+		MaxManifestFileSize:   1 << 20,
+		MaxOpenFiles:          4096,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = d.handleIndexError(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.handleIndexError(info.Details) },
+			FlushEnd:        func(pebble.FlushInfo) { notifyCompaction() },
+			TableDeleted:    func(pebble.TableDeleteInfo) { notifyCompaction() },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.FileCacheShards = 2
+	options.Experimental.ReadSamplingMultiplier = -1
+	// The default scheduler polls ten times a second for changes of a limit that is constant here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return options
+}
+
+func (d *Device) openIndex(isNew bool) error {
+	database, err := pebble.Open(d.getIndexPath(), d.buildPebbleOptions(isNew))
+	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if err != nil {
+		return fmt.Errorf("open index: %w", err)
+	}
+	d.index.database, d.index.reader = database, database
+	if d.options.ReadOnly {
+		d.index.overlay = database.NewIndexedBatch()
+		d.index.reader = d.index.overlay
+	}
+	return nil
+}
+
+func (i *index) close() error {
+	database := i.database
+	if database == nil {
+		return nil
+	}
+	i.database = nil
+	return database.Close()
+}
+
+// loadIndexState reads the checkpoint and the live bytes of each segment.
+func (d *Device) loadIndexState() error {
+	encoded, err := d.index.appendValue(nil, []byte(checkpointKey))
+	if err != nil {
+		return err
+	}
+	if len(encoded) != checkpointBytes {
+		return fmt.Errorf("%w: index checkpoint has length=%d, expected %d", ErrCorrupt, len(encoded), checkpointBytes)
+	}
+	d.index.applier.checkpoint = decodeCheckpoint(encoded)
+	d.space.blobFileBytes.Store(d.index.applier.checkpoint.blobFileBytes)
+	return d.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
+		d.segments.addLiveBytes(byteOrder.Uint64(key[len(segmentKeyPrefix):]), int64(byteOrder.Uint64(value)))
+		return true
+	})
+}
+
+// appendValue appends the value of key to destination, which stays unchanged if there is none.
+func (i *index) appendValue(destination, key []byte) ([]byte, error) {
+	value, closer, err := i.reader.Get(key)
+	if err == pebble.ErrNotFound { //nolint:errorlint // Pebble never wraps it, and misses are a hot path.
+		return destination, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	destination = append(destination, value...)
+	return destination, closer.Close()
+}
+
+func (i *index) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	iterator, err := i.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && visit(iterator.Key(), iterator.Value()); {
+		isValid = iterator.Next()
+	}
+	return iterator.Close()
+}
+
+// handleIndexError takes the device offline unless err is nil or can pass by itself.
+func (d *Device) handleIndexError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if isResourceExhausted(err) {
+		return fmt.Errorf("%w: %w", ErrOverloaded, err)
+	}
+	return d.fail(fmt.Errorf("index: %w", err))
+}
+
+type indexLogger struct{ device *Device }
+
+func (indexLogger) Infof(string, ...any) {}
+
+func (l indexLogger) Errorf(format string, arguments ...any) {
+	l.device.options.Logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf returns, unlike Pebble's default. indexFS discards whatever Pebble writes afterwards.
+func (l indexLogger) Fatalf(format string, arguments ...any) {
+	_ = l.device.handleIndexError(fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,195 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+var keyPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Get implements Store.
+func (d *Device) Get(key []byte) ([]byte, error) {
+	if !d.beginUse() {
+		return nil, ErrOffline
+	}
+	defer d.endUse()
+	if !isClientKey(key) {
+		return nil, nil
+	}
+	value, err := d.index.appendValue(nil, key)
+	return value, d.handleIndexError(err)
+}
+
+type deviceIterator struct {
+	*pebble.Iterator
+	device *Device
+}
+
+var firstClientKey = []byte{1}
+
+// NewIterator implements Store. A nil upper is unbounded.
+func (d *Device) NewIterator(lower, upper []byte) (Iterator, error) {
+	if !d.beginUse() {
+		return nil, ErrOffline
+	}
+	if !isClientKey(lower) {
+		lower = firstClientKey
+	}
+	if upper != nil && string(upper) < string(lower) {
+		upper = lower
+	}
+	iterator, err := d.index.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		d.endUse()
+		return nil, d.handleIndexError(err)
+	}
+	return &deviceIterator{Iterator: iterator, device: d}, nil
+}
+
+// Close may be called again, and then does nothing.
+func (i *deviceIterator) Close() error {
+	iterator := i.Iterator
+	if iterator == nil {
+		return nil
+	}
+	i.Iterator = nil
+	defer i.device.endUse()
+	if err := i.device.handleIndexError(iterator.Close()); err != nil || i.device.getFailure() == nil {
+		return err
+	}
+	// A seek clears the error of the previous move, but corruption has also stopped the device.
+	return ErrOffline
+}
+
+// ScanBlobs implements Store. A nil upper is unbounded.
+func (d *Device) ScanBlobs(lower, upper []byte, visit func(key, header []byte, size int) bool) error {
+	if !d.beginUse() {
+		return ErrOffline
+	}
+	defer d.endUse()
+	limit := []byte(blobKeyLimit)
+	if upper != nil {
+		if string(upper) <= string(lower) {
+			return nil
+		}
+		limit = appendBlobKey(nil, upper)
+	}
+	return d.handleIndexError(d.index.scan(appendBlobKey(nil, lower), limit, func(key, entry []byte) bool {
+		return visit(key[len(blobKeyPrefix):], entry[locationBytes:], int(decodeLocation(entry).size))
+	}))
+}
+
+// lookUpBlob returns a copy of the index entry of a blob, or nil if there is none.
+func (d *Device) lookUpBlob(key []byte) ([]byte, error) {
+	indexKey := keyPool.Get().(*[]byte)
+	defer keyPool.Put(indexKey)
+	*indexKey = appendBlobKey((*indexKey)[:0], key)
+	entry, err := d.index.appendValue(nil, *indexKey)
+	return entry, d.handleIndexError(err)
+}
+
+// ReadBlob implements Store. It calls allocate at most once.
+func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
+	if !d.beginUse() {
+		return nil, 0, ErrOffline
+	}
+	defer d.endUse()
+	var missing location
+	for {
+		entry, err := d.lookUpBlob(key)
+		if err != nil {
+			return nil, 0, err
+		}
+		if entry == nil {
+			return nil, 0, ErrBlobNotFound
+		}
+		address := decodeLocation(entry)
+		if allocate != nil {
+			handle, err := d.acquireHandle(address.fileName)
+			if errors.Is(err, fs.ErrNotExist) && address != missing {
+				// The blob may have been relocated, replaced or deleted since the lookup.
+				missing = address
+				continue
+			}
+			if err != nil {
+				return nil, 0, wrapBlobReadError(key, err)
+			}
+			defer handle.release()
+			if err := readBlobBytes(handle, key, address, offset, allocate(int(address.size))); err != nil {
+				return nil, 0, err
+			}
+		}
+		return entry[locationBytes:], int(address.size), nil
+	}
+}
+
+func readBlobBytes(handle *fileHandle, key []byte, address location, offset int, data []byte) error {
+	if len(data) > 0 && (offset < 0 || offset > int(address.size)-len(data)) {
+		return fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), address.size)
+	}
+	if err := handle.readAt(data, int64(address.offset)+int64(offset)); err != nil {
+		return wrapBlobReadError(key, err)
+	}
+	return nil
+}
+
+func wrapBlobReadError(key []byte, err error) error {
+	kind := ErrBlobUnreadable
+	if isResourceExhausted(err) {
+		kind = ErrOverloaded
+	}
+	return fmt.Errorf("%w: key=%x: %w", kind, key, err)
+}
+
+// VerifyIndex reads every table of the index from the filesystem and checks its block checksums.
+// Corruption takes the device offline. It calls throttle with the size of each table before it
+// reads the table, and returns early if throttle returns false.
+func (d *Device) VerifyIndex(throttle func(byteCount int) bool) error {
+	if !d.beginUse() {
+		return ErrOffline
+	}
+	levels, err := d.index.database.SSTables()
+	d.endUse()
+	if err != nil {
+		return d.handleIndexError(err)
+	}
+	options := d.buildPebbleOptions(false)
+	options.EnsureDefaults()
+	for _, table := range slices.Concat(levels...) {
+		if !throttle(int(table.Size)) {
+			return nil
+		}
+		if d.isStopped() {
+			return ErrOffline
+		}
+		path := d.fs.PathJoin(d.getIndexPath(), table.BackingSSTNum.String()+".sst")
+		// Pebble may have compacted the table away since it was listed.
+		if err := ignoreMissing(d.verifyTable(path, options.MakeReaderOptions())); err != nil {
+			return d.handleIndexError(fmt.Errorf("verify %q: %w", path, err))
+		}
+	}
+	return nil
+}
+
+func (d *Device) verifyTable(path string, options sstable.ReaderOptions) error {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, options)
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}

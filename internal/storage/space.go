@@ -1,0 +1,179 @@
+package storage
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	maxReserveBytes = 512 << 20
+	// ballastBytes is allocated in advance and released when another program fills the filesystem.
+	ballastBytes = 2 << 20
+)
+
+// spaceAccount estimates the free space without a system call per batch.
+type spaceAccount struct {
+	// reservedBytes belongs to admitted writes that no other counter includes yet.
+	reservedBytes   atomic.Int64
+	blobFileBytes   atomic.Int64
+	indexBytes      atomic.Int64
+	isUnderPressure atomic.Bool
+	hasBallast      atomic.Bool
+
+	mutex sync.Mutex
+	// The filesystem had totalBytes and availableBytes at sampleTime, when the device had written sampleBytes.
+	sampleTime                 time.Time
+	totalBytes, availableBytes int64
+	sampleBytes                int64
+}
+
+type spaceEstimate struct {
+	usedBytes, totalBytes int64
+	// availableBytes is free in the filesystem, and quotaBytes is free below Options.CapacityBytes.
+	availableBytes, quotaBytes int64
+}
+
+func getReserveBytes(totalBytes int64) int64 { return min(totalBytes/8, maxReserveBytes) }
+
+// getFreeBytes returns the space above the reserve, which is negative once the reserve is in use.
+func (e spaceEstimate) getFreeBytes() int64 {
+	return min(e.availableBytes, e.quotaBytes) - getReserveBytes(e.totalBytes)
+}
+
+func (e spaceEstimate) isUnderPressure() bool { return e.getFreeBytes() < e.totalBytes/10 }
+
+func (d *Device) measureSpace() spaceEstimate {
+	s := &d.space
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	writtenBytes := d.segments.fileBytes.Load() + s.blobFileBytes.Load() + s.indexBytes.Load()
+	isNewSample := time.Since(s.sampleTime) >= d.options.tuning.maintenanceInterval
+	if isNewSample {
+		s.sampleTime, s.sampleBytes = time.Now(), writtenBytes
+		s.totalBytes, s.availableBytes = d.sampleFilesystems()
+	}
+	usedBytes := writtenBytes + s.reservedBytes.Load()
+	estimate := spaceEstimate{
+		usedBytes:      usedBytes,
+		totalBytes:     s.totalBytes,
+		availableBytes: s.availableBytes - max(usedBytes-s.sampleBytes, 0),
+		quotaBytes:     math.MaxInt64,
+	}
+	if capacity := int64(d.options.CapacityBytes); capacity > 0 {
+		estimate.totalBytes, estimate.quotaBytes = min(s.totalBytes, capacity), capacity-usedBytes
+	}
+	if isNewSample {
+		s.isUnderPressure.Store(estimate.isUnderPressure())
+		if estimate.isUnderPressure() || !s.hasBallast.Load() {
+			notify(d.segments.changed)
+		}
+	}
+	return estimate
+}
+
+// sampleFilesystems reports a filesystem that cannot be measured as full. A nearly full filesystem
+// of the index limits the device too.
+func (d *Device) sampleFilesystems() (totalBytes, availableBytes int64) {
+	usage, err := d.fs.GetDiskUsage(d.options.Directory)
+	if err == nil && d.options.IndexDirectory != d.options.Directory {
+		var indexUsage vfs.DiskUsage
+		indexUsage, err = d.fs.GetDiskUsage(d.options.IndexDirectory)
+		if int64(indexUsage.AvailBytes) < getReserveBytes(int64(indexUsage.TotalBytes)) {
+			usage.AvailBytes = min(usage.AvailBytes, indexUsage.AvailBytes, uint64(getReserveBytes(int64(usage.TotalBytes))))
+		}
+	}
+	if err != nil {
+		return d.space.totalBytes, 0
+	}
+	return int64(usage.TotalBytes), int64(usage.AvailBytes)
+}
+
+// reserveSpace adds size to reservedBytes or returns ErrNoSpace. An ordinary write needs a device
+// that is not full, and may overshoot into half of the reserve.
+func (d *Device) reserveSpace(size int64, usesReserve bool) error {
+	estimate := d.measureSpace()
+	hasSpace := estimate.getFreeBytes() > max(size-getReserveBytes(estimate.totalBytes)/2, 0)
+	if usesReserve {
+		if d.space.hasBallast.Load() {
+			estimate.availableBytes += ballastBytes
+		}
+		hasSpace = size <= min(estimate.availableBytes, estimate.quotaBytes)
+	}
+	if !hasSpace {
+		return ErrNoSpace
+	}
+	d.space.reservedBytes.Add(size)
+	return nil
+}
+
+// Status implements Store. FreeBytes excludes the reserve.
+func (d *Device) Status() Status {
+	estimate := d.measureSpace()
+	return Status{
+		Sequence:            d.index.sequence.Load(),
+		UsedBytes:           uint64(estimate.usedBytes),
+		FreeBytes:           uint64(max(estimate.getFreeBytes(), 0)),
+		IsFull:              estimate.getFreeBytes() <= 0,
+		IsOffline:           d.isStopped(),
+		IsUnderDiskPressure: estimate.isUnderPressure(),
+	}
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// isResourceExhausted reports whether err is a lack of space or file descriptors, which damages nothing.
+func isResourceExhausted(err error) bool {
+	return err != nil && (isOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE))
+}
+
+// recordOutOfSpace marks the filesystem as full until the next sample.
+func (d *Device) recordOutOfSpace() {
+	d.space.mutex.Lock()
+	defer d.space.mutex.Unlock()
+	d.space.sampleTime, d.space.availableBytes = time.Now(), 0
+}
+
+// retryWhileExhausted repeats a write that cannot be refused anymore until it has the resources,
+// fails otherwise, or the device stops.
+func (d *Device) retryWhileExhausted(write func() error) error {
+	for hasReleasedBallast := false; ; {
+		err := write()
+		if !isResourceExhausted(err) {
+			return err
+		}
+		if isOutOfSpace(err) {
+			d.recordOutOfSpace()
+			if !hasReleasedBallast {
+				hasReleasedBallast = true
+				d.space.hasBallast.Store(false)
+				if d.fs.Remove(d.getPath(ballastName)) == nil {
+					continue
+				}
+			}
+		}
+		// Nothing can stop a device that is still opening, so Open reports the error instead.
+		if !d.isOpen.Load() || !d.sleep(d.options.tuning.maintenanceInterval) {
+			return err
+		}
+	}
+}
+
+// restoreBallast is best effort: without the ballast, writes into a full filesystem wait for space.
+func (d *Device) restoreBallast(estimate spaceEstimate) {
+	if d.space.hasBallast.Load() || estimate.availableBytes <= getReserveBytes(estimate.totalBytes) {
+		return
+	}
+	file, err := d.fs.OpenReadWrite(d.getPath(ballastName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, ballastBytes), file.Close())
+	}
+	d.space.hasBallast.Store(err == nil || errors.Is(err, errors.ErrUnsupported))
+}
