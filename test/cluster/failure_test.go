@@ -27,10 +27,17 @@ func (h *harness) selectTwoNodes() []*devcluster.Process {
 
 func TestHealthyClusterServesContendedKeysWithoutErrors(t *testing.T) {
 	h := startHarness(t, devcluster.Options{}, func(options *bench.Options) {
-		options.Workload, options.KeyCount, options.StrictList = "get=4,put=4,delete=1,list=1", 4, true
+		options.Workload, options.KeyCount = "get=4,put=4,delete=1,list=1", 4
 	})
 	h.runLoad(nil)
 	h.verifyObjects()
+}
+
+// The workload has no GET, which may return a write before it is acknowledged and listed.
+func TestHealthyClusterListsEveryAcknowledgedWrite(t *testing.T) {
+	startHarness(t, devcluster.Options{}, func(options *bench.Options) {
+		options.Workload, options.KeyCount, options.StrictList = "put=4,delete=1,list=3", 16, true
+	}).runLoad(nil)
 }
 
 func TestServiceContinuesWithoutTwoNodes(t *testing.T) {
