@@ -70,8 +70,7 @@ func validateBatch(batch *queuedBatch) error {
 	}
 	for i := range batch.operations {
 		operation := &batch.operations[i]
-		isKeyValue := operation.Kind == OperationSet || operation.Kind == OperationDelete
-		if !isClientOperation(operation.Kind) || isKeyValue && !isClientKey(operation.Key) {
+		if !isValidClientOperation(operation.Kind, operation.Key) {
 			return rpc.Errorf(rpc.CodeInvalid, "invalid operation: kind=%d key=%q", operation.Kind, operation.Key)
 		}
 	}

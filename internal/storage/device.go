@@ -22,7 +22,7 @@ const (
 // Errors of Open.
 var (
 	// ErrEmptyDirectory means that the directory holds no device and Options.AllowEmpty is false.
-	ErrEmptyDirectory = errors.New("directory is empty or missing")
+	ErrEmptyDirectory = errors.New("directory is empty or missing (check that its disk is mounted)")
 	// ErrWrongIdentity means that the directory belongs to another cluster or device.
 	ErrWrongIdentity = errors.New("directory belongs to another device")
 	// ErrCorrupt means that opening the device could lose acknowledged batches.

@@ -201,6 +201,13 @@ func isClientOperation(kind OperationKind) bool {
 	return kind >= OperationSet && kind <= OperationDeleteBlob
 }
 
+func isValidClientOperation(kind OperationKind, key []byte) bool {
+	if kind == OperationSet || kind == OperationDelete {
+		return isClientKey(key)
+	}
+	return isClientOperation(kind)
+}
+
 func appendOperation(encoded []byte, operation *Operation, address location) []byte {
 	encoded = append(encoded, byte(operation.Kind))
 	encoded = append(binary.AppendUvarint(encoded, uint64(len(operation.Key))), operation.Key...)
@@ -218,7 +225,7 @@ func decodeOperations(encoded []byte, visit func(loggedOperation) error) error {
 		var hasKey, hasValue bool
 		operation.key, encoded, hasKey = cutField(encoded[1:])
 		operation.value, encoded, hasValue = cutField(encoded)
-		isValid := hasKey && hasValue && (isClientOperation(operation.kind) ||
+		isValid := hasKey && hasValue && (isValidClientOperation(operation.kind, operation.key) ||
 			operation.kind == operationRelocateBlob && len(operation.value) == locationBytes)
 		if !isValid || hasLocation(operation.kind) && len(encoded) < locationBytes {
 			return fmt.Errorf("%w: malformed operation of kind=%d", ErrCorrupt, operation.kind)

@@ -197,8 +197,16 @@ func (d *Device) hasPath(path string) (bool, error) {
 // createDirectory durably creates path and its missing ancestors.
 func (d *Device) createDirectory(path string) error {
 	parent := d.fs.PathDir(path)
-	if exists, err := d.hasPath(path); err != nil || exists || parent == path {
+	exists, err := d.hasPath(path)
+	if err != nil || parent == path {
 		return err
+	}
+	if exists {
+		// A killed process may have created path without the sync below, and then left it empty.
+		if names, _ := d.fs.List(path); len(names) == 0 {
+			_ = d.syncDirectory(parent) // The parent of a mount point need not be readable or writable.
+		}
+		return nil
 	}
 	if err := d.createDirectory(parent); err != nil {
 		return err

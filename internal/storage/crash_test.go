@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// crashPoint is the state of the filesystem before one call.
+type crashPoint struct {
+	description       string
+	filesystem        *faultFS
+	acknowledgedCount uint64
+}
+
+// recordCrashPoints runs run from p. It returns a point before each change, and one at the end.
+func (p crashPoint) recordCrashPoints(run func(*faultFS, *atomic.Uint64) error) (points []crashPoint, err error) {
+	var acknowledgedCount atomic.Uint64
+	acknowledgedCount.Store(p.acknowledgedCount)
+	addPoint := func(description string) {
+		points = append(points, crashPoint{p.description + ", crash " + description, p.filesystem.clone(), acknowledgedCount.Load()})
+	}
+	p.filesystem.intercept = func(call, name string) error { addPoint("before " + call + " " + name); return nil }
+	if err := run(p.filesystem, &acknowledgedCount); err != nil {
+		return nil, fmt.Errorf("%s: %w", p.description, err)
+	}
+	addPoint("at the end")
+	return points, nil
+}
+
+func (p crashPoint) losePower(isSelected func(int) bool) crashPoint {
+	return crashPoint{p.description + " with power loss", p.filesystem.cloneAfterPowerLoss(isSelected), p.acknowledgedCount}
+}
+
+// verifyRestarts recovers restartCount times, with a power loss between the restarts.
+func (p crashPoint) verifyRestarts(restartCount int) error {
+	var acknowledgedCount atomic.Uint64
+	acknowledgedCount.Store(p.acknowledgedCount)
+	filesystem := p.filesystem.clone()
+	for restart := range restartCount {
+		if err := verifyRecovery(filesystem, &acknowledgedCount); err != nil {
+			return fmt.Errorf("%s, restart %d: %w", p.description, restart, err)
+		}
+		filesystem = filesystem.cloneAfterPowerLoss(selectNone)
+	}
+	return nil
+}
+
+func selectRandomly(seed int) func(int) bool {
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	return func(int) bool { return random.IntN(3) > 0 }
+}
+
+func recordWorkload(t testing.TB) []crashPoint {
+	points, err := crashPoint{description: "workload", filesystem: newFaultFS()}.recordCrashPoints(runWorkload)
+	check(t, err)
+	return points
+}
+
+func runCases(t *testing.T, caseCount int, run func(index int) error) {
+	t.Helper()
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(8)
+	for index := 0; index < caseCount && ctx.Err() == nil; index++ {
+		group.Go(func() error { return run(index) })
+	}
+	check(t, group.Wait())
+	t.Logf("case_count=%d", caseCount)
+}
+
+func TestPowerLossAtEveryCall(t *testing.T) {
+	points := recordWorkload(t)
+	runCases(t, len(points), func(i int) error {
+		return errors.Join(points[i].losePower(selectNone).verifyRestarts(1), points[i].losePower(selectRandomly(i)).verifyRestarts(1))
+	})
+}
+
+func TestKillAtEveryCallThenPowerLoss(t *testing.T) {
+	points := recordWorkload(t)
+	runCases(t, len(points), func(i int) error { return points[i].verifyRestarts(2) })
+}
+
+func TestCommitAfterRecoveryIsDurable(t *testing.T) {
+	points := recordWorkload(t)
+	runCases(t, len(points), func(i int) error {
+		point := points[i]
+		if point.acknowledgedCount > 0 && i%2 == 0 {
+			point = point.losePower(selectRandomly(i))
+		}
+		device, err := Open(buildFaultOptions(point.filesystem))
+		if err != nil {
+			return err
+		}
+		if sequence := device.Status().Sequence; sequence < uint64(len(workloadBatches)) {
+			point.acknowledgedCount, err = sequence+1, prepareAndCommit(device, workloadBatches[sequence].Operations...)
+		}
+		return errors.Join(err, device.Close(), point.losePower(selectNone).verifyRestarts(1))
+	})
+}
+
+func TestPowerLossAtEveryCallOfRecovery(t *testing.T) {
+	const stride = 11
+	points := recordWorkload(t)
+	runCases(t, len(points)/stride, func(i int) error {
+		point := points[i*stride]
+		if i%2 == 0 {
+			point = point.losePower(selectRandomly(i))
+		}
+		recoveryPoints, err := point.recordCrashPoints(verifyRecovery)
+		for j := 0; j < len(recoveryPoints) && err == nil; j++ {
+			err = recoveryPoints[j].losePower(selectRandomly(j)).verifyRestarts(1)
+		}
+		return err
+	})
+}
+
+// verifyInjectedError fails one call of run, and then restarts with the page cache intact.
+func (p crashPoint) verifyInjectedError(run func(*faultFS, *atomic.Uint64) error, callIndex int, injected error) error {
+	var acknowledgedCount atomic.Uint64
+	acknowledgedCount.Store(p.acknowledgedCount)
+	mustFail := false
+	p.filesystem = p.filesystem.clone()
+	p.filesystem.intercept = func(call, name string) error {
+		if callIndex--; callIndex != -1 {
+			return nil
+		}
+		p.description += fmt.Sprintf(", %v in %s %s", injected, call, name)
+		mustFail = call == "sync"
+		return injected
+	}
+	if err := run(p.filesystem, &acknowledgedCount); err == nil && mustFail {
+		return fmt.Errorf("%s: the device stayed online", p.description)
+	}
+	p.acknowledgedCount = acknowledgedCount.Load()
+	return p.verifyRestarts(2)
+}
+
+func TestErrorAtEveryCall(t *testing.T) {
+	points := recordWorkload(t)
+	for name, injected := range map[string]error{"EIO": syscall.EIO, "ENOSPC": syscall.ENOSPC} {
+		t.Run(name, func(t *testing.T) {
+			runCases(t, len(points), func(i int) error { return points[0].verifyInjectedError(runWorkload, i, injected) })
+			runCases(t, 50, func(i int) error { return points[len(points)*3/4].verifyInjectedError(verifyRecovery, i, injected) })
+		})
+	}
+}
+
+func TestTwoTornWritesDoNotRestoreDroppedBatch(t *testing.T) {
+	const sharedSector = 1
+	filesystem := newFaultFS()
+	for _, key := range []string{"dropped", "second"} {
+		options := buildFaultOptions(filesystem)
+		options.tuning.sealDelay = time.Hour
+		device, current := openDevice(t, options), filesystem
+		current.runLocked(func() {
+			current.intercept = func(call, name string) error {
+				if call == "sync" && name == firstSegmentPath && filesystem == current {
+					filesystem = current.cloneAfterPowerLoss(func(sector int) bool { return (sector == sharedSector) == (key == "second") })
+				}
+				return nil
+			}
+		})
+		check(t, errors.Join(putBlob(device, key, bytes.Repeat([]byte{1}, 3*sectorBytes)), device.Close()))
+	}
+	device := openDevice(t, buildFaultOptions(filesystem))
+	if sequence := device.Status().Sequence; sequence != 0 {
+		t.Errorf("sequence=%d after two torn writes, expected 0", sequence)
+	}
+	check(t, device.Close())
+}

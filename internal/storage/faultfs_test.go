@@ -1,0 +1,322 @@
+package storage
+
+import (
+	"bytes"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const sectorBytes = 512
+
+// directoryChange is applied atomically. A nil inode removes the name.
+type directoryChange map[string]*inode
+
+func (c directoryChange) applyTo(entries map[string]*inode) {
+	maps.Copy(entries, c)
+	maps.DeleteFunc(entries, func(_ string, child *inode) bool { return child == nil })
+}
+
+// inode holds the cached and the durable state of a file, or of a directory if entries is not nil.
+type inode struct {
+	data, durableData       []byte
+	dirtySectors            []int
+	preallocatedBytes       int
+	entries, durableEntries map[string]*inode
+	unsyncedChanges         []directoryChange
+}
+
+func newDirectoryInode() *inode {
+	return &inode{entries: map[string]*inode{}, durableEntries: map[string]*inode{}}
+}
+
+func extendBytes(data []byte, length int) []byte {
+	return append(data, make([]byte, max(length-len(data), 0))...)
+}
+
+// persist makes the selected dirty sectors, or a selected prefix of the directory changes, durable.
+func (n *inode) persist(isSelected func(index int) bool) {
+	for _, sector := range n.dirtySectors {
+		if start, end := sector*sectorBytes, min((sector+1)*sectorBytes, len(n.data)); isSelected(sector) {
+			n.durableData = extendBytes(n.durableData, end)
+			copy(n.durableData[start:], n.data[start:end])
+		}
+	}
+	for i := 0; i < len(n.unsyncedChanges) && isSelected(i); i++ {
+		n.unsyncedChanges[i].applyTo(n.durableEntries)
+	}
+	n.dirtySectors, n.unsyncedChanges = nil, nil
+}
+
+func selectAll(int) bool  { return true }
+func selectNone(int) bool { return false }
+
+func (n *inode) losePower(isSelected func(index int) bool) {
+	n.persist(isSelected)
+	n.data, n.entries = bytes.Clone(n.durableData), maps.Clone(n.durableEntries)
+	for _, name := range slices.Sorted(maps.Keys(n.entries)) {
+		n.entries[name].losePower(isSelected)
+	}
+}
+
+func (n *inode) clone(clones map[*inode]*inode) *inode {
+	if n == nil || clones[n] != nil {
+		return clones[n]
+	}
+	cloneEntries := func(entries map[string]*inode) map[string]*inode {
+		entries = maps.Clone(entries)
+		for name, child := range entries {
+			entries[name] = child.clone(clones)
+		}
+		return entries
+	}
+	clones[n] = &inode{
+		data: bytes.Clone(n.data), durableData: bytes.Clone(n.durableData), dirtySectors: slices.Clone(n.dirtySectors),
+		entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
+	}
+	for _, change := range n.unsyncedChanges {
+		clones[n].unsyncedChanges = append(clones[n].unsyncedChanges, cloneEntries(change))
+	}
+	return clones[n]
+}
+
+func (n *inode) visitFiles(name string, visit func(name string, file *inode)) {
+	if n.entries == nil {
+		visit(name, n)
+	}
+	for childName, child := range n.entries {
+		child.visitFiles(name+"/"+childName, visit)
+	}
+}
+
+// faultFS is a filesystem in memory that loses unsynced state, fills up and injects errors.
+type faultFS struct {
+	vfs.FS
+	mutex         sync.Mutex
+	root          *inode
+	capacityBytes int
+	// intercept runs under mutex before each call that changes state, and may fail it.
+	intercept func(call, name string) error
+	// unreadablePrefix selects the files whose reads return EIO, unless it is empty.
+	unreadablePrefix string
+}
+
+func newFaultFS() *faultFS {
+	return &faultFS{FS: vfs.NewMem(), root: newDirectoryInode(), capacityBytes: 1 << 40}
+}
+
+// clone returns the state that a killed process leaves. f must be locked or unused.
+func (f *faultFS) clone() *faultFS {
+	return &faultFS{FS: f.FS, root: f.root.clone(map[*inode]*inode{}), capacityBytes: f.capacityBytes}
+}
+
+func (f *faultFS) cloneAfterPowerLoss(isSelected func(index int) bool) *faultFS {
+	image := f.clone()
+	image.root.losePower(isSelected)
+	return image
+}
+
+func (f *faultFS) runLocked(run func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	run()
+}
+
+func (f *faultFS) runChange(call, name string, change func() error) (err error) {
+	f.runLocked(func() {
+		if f.intercept != nil {
+			err = f.intercept(call, name)
+		}
+		if err == nil {
+			err = change()
+		}
+	})
+	return err
+}
+
+func (f *faultFS) findInode(name string) *inode {
+	node := f.root
+	for element := range strings.SplitSeq(name, "/") {
+		if element != "" && node != nil {
+			node = node.entries[element]
+		}
+	}
+	return node
+}
+
+func (f *faultFS) changeParent(name string, change directoryChange) error {
+	parent := f.findInode(path.Dir(name))
+	if parent == nil {
+		return fs.ErrNotExist
+	}
+	change.applyTo(parent.entries)
+	parent.unsyncedChanges = append(parent.unsyncedChanges, change)
+	return nil
+}
+
+func (f *faultFS) countUsedBytes() (usedBytes int) {
+	f.root.visitFiles("", func(_ string, file *inode) { usedBytes += max(len(file.data), file.preallocatedBytes) })
+	return usedBytes
+}
+
+func (f *faultFS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	node := &inode{}
+	if err := f.runChange("create", name, func() error { return f.changeParent(name, directoryChange{path.Base(name): node}) }); err != nil {
+		return nil, err
+	}
+	return &faultFile{fs: f, name: name, node: node}, nil
+}
+
+func (f *faultFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	file := &faultFile{fs: f, name: name}
+	if f.runLocked(func() { file.node = f.findInode(name) }); file.node == nil {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+	}
+	return file, nil
+}
+
+func (f *faultFS) OpenDir(name string) (vfs.File, error) { return f.Open(name) }
+
+func (f *faultFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	if file, err := f.Open(name); err == nil {
+		return file, nil
+	}
+	return f.Create(name, category)
+}
+
+func (f *faultFS) Remove(name string) error {
+	return f.runChange("remove", name, func() error {
+		switch node := f.findInode(name); {
+		case node == nil:
+			return fs.ErrNotExist
+		case len(node.entries) > 0:
+			return syscall.ENOTEMPTY
+		}
+		return f.changeParent(name, directoryChange{path.Base(name): nil})
+	})
+}
+
+func (f *faultFS) RemoveAll(name string) error {
+	return f.runChange("remove", name, func() error { return ignoreMissing(f.changeParent(name, directoryChange{path.Base(name): nil})) })
+}
+
+func (f *faultFS) Rename(oldName, newName string) error {
+	return f.runChange("rename", newName, func() error {
+		return f.changeParent(newName, directoryChange{path.Base(oldName): nil, path.Base(newName): f.findInode(oldName)})
+	})
+}
+
+func (f *faultFS) MkdirAll(name string, _ fs.FileMode) error {
+	return f.runChange("mkdir", name, func() error {
+		if f.findInode(name) != nil {
+			return nil
+		}
+		return f.changeParent(name, directoryChange{path.Base(name): newDirectoryInode()})
+	})
+}
+
+func (f *faultFS) Lock(name string) (io.Closer, error) { return f.OpenReadWrite(name, "") }
+
+func (f *faultFS) List(name string) (names []string, err error) {
+	err = fs.ErrNotExist
+	f.runLocked(func() {
+		if node := f.findInode(name); node != nil {
+			names, err = slices.Sorted(maps.Keys(node.entries)), nil
+		}
+	})
+	return names, err
+}
+
+func (f *faultFS) Stat(name string) (vfs.FileInfo, error) {
+	file, err := f.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return file.Stat()
+}
+
+func (f *faultFS) GetDiskUsage(string) (usage vfs.DiskUsage, _ error) {
+	f.runLocked(func() {
+		usage.TotalBytes, usage.UsedBytes = uint64(f.capacityBytes), uint64(f.countUsedBytes())
+		usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
+	})
+	return usage, nil
+}
+
+type faultFile struct {
+	fs     *faultFS
+	name   string
+	node   *inode
+	offset int64
+}
+
+func (f *faultFile) ReadAt(data []byte, offset int64) (readBytes int, err error) {
+	err = syscall.EIO
+	f.fs.runLocked(func() {
+		if f.fs.unreadablePrefix == "" || !strings.HasPrefix(f.name, f.fs.unreadablePrefix) {
+			readBytes, err = bytes.NewReader(f.node.data).ReadAt(data, offset)
+		}
+	})
+	return readBytes, err
+}
+
+// WriteAt writes the first half of data if it fails and that half fits.
+func (f *faultFile) WriteAt(data []byte, offset int64) (writtenBytes int, err error) {
+	write := func() error {
+		end := int(offset) + len(data)
+		if growth := end - len(f.node.data); growth > 0 && f.fs.countUsedBytes()+growth > f.fs.capacityBytes {
+			return syscall.ENOSPC
+		}
+		f.node.data = extendBytes(f.node.data, end)
+		writtenBytes = copy(f.node.data[offset:], data)
+		for sector := int(offset) / sectorBytes; sector*sectorBytes < end; sector++ {
+			f.node.dirtySectors = append(f.node.dirtySectors, sector)
+		}
+		return nil
+	}
+	if err = f.fs.runChange("write", f.name, write); err != nil {
+		data = data[:len(data)/2]
+		f.fs.runLocked(func() { _ = write() })
+	}
+	return writtenBytes, err
+}
+
+func (f *faultFile) advanceOffset(byteCount int, err error) (int, error) {
+	f.offset += int64(byteCount)
+	return byteCount, err
+}
+
+// Sync marks the dirty sectors clean even if it fails, as Linux does.
+func (f *faultFile) Sync() error {
+	err := f.fs.runChange("sync", f.name, func() error { f.node.persist(selectAll); return nil })
+	if err != nil {
+		f.fs.runLocked(func() { f.node.dirtySectors = nil })
+	}
+	return err
+}
+
+func (f *faultFile) Preallocate(offset, length int64) error {
+	return f.fs.runChange("preallocate", f.name, func() error { f.node.preallocatedBytes = int(offset + length); return nil })
+}
+
+func (f *faultFile) Stat() (info vfs.FileInfo, err error) {
+	f.fs.runLocked(func() { info, err = vfs.NewMemFile(f.node.data).Stat() })
+	return info, err
+}
+
+func (f *faultFile) Read(data []byte) (int, error) { return f.advanceOffset(f.ReadAt(data, f.offset)) }
+func (f *faultFile) Write(data []byte) (int, error) {
+	return f.advanceOffset(f.WriteAt(data, f.offset))
+}
+func (f *faultFile) SyncData() error           { return f.Sync() }
+func (*faultFile) SyncTo(int64) (bool, error)  { return false, nil }
+func (*faultFile) Prefetch(int64, int64) error { return nil }
+func (*faultFile) Fd() uintptr                 { return vfs.InvalidFd }
+func (*faultFile) Close() error                { return nil }

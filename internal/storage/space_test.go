@@ -1,0 +1,152 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringstore/internal/sched"
+)
+
+func expectContents(t *testing.T, device *Device, expected contents) {
+	t.Helper()
+	state, err := readContents(device)
+	maps.DeleteFunc(state, func(_, value string) bool { return value == "" })
+	if err != nil || !maps.Equal(state, expected) {
+		t.Fatalf("readContents() = %d entries, %v, expected the %d committed entries", len(state), err, len(expected))
+	}
+}
+
+func deleteBlobWithReserve(device *Device, key string) error {
+	batch := Batch{UsesReserve: true}
+	batch.DeleteBlob([]byte(key))
+	return CommitAndWait(sched.System{}, device, &batch)
+}
+
+func TestChurnKeepsSpaceBounded(t *testing.T) {
+	const keyCount, blobBytes, liveBytes = 200, 16 << 10, 200 * 16 << 10
+	for name, limits := range map[string]struct{ filesystemBytes, capacityBytes, fileThresholdBytes int }{
+		"large disk":       {1 << 40, 0, 1 << 20},
+		"blob files":       {1 << 40, 0, blobBytes},
+		"nearly full disk": {(liveBytes*11/10 + ballastBytes) * 8 / 7, 0, 1 << 20},
+		"nearly at quota":  {1 << 40, liveBytes * 11 / 10 * 8 / 7, 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			filesystem := newFaultFS()
+			filesystem.capacityBytes = limits.filesystemBytes
+			options := buildFaultOptions(filesystem)
+			options.CapacityBytes, options.tuning.fileThresholdBytes = uint64(limits.capacityBytes), limits.fileThresholdBytes
+			device := openDevice(t, options)
+			expected := contents{"data permanent": "relocated"}
+			check(t, putBlob(device, "permanent", []byte("relocated")))
+			var isFinished atomic.Bool
+			var reader errgroup.Group
+			reader.Go(func() error {
+				for ; !isFinished.Load(); time.Sleep(10 * time.Microsecond) {
+					data := make([]byte, len("relocated"))
+					if _, _, err := device.ReadBlob([]byte("permanent"), 0, func(int) []byte { return data }); string(data) != "relocated" {
+						return fmt.Errorf("read during compaction: data=%q: %w", data, err)
+					}
+				}
+				return nil
+			})
+			random := rand.New(rand.NewPCG(1, 2))
+			for i := range 8 * keyCount {
+				key, data := fmt.Sprint(random.IntN(keyCount)), bytes.Repeat([]byte{byte(i)}, blobBytes)
+				commit := func() error { return putBlob(device, key, data) }
+				if expected["data "+key] = string(data); i%20 == 0 {
+					commit = func() error { return deleteBlobWithReserve(device, key) }
+					delete(expected, "data "+key)
+				}
+				var err error
+				check(t, waitUntil("compaction frees space", func() bool { err = commit(); return !errors.Is(err, ErrNoSpace) }))
+				check(t, err)
+			}
+			check(t, waitUntil("used bytes are below twice the live bytes", func() bool {
+				usage, _ := filesystem.GetDiskUsage("")
+				return usage.UsedBytes < 2*liveBytes+ballastBytes
+			}))
+			isFinished.Store(true)
+			check(t, errors.Join(reader.Wait(), device.Close()))
+			device = openDevice(t, options)
+			expectContents(t, device, expected)
+			for key := range keyCount {
+				check(t, deleteBlobWithReserve(device, fmt.Sprint(key)))
+			}
+			check(t, waitUntil("deleted blobs are reclaimed", func() bool { return device.Status().UsedBytes < liveBytes/8 }))
+			check(t, device.Close())
+		})
+	}
+}
+
+func TestRelocationIgnoresReplacedAndDeletedBlobs(t *testing.T) {
+	encodeEntry := func(offset uint32) []byte { return append(appendLocation(nil, location{offset: offset}), "header"...) }
+	relocation := loggedOperation{kind: operationRelocateBlob, value: encodeEntry(1)[:locationBytes], location: location{offset: 3}}
+	for _, testCase := range []struct{ previous, expected []byte }{{encodeEntry(1), encodeEntry(3)}, {encodeEntry(2), encodeEntry(2)}, {}} {
+		if entry := computeBlobEntry(testCase.previous, relocation); !bytes.Equal(entry, testCase.expected) {
+			t.Errorf("computeBlobEntry(%x) = %x, expected %x", testCase.previous, entry, testCase.expected)
+		}
+	}
+}
+
+func TestFullDiskRefusesWritesAndServesReads(t *testing.T) {
+	filesystem := newFaultFS()
+	filesystem.capacityBytes = 3 << 20
+	device, expected := openDevice(t, buildFaultOptions(filesystem)), contents{}
+	for {
+		key, data := fmt.Sprint(len(expected)), bytes.Repeat([]byte{1}, 1900+len(expected)%2*8000)
+		err := putBlob(device, key, data)
+		if errors.Is(err, ErrNoSpace) {
+			break
+		}
+		check(t, err)
+		expected["data "+key] = string(data)
+	}
+	expectContents(t, device, expected)
+	check(t, device.Close())
+
+	// Another program takes the reserve, so that only the ballast is left for the restart.
+	filesystem.capacityBytes = filesystem.countUsedBytes()
+	device = openDevice(t, buildFaultOptions(filesystem))
+	filesystem.runLocked(func() { filesystem.capacityBytes = 1 })
+	check(t, waitUntil("the device is full", func() bool { return device.Status().IsFull }))
+	if err := putBlob(device, "refused", []byte("data")); !errors.Is(err, ErrNoSpace) {
+		t.Fatalf("putBlob() = %v, expected ErrNoSpace", err)
+	}
+	expectContents(t, device, expected)
+	filesystem.runLocked(func() { filesystem.capacityBytes = 1 << 30 })
+	check(t, waitUntil("writes resume", func() bool { return putBlob(device, "accepted", []byte("data")) == nil }))
+	check(t, device.Close())
+}
+
+func TestUncommittedBlobFileIsRemoved(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Millisecond, time.Hour} {
+		options := buildFaultOptions(newFaultFS())
+		options.tuning.preparedFileTimeout = timeout
+		device := openDevice(t, options)
+		blob, err := device.PrepareBlob(make([]byte, 5000))
+		check(t, err)
+		if timeout == time.Hour {
+			check(t, device.Close())
+			device = openDevice(t, options)
+		}
+		check(t, waitUntil("the file is removed", func() bool {
+			exists, _ := device.hasPath(device.getFilePath(fileName{isBlobFile: true, id: blob.FileID}))
+			return !exists
+		}))
+		var batch Batch
+		batch.PutBlob([]byte("key"), nil, blob)
+		if CommitAndWait(sched.System{}, device, &batch) == nil {
+			t.Errorf("timeout=%v: Commit accepted a removed file", timeout)
+		}
+		check(t, device.Close())
+	}
+}
