@@ -156,7 +156,7 @@ type CopyInput struct {
 	Target
 	Source CopySource
 	// Attributes.Headers is used if ReplacesHeaders, Attributes.Tags if ReplacesTags, and
-	// Attributes.Lock always.
+	// Attributes.Lock and Attributes.ACL always.
 	Attributes                    Attributes
 	ReplacesHeaders, ReplacesTags bool
 	// ChecksumAlgorithm is checksum.None to keep the algorithm of the source.

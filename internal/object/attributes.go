@@ -20,6 +20,7 @@ const (
 	maxTagValueLength   = 256
 	maxUserMetadataSize = 2 << 10
 	maxHeadersSize      = 8 << 10
+	maxACLSize          = 1 << 10
 	userMetadataPrefix  = "x-amz-meta-"
 )
 
@@ -33,6 +34,8 @@ type Attributes struct {
 	Headers []Header
 	Tags    []lifecycle.Tag
 	Lock    Lock
+	// ACL is the encoded access control list, or empty for a private object. This package does not interpret it.
+	ACL []byte
 }
 
 // Header is a stored HTTP header.
@@ -85,6 +88,9 @@ func (a *Attributes) validate() error {
 	if totalSize > maxHeadersSize || userSize > maxUserMetadataSize {
 		return newError(CodeMetadataTooLarge, "headers_size=%d (limit %d) user_metadata_size=%d (limit %d)",
 			totalSize, maxHeadersSize, userSize, maxUserMetadataSize)
+	}
+	if len(a.ACL) > maxACLSize {
+		return newError(CodeInvalidArgument, "acl_size=%d exceeds %d", len(a.ACL), maxACLSize)
 	}
 	if err := a.Lock.Retention.validate(); err != nil {
 		return err

@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Headers)))
 	for za0001 := range z.Headers {
 		// array header, size 2
@@ -39,6 +39,7 @@ func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lock")
 		return
 	}
+	o = msgp.AppendBytes(o, z.ACL)
 	return
 }
 
@@ -135,6 +136,30 @@ func (z *Attributes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ACL")
+			return
+		}
+		if zb0005 > z370cc551limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.ACL == nil || uint32(cap(z.ACL)) < zb0005 {
+			z.ACL = make([]byte, zb0005)
+		} else {
+			z.ACL = z.ACL[:zb0005]
+		}
+		if uint32(len(bts)) < zb0005 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.ACL, bts[:zb0005])
+		bts = bts[zb0005:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -157,7 +182,7 @@ func (z *Attributes) Msgsize() (s int) {
 	for za0002 := range z.Tags {
 		s += z.Tags[za0002].Msgsize()
 	}
-	s += z.Lock.Msgsize()
+	s += z.Lock.Msgsize() + msgp.BytesPrefixSize + len(z.ACL)
 	return
 }
 

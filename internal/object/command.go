@@ -79,6 +79,9 @@ type editCommand struct {
 	Attributes       Attributes
 	SetsRetention    bool
 	BypassGovernance bool
+	ReplacesACL      bool
+	// Authorized, if set, holds the tags and the ACL that permitted the edit. The version must still have them.
+	Authorized *Attributes
 }
 
 // removeCommand executes a Removal.

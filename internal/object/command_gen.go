@@ -524,8 +524,8 @@ func (z *deleteCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *editCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Selector.IsNull)
@@ -539,6 +539,16 @@ func (z *editCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SetsRetention)
 	o = msgp.AppendBool(o, z.BypassGovernance)
+	o = msgp.AppendBool(o, z.ReplacesACL)
+	if z.Authorized == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Authorized.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Authorized")
+			return
+		}
+	}
 	return
 }
 
@@ -625,6 +635,33 @@ func (z *editCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReplacesACL, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacesACL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Authorized = nil
+		} else {
+			if z.Authorized == nil {
+				z.Authorized = new(Attributes)
+			}
+			bts, err = z.Authorized.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Authorized")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -639,7 +676,12 @@ func (z *editCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *editCommand) Msgsize() (s int) {
-	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + z.Attributes.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Authorized == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Authorized.Msgsize()
+	}
 	return
 }
 

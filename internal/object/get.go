@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 
@@ -100,6 +101,18 @@ func (s *Service) openVersion(target Target, id VersionID) (handle, *descriptor,
 
 // readVersion returns a version that is not a delete marker. The caller must not modify it.
 func (h *handle) readVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
+	version, copies, err := h.findVersion(id, withBlob)
+	if authorizer := findVersionAuthorizer(h.authorizer); authorizer != nil {
+		if err == nil {
+			err = authorizer.AuthorizeVersion(&version.Attributes)
+		} else if code := GetCode(err); code == CodeNoSuchKey || code == CodeNoSuchVersion || code == CodeMethodNotAllowed {
+			err = cmp.Or(authorizer.AuthorizeVersion(nil), err)
+		}
+	}
+	return version, copies, err
+}
+
+func (h *handle) findVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
 	s, err := parseVersionID(id)
 	if err != nil {
 		return nil, nil, err

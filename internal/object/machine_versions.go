@@ -180,6 +180,9 @@ func (u *update) editVersion() error {
 	if err := checkReadable(target.version, edit.Selector); err != nil {
 		return err
 	}
+	if edit.Authorized != nil && !edit.Authorized.grantsSameAccess(&target.version.Attributes) {
+		return newError(CodeSlowDown, "the tags or the ACL of the version changed during the request")
+	}
 	if edit.SetsRetention {
 		current := target.version.Attributes.Lock.Retention
 		if err := current.checkChange(edit.Attributes.Lock.Retention, u.input.ClusterTime, edit.BypassGovernance); err != nil {
@@ -196,6 +199,9 @@ func (u *update) editVersion() error {
 }
 
 func (e *editCommand) applyTo(attributes *Attributes) {
+	if e.ReplacesACL {
+		attributes.ACL = e.Attributes.ACL
+	}
 	if e.ReplacesTags {
 		attributes.Tags = e.Attributes.Tags
 	}

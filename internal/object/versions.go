@@ -32,6 +32,13 @@ func (s *Service) editVersion(target Target, id VersionID, edit *editCommand) (V
 	if err := edit.Attributes.validate(); err != nil {
 		return "", err
 	}
+	if findVersionAuthorizer(target.Authorizer) != nil {
+		_, version, err := s.openVersion(target, id)
+		if err != nil {
+			return "", err
+		}
+		edit.Authorized = &Attributes{Tags: version.Attributes.Tags, ACL: version.Attributes.ACL}
+	}
 	applied, err := s.modifyVersion(target, id, command{Edit: edit}, &edit.Selector)
 	return applied.VersionID, err
 }
@@ -39,6 +46,11 @@ func (s *Service) editVersion(target Target, id VersionID, edit *editCommand) (V
 // PutTags replaces the tags of a version and returns its ID. Empty tags is DeleteObjectTagging.
 func (s *Service) PutTags(target Target, versionID VersionID, tags []Tag) (VersionID, error) {
 	return s.editVersion(target, versionID, &editCommand{ReplacesTags: true, Attributes: Attributes{Tags: tags}})
+}
+
+// PutACL replaces the ACL of a version and returns its ID.
+func (s *Service) PutACL(target Target, versionID VersionID, acl []byte) (VersionID, error) {
+	return s.editVersion(target, versionID, &editCommand{ReplacesACL: true, Attributes: Attributes{ACL: acl}})
 }
 
 // PutRetention replaces the retention of a version.

@@ -44,6 +44,8 @@ type Rule struct {
 	NewerNoncurrentVersions int32
 	// AbortUploadDays aborts a multipart upload at that age.
 	AbortUploadDays int32
+	// HasBarePrefix means that the client stated Filter.Prefix in S3's older syntax, without a filter.
+	HasBarePrefix bool
 }
 
 // Filter matches a version that meets all of its conditions.

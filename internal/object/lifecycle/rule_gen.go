@@ -264,9 +264,9 @@ func (z *Filter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "IsEnabled"
 	o = append(o, 0xa9, 0x49, 0x73, 0x45, 0x6e, 0x61, 0x62, 0x6c, 0x65, 0x64)
@@ -296,6 +296,9 @@ func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "AbortUploadDays"
 	o = append(o, 0xaf, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x44, 0x61, 0x79, 0x73)
 	o = msgp.AppendInt32(o, z.AbortUploadDays)
+	// string "HasBarePrefix"
+	o = append(o, 0xad, 0x48, 0x61, 0x73, 0x42, 0x61, 0x72, 0x65, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+	o = msgp.AppendBool(o, z.HasBarePrefix)
 	return
 }
 
@@ -375,6 +378,12 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AbortUploadDays")
 				return
 			}
+		case "HasBarePrefix":
+			z.HasBarePrefix, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasBarePrefix")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -389,7 +398,7 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rule) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.BoolSize + 7 + z.Filter.Msgsize() + 15 + msgp.Int32Size + 15 + msgp.Int64Size + 26 + msgp.BoolSize + 15 + msgp.Int32Size + 24 + msgp.Int32Size + 16 + msgp.Int32Size
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.BoolSize + 7 + z.Filter.Msgsize() + 15 + msgp.Int32Size + 15 + msgp.Int64Size + 26 + msgp.BoolSize + 15 + msgp.Int32Size + 24 + msgp.Int32Size + 16 + msgp.Int32Size + 14 + msgp.BoolSize
 	return
 }
 
