@@ -42,3 +42,9 @@ D. Two findings matter more than the variants:
   4 KiB payloads. `ringstore dev` therefore limits `max_threads`.
 
 At 1 MiB the profile is 42% system calls, 39% AES-GCM and 10% copies, so only leaving `crypto/tls` could gain much there.
+
+## Pings during long polls
+
+Every process holds a 3 s poll for catalog changes, and each poll caused 3 pings. Such a method now starts pings only
+after its deadline. Idle cores with 240 nodes and 65,536 partitions, one 10 s sample each: nodes 0.72 before and 0.43
+after, controllers 0.22 and 0.13, daemons 0.50 and 0.48. The daemons' idle cost has another cause.

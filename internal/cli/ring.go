@@ -14,7 +14,7 @@ func newRingCommand() *cobra.Command {
 	abort := newAdminCommand("abort [PARTITION]...", "Return moving partitions to their old devices and hold their moves back", abortMoves)
 	abort.Flags().Bool("all", false, "abort every move, in place of naming partitions such as hot/12")
 	return newGroupCommand("ring", "Follow, abort and resume partition moves",
-		newAdminCommand("preview", "Show the moves that remain, by ring and by device", func(in *invocation) error {
+		newAdminCommand("preview", "Show the moves that have not started, by ring and by device", func(in *invocation) error {
 			preview, err := in.client.PreviewMembership(control.MembershipChange{})
 			if err != nil {
 				return err

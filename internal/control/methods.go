@@ -13,7 +13,7 @@ const followerRoles = rpc.RoleNode | rpc.RoleGateway | rpc.RoleDaemon | rpc.Role
 
 // The methods of the controllers. Only the leader serves them.
 var (
-	PollMethod            = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+0, "control.poll", followerRoles)
+	PollMethod            = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+0, "control.poll", followerRoles).AsLongPoll()
 	FetchSnapshotMethod   = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+1, "control.fetch_snapshot", followerRoles)
 	GetStatusMethod       = rpc.NewMethod[rpc.Empty, Status](rpc.ControllerMethods+2, "control.get_status", rpc.RoleAdmin)
 	AdministerMethod      = rpc.NewMethod[AdminChange, ChangeReply](rpc.ControllerMethods+3, "control.administer", rpc.RoleAdmin)

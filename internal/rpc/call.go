@@ -42,6 +42,16 @@ func (t *callTable) remove(id uint32) (call, bool) {
 	return outgoing, found
 }
 
+// awaitsPromptReply reports whether any call is not a long poll.
+func (t *callTable) awaitsPromptReply() bool {
+	for _, outgoing := range t.calls {
+		if !outgoing.method.IsLongPoll {
+			return true
+		}
+	}
+	return false
+}
+
 // failExpired fails the calls whose deadline is not after now, and returns the earliest other deadline.
 func (t *callTable) failExpired(e *Endpoint, peer Peer, now instant) instant {
 	earliest := never

@@ -94,3 +94,23 @@ func TestUnknownAddressIsNotCached(t *testing.T) {
 	f.startServer(serverPeer, rpc.TestLimits{})
 	requireNoError(t, pingServer(client))
 }
+
+func TestLongPollPingsOnlyAfterItsDeadline(t *testing.T) {
+	t.Parallel()
+	f, pollMethod := newFixture(t), *holdMethod
+	f.startServer(serverPeer, rpc.TestLimits{})
+	proxy, client := f.startProxy(), f.startClient(clientPeer, rpc.TestLimits{SilenceTimeout: time.Second})
+	results := sendRequest(client, pollMethod.AsLongPoll(), &message{}, testTimeout)
+	respond := <-f.responders
+	byteCount := proxy.uploadedBytes.Load()
+	time.Sleep(300 * time.Millisecond)
+	respond()
+	requireNoError(t, (<-results).err)
+	if extraCount := proxy.uploadedBytes.Load() - byteCount; extraCount != 0 {
+		t.Fatalf("uploaded_bytes=%d during the poll, expected 0", extraCount)
+	}
+
+	proxy.pause()
+	requireCode(t, (<-sendRequest(client, &pollMethod, &message{}, 500*time.Millisecond)).err, rpc.CodeNoReply)
+	waitUntil(t, "the dead connection is closed", func() bool { return client.ConnectionCount() == 0 })
+}

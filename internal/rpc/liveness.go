@@ -7,7 +7,7 @@ import (
 
 const (
 	minPingDelay = 50 * time.Millisecond
-	// maxPingDelay is reached during a long poll.
+	// maxPingDelay is reached during a slow call.
 	maxPingDelay      = 10 * time.Second
 	pingBackoffFactor = 4
 
@@ -114,12 +114,16 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 	nextDeadline := c.table.failExpired(e, remote.peer, now)
 	if len(c.table.calls) < callCount {
 		c.dropExpiredFramesLocked()
+		if c.liveness.pingAt == 0 {
+			// An expired long poll starts the pings, so that a dead connection is replaced.
+			c.liveness.recordCall(now)
+		}
 	}
 	if c.queue.length == 0 && len(c.queue.items) > maxIdleQueueCapacity {
 		c.queue = fifo[outboundFrame]{}
 	}
 	action, nextDecision := c.liveness.decide(observation{
-		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: len(c.table.calls) > 0, wasStalled: wasStalled,
+		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: c.table.awaitsPromptReply(), wasStalled: wasStalled,
 		suspicionDelay: remote.getSuspicionDelay(), silenceTimeout: e.limits.silenceTimeout,
 	})
 	if action == actionPing {

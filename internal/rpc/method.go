@@ -89,6 +89,8 @@ type Descriptor struct {
 	// Callers holds the roles that may call the method.
 	Callers              Role
 	NewRequest, NewReply func() Message
+	// IsLongPoll means that the handler delays its reply, so silence before the deadline causes no ping.
+	IsLongPoll bool
 }
 
 // Transport sends requests to other processes, and to its own.
@@ -119,6 +121,12 @@ func NewMethod[Request, Reply any, RequestPointer messagePointer[Request], Reply
 		NewRequest: func() Message { return RequestPointer(new(Request)) },
 		NewReply:   func() Message { return ReplyPointer(new(Reply)) },
 	}}
+}
+
+// AsLongPoll sets IsLongPoll and returns m.
+func (m *Method[Request, Reply]) AsLongPoll() *Method[Request, Reply] {
+	m.IsLongPoll = true
+	return m
 }
 
 // Send is the typed form of Transport.Send.

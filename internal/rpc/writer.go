@@ -39,7 +39,11 @@ func (c *connection) enqueueRequest(outgoing call, frame outboundFrame, now inst
 	}
 	frame.payload.Owner.Retain()
 	c.enqueueLocked(frame)
-	c.schedule.advance(&e.monitor, c, min(outgoing.deadline, c.liveness.recordCall(now)))
+	sweepAt := outgoing.deadline
+	if !outgoing.method.IsLongPoll {
+		sweepAt = min(sweepAt, c.liveness.recordCall(now))
+	}
+	c.schedule.advance(&e.monitor, c, sweepAt)
 	return nil
 }
 
