@@ -34,6 +34,9 @@ type Device struct {
 	OnCorruptCopy func(address Address, err error)
 
 	orderMutex sync.Mutex
+	// recentFragments maps a cold partition to the fragment that ReadSmallCopy found last. It is nearly
+	// always the same for the next blob, so a point lookup replaces a scan.
+	recentFragments sync.Map
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
 	stateMutex          sync.Mutex
@@ -153,13 +156,25 @@ func (d *Device) waitForRemovals(runtime sched.Runtime) error {
 // nil if the device has none, or only a corrupt one.
 func (d *Device) ReadSmallCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
 	key := Address{partition, owner, CopyID{Blob: id}}.StorageKey()
-	if partition.Policy() == ring.Cold {
-		if found, err := d.findFragment(key, allFragments); !found {
-			return nil, err
+	if partition.Policy() == ring.Hot {
+		return d.readOneBlockCopy(ring.Hot, key)
+	}
+	if fragment, isKnown := d.recentFragments.Load(partition); isKnown {
+		key[len(key)-1] = fragment.(uint8)
+		if found, err := d.readOneBlockCopy(ring.Cold, key); found != nil || err != nil {
+			return found, err
 		}
 	}
+	if found, err := d.findFragment(key, allFragments); !found {
+		return nil, err
+	}
+	d.recentFragments.Store(partition, key[len(key)-1])
+	return d.readOneBlockCopy(ring.Cold, key)
+}
+
+func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error) {
 	var data []byte
-	header, err := d.readBlocks(partition.Policy(), key, 0, func(size int) []byte {
+	header, err := d.readBlocks(policy, key, 0, func(size int) []byte {
 		if size <= storedBlockSize {
 			data = make([]byte, size)
 		}

@@ -117,3 +117,18 @@ func TestNodeServesOnlyItsOwnDaemon(t *testing.T) {
 		t.Errorf("error=%v, expected CodeForbidden", err)
 	}
 }
+
+func TestPartitionsAreSortedByMargin(t *testing.T) {
+	m := catalogtest.SetNodeDown(catalogtest.MarkLost(catalogtest.NewMap(catalogtest.Options{}), 1), 2, true)
+	placements := []ring.Placement{
+		{Partition: 2, Current: ring.List{3, 4, 5, 1, 2}},
+		{Partition: 0, Current: ring.List{3, 2, 1, 4, 5}},
+		{Partition: 1, Current: ring.List{1, 3, 4, 2, 5}},
+	}
+	sortByMargin(m, placements)
+	for index, placement := range placements {
+		if placement.Partition.Index() != index {
+			t.Errorf("partition=%v is at index=%d", placement.Partition, index)
+		}
+	}
+}
