@@ -112,7 +112,7 @@ func (s *shard) discardUpdates(updates []update) {
 	defer s.mutex.Unlock()
 	s.sessionID++
 	for _, change := range updates {
-		s.segments.revealEntry(change.Name, change.Value)
+		s.segments.invalidateEntry(change.Name, change.Value)
 	}
 }
 

@@ -54,6 +54,10 @@ type stream struct {
 
 	queue        []*change
 	acknowledged []acknowledgedBatch
+	// recovered holds the changes from PublishKeys that have been read. They enter queue at a limited rate.
+	recovered []*change
+	// isCongested is that of the last reply.
+	isCongested bool
 	// isBusy means that a request or a search for the coordinator is in progress.
 	isBusy, isActive bool
 	// isSlow means that a client has waited for maxClientDelay since the last reply. No more wait.
@@ -72,6 +76,14 @@ func (s *stream) renewObservation(reply *feedReply, now time.Time) {
 		return
 	}
 	s.candidate, s.candidateAt = reply.Observed, now
+}
+
+// queueRecovered queues one batch of recovered changes, unless it would delay the writes of clients.
+func (s *stream) queueRecovered() {
+	if len(s.queue) < commitThreshold && (!s.isCongested || len(s.acknowledged) == 0) {
+		count := min(len(s.recovered), commitThreshold)
+		s.queue, s.recovered = append(s.queue, s.recovered[:count]...), s.recovered[count:]
+	}
 }
 
 func (f *Feeder) findShardKey(routed *change) shardKey {
@@ -97,7 +109,11 @@ func (f *Feeder) routeChangeLocked(routed *change) *stream {
 	if target.isSlow {
 		f.releaseClientLocked(routed)
 	}
-	target.queue = append(target.queue, routed)
+	if routed.isRecovered && routed.value != nil {
+		target.recovered = append(target.recovered, routed)
+	} else {
+		target.queue = append(target.queue, routed)
+	}
 	return target
 }
 
@@ -226,7 +242,7 @@ func (f *Feeder) finishRequest(s *stream, peer rpc.Peer, batch []*change, reply 
 }
 
 func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, now time.Time) {
-	s.failureCount, s.isSlow = 0, false
+	s.failureCount, s.isSlow, s.isCongested = 0, false, reply.IsCongested
 	var unsent []*change
 	for len(s.acknowledged) > 0 {
 		if oldest := s.acknowledged[0]; oldest.session != reply.Session {
@@ -294,9 +310,10 @@ func (f *Feeder) runTimer() {
 			return client.change.done == nil
 		})
 		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
+			s.queueRecovered()
 			f.advanceStreamLocked(s, now)
-			if s.isActive = s.isBusy || len(s.queue) > 0 || len(s.acknowledged) > 0; !s.isActive {
-				s.queue, s.acknowledged = nil, nil
+			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0; !s.isActive {
+				s.queue, s.acknowledged, s.recovered = nil, nil, nil
 			}
 			return !s.isActive
 		})

@@ -185,3 +185,16 @@ func TestFullShardKeepsListing(t *testing.T) {
 	c.world.RunFor(5 * time.Second)
 	c.checkIndex()
 }
+
+func TestRepeatedUpdatesCauseNoWriteOrRecount(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(3000)
+	c.world.RunFor(2 * time.Second)
+	id, partition, node := c.locateKey(catalog.MakeObjectKey(testBucket, formatName(0)))
+	c.readCount, c.visitCount, c.indexWriteCount = 0, 0, 0
+	node.feeder.PublishKeys(id, partition.records.Keys())
+	c.world.RunFor(2 * time.Second)
+	if c.readCount == 0 || c.visitCount+c.indexWriteCount+c.sumBacklogs() != 0 {
+		t.Errorf("read_count=%d visit_count=%d index_write_count=%d backlog=%d, expected only reads", c.readCount, c.visitCount, c.indexWriteCount, c.sumBacklogs())
+	}
+}

@@ -84,6 +84,8 @@ type feedReply struct {
 	// The acknowledged updates are durable once a reply with the same Session has a
 	// CommittedGeneration of at least this Generation. Another Session may have lost them.
 	Session, Generation, CommittedGeneration uint64
+	// IsCongested asks the Feeder to withhold the updates for which no client waits.
+	IsCongested bool
 }
 
 // scanRequest asks for at most Limit items of one view from the name From on.

@@ -496,8 +496,8 @@ func (z *createRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *feedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Next.Name)
@@ -515,6 +515,7 @@ func (z *feedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Session)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.CommittedGeneration)
+	o = msgp.AppendBool(o, z.IsCongested)
 	return
 }
 
@@ -601,6 +602,14 @@ func (z *feedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCongested, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCongested")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -615,7 +624,7 @@ func (z *feedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *feedReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + z.MinObserved.Msgsize() + z.Observed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + z.MinObserved.Msgsize() + z.Observed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

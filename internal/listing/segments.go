@@ -122,10 +122,18 @@ func (t *segmentTable) replaceEntry(name string, previous, next entry) {
 	}
 }
 
-// revealEntry accounts for a stored entry that the last count may have missed.
+// revealEntry accounts for a stored entry that the last count may have missed. It recounts only
+// a segment that would hide the entry, because a new coordinator repeats many updates.
 func (t *segmentTable) revealEntry(name string, stored entry) {
+	if stored.getViews()&^t.segments[t.findIndex(name)].views != 0 {
+		t.invalidateEntry(name, stored)
+	}
+}
+
+// invalidateEntry accounts for a write of value whose effect on the counts is unknown.
+func (t *segmentTable) invalidateEntry(name string, value entry) {
 	owner := t.segments[t.findIndex(name)]
-	owner.views |= stored.getViews()
+	owner.views |= value.getViews()
 	t.markStale(owner)
 }
 

@@ -122,6 +122,7 @@ func (s *shard) acceptUpdatesLocked(call feedCall, observed, minObserved version
 	reply := &feedReply{
 		Next: s.header.Next, MinObserved: minObserved, Observed: observed,
 		Session: s.sessionID, Generation: s.generation, CommittedGeneration: s.committedGeneration,
+		IsCongested: len(s.pending) >= maxPendingCount/8,
 	}
 	for _, change := range call.request.Updates {
 		if change.Name < s.header.Lower {
