@@ -48,3 +48,8 @@ One run with 14 nodes, 1,024 partitions per policy, 10,000 objects (half cold, 5
 
 During the move, with `verify` running too, the median latency of the open-loop load was 385 ms, against 12 ms before. The
 throttle counts bytes, and does not see the record transfers and ballots of many small partitions. The causes were not separated.
+
+## Idle cost
+
+Each of the six jobs first had its own jittered timer. An idle daemon then used 1.74 ms of CPU per second. With one random
+phase per process, shared by all jobs, it uses 0.62 ms (40 daemons, one run of 20 s each).

@@ -37,7 +37,7 @@ var roles = map[string]func(d *Daemon) []job{
 // job is one recurring activity of a role.
 type job struct {
 	name string
-	// interval is the mean delay after a pass that does not return hasMore.
+	// interval is the period of the passes, unless one returns hasMore.
 	interval time.Duration
 	// runPass does a bounded amount of work. The process may be paused or killed at any point of it.
 	runPass func() (hasMore bool, err error)
@@ -65,6 +65,8 @@ type Daemon struct {
 	inspector   *redundancy.Inspector
 	throttle    *redundancy.Throttle
 	stopped     sched.Event
+	// phase is a random past time. Passes start at multiples of their interval after it.
+	phase time.Time
 }
 
 // Start starts the jobs of options.Roles.
@@ -72,6 +74,7 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	d := &Daemon{options: options, environment: environment, blobs: blob.NewClient(environment)}
 	d.blobs.LocalNode = options.Node
+	d.phase = environment.Runtime.Now().Add(-sched.Jitter(environment.Runtime, time.Hour))
 	d.records = register.NewClient(environment, d.blobs)
 	d.objects = object.NewService(environment, d.records, d.blobs)
 	d.inspector = redundancy.NewInspector(environment, d.records, d.blobs, d.objects)
@@ -110,7 +113,8 @@ func (d *Daemon) runJob(role string, j job) {
 			}
 		}
 		if !hasMore {
-			d.stopped.Wait(runtime, runtime.Now().Add(sched.Jitter(runtime, j.interval)))
+			// All jobs share one phase, so an idle process wakes once per interval and its requests share a write.
+			d.stopped.Wait(runtime, d.phase.Add(runtime.Now().Sub(d.phase).Truncate(j.interval)+j.interval))
 		}
 	}
 }
