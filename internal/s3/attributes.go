@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/object"
 	"ringstore/internal/object/lifecycle"
+	"ringstore/internal/s3/access"
 	"ringstore/internal/sigv4"
 )
 
@@ -31,33 +32,37 @@ func isStoredHeader(name string) bool {
 	return strings.HasPrefix(name, metadataPrefix)
 }
 
-// checkCannedACL accepts the ACLs that grant nothing beyond the bucket owner, who owns every object.
-func (c *call) checkCannedACL() error {
-	switch name := c.header("x-amz-acl"); name {
-	case "", "private", "bucket-owner-read", "bucket-owner-full-control":
-		return nil
-	default:
-		return newError(codeNotImplemented, "The canned ACL %.64q is not implemented.", name)
+// parseTaggingHeader adds to c.requestTags. It precedes authorization, which may depend on the tags.
+func (c *call) parseTaggingHeader() error {
+	tags, err := sigv4.AppendQuery(nil, c.header("x-amz-tagging"))
+	if err != nil {
+		return newArgumentError("x-amz-tagging", c.header("x-amz-tagging"), "URL query parameters")
 	}
+	for _, tag := range tags {
+		c.requestTags = append(c.requestTags, object.Tag{Key: tag.Name, Value: tag.Value})
+	}
+	return nil
 }
 
-// parseAttributes returns what the headers state about a new object.
+// parseAttributes returns what the headers state about a new object, if the requester may set it.
 func (c *call) parseAttributes() (attributes object.Attributes, err error) {
-	if err := c.checkCannedACL(); err != nil {
-		return attributes, err
-	}
 	if class := c.header("x-amz-storage-class"); class != "" && class != storageClass {
 		return attributes, newError("InvalidStorageClass", "x-amz-storage-class is %.64q, expected %s. The bucket selects the storage policy.", class, storageClass)
 	}
-	attributes.Headers = collectStoredHeaders(c.request.Headers)
-	tags, err := sigv4.AppendQuery(nil, c.header("x-amz-tagging"))
-	if err != nil {
-		return attributes, newArgumentError("x-amz-tagging", c.header("x-amz-tagging"), "URL query parameters")
-	}
-	for _, tag := range tags {
-		attributes.Tags = append(attributes.Tags, object.Tag{Key: tag.Name, Value: tag.Value})
-	}
+	attributes.Headers, attributes.Tags = collectStoredHeaders(c.request.Headers), c.requestTags
 	attributes.Lock, err = c.parseLockHeaders()
+	if err == nil && len(attributes.Tags) > 0 {
+		err = c.authorizer.requireAction(access.PutObjectTagging)
+	}
+	if err == nil && attributes.Lock.Retention.Mode != object.NoRetention {
+		err = c.authorizer.requireAction(access.PutObjectRetention)
+	}
+	if err == nil && attributes.Lock.LegalHold != object.LegalHoldUnset {
+		err = c.authorizer.requireAction(access.PutObjectLegalHold)
+	}
+	if err == nil {
+		attributes.ACL, err = c.parseUploadACL()
+	}
 	return attributes, err
 }
 
@@ -94,7 +99,10 @@ func (c *call) setStoredHeaders(stored []object.Header) error {
 	for index := range standardHeaders {
 		standard := &standardHeaders[index]
 		value := c.parameter(standard.overrideParameter)
-		if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' || character == 0x7f }) {
+		if value != "" && c.tenant() == access.Anonymous {
+			return newError(object.CodeInvalidRequest, "%s requires a signed request.", standard.overrideParameter)
+		}
+		if !(sigv4.Field{Value: value}).IsValidHeader() {
 			return newArgumentError(standard.overrideParameter, value, "no control characters")
 		}
 		for _, header := range stored {

@@ -3,113 +3,88 @@ package s3
 import (
 	"errors"
 	"strconv"
-	"strings"
 	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
 	"ringstore/internal/sigv4"
 )
 
-// action is the name of a permission in S3's policy language, without the prefix "s3:".
-type action string
-
-// The actions that code outside the table of operations refers to.
-const (
-	actionCreateBucket action = "CreateBucket"
-	actionDeleteBucket action = "DeleteBucket"
-	actionGetObject    action = "GetObject"
-	actionDeleteObject action = "DeleteObject"
-)
-
-func (a action) isWrite() bool {
-	return !strings.HasPrefix(string(a), "Get") && !strings.HasPrefix(string(a), "List")
-}
-
-// anonymousTenant is the tenant to which admission control charges unauthenticated work.
-const anonymousTenant catalog.TenantID = 0
-
-var (
-	errUnknownAccessKey = newError("InvalidAccessKeyId", "The access key does not exist.")
-	errBucketDeleting   = newError(object.CodeServiceUnavailable, "A deletion of the bucket is in progress. Retry the request.")
-)
+// anonymousCredential is the credential of every request without a signature.
+var anonymousCredential = &catalog.AccessKey{Tenant: access.Anonymous}
 
 func newNoSuchBucketError(name string) error {
 	return newError(object.CodeNoSuchBucket, "The bucket %q does not exist.", name)
 }
 
-// authorize makes every access decision. bucketID is 0 for an action on no existing bucket, and key
-// is empty for an action on no object.
-func authorize(m *catalog.Map, credential *catalog.AccessKey, requested action, bucketID catalog.BucketID, key string) error {
-	if current := m.FindAccessKey(credential.ID); current == nil || current.Secret != credential.Secret || current.Tenant != credential.Tenant {
-		return errUnknownAccessKey
+// authenticate sets c.credential.
+func (c *call) authenticate() error {
+	if c.isFormUpload() {
+		return c.authenticateForm()
 	}
-	if bucketID == 0 {
+	if err := c.signature.Parse(&c.request, c.startedAt); err != nil {
+		return err
+	}
+	if err := c.findCredential(); err != nil || c.signature.Scheme == sigv4.Anonymous {
+		return err
+	}
+	return c.handler.verifier.Verify(&c.signature, &c.request, c.credential.Secret)
+}
+
+// findCredential refreshes c.catalog once before it reports that the signature's key does not exist.
+func (c *call) findCredential() error {
+	if c.credential = anonymousCredential; c.signature.Scheme == sigv4.Anonymous {
 		return nil
 	}
-	bucket := m.FindBucket(bucketID)
-	switch {
-	case bucket.IsFinished() && m.FindBucketByName(bucket.Name) != nil:
-		// The name now belongs to a new bucket, which a retry reaches.
-		return errBucketDeleting
-	case bucket.IsFinished() || bucket.State == catalog.BucketPurging:
-		return newNoSuchBucketError(bucket.Name)
-	case bucket.Tenant != credential.Tenant:
-		return newError(object.CodeAccessDenied, "The access key may not perform s3:%s on bucket=%q key=%q.", requested, bucket.Name, key)
-	case bucket.State == catalog.BucketDeleting && requested.isWrite():
-		return errBucketDeleting
+	if c.credential = c.catalog.FindAccessKey(c.signature.AccessKeyID); c.credential != nil {
+		return nil
+	}
+	if err := c.runAnonymously(c.syncCatalog); err != nil {
+		return err
+	}
+	if c.credential = c.catalog.FindAccessKey(c.signature.AccessKeyID); c.credential == nil {
+		return errUnknownAccessKey
 	}
 	return nil
 }
 
-// authorizer implements register.Authorizer, so that a catalog change applies to a request in progress.
-type authorizer struct {
-	credential *catalog.AccessKey
-	action     action
-	bucket     catalog.BucketID
-	key        string
-}
-
-func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
-	if err := authorize(m, a.credential, a.action, a.bucket, a.key); err != nil {
-		return catalog.Access{}, err
-	}
-	return catalog.Access{Tenant: a.credential.Tenant, Revision: m.Revision}, nil
-}
-
-func (c *call) authenticate() error {
-	if err := c.signature.Parse(&c.request, time.Now()); err != nil {
-		return err
-	}
-	if c.signature.Scheme == sigv4.Anonymous {
-		return newError(object.CodeAccessDenied, "The request has no signature.")
-	}
-	if c.catalog = c.handler.catalog.Current(); c.catalog.FindAccessKey(c.signature.AccessKeyID) == nil {
-		if err := c.syncAnonymously(); err != nil {
-			return err
-		}
-	}
-	if c.authorizer.credential = c.catalog.FindAccessKey(c.signature.AccessKeyID); c.authorizer.credential == nil {
-		return errUnknownAccessKey
-	}
-	return c.handler.verifier.Verify(&c.signature, &c.request, c.authorizer.credential.Secret)
-}
-
-func (c *call) syncAnonymously() (err error) {
-	if !c.handler.requests.acquire(anonymousTenant, 1) {
+// runAnonymously subjects work that precedes authentication to admission control.
+func (c *call) runAnonymously(work func() error) error {
+	if !c.handler.requests.acquire(access.Anonymous, 1) {
 		return errSlowDown
 	}
-	defer c.handler.requests.release(anonymousTenant, 1)
-	c.catalog, err = c.handler.syncCatalog()
-	return err
+	defer c.handler.requests.release(access.Anonymous, 1)
+	return work()
+}
+
+// syncCatalog makes c.catalog reflect all committed changes. Without that, the absence of a bucket
+// or an access key is unknown.
+func (c *call) syncCatalog() error {
+	if err := c.handler.catalog.Sync(); err != nil {
+		return newError(object.CodeServiceUnavailable, "The catalog cannot be refreshed: %v", err)
+	}
+	c.catalog = c.handler.catalog.Current()
+	return nil
+}
+
+func validateBucketName(name string) error {
+	if err := catalog.ValidateBucketName(name); err != nil {
+		return newError("InvalidBucketName", "%v", err)
+	}
+	return nil
 }
 
 // findBucket refreshes c.catalog once before it reports that name does not exist. It also checks the
 // owner that the header ownerHeader expects.
-func (c *call) findBucket(name, ownerHeader string) (_ *catalog.Bucket, err error) {
+func (c *call) findBucket(name, ownerHeader string) (*catalog.Bucket, error) {
 	bucket := c.catalog.FindBucketByName(name)
 	if bucket == nil {
-		if c.catalog, err = c.handler.syncCatalog(); err != nil {
+		// The catalog holds only valid names, so a name that is found needs no validation.
+		if err := validateBucketName(name); err != nil {
+			return nil, err
+		}
+		if err := c.syncCatalog(); err != nil {
 			return nil, err
 		}
 		if bucket = c.catalog.FindBucketByName(name); bucket == nil {
@@ -124,19 +99,38 @@ func (c *call) findBucket(name, ownerHeader string) (_ *catalog.Bucket, err erro
 
 func formatTenantID(id catalog.TenantID) string { return strconv.FormatUint(uint64(id), 10) }
 
-// authorizeTarget sets c.bucket and completes c.authorizer.
+// authorizeTarget sets c.bucket and c.authorizer.
 func (c *call) authorizeTarget() (err error) {
-	c.authorizer.action, c.authorizer.key = c.operation.action, c.key
-	if c.bucketName != "" && c.operation.action != actionCreateBucket {
-		if c.bucket, err = c.findBucket(c.bucketName, "x-amz-expected-bucket-owner"); err != nil {
-			return err
-		}
-		c.authorizer.bucket = c.bucket.ID
+	action := c.operation.action.ForVersion(c.parameter("versionId"))
+	if c.bucketName == "" || action == access.CreateBucket {
+		return c.authorizeTenantAction(action)
 	}
-	if _, err = c.authorizer.Authorize(c.catalog); errors.Is(err, errBucketDeleting) {
-		c.waitForDeletion()
-		c.bucket = c.catalog.FindBucket(c.bucket.ID)
-		_, err = c.authorizer.Authorize(c.catalog)
+	if c.bucket, err = c.findBucket(c.bucketName, expectedOwnerHeader); err != nil {
+		return err
+	}
+	c.authorizer = authorizer{call: c, action: action, bucket: c.bucket, key: c.key, isProvisional: c.operation.authorizesDocument}
+	if err = c.authorizer.start(); errors.Is(err, errBucketDeleting) {
+		c.waitForDeletion(time.Now().Add(deletionWaitTimeout))
+		c.authorizer.bucket = c.bucket
+		err = c.authorizer.start()
 	}
 	return err
+}
+
+// authorizeTenantAction decides an action that names no existing bucket.
+func (c *call) authorizeTenantAction(action access.Action) error {
+	if c.tenant() == access.Anonymous ||
+		action.IsWrite() && (c.credential.IsReadOnly || len(c.credential.Buckets) > 0 || c.catalog.FindTenant(c.tenant()).IsPurging) {
+		return newError(object.CodeAccessDenied, "The requester may not perform s3:%s.", action)
+	}
+	return nil
+}
+
+// parseBypass reports whether the request bypasses governance retention, and makes a require that permission.
+func (c *call) parseBypass(a *authorizer) (bool, error) {
+	bypasses, err := parseBoolean(c.request.Headers, bypassHeader)
+	if !bypasses {
+		return false, err
+	}
+	return true, a.requireAction(access.BypassGovernance)
 }

@@ -17,6 +17,8 @@ import (
 	"ringstore/internal/sigv4"
 )
 
+var errRequestTimeout = newError("RequestTimeout", "The request body made too little progress within the timeout.")
+
 // bodyReader returns the decoded body of a request. It returns io.EOF only if the body is whole and
 // matches its signature, and otherwise an error with an S3 code.
 type bodyReader struct {
@@ -48,12 +50,12 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 }
 
 func (r *bodyReader) finish(err error) error {
-	if _, isRefusal := errors.AsType[*sigv4.Error](err); isRefusal {
+	if _, isRefusal := errors.AsType[*sigv4.Error](err); isRefusal || object.GetCode(err) != "" {
 		return err
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return newError("RequestTimeout", "The request body made no progress within the timeout.")
+		return errRequestTimeout
 	case !errors.Is(err, io.EOF):
 		return newError(object.CodeIncompleteBody, "The request body ended before its declared length.")
 	case r.payloadHash != nil && !bytes.Equal(r.payloadHash.Sum(r.hashStorage[:0]), r.expectedHash[:]):
@@ -79,6 +81,9 @@ func (r *bodyReader) getTrailerDigest() ([]byte, error) { return r.trailerDigest
 func (c *call) openPayload() (payload object.Payload, err error) {
 	reader := &bodyReader{source: c.exchange}
 	payload = object.Payload{Reader: reader, Size: c.contentLength}
+	if c.form != nil {
+		reader.source, payload.Size = c.form, object.UnknownSize
+	}
 	if c.signature.PayloadMode == sigv4.PayloadHashed {
 		reader.payloadHash, reader.expectedHash = sha256.New(), &c.signature.PayloadHash
 	}
@@ -120,7 +125,7 @@ func (c *call) openPayload() (payload object.Payload, err error) {
 	return payload, nil
 }
 
-// admitPayload returns the body of PutObject or UploadPart once there is memory for it.
+// admitPayload returns the body of PutObject or UploadPart once there are quota and memory for it.
 func (c *call) admitPayload() (object.Payload, error) {
 	payload, err := c.openPayload()
 	switch {
@@ -130,6 +135,9 @@ func (c *call) admitPayload() (object.Payload, error) {
 		return payload, newError("MissingContentLength", "The header Content-Length is missing.")
 	case payload.Size > object.MaxPutSize:
 		return payload, newError(object.CodeEntityTooLarge, "The body has %d bytes, and the limit is %d.", payload.Size, int64(object.MaxPutSize))
+	}
+	if err := c.checkQuotas(payload.Size); err != nil {
+		return payload, err
 	}
 	return payload, c.reserveMemory(payload.Size)
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 const (
 	maxListedBuckets = 10000
 	// maxChangeAttempts bounds the retries of a bucket change that loses a race against another.
-	maxChangeAttempts = 16
+	maxChangeAttempts = 64
 )
 
 var errConcurrentChange = newError("OperationAborted", "Another change to the bucket is in progress. Retry the request.")
@@ -28,15 +29,13 @@ func (c *call) changeBucket(change control.BucketChange) (*control.ChangeReply, 
 	if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
 		return reply, err
 	}
-	current := c.handler.catalog.Current()
-	if err != nil || current.Revision < reply.Revision {
-		var syncErr error
-		if current, syncErr = c.handler.syncCatalog(); syncErr != nil {
-			return reply, syncErr
+	if c.catalog = c.handler.catalog.Current(); err != nil || c.catalog.Revision < reply.Revision {
+		if err := c.syncCatalog(); err != nil {
+			return reply, err
 		}
 	}
-	if c.catalog = current; c.bucket != nil {
-		c.bucket = current.FindBucket(c.bucket.ID)
+	if c.bucket != nil {
+		c.bucket = c.catalog.FindBucket(c.bucket.ID)
 	}
 	return reply, err
 }
@@ -61,16 +60,30 @@ func (c *call) parseStoragePolicy() (ring.Policy, error) {
 	return ring.Cold, root.checkUsed()
 }
 
+// parseInitialDocuments returns the configuration that the headers of CreateBucket state.
+func (c *call) parseInitialDocuments() (map[string][]byte, error) {
+	hasLock, lockErr := parseBoolean(c.request.Headers, "x-amz-bucket-object-lock-enabled")
+	acl, err := c.parseACLHeaders(c.tenant())
+	documents := map[string][]byte{}
+	if hasLock {
+		documents[object.LockDocument] = object.EncodeInitialLock()
+	}
+	if encoded := acl.Encode(c.tenant()); acl != nil && encoded != nil {
+		documents[aclDocument] = encoded
+	}
+	if ownership, found := c.request.Headers.Find("x-amz-object-ownership"); found && err == nil {
+		documents[ownershipDocument], err = encodeOwnership(ownership, acl, c.tenant())
+	}
+	return documents, cmp.Or(lockErr, err)
+}
+
 func (c *call) createBucket() error {
 	policy, policyErr := c.parseStoragePolicy()
-	hasLock, lockErr := parseBoolean(c.request.Headers, "x-amz-bucket-object-lock-enabled")
-	if err := cmp.Or(policyErr, lockErr, c.checkCannedACL()); err != nil {
+	documents, documentsErr := c.parseInitialDocuments()
+	if err := cmp.Or(validateBucketName(c.bucketName), policyErr, documentsErr); err != nil {
 		return err
 	}
-	creation := &control.BucketCreation{Tenant: c.tenant(), Name: c.bucketName, Policy: policy, Configurations: map[string][]byte{}}
-	if hasLock {
-		creation.Configurations[object.LockDocument] = object.EncodeInitialLock()
-	}
+	creation := &control.BucketCreation{Tenant: c.tenant(), Name: c.bucketName, Policy: policy, Configurations: documents}
 	_, err := c.changeBucket(control.BucketChange{Create: creation})
 	switch existing := c.catalog.FindBucketByName(c.bucketName); {
 	case err == nil:
@@ -82,8 +95,8 @@ func (c *call) createBucket() error {
 		return newError("BucketAlreadyExists", "The bucket name %q belongs to another tenant.", c.bucketName)
 	case existing.State != catalog.BucketActive:
 		return errConcurrentChange
-	case existing.Policy != policy || len(creation.Configurations) > 0:
-		// As in S3's default region, only a repetition that asks for nothing new succeeds.
+	case existing.Policy != policy || len(documents) > 0 || existing.Configurations[aclDocument] != nil:
+		// As in S3's default region, only a repetition that would change nothing succeeds.
 		return newError("BucketAlreadyOwnedByYou", "The tenant already owns the bucket %q.", c.bucketName)
 	}
 	c.setHeader("Location", "/"+c.bucketName)
@@ -105,6 +118,10 @@ func (c *call) getBucketLocation() error {
 	return c.sendXML(200, writer)
 }
 
+func (c *call) listVisibleBuckets() []*catalog.Bucket {
+	return slices.DeleteFunc(listTenantBuckets(c.catalog, c.tenant()), func(bucket *catalog.Bucket) bool { return !c.credential.CoversBucket(bucket.ID) })
+}
+
 func (c *call) listBuckets() error {
 	freeCount, err := parseCount(c.request.Query, "max-buckets", maxListedBuckets)
 	if err != nil || freeCount < 1 || freeCount > maxListedBuckets {
@@ -115,9 +132,8 @@ func (c *call) listBuckets() error {
 	writer := newResultWriter("ListAllMyBucketsResult")
 	writer.addTenant("Owner", c.catalog.FindTenant(c.tenant()))
 	writer.openElement("Buckets")
-	for bucket := range c.catalog.AllBucketsByName() {
-		isVisible := bucket.Tenant == c.tenant() && bucket.State <= catalog.BucketDeleting && c.authorizer.credential.CoversBucket(bucket.ID)
-		if !isVisible || !isInRegion || bucket.Name <= marker || !strings.HasPrefix(bucket.Name, prefix) {
+	for _, bucket := range c.listVisibleBuckets() {
+		if !isInRegion || bucket.Name <= marker || !strings.HasPrefix(bucket.Name, prefix) {
 			continue
 		}
 		if freeCount--; freeCount < 0 {

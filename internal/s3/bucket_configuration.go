@@ -10,9 +10,19 @@ import (
 
 var versioningNames = []string{object.Unversioned: "", object.VersioningEnabled: "Enabled", object.VersioningSuspended: "Suspended"}
 
-// configureBucket stores the result of encode as the document name, or deletes the document if the
-// result is empty, and responds with status. encode runs again whenever c.bucket has changed.
-func (c *call) configureBucket(status int, name string, encode func(*object.Configuration) ([]byte, error)) error {
+// documentEncoder returns the new content of a document, or nothing to delete it.
+type documentEncoder func(current *object.Configuration) ([]byte, error)
+
+// configureBucket changes the document name and responds with status.
+func (c *call) configureBucket(status int, name string, encode documentEncoder) error {
+	if err := c.changeDocument(name, encode); err != nil {
+		return err
+	}
+	return c.sendEmpty(status)
+}
+
+// changeDocument calls encode again whenever another request has changed c.bucket first.
+func (c *call) changeDocument(name string, encode documentEncoder) error {
 	for range maxChangeAttempts {
 		configuration, err := c.handler.objects.GetConfiguration(c.bucket)
 		if err != nil {
@@ -26,8 +36,6 @@ func (c *call) configureBucket(status int, name string, encode func(*object.Conf
 			Bucket: c.bucket.ID, IfRevision: c.bucket.Revision, Name: name, Document: document,
 		}})
 		switch code := rpc.GetCode(err); {
-		case err == nil:
-			return c.sendEmpty(status)
 		case code == rpc.CodeInvalid:
 			return newError(object.CodeInvalidRequest, "%v", err)
 		case code != rpc.CodeConflict:
@@ -36,6 +44,10 @@ func (c *call) configureBucket(status int, name string, encode func(*object.Conf
 		if _, err := c.authorizer.Authorize(c.catalog); err != nil {
 			return err
 		}
+		// Many uploads may race to store this marker. It restricts nothing, so none of them needs to wait until it is in force.
+		if name == sharedVersionsDocument && c.bucket.Configurations[name] != nil {
+			return nil
+		}
 	}
 	return errConcurrentChange
 }
@@ -43,6 +55,21 @@ func (c *call) configureBucket(status int, name string, encode func(*object.Conf
 // storeDocument is configureBucket for a document that depends on no other.
 func (c *call) storeDocument(status int, name string, document []byte) error {
 	return c.configureBucket(status, name, func(*object.Configuration) ([]byte, error) { return document, nil })
+}
+
+// makeDocumentReader returns the operation that sends the stored XML document name.
+func makeDocumentReader(name string, absenceCode object.Code) func(*call) error {
+	return func(c *call) error {
+		document, found := c.bucket.Configurations[name]
+		if !found {
+			return newError(absenceCode, "The bucket has no %s configuration.", name)
+		}
+		return c.sendXML(200, &xmlWriter{data: document})
+	}
+}
+
+func makeDocumentDeleter(name string) func(*call) error {
+	return func(c *call) error { return c.storeDocument(204, name, nil) }
 }
 
 func (c *call) getBucketVersioning() error {

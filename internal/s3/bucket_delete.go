@@ -68,11 +68,11 @@ func (c *call) setBucketState(revision catalog.Revision, state catalog.BucketSta
 	return reply, err
 }
 
-// waitForDeletion advances c.catalog until the DeleteBucket in progress has ended, or until a timeout.
-func (c *call) waitForDeletion() {
-	deadline := time.Now().Add(deletionWaitTimeout)
-	for c.catalog.FindBucket(c.bucket.ID).State == catalog.BucketDeleting && time.Now().Before(deadline) {
+// waitForDeletion advances c.catalog and c.bucket until the DeleteBucket in progress has ended.
+func (c *call) waitForDeletion(deadline time.Time) {
+	for c.bucket.State == catalog.BucketDeleting && time.Now().Before(deadline) {
 		time.Sleep(deletionPollInterval)
 		c.catalog = c.handler.catalog.Current()
+		c.bucket = c.catalog.FindBucket(c.bucket.ID)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"ringstore/internal/catalog"
@@ -33,29 +34,38 @@ type exchange interface {
 	startResponse(status int, headers sigv4.Fields) io.Writer
 }
 
-// call is the state of one request. The HTTP server sets exchange, contentLength, and Method,
+// call is the state of one request. The HTTP server sets the first group of fields, with Method,
 // RawPath and Headers of request.
 type call struct {
 	exchange exchange
 	request  sigv4.Request
 	// contentLength is -1 for a body with the chunked transfer coding.
 	contentLength int64
+	remoteAddress string
+	isSecure      bool
 
 	handler         *Handler
 	requestID       string
+	startedAt       time.Time
 	bucketName, key string
 	signature       sigv4.Signature
+	credential      *catalog.AccessKey
 	operation       *operation
 	// catalog is the Map under which the request was authorized, and bucket is its entry there.
 	catalog    *catalog.Map
 	bucket     *catalog.Bucket
 	authorizer authorizer
 	// document is the verified body of an operation that does not stream it.
-	document      []byte
+	document []byte
+	// form is nil unless the request is a POST upload.
+	form          *form
+	requestTags   []object.Tag
 	reservedBytes int64
 
 	responseHeaders sigv4.Fields
-	hasResponded    bool
+	// commonHeaderCount is the number of leading responseHeaders that an error response keeps.
+	commonHeaderCount int
+	hasResponded      bool
 
 	headerStorage         [16]sigv4.Field
 	responseHeaderStorage [10]sigv4.Field
@@ -72,8 +82,12 @@ func (c *call) parseTarget(rawQuery string) (err error) {
 	if c.request.Path, err = url.PathUnescape(c.request.RawPath); err != nil || !strings.HasPrefix(c.request.Path, "/") {
 		return newError("InvalidURI", "The path %.128q is not a valid absolute path.", c.request.RawPath)
 	}
-	if c.request.Path != "/" {
-		if c.bucketName, c.key, err = splitResource(c.request.Path[1:]); err != nil {
+	resource := c.request.Path[1:]
+	if c.request.HostBucket = c.handler.findHostBucket(c.header("host")); c.request.HostBucket != "" {
+		resource = c.request.HostBucket + c.request.Path
+	}
+	if resource != "" {
+		if c.bucketName, c.key, err = splitResource(resource); err != nil {
 			return err
 		}
 	}
@@ -81,11 +95,33 @@ func (c *call) parseTarget(rawQuery string) (err error) {
 	return err
 }
 
-// splitResource validates and splits the decoded text "BUCKET" or "BUCKET/KEY".
+// findHostBucket returns BUCKET if host is BUCKET.DOMAIN for one of the domains, and otherwise "".
+func (h *Handler) findHostBucket(host string) string {
+	name, _, _ := strings.Cut(host, ":")
+	for _, domain := range h.domains {
+		if rest, found := strings.CutSuffix(strings.ToLower(name), domain); found && (rest == "" || strings.HasSuffix(rest, ".")) {
+			return strings.TrimSuffix(rest, ".")
+		}
+	}
+	return ""
+}
+
+func (c *call) formatObjectURL() string {
+	scheme, path := "http://", "/"+c.key
+	if c.isSecure {
+		scheme = "https://"
+	}
+	if c.request.HostBucket == "" {
+		path = "/" + c.bucketName + path
+	}
+	return string(sigv4.AppendEscapedPath([]byte(scheme+c.header("host")), path))
+}
+
+// splitResource splits the decoded text "BUCKET" or "BUCKET/KEY".
 func splitResource(resource string) (bucketName, key string, err error) {
 	bucketName, key, _ = strings.Cut(resource, "/")
-	if err := catalog.ValidateBucketName(bucketName); err != nil {
-		return "", "", newError("InvalidBucketName", "%v", err)
+	if bucketName == "" {
+		return "", "", validateBucketName(bucketName)
 	}
 	return bucketName, key, validateKey(key)
 }
@@ -100,11 +136,9 @@ func validateKey(key string) error {
 	return nil
 }
 
-func (c *call) tenant() catalog.TenantID { return c.authorizer.credential.Tenant }
+func (c *call) tenant() catalog.TenantID { return c.credential.Tenant }
 
-func (c *call) target() object.Target {
-	return object.Target{Bucket: c.bucket.ID, Name: c.key, Authorizer: &c.authorizer}
-}
+func (c *call) target() object.Target { return c.authorizer.makeTarget() }
 
 func (c *call) header(name string) string { return c.request.Headers.Get(name) }
 

@@ -14,10 +14,16 @@ const codeNotImplemented object.Code = "NotImplemented"
 
 // statusByCode holds the codes that package object does not define and whose status is not 400.
 var statusByCode = map[object.Code]int{
+	"AccessForbidden":                      403,
+	"QuotaExceeded":                        403,
 	"InvalidAccessKeyId":                   403,
 	"RequestTimeTooSkewed":                 403,
 	"SignatureDoesNotMatch":                403,
 	"NoSuchLifecycleConfiguration":         404,
+	"NoSuchBucketPolicy":                   404,
+	"NoSuchCORSConfiguration":              404,
+	"NoSuchPublicAccessBlockConfiguration": 404,
+	"OwnershipControlsNotFoundError":       404,
 	"NoSuchTagSet":                         404,
 	"ObjectLockConfigurationNotFoundError": 404,
 	"BucketAlreadyExists":                  409,
@@ -75,8 +81,7 @@ func (c *call) describeError(err error) (int, *object.Error) {
 
 func (c *call) sendError(err error) error {
 	status, failure := c.describeError(err)
-	// Only the request ID remains of the headers of the failed operation.
-	c.responseHeaders = c.responseHeaders[:1]
+	c.responseHeaders = c.responseHeaders[:c.commonHeaderCount]
 	if failure.DeleteMarker != "" {
 		c.setHeader("x-amz-delete-marker", "true")
 		c.setHeader(versionIDHeader, string(failure.DeleteMarker))

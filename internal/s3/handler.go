@@ -6,8 +6,11 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
 
 	"ringstore/internal/catalog"
@@ -28,7 +31,7 @@ type Controller interface {
 	ChangeBucket(change control.BucketChange) (*control.ChangeReply, error)
 }
 
-// Dependencies holds what a Handler needs. Only Logger and Limits are optional.
+// Dependencies holds what a Handler needs. Only Domains, Logger and Limits are optional.
 type Dependencies struct {
 	Catalog    Catalog
 	Controller Controller
@@ -36,6 +39,8 @@ type Dependencies struct {
 	Listings   Listings
 	// IsReady answers GET /-/ready.
 	IsReady func() bool
+	// Domains holds the domains under which the host BUCKET.DOMAIN names a bucket.
+	Domains []string
 	Logger  *slog.Logger
 	Limits  Limits
 }
@@ -60,54 +65,76 @@ type Handler struct {
 	listings   Listings
 	isReady    func() bool
 	logger     *slog.Logger
+	// domains is lowercase, longest first.
+	domains []string
 
 	verifier         sigv4.Verifier
 	requests, memory *limiter
+	sharings         *otter.Cache[catalog.BucketID, *sharing]
+	usages           *otter.Cache[quotaScope, *usageEstimate]
 	failureLog       rate.Sometimes
 }
 
-// NewHandler returns a Handler. It starts no goroutine.
+// NewHandler returns a Handler. It needs no shutdown.
 func NewHandler(dependencies Dependencies) *Handler {
 	limits := dependencies.Limits
 	maxWait := cmp.Or(limits.MaxWait, 500*time.Millisecond)
+	var domains []string
+	for _, domain := range dependencies.Domains {
+		domains = append(domains, strings.ToLower(domain))
+	}
+	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
 	return &Handler{
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady, logger: cmp.Or(dependencies.Logger, slog.Default()),
 		requests:   newLimiter(cmp.Or(limits.MaxRequests, 4096), maxWait),
 		memory:     newLimiter(max(cmp.Or(limits.MaxBufferedBytes, 2<<30), maxReservation), maxWait),
+		domains:    domains,
+		sharings:   otter.Must(&otter.Options[catalog.BucketID, *sharing]{MaximumSize: maxCachedSharings}),
+		usages:     otter.Must(&otter.Options[quotaScope, *usageEstimate]{MaximumSize: maxCachedUsages}),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 }
 
 // serve answers c. If it returns false, the response is incomplete and the connection must be aborted.
 func (h *Handler) serve(c *call, rawQuery string) bool {
-	c.handler, c.requestID = h, makeRequestID()
+	c.handler, c.requestID, c.startedAt, c.commonHeaderCount = h, makeRequestID(), time.Now(), 1
 	c.responseHeaders = append(c.responseHeaderStorage[:0], sigv4.Field{Name: "x-amz-request-id", Value: c.requestID})
-	err := c.run(rawQuery)
-	switch {
+	if path := c.request.RawPath; (path == "/-/live" || path == "/-/ready") && (c.request.Method == "GET" || c.request.Method == "HEAD") &&
+		h.findHostBucket(c.header("host")) == "" {
+		if path == "/-/ready" && !h.isReady() {
+			return c.sendEmpty(503) == nil
+		}
+		return c.sendEmpty(200) == nil
+	}
+	switch err := c.run(rawQuery); {
 	case err == nil:
+		c.recordMetrics("OK")
+		return true
 	case c.hasResponded:
+		c.recordMetrics("Aborted")
 		return false
 	default:
+		c.recordMetrics(string(convertError(err).Code))
 		return c.sendError(err) == nil
 	}
-	return true
 }
 
 func (c *call) run(rawQuery string) error {
-	if path := c.request.RawPath; (path == "/-/live" || path == "/-/ready") && (c.request.Method == "GET" || c.request.Method == "HEAD") {
-		if path == "/-/ready" && !c.handler.isReady() {
-			return c.sendEmpty(503)
-		}
-		return c.sendEmpty(200)
-	}
 	if err := c.parseTarget(rawQuery); err != nil {
 		return err
 	}
+	if c.catalog = c.handler.catalog.Current(); c.request.Method == "OPTIONS" {
+		return c.runAnonymously(c.answerPreflight)
+	}
+	if _, err := c.setCORSHeaders(); err != nil {
+		return err
+	}
+	c.commonHeaderCount = len(c.responseHeaders)
 	if err := c.authenticate(); err != nil {
 		return err
 	}
-	if err := c.route(); err != nil {
+	if err := cmp.Or(c.route(), c.parseTaggingHeader()); err != nil {
 		return err
 	}
 	if !c.handler.requests.acquire(c.tenant(), 1) {
@@ -123,15 +150,6 @@ func (c *call) run(rawQuery string) error {
 		}
 	}
 	return c.operation.handle(c)
-}
-
-// syncCatalog returns a Map that reflects all committed changes. Without one, the absence of a
-// bucket or an access key is unknown.
-func (h *Handler) syncCatalog() (*catalog.Map, error) {
-	if err := h.catalog.Sync(); err != nil {
-		return nil, newError(object.CodeServiceUnavailable, "The catalog cannot be refreshed: %v", err)
-	}
-	return h.catalog.Current(), nil
 }
 
 func (c *call) logFailure(err error) {

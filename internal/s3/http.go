@@ -37,6 +37,7 @@ type httpExchange struct {
 	response http.ResponseWriter
 	// connection is nil unless a Server accepted the request.
 	connection   *connection
+	progress     progressMeter
 	hasBodyEnded bool
 	valueStorage [10]string
 }
@@ -47,7 +48,7 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	e.connection, _ = request.Context().Value(connectionKey{}).(*connection)
 	if request.ContentLength != 0 {
 		// The deadline also bounds net/http's discarding of the body of a refused request.
-		e.extendReadDeadline()
+		e.setReadDeadline(time.Now())
 	}
 	headers := append(e.call.headerStorage[:0], sigv4.Field{Name: "host", Value: request.Host})
 	for _, coding := range request.TransferEncoding {
@@ -67,16 +68,17 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		rawPath = request.URL.EscapedPath()
 	}
 	e.call.exchange, e.call.contentLength = e, request.ContentLength
+	e.call.remoteAddress, e.call.isSecure = request.RemoteAddr, request.TLS != nil
 	e.call.request = sigv4.Request{Method: request.Method, RawPath: rawPath, Headers: headers}
 	if !h.serve(&e.call, request.URL.RawQuery) {
 		panic(http.ErrAbortHandler)
 	}
 }
 
-func (e *httpExchange) extendReadDeadline() {
+func (e *httpExchange) setReadDeadline(now time.Time) {
 	if e.connection != nil {
 		// This fails only on a closed connection, which the next read reports.
-		_ = e.connection.SetReadDeadline(time.Now().Add(e.connection.stallTimeout))
+		_ = e.connection.SetReadDeadline(now.Add(e.connection.stallTimeout - e.progress.waitTime))
 	}
 }
 
@@ -84,13 +86,15 @@ func (e *httpExchange) Read(destination []byte) (int, error) {
 	if e.hasBodyEnded {
 		return 0, io.EOF
 	}
+	startedAt := time.Now()
 	if e.request.ContentLength != 0 {
-		e.extendReadDeadline()
+		e.setReadDeadline(startedAt)
 	} else if e.call.request.Headers.Has("expect") {
 		// net/http omits this for an empty body, and botocore then misreads the next response.
 		e.response.WriteHeader(http.StatusContinue)
 	}
 	byteCount, err := e.request.Body.Read(destination)
+	e.progress.recordTransfer(byteCount, startedAt)
 	e.hasBodyEnded = errors.Is(err, io.EOF)
 	return byteCount, err
 }

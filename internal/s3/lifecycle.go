@@ -36,7 +36,7 @@ func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
 	expiration, noncurrent := entry.findChild("Expiration"), entry.findChild("NoncurrentVersionExpiration")
 	rule = lifecycle.Rule{
 		ID: cmp.Or(entry.getText("ID"), rand.Text()), IsEnabled: status == "Enabled", Filter: parseLifecycleFilter(entry),
-		ExpiredObjectDeleteMarker: expiration.getBoolean("ExpiredObjectDeleteMarker"),
+		ExpiredObjectDeleteMarker: expiration.getBoolean("ExpiredObjectDeleteMarker"), HasBarePrefix: entry.findChild("Filter") == nil,
 	}
 	if date := expiration.findTime("Date"); date != nil {
 		if rule.ExpirationDate = date.UnixMilli(); rule.ExpirationDate == 0 {
@@ -86,10 +86,6 @@ func (c *call) putBucketLifecycle() error {
 	return c.storeDocument(200, object.LifecycleDocument, document)
 }
 
-func (c *call) deleteBucketLifecycle() error {
-	return c.storeDocument(204, object.LifecycleDocument, nil)
-}
-
 func (c *call) getBucketLifecycle() error {
 	configuration, err := c.handler.objects.GetConfiguration(c.bucket)
 	if err != nil {
@@ -108,7 +104,11 @@ func (c *call) getBucketLifecycle() error {
 func (w *xmlWriter) addLifecycleRule(rule *lifecycle.Rule) {
 	w.openElement("Rule")
 	w.addText("ID", rule.ID)
-	w.addLifecycleFilter(&rule.Filter)
+	if rule.HasBarePrefix {
+		w.addText("Prefix", rule.Filter.Prefix)
+	} else {
+		w.addLifecycleFilter(&rule.Filter)
+	}
 	if rule.IsEnabled {
 		w.addText("Status", "Enabled")
 	} else {

@@ -80,7 +80,7 @@ func parseRetention(document []byte) (retention object.Retention, err error) {
 func (c *call) putObjectRetention() error {
 	versionID, versionErr := c.parseVersionID()
 	retention, documentErr := parseRetention(c.document)
-	bypassGovernance, headerErr := parseBoolean(c.request.Headers, bypassHeader)
+	bypassGovernance, headerErr := c.parseBypass(&c.authorizer)
 	if err := cmp.Or(versionErr, documentErr, headerErr); err != nil {
 		return err
 	}

@@ -27,6 +27,9 @@ func (c *call) createUpload() error {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
+	if err := c.checkQuotas(object.UnknownSize); err != nil {
+		return err
+	}
 	upload, err := c.handler.objects.CreateUpload(input)
 	if err != nil {
 		return err
@@ -65,7 +68,7 @@ func (c *call) uploadPartCopy() (err error) {
 			return newArgumentError("x-amz-copy-source-range", text, "bytes=FIRST-LAST")
 		}
 	}
-	if input.Source, err = c.admitCopySource(); err != nil {
+	if input.Source, err = c.admitCopySource(input.Range); err != nil {
 		return err
 	}
 	output, err := c.handler.objects.UploadPartCopy(input)
@@ -124,13 +127,16 @@ func (c *call) completeUpload() error {
 	if input.Checksum.Digest == nil {
 		input.Checksum = checksum.Value{}
 	}
+	if err := c.checkCompletionQuotas(&input); err != nil {
+		return err
+	}
 	output, err := c.handler.objects.CompleteUpload(input)
 	if err != nil {
 		return err
 	}
-	c.setVersionHeaders(&output)
+	c.reportVersion(&output)
 	writer := c.newUploadWriter("CompleteMultipartUploadResult")
-	writer.addText("Location", string(sigv4.AppendEscapedPath(nil, c.request.Path)))
+	writer.addText("Location", c.formatObjectURL())
 	writer.addPutOutput(&output)
 	return c.sendXML(200, writer)
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
 )
 
 const (
@@ -18,7 +19,7 @@ func (c *call) deleteObject() error {
 	var conditions object.WriteConditions
 	var errs [5]error
 	input.VersionID, errs[0] = c.parseVersionID()
-	input.BypassGovernance, errs[1] = parseBoolean(c.request.Headers, bypassHeader)
+	input.BypassGovernance, errs[1] = c.parseBypass(&c.authorizer)
 	input.Conditions.IfMatchSize, errs[2] = parseOptionalSize(c.request.Headers, "x-amz-if-match-size")
 	conditions, errs[3] = c.parseWriteConditions()
 	input.Conditions.IfMatch = conditions.IfMatch
@@ -77,7 +78,7 @@ func parseDeletions(document []byte) (deletions []deletion, isQuiet bool, err er
 
 func (c *call) deleteObjects() error {
 	deletions, isQuiet, documentErr := parseDeletions(c.document)
-	bypassGovernance, headerErr := parseBoolean(c.request.Headers, bypassHeader)
+	_, headerErr := parseBoolean(c.request.Headers, bypassHeader)
 	if err := cmp.Or(documentErr, headerErr); err != nil {
 		return err
 	}
@@ -85,10 +86,8 @@ func (c *call) deleteObjects() error {
 	group.SetLimit(maxConcurrentDeletes)
 	for index := range deletions {
 		if entry := &deletions[index]; entry.err == nil {
-			entry.input.Bucket, entry.input.BypassGovernance = c.bucket.ID, bypassGovernance
-			entry.input.Authorizer = &authorizer{c.authorizer.credential, actionDeleteObject, c.bucket.ID, entry.input.Name}
 			group.Go(func() error {
-				entry.output, entry.err = c.handler.objects.Delete(entry.input)
+				entry.output, entry.err = c.deleteEntry(entry.input)
 				return nil
 			})
 		}
@@ -103,6 +102,18 @@ func (c *call) deleteObjects() error {
 		}
 	}
 	return c.sendXML(200, writer)
+}
+
+func (c *call) deleteEntry(input object.DeleteInput) (output object.DeleteOutput, err error) {
+	entry := &authorizer{call: c, action: access.DeleteObject.ForVersion(string(input.VersionID)), bucket: c.bucket, key: input.Name}
+	if err = entry.start(); err != nil {
+		return output, err
+	}
+	if input.BypassGovernance, err = c.parseBypass(entry); err != nil {
+		return output, err
+	}
+	input.Target = entry.makeTarget()
+	return c.handler.objects.Delete(input)
 }
 
 func (c *call) addDeletionResult(writer *xmlWriter, entry *deletion) {

@@ -174,8 +174,7 @@ func (c *call) getObjectAttributes() error {
 	}
 	if names["Checksum"] && output.Checksum.Algorithm != checksum.None {
 		writer.openElement("Checksum")
-		// This operation reports a composite checksum without its part count.
-		writer.addChecksum(checksum.Value{Algorithm: output.Checksum.Algorithm, Digest: output.Checksum.Digest})
+		writer.addChecksum(output.Checksum)
 		writer.addText("ChecksumType", output.Checksum.Type().String())
 		writer.closeElement()
 	}

@@ -6,30 +6,41 @@ import (
 	"strings"
 
 	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
 )
 
 func (c *call) putObject() error {
-	attributes, attributesErr := c.parseAttributes()
-	conditions, conditionsErr := c.parseWriteConditions()
-	if err := cmp.Or(attributesErr, conditionsErr); err != nil {
+	if _, err := c.storeObject(); err != nil {
 		return err
 	}
-	payload, err := c.admitPayload()
-	if err != nil {
-		return err
-	}
-	output, err := c.handler.objects.Put(object.PutInput{Target: c.target(), Payload: payload, Attributes: attributes, Conditions: conditions})
-	if err != nil {
-		return err
-	}
-	c.setVersionHeaders(&output)
-	c.setHeader("ETag", quoteETag(output.ETag))
-	c.setChecksumHeader(output.Checksum)
-	c.setHeader("x-amz-checksum-type", output.Checksum.Type().String())
 	return c.sendEmpty(200)
 }
 
-func (c *call) setVersionHeaders(output *object.PutOutput) {
+// storeObject executes PutObject or PostObject and sets the response headers.
+func (c *call) storeObject() (output object.PutOutput, err error) {
+	attributes, attributesErr := c.parseAttributes()
+	conditions, conditionsErr := c.parseWriteConditions()
+	if err := cmp.Or(attributesErr, conditionsErr); err != nil {
+		return output, err
+	}
+	payload, err := c.admitPayload()
+	if err != nil {
+		return output, err
+	}
+	output, err = c.handler.objects.Put(object.PutInput{Target: c.target(), Payload: payload, Attributes: attributes, Conditions: conditions})
+	if err != nil {
+		return output, err
+	}
+	c.reportVersion(&output)
+	c.setHeader("ETag", quoteETag(output.ETag))
+	c.setChecksumHeader(output.Checksum)
+	c.setHeader("x-amz-checksum-type", output.Checksum.Type().String())
+	return output, nil
+}
+
+// reportVersion counts a new version toward the quotas and sets its response headers.
+func (c *call) reportVersion(output *object.PutOutput) {
+	c.recordUsage(output.Size)
 	c.setHeader(versionIDHeader, string(output.VersionID))
 	c.setExpirationHeader(output.Expiration)
 }
@@ -47,8 +58,9 @@ func parseCopySource(text string) (bucketName, key string, versionID object.Vers
 	return bucketName, key, object.VersionID(versionText), err
 }
 
-// admitCopySource returns the authorized source of a copy once there is memory for it.
-func (c *call) admitCopySource() (source object.CopySource, err error) {
+// admitCopySource returns the authorized source of a copy once there are quota and memory for it.
+// byteRange is nil for the whole source.
+func (c *call) admitCopySource(byteRange *object.Range) (source object.CopySource, err error) {
 	bucketName, key, versionID, err := parseCopySource(c.header(copySourceHeader))
 	if err != nil {
 		return source, err
@@ -57,18 +69,24 @@ func (c *call) admitCopySource() (source object.CopySource, err error) {
 	if err != nil {
 		return source, err
 	}
-	sourceAuthorizer := &authorizer{c.authorizer.credential, actionGetObject, bucket.ID, key}
-	if _, err := sourceAuthorizer.Authorize(c.catalog); err != nil {
+	sourceAuthorizer := &authorizer{call: c, action: access.GetObject.ForVersion(string(versionID)), bucket: bucket, key: key}
+	if err := sourceAuthorizer.start(); err != nil {
 		return source, err
 	}
 	source = object.CopySource{
-		Target:    object.Target{Bucket: bucket.ID, Name: key, Authorizer: sourceAuthorizer},
+		Target:    sourceAuthorizer.makeTarget(),
 		VersionID: versionID, Conditions: c.parseReadConditions(copySourceHeader + "-"),
 	}
 	// This read only sizes the reservation. The copy reads the source again and reports its errors.
 	size := int64(object.UnknownSize)
 	if current, err := c.handler.objects.Head(object.GetInput{Target: source.Target, VersionID: versionID}); err == nil {
 		size = current.Size
+	}
+	if byteRange != nil {
+		size = min(size, byteRange.Last-byteRange.First+1)
+	}
+	if err := c.checkQuotas(size); err != nil {
+		return source, err
 	}
 	return source, c.reserveMemory(size)
 }
@@ -93,14 +111,17 @@ func (c *call) copyObject() (err error) {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
-	if input.Source, err = c.admitCopySource(); err != nil {
+	if len(c.requestTags) > 0 && !input.ReplacesTags {
+		return newError(object.CodeInvalidRequest, "x-amz-tagging requires x-amz-tagging-directive=REPLACE.")
+	}
+	if input.Source, err = c.admitCopySource(nil); err != nil {
 		return err
 	}
 	output, err := c.handler.objects.Copy(input)
 	if err != nil {
 		return err
 	}
-	c.setVersionHeaders(&output.PutOutput)
+	c.reportVersion(&output.PutOutput)
 	c.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
 	writer := newResultWriter("CopyObjectResult")
 	writer.addTime("LastModified", output.LastModified)

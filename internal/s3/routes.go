@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
 	"ringstore/internal/sigv4"
 )
 
@@ -15,6 +16,8 @@ const (
 	serviceResource resourceKind = iota
 	bucketResource
 	objectResource
+	// formResource is a bucket whose object a POST form names.
+	formResource
 )
 
 // operation is one S3 call. A request that has a parameter or a significant header which its
@@ -27,8 +30,10 @@ type operation struct {
 	subresource string
 	// isCopy means that the header x-amz-copy-source selects the operation.
 	isCopy bool
-	action action
-	handle func(*call) error
+	action access.Action
+	// authorizesDocument means that handle completes the authorization, which depends on the body.
+	authorizesDocument bool
+	handle             func(*call) error
 
 	parameters []string
 	// headers holds names, where metadataPrefix stands for all user metadata.
@@ -42,10 +47,11 @@ const (
 	smallDocumentSize = 64 << 10
 	largeDocumentSize = 8 << 20
 
-	copySourceHeader = "x-amz-copy-source"
-	versionIDHeader  = "x-amz-version-id"
-	bypassHeader     = "x-amz-bypass-governance-retention"
-	metadataPrefix   = "x-amz-meta-"
+	copySourceHeader    = "x-amz-copy-source"
+	versionIDHeader     = "x-amz-version-id"
+	bypassHeader        = "x-amz-bypass-governance-retention"
+	expectedOwnerHeader = "x-amz-expected-bucket-owner"
+	metadataPrefix      = "x-amz-meta-"
 )
 
 var (
@@ -53,16 +59,15 @@ var (
 	// bucket charges the requester, and x-amz-te only offers an encoding of the response.
 	commonHeaders = []string{
 		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te",
-		"x-amz-expected-bucket-owner", "x-amz-request-payer",
+		expectedOwnerHeader, "x-amz-request-payer",
 	}
 	payloadHeaders = []string{
 		"x-amz-decoded-content-length", "x-amz-trailer", "x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm",
 		"x-amz-checksum-crc32", "x-amz-checksum-crc32c", "x-amz-checksum-crc64nvme", "x-amz-checksum-sha1", "x-amz-checksum-sha256",
 	}
-	attributeHeaders = []string{
-		metadataPrefix, "x-amz-acl", "x-amz-storage-class", "x-amz-tagging",
-		"x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date", "x-amz-object-lock-legal-hold",
-	}
+	attributeHeaders = slices.Concat(aclHeaders, []string{
+		metadataPrefix, "x-amz-storage-class", "x-amz-tagging", lockModeHeader, retainUntilHeader, legalHoldHeader,
+	})
 	writeConditionHeaders = []string{"if-match", "if-none-match"}
 	readConditionHeaders  = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since"}
 	readHeaders           = slices.Concat(readConditionHeaders, []string{"range", "if-range", "x-amz-checksum-mode"})
@@ -84,17 +89,19 @@ var (
 var operations = []operation{
 	{name: "GetObjectTagging", resource: objectResource, method: "GET", subresource: "tagging", action: "GetObjectTagging", handle: (*call).getObjectTagging,
 		parameters: versionParameters},
-	{name: "GetObjectAttributes", resource: objectResource, method: "GET", subresource: "attributes", action: actionGetObject, handle: (*call).getObjectAttributes,
+	{name: "GetObjectAttributes", resource: objectResource, method: "GET", subresource: "attributes", action: "GetObject", handle: (*call).getObjectAttributes,
 		parameters: versionParameters, headers: slices.Concat(readConditionHeaders, []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"})},
 	{name: "GetObjectRetention", resource: objectResource, method: "GET", subresource: "retention", action: "GetObjectRetention", handle: (*call).getObjectRetention,
 		parameters: versionParameters},
 	{name: "GetObjectLegalHold", resource: objectResource, method: "GET", subresource: "legal-hold", action: "GetObjectLegalHold", handle: (*call).getObjectLegalHold,
 		parameters: versionParameters},
+	{name: "GetObjectAcl", resource: objectResource, method: "GET", subresource: "acl", action: "GetObjectAcl", handle: (*call).getObjectACL,
+		parameters: versionParameters},
 	{name: "ListParts", resource: objectResource, method: "GET", subresource: "uploadId", action: "ListMultipartUploadParts", handle: (*call).listParts,
 		parameters: []string{"max-parts", "part-number-marker"}},
-	{name: "GetObject", resource: objectResource, method: "GET", action: actionGetObject, handle: (*call).getObject,
+	{name: "GetObject", resource: objectResource, method: "GET", action: "GetObject", handle: (*call).getObject,
 		parameters: readParameters, headers: readHeaders},
-	{name: "HeadObject", resource: objectResource, method: "HEAD", action: actionGetObject, handle: (*call).getObject,
+	{name: "HeadObject", resource: objectResource, method: "HEAD", action: "GetObject", handle: (*call).getObject,
 		parameters: readParameters, headers: readHeaders},
 
 	{name: "UploadPartCopy", resource: objectResource, method: "PUT", subresource: "uploadId", isCopy: true, action: "PutObject", handle: (*call).uploadPartCopy,
@@ -102,11 +109,13 @@ var operations = []operation{
 	{name: "UploadPart", resource: objectResource, method: "PUT", subresource: "uploadId", action: "PutObject", handle: (*call).uploadPart,
 		parameters: []string{"partNumber"}, streamsBody: true},
 	{name: "PutObjectTagging", resource: objectResource, method: "PUT", subresource: "tagging", action: "PutObjectTagging", handle: (*call).putObjectTagging,
-		parameters: versionParameters, maxDocumentSize: smallDocumentSize},
+		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
 	{name: "PutObjectRetention", resource: objectResource, method: "PUT", subresource: "retention", action: "PutObjectRetention", handle: (*call).putObjectRetention,
 		parameters: versionParameters, headers: []string{bypassHeader}, maxDocumentSize: smallDocumentSize},
 	{name: "PutObjectLegalHold", resource: objectResource, method: "PUT", subresource: "legal-hold", action: "PutObjectLegalHold", handle: (*call).putObjectLegalHold,
 		parameters: versionParameters, maxDocumentSize: smallDocumentSize},
+	{name: "PutObjectAcl", resource: objectResource, method: "PUT", subresource: "acl", action: "PutObjectAcl", handle: (*call).putObjectACL,
+		parameters: versionParameters, headers: aclHeaders, maxDocumentSize: smallDocumentSize},
 	{name: "CopyObject", resource: objectResource, method: "PUT", isCopy: true, action: "PutObject", handle: (*call).copyObject,
 		headers: slices.Concat(copySourceHeaders, attributeHeaders, writeConditionHeaders, []string{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-checksum-algorithm"})},
 	{name: "PutObject", resource: objectResource, method: "PUT", action: "PutObject", handle: (*call).putObject,
@@ -120,14 +129,24 @@ var operations = []operation{
 	{name: "AbortMultipartUpload", resource: objectResource, method: "DELETE", subresource: "uploadId", action: "AbortMultipartUpload", handle: (*call).abortUpload},
 	{name: "DeleteObjectTagging", resource: objectResource, method: "DELETE", subresource: "tagging", action: "DeleteObjectTagging", handle: (*call).deleteObjectTagging,
 		parameters: versionParameters},
-	{name: "DeleteObject", resource: objectResource, method: "DELETE", action: actionDeleteObject, handle: (*call).deleteObject,
+	{name: "DeleteObject", resource: objectResource, method: "DELETE", action: "DeleteObject", handle: (*call).deleteObject,
 		parameters: versionParameters, headers: []string{"if-match", "x-amz-if-match-size", "x-amz-if-match-last-modified-time", bypassHeader}},
 
 	{name: "GetBucketLocation", resource: bucketResource, method: "GET", subresource: "location", action: "GetBucketLocation", handle: (*call).getBucketLocation},
 	{name: "GetBucketVersioning", resource: bucketResource, method: "GET", subresource: "versioning", action: "GetBucketVersioning", handle: (*call).getBucketVersioning},
-	{name: "GetBucketTagging", resource: bucketResource, method: "GET", subresource: "tagging", action: "GetBucketTagging", handle: (*call).getBucketTagging},
+	{name: "GetBucketTagging", resource: bucketResource, method: "GET", subresource: "tagging", action: "GetBucketTagging", handle: makeDocumentReader(taggingDocument, "NoSuchTagSet")},
 	{name: "GetBucketLifecycleConfiguration", resource: bucketResource, method: "GET", subresource: "lifecycle", action: "GetLifecycleConfiguration", handle: (*call).getBucketLifecycle},
 	{name: "GetObjectLockConfiguration", resource: bucketResource, method: "GET", subresource: "object-lock", action: "GetBucketObjectLockConfiguration", handle: (*call).getLockConfiguration},
+	{name: "GetBucketAcl", resource: bucketResource, method: "GET", subresource: "acl", action: "GetBucketAcl", handle: (*call).getBucketACL},
+	{name: "GetBucketPolicy", resource: bucketResource, method: "GET", subresource: "policy", action: "GetBucketPolicy", handle: (*call).getBucketPolicy},
+	{name: "GetBucketPolicyStatus", resource: bucketResource, method: "GET", subresource: "policyStatus", action: "GetBucketPolicyStatus", handle: (*call).getPolicyStatus},
+	{name: "GetBucketUsage", resource: bucketResource, method: "GET", subresource: "usage", action: "GetBucketUsage", handle: (*call).getBucketUsage},
+	{name: "GetBucketCors", resource: bucketResource, method: "GET", subresource: "cors", action: "GetBucketCORS",
+		handle: makeDocumentReader(corsDocument, "NoSuchCORSConfiguration")},
+	{name: "GetPublicAccessBlock", resource: bucketResource, method: "GET", subresource: "publicAccessBlock", action: "GetBucketPublicAccessBlock",
+		handle: makeDocumentReader(publicBlockDocument, "NoSuchPublicAccessBlockConfiguration")},
+	{name: "GetBucketOwnershipControls", resource: bucketResource, method: "GET", subresource: "ownershipControls", action: "GetBucketOwnershipControls",
+		handle: makeDocumentReader(ownershipDocument, "OwnershipControlsNotFoundError")},
 	{name: "ListMultipartUploads", resource: bucketResource, method: "GET", subresource: "uploads", action: "ListBucketMultipartUploads", handle: (*call).listUploads,
 		parameters: []string{"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
 	{name: "ListObjectVersions", resource: bucketResource, method: "GET", subresource: "versions", action: "ListBucketVersions", handle: (*call).listVersions,
@@ -146,14 +165,35 @@ var operations = []operation{
 		maxDocumentSize: largeDocumentSize},
 	{name: "PutObjectLockConfiguration", resource: bucketResource, method: "PUT", subresource: "object-lock", action: "PutBucketObjectLockConfiguration", handle: (*call).putLockConfiguration,
 		maxDocumentSize: smallDocumentSize},
-	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: actionCreateBucket, handle: (*call).createBucket,
-		headers: []string{"x-amz-acl", "x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}, maxDocumentSize: smallDocumentSize},
-	{name: "DeleteObjects", resource: bucketResource, method: "POST", subresource: "delete", action: actionDeleteObject, handle: (*call).deleteObjects,
-		headers: []string{bypassHeader}, maxDocumentSize: largeDocumentSize},
-	{name: "DeleteBucketTagging", resource: bucketResource, method: "DELETE", subresource: "tagging", action: "PutBucketTagging", handle: (*call).deleteBucketTagging},
-	{name: "DeleteBucketLifecycle", resource: bucketResource, method: "DELETE", subresource: "lifecycle", action: "PutLifecycleConfiguration", handle: (*call).deleteBucketLifecycle},
-	{name: "DeleteBucket", resource: bucketResource, method: "DELETE", action: actionDeleteBucket, handle: (*call).deleteBucket},
+	{name: "PutBucketAcl", resource: bucketResource, method: "PUT", subresource: "acl", action: "PutBucketAcl", handle: (*call).putBucketACL,
+		headers: aclHeaders, maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketPolicy", resource: bucketResource, method: "PUT", subresource: "policy", action: "PutBucketPolicy", handle: (*call).putBucketPolicy,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketCors", resource: bucketResource, method: "PUT", subresource: "cors", action: "PutBucketCORS", handle: (*call).putBucketCORS,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutPublicAccessBlock", resource: bucketResource, method: "PUT", subresource: "publicAccessBlock", action: "PutBucketPublicAccessBlock", handle: (*call).putPublicAccessBlock,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketOwnershipControls", resource: bucketResource, method: "PUT", subresource: "ownershipControls", action: "PutBucketOwnershipControls", handle: (*call).putOwnershipControls,
+		maxDocumentSize: smallDocumentSize},
+	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: "CreateBucket", handle: (*call).createBucket,
+		headers: slices.Concat(aclHeaders, []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}), maxDocumentSize: smallDocumentSize},
+	{name: "DeleteObjects", resource: bucketResource, method: "POST", subresource: "delete", action: "DeleteObject", handle: (*call).deleteObjects,
+		authorizesDocument: true, headers: []string{bypassHeader}, maxDocumentSize: largeDocumentSize},
+	{name: "DeleteBucketTagging", resource: bucketResource, method: "DELETE", subresource: "tagging", action: "PutBucketTagging", handle: makeDocumentDeleter(taggingDocument)},
+	{name: "DeleteBucketLifecycle", resource: bucketResource, method: "DELETE", subresource: "lifecycle", action: "PutLifecycleConfiguration", handle: makeDocumentDeleter(object.LifecycleDocument)},
+	{name: "DeleteBucketPolicy", resource: bucketResource, method: "DELETE", subresource: "policy", action: "DeleteBucketPolicy", handle: makeDocumentDeleter(policyDocument)},
+	{name: "DeleteBucketCors", resource: bucketResource, method: "DELETE", subresource: "cors", action: "PutBucketCORS",
+		handle: makeDocumentDeleter(corsDocument)},
+	{name: "DeletePublicAccessBlock", resource: bucketResource, method: "DELETE", subresource: "publicAccessBlock", action: "PutBucketPublicAccessBlock",
+		handle: makeDocumentDeleter(publicBlockDocument)},
+	{name: "DeleteBucketOwnershipControls", resource: bucketResource, method: "DELETE", subresource: "ownershipControls", action: "PutBucketOwnershipControls",
+		handle: makeDocumentDeleter(ownershipDocument)},
+	{name: "DeleteBucket", resource: bucketResource, method: "DELETE", action: "DeleteBucket", handle: (*call).deleteBucket},
 
+	{name: "PostObject", resource: formResource, method: "POST", action: "PutObject", handle: (*call).postObject,
+		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
+
+	{name: "GetTenantUsage", resource: serviceResource, method: "GET", subresource: "usage", action: "ListAllMyBuckets", handle: (*call).getTenantUsage},
 	{name: "ListBuckets", resource: serviceResource, method: "GET", action: "ListAllMyBuckets", handle: (*call).listBuckets,
 		parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
@@ -161,9 +201,12 @@ var operations = []operation{
 // route sets c.operation.
 func (c *call) route() error {
 	resource := objectResource
-	if c.bucketName == "" {
+	switch {
+	case c.form != nil:
+		resource = formResource
+	case c.bucketName == "":
 		resource = serviceResource
-	} else if c.key == "" {
+	case c.key == "":
 		resource = bucketResource
 	}
 	for index := range operations {
@@ -191,6 +234,8 @@ func (o *operation) checkParameters(query sigv4.Fields) error {
 			return newError(object.CodeInvalidArgument, "The query parameter %.64q is repeated.", name)
 		case name != "" && name == o.subresource, slices.Contains(o.parameters, name):
 		case sigv4.IsSignatureParameter(name), sigv4.IsHeaderParameter(name):
+		case o.method == "GET" && (name == "bucket" || name == "key" || name == "etag"):
+			// The redirect after a POST upload appends these for the page that it loads.
 		case strings.HasPrefix(name, "x-"):
 			// S3 leaves these names, such as the SDKs' x-id, to clients.
 		default:
@@ -200,11 +245,16 @@ func (o *operation) checkParameters(query sigv4.Fields) error {
 	return nil
 }
 
+// isSignificantHeader reports whether the header name can change the meaning of a request.
+func isSignificantHeader(name string) bool {
+	return strings.HasPrefix(name, "x-amz-") || strings.HasPrefix(name, "if-") || name == "range" || name == "content-range" || name == "content-md5"
+}
+
 func (o *operation) checkHeaders(headers sigv4.Fields) error {
 	hasBody := o.streamsBody || o.maxDocumentSize > 0
 	for index, header := range headers {
 		name := header.Name
-		if !strings.HasPrefix(name, "x-amz-") && !strings.HasPrefix(name, "if-") && name != "range" && name != "content-range" && name != "content-md5" {
+		if !isSignificantHeader(name) {
 			continue
 		}
 		if strings.HasPrefix(name, metadataPrefix) {

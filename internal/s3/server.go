@@ -18,6 +18,7 @@ import (
 const (
 	defaultStallTimeout = 30 * time.Second
 	idleTimeout         = 2 * time.Minute
+	minProgressBytes    = 8 << 10
 	maxHeaderBytes      = 16 << 10
 )
 
@@ -25,8 +26,8 @@ const (
 type ServerOptions struct {
 	// CertificateFile and KeyFile are PEM files that turn TLS on. Changes to them are loaded without a restart.
 	CertificateFile, KeyFile string
-	// StallTimeout bounds the time to receive a request's headers, and the time for which a body
-	// may make no progress in either direction. The default is 30 s. A transfer has no total limit.
+	// StallTimeout bounds the time to receive a request's headers, and to transfer each 8 KiB of a
+	// body in either direction. The default is 30 s. A transfer has no total limit.
 	StallTimeout time.Duration
 }
 
@@ -119,16 +120,29 @@ func (c *connection) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// writeAll fails only if a whole stallTimeout passes without progress.
+// writeAll fails only if the client takes longer than stallTimeout to accept minProgressBytes.
 func (c *connection) writeAll(data []byte) (int, error) {
 	for total := 0; ; {
 		if err := c.SetWriteDeadline(time.Now().Add(c.stallTimeout)); err != nil {
 			return total, err
 		}
 		byteCount, err := c.Conn.Write(data[total:])
-		if total += byteCount; byteCount == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if total += byteCount; byteCount < minProgressBytes || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return total, err
 		}
+	}
+}
+
+// progressMeter sums the time that reads have waited for the client since it last completed minProgressBytes.
+type progressMeter struct {
+	byteCount int
+	waitTime  time.Duration
+}
+
+func (m *progressMeter) recordTransfer(byteCount int, startedAt time.Time) {
+	m.waitTime += time.Since(startedAt)
+	if m.byteCount += byteCount; m.byteCount >= minProgressBytes {
+		*m = progressMeter{}
 	}
 }
 

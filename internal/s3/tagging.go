@@ -71,6 +71,10 @@ func (c *call) putObjectTagging() error {
 	if err != nil {
 		return err
 	}
+	c.requestTags, c.authorizer.isProvisional = tags, false
+	if err := c.authorizer.start(); err != nil {
+		return err
+	}
 	return c.replaceObjectTags(200, tags)
 }
 
@@ -88,23 +92,13 @@ func (c *call) replaceObjectTags(status int, tags []object.Tag) error {
 	return c.sendEmpty(status)
 }
 
-func (c *call) getBucketTagging() error {
-	document, found := c.bucket.Configurations[taggingDocument]
-	if !found {
-		return newError("NoSuchTagSet", "The bucket has no tags.")
-	}
-	return c.sendXML(200, &xmlWriter{data: document})
-}
-
 func (c *call) putBucketTagging() error {
 	tags, err := parseTagging(c.document)
 	if err := cmp.Or(err, object.ValidateTags(tags, maxBucketTags)); err != nil {
 		return err
 	}
 	if len(tags) == 0 {
-		return c.deleteBucketTagging()
+		return c.storeDocument(204, taggingDocument, nil)
 	}
 	return c.storeDocument(204, taggingDocument, formatTagging(tags).finish())
 }
-
-func (c *call) deleteBucketTagging() error { return c.storeDocument(204, taggingDocument, nil) }

@@ -113,6 +113,13 @@ func (e *element) getText(name string) string {
 // getToken is getText without surrounding white space.
 func (e *element) getToken(name string) string { return strings.TrimSpace(e.getText(name)) }
 
+func (e *element) listTokens(name string) (tokens []string) {
+	for _, child := range e.findChildren(name) {
+		tokens = append(tokens, strings.TrimSpace(string(child.text)))
+	}
+	return tokens
+}
+
 // parseChild returns nil if the child is absent or invalid. An invalid child stays unused.
 func parseChild[Value any](parent *element, name string, parse func(string) (Value, error)) *Value {
 	child := parent.findChild(name)

@@ -18,14 +18,17 @@ type xmlWriter struct {
 }
 
 func newXMLWriter(root, attributes string) *xmlWriter {
-	data := append(make([]byte, 0, 1024), `<?xml version="1.0" encoding="UTF-8"?>`+"\n<"...)
-	return &xmlWriter{append(append(append(data, root...), attributes...), '>'), append(make([]string, 0, 4), root)}
+	writer := &xmlWriter{append(make([]byte, 0, 1024), `<?xml version="1.0" encoding="UTF-8"?>`+"\n"...), make([]string, 0, 4)}
+	writer.openElementWithAttributes(root, attributes)
+	return writer
 }
 
 func newResultWriter(root string) *xmlWriter { return newXMLWriter(root, s3Namespace) }
 
-func (w *xmlWriter) openElement(name string) {
-	w.data = append(append(append(w.data, '<'), name...), '>')
+func (w *xmlWriter) openElement(name string) { w.openElementWithAttributes(name, "") }
+
+func (w *xmlWriter) openElementWithAttributes(name, attributes string) {
+	w.data = append(append(append(append(w.data, '<'), name...), attributes...), '>')
 	w.openNames = append(w.openNames, name)
 }
 

@@ -126,7 +126,7 @@ func copyHeaderParameters(request *Request) error {
 			continue
 		}
 		name := strings.ToLower(parameter.Name)
-		if strings.ContainsFunc(name, isNotTokenCharacter) || strings.ContainsFunc(parameter.Value, isControlCharacter) {
+		if !parameter.IsValidHeader() {
 			return newError("InvalidArgument", "The query parameter %.64q is not a valid header.", parameter.Name)
 		}
 		if value, found := request.Headers.Find(name); !found {
@@ -188,8 +188,8 @@ func (s *Signature) parsePresignedV4(request *Request, now time.Time) error {
 	}
 	const maxSeconds = int64(MaxPresignedLifetime / time.Second)
 	seconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 64)
-	if err != nil || seconds < 0 || seconds > maxSeconds {
-		return newError(code, "X-Amz-Expires is %.64q, expected 0 to %d seconds.", query.Get("X-Amz-Expires"), maxSeconds)
+	if err != nil || seconds > maxSeconds {
+		return newError(code, "X-Amz-Expires is %.64q, expected at most %d seconds.", query.Get("X-Amz-Expires"), maxSeconds)
 	}
 	if err := s.parseComponents(query.Get("X-Amz-Credential"), query.Get(signatureParameter), code); err != nil {
 		return err
@@ -197,7 +197,7 @@ func (s *Signature) parsePresignedV4(request *Request, now time.Time) error {
 	if signedAt.Sub(now) > MaxClockSkew {
 		return newError("AccessDenied", "Request is not valid yet")
 	}
-	if now.Sub(signedAt) > time.Duration(seconds)*time.Second {
+	if seconds <= 0 || now.Sub(signedAt) > time.Duration(seconds)*time.Second {
 		return errExpired
 	}
 	return s.checkSignedHeaders(request.Headers, code)

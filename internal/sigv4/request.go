@@ -15,6 +15,11 @@ const MaxQueryParameters = 128
 // Field is a header or a decoded query parameter.
 type Field struct{ Name, Value string }
 
+// IsValidHeader reports whether HTTP can carry f as a header.
+func (f Field) IsValidHeader() bool {
+	return !strings.ContainsFunc(f.Name, isNotTokenCharacter) && !strings.ContainsFunc(f.Value, isControlCharacter)
+}
+
 // Fields is a list in which a name may repeat.
 type Fields []Field
 
@@ -48,6 +53,8 @@ type Request struct {
 	Query         Fields
 	// Headers has lowercase names, and includes host and transfer-encoding.
 	Headers Fields
+	// HostBucket is the bucket that the host names in virtual-hosted style, or "".
+	HostBucket string
 }
 
 // Error is a refusal. Code is the error code that S3 defines for it.

@@ -18,7 +18,7 @@ var signedParametersV2 = []string{
 	"location", "logging", "metrics", "notification", "object-lock", "ownershipControls", "partNumber", "policy", "policyStatus",
 	"publicAccessBlock", "replication", "requestPayment", "response-cache-control", "response-content-disposition",
 	"response-content-encoding", "response-content-language", "response-content-type", "response-expires", "restore",
-	"retention", "select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website",
+	"retention", "select", "select-type", "tagging", "torrent", "uploadId", "uploads", "usage", "versionId", "versioning", "versions", "website",
 }
 
 func (s *Signature) parseHeaderV2(credential string, headers Fields, now time.Time) error {
@@ -48,6 +48,9 @@ func (s *Signature) parsePresignedV2(query Fields, now time.Time) error {
 }
 
 func (s *Signature) matchesV2(request *Request, secret string) bool {
+	if request.HostBucket != "" {
+		return s.matchesTextV2(s.buildStringToSignV2(request, "/"+request.HostBucket+request.RawPath), secret)
+	}
 	if s.matchesTextV2(s.buildStringToSignV2(request, request.RawPath), secret) {
 		return true
 	}

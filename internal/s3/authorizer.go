@@ -1,0 +1,149 @@
+package s3
+
+import (
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
+)
+
+var (
+	errUnknownAccessKey = newError("InvalidAccessKeyId", "The access key does not exist.")
+	errBucketDeleting   = newError(object.CodeServiceUnavailable, "A deletion of the bucket is in progress. Retry the request.")
+	errAccessChanged    = newError(object.CodeServiceUnavailable, "The bucket's configuration changed during the request. Retry the request.")
+)
+
+// authorizer makes every decision on access to a bucket or object. It implements
+// register.Authorizer, so that a catalog change applies to a request in progress, and
+// object.VersionAuthorizer.
+type authorizer struct {
+	call   *call
+	action access.Action
+	// bucket is the entry under which start ran.
+	bucket *catalog.Bucket
+	key    string
+	// isProvisional leaves the policy to a later decision that knows the request's document.
+	isProvisional bool
+
+	// extraActions holds the permissions that headers of the request require besides action.
+	extraActions []access.Action
+	needsVersion bool
+}
+
+// start makes the first decision.
+func (a *authorizer) start() error {
+	sharing, err := a.call.handler.getSharing(a.bucket)
+	if err != nil {
+		return err
+	}
+	tenant := a.call.tenant()
+	a.needsVersion = tenant != a.bucket.Tenant && a.action.UsesVersion() || sharing.DependsOnVersion(tenant, a.action)
+	_, err = a.Authorize(a.call.catalog)
+	return err
+}
+
+func (a *authorizer) requireAction(action access.Action) error {
+	a.extraActions = append(a.extraActions, action)
+	_, err := a.Authorize(a.call.catalog)
+	return err
+}
+
+func (a *authorizer) makeTarget() object.Target {
+	return object.Target{Bucket: a.bucket.ID, Name: a.key, Authorizer: a}
+}
+
+func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
+	return catalog.Access{Tenant: a.call.tenant(), Revision: m.Revision}, a.checkCatalog(m)
+}
+
+func (a *authorizer) checkCatalog(m *catalog.Map) error {
+	credential := a.call.credential
+	if credential != anonymousCredential {
+		if credential = m.FindAccessKey(credential.ID); credential == nil || credential.Secret != a.call.credential.Secret || credential.Tenant != a.call.tenant() {
+			return errUnknownAccessKey
+		}
+	}
+	bucket := m.FindBucket(a.bucket.ID)
+	switch {
+	case bucket.IsFinished() && m.FindBucketByName(bucket.Name) != nil:
+		// The name now belongs to a new bucket, which a retry reaches.
+		return errAccessChanged
+	case bucket.IsFinished() || bucket.State == catalog.BucketPurging:
+		return newNoSuchBucketError(bucket.Name)
+	case !credential.CoversBucket(bucket.ID) || credential.IsReadOnly && a.action.IsWrite():
+		return a.newDenial(a.action)
+	}
+	sharing, err := a.call.handler.getSharing(bucket)
+	switch {
+	case err != nil, a.isProvisional && sharing.Policy != nil:
+	case !sharing.DependsOnVersion(credential.Tenant, a.action):
+		err = a.checkRules(&sharing.Rules, nil)
+		if err != nil && a.needsVersion && !a.action.IsWrite() && bucket.Revision == a.bucket.Revision && a.mayListKey(&sharing.Rules) {
+			// AuthorizeVersion refuses the version, or lets the read report its absence.
+			err = nil
+		}
+	case bucket.Revision != a.bucket.Revision:
+		// AuthorizeVersion decides under a.bucket.
+		err = errAccessChanged
+	}
+	if err == nil && bucket.State == catalog.BucketDeleting && a.action.IsWrite() {
+		return errBucketDeleting
+	}
+	return err
+}
+
+func (a *authorizer) NeedsVersion() bool { return a.needsVersion }
+
+func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
+	sharing, err := a.call.handler.getSharing(a.bucket)
+	if err != nil {
+		return err
+	}
+	if version != nil {
+		return a.checkRules(&sharing.Rules, version)
+	}
+	if !a.mayListKey(&sharing.Rules) {
+		return a.newDenial(a.action)
+	}
+	return nil
+}
+
+// mayListKey reports whether the requester may learn that the key is absent.
+func (a *authorizer) mayListKey(rules *access.Rules) bool {
+	request := a.makeRequest(nil)
+	findValue := request.FindValue
+	request.Action, request.Key, request.FindValue = access.ListBucket, "", func(key access.Key) (string, bool) {
+		if key.Name == "s3:prefix" {
+			return a.key, true
+		}
+		return findValue(key)
+	}
+	return rules.Allows(&request)
+}
+
+// checkRules takes a nil version if it is unknown.
+func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes) (err error) {
+	if rules.Policy == nil && rules.Owner == a.call.tenant() {
+		return nil
+	}
+	request := a.makeRequest(dereference(version).Tags)
+	if request.VersionACL, err = access.DecodeACL(dereference(version).ACL, rules.Owner); err != nil {
+		return err
+	}
+	for index, action := range append([]access.Action{a.action}, a.extraActions...) {
+		if request.Action, request.IsUpload = action, index > 0 && a.action == access.PutObject; !rules.Allows(&request) {
+			return a.newDenial(action)
+		}
+	}
+	return nil
+}
+
+func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
+	return access.Request{
+		Tenant: a.call.tenant(), AccessKeyID: a.call.credential.ID, BucketName: a.bucket.Name, Key: a.key,
+		FindValue: func(key access.Key) (string, bool) { return a.call.findConditionValue(key, existingTags) },
+	}
+}
+
+func (a *authorizer) newDenial(action access.Action) error {
+	return newError(object.CodeAccessDenied, "The requester may not perform s3:%s on bucket=%q key=%q.", action, a.bucket.Name, a.key)
+}

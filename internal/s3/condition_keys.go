@@ -1,0 +1,80 @@
+package s3
+
+import (
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
+	"ringstore/internal/sigv4"
+)
+
+type conditionReader func(*call) (value string, found bool)
+
+// conditionReaders holds every condition key that a policy may use, except those of tags.
+var conditionReaders = func() map[string]conditionReader {
+	readHeader := func(name string) conditionReader {
+		return func(c *call) (string, bool) { return c.request.Headers.Find(name) }
+	}
+	readParameter := func(name string) conditionReader {
+		return func(c *call) (string, bool) { return c.request.Query.Find(name) }
+	}
+	readers := map[string]conditionReader{
+		access.SourceIPKey: func(c *call) (string, bool) {
+			host, _, err := net.SplitHostPort(c.remoteAddress)
+			return host, err == nil
+		},
+		access.AccountKey:     func(c *call) (string, bool) { return formatTenantID(c.tenant()), c.tenant() != access.Anonymous },
+		"aws:securetransport": func(c *call) (string, bool) { return strconv.FormatBool(c.isSecure), true },
+		"aws:currenttime":     func(c *call) (string, bool) { return c.startedAt.UTC().Format(time.RFC3339), true },
+		"aws:epochtime":       func(c *call) (string, bool) { return strconv.FormatInt(c.startedAt.Unix(), 10), true },
+		"aws:referer":         readHeader("referer"),
+		"aws:useragent":       readHeader("user-agent"),
+		"s3:signatureversion": func(c *call) (string, bool) {
+			if c.signature.Scheme == sigv4.HeaderV2 || c.signature.Scheme == sigv4.PresignedV2 {
+				return "AWS", true
+			}
+			return "AWS4-HMAC-SHA256", c.signature.Scheme != sigv4.Anonymous
+		},
+		// The source is decoded, so that no other spelling of it escapes a denial.
+		"s3:" + copySourceHeader: func(c *call) (string, bool) {
+			bucketName, key, _, err := parseCopySource(c.header(copySourceHeader))
+			return bucketName + "/" + key, err == nil
+		},
+	}
+	for _, name := range []string{"prefix", "delimiter", "max-keys"} {
+		readers["s3:"+name] = readParameter(name)
+	}
+	for _, name := range []string{lockModeHeader, retainUntilHeader, legalHoldHeader} {
+		readers["s3:"+strings.TrimPrefix(name, "x-amz-")] = readHeader(name)
+	}
+	for _, name := range append([]string{
+		"if-match", "if-none-match", "x-amz-content-sha256", "x-amz-metadata-directive", "x-amz-storage-class",
+	}, aclHeaders...) {
+		readers["s3:"+name] = readHeader(name)
+	}
+	return readers
+}()
+
+func isConditionKey(name string) bool { return conditionReaders[name] != nil }
+
+func (c *call) findConditionValue(key access.Key, existingTags []object.Tag) (string, bool) {
+	switch key.Name {
+	case access.ExistingTagKey:
+		return findTagValue(existingTags, key.Tag)
+	case access.RequestTagKey:
+		return findTagValue(c.requestTags, key.Tag)
+	}
+	return conditionReaders[key.Name](c)
+}
+
+func findTagValue(tags []object.Tag, key string) (string, bool) {
+	for _, tag := range tags {
+		if tag.Key == key {
+			return tag.Value, true
+		}
+	}
+	return "", false
+}
