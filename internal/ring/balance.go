@@ -1,7 +1,5 @@
 package ring
 
-import "slices"
-
 // A strategy decides which edits of a row are worth their movement. Every accepted edit lowers
 // (effect.violation, effect.imbalance) lexicographically, so balancing terminates.
 type strategy int
@@ -9,8 +7,8 @@ type strategy int
 const (
 	// reassignMoved edits only positions that move anyway, which adds no movement.
 	reassignMoved strategy = iota
-	// moveDirectly gives positions of overloaded devices to underloaded devices. Any balanced
-	// assignment needs as many moves.
+	// moveDirectly gives positions of overloaded devices to underloaded devices, if either was
+	// outside its tolerance.
 	moveDirectly
 	// moveIndirectly passes load through a third device or position, and only to bring a device
 	// within its tolerance.
@@ -28,6 +26,8 @@ type effect struct {
 	imbalance, violation int64
 	// movement counts the positions that differ from the original.
 	movement int64
+	// isFilling is set if the edit gives a position to a device of solver.isFilling.
+	isFilling bool
 }
 
 func (e effect) isAccepted(current strategy) bool {
@@ -35,7 +35,7 @@ func (e effect) isAccepted(current strategy) bool {
 	case reassignMoved:
 		return e.movement <= 0 && (e.violation < 0 || e.violation == 0 && e.imbalance < 0)
 	case moveDirectly:
-		return e.violation <= 0 && e.imbalance < 0 && -e.imbalance >= 2*e.movement
+		return (e.violation < 0 || e.violation == 0 && e.isFilling) && e.imbalance < 0 && -e.imbalance >= 2*e.movement
 	default:
 		return e.violation < 0
 	}
@@ -43,6 +43,12 @@ func (e effect) isAccepted(current strategy) bool {
 
 // balanceRows repeats the cheapest strategy that still makes progress.
 func (s *solver) balanceRows() {
+	for class := range classCount {
+		s.isFilling[class] = make([]bool, len(s.devices))
+		for device, excess := range s.excess[class] {
+			s.isFilling[class][device] = -excess > s.tolerance[class][device]
+		}
+	}
 	for current := reassignMoved; current < strategyCount; {
 		if s.runPass(current) {
 			current = reassignMoved
@@ -52,27 +58,28 @@ func (s *solver) balanceRows() {
 	}
 }
 
-// findUnbalanced returns whether each device is off its quota in any class, by more than current ignores.
-func (s *solver) findUnbalanced(current strategy) []bool {
-	isUnbalanced := make([]bool, len(s.devices))
+// findImbalance returns the classes in which current may give a position to an underloaded device
+// although its holder is within tolerance, and whether any device is above its tolerance.
+func (s *solver) findImbalance(current strategy) (hasRecipient [classCount]bool, hasOverload bool) {
 	for class := range classCount {
 		for device := 1; device < len(s.devices); device++ {
-			excess := max(s.excess[class][device], -s.excess[class][device])
-			if excess > s.tolerance[class][device] || excess > 0 && current != moveIndirectly {
-				isUnbalanced[device] = true
-			}
+			excess, tolerance := s.excess[class][device], s.tolerance[class][device]
+			requiresQuota := current == reassignMoved || current == moveDirectly && s.isFilling[class][device]
+			hasRecipient[class] = hasRecipient[class] || -excess > tolerance || excess < 0 && requiresQuota
+			hasOverload = hasOverload || excess > tolerance
 		}
 	}
-	return isUnbalanced
+	return hasRecipient, hasOverload
 }
 
 func (s *solver) runPass(current strategy) (hasProgress bool) {
-	if !slices.Contains(s.findUnbalanced(current), true) {
+	hasRecipient, hasOverload := s.findImbalance(current)
+	if !hasOverload && hasRecipient == [classCount]bool{} {
 		return false
 	}
 	s.collectDeficits()
 	for _, index := range s.order {
-		editor := rowEditor{s, current, s.rows.getRow(int(index))[:s.listLength], s.original.getRow(int(index))}
+		editor := rowEditor{s, current, hasRecipient, s.rows.getRow(int(index))[:s.listLength], s.original.getRow(int(index))}
 		if editor.hasCandidate() && editor.balanceRow() {
 			hasProgress = true
 		}
@@ -84,6 +91,7 @@ func (s *solver) runPass(current strategy) (hasProgress bool) {
 type rowEditor struct {
 	*solver
 	strategy         strategy
+	hasRecipient     [classCount]bool
 	row, originalRow []deviceIndex
 }
 
@@ -96,8 +104,8 @@ func (e *rowEditor) isCandidate(position int) bool {
 }
 
 func (e *rowEditor) hasCandidate() bool {
-	for position := range e.row {
-		if e.isCandidate(position) {
+	for position, device := range e.row {
+		if class := e.classes[position]; e.isCandidate(position) && (e.hasRecipient[class] || e.excess[class][device] > e.tolerance[class][device]) {
 			return true
 		}
 	}
@@ -133,6 +141,7 @@ func (e *rowEditor) addReplacement(total effect, position int, device deviceInde
 	}
 	addLoad(previous, -1)
 	addLoad(device, 1)
+	total.isFilling = total.isFilling || e.isFilling[class][device]
 	switch e.originalRow[position] {
 	case previous:
 		total.movement++

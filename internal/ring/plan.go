@@ -3,6 +3,7 @@ package ring
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -55,13 +56,10 @@ func Plan(r *Ring, members []Member) ([]Move, error) {
 	if err != nil {
 		return nil, fmt.Errorf("plan ring: %w", err)
 	}
-	rows := layout.newRowTable()
-	for index := range r.partitionCount {
-		for position, device := range r.Placement(index).Target() {
-			rows.getRow(index)[position] = layout.deviceIndexes[device]
-		}
+	rows, isSolved := substituteDevices(layout, r)
+	if !isSolved {
+		rows = solve(layout, layout.loadTargets(r, layout.deviceIndexes))
 	}
-	rows = solve(layout, rows)
 	var moves []Move
 	var list List
 	for index := range r.partitionCount {
@@ -71,4 +69,38 @@ func Plan(r *Ring, members []Member) ([]Move, error) {
 		}
 	}
 	return moves, nil
+}
+
+// loadTargets leaves vacant the positions of the devices that deviceIndexes lacks.
+func (t *topology) loadTargets(r *Ring, deviceIndexes map[DeviceID]deviceIndex) rowTable {
+	rows := t.newRowTable()
+	for index := range r.partitionCount {
+		for position, device := range r.Placement(index).Target() {
+			rows.getRow(index)[position] = deviceIndexes[device]
+		}
+	}
+	return rows
+}
+
+// substituteDevices handles a change in which as many devices join as leave. It gives each joining
+// device the positions of one leaving device, both in ID order, and reports whether the result is
+// already valid and balanced.
+func substituteDevices(layout *topology, r *Ring) (rows rowTable, isSolved bool) {
+	isAssigned := map[DeviceID]bool{}
+	for placement := range r.Placements() {
+		for _, device := range placement.Target() {
+			isAssigned[device] = true
+		}
+	}
+	leaving := slices.DeleteFunc(slices.Sorted(maps.Keys(isAssigned)), func(device DeviceID) bool { return layout.deviceIndexes[device] != vacant })
+	joining := slices.DeleteFunc(slices.Sorted(maps.Keys(layout.deviceIndexes)), func(device DeviceID) bool { return isAssigned[device] })
+	if len(leaving) == 0 || len(leaving) != len(joining) {
+		return rows, false
+	}
+	deviceIndexes := maps.Clone(layout.deviceIndexes)
+	for index, device := range leaving {
+		deviceIndexes[device] = deviceIndexes[joining[index]]
+	}
+	rows = layout.loadTargets(r, deviceIndexes)
+	return rows, slices.Equal(runRound(layout, rows).devices, rows.devices)
 }

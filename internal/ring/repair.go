@@ -86,15 +86,29 @@ func (s *solver) chooseDevice(row []deviceIndex, position int) deviceIndex {
 	if device := s.drawUnderloaded(position, includeAll[deviceIndex]); device != vacant {
 		return device
 	}
-	best, device := vacant, s.drawDevice()
-	for scannedCount, candidateCount := 1, 0; scannedCount < len(s.devices) && candidateCount < maxDrawCount; scannedCount++ {
-		device = device%deviceIndex(len(s.devices)-1) + 1
-		if s.occupied.canAdd(position, device) {
-			candidateCount++
-			if best == vacant || s.getExcess(position, device) < s.getExcess(position, best) {
+	// Independent draws spread the surplus. A scan would favour the first devices of each zone.
+	best, device := vacant, vacant
+	for range maxDrawCount {
+		if device = s.drawDevice(); s.occupied.canAdd(position, device) && s.isLessLoaded(position, device, best) {
+			best = device
+		}
+	}
+	if deviceCount := len(s.devices) - 1; best == vacant || deviceCount <= maxDrawCount {
+		for range deviceCount {
+			if device = device%deviceIndex(deviceCount) + 1; s.occupied.canAdd(position, device) && s.isLessLoaded(position, device, best) {
 				best = device
 			}
 		}
 	}
 	return best
+}
+
+// isLessLoaded compares the excess in the class of position, and then in all classes. Any device is
+// less loaded than vacant.
+func (s *solver) isLessLoaded(position int, device, other deviceIndex) bool {
+	var totalDifference int32
+	for _, excess := range s.excess {
+		totalDifference += excess[device] - excess[other]
+	}
+	return other == vacant || cmp.Or(s.getExcess(position, device)-s.getExcess(position, other), totalDifference) < 0
 }

@@ -10,8 +10,8 @@ const (
 	maxRoundCount = 32
 	// maxDrawCount is the number of random devices that are tested for one position.
 	maxDrawCount = 48
-	// toleranceDivisor makes 1% of a quota the imbalance that does not justify an indirect move.
-	toleranceDivisor = 100
+	// toleranceDivisor makes 1.25% of a quota the imbalance that does not justify a move.
+	toleranceDivisor = 80
 )
 
 // solver is one round of local search. It first makes every row valid, then balances the rows.
@@ -22,6 +22,9 @@ type solver struct {
 	// excess is the number of positions of a device minus its quota.
 	excess    [classCount][]int32
 	tolerance [classCount][]int32
+	// isFilling marks the devices that were below their tolerance after the repair. They are filled
+	// to their quota, whereas overloaded devices are only drained to their tolerance.
+	isFilling [classCount][]bool
 	// deficits has one entry per position that a device lacks. Stale entries are dropped when drawn.
 	deficits [classCount][]deviceIndex
 	// order is a random permutation of the partition indexes.
@@ -34,15 +37,21 @@ type solver struct {
 // input, and solve returns after a round without a change, so its result is a fixed point.
 func solve(layout *topology, rows rowTable) rowTable {
 	for range maxRoundCount {
-		s := newSolver(layout, rows)
-		s.repairRows()
-		s.balanceRows()
-		if slices.Equal(s.rows.devices, rows.devices) {
+		next := runRound(layout, rows)
+		if slices.Equal(next.devices, rows.devices) {
 			break
 		}
-		rows = s.rows
+		rows = next
 	}
 	return rows
+}
+
+// runRound does not modify rows.
+func runRound(layout *topology, rows rowTable) rowTable {
+	s := newSolver(layout, rows)
+	s.repairRows()
+	s.balanceRows()
+	return s.rows
 }
 
 func newSolver(layout *topology, original rowTable) *solver {

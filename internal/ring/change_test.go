@@ -1,0 +1,145 @@
+package ring
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func encodeRing(t rapid.TB, r *Ring) []byte {
+	encoded, err := r.MarshalMsg(nil)
+	if err != nil || len(encoded) > r.Msgsize() {
+		t.Fatalf("err=%v byte_count=%d msgsize=%d", err, len(encoded), r.Msgsize())
+	}
+	return encoded
+}
+
+func drawChanges(t *rapid.T, r *Ring) (changes []Change) {
+	devices := rapid.Map(rapid.Uint32Min(1), func(id uint32) DeviceID { return DeviceID(id) })
+	lists := rapid.SliceOfNDistinct(devices, r.Policy().MinListLength(), r.Policy().MaxListLength(), rapid.ID)
+	for _, index := range rapid.SliceOfNDistinct(rapid.IntRange(0, r.PartitionCount()-1), 1, 6, rapid.ID).Draw(t, "indexes") {
+		change := Change{Index: index, Current: lists.Draw(t, "current")}
+		if rapid.Bool().Draw(t, "is_joint") {
+			change.Next = lists.Draw(t, "next")
+		}
+		changes = append(changes, change)
+	}
+	return changes
+}
+
+func transmitChanges(t *rapid.T, changes []Change) []Change {
+	decoded := make([]Change, len(changes))
+	for index := range changes {
+		encoded, err := changes[index].MarshalMsg(nil)
+		if err == nil {
+			_, err = decoded[index].UnmarshalMsg(encoded)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return decoded
+}
+
+func TestDeltasAndEncodingMatchAModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := buildRing(t, drawPolicy(t), rapid.IntRange(1, 3*chunkLength).Draw(t, "partition_count"), createMembers(17, 1, 1))
+		model := slices.Collect(r.Placements())
+		checkPlacements := func(name string, actual func(func(Placement) bool), isExpected func(Placement) bool) {
+			var expected []Placement
+			for _, placement := range model {
+				if isExpected(placement) {
+					expected = append(expected, placement)
+				}
+			}
+			if !reflect.DeepEqual(slices.Collect(actual), expected) {
+				t.Fatalf("%s = %v, expected %v", name, slices.Collect(actual), expected)
+			}
+		}
+		for range 3 {
+			previous, previousEncoding, changes := r, encodeRing(t, r), drawChanges(t, r)
+			r = applyChanges(t, r, transmitChanges(t, changes))
+			if !slices.Equal(previousEncoding, encodeRing(t, previous)) {
+				t.Fatal("Apply modified its receiver")
+			}
+			for _, change := range changes {
+				model[change.Index] = Placement{MakePartitionID(r.Policy(), change.Index), previous.Epoch() + 1, change.Current, change.Next}
+			}
+			decoded := new(Ring)
+			remainder, err := decoded.UnmarshalMsg(append(encodeRing(t, r), 7))
+			jointCount := len(slices.Collect(r.JointPlacements()))
+			if err != nil || len(remainder) != 1 || decoded.Epoch() != r.Epoch() || decoded.JointCount() != jointCount || r.JointCount() != jointCount {
+				t.Fatalf("err=%v remainder=%v decoded=%+v original=%+v joint_count=%d", err, remainder, decoded, r, jointCount)
+			}
+			device := changes[0].Current[0]
+			isChanged := func(placement Placement) bool { return placement.Epoch > previous.Epoch() }
+			checkPlacements("Placements", r.Placements(), includeAll)
+			checkPlacements("decoded Placements", decoded.Placements(), includeAll)
+			checkPlacements("JointPlacements", r.JointPlacements(), Placement.IsJoint)
+			checkPlacements("PlacementsChangedSince", r.PlacementsChangedSince(previous), isChanged)
+			checkPlacements("decoded PlacementsChangedSince", decoded.PlacementsChangedSince(previous), isChanged)
+			checkPlacements("PlacementsWithDevices", r.PlacementsWithDevices(device), func(placement Placement) bool {
+				return slices.Contains(placement.Devices(), device)
+			})
+		}
+	})
+}
+
+func TestDamagedEncodingIsRejectedOrValid(t *testing.T) {
+	encoded := encodeRing(t, buildRing(t, Hot, 4, createMembers(6, 1, 1)))
+	const versionOffset = 2
+	for offset := range encoded {
+		if _, err := new(Ring).UnmarshalMsg(encoded[:offset]); err == nil {
+			t.Errorf("a prefix of byte_count=%d was accepted", offset)
+		}
+		for mask := 1; mask < 256; mask++ {
+			damaged, decoded := slices.Clone(encoded), new(Ring)
+			damaged[offset] ^= byte(mask)
+			if _, err := decoded.UnmarshalMsg(damaged); err != nil {
+				continue
+			}
+			for placement := range decoded.Placements() {
+				if offset == versionOffset || placement.Epoch == 0 || checkList(decoded.Policy(), placement.Current) != nil {
+					t.Fatalf("offset=%d mask=%#x was accepted with placement=%+v", offset, mask, placement)
+				}
+			}
+		}
+	}
+}
+
+func TestApplyRejectsInvalidChanges(t *testing.T) {
+	valid := List{1, 2, 3, 4, 5}
+	r := applyChanges(t, buildRing(t, Hot, 4, createMembers(6, 1, 1)), []Change{{0, valid, nil}})
+	for name, input := range map[string]struct {
+		epoch   Epoch
+		changes []Change
+	}{
+		"old epoch":              {1, nil},
+		"reused placement epoch": {2, []Change{{0, valid, nil}}},
+		"repeated partition":     {3, []Change{{1, valid, nil}, {1, valid, nil}}},
+		"negative index":         {3, []Change{{-1, valid, nil}}},
+		"index out of range":     {3, []Change{{4, valid, nil}}},
+		"short list":             {3, []Change{{1, valid[:4], nil}}},
+		"long next list":         {3, []Change{{1, valid, List{1, 2, 3, 4, 5, 6}}}},
+		"repeated device":        {3, []Change{{1, List{1, 2, 3, 4, 1}, nil}}},
+		"device 0":               {3, []Change{{1, List{1, 2, 3, 4, 0}, nil}}},
+	} {
+		if _, err := r.Apply(input.epoch, input.changes); err == nil {
+			t.Errorf("%s: expected an error", name)
+		}
+	}
+}
+
+func TestJointPlacementRequiresBothQuorums(t *testing.T) {
+	placement := Placement{Partition: MakePartitionID(Hot, 0), Current: List{1, 2, 3, 4, 5}, Next: List{1, 6, 3, 4, 7}}
+	if primaries, voters := placement.Primaries(), placement.Voters(); !slices.Equal(primaries, List{1, 2, 3, 6}) || !slices.Equal(voters, List{1, 2, 3, 4, 5, 6, 7}) {
+		t.Errorf("primaries=%v voters=%v, expected the unions of both lists", primaries, voters)
+	}
+	for members, expected := range map[[4]DeviceID]bool{{1, 3, 4}: true, {1, 2, 3, 6}: true, {1, 2, 3, 5}: false, {1, 3, 6, 7}: false} {
+		if actual := placement.HasQuorum(func(device DeviceID) bool { return slices.Contains(members[:], device) }); actual != expected {
+			t.Errorf("HasQuorum(%v) = %v, expected %v", members, actual, expected)
+		}
+	}
+}
