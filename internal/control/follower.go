@@ -117,6 +117,9 @@ func (f *Follower) Close() {
 // Client returns the Client that Start created.
 func (f *Follower) Client() *Client { return f.client }
 
+// IsConnected reports whether the latest poll reached a leader.
+func (f *Follower) IsConnected() bool { return f.isConnected.Load() }
+
 // Current implements catalog.Source.
 func (f *Follower) Current() *catalog.Map { return f.published.Load().current }
 

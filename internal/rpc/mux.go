@@ -1,6 +1,10 @@
 package rpc
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 // Handler serves one method.
 type Handler struct {
@@ -8,6 +12,7 @@ type Handler struct {
 	// MayBlock means that Serve needs its own task.
 	MayBlock bool
 	serve    func(caller Peer, request Message, respond func(Message, error))
+	requests prometheus.Counter
 }
 
 // Serve runs the handler. respond receives either a reply or an *Error.
@@ -31,6 +36,7 @@ func (m *Mux) add(handler *Handler) {
 	if existing := m.handlers[handler.Method.ID]; existing != nil {
 		panic(fmt.Sprintf("rpc: %s and %s share method_id=%#x", existing.Method.Name, handler.Method.Name, handler.Method.ID))
 	}
+	handler.requests = requestCounter.WithLabelValues(handler.Method.Name)
 	m.handlers[handler.Method.ID] = handler
 }
 

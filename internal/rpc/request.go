@@ -19,6 +19,9 @@ func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
 	if mux == nil {
 		return nil, Errorf(CodeUnreachable, "%v does not serve requests", e.self)
 	}
+	if err := e.checkRevocation(caller, CodeForbidden); err != nil {
+		return nil, err
+	}
 	return mux.FindHandler(caller, method)
 }
 
@@ -46,6 +49,7 @@ func (e *Endpoint) releaseRequest(size int) {
 }
 
 func (r *inboundRequest) run() {
+	r.handler.requests.Inc()
 	request := r.handler.Method.NewRequest()
 	if err := decodeMessage(request, r.message, r.payload); err != nil {
 		r.respond(nil, Errorf(CodeInvalid, "malformed request for %s: %v", r.handler.Method.Name, err))

@@ -74,6 +74,7 @@ func (c *connection) enqueueReply(callID uint32, reply Message, err error) {
 }
 
 func (c *connection) enqueueError(callID uint32, err error) {
+	errorReplyCounter.countError(err)
 	frame := newOutboundFrame(frameError, ToError(err))
 	frame.callID = callID
 	c.enqueueOrClose(frame)

@@ -3,6 +3,7 @@ package s3
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -20,7 +21,8 @@ const (
 // limiter shares a capacity between tenants. A tenant that uses little is admitted at once while
 // busy tenants wait or are refused.
 type limiter struct {
-	maxWait time.Duration
+	maxWait      time.Duration
+	refusalCount atomic.Uint64
 
 	mutex sync.Mutex
 	free  int64
@@ -50,6 +52,7 @@ func (l *limiter) acquire(tenant catalog.TenantID, amount int64) bool {
 	}
 	if len(queue) == maxWaitersPerTenant || l.waiterCount == maxWaiters {
 		l.mutex.Unlock()
+		l.refusalCount.Add(1)
 		return false
 	}
 	entry := &waiter{amount, make(chan struct{})}
@@ -72,6 +75,7 @@ func (l *limiter) acquire(tenant catalog.TenantID, amount int64) bool {
 	}
 	l.removeWaiterLocked(tenant, index)
 	l.admitWaitersLocked()
+	l.refusalCount.Add(1)
 	return false
 }
 

@@ -66,6 +66,9 @@ type call struct {
 	// commonHeaderCount is the number of leading responseHeaders that an error response keeps.
 	commonHeaderCount int
 	hasResponded      bool
+	// status and the byte counts of the bodies are kept for recordResult.
+	status                   int
+	receivedBytes, sentBytes int64
 
 	headerStorage         [16]sigv4.Field
 	responseHeaderStorage [10]sigv4.Field
@@ -174,7 +177,7 @@ func (c *call) setHeader(name, value string) {
 }
 
 func (c *call) send(status int, body []byte) error {
-	c.hasResponded = true
+	c.hasResponded, c.status, c.sentBytes = true, status, int64(len(body))
 	return c.exchange.sendResponse(status, c.responseHeaders, body)
 }
 

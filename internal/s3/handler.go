@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/accesslog"
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/object"
@@ -31,7 +32,7 @@ type Controller interface {
 	ChangeBucket(change control.BucketChange) (*control.ChangeReply, error)
 }
 
-// Dependencies holds what a Handler needs. Only Domains, Logger and Limits are optional.
+// Dependencies holds what a Handler needs. Only Domains, Logger, AccessLog and Limits are optional.
 type Dependencies struct {
 	Catalog    Catalog
 	Controller Controller
@@ -40,9 +41,10 @@ type Dependencies struct {
 	// IsReady answers GET /-/ready.
 	IsReady func() bool
 	// Domains holds the domains under which the host BUCKET.DOMAIN names a bucket.
-	Domains []string
-	Logger  *slog.Logger
-	Limits  Limits
+	Domains   []string
+	Logger    *slog.Logger
+	AccessLog *accesslog.Log
+	Limits    Limits
 }
 
 // Limits configures admission control. One tenant can use three quarters of each limit. A zero
@@ -65,6 +67,7 @@ type Handler struct {
 	listings   Listings
 	isReady    func() bool
 	logger     *slog.Logger
+	accessLog  *accesslog.Log
 	// domains is lowercase, longest first.
 	domains []string
 
@@ -90,6 +93,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 		requests:   newLimiter(cmp.Or(limits.MaxRequests, 4096), maxWait),
 		memory:     newLimiter(max(cmp.Or(limits.MaxBufferedBytes, 2<<30), maxReservation), maxWait),
 		domains:    domains,
+		accessLog:  dependencies.AccessLog,
 		sharings:   otter.Must(&otter.Options[catalog.BucketID, *sharing]{MaximumSize: maxCachedSharings}),
 		usages:     otter.Must(&otter.Options[quotaScope, *usageEstimate]{MaximumSize: maxCachedUsages}),
 		failureLog: rate.Sometimes{Interval: time.Second},
@@ -109,13 +113,13 @@ func (h *Handler) serve(c *call, rawQuery string) bool {
 	}
 	switch err := c.run(rawQuery); {
 	case err == nil:
-		c.recordMetrics("OK")
+		c.recordResult(resultOK)
 		return true
 	case c.hasResponded:
-		c.recordMetrics("Aborted")
+		c.recordResult(resultAborted)
 		return false
 	default:
-		c.recordMetrics(string(convertError(err).Code))
+		defer c.recordResult(string(convertError(err).Code))
 		return c.sendError(err) == nil
 	}
 }

@@ -95,6 +95,7 @@ func (e *httpExchange) Read(destination []byte) (int, error) {
 	}
 	byteCount, err := e.request.Body.Read(destination)
 	e.progress.recordTransfer(byteCount, startedAt)
+	e.call.receivedBytes += int64(byteCount)
 	e.hasBodyEnded = errors.Is(err, io.EOF)
 	return byteCount, err
 }

@@ -112,11 +112,12 @@ type responseStream struct {
 
 func (s *responseStream) Write(data []byte) (int, error) {
 	if s.writer == nil {
-		s.call.hasResponded = true
+		s.call.hasResponded, s.call.status = true, s.status
 		s.writer = s.call.exchange.startResponse(s.status, s.call.responseHeaders)
 	}
 	byteCount, err := s.writer.Write(data)
 	s.hasSendFailed = err != nil
+	s.call.sentBytes += int64(byteCount)
 	return byteCount, err
 }
 

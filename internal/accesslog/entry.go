@@ -1,0 +1,73 @@
+package accesslog
+
+import (
+	"strconv"
+	"time"
+)
+
+// maxTextLength is the length of the longest key. Longer values are truncated.
+const maxTextLength = 1024
+
+// Entry describes one S3 request. Its strings may hold any bytes.
+type Entry struct {
+	StartedAt time.Time
+	Duration  time.Duration
+	RequestID string
+	// RemoteAddress is the peer of the TCP connection.
+	RemoteAddress string
+	// AccessKeyID and TenantID are set if the request named a valid key, even with a wrong signature.
+	AccessKeyID       string
+	TenantID          uint64
+	Method, Operation string
+	Bucket, Key       string
+	VersionID         string
+	Status            int
+	// Result is "OK", "Aborted" or an S3 error code.
+	Result                   string
+	ReceivedBytes, SentBytes int64
+	UserAgent                string
+}
+
+// appendLine appends a JSON object that consists of printable ASCII, and a newline.
+func (e *Entry) appendLine(line []byte) []byte {
+	line = append(line, `{"time":"`...)
+	line = append(e.StartedAt.UTC().AppendFormat(line, time.RFC3339Nano), '"')
+	line = appendText(line, `,"request_id":"`, e.RequestID)
+	line = appendText(line, `,"remote_address":"`, e.RemoteAddress)
+	line = appendText(line, `,"access_key":"`, e.AccessKeyID)
+	line = appendNumber(line, `,"tenant_id":`, int64(e.TenantID))
+	line = appendText(line, `,"method":"`, e.Method)
+	line = appendText(line, `,"operation":"`, e.Operation)
+	line = appendText(line, `,"bucket":"`, e.Bucket)
+	line = appendText(line, `,"key":"`, e.Key)
+	line = appendText(line, `,"version_id":"`, e.VersionID)
+	line = appendNumber(line, `,"status":`, int64(e.Status))
+	line = appendText(line, `,"result":"`, e.Result)
+	line = appendNumber(line, `,"received_bytes":`, e.ReceivedBytes)
+	line = appendNumber(line, `,"sent_bytes":`, e.SentBytes)
+	line = appendNumber(line, `,"duration_us":`, e.Duration.Microseconds())
+	line = appendText(line, `,"user_agent":"`, e.UserAgent)
+	return append(line, "}\n"...)
+}
+
+func appendNumber(line []byte, prefix string, value int64) []byte {
+	return strconv.AppendInt(append(line, prefix...), value, 10)
+}
+
+// appendText omits an empty value. It uses percent-encoding and not JSON's escapes, so that invalid UTF-8
+// survives, and a value holds no control character even after a JSON parser has decoded it.
+func appendText(line []byte, prefix, value string) []byte {
+	const hexDigits = "0123456789ABCDEF"
+	if value == "" {
+		return line
+	}
+	line, value = append(line, prefix...), value[:min(len(value), maxTextLength)]
+	start := 0
+	for index := range len(value) {
+		if character := value[index]; character < ' ' || character > '~' || character == '"' || character == '\\' || character == '%' {
+			line = append(append(line, value[start:index]...), '%', hexDigits[character>>4], hexDigits[character&15])
+			start = index + 1
+		}
+	}
+	return append(append(line, value[start:]...), '"')
+}

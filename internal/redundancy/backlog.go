@@ -1,0 +1,18 @@
+package redundancy
+
+import "ringstore/internal/ring"
+
+// ListIncompletePartitions returns, in no order, the partitions that the node's daemon is repairing, and
+// those in which it has found lost objects.
+func (s *Server) ListIncompletePartitions() (repairing, lost []ring.PartitionID) {
+	s.progress.mutex.Lock()
+	defer s.progress.mutex.Unlock()
+	for partition, entry := range s.progress.entries {
+		if entry.Incomplete.Lost > 0 {
+			lost = append(lost, partition)
+		} else if entry.Incomplete.Degraded > 0 || len(entry.Cursor) > 0 {
+			repairing = append(repairing, partition)
+		}
+	}
+	return repairing, lost
+}
