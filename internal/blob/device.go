@@ -32,6 +32,8 @@ type Device struct {
 	// OnCorruptCopy is called when a read first finds a copy corrupt. It must not block. The default
 	// writes a log entry. It may be replaced before the Device is used.
 	OnCorruptCopy func(address Address, err error)
+	// OnPut is called before a copy is stored. It must not block, and may be replaced like OnCorruptCopy.
+	OnPut func(partition ring.PartitionID, fragment uint8)
 
 	orderMutex sync.Mutex
 	// recentFragments maps a cold partition to the fragment that ReadSmallCopy found last. It is nearly
@@ -53,6 +55,7 @@ func NewDevice(id ring.DeviceID, incarnation catalog.Incarnation, store storage.
 		OnCorruptCopy: func(address Address, err error) {
 			slog.Error("corrupt blob copy", "device", id, "copy", address.String(), "error", err)
 		},
+		OnPut:            func(ring.PartitionID, uint8) {},
 		pendingPutCounts: map[CopyID]int{}, corruptCopies: map[string]struct{}{},
 	}
 }
@@ -67,6 +70,7 @@ func (d *Device) AddCopy(batch *storage.Batch, partition ring.PartitionID, owner
 	if err := verifyCopy(ring.Hot, &inline.Header, inline.Data); err != nil {
 		return err
 	}
+	d.OnPut(partition, 0)
 	d.orderMutex.Lock()
 	defer d.orderMutex.Unlock()
 	addLiveCopy(batch, Address{partition, owner, inline.Header.CopyID()}.StorageKey(), inline.Header, storage.PreparedBlob{Data: inline.Data})

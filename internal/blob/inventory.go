@@ -39,7 +39,8 @@ func (c *Client) ListCorruptOwners(node ring.NodeID, deadline time.Time) ([]Corr
 	return reply.Owners, nil
 }
 
-func compareNames(a, b Name) int {
+// CompareNames defines the order of Query.Blobs.
+func CompareNames(a, b Name) int {
 	return cmp.Or(cmp.Compare(a.Owner, b.Owner), bytes.Compare(a.ID[:], b.ID[:]))
 }
 
@@ -50,7 +51,7 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 		return nil, err
 	}
 	names := request.Query.Blobs
-	if len(names) > MaxQueryLength || !slices.IsSortedFunc(names, compareNames) {
+	if len(names) > MaxQueryLength || !slices.IsSortedFunc(names, CompareNames) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "query with blob_count=%d is unordered or exceeds the limit of %d", len(names), MaxQueryLength)
 	}
 	for _, name := range names {
@@ -61,14 +62,15 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 	if err := device.waitForRemovals(s.environment.Runtime); err != nil {
 		return nil, err
 	}
-	page, err := device.listPage(request.Route.Partition, request.Query, request.Cursor)
+	page, err := device.ListPage(request.Route.Partition, request.Query, request.Cursor)
 	if err == nil && request.Query.Verify {
 		page.Copies, err = device.verifyCopies(request.Route.Partition, page.Copies)
 	}
 	return page, err
 }
 
-func (d *Device) listPage(partition ring.PartitionID, query Query, cursor []byte) (*InventoryPage, error) {
+// ListPage is Client.ListCopies for a local device. Query.Verify only limits the size of the page.
+func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte) (*InventoryPage, error) {
 	page, totalSize := &InventoryPage{Incarnation: d.Incarnation}, 0
 	addCopy := func(info CopyInfo) bool {
 		if len(page.Copies) == maxPageLength || query.Verify && totalSize >= maxVerifiedSize {

@@ -82,6 +82,7 @@ func storeCopy(device *Device, request *putRequest, respond func(*putReply, erro
 		return
 	}
 	key := Address{request.Route.Partition, request.Owner, request.Header.CopyID()}.StorageKey()
+	device.OnPut(request.Route.Partition, request.Header.Fragment)
 	device.commitCopy(key, &request.Header, prepared, func(err error) { respond(&putReply{device.Incarnation}, err) })
 }
 

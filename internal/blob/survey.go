@@ -42,7 +42,7 @@ func (c *Client) Survey(placement ring.Placement, references []Reference, option
 		}
 		statuses[index] = byName[name]
 	}
-	slices.SortFunc(names, compareNames)
+	slices.SortFunc(names, CompareNames)
 	primaries := placement.Target()[:policy.CopyCount()]
 	for batch := range slices.Chunk(names, MaxQueryLength) {
 		c.surveyDevices(placement, primaries, batch, byName, options)

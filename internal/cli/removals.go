@@ -14,7 +14,8 @@ import (
 )
 
 func newRemovalsCommand() *cobra.Command {
-	return newGroupCommand("removals", "Pause and resume all removals by daemons",
+	return newGroupCommand("removals", "Show, pause and resume the removals by daemons",
+		newRemovalLogCommand(),
 		newAdminCommand("pause", "Stop every removal by daemons; client requests and repair continue", func(in *invocation) error {
 			return in.applyChange(control.AdminChange{PauseRemovals: true}, "Removals are paused. No space is freed until `ringstore removals resume`.")
 		}),

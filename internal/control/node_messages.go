@@ -128,8 +128,8 @@ type PurgeReport struct {
 	Partitions []PartitionEpoch
 }
 
-// ObjectCounts replaces the node's earlier counts, from which the breakers' limits follow. A node
-// counts the objects of the partitions in which it has position 0.
+// ObjectCounts replaces the node's earlier counts, from which the breakers' limits follow. The
+// controller sums the counts of all nodes, so only one node reports each object.
 type ObjectCounts struct{ Buckets []BucketObjectCount }
 
 // BucketObjectCount is the number of objects of one bucket on one node.

@@ -13,12 +13,10 @@ import (
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/config"
-	"ringstore/internal/control"
 	"ringstore/internal/object"
 	"ringstore/internal/redundancy"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
 
@@ -28,7 +26,7 @@ const (
 	partitionConcurrency = 4
 )
 
-// roles holds the constructor of the jobs of each role.
+// roles holds the constructor of the repair jobs of each role. removalJobs holds the other jobs.
 var roles = map[string]func(d *Daemon) []job{
 	config.RoleReplicator:    func(d *Daemon) []job { return newRepairJobs(d, ring.Hot) },
 	config.RoleReconstructor: func(d *Daemon) []job { return newRepairJobs(d, ring.Cold) },
@@ -49,8 +47,10 @@ type Options struct {
 	Roles []string
 	// BytesPerSecond limits the I/O of all roles together. 0 is redundancy.DefaultBytesPerSecond.
 	BytesPerSecond int
-	// Controller is required by the roles that request removals.
-	Controller *control.Client
+	// Controller issues the leases. Without it, the daemon runs no job of package fence.
+	Controller LeaseIssuer
+	// RemovalDelay is the time between a plan of removals and its request.
+	RemovalDelay time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -65,6 +65,7 @@ type Daemon struct {
 	inspector   *redundancy.Inspector
 	throttle    *redundancy.Throttle
 	stopped     sched.Event
+	statuses    statusTable
 	// phase is a random past time. Passes start at multiples of their interval after it.
 	phase time.Time
 }
@@ -82,12 +83,14 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 	for _, role := range options.Roles {
 		newJobs := roles[role]
 		if newJobs == nil {
-			options.Logger.Warn("role is not implemented", "role", role)
 			continue
 		}
 		for _, j := range newJobs(d) {
 			environment.Runtime.Go(func() { d.runJob(role, j) })
 		}
+	}
+	if options.Controller != nil {
+		environment.Runtime.Go(newRemover(d).pollNode)
 	}
 	return d
 }
@@ -96,27 +99,20 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 func (d *Daemon) Stop() { d.stopped.Set() }
 
 func (d *Daemon) runJob(role string, j job) {
-	runtime, logger := d.environment.Runtime, d.options.Logger.With("role", role, "job", j.name)
-	passes, failures := passCounter.WithLabelValues(role, j.name), failedPassCounter.WithLabelValues(role, j.name)
-	var warnAfter time.Time
+	recorder := d.newPassRecorder(role, j.name)
 	for !d.stopped.IsSet() {
 		hasMore, err := j.runPass()
-		passes.Inc()
-		if err != nil {
-			failures.Inc()
-			// A conflict is a race with a change of ballot or placement, or a wait for a checkpoint.
-			if now := runtime.Now(); now.After(warnAfter) && rpc.GetCode(err) != rpc.CodeConflict {
-				warnAfter = now.Add(warningInterval)
-				logger.Warn("pass failed and will be repeated", "error", err)
-			} else {
-				logger.Debug("pass failed and will be repeated", "error", err)
-			}
-		}
+		recorder.recordPass(err)
 		if !hasMore {
-			// All jobs share one phase, so an idle process wakes once per interval and its requests share a write.
-			d.stopped.Wait(runtime, d.phase.Add(runtime.Now().Sub(d.phase).Truncate(j.interval)+j.interval))
+			d.waitForInterval(j.interval)
 		}
 	}
+}
+
+// waitForInterval blocks for interval on average, or until Stop.
+func (d *Daemon) waitForInterval(interval time.Duration) {
+	runtime := d.environment.Runtime
+	d.stopped.Wait(runtime, runtime.Now().Add(sched.Jitter(runtime, interval)))
 }
 
 // processEach calls process for the items in order, partitionConcurrency at a time. It returns the

@@ -28,6 +28,8 @@ type update struct {
 	value         objectValue
 	result        result
 	retired       []blob.ID
+	// retiresUnlisted is register.Outcome.RetiresUnlisted.
+	retiresUnlisted bool
 }
 
 // permission states who may issue an operation, and in which bucket states.
@@ -65,7 +67,7 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	} else if err != nil {
 		return register.Outcome{}, err
 	}
-	return register.Outcome{Next: next, Result: encode(&u.result), Retired: u.retired}, nil
+	return register.Outcome{Next: next, Result: encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted}, nil
 }
 
 func (m *Machine) runOperation(u *update, operation operation, requiresActiveBucket bool) (*register.State, error) {

@@ -155,6 +155,7 @@ func (u *update) emptyTrash() error {
 	if retention := u.input.Map.Settings.TrashRetention; !u.value.dropExpiredTrash(u.input.ClusterTime, retention) {
 		return newError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v", u.input.Key, retention)
 	}
+	u.retiresUnlisted = true
 	return nil
 }
 

@@ -33,7 +33,7 @@ func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 		return openUpload{}, newNoSuchUploadError(id)
 	}
 	upload := u.value.Uploads[index]
-	u.value.Uploads = slices.Delete(u.value.Uploads, index, index+1)
+	u.value.Uploads, u.retiresUnlisted = slices.Delete(u.value.Uploads, index, index+1), true
 	return upload, nil
 }
 

@@ -60,6 +60,7 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	}
 	if u.command.Remove == nil {
 		u.retireBlob(target.version.Blob)
+		u.retiresUnlisted = u.retiresUnlisted || target.version.PartCount > 0
 	} else if err := u.addToTrash(*target.version); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type Outcome struct {
 	// Retired holds at least the inline blobs that Current references and Next does not. It keeps
 	// them out of a shared proposal, whose re-proposal would otherwise need a collected blob.
 	Retired []blob.ID
+	// RetiresUnlisted means that the command may also retire blobs or part records that Retired lacks.
+	RetiresUnlisted bool
 }
 
 // Feed receives the changes of the partitions that a node coordinates. No method but WaitUntilFed blocks.

@@ -26,6 +26,7 @@ const (
 // RecordRemoval is a plan to remove at most MaxBatchSize records of one replica, with its evidence.
 type RecordRemoval struct {
 	Reason    RemovalReason
+	Device    ring.DeviceID
 	Placement ring.Placement
 	// Checkpoint is at or above the version of every record of the plan.
 	Checkpoint version.Version
@@ -37,8 +38,26 @@ type RecordRemoval struct {
 // Keys returns the keys of the plan.
 func (p *RecordRemoval) Keys() []catalog.Key { return listKeys(p.records) }
 
-func makeReclaimCutoff(m *catalog.Map, clusterTime time.Time) int64 {
-	return clusterTime.Add(-m.Settings.TombstoneRetention).UnixMilli()
+// pressureTombstoneRetention limits the retention under disk pressure. Only the checkpoint makes a
+// reclaim safe. The retention protects uploads in progress, which a newer reclaimed tombstone fences.
+const pressureTombstoneRetention = 15 * time.Minute
+
+func (d *device) makeReclaimCutoff(m *catalog.Map, clusterTime time.Time) int64 {
+	retention := m.Settings.TombstoneRetention
+	if d.Store.Status().IsUnderDiskPressure {
+		retention = min(retention, pressureTombstoneRetention)
+	}
+	return clusterTime.Add(-retention).UnixMilli()
+}
+
+// FindReclaimed returns the highest tombstone that a primary of placement has reclaimed. Only a node
+// may call it.
+func (c *Client) FindReclaimed(placement ring.Placement) (reclaimedThrough version.Version, err error) {
+	statuses, err := newStatusRound(c.environment, placement, placement.Primaries()).run()
+	for _, status := range statuses {
+		reclaimedThrough = version.Max(reclaimedThrough, status.reply.Markers.ReclaimedThrough)
+	}
+	return reclaimedThrough, err
 }
 
 // ListRemovalCandidates returns the partitions for which PlanRecordRemoval may find records. It
@@ -49,7 +68,7 @@ func (s *Server) ListRemovalCandidates(device ring.DeviceID) ([]ring.PartitionID
 		return nil, err
 	}
 	m := s.environment.Maps.Current()
-	cutoff := makeReclaimCutoff(m, s.environment.Maps.ClusterTime())
+	cutoff := d.makeReclaimCutoff(m, s.environment.Maps.ClusterTime())
 	return listPartitions(d.listReplicas(func(r *replica) bool {
 		placement, _ := m.FindPlacement(r.partition)
 		r.mutex.Lock()
@@ -99,7 +118,7 @@ func (s *Server) beginRemovalPlan(device ring.DeviceID, partition ring.Partition
 	if placement.IsJoint() || r.isRecovering.Load() {
 		return nil, nil, rpc.Errorf(rpc.CodeConflict, "partition=%v is moving or recovering on device=%d", partition, device)
 	}
-	return &RecordRemoval{Placement: placement, replica: r}, m, nil
+	return &RecordRemoval{Device: device, Placement: placement, replica: r}, m, nil
 }
 
 // PlanRecordRemoval selects tombstones to reclaim on a primary, and surplus records on any other
@@ -114,7 +133,7 @@ func (s *Server) PlanRecordRemoval(device ring.DeviceID, partition ring.Partitio
 	switch {
 	case slices.Contains(plan.Placement.Primaries(), device):
 		plan.Reason, plan.Checkpoint = ReasonTombstone, held.CompleteThrough
-		cutoff := makeReclaimCutoff(m, s.environment.Maps.ClusterTime())
+		cutoff := r.device.makeReclaimCutoff(m, s.environment.Maps.ClusterTime())
 		err = r.iterateChanges(version.Version{}, plan.Checkpoint, func(entry change, tombstoneTime int64) bool {
 			if tombstoneTime > cutoff {
 				youngTombstoneTime = tombstoneTime
@@ -178,9 +197,11 @@ func (p *RecordRemoval) selectRecords(isSelected func(catalog.BucketID) bool) er
 }
 
 // ExecuteRecordRemoval removes those records of plan that are unchanged, and returns their number.
+// After a success, plan holds only those records.
 // checkPermit runs atomically with the commit and must not block. Only package fence calls it.
 func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() error) (removedCount int, err error) {
 	r := plan.replica
+	var removed []change
 	err = r.update(func(batch *replicaBatch) error {
 		if err := checkPlacement(s.environment.Maps.Current(), plan.Placement); err != nil {
 			return err
@@ -196,7 +217,7 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 			}
 			if held == planned.Version {
 				r.removeRecordLocked(batch, planned.Key, held)
-				removedCount++
+				removed = append(removed, planned)
 				if plan.Reason == ReasonTombstone {
 					next.ReclaimedThrough = version.Max(next.ReclaimedThrough, held)
 				}
@@ -207,5 +228,6 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 	if err != nil {
 		return 0, err
 	}
-	return removedCount, nil
+	plan.records = removed
+	return len(removed), nil
 }

@@ -13,6 +13,10 @@ import (
 
 // Server is the acceptor and coordinator of the partitions on the devices of one node.
 type Server struct {
+	// OnRetirement, if set before the first request, receives the Outcome.Retired and
+	// Outcome.RetiresUnlisted of each chosen update that has either. It must not block.
+	OnRetirement func(partition ring.PartitionID, key catalog.Key, retired []blob.ID, retiresUnlisted bool)
+
 	environment catalog.Environment
 	client      *Client
 	blobs       *blob.Client

@@ -107,6 +107,9 @@ type draft struct {
 	accesses []catalog.Access
 	// isRequired means that the answers are valid only once the proposal is chosen.
 	isRequired bool
+
+	retired         []blob.ID
+	retiresUnlisted bool
 }
 
 // applyUpdates evaluates updates in order, with at most one proposal, and answers them.
@@ -138,6 +141,9 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize)
 		since := s.environment.Runtime.Now()
 		err := l.propose(acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}, func() {
+			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
+				s.OnRetirement(l.placement.Partition, key, d.retired, d.retiresUnlisted)
+			}
 			s.feed.PublishRecord(l.placement.Partition, Entry{key, &d.record}, since, func() { l.answerUpdates(evaluated, nil) })
 		})
 		if err != nil {
@@ -206,6 +212,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	d.blobs = slices.DeleteFunc(d.blobs, func(inline *blob.Copy) bool {
 		return outcome.Next.IsTombstone || slices.Contains(outcome.Retired, inline.Header.ID)
 	})
+	d.retired, d.retiresUnlisted = append(d.retired, outcome.Retired...), d.retiresUnlisted || outcome.RetiresUnlisted
 	write := AppliedWrite{ID: update.ID, Version: d.version, AppliedAt: uint32(input.ReferenceTime.Unix()), Result: outcome.Result}
 	if update.Origin != nil {
 		write.Class = update.Origin.Class

@@ -1,0 +1,145 @@
+package daemon
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/config"
+	"ringstore/internal/control"
+	"ringstore/internal/fence"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/sched"
+)
+
+const (
+	minPollInterval = 200 * time.Millisecond
+	// busyPollInterval applies for busyDuration after a job was due.
+	busyPollInterval = time.Second
+	busyDuration     = 10 * time.Second
+	// slowRateDivisor gives the jobs that read all stored data their share of Options.BytesPerSecond.
+	slowRateDivisor = 4
+)
+
+// removalJobs holds the jobs of package fence that each role runs.
+var removalJobs = map[string][]fence.Job{
+	config.RoleReplicator: {
+		fence.JobRetirements, fence.JobGarbage, fence.JobSurplusReplicas, fence.JobSweep, fence.JobTrash,
+		fence.JobRecords, fence.JobParts, fence.JobCleanup, fence.JobObjectCounts,
+	},
+	config.RoleReconstructor: {fence.JobSurplusFragments},
+	config.RoleAuditor:       {fence.JobAudit},
+	config.RoleExpirer:       {fence.JobExpiry},
+	config.RolePurger:        {fence.JobPurge, fence.JobFinishedBuckets},
+}
+
+// remover runs the jobs of package fence. The node holds their progress, so a kill loses none.
+type remover struct {
+	*Daemon
+	node         fence.Client
+	leases       leaseHolder
+	slowThrottle *redundancy.Throttle
+	jobs         []*removalJob
+}
+
+type removalJob struct {
+	*passRecorder
+	name      fence.Job
+	isRunning atomic.Bool
+}
+
+func newRemover(d *Daemon) *remover {
+	runtime, roles := d.environment.Runtime, slices.Compact(slices.Sorted(slices.Values(d.options.Roles)))
+	r := &remover{
+		Daemon: d, node: fence.Client{Environment: d.environment, Node: d.options.Node},
+		leases:       leaseHolder{runtime: runtime, issuer: d.options.Controller, name: strings.Join(roles, ","), lock: sched.NewSemaphore(runtime, 1)},
+		slowThrottle: redundancy.NewThrottle(runtime, max(cmp.Or(d.options.BytesPerSecond, redundancy.DefaultBytesPerSecond)/slowRateDivisor, 1)),
+	}
+	for _, role := range roles {
+		for _, name := range removalJobs[role] {
+			r.jobs = append(r.jobs, &removalJob{passRecorder: d.newPassRecorder(role, string(name)), name: name})
+		}
+	}
+	return r
+}
+
+func (r *remover) publishStatus() (due []fence.Job, err error) {
+	return r.node.Poll(&fence.DaemonStatus{Epoch: r.environment.Maps.Current().Epoch, LeaseToken: r.leases.token.Load(), Jobs: r.statuses.listJobs()})
+}
+
+// pollNode starts a task for each job that has work. While none has, its polls are the only requests.
+func (r *remover) pollNode() {
+	runtime := r.environment.Runtime
+	for busyUntil := runtime.Now(); !r.stopped.IsSet(); {
+		due, err := r.publishStatus()
+		if err != nil {
+			r.options.Logger.Debug("the poll of the node failed and will be repeated", "error", err)
+		}
+		for _, j := range r.jobs {
+			if slices.Contains(due, j.name) && !j.isRunning.Swap(true) {
+				busyUntil = runtime.Now().Add(busyDuration)
+				runtime.Go(func() { r.runUntilIdle(j) })
+			}
+		}
+		interval := idlePollInterval
+		if runtime.Now().Before(busyUntil) {
+			interval = busyPollInterval
+		}
+		r.waitForInterval(max(min(interval, r.environment.Maps.Current().Settings.CheckpointInterval/2), minPollInterval))
+	}
+}
+
+func (r *remover) runUntilIdle(j *removalJob) {
+	defer j.isRunning.Store(false)
+	for !r.stopped.IsSet() {
+		m := r.environment.Maps.Current()
+		plan, err := r.node.Plan(j.name)
+		if err == nil && plan.IsIdle {
+			return
+		}
+		result := &fence.Result{}
+		if err == nil && plan.CountCandidates() > 0 {
+			result, err = r.requestRemovals(j, &fence.Request{Epoch: m.Epoch, Revision: m.Revision, Plan: *plan})
+		}
+		if j.recordPass(err); err != nil {
+			return
+		}
+		if j.name == fence.JobAudit || j.name == fence.JobSweep || j.name == fence.JobCleanup {
+			r.slowThrottle.WaitForBudget(plan.Cost + result.Cost)
+		}
+		r.throttle.WaitForBudget(plan.Cost + result.Cost)
+	}
+}
+
+// requestRemovals does not check the epoch or the lease again before it sends them. The process may be
+// paused after any such check, so only the node's checks count.
+func (r *remover) requestRemovals(j *removalJob, request *fence.Request) (result *fence.Result, err error) {
+	if request.Lease, err = r.leases.getLease(); err != nil {
+		return nil, err
+	}
+	if delay := r.options.RemovalDelay; delay > 0 {
+		count := request.Plan.CountCandidates()
+		j.editStatus(func(status *fence.JobStatus) { status.PlannedCount = count })
+		j.logger.Info("planned removals", "candidate_count", count, "ring_epoch", request.Epoch, "lease_token", request.Lease.Token, "delay", delay)
+		r.waitWithLease(delay)
+	}
+	result, err = r.node.Remove(request)
+	j.editStatus(func(status *fence.JobStatus) {
+		if status.PlannedCount = 0; err == nil {
+			status.RemovedCount += uint64(result.RemovedCount)
+		}
+	})
+	return result, err
+}
+
+// waitWithLease publishes the plan and keeps the lease live. The request that follows meets any failure.
+func (r *remover) waitWithLease(delay time.Duration) {
+	runtime := r.environment.Runtime
+	_, _ = r.publishStatus()
+	for end := runtime.Now().Add(delay); runtime.Now().Before(end); {
+		_, _ = r.leases.getLease()
+		runtime.Sleep(min(end.Sub(runtime.Now()), control.LeaseRenewalInterval))
+	}
+}

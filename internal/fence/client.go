@@ -1,0 +1,70 @@
+package fence
+
+import (
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+const (
+	queryTimeout = 5 * time.Second
+	// A handler starts no further evidence or page after workTimeout.
+	workTimeout = 10 * time.Second
+	jobTimeout  = 2 * time.Minute
+	// restoreTimeout covers copying every trashed version of a key.
+	restoreTimeout = time.Hour
+)
+
+// Client calls the Server of one node. Every call makes one attempt.
+type Client struct {
+	Environment catalog.Environment
+	Node        ring.NodeID
+}
+
+func callNode[Input, Output rpc.Message](c Client, method *rpc.Method[Input, Output], input Input, timeout time.Duration) (Output, error) {
+	runtime, peer := c.Environment.Runtime, rpc.NodePeer(c.Node)
+	output, err := method.Call(runtime, c.Environment.Transport, peer, input, runtime.Now().Add(timeout))
+	c.Environment.LearnFromError(peer, err)
+	return output, err
+}
+
+// Poll publishes the status of the node's daemon, and returns the jobs that have work.
+func (c Client) Poll(status *DaemonStatus) ([]Job, error) {
+	reply, err := callNode(c, pollMethod, status, queryTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Jobs, nil
+}
+
+// Plan returns the next candidates of job. It returns the same Plan until Remove has served it.
+func (c Client) Plan(job Job) (*Plan, error) {
+	return callNode(c, planMethod, &planRequest{job}, jobTimeout)
+}
+
+// Remove is the only way to remove data that no client has asked to delete.
+func (c Client) Remove(request *Request) (*Result, error) {
+	return callNode(c, removeMethod, request, jobTimeout)
+}
+
+// GetStatus requires the administrator's role.
+func (c Client) GetStatus() (*NodeStatus, error) {
+	return callNode(c, statusMethod, &rpc.Empty{}, queryTimeout)
+}
+
+// QueryLog returns the newest matching entries, oldest first. It requires the administrator's role.
+func (c Client) QueryLog(query LogQuery) ([]Entry, error) {
+	reply, err := callNode(c, logMethod, &query, workTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Entries, nil
+}
+
+// Restore writes the trashed versions of key again, oldest first. It requires the administrator's
+// role, and any node serves any key.
+func (c Client) Restore(key catalog.Key, supersedesNewer bool) (*RestoreResult, error) {
+	return callNode(c, restoreMethod, &restoreRequest{key, supersedesNewer}, restoreTimeout)
+}

@@ -1,0 +1,247 @@
+package fence
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	// maxQueueSize bounds the memory of a nameQueue.
+	maxQueueSize       = 32 << 20
+	nameOverheadSize   = 48
+	forwardConcurrency = 16
+	// maxForwardSize bounds the names of one round of forwarding, in bytes.
+	maxForwardSize = 2 << 20
+	// pressureBatchDelay is the longest time for which retirements accumulate under disk pressure.
+	pressureBatchDelay = 500 * time.Millisecond
+)
+
+// nameQueue collects names by partition, so that one read of records covers many. Beyond maxQueueSize it
+// remembers only the partition.
+type nameQueue struct {
+	mutex sync.Mutex
+	// batches is ordered by since. open holds the batch to which each partition appends.
+	batches []*nameBatch
+	open    map[ring.PartitionID]*nameBatch
+	size    int
+}
+
+type nameBatch struct {
+	partition     ring.PartitionID
+	since         time.Time
+	names         []blob.Name
+	size          int
+	hasOverflowed bool
+}
+
+func (q *nameQueue) addNames(partition ring.PartitionID, now time.Time, names ...blob.Name) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.open == nil {
+		q.open = map[ring.PartitionID]*nameBatch{}
+	}
+	batch := q.open[partition]
+	for _, name := range names {
+		if batch == nil || len(batch.names) == blob.MaxQueryLength {
+			batch = &nameBatch{partition: partition, since: now}
+			q.open[partition], q.batches = batch, append(q.batches, batch)
+		}
+		if size := len(name.Owner) + nameOverheadSize; q.size < maxQueueSize {
+			batch.names, batch.size, q.size = append(batch.names, name), batch.size+size, q.size+size
+		} else {
+			batch.hasOverflowed = true
+		}
+	}
+}
+
+// isDue reports whether a batch was started by cutoff, or the queue is a quarter full.
+func (q *nameQueue) isDue(cutoff time.Time) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.batches) > 0 && (!q.batches[0].since.After(cutoff) || q.size >= maxQueueSize/4)
+}
+
+// popBatch returns nil unless the queue is due. A queue has one consumer.
+func (q *nameQueue) popBatch(cutoff time.Time) *nameBatch {
+	if !q.isDue(cutoff) {
+		return nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch := q.batches[0]
+	q.batches[0], q.batches, q.size = nil, q.batches[1:], q.size-batch.size
+	if q.open[batch.partition] == batch {
+		delete(q.open, batch.partition)
+	}
+	return batch
+}
+
+// recordRetirement is register.Server.OnRetirement.
+func (s *Server) recordRetirement(partition ring.PartitionID, key catalog.Key, retired []blob.ID, retiresUnlisted bool) {
+	now, owner := s.Runtime.Now(), key.Owner()
+	for _, id := range retired {
+		s.retirements.addNames(partition, now, blob.Name{Owner: owner, ID: id})
+	}
+	if retiresUnlisted {
+		s.retirements.addNames(partition, now, blob.Name{Owner: owner})
+		s.closedUploads.addNames(partition, now, blob.Name{Owner: owner})
+	}
+}
+
+// makeBatchCutoff returns the start of the newest batch that has accumulated for long enough.
+func (s *Server) makeBatchCutoff(delay time.Duration) time.Time {
+	if slices.ContainsFunc(s.devices, (*device).isUnderPressure) {
+		delay = min(delay, pressureBatchDelay)
+	}
+	return s.Runtime.Now().Add(-delay)
+}
+
+// forwarder sends the retirements of the local coordinators to the devices that may hold the blobs.
+type forwarder struct {
+	*Server
+	// missed holds the partitions in which each device has missed retirements.
+	missed  map[ring.DeviceID]map[ring.PartitionID]struct{}
+	retryAt time.Time
+}
+
+func newForwarder(s *Server) planner {
+	return &forwarder{Server: s, missed: map[ring.DeviceID]map[ring.PartitionID]struct{}{}}
+}
+
+func (f *forwarder) listReturnedDevices(m *catalog.Map) []ring.DeviceID {
+	if f.Runtime.Now().Before(f.retryAt) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.missed)), func(id ring.DeviceID) bool { return !f.IsReachable(m, id) })
+}
+
+func (f *forwarder) isDue(m *catalog.Map) bool {
+	return f.retirements.isDue(f.makeBatchCutoff(m.Settings.CheckpointInterval/4)) || len(f.listReturnedDevices(m)) > 0
+}
+
+func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+	messages := map[ring.DeviceID][]Target{}
+	for _, id := range f.listReturnedDevices(m) {
+		for _, partition := range slices.Sorted(maps.Keys(f.missed[id])) {
+			messages[id] = append(messages[id], Target{Device: id, Partition: partition})
+		}
+		delete(f.missed, id)
+	}
+	for now := f.Runtime.Now(); plan.Cost < maxForwardSize; {
+		batch := f.retirements.popBatch(now)
+		if batch == nil {
+			break
+		}
+		if plan.Cost += batch.size; batch.hasOverflowed {
+			batch.names = nil
+		}
+		for _, id := range f.listHolders(m, batch.partition) {
+			messages[id] = append(messages[id], Target{id, batch.partition, batch.names})
+		}
+	}
+	f.sendMessages(m, messages)
+	return nil
+}
+
+// listHolders omits the handoffs of a healthy partition, which inspect all of their copies anyway.
+func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID) ring.List {
+	placement, _ := m.FindPlacement(partition)
+	if placement.IsJoint() || !f.areBlobPrimariesReachable(m, placement) {
+		return placement.Devices()
+	}
+	return listBlobPrimaries(placement)
+}
+
+func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Target) {
+	ids := slices.Sorted(maps.Keys(messages))
+	unsent := make([][]Target, len(ids))
+	sched.ForEach(f.Runtime, len(ids), forwardConcurrency, func(index int) {
+		client, targets := Client{f.Environment, m.FindDevice(ids[index]).Node}, messages[ids[index]]
+		for len(targets) > 0 && f.IsReachable(m, ids[index]) {
+			count := min(len(targets), planSize)
+			if _, err := callNode(client, retirementsMethod, &retirementList{targets[:count]}, queryTimeout); err != nil {
+				break
+			}
+			targets = targets[count:]
+		}
+		unsent[index] = targets
+	})
+	for _, target := range slices.Concat(unsent...) {
+		if f.missed[target.Device] == nil {
+			f.missed[target.Device], f.retryAt = map[ring.PartitionID]struct{}{}, f.Runtime.Now().Add(getRetryDelay(m))
+		}
+		f.missed[target.Device][target.Partition] = struct{}{}
+	}
+}
+
+func (s *Server) handleRetirements(_ rpc.Peer, list *retirementList) (*rpc.Empty, error) {
+	m, now := s.Maps.Current(), s.Runtime.Now()
+	for _, target := range list.Targets {
+		switch d, _, err := s.resolveTarget(m, target); {
+		case err != nil:
+			return nil, err
+		case len(target.Blobs) == 0:
+			d.markPartition(target.Partition)
+		default:
+			d.garbage.addNames(target.Partition, now, target.Blobs...)
+		}
+	}
+	return &rpc.Empty{}, nil
+}
+
+// garbagePlanner plans the blobs that coordinators have named, so its cost follows the changes.
+type garbagePlanner struct{ *device }
+
+func newGarbagePlanner(d *device) planner { return garbagePlanner{d} }
+
+func (p garbagePlanner) isDue(m *catalog.Map) bool {
+	return p.garbage.isDue(p.makeBatchCutoff(m.Settings.CheckpointInterval))
+}
+
+func (p garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+	plan.retired, plan.finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
+	// Taking younger batches too keeps the permits few.
+	cutoff := p.makeBatchCutoff(m.Settings.CheckpointInterval * 3 / 4)
+	for nameCount := 0; nameCount < planSize && len(plan.Targets) < planTargetCount; {
+		batch := p.garbage.popBatch(cutoff)
+		if batch == nil {
+			break
+		}
+		placement, _ := m.FindPlacement(batch.partition)
+		names, isComplete := p.expandNames(batch, plan.retired)
+		if !isComplete || placement.IsJoint() {
+			p.markPartition(batch.partition)
+		} else if len(names) > 0 {
+			plan.Targets = append(plan.Targets, Target{p.id, batch.partition, names})
+		}
+		nameCount += len(names)
+	}
+	return nil
+}
+
+// expandNames replaces each zero ID by the blobs of its owner outside the trash, and adds the other IDs to retired.
+func (p garbagePlanner) expandNames(batch *nameBatch, retired map[blob.ID]struct{}) (names []blob.Name, isComplete bool) {
+	slices.SortFunc(batch.names, blob.CompareNames)
+	for _, name := range slices.Compact(batch.names) {
+		if name.ID != (blob.ID{}) {
+			names, retired[name.ID] = append(names, name), struct{}{}
+			continue
+		}
+		err := p.copies.ScanCopies(batch.partition, name.Owner, name.Owner.PrefixEnd(), func(info blob.CopyInfo) bool {
+			names = appendUntrashedName(names, &info)
+			return len(names) < maxCandidateCount/2
+		})
+		if err != nil || len(names) >= maxCandidateCount/2 {
+			return names, false
+		}
+	}
+	return names, !batch.hasOverflowed
+}

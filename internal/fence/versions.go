@@ -1,0 +1,167 @@
+package fence
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/object"
+	"ringstore/internal/register"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+)
+
+const (
+	// versionBatchSize is the number of updates under one permit.
+	versionBatchSize = 256
+	// updateCost is the number of bytes that the throttle charges for one update.
+	updateCost = 32 << 10
+)
+
+// versionBatch holds removals of one bucket and class, so that a tripped breaker stops no other tenant.
+type versionBatch struct {
+	bucket   catalog.BucketID
+	class    control.RemovalClass
+	removals []object.Removal
+}
+
+// classifyKind returns 0 for an unknown kind.
+func classifyKind(kind object.RemovalKind) control.RemovalClass {
+	switch kind {
+	case object.ExpireVersion, object.ExpireUpload:
+		return control.RemovalExpiry
+	case object.PurgeVersion, object.PurgeUpload:
+		return control.RemovalPurge
+	case object.ClearPart, object.EmptyTrash:
+		return control.RemovalRedundant
+	}
+	return 0
+}
+
+// removeVersions issues updates. Their evidence and commit are in package object, at the coordinator.
+func (r *removal) removeVersions() error {
+	var batches []versionBatch
+	for _, planned := range r.request.Plan.Versions {
+		if err := r.checkVersion(planned); err != nil {
+			r.recordRefusal(Entry{Reason: Reason(planned.Kind.String()), Key: planned.Key}, err)
+			continue
+		}
+		bucket, class := planned.Key.Bucket(), classifyKind(planned.Kind)
+		index := slices.IndexFunc(batches, func(b versionBatch) bool {
+			return b.bucket == bucket && b.class == class && len(b.removals) < versionBatchSize
+		})
+		if index < 0 {
+			index, batches = len(batches), append(batches, versionBatch{bucket: bucket, class: class})
+		}
+		batches[index].removals = append(batches[index].removals, planned)
+	}
+	for _, batch := range batches {
+		if isRefused := r.failedBuckets[batch.bucket]; isRefused {
+			continue
+		}
+		err := r.withPermit(batch.class, map[catalog.BucketID]uint32{batch.bucket: uint32(len(batch.removals))}, func(permit control.Permit) error {
+			r.executeBatch(batch, permit)
+			return nil
+		})
+		if err != nil {
+			r.failedBuckets[batch.bucket] = rpc.GetCode(err) == rpc.CodeConflict
+		}
+	}
+	return nil
+}
+
+func (r *removal) checkVersion(planned object.Removal) error {
+	placement, err := r.m.Locate(planned.Key)
+	if err != nil {
+		return err
+	}
+	switch classifyKind(planned.Kind) {
+	case 0:
+		return rpc.Errorf(rpc.CodeInvalid, "unknown kind=%v", planned.Kind)
+	case control.RemovalPurge:
+		err = checkPurgeIsDue(r.m.FindBucket(planned.Key.Bucket()), r.Maps.ClusterTime())
+	}
+	if err = cmp.Or(err, checkOwner(r.m, placement.Partition, planned.Key.Owner()), checkNotJoint(placement)); err != nil {
+		r.failedBuckets[planned.Key.Bucket()] = false
+	}
+	return err
+}
+
+// executeBatch applies the removals of one key in order, and those of different keys concurrently.
+func (r *removal) executeBatch(batch versionBatch, permit control.Permit) {
+	var runs [][]object.Removal
+	for start, end := 0, 1; start < len(batch.removals); end++ {
+		if end == len(batch.removals) || batch.removals[end].Key != batch.removals[start].Key {
+			runs, start = append(runs, batch.removals[start:end]), end
+		}
+	}
+	// The reference time is read first, so a pause between the two clocks shortens the permit.
+	referenceTime := r.Maps.ReferenceTime()
+	expiresAt := referenceTime.Add(permit.Deadline.Sub(r.Runtime.Now()))
+	terms := object.Permit{Epoch: r.request.Epoch, Revision: r.m.FindBucket(batch.bucket).Revision, ExpiresAt: expiresAt.UnixMilli()}
+	errs := make([]error, len(runs))
+	sched.ForEach(r.Runtime, len(runs), commitConcurrency, func(index int) {
+		for _, planned := range runs[index] {
+			if errs[index] = r.executeVersion(planned, permit, terms); errs[index] != nil {
+				return
+			}
+		}
+	})
+	if r.addToResult(0, len(batch.removals)*updateCost); cmp.Or(errs...) != nil {
+		r.failedBuckets[batch.bucket] = false
+	}
+}
+
+func (r *removal) executeVersion(planned object.Removal, permit control.Permit, terms object.Permit) error {
+	entry := Entry{Action: ActionRemoved, Reason: Reason(planned.Kind.String()), Key: planned.Key, Detail: fmt.Sprintf("bucket_revision=%d", terms.Revision)}
+	if err := r.checkCommit(permit); err != nil {
+		return r.refuse(entry, err)
+	}
+	switch planned.Kind {
+	case object.ExpireVersion, object.PurgeVersion:
+		entry.Action, entry.Detail = ActionTrashed, fmt.Sprintf("version_id=%s size=%d %s", planned.VersionID, planned.Size, entry.Detail)
+	case object.ExpireUpload, object.PurgeUpload:
+		entry.Detail = fmt.Sprintf("upload_id=%s %s", object.FormatUploadID(planned.Upload), entry.Detail)
+	}
+	if planned.RuleID != "" {
+		entry.Detail += fmt.Sprintf(" rule_id=%q", planned.RuleID)
+	}
+	err := r.Objects.ExecuteRemoval(planned, terms)
+	if code := object.GetCode(err); code != "" && code.HTTPStatus() < 500 {
+		return r.refuse(entry, err)
+	} else if err != nil {
+		entry.Action, entry.Detail = ActionUnknown, entry.Detail+": "+err.Error()
+	}
+	r.addEntry(entry)
+	return err
+}
+
+func (s *Server) handleRestore(caller rpc.Peer, request *restoreRequest) (*RestoreResult, error) {
+	read, err := s.Records.Read(request.Key, register.ReadOptions{})
+	if err != nil {
+		return nil, err
+	}
+	trash, err := s.Objects.ListTrash(request.Key, read.Record)
+	if err != nil {
+		return nil, err
+	}
+	result := &RestoreResult{}
+	for _, trashed := range trash {
+		_, err := s.Objects.Restore(object.RestoreInput{Key: request.Key, VersionID: trashed.VersionID, SupersedesNewer: request.SupersedesNewer})
+		switch {
+		case err == nil:
+			result.RestoredCount++
+			s.writeLog([]Entry{{
+				Action: ActionRestored, Reason: Reason(trashed.TrashedBy.String()), Key: request.Key,
+				Detail: fmt.Sprintf("version_id=%s by %v", trashed.VersionID, caller),
+			}})
+		case object.GetCode(err) == object.CodePreconditionFailed:
+			result.SkippedCount++
+		default:
+			return nil, fmt.Errorf("restore key=%v version_id=%s: %w", request.Key, trashed.VersionID, err)
+		}
+	}
+	return result, nil
+}
