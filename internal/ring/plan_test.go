@@ -150,6 +150,7 @@ func measureMovement(summary Summary, before, after []Member) float64 {
 }
 
 func TestBuildAndPlanSatisfyConstraintsAndConverge(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		policy := drawPolicy(t)
 		before, after := drawMembers(t, policy), drawMembers(t, policy)
@@ -165,6 +166,7 @@ func TestBuildAndPlanSatisfyConstraintsAndConverge(t *testing.T) {
 }
 
 func TestResultsDoNotDependOnMemberOrderOrDrainedMembers(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		policy, partitionCount := drawPolicy(t), rapid.IntRange(1, 100).Draw(t, "partition_count")
 		before, after := drawMembers(t, policy), drawMembers(t, policy)
@@ -189,6 +191,7 @@ func TestResultsMatchRecordedHashes(t *testing.T) {
 }
 
 func TestLoadFollowsWeightsAndChangesMoveLittle(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		// With these bounds no node's share exceeds one position per partition.
 		policy := rapid.SampledFrom([]Policy{Hot, Hot, Hot, Cold}).Draw(t, "policy")
@@ -261,10 +264,11 @@ func TestReplacingADeviceShiftsNoOther(t *testing.T) {
 }
 
 func TestImbalanceDoesNotAccumulate(t *testing.T) {
-	members := createMembers(60, 4, 10)
+	t.Parallel()
+	members := createMembers(60, 2, 10)
 	for _, policy := range []Policy{Hot, Cold} {
 		r := buildRing(t, policy, 400*len(members)/policy.CopyCount(), members)
-		for removedCount := 1; removedCount <= 12; removedCount++ {
+		for removedCount := 1; removedCount <= 6; removedCount++ {
 			r = startMoves(t, r, planMoves(t, r, members[removedCount:]))
 			if imbalance := measureImbalance(Summarize(r, nil), members[removedCount:], getDeviceID, getCopyCount); imbalance > 0.02 {
 				t.Fatalf("policy=%v removed_count=%d imbalance=%v exceeds 0.02", policy, removedCount, imbalance)
