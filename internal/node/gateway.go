@@ -8,6 +8,8 @@ import (
 	"net"
 	"time"
 
+	"ringstore/internal/accesslog"
+	"ringstore/internal/activity"
 	"ringstore/internal/blob"
 	"ringstore/internal/config"
 	"ringstore/internal/listing"
@@ -15,6 +17,7 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 	"ringstore/internal/s3"
+	"ringstore/internal/telemetry"
 )
 
 // shutdownTimeout is how long the S3 requests in progress may take to finish.
@@ -45,13 +48,26 @@ func RunGateway(ctx context.Context, settings config.Gateway) error {
 		return err
 	}
 	defer connection.Close()
+	defer telemetry.RegisterSource(connection.CollectMetrics)()
+	telemetry.SetReadinessCheck(ctx, func() error { return nil })
+	go activity.ForwardTraffic(ctx, connection.Environment, s3.SumTraffic)
 	return newClients(connection).serveS3(ctx, settings.S3, func() bool { return true })
 }
 
 func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func() bool) error {
+	var accessLog *accesslog.Log
+	if settings.AccessLogPath != "" {
+		var err error
+		if accessLog, err = accesslog.Open(settings.AccessLogPath); err != nil {
+			return err
+		}
+		defer accessLog.Close()
+	}
 	handler := s3.NewHandler(s3.Dependencies{
 		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.objects, Listings: c.listings, IsReady: isReady,
+		Domains: settings.Domains, AccessLog: accessLog,
 	})
+	defer telemetry.RegisterSource(handler.CollectMetrics)()
 	server, err := s3.NewServer(handler, s3.ServerOptions{CertificateFile: settings.TLSCertificatePath, KeyFile: settings.TLSKeyPath})
 	if err != nil {
 		return err
