@@ -11,6 +11,8 @@ import (
 type applier struct {
 	checkpoint checkpoint
 	batch      *pebble.Batch
+	// iterator is opened on demand and reads the state before the current frame.
+	iterator *pebble.Iterator
 	// blobEntries holds the entries that the current frame has changed, nil for a deleted one. An
 	// entry is an encoded location followed by the blob's header.
 	blobEntries      map[string][]byte
@@ -43,7 +45,7 @@ func (d *Device) applyFrame(header *frameHeader, operations []byte) error {
 		a.batch = d.index.database.NewBatch()
 		defer a.batch.Close()
 	}
-	if err := decodeOperations(operations, d.applyOperation); err != nil {
+	if err := errors.Join(decodeOperations(operations, d.applyOperation), a.closeIterator()); err != nil {
 		return err
 	}
 	if err := d.writeCheckpoint(header); err != nil {
@@ -54,6 +56,7 @@ func (d *Device) applyFrame(header *frameHeader, operations []byte) error {
 			return err
 		}
 	}
+	d.index.cache.appliedFrameCount.Add(1)
 	// Files become removable only now that no new lookup can return them.
 	d.index.sequence.Store(header.sequence)
 	d.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
@@ -86,15 +89,21 @@ func (d *Device) applyOperation(operation loggedOperation) error {
 	a := &d.index.applier
 	switch operation.kind {
 	case OperationSet:
+		d.index.cache.evictKey(operation.key)
 		return a.batch.Set(operation.key, operation.value, nil)
 	case OperationDelete:
+		d.index.cache.evictKey(operation.key)
 		return a.batch.Delete(operation.key, nil)
 	}
 	previous, isChanged := a.blobEntries[string(operation.key)]
 	if !isChanged {
 		a.key = appendBlobKey(a.key[:0], operation.key)
 		err := d.retryWhileExhausted(func() (err error) {
-			previous, err = d.index.appendValue(nil, a.key)
+			if operation.kind == OperationPutBlob {
+				previous, err = d.index.lookUpProbablyAbsent(a.key)
+			} else {
+				previous, err = d.index.appendValue(nil, a.key)
+			}
 			return err
 		})
 		if err != nil {
@@ -112,10 +121,38 @@ func (d *Device) applyOperation(operation loggedOperation) error {
 	}
 	a.blobEntries[string(operation.key)] = next
 	a.key = appendBlobKey(a.key[:0], operation.key)
+	d.index.cache.evictKey(a.key)
 	if next == nil {
 		return a.batch.Delete(a.key, nil)
 	}
 	return a.batch.Set(a.key, next, nil)
+}
+
+// lookUpProbablyAbsent uses the Bloom filters of the last level, which Pebble's Get skips, so that
+// storing a new blob reads no data block.
+func (i *index) lookUpProbablyAbsent(key []byte) (value []byte, err error) {
+	a := &i.applier
+	if a.iterator == nil {
+		if a.iterator, err = i.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, err
+		}
+	}
+	if a.iterator.SeekPrefixGE(key) {
+		value = bytes.Clone(a.iterator.Value())
+	}
+	if err := a.iterator.Error(); err != nil {
+		return nil, errors.Join(err, a.closeIterator())
+	}
+	return value, nil
+}
+
+func (a *applier) closeIterator() error {
+	iterator := a.iterator
+	if iterator == nil {
+		return nil
+	}
+	a.iterator = nil
+	return iterator.Close()
 }
 
 // computeBlobEntry returns the entry of a blob after operation. nil stands for no blob.

@@ -192,7 +192,11 @@ func (d *Device) commitGroup(group []queuedBatch) {
 	if err == nil && needsFrame {
 		frame := buffer.Get(frameHeaderBytes + groupBytes)
 		defer frame.Release()
+		startedAt := time.Now()
 		operations, err = d.writeGroup(group, frame.Data, &header)
+		if observe := d.options.ObserveCommit; observe != nil && err == nil {
+			observe(time.Since(startedAt), int(header.dataBytes)+len(operations)+blobFileBytes)
+		}
 	}
 	if err != nil {
 		// The failure is recorded before the other worker can write the next frame.

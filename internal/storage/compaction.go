@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxUnflushedBytes, plus the active segment, bounds the log that recovery replays.
-	maxUnflushedBytes    = 64 << 20
+	maxUnflushedBytes    = 128 << 20
 	relocationBatchBytes = 512 << 10
 	// Compaction runs while garbage exceeds one part in garbageDivisor of the flushed segments.
 	garbageDivisor              = 3
@@ -60,6 +60,7 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 	c.restoreBallast(space)
 	survey := c.segments.surveySegments(c.flushedID)
 	targetBytes := c.getSegmentTargetBytes()
+	minUnflushedBytes := min(c.options.tuning.minUnflushedBytes, space.totalBytes/16)
 	divisor := int64(garbageDivisor)
 	if space.isUnderPressure() {
 		divisor = garbageDivisorUnderPressure
@@ -67,7 +68,7 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 	switch {
 	case len(survey.emptyIDs) > 0:
 		return true, c.removeSegments(survey.emptyIDs)
-	case survey.unflushedBytes >= min(4*targetBytes, maxUnflushedBytes),
+	case survey.unflushedBytes >= min(max(4*targetBytes, minUnflushedBytes), maxUnflushedBytes),
 		survey.unflushedBytes > 0 && (survey.isIdle || space.isUnderPressure()):
 		return true, c.flushIndex(survey.appliedID)
 	case survey.garbageBytes > max(survey.fileBytes/divisor, targetBytes/4) && survey.sparsest.liveBytes < space.availableBytes:
@@ -136,9 +137,9 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 			if !hasLocation(operation.kind) || operation.location.isBlobFile {
 				return nil
 			}
-			entry, err := c.lookUpBlob(operation.key)
+			entry, err := c.index.appendValue(nil, appendBlobKey(nil, operation.key))
 			if entry == nil || decodeLocation(entry) != operation.location {
-				return err
+				return c.handleIndexError(err)
 			}
 			return c.relocateBlob(operation.key, operation.location)
 		})

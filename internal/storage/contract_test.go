@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -237,5 +239,37 @@ func TestCallbacksRunInOrderAfterVisibility(t *testing.T) {
 		if len(completed) != batchCount || !slices.IsSorted(completed) {
 			f.Fatalf("callbacks ran in the order %v", completed)
 		}
+	})
+}
+
+func TestConcurrentReadsSeeWholeBatches(t *testing.T) {
+	runOnEachStore(t, func(f *storeFixture) {
+		const batchCount = 200
+		var acknowledgedCount atomic.Int32
+		var readers sync.WaitGroup
+		for range 2 {
+			readers.Go(func() {
+				for ; acknowledgedCount.Load() < batchCount; runtime.Gosched() {
+					minLength := int(acknowledgedCount.Load())
+					first, _ := f.Get([]byte("first"))
+					header, _, _ := f.ReadBlob([]byte("blob"), 0, nil)
+					last, _ := f.Get([]byte("last"))
+					if lengths := []int{minLength, len(first), len(header), len(last)}; !slices.IsSorted(lengths) {
+						f.Errorf("consecutive reads saw batches %v, expected ascending order", lengths)
+						return
+					}
+				}
+			})
+		}
+		for i := range batchCount {
+			f.commit(func(batch *storage.Batch) {
+				value := make([]byte, i+1)
+				batch.Set([]byte("first"), value)
+				batch.PutBlob([]byte("blob"), value, f.prepare(nil))
+				batch.Set([]byte("last"), value)
+			})
+			acknowledgedCount.Add(1)
+		}
+		readers.Wait()
 	})
 }

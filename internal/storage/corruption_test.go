@@ -97,7 +97,7 @@ func TestVerifyIndexFindsCorruptTable(t *testing.T) {
 func TestReadErrorAffectsOnlyItsBlob(t *testing.T) {
 	filesystem := buildClosedDevice(t)
 	device := openDevice(t, buildFaultOptions(filesystem))
-	filesystem.runLocked(func() { filesystem.unreadablePrefix = firstSegmentPath })
+	filesystem.runLocked(func() { filesystem.unreadablePrefix = testDirectory + "/log/" })
 	if _, err := readContents(device); !errors.Is(err, ErrBlobUnreadable) {
 		t.Errorf("readContents() = %v, expected ErrBlobUnreadable", err)
 	}

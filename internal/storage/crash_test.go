@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -78,7 +79,10 @@ func runCases(t *testing.T, caseCount int, run func(index int) error) {
 func TestPowerLossAtEveryCall(t *testing.T) {
 	points := recordWorkload(t)
 	runCases(t, len(points), func(i int) error {
-		return errors.Join(points[i].losePower(selectNone).verifyRestarts(1), points[i].losePower(selectRandomly(i)).verifyRestarts(1))
+		return errors.Join(
+			points[i].losePower(selectNone).verifyRestarts(1),
+			points[i].losePower(selectRandomly(i)).verifyRestarts(1),
+			points[i].losePower(func(index int) bool { return index%3 == 0 }).verifyRestarts(1))
 	})
 }
 
@@ -172,6 +176,32 @@ func TestTwoTornWritesDoNotRestoreDroppedBatch(t *testing.T) {
 	device := openDevice(t, buildFaultOptions(filesystem))
 	if sequence := device.Status().Sequence; sequence != 0 {
 		t.Errorf("sequence=%d after two torn writes, expected 0", sequence)
+	}
+	check(t, device.Close())
+}
+
+func TestFailedIndexFlushKeepsSegments(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildFaultOptions(filesystem)
+	device := openDevice(t, options)
+	filesystem.runLocked(func() {
+		filesystem.intercept = func(call, name string) error {
+			if call == "sync" && strings.HasSuffix(name, ".sst") {
+				return syscall.EIO
+			}
+			return nil
+		}
+	})
+	var acknowledgedCount uint64
+	for prepareAndCommit(device, Operation{Kind: OperationSet, Key: []byte("key"), Value: make([]byte, 3000)}) == nil {
+		acknowledgedCount++
+	}
+	if device.Close() == nil {
+		t.Fatal("Close() = nil, expected the sync error")
+	}
+	device = openDevice(t, buildFaultOptions(filesystem.cloneAfterPowerLoss(selectAll)))
+	if sequence := device.Status().Sequence; sequence < acknowledgedCount {
+		t.Errorf("sequence=%d, expected at least %d", sequence, acknowledgedCount)
 	}
 	check(t, device.Close())
 }

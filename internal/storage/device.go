@@ -45,12 +45,15 @@ type Options struct {
 	ReadOnly bool
 	// CapacityBytes limits the disk space of the device. Zero leaves only the filesystem's limit.
 	CapacityBytes uint64
-	// CacheBytes bounds the block cache of the index, which grows with use. The default is 32 MiB.
+	// CacheBytes bounds each of the index's block cache and value cache, which grow with use. The
+	// default is 32 MiB.
 	CacheBytes int64
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// ObserveCommit, if set, receives the time to write and sync each group of batches, and its size.
+	ObserveCommit func(duration time.Duration, byteCount int)
 
 	tuning tuning
 }
@@ -58,6 +61,7 @@ type Options struct {
 // tuning holds the constants that tests reduce to reach every code path with little data.
 type tuning struct {
 	minSegmentBytes     int64
+	minUnflushedBytes   int64
 	fileThresholdBytes  int
 	sealDelay           time.Duration
 	maintenanceInterval time.Duration
@@ -66,6 +70,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	minSegmentBytes:     4 << 20,
+	minUnflushedBytes:   64 << 20,
 	fileThresholdBytes:  512 << 10,
 	sealDelay:           time.Second,
 	maintenanceInterval: 100 * time.Millisecond,
@@ -120,6 +125,7 @@ func Open(options Options) (*Device, error) {
 	d.queue.changed.L = &d.queue.mutex
 	d.segments.changed = make(chan struct{}, 1)
 	d.files.changed = make(chan struct{}, 1)
+	d.index.cache.resetSlots(minCacheSlotCount)
 	err := d.load()
 	if failure := d.getFailure(); failure != nil {
 		err = failure

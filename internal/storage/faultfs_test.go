@@ -41,7 +41,8 @@ func extendBytes(data []byte, length int) []byte {
 	return append(data, make([]byte, max(length-len(data), 0))...)
 }
 
-// persist makes the selected dirty sectors, or a selected prefix of the directory changes, durable.
+// persist makes the selected dirty sectors or directory changes durable. A removal or rename
+// persists only if all earlier changes of its directory do.
 func (n *inode) persist(isSelected func(index int) bool) {
 	for _, sector := range n.dirtySectors {
 		if start, end := sector*sectorBytes, min((sector+1)*sectorBytes, len(n.data)); isSelected(sector) {
@@ -49,8 +50,13 @@ func (n *inode) persist(isSelected func(index int) bool) {
 			copy(n.durableData[start:], n.data[start:end])
 		}
 	}
-	for i := 0; i < len(n.unsyncedChanges) && isSelected(i); i++ {
-		n.unsyncedChanges[i].applyTo(n.durableEntries)
+	hasLostChange := false
+	for i, change := range n.unsyncedChanges {
+		if !isSelected(i) || hasLostChange && slices.Contains(slices.Collect(maps.Values(change)), nil) {
+			hasLostChange = true
+		} else {
+			change.applyTo(n.durableEntries)
+		}
 	}
 	n.dirtySectors, n.unsyncedChanges = nil, nil
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,7 +11,8 @@ import (
 )
 
 const (
-	memtableBytes = 8 << 20
+	memtableBytes = 16 << 20
+	tableBytes    = 8 << 20
 
 	// The device's own keys start with a zero byte. All other keys are the key-value space.
 	blobKeyPrefix     = "\x00b"
@@ -67,6 +69,7 @@ type index struct {
 	// reader is overlay if there is one, and database otherwise.
 	reader   pebble.Reader
 	sequence atomic.Uint64
+	cache    valueCache
 	// applier is guarded by commitQueue.applyMutex.
 	applier applier
 }
@@ -85,15 +88,22 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
 		// A write that waited for a compaction would wait forever after index corruption.
-		L0StopWritesThreshold: 1 << 20,
-		MaxManifestFileSize:   1 << 20,
-		MaxOpenFiles:          4096,
+		L0StopWritesThreshold:      1 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
+		MaxManifestFileSize:        1 << 20,
+		MaxOpenFiles:               4096,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = d.handleIndexError(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.handleIndexError(info.Details) },
 			FlushEnd:        func(pebble.FlushInfo) { notifyCompaction() },
 			TableDeleted:    func(pebble.TableDeleteInfo) { notifyCompaction() },
 		},
+	}
+	// One index block per table saves a cache lookup in each level.
+	options.Levels[0].IndexBlockSize = 256 << 10
+	// Equal table sizes keep filter and index blocks small enough to cache.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = tableBytes
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -106,7 +116,7 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 
 func (d *Device) openIndex(isNew bool) error {
 	database, err := pebble.Open(d.getIndexPath(), d.buildPebbleOptions(isNew))
-	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	if err != nil {

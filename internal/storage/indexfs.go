@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,6 +31,12 @@ func (d *Device) runIndexWrite(write func() error) {
 func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	result := &indexFile{File: vfs.NewMemFile(nil), device: f.device, name: name}
 	f.device.runIndexWrite(func() error {
+		// Pebble creates a manifest and the marker that names it with no directory sync in between.
+		if strings.HasPrefix(f.PathBase(name), "marker.") {
+			if err := f.device.syncDirectory(f.PathDir(name)); err != nil {
+				return err
+			}
+		}
 		file, err := f.FS.Create(name, category)
 		if err == nil {
 			result.File = file

@@ -23,8 +23,7 @@ func (d *Device) Get(key []byte) ([]byte, error) {
 	if !isClientKey(key) {
 		return nil, nil
 	}
-	value, err := d.index.appendValue(nil, key)
-	return value, d.handleIndexError(err)
+	return d.lookUpCached(key)
 }
 
 type deviceIterator struct {
@@ -91,8 +90,7 @@ func (d *Device) lookUpBlob(key []byte) ([]byte, error) {
 	indexKey := keyPool.Get().(*[]byte)
 	defer keyPool.Put(indexKey)
 	*indexKey = appendBlobKey((*indexKey)[:0], key)
-	entry, err := d.index.appendValue(nil, *indexKey)
-	return entry, d.handleIndexError(err)
+	return d.lookUpCached(*indexKey)
 }
 
 // ReadBlob implements Store. It calls allocate at most once.

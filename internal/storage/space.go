@@ -160,8 +160,11 @@ func (d *Device) retryWhileExhausted(write func() error) error {
 			}
 		}
 		// Nothing can stop a device that is still opening, so Open reports the error instead.
-		if !d.isOpen.Load() || !d.sleep(d.options.tuning.maintenanceInterval) {
+		if !d.isOpen.Load() {
 			return err
+		}
+		if !d.sleep(d.options.tuning.maintenanceInterval) {
+			return write()
 		}
 	}
 }
