@@ -102,7 +102,7 @@ func (d *Device) applyOperation(operation loggedOperation) error {
 			if operation.kind == OperationPutBlob {
 				previous, err = d.index.lookUpProbablyAbsent(a.key)
 			} else {
-				previous, err = d.index.appendValue(nil, a.key)
+				previous, err = d.index.readValue(a.key)
 			}
 			return err
 		})

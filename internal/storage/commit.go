@@ -171,7 +171,8 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 	}
 	group := q.batches[:count]
 	rest := q.batches[count:]
-	q.batches = append(spare[:0], rest...)
+	q.batches = spare[:0]
+	q.batches = append(q.batches, rest...)
 	clear(rest)
 	q.queuedBytes -= groupBytes
 	q.isWriting = true

@@ -137,7 +137,7 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 			if !hasLocation(operation.kind) || operation.location.isBlobFile {
 				return nil
 			}
-			entry, err := c.index.appendValue(nil, appendBlobKey(nil, operation.key))
+			entry, err := c.index.readValue(appendBlobKey(nil, operation.key))
 			if entry == nil || decodeLocation(entry) != operation.location {
 				return c.handleIndexError(err)
 			}

@@ -50,7 +50,7 @@ func (d *Device) loadIdentity() error {
 		return err
 	}
 	if !isFormatted && (!d.options.AllowEmpty || d.options.ReadOnly) {
-		if _, err := d.checkUnformatted(); err != nil {
+		if err := d.checkUnformatted(); err != nil {
 			return err
 		}
 		return ErrEmptyDirectory
@@ -114,18 +114,18 @@ func (d *Device) getDataPaths() []string {
 }
 
 // checkUnformatted returns ErrCorrupt if a directory without an identity file may hold data.
-func (d *Device) checkUnformatted() (wasInterrupted bool, err error) {
-	if wasInterrupted, err = d.hasPath(d.getPath(pendingIdentityName)); err != nil || wasInterrupted {
-		return wasInterrupted, err
+func (d *Device) checkUnformatted() error {
+	if wasInterrupted, err := d.hasPath(d.getPath(pendingIdentityName)); err != nil || wasInterrupted {
+		return err
 	}
 	for _, path := range d.getDataPaths() {
 		if exists, err := d.hasPath(path); err != nil {
-			return false, err
+			return err
 		} else if exists {
-			return false, fmt.Errorf("%w: %q exists but %s does not", ErrCorrupt, path, identityName)
+			return fmt.Errorf("%w: %q exists but %s does not", ErrCorrupt, path, identityName)
 		}
 	}
-	return false, nil
+	return nil
 }
 
 // format makes an empty log and index durable before the identity file appears.
@@ -163,7 +163,7 @@ func (d *Device) format() error {
 }
 
 func (d *Device) writePendingIdentity() error {
-	if _, err := d.checkUnformatted(); err != nil {
+	if err := d.checkUnformatted(); err != nil {
 		return err
 	}
 	encoded, err := json.Marshal(identity{formatVersion, d.options.ClusterID, d.options.DeviceID, d.salt})

@@ -141,7 +141,7 @@ func (i *index) close() error {
 
 // loadIndexState reads the checkpoint and the live bytes of each segment.
 func (d *Device) loadIndexState() error {
-	encoded, err := d.index.appendValue(nil, []byte(checkpointKey))
+	encoded, err := d.index.readValue([]byte(checkpointKey))
 	if err != nil {
 		return err
 	}
@@ -156,17 +156,17 @@ func (d *Device) loadIndexState() error {
 	})
 }
 
-// appendValue appends the value of key to destination, which stays unchanged if there is none.
-func (i *index) appendValue(destination, key []byte) ([]byte, error) {
+// readValue returns a copy of the value of key, or nil if there is none.
+func (i *index) readValue(key []byte) ([]byte, error) {
 	value, closer, err := i.reader.Get(key)
 	if err == pebble.ErrNotFound { //nolint:errorlint // Pebble never wraps it, and misses are a hot path.
-		return destination, nil
+		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	destination = append(destination, value...)
-	return destination, closer.Close()
+	value = append([]byte(nil), value...)
+	return value, closer.Close()
 }
 
 func (i *index) scan(lower, upper []byte, visit func(key, value []byte) bool) error {

@@ -70,7 +70,7 @@ func (d *Device) lookUpCached(key []byte) ([]byte, error) {
 	slot.mutex.Unlock()
 
 	appliedFrameCount := c.appliedFrameCount.Load()
-	value, err := d.index.appendValue(nil, key)
+	value, err := d.index.readValue(key)
 	if err != nil || len(key)+len(value) > len(slot.data) {
 		return value, d.handleIndexError(err)
 	}
