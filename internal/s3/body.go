@@ -139,6 +139,9 @@ func (c *call) admitPayload() (object.Payload, error) {
 	if err := c.checkQuotas(payload.Size); err != nil {
 		return payload, err
 	}
+	if payload.Size == object.UnknownSize {
+		payload.Reader = &quotaReader{call: c, source: payload.Reader}
+	}
 	return payload, c.reserveMemory(payload.Size)
 }
 

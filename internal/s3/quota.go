@@ -1,6 +1,9 @@
 package s3
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -101,6 +104,21 @@ func (c *call) checkQuotas(size int64) (err error) {
 		}
 	})
 	return err
+}
+
+// quotaReader checks the quotas at the end of a body whose size was not declared.
+type quotaReader struct {
+	call   *call
+	source io.Reader
+	size   int64
+}
+
+func (r *quotaReader) Read(destination []byte) (int, error) {
+	byteCount, err := r.source.Read(destination)
+	if r.size += int64(byteCount); errors.Is(err, io.EOF) {
+		err = cmp.Or(r.call.checkQuotas(r.size), err)
+	}
+	return byteCount, err
 }
 
 // checkCompletionQuotas sums the selected parts, which count toward no usage while the upload is open.

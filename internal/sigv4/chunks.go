@@ -151,9 +151,11 @@ func (r *ChunkReader) readTrailers() error {
 		line, err := r.readLine()
 		if errors.Is(err, io.EOF) && isTerminated {
 			break
-		} else if err != nil {
+		}
+		if err != nil {
 			return convertEOF(err)
-		} else if lineCount == maxTrailerLines {
+		}
+		if lineCount == maxTrailerLines {
 			return newFramingError("too many lines follow the last chunk")
 		}
 		if isTerminated = len(line) == 0; isTerminated {
