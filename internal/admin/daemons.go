@@ -65,6 +65,7 @@ func (c *Client) ListDaemons(ctx context.Context) ([]Daemon, error) {
 type RemovalQuery struct {
 	Node, Bucket, Key string
 	Action            fence.Action
+	Reason            fence.Reason
 	// Limit is the number of newest entries to return, from 1 to fence.MaxLogLimit.
 	Limit int
 }
@@ -122,7 +123,7 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 
 // resolveNames selects the newest bucket with the name, which may be deleted or purged.
 func (q RemovalQuery) resolveNames(m *catalog.Map) (fence.LogQuery, error) {
-	resolved := fence.LogQuery{Action: q.Action, Limit: q.Limit}
+	resolved := fence.LogQuery{Action: q.Action, Reason: q.Reason, Limit: q.Limit}
 	for bucket := range m.AllBuckets() {
 		if bucket.Name == q.Bucket {
 			resolved.Bucket = bucket.ID

@@ -26,7 +26,7 @@ const (
 	// maxQuarantineCount bounds the corrupt copies that a device remembers. The next audit finds the others.
 	maxQuarantineCount = 4096
 
-	reasonCorrupt Reason = "corrupt_copy"
+	reasonCorrupt Reason = "corrupt-copy"
 )
 
 // auditor reads every copy of a device, and then its index.

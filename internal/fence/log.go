@@ -139,7 +139,8 @@ func (q *LogQuery) Validate() error {
 }
 
 func (q *LogQuery) matchesEntry(entry *Entry) bool {
-	return (q.Bucket == 0 || q.Bucket == entry.Bucket) && (q.Action == "" || q.Action == entry.Action) && strings.HasPrefix(string(entry.Key), string(q.Key))
+	return (q.Bucket == 0 || q.Bucket == entry.Bucket) && (q.Action == "" || q.Action == entry.Action) &&
+		(q.Reason == "" || q.Reason == entry.Reason) && strings.HasPrefix(string(entry.Key), string(q.Key))
 }
 
 func selectNewest(entries []Entry, limit int) []Entry {

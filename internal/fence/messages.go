@@ -148,10 +148,10 @@ type Reason string
 
 // The reasons for the removal of a blob.
 const (
-	ReasonSurplus        Reason = "surplus_copy"
-	ReasonGarbage        Reason = "garbage_blob"
-	ReasonOrphan         Reason = "orphan_blob"
-	ReasonFinishedBucket Reason = "finished_bucket"
+	ReasonSurplus        Reason = "surplus-copy"
+	ReasonGarbage        Reason = "garbage-blob"
+	ReasonOrphan         Reason = "orphan-blob"
+	ReasonFinishedBucket Reason = "finished-bucket"
 )
 
 // Entry is one line of the removal log.
@@ -181,6 +181,7 @@ type LogQuery struct {
 	// Key is an object key. It also matches the keys of its parts.
 	Key    catalog.Key
 	Action Action
+	Reason Reason
 	// Limit is the number of newest entries to return, from 1 to MaxLogLimit.
 	Limit int
 }

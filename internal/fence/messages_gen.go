@@ -444,8 +444,8 @@ func (z *JobStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -457,6 +457,7 @@ func (z *LogQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, string(z.Action))
+	o = msgp.AppendString(o, string(z.Reason))
 	o = msgp.AppendInt(o, z.Limit)
 	return
 }
@@ -498,6 +499,18 @@ func (z *LogQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reason")
+				return
+			}
+			z.Reason = Reason(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Limit, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Limit")
@@ -520,7 +533,7 @@ func (z *LogQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogQuery) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + z.Key.Msgsize() + msgp.StringPrefixSize + len(string(z.Action)) + msgp.IntSize
+	s = 1 + z.Bucket.Msgsize() + z.Key.Msgsize() + msgp.StringPrefixSize + len(string(z.Action)) + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.IntSize
 	return
 }
 

@@ -16,11 +16,11 @@ type RemovalReason string
 // The reasons for the removal of records.
 const (
 	// ReasonTombstone is for the tombstones of a primary that a checkpoint covers.
-	ReasonTombstone RemovalReason = "reclaimed_tombstone"
+	ReasonTombstone RemovalReason = "reclaimed-tombstone"
 	// ReasonSurplus is for the records at or below the floor of a replica that is not a primary.
-	ReasonSurplus RemovalReason = "surplus_record"
+	ReasonSurplus RemovalReason = "surplus-record"
 	// ReasonFinishedBucket is for the records of buckets that the catalog lists as deleted or purged.
-	ReasonFinishedBucket RemovalReason = "finished_bucket"
+	ReasonFinishedBucket RemovalReason = "finished-bucket"
 )
 
 // RecordRemoval is a plan to remove at most MaxBatchSize records of one replica, with its evidence.

@@ -1,0 +1,132 @@
+// Package architecture_test checks the rules that hold for the source code as a whole.
+package architecture_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const sourceDirectory = "../../internal"
+
+// layers lists the top-level packages from the lowest layer up. A package imports none of a higher layer.
+var layers = []string{
+	"sched buffer version ring catalog control config storage rpc pki sigv4 checksum telemetry accesslog activity enrollment sim",
+	"blob register",
+	"object listing redundancy fence",
+	"s3 daemon node controller admin",
+	"cli devcluster bench scenario console",
+}
+
+// restrictedNames maps each identifier that can destroy data to the only packages, files or functions that use it.
+var restrictedNames = map[string][]string{
+	"DeleteBlob":             {"fence/blob_removal.go:buildRemoval"},
+	"SetBlobHeader":          {"fence/blob_removal.go:setTrashedAt"},
+	"CommitRemoval":          {"fence/blob_removal.go:removeCandidates"},
+	"ExecuteRecordRemoval":   {"fence/records.go:removeRecords"},
+	"ExecuteRemoval":         {"fence/versions.go:executeVersion"},
+	"RaiseFence":             {"fence/blob_removal.go:raiseFences"},
+	"OperationDelete":        {"storage/"},
+	"OperationDeleteBlob":    {"storage/"},
+	"OperationSetBlobHeader": {"storage/"},
+	// An Install replaces the records of a replica with those of a later checkpoint.
+	"removeRecordLocked": {"register/removal.go:ExecuteRecordRemoval", "register/replica_checkpoint.go:switchInstall"},
+	// Only removeRecordLocked deletes a record. The others delete entries of their own indexes.
+	"Delete": {
+		"register/replica.go:removeRecordLocked", "register/replica.go:putRecordLocked", "register/replica_checkpoint.go:pruneChanges",
+		"redundancy/progress_store.go", "fence/trash.go", "fence/audit.go", "storage/",
+	},
+}
+
+// parseSources returns the files that a release can contain, by their path in sourceDirectory.
+func parseSources(t *testing.T) map[string]*ast.File {
+	files := map[string]*ast.File{}
+	err := fs.WalkDir(os.DirFS(sourceDirectory), ".", func(name string, _ fs.DirEntry, err error) error {
+		if err == nil && path.Ext(name) == ".go" && !strings.HasSuffix(name, "_test.go") && !strings.HasSuffix(path.Dir(name), "test") {
+			files[name], err = parser.ParseFile(token.NewFileSet(), path.Join(sourceDirectory, name), nil, parser.SkipObjectResolution)
+		}
+		return err
+	})
+	if err != nil || len(files) == 0 {
+		t.Fatalf("parsed file_count=%d: %v", len(files), err)
+	}
+	return files
+}
+
+func getTopLevelPackage(name string) string { return strings.Split(name, "/")[0] }
+
+func listInternalImports(file *ast.File) (packages []string) {
+	for _, imported := range file.Imports {
+		if name, isInternal := strings.CutPrefix(strings.Trim(imported.Path.Value, `"`), "ringstore/internal/"); isInternal {
+			packages = append(packages, getTopLevelPackage(name))
+		}
+	}
+	return packages
+}
+
+func findLayer(packageName string) int {
+	return slices.IndexFunc(layers, func(layer string) bool { return slices.Contains(strings.Fields(layer), packageName) })
+}
+
+func TestImportsFollowTheLayers(t *testing.T) {
+	for name, file := range parseSources(t) {
+		importer := getTopLevelPackage(name)
+		if findLayer(importer) < 0 {
+			t.Fatalf("layers lacks package=%s", importer)
+		}
+		for _, imported := range listInternalImports(file) {
+			if findLayer(imported) > findLayer(importer) || imported == "storage" && (importer == "s3" || importer == "daemon") {
+				t.Errorf("%s may not import package=%s", name, imported)
+			}
+		}
+	}
+}
+
+func TestOnlyTheFenceRemovesData(t *testing.T) {
+	files, canBuildBatch, isUsed := parseSources(t), map[string]bool{}, map[string]bool{}
+	for name, file := range files {
+		if slices.Contains(listInternalImports(file), "storage") {
+			canBuildBatch[path.Dir(name)] = true
+		}
+	}
+	for name, file := range files {
+		for _, declaration := range file.Decls {
+			location := name
+			if function, isFunction := declaration.(*ast.FuncDecl); isFunction {
+				location += ":" + function.Name.Name
+			}
+			for _, selected := range listSelectedNames(declaration) {
+				allowed := restrictedNames[selected]
+				if allowed == nil || selected == "Delete" && !canBuildBatch[path.Dir(name)] {
+					continue
+				}
+				if isUsed[selected] = true; !slices.ContainsFunc(allowed, func(prefix string) bool { return strings.HasPrefix(location, prefix) }) {
+					t.Errorf("%s uses %s, which only %v may use", location, selected, allowed)
+				}
+			}
+		}
+	}
+	for name := range restrictedNames {
+		if !isUsed[name] {
+			t.Errorf("no code uses the restricted name=%s, so it may have been renamed", name)
+		}
+	}
+}
+
+// listSelectedNames returns the right side of each selector expression, except for those of package slices.
+func listSelectedNames(declaration ast.Decl) (names []string) {
+	for node := range ast.Preorder(declaration) {
+		if selector, isSelector := node.(*ast.SelectorExpr); isSelector {
+			if receiver, isIdentifier := selector.X.(*ast.Ident); !isIdentifier || receiver.Name != "slices" {
+				names = append(names, selector.Sel.Name)
+			}
+		}
+	}
+	return names
+}

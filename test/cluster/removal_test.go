@@ -1,0 +1,106 @@
+package cluster_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/bench"
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/devcluster"
+	"ringstore/internal/fence"
+	"ringstore/internal/register"
+)
+
+func (h *harness) waitForRemovals(description string, isDone func() bool) {
+	h.t.Helper()
+	ctx, cancel := context.WithTimeout(h.t.Context(), time.Minute)
+	defer cancel()
+	if err := admin.PollUntil(ctx, 200*time.Millisecond, func() (bool, error) { return isDone(), nil }); err != nil {
+		daemons, _ := h.Admin.ListDaemons(h.t.Context())
+		h.t.Fatalf("wait until %s: %v\n%+v", description, err, daemons)
+	}
+}
+
+func (h *harness) waitForLogEntry(action fence.Action, reason fence.Reason) {
+	h.t.Helper()
+	h.waitForRemovals("the log has action="+string(action)+" reason="+string(reason), func() bool {
+		log, err := h.Admin.QueryRemovalLog(h.t.Context(), admin.RemovalQuery{Action: action, Reason: reason, Limit: 1})
+		h.check(err)
+		return len(log.Entries) > 0
+	})
+}
+
+func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
+	settings := []string{"checkpoint-interval=500ms", "trash-retention=1s", "tombstone-retention=1s"}
+	h := startHarness(t, devcluster.Options{Settings: settings}, func(options *bench.Options) { options.Workload = "get=4,put=4,delete=2" })
+	node := h.Nodes()[0]
+	h.runLoad(node.Kill)
+	h.runLoad(node.Start)
+	h.waitForLogEntry(fence.ActionRemoved, fence.ReasonGarbage)
+	h.runLoad(nil)
+	for _, reason := range []fence.Reason{fence.ReasonSurplus, fence.Reason(register.ReasonSurplus), fence.Reason(register.ReasonTombstone)} {
+		h.waitForLogEntry(fence.ActionRemoved, reason)
+	}
+	h.waitForRemovals("every object is on its primaries", func() bool {
+		result, err := h.Admin.VerifyCluster(t.Context(), func(int, int) {})
+		if h.check(err); result.LostObjectCount > 0 {
+			t.Fatalf("verification found lost objects: %+v", result)
+		}
+		return result.DegradedObjectCount+result.MisplacedObjectCount+result.UnavailableObjectCount == 0
+	})
+	h.verifyObjects()
+}
+
+func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
+	const breakerMinimum = 300
+	settings := []string{"checkpoint-interval=500ms", "purge-grace=0s", "cluster-breaker-minimum=300"}
+	h := startHarness(t, devcluster.Options{Settings: settings}, nil)
+	m, err := h.Admin.FetchMap(t.Context())
+	h.check(err)
+	administerBuckets := func(makeChange func(*control.PurgeSelector) control.AdminChange) {
+		for bucket := range m.AllBuckets() {
+			_, err := h.Admin.Administer(makeChange(&control.PurgeSelector{Bucket: bucket.ID}))
+			h.check(err)
+		}
+	}
+	makeOrder := func(selector *control.PurgeSelector) control.AdminChange {
+		return control.AdminChange{OrderPurge: selector}
+	}
+	administerBuckets(makeOrder)
+	h.waitForRemovals("the breaker trips", func() bool {
+		removals, err := h.Admin.GetRemovals(t.Context())
+		h.check(err)
+		return removals.IsClusterBreakerTripped
+	})
+	h.waitForLogEntry(fence.ActionTrashed, "")
+	administerBuckets(func(selector *control.PurgeSelector) control.AdminChange {
+		return control.AdminChange{CancelPurge: selector}
+	})
+	restoredCount := 0
+	for bucket := range m.AllBuckets() {
+		result, err := h.Admin.RestoreTrash(t.Context(), admin.TrashSelector{Bucket: bucket.Name}, false, func(int, int) {})
+		if h.check(err); result.FailedKeyCount > 0 {
+			t.Fatalf("restore failed: %+v", result)
+		}
+		restoredCount += result.RestoredCount
+	}
+	if restoredCount == 0 || restoredCount > breakerMinimum {
+		t.Fatalf("restored_count=%d, expected 1 to %d", restoredCount, breakerMinimum)
+	}
+	h.verifyObjects()
+
+	h.check(h.Admin.ResetBreaker(t.Context(), "", 1000))
+	_, err = h.Admin.Administer(control.AdminChange{ChangeSettings: []string{"trash-retention=1s"}})
+	h.check(err)
+	administerBuckets(makeOrder)
+	for bucket := range m.AllBuckets() {
+		h.waitForRemovals("the purge finishes", func() bool {
+			latest, err := h.Admin.FetchMap(t.Context())
+			h.check(err)
+			return latest.FindBucket(bucket.ID).State == catalog.BucketPurged
+		})
+	}
+}
