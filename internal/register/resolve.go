@@ -252,6 +252,9 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 		if err := s.environment.Maps.Current().CheckKey(request.Route, c.Key, request.Access); err != nil {
 			return nil, err
 		}
+		if c.Version.Ballot.Epoch > l.ballot.Epoch {
+			return nil, rpc.Errorf(rpc.CodeStaleMap, "version=%v is newer than placement_epoch=%d", c.Version, l.ballot.Epoch)
+		}
 		if l.observeVersion().Less(c.Version) {
 			if err := l.confirmBallot(); err != nil {
 				return nil, err
