@@ -93,9 +93,10 @@ func TestKillAtEveryCallThenPowerLoss(t *testing.T) {
 
 func TestCommitAfterRecoveryIsDurable(t *testing.T) {
 	points := recordWorkload(t)
-	runCases(t, len(points), func(i int) error {
-		point := points[i]
-		if point.acknowledgedCount > 0 && i%2 == 0 {
+	runCases(t, 2*len(points), func(i int) error {
+		point := points[i/2]
+		point.filesystem = point.filesystem.clone()
+		if i%2 == 0 {
 			point = point.losePower(selectRandomly(i))
 		}
 		device, err := Open(buildFaultOptions(point.filesystem))
