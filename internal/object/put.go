@@ -63,7 +63,7 @@ func (h *handle) commitPayload(m *mutation, payload *Payload) (result, error) {
 		return result{}, newError(CodeEntityTooLarge, "size=%d exceeds %d bytes", payload.Size, int64(MaxPutSize))
 	case payload.Size < UnknownSize || !payload.Checksum.Algorithm.IsValid():
 		return result{}, newError(CodeInvalidArgument, "size=%d or checksum_algorithm=%d is invalid", payload.Size, payload.Checksum.Algorithm)
-	case payload.Size > maxBufferedSize:
+	case payload.Size > h.streamingThreshold:
 		return h.commitStreamed(m, payload, nil, reader)
 	case payload.Size == UnknownSize:
 		bufferedSize = maxBufferedSize

@@ -48,15 +48,23 @@ type Service struct {
 	// pagingLocks, selected by a hash of the key, keep local requests from rewriting one page at once.
 	pagingLocks [pagingLockCount]*sched.Semaphore
 	minPartSize uint64
+	// streamingThreshold is the size above which a body of known length is streamed.
+	streamingThreshold int64
 }
 
 // NewService returns a Service with empty caches.
 func NewService(environment catalog.Environment, records Records, blobs *blob.Client) *Service {
-	s := &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize}
+	s := &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize, streamingThreshold: maxBufferedSize}
 	for index := range s.pagingLocks {
 		s.pagingLocks[index] = sched.NewSemaphore(s.runtime, 1)
 	}
 	return s
+}
+
+// LowerSizeLimits lets a simulation reach multipart and streamed writes with few bytes. It must precede
+// all other calls.
+func (s *Service) LowerSizeLimits(minPartSize uint64, streamingThreshold int64) {
+	s.minPartSize, s.streamingThreshold = min(minPartSize, MinPartSize), min(streamingThreshold, maxBufferedSize)
 }
 
 // GetConfiguration returns the decoded documents of bucket from a cache.

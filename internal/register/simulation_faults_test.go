@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/register/registertest"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sim"
 )
 
 func (s *simulation) getPlacement() ring.Placement {
@@ -15,19 +16,6 @@ func (s *simulation) getPlacement() ring.Placement {
 
 func (s *simulation) isRecovering(node *registertest.Node) bool {
 	return !node.Process.IsKilled() && node.Server.IsRecovering(node.Disk.ID, s.partition)
-}
-
-// drawRate returns 0 for half of the seeds, so that each fault also occurs without the others.
-func (s *simulation) drawRate(maximum float64) float64 {
-	return max(0, 2*s.World.Random.Float64()-1) * maximum
-}
-
-func (s *simulation) selectNetworkFaults() {
-	n := s.Network
-	n.LossRate, n.DuplicationRate, n.FalseSuspicionRate = s.drawRate(0.01), s.drawRate(0.1), s.drawRate(0.3)
-	n.StallRate, n.MaxStall = s.drawRate(0.2), 2*s.timeScale
-	s.World.TaskStallRate, s.World.MaxTaskStall = s.drawRate(0.05), s.timeScale
-	s.Publisher.MaxDelay = s.World.DrawDuration(2 * s.timeScale)
 }
 
 // drawNode prefers the voters.
@@ -63,100 +51,92 @@ func (s *simulation) mayBeOmitted(id ring.NodeID) bool {
 }
 
 func (s *simulation) injectFaults(count int) {
-	faults := []func(ring.NodeID){s.crashNode, s.pauseNode, s.cutLinks, s.loseDisk, s.cutPower, s.changePlacement, s.changePlacement}
-	faults = slices.DeleteFunc(faults, func(func(ring.NodeID)) bool { return s.World.DrawBool(0.3) })
-	faults = append(faults, func(id ring.NodeID) { s.images[id] = s.Node(id).Store.Snapshot() })
-	for range count {
-		s.World.RunFor(s.World.DrawDuration(2 * s.timeScale))
-		faults[s.World.Random.IntN(len(faults))](s.drawNode())
-	}
+	onNode := func(inject func(ring.NodeID) bool) func() bool { return func() bool { return inject(s.drawNode()) } }
+	s.faults.InjectFaults(count, []sim.Fault{
+		{Name: "crash_node", Weight: 4, Inject: onNode(s.crashNode)},
+		{Name: "pause_node", Weight: 4, Inject: onNode(s.pauseNode)},
+		{Name: "cut_links", Weight: 4, Inject: func() bool { return s.faults.CutLinks(rpc.NodePeer(s.drawNode())) }},
+		{Name: "split_network", Weight: 1, Inject: s.faults.SplitNetwork},
+		{Name: "copy_disk", Weight: 4, Inject: onNode(s.copyDisk)},
+		{Name: "lose_disk", Weight: 4, Inject: onNode(s.loseDisk)},
+		{Name: "cut_power", Weight: 1, Inject: s.cutPower},
+		{Name: "change_placement", Weight: 8, Inject: s.changePlacement},
+	})
 }
 
-func (s *simulation) scheduleUndo(undo func()) {
-	s.World.Schedule(s.World.DrawDuration(3*s.timeScale), func() {
-		if !s.isStopping {
-			undo()
-		}
-	})
+func (s *simulation) copyDisk(id ring.NodeID) bool {
+	s.images[id] = s.Node(id).Store.Snapshot()
+	return true
 }
 
 func (s *simulation) markDown(id ring.NodeID) bool {
 	if !s.isWithinFaultModel(id) {
 		return false
 	}
-	s.tracef("mark down node=%d", id)
+	s.faults.Tracef("mark down node=%d", id)
 	s.SetDown(id, true)
 	return true
 }
 
-func (s *simulation) crashNode(id ring.NodeID) {
-	s.tracef("kill node=%d", id)
-	if s.Kill(id); s.World.DrawBool(0.3) && s.markDown(id) && s.World.DrawBool(0.3) {
-		return
+func (s *simulation) crashNode(id ring.NodeID) bool {
+	s.faults.Tracef("kill node=%d", id)
+	if s.Kill(id); s.World.DrawBool(0.7) {
+		s.Network.ResetConnections(rpc.NodePeer(id))
 	}
-	s.scheduleUndo(func() {
-		s.tracef("restart node=%d", id)
-		s.Restart(id)
-	})
+	if staysDead := s.World.DrawBool(0.3) && s.markDown(id) && s.World.DrawBool(0.3); !staysDead {
+		s.faults.ScheduleUndo(func() {
+			s.faults.Tracef("restart node=%d", id)
+			s.Restart(id)
+		})
+	}
+	return true
 }
 
-func (s *simulation) cutPower(ring.NodeID) {
-	for index, isCut := 0, s.World.DrawBool(0.4); isCut && index < len(s.Nodes); index++ {
-		s.crashNode(s.Nodes[index].ID)
+func (s *simulation) cutPower() bool {
+	for _, node := range s.Nodes {
+		s.crashNode(node.ID)
 	}
+	return true
 }
 
-func (s *simulation) pauseNode(id ring.NodeID) {
-	s.tracef("pause node=%d", id)
+func (s *simulation) pauseNode(id ring.NodeID) bool {
+	s.faults.Tracef("pause node=%d", id)
 	s.Node(id).Process.Pause()
 	if s.World.DrawBool(0.2) {
 		s.markDown(id)
 	}
-	s.scheduleUndo(func() { s.resumeNode(id) })
+	s.faults.ScheduleUndo(func() { s.resumeNode(id) })
+	return true
 }
 
 func (s *simulation) resumeNode(id ring.NodeID) {
 	if process := s.Node(id).Process; !process.IsKilled() {
-		s.tracef("resume node=%d", id)
+		s.faults.Tracef("resume node=%d", id)
 		process.Resume()
 		s.SetDown(id, false)
 	}
 }
 
-func (s *simulation) cutLinks(id ring.NodeID) {
-	s.tracef("cut links of node=%d", id)
-	var peers []rpc.Peer
-	for _, node := range s.Nodes {
-		peers = append(peers, rpc.NodePeer(node.ID))
+func (s *simulation) loseDisk(id ring.NodeID) bool {
+	if !s.isWithinFaultModel(id) {
+		return false
 	}
-	for index := range uint32(gatewayCount) {
-		peers = append(peers, rpc.Peer{Role: rpc.RoleGateway, ID: 1001 + index})
-	}
-	for _, peer := range peers {
-		s.Network.SetLinkCut(rpc.NodePeer(id), peer, s.World.DrawBool(0.4))
-		s.Network.SetLinkCut(peer, rpc.NodePeer(id), s.World.DrawBool(0.4))
-	}
-	s.scheduleUndo(s.Network.Heal)
-}
-
-func (s *simulation) loseDisk(id ring.NodeID) {
-	if s.isWithinFaultModel(id) {
-		s.tracef("lose disk of node=%d has_image=%v", id, s.images[id] != nil)
-		s.hasLostData[id] = true
-		s.RestartWithLoss(id, s.images[id])
-		s.counts["loss"]++
-	}
+	s.faults.Tracef("lose disk of node=%d has_image=%v", id, s.images[id] != nil)
+	s.hasLostData[id] = true
+	s.RestartWithLoss(id, s.images[id])
+	return true
 }
 
 // changePlacement aborts a move, or starts one that replaces or exchanges some positions.
-func (s *simulation) changePlacement(ring.NodeID) {
+func (s *simulation) changePlacement() bool {
 	placement := s.getPlacement()
 	if placement.IsJoint() {
-		if s.World.DrawBool(0.4) {
-			s.tracef("abort move")
+		isAborted := s.World.DrawBool(0.4)
+		if isAborted {
+			s.faults.Tracef("abort move")
 			s.Publisher.Publish(catalogtest.AbortMove(s.Map(), s.partition))
 		}
-		return
+		return isAborted
 	}
 	target := slices.Clone(placement.Current)
 	for slices.Equal(target, placement.Current) || s.World.DrawBool(0.5) {
@@ -166,15 +146,13 @@ func (s *simulation) changePlacement(ring.NodeID) {
 		}
 		target[position] = device
 	}
-	s.tracef("move %v to %v", placement.Current, target)
+	s.faults.Tracef("move %v to %v", placement.Current, target)
 	s.Publisher.Publish(catalogtest.StartMove(s.Map(), s.partition, target))
+	return true
 }
 
 func (s *simulation) endFaults() {
-	s.tracef("end faults")
-	n := s.Network
-	n.LossRate, n.DuplicationRate, n.FalseSuspicionRate, n.StallRate, s.World.TaskStallRate = 0, 0, 0, 0, 0
-	n.Heal()
+	s.faults.Stop()
 	for _, node := range s.Nodes {
 		if s.resumeNode(node.ID); node.Process.IsKilled() && (s.World.DrawBool(0.5) || !s.markDown(node.ID)) {
 			s.Restart(node.ID)

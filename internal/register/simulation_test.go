@@ -2,14 +2,9 @@ package register_test
 
 import (
 	"errors"
-	"flag"
 	"fmt"
-	"log/slog"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,14 +17,9 @@ import (
 	"ringstore/internal/register/registertest"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
-	"ringstore/internal/sched"
+	"ringstore/internal/sim"
+	"ringstore/internal/sim/simtest"
 	"ringstore/internal/storage/memstore"
-)
-
-var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSimulation")
-	seedCount = flag.Int("seed-count", 300, "number of seeds of TestSimulation")
-	isTracing = flag.Bool("trace-events", false, "print the events of TestSimulation")
 )
 
 const (
@@ -45,10 +35,8 @@ type simulation struct {
 	*registertest.Cluster
 	partition ring.PartitionID
 	keys      [keyCount]catalog.Key
-	// timeScale is the typical duration of a fault. Other intervals derive from it.
-	timeScale time.Duration
+	faults    *sim.Injector
 
-	isStopping     bool
 	activeGateways int
 	clock          int64
 	lastValue      uint64
@@ -57,56 +45,23 @@ type simulation struct {
 	images         map[ring.NodeID]*memstore.Snapshot
 	hasLostData    map[ring.NodeID]bool
 	servers        []*register.Server
-	counts         map[string]int
 }
 
 func TestSimulation(t *testing.T) {
-	if *isTracing {
-		slog.SetLogLoggerLevel(slog.LevelDebug)
-	}
-	var mutex sync.Mutex
-	var failureCount atomic.Int64
-	totals := map[string]int{}
-	sched.ForEach(sched.System{}, *seedCount, runtime.GOMAXPROCS(0), func(index int) {
-		if failureCount.Load() >= 5 {
-			return
-		}
-		seed := *firstSeed + uint64(index)
-		counts, err := runSimulation(seed)
-		if err != nil {
-			failureCount.Add(1)
-			t.Errorf("seed=%d: %v", seed, err)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for name, count := range counts {
-			totals[name] += count
-		}
-	})
-	t.Log(totals)
-	for _, name := range []string{"write", "read", "unknown", "checkpoint", "install", "recovery", "reproposal", "move", "loss", "reclaimed_tombstone", "surplus_record"} {
-		if totals[name] == 0 && *seedCount >= 100 {
-			t.Errorf("no seed covered %q", name)
-		}
-	}
+	simtest.RunSeeds(t, 300, runSimulation,
+		"write", "read", "unknown", "checkpoint", "install", "recovery", "reproposal", "move", "fault.lose_disk", "reclaimed-tombstone", "surplus-record")
 }
 
-func TestSimulationReplaysExactly(t *testing.T) {
-	for seed := range uint64(10) {
-		first, _ := runSimulation(seed)
-		if second, _ := runSimulation(seed); fmt.Sprint(first) != fmt.Sprint(second) {
-			t.Errorf("seed=%d: counts are %v, then %v", seed, first, second)
-		}
-	}
-}
+func TestSimulationReplaysExactly(t *testing.T) { simtest.CheckReplay(t, 10, runSimulation) }
 
 func runSimulation(seed uint64) (map[string]int, error) {
-	s := &simulation{images: map[ring.NodeID]*memstore.Snapshot{}, hasLostData: map[ring.NodeID]bool{}, counts: map[string]int{}}
+	s := &simulation{images: map[ring.NodeID]*memstore.Snapshot{}, hasLostData: map[ring.NodeID]bool{}}
 	policy, bucket := ring.Hot, catalogtest.HotBucket
 	if seed%4 == 0 {
 		policy, bucket = ring.Cold, catalogtest.ColdBucket
 	}
-	s.partition, s.timeScale = ring.MakePartitionID(policy, 0), []time.Duration{20, 100, 600}[seed%3]*time.Millisecond
+	s.partition = ring.MakePartitionID(policy, 0)
+	timeScale := []time.Duration{20, 100, 600}[seed%3] * time.Millisecond
 	for index := range s.keys {
 		s.keys[index] = catalog.MakeObjectKey(bucket, fmt.Sprint("key-", index))
 	}
@@ -114,11 +69,13 @@ func runSimulation(seed uint64) (map[string]int, error) {
 		Seed: seed, Machine: swapMachine{}, OnStart: s.startMaintenance,
 		Catalog: catalogtest.Options{
 			NodeCount: policy.MinListLength(), SpareNodeCount: 2, PartitionCount: 1,
-			Settings: []string{"tombstone-retention=0s", fmt.Sprint("checkpoint-interval=", s.timeScale/4)},
+			Settings: []string{"tombstone-retention=0s", fmt.Sprint("checkpoint-interval=", timeScale/4)},
 		},
 	})
 	defer s.Close()
-	s.selectNetworkFaults()
+	s.faults = sim.NewInjector(s.Network, timeScale, simtest.GetTraceWriter())
+	s.faults.StartMessageFaults()
+	s.Publisher.MaxDelay = s.World.DrawDuration(2 * timeScale)
 	for range gatewayCount {
 		gateway := s.NewClient(rpc.RoleGateway)
 		s.activeGateways++
@@ -128,24 +85,18 @@ func runSimulation(seed uint64) (map[string]int, error) {
 	err := errors.Join(s.checkProgress(), s.checkHistories())
 	for _, server := range s.servers {
 		statistics := server.Statistics()
-		s.counts["checkpoint"] += int(statistics.CheckpointCount)
-		s.counts["install"] += int(statistics.InstallCount)
-		s.counts["recovery"] += int(statistics.RecoveryCount)
-		s.counts["reproposal"] += int(statistics.ReproposalCount)
+		s.faults.Counts["checkpoint"] += int(statistics.CheckpointCount)
+		s.faults.Counts["install"] += int(statistics.InstallCount)
+		s.faults.Counts["recovery"] += int(statistics.RecoveryCount)
+		s.faults.Counts["reproposal"] += int(statistics.ReproposalCount)
 	}
-	s.counts["event"] = int(s.World.EventCount())
-	return s.counts, err
-}
-
-func (s *simulation) tracef(format string, arguments ...any) {
-	if *isTracing {
-		fmt.Printf("%s %s\n", s.World.Now().Format("04:05.000000"), fmt.Sprintf(format, arguments...))
-	}
+	s.faults.Counts["event"] = int(s.World.EventCount())
+	return s.faults.Counts, err
 }
 
 func (s *simulation) runGateway(gateway *registertest.Client) {
 	var seenValues [keyCount]uint64
-	for !s.isStopping {
+	for !s.faults.IsStopped() {
 		// The last key is rarely used, so its records outlive checkpoints and moves.
 		o := operation{keyIndex: s.World.Random.IntN(4*keyCount-3) / 4}
 		if o.isWrite = s.World.DrawBool(0.5) && s.unknownCounts[o.keyIndex] < maxUnknownCount; o.isWrite {
@@ -156,7 +107,7 @@ func (s *simulation) runGateway(gateway *registertest.Client) {
 			}
 		}
 		seenValues[o.keyIndex], _ = s.runOperation(gateway, o)
-		gateway.Process.Sleep(s.World.DrawDuration(s.timeScale / 2))
+		gateway.Process.Sleep(s.World.DrawDuration(s.faults.TimeScale / 2))
 	}
 	s.activeGateways--
 }
@@ -166,16 +117,16 @@ func (s *simulation) runOperation(gateway *registertest.Client, o operation) (ui
 	s.clock++
 	entry := porcupine.Operation{Input: o, Call: s.clock}
 	value, err := executeOperation(gateway, s.keys[o.keyIndex], o)
-	s.tracef("operation %d %+v: value=%d err=%v", entry.Call, o, value, err)
+	s.faults.Tracef("operation %d %+v: value=%d err=%v", entry.Call, o, value, err)
 	s.clock++
 	switch {
 	case err == nil:
 		entry.Output, entry.Return = outcome{value: value}, s.clock
-		s.counts[map[bool]string{false: "read", true: "write"}[o.isWrite]]++
+		s.faults.Counts[map[bool]string{false: "read", true: "write"}[o.isWrite]]++
 	case o.isWrite && rpc.GetCode(err) == rpc.CodeUnavailable:
 		entry.Output, entry.Return = outcome{isUnknown: true}, math.MaxInt64
 		s.unknownCounts[o.keyIndex]++
-		s.counts["unknown"]++
+		s.faults.Counts["unknown"]++
 	default:
 		return 0, err
 	}
@@ -204,12 +155,12 @@ func (s *simulation) startMaintenance(node *registertest.Node) {
 	s.servers = append(s.servers, node.Server)
 	node.Process.Go(func() {
 		for {
-			node.Process.Sleep(s.World.DrawDuration(2 * s.timeScale))
+			node.Process.Sleep(s.World.DrawDuration(2 * s.faults.TimeScale))
 			// A failed step is repeated in a later pass.
 			work, _ := node.Records.ListWork(node.ID)
 			placement := catalogtest.GetPlacement(node.Source.Current(), s.partition)
 			if len(work) > 0 && !placement.IsJoint() {
-				s.tracef("node=%d checkpoint: %v", node.ID, node.TakeCheckpoint(s.partition))
+				s.faults.Tracef("node=%d checkpoint: %v", node.ID, node.TakeCheckpoint(s.partition))
 			} else if len(work) > 0 {
 				s.completeMove(node, placement)
 			}
@@ -222,31 +173,30 @@ func (s *simulation) startMaintenance(node *registertest.Node) {
 
 func (s *simulation) completeMove(node *registertest.Node, placement ring.Placement) {
 	err := node.Records.SynchronizeMove(placement)
-	s.tracef("node=%d move %+v: %v", node.ID, placement, err)
+	s.faults.Tracef("node=%d move %+v: %v", node.ID, placement, err)
 	if err == nil && s.getPlacement().Epoch == placement.Epoch {
 		s.Publisher.Publish(catalogtest.CommitMove(s.Map(), s.partition))
-		s.counts["move"]++
+		s.faults.Counts["move"]++
 	}
 }
 
 func (s *simulation) removeRecords(node *registertest.Node) {
 	if plan, err := node.Server.PlanRecordRemoval(node.Disk.ID, s.partition); err == nil && plan != nil {
-		node.Process.Sleep(s.World.DrawDuration(s.timeScale / 4))
+		node.Process.Sleep(s.World.DrawDuration(s.faults.TimeScale / 4))
 		count, err := node.Server.ExecuteRecordRemoval(plan, func() error { return nil })
-		s.tracef("node=%d removed %d of %v as %s at %v: %v", node.ID, count, plan.Keys(), plan.Reason, plan.Checkpoint, err)
-		s.counts[string(plan.Reason)] += count
+		s.faults.Tracef("node=%d removed %d of %v as %s at %v: %v", node.ID, count, plan.Keys(), plan.Reason, plan.Checkpoint, err)
+		s.faults.Counts[string(plan.Reason)] += count
 	}
 }
 
 // checkProgress ends all faults, except that up to f nodes stay dead, and then uses every key.
 func (s *simulation) checkProgress() (err error) {
-	s.isStopping = true
 	s.endFaults()
 	if !s.World.RunUntil(progressTimeout, func() bool { return s.activeGateways == 0 && !slices.ContainsFunc(s.Nodes, s.isRecovering) }) {
 		return errors.New("a request or a recovery did not finish after the faults ended")
 	}
 	// The failure detectors and the Maps catch up.
-	s.World.RunFor(4 * s.timeScale)
+	s.World.RunFor(4 * s.faults.TimeScale)
 	gateway := s.NewClient(rpc.RoleGateway)
 	isFinished := gateway.Process.Run(progressTimeout, func() {
 		for step := 0; step < 3*keyCount && err == nil; step++ {

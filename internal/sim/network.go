@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringstore/internal/rpc"
@@ -20,6 +21,9 @@ type Network struct {
 	StallRate float64
 	MaxStall  time.Duration
 	LossRate  float64
+	// ResetRate is the probability that a lost message resets its connection: the call then fails within
+	// MaxStall instead of at its deadline, and a request may still arrive after that.
+	ResetRate float64
 	// DuplicationRate is the probability that a request for which IsIdempotent holds arrives twice.
 	DuplicationRate float64
 	IsIdempotent    func(method *rpc.Descriptor) bool
@@ -57,11 +61,56 @@ type Endpoint struct {
 	mux     *rpc.Mux
 	// silentSince holds, for each peer, the send time of the first request after its last reply.
 	silentSince map[rpc.Peer]time.Time
+	// incoming holds at least the unfinished calls to this Endpoint.
+	incoming []*call
+}
+
+// call is a request whose caller waits until done is nil.
+type call struct {
+	caller *Endpoint
+	method *rpc.Descriptor
+	done   func(rpc.Message, error)
+}
+
+func (c *call) finish(reply rpc.Message, err error) {
+	if done := c.done; done != nil {
+		c.done = nil
+		done(reply, err)
+	}
+}
+
+func (c *call) scheduleFailure(delay time.Duration, code rpc.Code, peer rpc.Peer, cause string) {
+	c.caller.network.world.scheduleOn(c.caller.process, delay, func() {
+		if c.done != nil {
+			c.finish(nil, rpc.Errorf(code, "%s: peer=%v %s", c.method.Name, peer, cause))
+		}
+	})
+}
+
+// ResetConnections fails the unfinished calls to peer, as its kernel does when the process dies.
+func (n *Network) ResetConnections(peer rpc.Peer) {
+	target := n.endpoints[peer]
+	for _, c := range target.incoming {
+		if c.done != nil && !n.isCut(peer, c.caller.peer) {
+			c.scheduleFailure(n.world.DrawDuration(2*n.MaxDelay), rpc.CodeNoReply, peer, "reset the connection")
+		}
+	}
+	target.incoming = nil
+}
+
+// Serve makes an Endpoint that was created without a mux answer requests.
+func (e *Endpoint) Serve(mux *rpc.Mux) { e.mux = mux }
+
+func (e *Endpoint) addIncoming(c *call) {
+	if len(e.incoming) == cap(e.incoming) {
+		e.incoming = slices.Grow(slices.DeleteFunc(e.incoming, func(other *call) bool { return other.done == nil }), 32)
+	}
+	e.incoming = append(e.incoming, c)
 }
 
 // NewEndpoint attaches process as peer, in place of any earlier process. mux is nil for a client.
 func (n *Network) NewEndpoint(process *Process, peer rpc.Peer, mux *rpc.Mux) *Endpoint {
-	endpoint := &Endpoint{n, process, peer, mux, map[rpc.Peer]time.Time{}}
+	endpoint := &Endpoint{n, process, peer, mux, map[rpc.Peer]time.Time{}, nil}
 	n.endpoints[peer] = endpoint
 	return endpoint
 }
@@ -73,7 +122,7 @@ func (e *Endpoint) IsSuspected(peer rpc.Peer) bool {
 	switch {
 	case peer == e.peer:
 		return false
-	case target == nil || target.process.isKilled:
+	case target == nil || target.mux == nil || target.process.isKilled:
 		return true
 	case target.process.isPaused || n.isCut(e.peer, peer) || n.isCut(peer, e.peer):
 		since, isSilent := e.silentSince[peer]
@@ -85,28 +134,15 @@ func (e *Endpoint) IsSuspected(peer rpc.Peer) bool {
 // Send implements rpc.Transport.
 func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error)) {
 	n, world := e.network, e.network.world
-	finish := func(reply rpc.Message, err error) {
-		if callback := done; callback != nil {
-			done = nil
-			callback(reply, err)
-		}
-	}
-	target := n.endpoints[peer]
+	c, target := &call{e, method, done}, n.endpoints[peer]
 	if target == nil || target.mux == nil || target.process.isKilled {
-		world.scheduleOn(e.process, world.DrawDuration(n.MaxDelay), func() {
-			finish(nil, rpc.Errorf(rpc.CodeUnreachable, "%s: peer=%v is unreachable", method.Name, peer))
-		})
+		c.scheduleFailure(world.DrawDuration(n.MaxDelay), rpc.CodeUnreachable, peer, "is unreachable")
 		return
 	}
-	sentAt := world.Now()
-	world.scheduleOn(e.process, deadline.Sub(e.process.Now()), func() {
-		if done != nil {
-			e.silentSince[peer] = sentAt
-			finish(nil, rpc.Errorf(rpc.CodeNoReply, "%s: peer=%v timed out", method.Name, peer))
-		}
-	})
+	target.addIncoming(c)
+	c.scheduleFailure(deadline.Sub(e.process.Now()), rpc.CodeNoReply, peer, "timed out")
 	if _, isSilent := e.silentSince[peer]; !isSilent {
-		e.silentSince[peer] = sentAt
+		e.silentSince[peer] = world.Now()
 	}
 	var extraDelay time.Duration
 	if n.Intercept != nil {
@@ -123,9 +159,9 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 				carrier.PayloadField().Owner.Release()
 			}
 		}
-		n.transmit(target, e, 0, func() {
+		n.transmit(c, target, e, 0, func() {
 			delete(e.silentSince, peer)
-			finish(reply, err)
+			c.finish(reply, err)
 		})
 	}
 	deliveryCount := 1
@@ -134,7 +170,7 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 	}
 	for range deliveryCount {
 		received := cloneMessage(request, method.NewRequest())
-		n.transmit(e, target, extraDelay, func() { target.serve(e.peer, method, received, respond) })
+		n.transmit(c, e, target, extraDelay, func() { target.serve(e.peer, method, received, respond) })
 	}
 }
 
@@ -147,10 +183,17 @@ func (e *Endpoint) serve(caller rpc.Peer, method *rpc.Descriptor, request rpc.Me
 	e.process.Go(func() { handler.Serve(caller, request, respond) })
 }
 
-func (n *Network) transmit(from, to *Endpoint, delay time.Duration, deliver func()) {
+func (n *Network) transmit(c *call, from, to *Endpoint, delay time.Duration, deliver func()) {
 	if from != to {
-		if n.isCut(from.peer, to.peer) || n.world.DrawBool(n.LossRate) {
-			return
+		if isCut := n.isCut(from.peer, to.peer); isCut || n.world.DrawBool(n.LossRate) {
+			if !n.world.DrawBool(n.ResetRate) {
+				return
+			}
+			c.scheduleFailure(n.world.DrawDuration(n.MaxStall), rpc.CodeNoReply, to.peer, "lost the connection")
+			if isCut || n.world.DrawBool(0.5) {
+				return
+			}
+			delay += n.world.DrawDuration(8 * n.MaxStall)
 		}
 		if n.world.DrawBool(n.StallRate) {
 			delay += n.world.DrawDuration(n.MaxStall)

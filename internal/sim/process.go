@@ -24,6 +24,10 @@ func (w *World) NewProcess() *Process {
 // Now implements sched.Runtime.
 func (p *Process) Now() time.Time { return p.world.Now().Add(p.clockOffset) }
 
+// ShiftClock adds offset to all later results of Now. The clock is monotonic, so a negative offset
+// must precede the first task.
+func (p *Process) ShiftClock(offset time.Duration) { p.clockOffset += offset }
+
 // Go implements sched.Runtime.
 func (p *Process) Go(task func()) {
 	p.world.scheduleOn(p, p.world.drawTaskDelay(), func() { p.world.startTask(p, task) })

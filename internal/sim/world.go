@@ -3,9 +3,10 @@
 package sim
 
 import (
-	"container/heap"
+	"fmt"
 	"iter"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 )
 
@@ -29,25 +30,6 @@ type World struct {
 	running    *task
 	isClosed   bool
 }
-
-type event struct {
-	at      time.Duration
-	order   uint64
-	process *Process
-	run     func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
-}
-
-// Push and Pop only complete heap.Interface. The World uses heap.Fix, which boxes no value.
-func (q *eventQueue) Push(any) { panic("sim: eventQueue.Push") }
-func (q *eventQueue) Pop() any { panic("sim: eventQueue.Pop") }
 
 // task is a reusable coroutine.
 type task struct {
@@ -82,13 +64,15 @@ func (w *World) DrawDuration(limit time.Duration) time.Duration {
 	return time.Duration(w.Random.Int64N(int64(limit) + 1))
 }
 
+// DrawElement returns a random element of values, which must not be empty.
+func DrawElement[T any](w *World, values ...T) T { return values[w.Random.IntN(len(values))] }
+
 // Schedule calls run after delay, outside any task. run must not block.
 func (w *World) Schedule(delay time.Duration, run func()) { w.scheduleOn(nil, delay, run) }
 
 func (w *World) scheduleOn(process *Process, delay time.Duration, run func()) {
 	w.eventCount++
-	w.events = append(w.events, event{w.elapsed + max(delay, 0), w.eventCount, process, run})
-	heap.Fix(&w.events, len(w.events)-1)
+	w.events.push(w.elapsed, event{w.elapsed + max(delay, 0), w.eventCount, process, run})
 }
 
 func (w *World) drawTaskDelay() time.Duration {
@@ -102,16 +86,12 @@ func (w *World) drawTaskDelay() time.Duration {
 func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
 	end := w.elapsed + timeout
 	for !isDone() {
-		if len(w.events) == 0 || w.events[0].at > end {
+		next, found := w.events.popUntil(end)
+		if !found {
 			w.elapsed = end
 			return isDone()
 		}
-		next, last := w.events[0], len(w.events)-1
-		w.events[0], w.events[last] = w.events[last], event{}
-		if w.events = w.events[:last]; last > 0 {
-			heap.Fix(&w.events, 0)
-		}
-		w.elapsed = next.at
+		w.elapsed = max(w.elapsed, next.at)
 		switch process := next.process; {
 		case process != nil && process.isKilled:
 		case process != nil && process.isPaused:
@@ -125,6 +105,10 @@ func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
 
 // RunFor runs all events of the next duration.
 func (w *World) RunFor(duration time.Duration) { w.RunUntil(duration, func() bool { return false }) }
+
+// SkipTime advances the clock without running any event, as if all processes were paused for duration.
+// It is called between runs.
+func (w *World) SkipTime(duration time.Duration) { w.elapsed += duration }
 
 // Close ends all tasks.
 func (w *World) Close() {
@@ -151,8 +135,9 @@ func (w *World) startTask(process *Process, body func()) {
 func (w *World) runTaskLoop(t *task, yield func(struct{}) bool) {
 	defer func() {
 		// Deferred calls of an unwinding task may fail on state that other tasks have left half changed.
-		if w.isClosed {
-			_ = recover()
+		if value := recover(); value != nil && !w.isClosed {
+			// iter.Pull passes on the value without the stack of the coroutine.
+			panic(fmt.Sprintf("%v\n%s", value, debug.Stack()))
 		}
 	}()
 	t.yield = yield

@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/controller/state/statetest"
+	"ringstore/internal/listing"
+	"ringstore/internal/object"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+	"ringstore/internal/sim"
+	"ringstore/internal/sim/simtest"
+)
+
+const tenantID catalog.TenantID = 1
+
+type clusterOptions struct {
+	// policy is that of all buckets. Listings are always in hot partitions.
+	policy         ring.Policy
+	spareNodeCount int
+	partitionCount int
+	splitThreshold int
+	settings       []string
+	timeScale      time.Duration
+	maxClockError  time.Duration
+	removalDelay   time.Duration
+}
+
+// getStreamingThreshold keeps a streamed hot blob too large to be inline, as in production.
+func (o *clusterOptions) getStreamingThreshold() int {
+	if o.policy == ring.Hot {
+		return blob.MaxInlineSize + 64
+	}
+	return 2048
+}
+
+// cluster holds all processes and checkers of one run. Node i serves the single device i.
+type cluster struct {
+	*sim.Injector
+	options     clusterOptions
+	world       *sim.World
+	network     *sim.Network
+	controllers *controllers
+	hosts       []*host
+	admin       *follower
+	disks       *diskOracle
+	history     *history
+	// violation is the first failed check.
+	violation    error
+	gatewayCount uint32
+}
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// waitUntil blocks a task until isDone holds, and reports false after timeout.
+func waitUntil(runtime sched.Runtime, timeout time.Duration, isDone func() bool) bool {
+	for deadline, delay := runtime.Now().Add(timeout), time.Millisecond; !isDone(); delay = min(2*delay, 100*time.Millisecond) {
+		if runtime.Now().After(deadline) {
+			return false
+		}
+		runtime.Sleep(delay)
+	}
+	return true
+}
+
+// newCluster returns once all nodes serve.
+func newCluster(world *sim.World, options clusterOptions) *cluster {
+	c := &cluster{options: options, world: world, network: sim.NewNetwork(world)}
+	c.network.IsIdempotent = register.IsIdempotent
+	c.Injector = sim.NewInjector(c.network, options.timeScale, simtest.GetTraceWriter())
+	c.controllers = &controllers{cluster: c, state: state.New(), revisions: []*catalog.Map{catalog.NewMap()}}
+	c.disks, c.history = newDiskOracle(c), newHistory(c)
+	spec := statetest.MakeClusterSpec(options.policy.MinListLength()+options.spareNodeCount, options.partitionCount, options.settings...)
+	mustSucceed(c.controllers.applyCommand(state.Command{
+		Initialize: &state.Initialization{Spec: spec, ClusterID: "simulation", HashSecret: [2]uint64{world.Random.Uint64(), 1}},
+	}))
+	c.applyChange(control.AdminChange{CreateTenant: &control.TenantCreation{Name: "test", AccessKey: catalog.AccessKey{ID: "test", Secret: "test-secret"}}})
+	c.controllers.startLeader(1)
+	c.admin = c.startFollower(rpc.Peer{Role: rpc.RoleAdmin, ID: 1}, func(*follower) {})
+	c.runUntil(time.Minute, c.checkNodesAreActive)
+	return c
+}
+
+func (c *cluster) getMap() *catalog.Map { return c.controllers.state.Map() }
+
+func (c *cluster) getClusterTime() int64 { return c.controllers.state.ClusterTime() }
+
+// applyChange commits change without a request, and reports whether it was accepted.
+func (c *cluster) applyChange(change control.AdminChange) bool {
+	_, err := c.controllers.applyCommand(state.Command{Administer: &change})
+	return err == nil
+}
+
+func (c *cluster) createBucket(name string, configurations map[string][]byte) catalog.BucketID {
+	creation := &control.BucketCreation{Tenant: tenantID, Name: name, Policy: c.options.policy, Configurations: configurations}
+	return mustSucceed(c.controllers.applyCommand(state.Command{ChangeBucket: &control.BucketChange{Create: creation}})).Bucket
+}
+
+func (c *cluster) reportViolation(format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = fmt.Errorf("%w (at %.6f s)", fmt.Errorf(format, arguments...), c.world.Now().Sub(sim.StartTime).Seconds())
+		c.Tracef("VIOLATION %v", c.violation)
+	}
+}
+
+// runUntil runs the World until check passes. It reports a violation after timeout, and does nothing after one.
+func (c *cluster) runUntil(timeout time.Duration, check func() error) {
+	for deadline, step := c.world.Now().Add(timeout), 10*time.Millisecond; c.violation == nil; step = min(2*step, 500*time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if c.world.Now().After(deadline) {
+			c.reportViolation("after timeout=%v: %w", timeout, err)
+		}
+		c.world.RunFor(step)
+	}
+}
+
+// skipTime pauses all processes for duration, after which an administrator lets cluster time catch up.
+func (c *cluster) skipTime(duration time.Duration) {
+	c.Tracef("skip duration=%v", duration)
+	c.world.SkipTime(duration)
+	c.applyChange(control.AdminChange{StepClusterTime: duration})
+}
+
+// observeDelta runs at the commit of each catalog revision.
+func (c *cluster) observeDelta(previous *catalog.Map, delta *catalog.Delta) {
+	m := c.getMap()
+	for _, node := range delta.Nodes {
+		c.Tracef("revision=%d node=%d is_down=%v", m.Revision, node.ID, node.IsDown)
+	}
+	for _, device := range delta.Devices {
+		c.Tracef("revision=%d device=%+v", m.Revision, device)
+		if int(device.ID) > len(c.hosts) {
+			c.hosts = append(c.hosts, startHost(c, device.Node))
+		}
+		if h := c.hosts[device.ID-1]; device.IsRemoved && device.IsDrained && !h.isDestroyed {
+			// The disk is discarded as an intact one: its copies get no credit.
+			c.Counts["ring.drain"]++
+			h.isDestroyed = true
+			h.cutPower()
+			c.disks.removeDevice(device.ID, false)
+		}
+	}
+	for _, bucket := range delta.Buckets {
+		if c.Tracef("revision=%d bucket_id=%d state=%v", m.Revision, bucket.ID, bucket.State); bucket.IsFinished() {
+			c.Counts["bucket."+bucket.State.String()]++
+		}
+		c.history.observeBucket(bucket)
+	}
+	for placement := range m.AllPlacements() {
+		if before, _ := previous.FindPlacement(placement.Partition); before.Epoch != placement.Epoch {
+			c.Tracef("revision=%d placement=%+v", m.Revision, placement)
+			c.disks.placements[control.PartitionEpoch{Partition: placement.Partition, Epoch: placement.Epoch}] = placement
+			if before.IsJoint() && slices.Equal(before.Next, placement.Current) {
+				c.Counts["ring.move"]++
+			} else if before.IsJoint() {
+				c.Counts["ring.abort"]++
+			}
+		}
+	}
+}
+
+// clients holds the client side of every layer in one process.
+type clients struct {
+	*follower
+	blobs    *blob.Client
+	records  *register.Client
+	objects  *object.Service
+	listings *listing.Client
+}
+
+func (c *cluster) newClients(f *follower) clients {
+	environment := f.getEnvironment()
+	blobs := blob.NewClient(environment)
+	records := register.NewClient(environment, blobs)
+	objects := object.NewService(environment, observedRecords{records, c.history}, blobs)
+	objects.LowerSizeLimits(1, int64(c.options.getStreamingThreshold()))
+	return clients{f, blobs, records, objects, listing.NewClient(environment, records, objects)}
+}

@@ -1,0 +1,224 @@
+package simulation
+
+import (
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/controller/monitor"
+	"ringstore/internal/controller/scheduler"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
+	"ringstore/internal/sim"
+)
+
+const controllerCount = 3
+
+// controllers replaces Raft by one State, to which only the leader of the latest term appends.
+type controllers struct {
+	*cluster
+	state *state.State
+	// revisions holds every Map by revision, so that followers need not decode deltas.
+	revisions []*catalog.Map
+	// leader is nil during an election.
+	leader *leader
+	// wallClockError is that of the median of the controllers' clocks.
+	wallClockError time.Duration
+}
+
+func (c *controllers) getReferenceTime() int64 {
+	return c.world.Now().Add(c.wallClockError).UnixMilli()
+}
+
+func (c *controllers) applyCommand(command state.Command) (state.Result, error) {
+	command.ReferenceTime = c.getReferenceTime()
+	previous := c.state.Map()
+	result, delta, err := c.state.Apply(&command)
+	if delta != nil {
+		c.revisions = append(c.revisions, c.state.Map())
+		c.observeDelta(previous, delta)
+		if l := c.leader; l != nil {
+			l.changed.Set()
+			l.changed = new(sched.Event)
+		}
+	}
+	return result, err
+}
+
+// leader is one term. Its handlers follow those of package controller.
+type leader struct {
+	controllers *controllers
+	id          uint32
+	process     *sim.Process
+	// state is a frozen copy once the leader is deposed.
+	state   *state.State
+	monitor *monitor.Monitor
+	changed *sched.Event
+}
+
+func (c *controllers) startLeader(id uint32) {
+	process, mux := c.world.NewProcess(), rpc.NewMux()
+	l := &leader{c, id, process, c.state, monitor.New(process.Now()), new(sched.Event)}
+	control.PollMethod.Handle(mux, l.answerPoll)
+	control.AdministerMethod.Handle(mux, l.administer)
+	control.ChangeBucketMethod.Handle(mux, func(_ rpc.Peer, change *control.BucketChange) (*control.ChangeReply, error) {
+		return l.waitForNodes(l.propose(state.Command{ID: change.ID, ChangeBucket: change}))
+	})
+	handleNode(mux, control.StartDevicesMethod, l.startDevices)
+	handleNode(mux, control.ReportMethod, l.recordReport)
+	handleNode(mux, control.RequestPermitMethod, l.grantPermit)
+	handleNode(mux, control.ConfirmDevicesMethod, func(node ring.NodeID, request *control.ConfirmRequest) (*rpc.Empty, error) {
+		_, err := l.propose(state.Command{Node: node, Confirm: request})
+		return &rpc.Empty{}, err
+	})
+	handleNode(mux, control.HeartbeatMethod, func(node ring.NodeID, heartbeat *control.Heartbeat) (*rpc.Empty, error) {
+		return &rpc.Empty{}, l.monitor.RecordHeartbeat(l.state, node, heartbeat, process.Now())
+	})
+	handleNode(mux, control.AcquireLeaseMethod, func(node ring.NodeID, request *control.LeaseRequest) (*control.Lease, error) {
+		result, err := l.propose(state.Command{ID: request.ID, Node: node, AcquireLease: request})
+		return &control.Lease{Node: node, Name: request.Name, Token: result.LeaseToken}, err
+	})
+	handleNode(mux, control.RenewLeaseMethod, func(_ ring.NodeID, lease *control.Lease) (*rpc.Empty, error) {
+		return &rpc.Empty{}, l.monitor.RenewLease(l.state, *lease, process.Now())
+	})
+	handleNode(mux, control.ReturnPermitMethod, func(_ ring.NodeID, request *control.PermitReturn) (*rpc.Empty, error) {
+		l.monitor.Permits.Return(request.ID)
+		return &rpc.Empty{}, nil
+	})
+	c.network.NewEndpoint(process, control.ControllerPeer(id), mux)
+	process.Go(l.runTicks)
+	process.Go(l.runRebalancer)
+	c.leader = l
+}
+
+func handleNode[Request, Reply rpc.Message](mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(ring.NodeID, Request) (Reply, error)) {
+	method.Handle(mux, func(caller rpc.Peer, request Request) (Reply, error) { return handle(ring.NodeID(caller.ID), request) })
+}
+
+// deposeLeader leaves the old leader answering from its last state for a while. The next one starts
+// from a decoded snapshot.
+func (c *controllers) deposeLeader() bool {
+	deposed := c.leader
+	if deposed == nil {
+		return false
+	}
+	c.leader, c.state = nil, mustSucceed(state.Decode(c.state.Snapshot().Encode()))
+	c.world.Schedule(c.world.DrawDuration(time.Second), deposed.process.Kill)
+	c.ScheduleUndo(func() { c.startLeader(deposed.id%controllerCount + 1) })
+	return true
+}
+
+// confirmTerm takes the time of one round to a quorum.
+func (l *leader) confirmTerm() error {
+	if l.process.Sleep(sched.Jitter(l.process, time.Millisecond)); l.controllers.leader != l {
+		return control.MakeRedirect(l.id, 0)
+	}
+	return nil
+}
+
+// propose may fail after its command has been committed.
+func (l *leader) propose(command state.Command) (state.Result, error) {
+	if err := l.confirmTerm(); err != nil {
+		return state.Result{}, err
+	}
+	result, applyErr := l.controllers.applyCommand(command)
+	if err := l.confirmTerm(); err != nil {
+		return state.Result{}, err
+	}
+	return result, applyErr
+}
+
+func (l *leader) proposeWithoutPermits(command state.Command) (state.Result, error) {
+	l.monitor.Permits.Stop()
+	defer l.monitor.Permits.Resume()
+	areSettled := func() bool { return l.state.Map().Epoch == 0 || l.monitor.Permits.AreSettled(l.process.Now()) }
+	if !waitUntil(l.process, 2*monitor.PermitLapseDuration, areSettled) {
+		return state.Result{}, control.MakeRedirect(l.id, 0)
+	}
+	return l.propose(command)
+}
+
+func (l *leader) runTicks() {
+	for {
+		l.process.Sleep(monitor.PlanInterval)
+		if tick := l.monitor.PlanTick(l.state, l.process.Now(), l.controllers.getReferenceTime()); tick != nil {
+			// A tick fails only at the end of the term.
+			_, _ = l.propose(state.Command{Tick: tick})
+		}
+	}
+}
+
+func (l *leader) runRebalancer() {
+	for planner := new(scheduler.Scheduler); ; l.process.Sleep(sched.Jitter(l.process, 200*time.Millisecond)) {
+		m := l.state.Map()
+		input := scheduler.Input{Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m)}
+		mustSucceed(planner.UpdatePlan(input))
+		if change := mustSucceed(planner.SelectChanges(input)); change != nil {
+			// The next iteration plans a refused epoch again.
+			_, _ = l.proposeWithoutPermits(state.Command{Epoch: change})
+		}
+	}
+}
+
+func (l *leader) answerPoll(caller rpc.Peer, request *control.PollRequest) (*control.PollReply, error) {
+	receivedAt, revision := l.process.Now(), l.state.Map().Revision
+	if caller.Role == rpc.RoleNode && request.Revision <= revision {
+		l.monitor.RecordRevision(ring.NodeID(caller.ID), request.Revision)
+	}
+	if request.IsLinearizable || request.Revision > revision {
+		if err := l.confirmTerm(); err != nil {
+			return nil, err
+		}
+	} else if request.Revision == revision {
+		l.changed.Wait(l.process, receivedAt.Add(control.MaxPollWait))
+	}
+	return &control.PollReply{
+		Revision: l.state.Map().Revision, ClusterTime: l.state.ClusterTime(),
+		ReferenceTime: l.controllers.getReferenceTime(), WaitDuration: l.process.Now().Sub(receivedAt),
+	}, nil
+}
+
+func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.ChangeReply, error) {
+	propose := l.propose
+	if change.PauseRemovals || change.CancelPurge != nil {
+		propose = l.proposeWithoutPermits
+	}
+	return l.waitForNodes(propose(state.Command{ID: change.ID, Administer: change}))
+}
+
+func (l *leader) waitForNodes(result state.Result, err error) (*control.ChangeReply, error) {
+	isPending := err == nil && result.IsRestricting && !waitUntil(l.process, 3*time.Second, func() bool {
+		return !new(monitor.QuorumFinder).ContainsQuorum(l.state.Map(), l.monitor.ListStaleDevices(l.state.Map(), result.Revision))
+	})
+	return &control.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, err
+}
+
+func (l *leader) startDevices(node ring.NodeID, request *control.StartRequest) (*control.StartReply, error) {
+	start := &state.Start{Found: request.Devices, Observed: l.monitor.ListNewPositions(l.state, node)}
+	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: start})
+	if err == nil {
+		l.monitor.RecordStart(node, l.process.Now())
+	}
+	return &control.StartReply{Revision: result.Revision, Devices: result.Started}, err
+}
+
+func (l *leader) recordReport(node ring.NodeID, report *control.Report) (_ *control.ChangeReply, err error) {
+	l.monitor.RecordFinishedMoves(l.state.Map(), node, report.FinishedMoves)
+	if reduced := l.state.ReduceReport(node, report); reduced != nil {
+		_, err = l.propose(state.Command{Node: node, Report: reduced})
+	}
+	return &control.ChangeReply{Revision: l.state.Map().Revision}, err
+}
+
+func (l *leader) grantPermit(node ring.NodeID, request *control.PermitRequest) (*rpc.Empty, error) {
+	err := l.monitor.Permits.Reserve(request.ID, l.process.Now())
+	if err == nil {
+		if _, err = l.propose(state.Command{Node: node, Permit: request}); err != nil {
+			l.monitor.Permits.Cancel(request.ID)
+			l.controllers.Counts["permit.refused"]++
+		}
+	}
+	return &rpc.Empty{}, err
+}

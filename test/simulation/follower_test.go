@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sim"
+)
+
+// follower is one run of a process with its catalog.Source. It replaces control.Follower, which uses
+// goroutines, and learns revisions and times over the simulated network as that does.
+type follower struct {
+	*sim.Process
+	endpoint    *sim.Endpoint
+	controller  *control.Client
+	controllers *controllers
+
+	current         *catalog.Map
+	clusterTime     int64
+	referenceOffset time.Duration
+	leaderID        uint32
+	isFetching      bool
+}
+
+// startFollower starts a process, which calls run once it has the current catalog.
+func (c *cluster) startFollower(peer rpc.Peer, run func(*follower)) *follower {
+	f := &follower{Process: c.world.NewProcess(), controllers: c.controllers, current: c.controllers.revisions[0], leaderID: 1}
+	f.ShiftClock(c.world.DrawDuration(2*c.options.maxClockError) - c.options.maxClockError)
+	f.endpoint = c.network.NewEndpoint(f.Process, peer, nil)
+	f.controller = control.NewClient(f.Process, f.endpoint, controllerCount)
+	f.Go(func() {
+		for isStarted, isConnected := false, false; ; {
+			if isConnected = f.pollLeader(!isConnected); !isConnected {
+				f.Sleep(200 * time.Millisecond)
+			} else if !isStarted {
+				isStarted = true
+				f.Go(func() { run(f) })
+			}
+		}
+	})
+	return f
+}
+
+func (f *follower) getEnvironment() catalog.Environment {
+	return catalog.Environment{Runtime: f.Process, Transport: f.endpoint, Maps: f}
+}
+
+// pollLeader reports whether a leader answered promptly enough to set the reference time.
+func (f *follower) pollLeader(isLinearizable bool) bool {
+	sentAt, id := f.Now(), f.leaderID
+	request, timeout := &control.PollRequest{Revision: f.current.Revision, IsLinearizable: isLinearizable}, time.Second
+	if !isLinearizable {
+		timeout += control.MaxPollWait
+	}
+	reply, err := control.PollMethod.Call(f, f.endpoint, control.ControllerPeer(id), request, sentAt.Add(timeout))
+	if err != nil {
+		f.leaderID = id%controllerCount + 1
+		return false
+	}
+	isPrompt := f.Now().Sub(sentAt)-reply.WaitDuration <= time.Second
+	if f.clusterTime = max(f.clusterTime, reply.ClusterTime); isPrompt {
+		f.referenceOffset = time.UnixMilli(reply.ReferenceTime).Sub(f.Now())
+	}
+	f.advanceRevision(reply.Revision)
+	return isPrompt
+}
+
+func (f *follower) advanceRevision(revision catalog.Revision) {
+	f.current = f.controllers.revisions[max(revision, f.current.Revision)]
+}
+
+func (f *follower) answerPeer(rpc.Peer, *control.PollRequest) (*control.PollReply, error) {
+	return &control.PollReply{Revision: f.current.Revision}, nil
+}
+
+func (f *follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
+	if revision <= f.current.Revision || f.isFetching {
+		return
+	}
+	f.isFetching = true
+	f.Go(func() {
+		if holder.Role == rpc.RoleNode {
+			if reply, err := control.PollMethod.Call(f, f.endpoint, holder, &control.PollRequest{}, f.Now().Add(time.Second)); err == nil {
+				f.advanceRevision(reply.Revision)
+			}
+		}
+		if revision > f.current.Revision {
+			f.pollLeader(true)
+		}
+		f.isFetching = false
+	})
+}
+
+func (f *follower) Current() *catalog.Map    { return f.current }
+func (f *follower) ClusterTime() time.Time   { return time.UnixMilli(f.clusterTime) }
+func (f *follower) ReferenceTime() time.Time { return f.Now().Add(f.referenceOffset) }

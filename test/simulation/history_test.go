@@ -1,0 +1,245 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
+	"ringstore/internal/register"
+	"ringstore/internal/version"
+)
+
+// expiringPrefix starts the only names to which lifecycle rules apply.
+const expiringPrefix = "expiring/"
+
+// history records all operations. The disks tell it which writes took effect, so a write without a reply
+// is as constrained as any other.
+type history struct {
+	*cluster
+	clock      int64
+	operations map[catalog.Key][]*operation
+	writes     map[blob.ID]*observedWrite
+	effects    map[attemptID]object.Effect
+	// contents holds the bytes of every object and part by ETag.
+	contents map[string][]byte
+	// purgeTimes holds the earliest cluster time at which a purge of each bucket was due.
+	purgeTimes map[catalog.BucketID]int64
+	// finishTimes holds the logical time at which each bucket was deleted or purged.
+	finishTimes map[catalog.BucketID]int64
+}
+
+// observedWrite is one call of register.Client.Commit.
+type observedWrite struct {
+	operation *operation
+	command   string
+	appliedAt version.Version
+}
+
+// attemptID is unique because a command holds a nonce.
+type attemptID struct {
+	command string
+	ballot  version.Ballot
+}
+
+func newHistory(c *cluster) *history {
+	return &history{
+		cluster: c, operations: map[catalog.Key][]*operation{}, writes: map[blob.ID]*observedWrite{}, effects: map[attemptID]object.Effect{},
+		contents: map[string][]byte{}, purgeTimes: map[catalog.BucketID]int64{}, finishTimes: map[catalog.BucketID]int64{},
+	}
+}
+
+func (h *history) advanceClock() int64 {
+	h.clock++
+	return h.clock
+}
+
+// Authorize implements register.Authorizer with the bucket checks of package s3.
+func (o *operation) Authorize(m *catalog.Map) (catalog.Access, error) {
+	switch bucket := m.FindBucket(o.key.Bucket()); {
+	case bucket.IsFinished() || bucket.State == catalog.BucketPurging:
+		return catalog.Access{}, &object.Error{Code: object.CodeNoSuchBucket}
+	case bucket.State == catalog.BucketDeleting && o.kind != kindGet && o.kind != kindListVersions:
+		return catalog.Access{}, &object.Error{Code: object.CodeSlowDown}
+	}
+	return catalog.Access{Tenant: tenantID, Revision: m.Revision}, nil
+}
+
+func (h *history) beginOperation(o *operation) object.Target {
+	o.calledAt, h.operations[o.key] = h.advanceClock(), append(h.operations[o.key], o)
+	h.Tracef("call %d %s key=%v", o.calledAt, o.kind, o.key)
+	return object.Target{Bucket: o.key.Bucket(), Name: o.key.Name(), Authorizer: o}
+}
+
+func (h *history) finishOperation(o *operation, err error) *operation {
+	o.returnedAt, o.code = h.advanceClock(), object.GetCode(err)
+	h.Tracef("return %v error=%v", o, err)
+	outcome := string(cmp.Or(o.code, "ok"))
+	if h.Counts["outcome."+outcome]++; err == nil {
+		h.Counts["operation."+string(o.kind)]++
+	}
+	isRead := o.kind == kindGet || o.kind == kindListVersions
+	switch {
+	case err != nil && (o.code == "" || o.code == object.CodeInternalError):
+		h.reportViolation("unexpected error: %w: %v", err, o)
+	case err == nil && !isRead && o.kind != kindComplete && o.chosenAt == 0:
+		h.reportViolation("acknowledged before a quorum of disks held it: %v", o)
+	}
+	return o
+}
+
+// observedRecords links each write to its operation.
+type observedRecords struct {
+	*register.Client
+	history *history
+}
+
+func (r observedRecords) Commit(write register.Write, change register.Change) ([]byte, error) {
+	o, isFromClient := change.Authorizer.(*operation)
+	if !isFromClient {
+		o = &operation{kind: kindInternal, key: write.Key.Owner()}
+		r.history.beginOperation(o)
+	}
+	r.history.writes[write.ID] = &observedWrite{operation: o, command: string(change.Command)}
+	return r.Client.Commit(write, change)
+}
+
+// observedMachine records the effect that each attempt has if it is chosen.
+type observedMachine struct {
+	object.Machine
+	history *history
+}
+
+func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
+	outcome, err := m.Machine.Apply(input)
+	if outcome.Next != nil && input.Key.Kind() == catalog.KindObject {
+		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = mustSucceed(object.DescribeEffect(input, outcome.Next))
+	}
+	return outcome, err
+}
+
+func (h *history) observeChosenRecord(record *register.Record) {
+	for _, applied := range record.History.Writes {
+		switch write := h.writes[applied.ID]; {
+		case write.appliedAt.IsZero():
+			write.appliedAt = applied.Version
+			h.recordEffect(write.operation, h.effects[attemptID{write.command, applied.Version.Ballot}])
+		case write.appliedAt != applied.Version:
+			h.reportViolation("applied twice, at versions %v and %v: %v", write.appliedAt, applied.Version, write.operation)
+		}
+	}
+}
+
+func (h *history) recordEffect(o *operation, effect object.Effect) {
+	if effect.IsPaging {
+		h.Counts["object.paging"]++
+		return
+	}
+	requested, added := o.added, makeModelVersion(effect.Added)
+	if requested.id = added.id; o.chosenAt != 0 || requested.etag != "" && requested != added {
+		h.reportViolation("a second or wrong effect with added=%v: %v", added, o)
+	}
+	o.chosenAt, o.clusterTime, o.added, o.trashed = h.advanceClock(), h.getClusterTime(), added, makeModelVersion(effect.Trashed)
+	if o.kind == kindInternal {
+		o.uploadID = effect.ClosedUpload
+		h.Tracef("effect %v", o)
+		h.checkInternalEffect(o, effect)
+	}
+}
+
+// checkInternalEffect requires a cause for each removal or restore. The model checks the locks.
+func (h *history) checkInternalEffect(o *operation, effect object.Effect) {
+	isPermitted := true
+	switch {
+	case effect.Trashed != nil && effect.TrashedBy == object.PurgeVersion:
+		dueAt, isOrdered := h.purgeTimes[o.key.Bucket()]
+		isPermitted = isOrdered && dueAt <= o.clusterTime
+		h.Counts["removal.purged_version"]++
+	case effect.Trashed != nil:
+		dueAt := effect.Trashed.LastModified.Add(h.getMap().Settings.LifecycleDay).UnixMilli()
+		// The delete marker of an expiry replaces a null version of any age.
+		isPermitted = strings.HasPrefix(o.key.Name(), expiringPrefix) && (dueAt <= o.clusterTime || !effect.Trashed.IsLatest && o.added.id != "")
+		h.Counts["removal.expired_version"]++
+	case o.added.etag != "":
+		isPermitted = slices.ContainsFunc(h.operations[o.key], func(other *operation) bool { return other.trashed.etag == o.added.etag })
+		h.Counts["object.restored_version"]++
+	}
+	if !isPermitted {
+		h.reportViolation("no rule or order permits the effect at cluster_time=%d: %v", o.clusterTime, o)
+	}
+}
+
+// hasAdded reports whether a write that took effect gave key a version with the contents of etag.
+func (h *history) hasAdded(key catalog.Key, etag string) bool {
+	return slices.ContainsFunc(h.operations[key], func(o *operation) bool {
+		return o.chosenAt != 0 && o.added.etag != "" && bytes.Equal(h.contents[o.added.etag], h.contents[etag])
+	})
+}
+
+// statelessCodes holds the refusals that say nothing about the state of the model.
+var statelessCodes = []object.Code{object.CodeSlowDown, object.CodeNoSuchBucket, object.CodeInvalidPart, object.CodeInvalidArgument}
+
+func (h *history) listEntries(key catalog.Key) (entries []porcupine.Operation) {
+	finishedAt := h.finishTimes[key.Bucket()]
+	if finishedAt != 0 {
+		finish := &operation{kind: kindFinishBucket, key: key, calledAt: finishedAt, returnedAt: finishedAt}
+		entries = append(entries, porcupine.Operation{Input: finish, Call: finishedAt, Return: finishedAt})
+	}
+	for _, o := range h.operations[key] {
+		entry := porcupine.Operation{Input: o, Call: o.calledAt, Return: o.returnedAt}
+		switch isUnknown := o.hasUnknownOutcome(); {
+		case isUnknown && o.chosenAt != 0:
+			if entry.Return = o.chosenAt; finishedAt != 0 && o.kind != kindInternal {
+				// A write that no client has seen may vanish with its bucket.
+				entry.Return = math.MaxInt64
+			}
+			if o.returnedAt != 0 && o.returnedAt < o.chosenAt {
+				h.Counts["outcome.chosen_after_reply"]++
+			}
+		case !isUnknown && o.code != "" && o.chosenAt != 0:
+			h.reportViolation("a refused write took effect: %v", o)
+		case isUnknown || slices.Contains(statelessCodes, o.code) || o.kind == kindCopy && o.code != "":
+			continue
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func (h *history) observeBucket(bucket *catalog.Bucket) {
+	if bucket.IsFinished() {
+		h.finishTimes[bucket.ID] = h.advanceClock()
+	} else if bucket.State == catalog.BucketPurging {
+		h.purgeTimes[bucket.ID] = cmp.Or(h.purgeTimes[bucket.ID], bucket.PurgeAfter)
+	}
+}
+
+func (h *history) checkLinearizability() {
+	for _, key := range slices.Sorted(maps.Keys(h.operations)) {
+		entries := h.listEntries(key)
+		// Narrower intervals admit fewer orders, and spare the search among the orders of concurrent versions.
+		narrowed := slices.Clone(entries)
+		for index, entry := range entries {
+			if chosenAt := entry.Input.(*operation).chosenAt; entry.Call < chosenAt && chosenAt <= entry.Return && entry.Return != math.MaxInt64 {
+				narrowed[index].Call, narrowed[index].Return = chosenAt, chosenAt
+			}
+		}
+		if porcupine.CheckOperations(keyModel, narrowed) {
+			continue
+		}
+		if result := porcupine.CheckOperationsTimeout(keyModel, entries, 10*time.Second); result != porcupine.Ok {
+			for _, entry := range entries {
+				h.Tracef("history %v", entry.Input)
+			}
+			h.reportViolation("not linearizable: key=%v operation_count=%d result=%s", key, len(entries), result)
+		}
+	}
+}

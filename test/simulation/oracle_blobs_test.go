@@ -1,0 +1,279 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
+	"ringstore/internal/ring"
+	"ringstore/internal/storage"
+)
+
+// Offsets and sizes in the stored form of a copy.
+const (
+	copyIDSize      = len(blob.ID{}) + 5
+	hasUploadOffset = 3
+	trashedAtOffset = 36
+	checksumSize    = 8
+)
+
+type storedBlob struct {
+	id      blob.ID
+	owner   *storedKey
+	isPart  bool
+	extents []*storedExtent
+	// isReferenced means that the latest chosen records lead to the blob.
+	isReferenced, wasReferenced bool
+	// children holds the blobs that a page or manifest names. It is set with wasReferenced.
+	children []*storedBlob
+}
+
+type storedExtent struct {
+	// fragments has one element for a hot blob.
+	fragments []storedFragment
+	// wasComplete means that every primary has held its copy at one time.
+	wasComplete bool
+}
+
+type storedFragment struct {
+	storageKey, data []byte
+	// A device is in at most one of live, trashed and corrupt.
+	live, trashed, corrupt, credited deviceSet
+}
+
+func (f *storedFragment) removeCopy(device ring.DeviceID, isCredited bool) {
+	removed := makeDeviceSet(device)
+	if isCredited {
+		f.credited |= f.live & removed
+	}
+	f.live, f.trashed, f.corrupt = f.live&^removed, f.trashed&^removed, f.corrupt&^removed
+}
+
+func (f *storedFragment) addCopy(device ring.DeviceID, header []byte) {
+	if f.removeCopy(device, false); binary.BigEndian.Uint64(header[trashedAtOffset:]) != 0 {
+		f.trashed |= makeDeviceSet(device)
+	} else {
+		f.live |= makeDeviceSet(device)
+	}
+}
+
+func (b *storedBlob) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "blob=%x key=%v is_part=%v is_referenced=%v", b.id[:4], b.owner.key, b.isPart, b.isReferenced)
+	for _, e := range b.extents {
+		for index, f := range e.fragments {
+			if fmt.Fprintf(&text, " %d:%v", index, f.live); f.trashed|f.corrupt|f.credited != 0 {
+				fmt.Fprintf(&text, "(trashed=%v corrupt=%v credited=%v)", f.trashed, f.corrupt, f.credited)
+			}
+		}
+	}
+	return text.String()
+}
+
+func (o *diskOracle) getFragment(storageKey []byte) (*storedBlob, *storedFragment) {
+	suffix := storageKey[len(storageKey)-copyIDSize:]
+	id, extent := blob.ID(suffix), int(binary.BigEndian.Uint32(suffix[len(blob.ID{}):]))
+	b := o.blobs[id]
+	if b == nil {
+		b = &storedBlob{id: id, owner: o.getKey(catalog.Key(storageKey[4 : len(storageKey)-copyIDSize]))}
+		o.blobs[id], o.blobList, b.owner.blobs = b, append(o.blobList, b), append(b.owner.blobs, b)
+	}
+	for policy := o.options.policy; len(b.extents) <= extent; {
+		b.extents = append(b.extents, &storedExtent{fragments: make([]storedFragment, 1+blob.GetPositionFragment(policy, policy.CopyCount()-1))})
+	}
+	return b, &b.extents[extent].fragments[suffix[copyIDSize-1]]
+}
+
+// observeCopy returns the owner of the copy after a removal.
+func (o *diskOracle) observeCopy(device ring.DeviceID, operation storage.Operation) *storedKey {
+	b, f := o.getFragment(operation.Key)
+	defer o.Tracef("device=%d changes %v", device, b)
+	switch {
+	case operation.Kind == storage.OperationPutBlob:
+		if f.data == nil {
+			f.storageKey, f.data, b.isPart = bytes.Clone(operation.Key), bytes.Clone(operation.Blob.Data), operation.Value[hasUploadOffset] != 0
+		} else if !bytes.Equal(f.data, operation.Blob.Data) {
+			o.reportViolation("wrong copy: device=%d stores size=%d, which differs from the first copy with size=%d: %v", device, len(operation.Blob.Data), len(f.data), b)
+		}
+		if f.corrupt.contains(device) {
+			o.Counts["repair.corrupt_copy"]++
+		} else if f.credited.contains(device) {
+			o.Counts["repair.lost_copy"]++
+		}
+		f.addCopy(device, operation.Value)
+		return nil
+	case operation.Kind == storage.OperationDeleteBlob:
+		f.removeCopy(device, false)
+		o.Counts["removal."+b.describeRemoval()]++
+	case (f.live | f.trashed).contains(device):
+		f.addCopy(device, operation.Value)
+	}
+	return b.owner
+}
+
+func (b *storedBlob) describeRemoval() string {
+	switch {
+	case b.isReferenced:
+		return "surplus_copy"
+	case b.wasReferenced:
+		return "garbage_copy"
+	}
+	return "orphan_copy"
+}
+
+func (o *diskOracle) loadCopy(device ring.DeviceID, store storage.Store, storageKey []byte) {
+	var data []byte
+	header, _, err := store.ReadBlob(storageKey, 0, func(size int) []byte {
+		data = make([]byte, size)
+		return data
+	})
+	if _, f := o.getFragment(storageKey); err == nil && bytes.Equal(data, f.data) {
+		f.addCopy(device, header)
+	} else {
+		f.corrupt |= makeDeviceSet(device)
+	}
+}
+
+// findNamedBlobs needs no knowledge of the object format: an ID is 16 random bytes, stored verbatim.
+func (k *storedKey) findNamedBlobs(encoded []byte) (named []*storedBlob) {
+	for _, b := range k.blobs {
+		if bytes.Contains(encoded, b.id[:]) {
+			named = append(named, b)
+		}
+	}
+	return named
+}
+
+// readSmallContents returns nil for a blob of several blocks, which no page or manifest here has.
+func (b *storedBlob) readSmallContents() (contents []byte) {
+	fragments := b.extents[0].fragments
+	for _, f := range fragments[:min(len(fragments), ring.DataFragmentCount)] {
+		if size := len(f.data) - checksumSize; size > 0 && size <= blob.MaxInlineSize {
+			contents = append(contents, f.data[:size]...)
+		}
+	}
+	return contents
+}
+
+func markReferenced(blobs []*storedBlob) {
+	for _, b := range blobs {
+		if !b.wasReferenced {
+			b.children = b.owner.findNamedBlobs(b.readSmallContents())
+		}
+		b.isReferenced, b.wasReferenced = true, true
+		markReferenced(b.children)
+	}
+}
+
+// isUploadOpen reports whether the chosen record of k lists the upload of part.
+func (k *storedKey) isUploadOpen(part catalog.Key) bool {
+	id, _ := part.Part()
+	return k.chosen.IsLive() && bytes.Contains(k.chosen.State.Value, id[:]) &&
+		slices.ContainsFunc(mustSucceed(object.Summarize(k.chosen.State)).Uploads, func(upload object.UploadInfo) bool {
+			return upload.UploadID == object.FormatUploadID(id)
+		})
+}
+
+func (o *diskOracle) updateReferences(owner *storedKey) {
+	for _, b := range owner.blobs {
+		b.isReferenced = false
+	}
+	if owner.chosen.IsLive() {
+		markReferenced(owner.findNamedBlobs(owner.chosen.State.Value))
+	}
+	for _, part := range owner.parts {
+		if part.chosen.IsLive() && owner.isUploadOpen(part.key) {
+			markReferenced(owner.findNamedBlobs(part.chosen.State.Value))
+		}
+	}
+}
+
+// countCopies returns the number of replicas, or of distinct fragments on distinct devices.
+func (e *storedExtent) countCopies() (count int) {
+	if len(e.fragments) == 1 {
+		return (e.fragments[0].live | e.fragments[0].credited).countDevices()
+	}
+	var assigned [maxDeviceCount]*storedFragment
+	var visited deviceSet
+	var assignFragment func(*storedFragment) bool
+	assignFragment = func(f *storedFragment) bool {
+		for device := ring.DeviceID(1); (f.live|f.credited)>>device != 0; device++ {
+			if ((f.live | f.credited) &^ visited).contains(device) {
+				if visited |= makeDeviceSet(device); assigned[device] == nil || assignFragment(assigned[device]) {
+					assigned[device] = f
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for index := range e.fragments {
+		if visited = 0; assignFragment(&e.fragments[index]) {
+			count++
+		}
+	}
+	return count
+}
+
+// getLossTolerance returns the number of devices whose loss the extent must survive.
+func (e *storedExtent) getLossTolerance() int {
+	if e.wasComplete && len(e.fragments) > 1 {
+		return ring.ParityFragmentCount
+	}
+	return 2
+}
+
+func (o *diskOracle) checkCopyCount(b *storedBlob) {
+	for _, e := range b.extents {
+		if expected := blob.CountDataFragments(o.options.policy) + e.getLossTolerance(); b.isReferenced && e.countCopies() < expected {
+			o.reportViolation("too few blob copies: copy_count=%d, expected %d: %v", e.countCopies(), expected, b)
+		}
+	}
+}
+
+// findPrimaries returns the devices on which the fragment with index belongs.
+func findPrimaries(placement ring.Placement, index int) deviceSet {
+	if placement.Partition.Policy() == ring.Hot {
+		return makeDeviceSet(placement.Current[:ring.Hot.CopyCount()]...)
+	}
+	return makeDeviceSet(placement.Current[index])
+}
+
+func (e *storedExtent) isComplete(placement ring.Placement) bool {
+	for index, f := range e.fragments {
+		if findPrimaries(placement, index)&^f.live != 0 {
+			return false
+		}
+	}
+	return !placement.IsJoint()
+}
+
+// toleratesLoss reports whether the fault model permits destroying the copies of b on devices. It first
+// withdraws the credit of each extent that has been repaired.
+func (o *diskOracle) toleratesLoss(b *storedBlob, devices deviceSet) bool {
+	// A CompleteUpload in progress can reference a replaced part again.
+	if b.wasReferenced && !b.isReferenced && !b.isPart || o.isBucketFinished(b.owner.key) {
+		return true
+	}
+	placement := mustSucceed(o.getMap().Locate(b.owner.key))
+	for _, e := range b.extents {
+		isRepaired := b.isReferenced && e.isComplete(placement)
+		var lost deviceSet
+		for index := range e.fragments {
+			f := &e.fragments[index]
+			if isRepaired {
+				e.wasComplete, f.credited = true, 0
+			}
+			lost |= f.credited | f.live&devices
+		}
+		if lost.countDevices() > e.getLossTolerance() {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,211 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/storage"
+	"ringstore/internal/version"
+)
+
+// deviceSet is a bit set of the device IDs below maxDeviceCount.
+type deviceSet uint32
+
+const maxDeviceCount = 32
+
+func makeDeviceSet(devices ...ring.DeviceID) (set deviceSet) {
+	for _, device := range devices {
+		set |= 1 << device
+	}
+	return set
+}
+
+func (s deviceSet) contains(device ring.DeviceID) bool { return s>>device&1 != 0 }
+
+func (s deviceSet) countDevices() int { return bits.OnesCount32(uint32(s)) }
+
+func (s deviceSet) listDevices() (devices []ring.DeviceID) {
+	for ; s != 0; s &= s - 1 {
+		devices = append(devices, ring.DeviceID(bits.TrailingZeros32(uint32(s))))
+	}
+	return devices
+}
+
+func (s deviceSet) String() string { return fmt.Sprint(s.listDevices()) }
+
+// diskOracle sees every batch at the instant at which it becomes durable. It decodes the disk formats
+// itself, and takes no fact from a process: a record is chosen once a quorum of disks has held it.
+//
+// A copy that an injected fault destroys is credited: it counts as present until repair has finished. So
+// a check fails only if the store itself has written too few copies or removed one too many.
+type diskOracle struct {
+	*cluster
+	placements map[control.PartitionEpoch]ring.Placement
+	keys       map[catalog.Key]*storedKey
+	blobs      map[blob.ID]*storedBlob
+	// keyList and blobList give the maps a deterministic order.
+	keyList  []*storedKey
+	blobList []*storedBlob
+}
+
+// storedKey is the state of one register on all disks.
+type storedKey struct {
+	key    catalog.Key
+	chosen *register.Record
+	// acceptors holds the devices that have ever held each version above chosen.
+	acceptors map[version.Version]deviceSet
+	// held is the version on each device, and credited the highest that a fault has destroyed there.
+	held, credited [maxDeviceCount]version.Version
+	// blobs and parts are those of an object key.
+	blobs []*storedBlob
+	parts []*storedKey
+}
+
+func newDiskOracle(c *cluster) *diskOracle {
+	return &diskOracle{cluster: c, placements: map[control.PartitionEpoch]ring.Placement{}, keys: map[catalog.Key]*storedKey{}, blobs: map[blob.ID]*storedBlob{}}
+}
+
+func (o *diskOracle) getKey(key catalog.Key) *storedKey {
+	k := o.keys[key]
+	if k == nil {
+		k = &storedKey{key: key, acceptors: map[version.Version]deviceSet{}}
+		if o.keys[key], o.keyList = k, append(o.keyList, k); key.Kind() == catalog.KindPart {
+			owner := o.getKey(key.Owner())
+			owner.parts = append(owner.parts, k)
+		}
+	}
+	return k
+}
+
+func (o *diskOracle) isBucketFinished(key catalog.Key) bool {
+	return o.getMap().FindBucket(key.Bucket()).IsFinished()
+}
+
+// observeBatch runs its checks after the whole batch, which is atomic.
+func (o *diskOracle) observeBatch(device ring.DeviceID, batch *storage.Batch) {
+	var changed []*storedKey
+	for _, operation := range batch.Operations {
+		var k *storedKey
+		switch {
+		case operation.Kind != storage.OperationSet && operation.Kind != storage.OperationDelete:
+			k = o.observeCopy(device, operation)
+		case operation.Key[0] == storage.PrefixRecord:
+			k = o.observeRecord(device, operation.Key, operation.Value)
+		}
+		if k != nil {
+			changed = append(changed, k)
+		}
+	}
+	for _, k := range changed {
+		o.checkDurability(k)
+	}
+}
+
+// observeRecord takes an empty value for a removal. It returns the key if that needs a check.
+func (o *diskOracle) observeRecord(device ring.DeviceID, storageKey, value []byte) *storedKey {
+	partition, k := ring.PartitionID(binary.BigEndian.Uint32(storageKey[1:])), o.getKey(catalog.Key(storageKey[5:]))
+	if len(value) == 0 {
+		o.Tracef("device=%d removes key=%v version=%v", device, k.key, k.held[device])
+		k.held[device] = version.Version{}
+		o.Counts["removal.record"]++
+		return k
+	}
+	record := &register.Record{}
+	encodedHistory := mustSucceed(record.UnmarshalMsg(value[1:]))
+	isLowered := record.Version.Less(k.held[device])
+	o.Tracef("device=%d stores key=%v version=%v", device, k.key, &record.Version)
+	if k.held[device] = record.Version; k.chosen.GetVersion().Less(record.Version) {
+		k.acceptors[record.Version] |= makeDeviceSet(device)
+		if o.placements[control.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch}].HasQuorum(k.acceptors[record.Version].contains) {
+			record.State.Value, record.History = append([]byte(nil), record.State.Value...), &register.History{}
+			mustSucceed(record.History.UnmarshalMsg(encodedHistory))
+			o.chooseRecord(k, record)
+			return k
+		}
+	}
+	if isLowered {
+		return k
+	}
+	return nil
+}
+
+func (o *diskOracle) chooseRecord(k *storedKey, record *register.Record) {
+	o.Tracef("chosen key=%v version=%v is_live=%v", k.key, &record.Version, record.IsLive())
+	if k.chosen != nil && k.key.Kind() == catalog.KindObject && !o.isBucketFinished(k.key) {
+		for class, previous := range k.chosen.History.BlobFences {
+			if next := record.History.BlobFences[class]; next.Less(previous) {
+				o.reportViolation("the blob fence of key=%v class=%d regresses from %v to %v", k.key, class, previous, next)
+			}
+		}
+	}
+	k.chosen = record
+	delete(k.acceptors, record.Version)
+	if k.key.Kind() != catalog.KindIndex {
+		o.history.observeChosenRecord(record)
+		o.updateReferences(o.getKey(k.key.Owner()))
+	}
+}
+
+// checkDurability requires f+1 copies of a live chosen record, and the write rule for all that it references.
+func (o *diskOracle) checkDurability(k *storedKey) {
+	if !k.chosen.IsLive() || o.isBucketFinished(k.key) {
+		return
+	}
+	var holders deviceSet
+	for _, h := range o.hosts {
+		if !k.held[h.device].Less(k.chosen.Version) || !k.credited[h.device].Less(k.chosen.Version) {
+			holders |= makeDeviceSet(h.device)
+		}
+	}
+	policy := ring.Hot
+	if k.key.Kind() != catalog.KindIndex {
+		policy = o.options.policy
+		for _, b := range o.getKey(k.key.Owner()).blobs {
+			o.checkCopyCount(b)
+		}
+	}
+	if holders.countDevices() < policy.QuorumSize() {
+		o.reportViolation("too few record copies: key=%v version=%v devices=%v", k.key, k.chosen.Version, holders)
+	}
+}
+
+// removeDevice forgets the contents of a disk.
+func (o *diskOracle) removeDevice(device ring.DeviceID, isCredited bool) {
+	for _, b := range o.blobList {
+		for _, e := range b.extents {
+			for index := range e.fragments {
+				e.fragments[index].removeCopy(device, isCredited)
+			}
+		}
+	}
+	for _, k := range o.keyList {
+		if isCredited && k.credited[device].Less(k.held[device]) {
+			k.credited[device] = k.held[device]
+		}
+		k.held[device] = version.Version{}
+		o.checkDurability(k)
+	}
+}
+
+// loadImage adds the contents of an old disk.
+func (o *diskOracle) loadImage(device ring.DeviceID, store storage.Store) {
+	iterator := mustSucceed(store.NewIterator([]byte{storage.PrefixRecord}, []byte{storage.PrefixRecord + 1}))
+	for isValid := iterator.SeekGE([]byte{storage.PrefixRecord}); isValid; isValid = iterator.Next() {
+		o.observeRecord(device, iterator.Key(), iterator.Value())
+	}
+	mustSucceed(0, iterator.Close())
+	var keys [][]byte
+	mustSucceed(0, store.ScanBlobs(nil, nil, func(key, _ []byte, _ int) bool {
+		keys = append(keys, append([]byte(nil), key...))
+		return true
+	}))
+	for _, key := range keys {
+		o.loadCopy(device, store, key)
+	}
+}
