@@ -113,7 +113,7 @@ type testCluster struct {
 	sizes map[string]int64
 
 	modifyFailureCode                      rpc.Code
-	modifyFailureRate                      float64
+	modifyFailureRate, confirmFailureRate  float64
 	readCount, visitCount, indexWriteCount int
 }
 

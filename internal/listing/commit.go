@@ -136,11 +136,16 @@ func (s *shard) applyResults(updates []update, results []mergeResult) {
 }
 
 // refreshSegments confirms the ballot, and recounts the stale segments from the local replica.
+// While that replica is catching up, the session continues, so that commits do.
 func (s *shard) refreshSegments() error {
-	if err := s.confirmBallot(); err != nil {
-		return err
+	err := s.confirmBallot()
+	if err == nil {
+		err = s.recountSegments()
 	}
-	return s.recountSegments()
+	if err != nil && rpc.GetCode(err) != rpc.CodeOverloaded {
+		s.closeWithError(err)
+	}
+	return err
 }
 
 func (s *shard) recountSegments() error {

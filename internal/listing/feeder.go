@@ -34,7 +34,7 @@ type change struct {
 	since time.Time
 	// done answers the client. It is nil once it has been scheduled.
 	done func()
-	// isRecovered means that the change came from PublishKeys.
+	// isRecovered means that the change comes from a repair or a new ballot, not from a client.
 	isRecovered bool
 }
 
@@ -72,7 +72,7 @@ type Feeder struct {
 
 	mutex    sync.Mutex
 	sequence uint64
-	// recoveredCount counts the changes from PublishKeys. It is written under mutex.
+	// recoveredCount counts the recovered changes. It is written under mutex.
 	recoveredCount atomic.Int64
 	sources        map[ring.PartitionID]*source
 	streams        map[shardKey]*stream
@@ -122,21 +122,21 @@ func (f *Feeder) unlockAndNotify() {
 // Backlog returns the number of changes that are not known to be durable in the index.
 func (f *Feeder) Backlog() int { return int(f.changeCount.Load()) }
 
-// IsBacklogged implements register.Feed. Changes from PublishKeys do not count, because they arrive
+// IsBacklogged implements register.Feed. Recovered changes do not count, because they arrive
 // in bursts that say nothing about the health of the index.
 func (f *Feeder) IsBacklogged() bool {
 	return f.changeCount.Load()-f.recoveredCount.Load() >= backlogLimit
 }
 
-// PublishRecord implements register.Feed. It ignores all but object keys. done may be nil, and may
-// be called before PublishRecord returns.
+// PublishRecord implements register.Feed. It ignores all but object keys. done is nil if no client
+// waits, and may be called before PublishRecord returns.
 func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.Entry, since time.Time, done func()) {
 	var value entry
 	if published.Record != nil && published.Key.Kind() == catalog.KindObject {
 		value = f.encodeRecord(published)
 	}
 	if value != nil {
-		f.publishChange(&change{key: published.Key, partition: partition, value: value, since: since, done: done})
+		f.publishChange(&change{key: published.Key, partition: partition, value: value, since: since, done: done, isRecovered: done == nil})
 	} else if done != nil {
 		done()
 	}

@@ -54,7 +54,7 @@ type stream struct {
 
 	queue        []*change
 	acknowledged []acknowledgedBatch
-	// recovered holds the changes from PublishKeys that have been read. They enter queue at a limited rate.
+	// recovered holds the recovered changes that have been read. They enter queue at a limited rate.
 	recovered []*change
 	// isCongested is that of the last reply.
 	isCongested bool

@@ -134,7 +134,7 @@ func TestBacklogThrottlesAndIsBounded(t *testing.T) {
 		if node.feeder.IsBacklogged() != (count >= backlogLimit) {
 			t.Fatalf("IsBacklogged() = %t at backlog=%d", node.feeder.IsBacklogged(), count)
 		}
-		node.feeder.PublishRecord(id, published, node.process.Now(), nil)
+		node.feeder.PublishRecord(id, published, node.process.Now(), func() {})
 	}
 	if node.feeder.Backlog() != maxChangeCount {
 		t.Fatalf("backlog=%d, expected %d", node.feeder.Backlog(), maxChangeCount)

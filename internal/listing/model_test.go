@@ -135,7 +135,9 @@ func (l modelLeader) Modify(keys []catalog.Key, _ time.Time, modify func(int, *r
 }
 
 func (l modelLeader) Confirm(time.Time) error {
-	l.waitForQuorum()
+	if l.waitForQuorum(); l.cluster.world.DrawBool(l.cluster.confirmFailureRate) {
+		return rpc.Errorf(rpc.CodeOverloaded, "coordinator is catching up")
+	}
 	return l.checkBallot()
 }
 

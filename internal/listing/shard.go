@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -15,7 +16,9 @@ const (
 	commitDelay     = 200 * time.Millisecond
 	commitThreshold = 512
 	// maxPendingCount bounds the acknowledged updates that wait for a commit.
-	maxPendingCount = 1 << 14
+	maxPendingCount = 1 << 13
+	// congestionThreshold is the number of pending updates at which background work is postponed.
+	congestionThreshold = 2 * commitThreshold
 	// maxQueuedCount bounds the deferred calls and the barriers of a shard.
 	maxQueuedCount = 4096
 )
@@ -122,7 +125,7 @@ func (s *shard) acceptUpdatesLocked(call feedCall, observed, minObserved version
 	reply := &feedReply{
 		Next: s.header.Next, MinObserved: minObserved, Observed: observed,
 		Session: s.sessionID, Generation: s.generation, CommittedGeneration: s.committedGeneration,
-		IsCongested: len(s.pending) >= maxPendingCount/8,
+		IsCongested: len(s.pending) >= congestionThreshold,
 	}
 	for _, change := range call.request.Updates {
 		if change.Name < s.header.Lower {
@@ -223,14 +226,13 @@ func (s *shard) runCommits() {
 		if err == nil {
 			err = s.commitUpdates(updates, generation)
 		}
-		if err == nil && (len(barriers) > 0 || len(s.segments.stale) > 0) {
-			err = s.refreshSegments()
-		}
 		if err != nil {
 			s.closeWithError(err)
+		} else if len(barriers) > 0 || len(s.segments.stale) > 0 {
+			err = s.refreshSegments()
 		}
 		for _, barrier := range barriers {
-			barrier(s.getFailure())
+			barrier(cmp.Or(s.getFailure(), err))
 		}
 		s.scheduleSplit()
 	}
@@ -251,7 +253,7 @@ func (s *shard) waitForBatch() bool {
 	}
 }
 
-// loadState reads the header and counts the entries. It abandons the split of an earlier session,
+// loadState reads the header. It abandons the split of an earlier session,
 // whose list of uncopied changes is lost. That write also supersedes an unchosen publication.
 func (s *shard) loadState() error {
 	loaded, err := s.modifyHeader(func(stored header) header {
@@ -265,5 +267,5 @@ func (s *shard) loadState() error {
 	s.header, s.segments = loaded, makeSegmentTable(loaded.Lower)
 	s.mutex.Unlock()
 	s.resumeAccepting()
-	return s.refreshSegments()
+	return nil
 }

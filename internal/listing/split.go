@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// freezeTimeout bounds the copy of the last changes, during which the shard acknowledges nothing.
-	freezeTimeout = time.Second
 	// splitRetryDelay is the mean delay after a failed step of a split.
 	splitRetryDelay = 2 * time.Second
 	// maxCapturedCount bounds the changes that wait for their copy. A split that exceeds it is abandoned.
@@ -60,12 +58,17 @@ func (s *shard) findSplitStepLocked() func() error {
 	return nil
 }
 
-// getSplitThresholdLocked gives headroom to a shard that its last split left almost full.
+// getSplitThresholdLocked gives headroom to a shard that its last split left almost full, and to
+// one that is too congested for the extra writes.
 func (s *shard) getSplitThresholdLocked() int {
+	threshold := s.server.splitThreshold
 	if s.header.WasLeftFull {
-		return s.server.splitThreshold * 2
+		threshold *= 2
 	}
-	return s.server.splitThreshold
+	if len(s.pending) >= congestionThreshold {
+		threshold *= 2
+	}
+	return threshold
 }
 
 // scheduleSplit starts the split task if it has work. After loadState, only that task changes the header.
@@ -225,21 +228,21 @@ func (c splitCopier) copyRange(end string) error {
 			return ""
 		})
 		if err == nil {
-			err = c.sendUpdates(updates, callTimeout)
+			err = c.sendUpdates(updates)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	for range maxCatchUpCount {
-		if count, err := c.sendCaptured(callTimeout); err != nil || count < register.MaxBatchSize {
+		if count, err := c.sendCaptured(); err != nil || count < register.MaxBatchSize {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c splitCopier) sendCaptured(timeout time.Duration) (int, error) {
+func (c splitCopier) sendCaptured() (int, error) {
 	c.mutex.Lock()
 	captured := c.split.captured
 	c.split.captured = nil
@@ -247,15 +250,15 @@ func (c splitCopier) sendCaptured(timeout time.Duration) (int, error) {
 	if len(captured) >= maxCapturedCount {
 		return 0, fmt.Errorf("captured_count=%d reached its limit during the copy", len(captured))
 	}
-	return len(captured), c.sendUpdates(captured, timeout)
+	return len(captured), c.sendUpdates(captured)
 }
 
 // sendUpdates returns once updates are durable in the target.
-func (c splitCopier) sendUpdates(updates []update, timeout time.Duration) error {
+func (c splitCopier) sendUpdates(updates []update) error {
 	for index := range updates {
 		updates[index].Observed = c.observed
 	}
-	batches, deadline := splitIntoBatches(updates), c.server.makeDeadline(timeout)
+	batches, deadline := splitIntoBatches(updates), c.server.makeDeadline(callTimeout)
 	errs := make([]error, len(batches))
 	sched.ForEach(c.runtime, len(batches), commitConcurrency, func(index int) {
 		reply, err := callShard(c.server.caller, feedMethod, shardKey{c.key.bucket, c.target.Shard}, deadline, func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
@@ -271,7 +274,7 @@ func (c splitCopier) sendUpdates(updates []update, timeout time.Duration) error 
 
 // publishTarget runs on the commit task, while no update is pending or accepted.
 func (c splitCopier) publishTarget() error {
-	if _, err := c.sendCaptured(freezeTimeout); err != nil {
+	if _, err := c.sendCaptured(); err != nil {
 		return err
 	}
 	isLeftFull := c.segments.countLiveBelow(c.target.Name)*8 > c.segments.total.liveCount*7 && !c.getHeader().WasLeftFull

@@ -78,6 +78,7 @@ func TestSplitsUnderFaults(t *testing.T) {
 		c.world.RunFor(2 * time.Second)
 		stable, isRunning := maps.Clone(c.sizes), true
 		c.modifyFailureRate, c.network.LossRate, c.network.StallRate, c.network.MaxStall = 0.03, 0.005, 0.005, 5*time.Second
+		c.confirmFailureRate = 0.02
 		c.modifyFailureCode = []rpc.Code{rpc.CodeUnavailable, rpc.CodeNoSpace}[seed%2]
 		c.network.DuplicationRate, c.network.IsIdempotent = 0.05, func(*rpc.Descriptor) bool { return true }
 		c.world.TaskStallRate, c.world.MaxTaskStall = 0.01, 100*time.Millisecond
@@ -86,7 +87,7 @@ func TestSplitsUnderFaults(t *testing.T) {
 			c.world.RunFor(c.world.DrawDuration(400 * time.Millisecond))
 			c.injectFault()
 		}
-		isRunning, c.modifyFailureRate, c.network.LossRate, c.network.StallRate = false, 0, 0, 0
+		isRunning, c.modifyFailureRate, c.network.LossRate, c.network.StallRate, c.confirmFailureRate = false, 0, 0, 0, 0
 		c.world.RunFor(20 * time.Second)
 		c.checkIndex()
 		c.client = NewClient(c.client.Environment, c.client.router, nil)

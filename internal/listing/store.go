@@ -10,6 +10,9 @@ import (
 	"ringstore/internal/sched"
 )
 
+// catchUpTimeout bounds one wait for a new coordinator to catch up, during which nothing commits.
+const catchUpTimeout = commitDelay
+
 // shardStore reads and writes the records of a shard under one ballot.
 type shardStore struct {
 	runtime sched.Runtime
@@ -40,7 +43,7 @@ func (s shardStore) modifyKeys(keys []catalog.Key, modify func(index int, curren
 }
 
 func (s shardStore) confirmBallot() error {
-	return s.leader.Confirm(s.runtime.Now().Add(attemptTimeout))
+	return s.leader.Confirm(s.runtime.Now().Add(catchUpTimeout))
 }
 
 func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) error {
@@ -69,11 +72,17 @@ func (s shardStore) eraseRange(lower, upper catalog.Key) error {
 			return err
 		}
 		lower = keys[len(keys)-1].Next()
-		erased := &register.State{IsTombstone: true}
-		if err := s.modifyKeys(keys, func(int, *register.Record) *register.State { return erased }); err != nil {
+		if err := s.modifyKeys(keys, eraseLiveRecord); err != nil {
 			return err
 		}
 	}
+}
+
+func eraseLiveRecord(_ int, current *register.Record) *register.State {
+	if !current.IsLive() {
+		return nil
+	}
+	return &register.State{IsTombstone: true}
 }
 
 // modifyHeader stores the result of change, unless it is the stored header, and returns it.
