@@ -39,7 +39,7 @@ func (r *repairRole) listWork(isJoint bool) ([]register.Work, error) {
 
 // makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.
 func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool) func([]redundancy.Object) {
-	availability := r.digestAvailability(r.environment.Maps.Current(), placement)
+	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
 	return func(objects []redundancy.Object) {
 		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, r.throttle)
 		if err != nil {
@@ -53,7 +53,7 @@ func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool) f
 			if health == redundancy.Lost {
 				r.options.Logger.Error("object has too few copies", "partition", placement.Partition, "key", inspected.Key)
 			}
-			r.backlog.recordHealth(placement.Partition, inspected.Key, health, availability)
+			r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
 		}
 		r.throttle.WaitForBudget(len(objects) * inspectionCost)
 	}

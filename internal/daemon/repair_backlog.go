@@ -36,6 +36,8 @@ type backlog struct {
 	// unsettled holds the partitions that may be unfinished or differ from their stored Progress.
 	unsettled map[ring.PartitionID]struct{}
 	keysSize  int
+	// clock counts the results that have been recorded.
+	clock uint64
 	// incarnationSum is that of the node's devices at the last load.
 	incarnationSum uint64
 }
@@ -45,7 +47,7 @@ type backlogEntry struct {
 	redundancy.Progress
 	// stored is the Progress that the node is known to hold, or nil.
 	stored *redundancy.Progress
-	keys   map[catalog.Key]redundancy.Health
+	keys   map[catalog.Key]recordedHealth
 	// beforeScan holds the counts from before the current scan, which stay valid until it ends.
 	beforeScan redundancy.Counts
 
@@ -54,6 +56,15 @@ type backlogEntry struct {
 	attemptedAt  time.Time
 	retryDelay   time.Duration
 }
+
+type recordedHealth struct {
+	health redundancy.Health
+	// recordedAt is a value of backlog.clock.
+	recordedAt uint64
+}
+
+// attempt holds the conditions under which an inspection began.
+type attempt struct{ availability, clock uint64 }
 
 func newBacklog(node redundancy.Client, policy ring.Policy) *backlog {
 	return &backlog{
@@ -153,12 +164,22 @@ func (b *backlog) collectChanges() (changed []redundancy.Progress) {
 	return changed
 }
 
-// recordHealth notes the result of a repair that began under the given digest of availability.
-func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, health redundancy.Health, availability uint64) {
+func (b *backlog) makeAttempt(availability uint64) attempt {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return attempt{availability, b.clock}
+}
+
+// recordHealth notes the result of a repair. It keeps a key that another job has found incomplete since
+// the inspection began, because that job may have read a later record.
+func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, health redundancy.Health, began attempt) {
 	b.editEntry(partition, func(entry *backlogEntry) {
+		if health == redundancy.Complete && entry.keys[key].recordedAt > began.clock {
+			return
+		}
 		if !entry.isUnfinished() {
-			entry.availability, entry.attemptedAt, entry.retryDelay = availability, b.node.Environment.Runtime.Now(), minRetryDelay
-		} else if health != redundancy.Complete && availability != entry.availability {
+			entry.availability, entry.attemptedAt, entry.retryDelay = began.availability, b.node.Environment.Runtime.Now(), minRetryDelay
+		} else if health != redundancy.Complete && began.availability != entry.availability {
 			entry.availability = 0
 		}
 		b.setHealthLocked(entry, key, health)
@@ -177,7 +198,7 @@ func (b *backlog) recordCorruption(partition ring.PartitionID, key catalog.Key) 
 
 func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health redundancy.Health) {
 	if previous, isKnown := entry.keys[key]; isKnown {
-		entry.Incomplete.AddObjects(previous, -1)
+		entry.Incomplete.AddObjects(previous.health, -1)
 		delete(entry.keys, key)
 		b.keysSize -= len(key) + keyOverheadSize
 	}
@@ -186,9 +207,10 @@ func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health r
 		return
 	}
 	if entry.keys == nil {
-		entry.keys = map[catalog.Key]redundancy.Health{}
+		entry.keys = map[catalog.Key]recordedHealth{}
 	}
-	entry.keys[key] = health
+	b.clock++
+	entry.keys[key] = recordedHealth{health, b.clock}
 	b.keysSize += len(key) + keyOverheadSize
 }
 
