@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringstore/internal/buffer"
+	"ringstore/internal/rawio"
 )
 
 const (
@@ -61,7 +62,7 @@ func (s *socket) startBatching(writeTimeout time.Duration) (err error) {
 	s.writeTimeout = writeTimeout
 	s.writeOnce = func(descriptor uintptr) {
 		// The blocking write that follows a failure reports the error.
-		if count, err := writeDescriptor(descriptor, s.unwritten); err == nil {
+		if count, err := rawio.Write(descriptor, s.unwritten); err == nil {
 			s.unwritten = s.unwritten[count:]
 		}
 	}
@@ -111,7 +112,7 @@ func (s *socket) readBytes(destination []byte) (int, error) {
 		return s.Conn.Read(destination)
 	}
 	for len(s.unread) == 0 {
-		count, err := readDescriptor(s.descriptor, s.input)
+		count, err := rawio.Read(s.descriptor, s.input)
 		switch {
 		case err == syscall.EAGAIN: //nolint:errorlint // It is never wrapped.
 			return 0, errWouldBlock

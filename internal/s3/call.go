@@ -3,7 +3,6 @@ package s3
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"io"
 	"math/rand/v2"
 	"net/url"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
+	"ringstore/internal/s3/http1"
 	"ringstore/internal/sigv4"
 )
 
@@ -24,20 +24,10 @@ const (
 	maxUnreservedSize = 16 << 10
 )
 
-// exchange is one HTTP request and its response. It is all that operations know of the HTTP server.
-type exchange interface {
-	// Read reads the request body. The first call sends 100 Continue if the client expects it.
-	io.Reader
-	// sendResponse sends a whole response, in one write if it is small.
-	sendResponse(status int, headers sigv4.Fields, body []byte) error
-	// startResponse sends the headers and returns the writer of the body.
-	startResponse(status int, headers sigv4.Fields) io.Writer
-}
-
 // call is the state of one request. The HTTP server sets the first group of fields, with Method,
 // RawPath and Headers of request.
 type call struct {
-	exchange exchange
+	exchange *http1.Exchange
 	request  sigv4.Request
 	// contentLength is -1 for a body with the chunked transfer coding.
 	contentLength int64
@@ -66,11 +56,10 @@ type call struct {
 	// commonHeaderCount is the number of leading responseHeaders that an error response keeps.
 	commonHeaderCount int
 	hasResponded      bool
-	// status and the byte counts of the bodies are kept for recordResult.
-	status                   int
-	receivedBytes, sentBytes int64
+	// status and sentBytes are kept for recordResult.
+	status    int
+	sentBytes int64
 
-	headerStorage         [16]sigv4.Field
 	responseHeaderStorage [10]sigv4.Field
 }
 
@@ -178,7 +167,9 @@ func (c *call) setHeader(name, value string) {
 
 func (c *call) send(status int, body []byte) error {
 	c.hasResponded, c.status, c.sentBytes = true, status, int64(len(body))
-	return c.exchange.sendResponse(status, c.responseHeaders, body)
+	c.exchange.StartResponse(status, c.responseHeaders)
+	_, err := c.exchange.Write(body)
+	return err
 }
 
 func (c *call) sendEmpty(status int) error {

@@ -100,27 +100,27 @@ func NewHandler(dependencies Dependencies) *Handler {
 	}
 }
 
-// serve answers c. If it returns false, the response is incomplete and the connection must be aborted.
-func (h *Handler) serve(c *call, rawQuery string) bool {
+// serve answers c. It ignores a failure to send, after which the server closes the connection.
+func (h *Handler) serve(c *call, rawQuery string) {
 	c.handler, c.requestID, c.startedAt, c.commonHeaderCount = h, makeRequestID(), time.Now(), 1
 	c.responseHeaders = append(c.responseHeaderStorage[:0], sigv4.Field{Name: "x-amz-request-id", Value: c.requestID})
 	if path := c.request.RawPath; (path == "/-/live" || path == "/-/ready") && (c.request.Method == "GET" || c.request.Method == "HEAD") &&
 		h.findHostBucket(c.header("host")) == "" {
+		status := 200
 		if path == "/-/ready" && !h.isReady() {
-			return c.sendEmpty(503) == nil
+			status = 503
 		}
-		return c.sendEmpty(200) == nil
+		_ = c.sendEmpty(status)
+		return
 	}
 	switch err := c.run(rawQuery); {
 	case err == nil:
 		c.recordResult(resultOK)
-		return true
 	case c.hasResponded:
 		c.recordResult(resultAborted)
-		return false
 	default:
-		defer c.recordResult(string(convertError(err).Code))
-		return c.sendError(err) == nil
+		_ = c.sendError(err)
+		c.recordResult(string(convertError(err).Code))
 	}
 }
 

@@ -68,8 +68,8 @@ func (c *call) recordResult(result string) {
 	if c.status == 500 || c.status == 503 {
 		serverErrorCounter.Inc()
 	}
-	if c.receivedBytes > 0 {
-		receivedByteCounter.Add(float64(c.receivedBytes))
+	if c.exchange.ReceivedBytes > 0 {
+		receivedByteCounter.Add(float64(c.exchange.ReceivedBytes))
 	}
 	if c.sentBytes > 0 {
 		sentByteCounter.Add(float64(c.sentBytes))
@@ -80,7 +80,7 @@ func (c *call) recordResult(result string) {
 	entry := accesslog.Entry{
 		StartedAt: c.startedAt, Duration: duration, RequestID: c.requestID, RemoteAddress: c.remoteAddress,
 		Method: c.request.Method, Operation: metrics.name, Bucket: c.bucketName, Key: c.key, VersionID: c.parameter("versionId"),
-		Status: c.status, Result: result, ReceivedBytes: c.receivedBytes, SentBytes: c.sentBytes, UserAgent: c.header("user-agent"),
+		Status: c.status, Result: result, ReceivedBytes: c.exchange.ReceivedBytes, SentBytes: c.sentBytes, UserAgent: c.header("user-agent"),
 	}
 	if c.credential != nil && c.credential != anonymousCredential {
 		entry.AccessKeyID, entry.TenantID = c.credential.ID, uint64(c.credential.Tenant)

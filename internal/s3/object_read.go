@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 
@@ -106,16 +105,15 @@ func (c *call) setObjectHeaders(output *object.GetOutput, partNumber int) {
 type responseStream struct {
 	call          *call
 	status        int
-	writer        io.Writer
 	hasSendFailed bool
 }
 
 func (s *responseStream) Write(data []byte) (int, error) {
-	if s.writer == nil {
+	if !s.call.hasResponded {
 		s.call.hasResponded, s.call.status = true, s.status
-		s.writer = s.call.exchange.startResponse(s.status, s.call.responseHeaders)
+		s.call.exchange.StartResponse(s.status, s.call.responseHeaders)
 	}
-	byteCount, err := s.writer.Write(data)
+	byteCount, err := s.call.exchange.Write(data)
 	s.hasSendFailed = err != nil
 	s.call.sentBytes += int64(byteCount)
 	return byteCount, err

@@ -132,7 +132,7 @@ func testOversizedRequests(f *fixture) {
 	upload := f.withKey(*anonymousCredential).sendHeaders("POST", "", "Transfer-Encoding: chunked", "content-type: multipart/form-data; boundary=b")
 	upload.writeUntilClosed(chunk, 0)
 	upload.readReply().expect("400 MalformedPOSTRequest")
-	f.send("PUT", "/key", "", "x-padding: "+strings.Repeat("a", 2*maxHeaderBytes)).expect("431 ")
+	f.send("PUT", "/key", "", "x-padding: "+strings.Repeat("a", 32<<10)).expect("431 ")
 	f.send("PUT", "/key", "", "x-amz-meta-a: "+strings.Repeat("a", 2048)).expect("400 MetadataTooLarge")
 	f.send("PUT", "/"+strings.Repeat("k", maxKeyLength+1), "").expect("400 KeyTooLongError")
 	f.send("PUT", "/%FF", "").expect("400 InvalidURI")

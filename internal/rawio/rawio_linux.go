@@ -1,20 +1,20 @@
-package rpc
+package rawio
 
 import (
 	"syscall"
 	"unsafe"
 )
 
-func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
+// Read makes one read system call on a non-blocking descriptor. Its error is a syscall.Errno.
+func Read(descriptor uintptr, destination []byte) (int, error) {
 	return transferBytes(syscall.SYS_READ, descriptor, destination)
 }
 
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+// Write makes one write system call on a non-blocking descriptor. Its error is a syscall.Errno.
+func Write(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(syscall.SYS_WRITE, descriptor, data)
 }
 
-// transferBytes requires a non-blocking descriptor. It does not notify the scheduler, which would wake
-// its monitor thread and, under load, hand the processor to another thread in the middle of the call.
 func transferBytes(trap, descriptor uintptr, data []byte) (int, error) {
 	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
 	if errno != 0 {

@@ -1,0 +1,194 @@
+// Package http1 is an HTTP/1.1 server for one handler. It runs each connection on one goroutine, and
+// answers a small request with one read, one write and no timer update. docs/http.md lists its rules.
+package http1
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	idleTimeout = 2 * time.Minute
+	// lingerTimeout is how long a closing connection discards input, so that no reset destroys the response.
+	lingerTimeout        = 500 * time.Millisecond
+	acceptRetryDelay     = 100 * time.Millisecond
+	shutdownPollInterval = 10 * time.Millisecond
+	readBufferSize       = 6 << 10
+)
+
+// Server holds the settings, which are constant after the first Serve, and the open connections.
+type Server struct {
+	// Handle answers one request. It must not use the Exchange after it returns. If the response is then
+	// missing or incomplete, the connection is closed.
+	Handle func(*Exchange)
+	// TLSConfig is nil for plain HTTP.
+	TLSConfig *tls.Config
+	// StallTimeout bounds the wait for a TLS handshake, for the head of a request, and for each 8 KiB of a
+	// body in either direction.
+	StallTimeout time.Duration
+	Logger       *slog.Logger
+
+	// isClosing is set under mutex.
+	isClosing   atomic.Bool
+	mutex       sync.Mutex
+	listeners   []net.Listener
+	connections map[*connection]struct{}
+}
+
+// Serve accepts TCP connections from listener, and closes it. It returns nil after Shutdown or Close.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	for !s.isClosing.Load() {
+		accepted, err := listener.Accept()
+		if err == nil {
+			err = s.startConnection(accepted)
+		}
+		switch {
+		case err == nil || s.isClosing.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.Logger.Warn("http: accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+func (s *Server) startConnection(accepted net.Conn) error {
+	socket, err := newSocket(accepted, s.StallTimeout)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil || s.isClosing.Load() {
+		return errors.Join(err, accepted.Close())
+	}
+	c := &connection{server: s, socket: socket, stream: socket, remoteAddress: accepted.RemoteAddr().String()}
+	if s.TLSConfig != nil {
+		c.stream = tls.Server(socket, s.TLSConfig)
+	}
+	if s.connections == nil {
+		s.connections = map[*connection]struct{}{}
+	}
+	s.connections[c] = struct{}{}
+	go c.run()
+	return nil
+}
+
+// Shutdown stops accepting connections and waits for the requests in progress until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	// Claiming an idle connection keeps it from starting another request.
+	for s.closeConnections(func(c *connection) bool { return !c.isClaimed.Swap(true) }) > 0 {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(shutdownPollInterval):
+		}
+	}
+	return nil
+}
+
+// Close closes the listeners and all connections at once.
+func (s *Server) Close() error {
+	s.closeConnections(func(*connection) bool { return true })
+	return nil
+}
+
+// closeConnections also closes the listeners. It returns the number of connections that have not ended.
+func (s *Server) closeConnections(isSelected func(*connection) bool) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosing.Store(true)
+	// Closing fails only for a socket that is already closed.
+	for _, listener := range s.listeners {
+		_ = listener.Close()
+	}
+	for c := range s.connections {
+		if isSelected(c) {
+			_ = c.socket.Close()
+		}
+	}
+	return len(s.connections)
+}
+
+type connection struct {
+	server *Server
+	socket *socket
+	// stream is socket, or TLS above it.
+	stream        net.Conn
+	reader        *bufio.Reader
+	remoteAddress string
+	// isClaimed is set during a request, and by Shutdown.
+	isClaimed atomic.Bool
+	exchange  Exchange
+}
+
+func (c *connection) run() {
+	s := c.server
+	defer func() {
+		if value := recover(); value != nil {
+			s.Logger.Error("http: handler panicked", "remote_address", c.remoteAddress, "value", value, "stack", string(debug.Stack()))
+		}
+		_ = c.stream.Close()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	}()
+	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
+	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout = idleTimeout {
+		if !c.serveRequest() {
+			c.linger()
+			return
+		}
+		c.isClaimed.Store(false)
+	}
+}
+
+// waitForRequest claims c once a request has begun. Its first call runs the TLS handshake.
+func (c *connection) waitForRequest(timeout time.Duration) bool {
+	c.socket.limitReads(timeout, false)
+	_, err := c.reader.Peek(1)
+	if err != nil && c.server.TLSConfig != nil {
+		c.server.Logger.Debug("http: TLS connection ended", "remote_address", c.remoteAddress, "error", err)
+		if record, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && record.Conn != nil {
+			c.stream, c.exchange = c.socket, Exchange{connection: c}
+			c.exchange.refuse(&protocolError{400, "this port requires HTTPS"})
+			c.linger()
+		}
+	}
+	return err == nil && !c.isClaimed.Swap(true)
+}
+
+// serveRequest reports whether the connection can carry another request.
+func (c *connection) serveRequest() bool {
+	e := &c.exchange
+	*e = Exchange{connection: c, Headers: e.Headers[:0], RemoteAddress: c.remoteAddress, IsSecure: c.server.TLSConfig != nil}
+	c.socket.limitReads(c.server.StallTimeout, false)
+	if err := e.readRequest(c.reader); err != nil {
+		if refusal, isRefusal := errors.AsType[*protocolError](err); isRefusal {
+			e.refuse(refusal)
+		}
+		return false
+	}
+	c.socket.limitReads(c.server.StallTimeout, true)
+	c.server.Handle(e)
+	return e.finishResponse() && !e.isLast && e.discardBody()
+}
+
+// linger ends the output, and discards input until the client closes or lingerTimeout passes.
+func (c *connection) linger() {
+	if c.stream.(interface{ CloseWrite() error }).CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = io.Copy(io.Discard, c.socket.TCPConn)
+	}
+}
