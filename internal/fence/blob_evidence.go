@@ -156,6 +156,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 	header := &c.headers[0]
 	verdict := references.Classify(c.ID, header.Origin, i.Maps.ClusterTime(), i.m.Settings.OrphanAge)
 	_, isRetired := i.retired[c.ID]
+	isPart := header.Origin.Upload != nil
 	switch c.recordVersion = record.GetVersion(); {
 	case verdict == object.Referenced && isMisplaced(i.placement, i.device.id, header.Fragment):
 		c.finding, c.reason = findingNeedsConfirmation, ReasonSurplus
@@ -166,7 +167,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 		if c.finding = findingRemove; c.reason != ReasonOrphan {
 			c.reason = ReasonGarbage
 		}
-	case c.isTrashed() || isRetired || record == nil && header.Origin.Upload != nil:
+	case isPart && record == nil, !isPart && (c.isTrashed() || isRetired):
 		// No write can be waiting to introduce this blob, but the record that proved it has been
 		// reclaimed or has dropped the write from its history.
 		c.finding, c.reason = findingNeedsFence, ReasonGarbage

@@ -18,13 +18,15 @@ import (
 
 func TestReplacedBlobsPassThroughTheTrashAndTombstonesAreReclaimed(t *testing.T) {
 	runForPolicies(t, func(c *testCluster) {
+		counts := c.countRequests()
 		c.startDaemons()
 		c.putObjects(8)
 		c.putObjects(4)
 		c.deleteObject(makeName(7))
 		c.waitForInventory(c.makeInventory(7, 5, 8))
 		c.requireStableInventory(c.makeInventory(7, 5, 8))
-		counts := c.countRequests()
+		requireEqual(c, "raised_fence_count", counts["register.raise_fence"], 0)
+		clear(counts)
 		c.World.RunFor(10 * time.Second)
 		requireEqual(c, "idle_request_count", counts["fence.remove"]+counts["register.probe"]+counts["register.scan"], 0)
 

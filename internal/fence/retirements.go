@@ -237,9 +237,9 @@ func (p garbagePlanner) expandNames(batch *nameBatch, retired map[blob.ID]struct
 		}
 		err := p.copies.ScanCopies(batch.partition, name.Owner, name.Owner.PrefixEnd(), func(info blob.CopyInfo) bool {
 			names = appendUntrashedName(names, &info)
-			return len(names) < maxCandidateCount/2
+			return len(names) < planSize
 		})
-		if err != nil || len(names) >= maxCandidateCount/2 {
+		if err != nil || len(names) >= planSize {
 			return names, false
 		}
 	}

@@ -82,8 +82,9 @@ type scanPlanner struct {
 
 func (r scanRules) newPlanner(d *device) planner { return &scanPlanner{device: d, rules: r} }
 
-// listDueScans also forgets the buckets that are no longer selected.
-func (p *scanPlanner) listDueScans(m *catalog.Map) (due []*bucketScan) {
+// listDueScans returns the scans of whose interval at least elapsedShare has passed. It also forgets the
+// buckets that are no longer selected.
+func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []*bucketScan) {
 	now, previous, isCleanup := p.Maps.ClusterTime(), p.scans, p.rules.job == JobCleanup
 	p.scans = make(map[catalog.BucketID]*bucketScan, len(previous))
 	for bucket := range m.AllBuckets() {
@@ -100,14 +101,16 @@ func (p *scanPlanner) listDueScans(m *catalog.Map) (due []*bucketScan) {
 		if scan.hasFailed {
 			interval = min(interval, limitScanRate(getRetryDelay(m), scan.recordCount))
 		}
-		if p.scans[bucket.ID] = scan; now.Sub(scan.finishedAt) >= interval {
+		if p.scans[bucket.ID] = scan; now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
 			due = append(due, scan)
 		}
 	}
 	return due
 }
 
-func (p *scanPlanner) isDue(m *catalog.Map) bool { return p.pass != nil || len(p.listDueScans(m)) > 0 }
+func (p *scanPlanner) isDue(m *catalog.Map) bool {
+	return p.pass != nil || len(p.listDueScans(m, 1)) > 0
+}
 
 // isResponsible reports whether device is the first primary of placement that is up.
 func isResponsible(m *catalog.Map, placement ring.Placement, device ring.DeviceID) bool {
@@ -117,7 +120,8 @@ func isResponsible(m *catalog.Map, placement ring.Placement, device ring.DeviceI
 }
 
 func (p *scanPlanner) startPass(m *catalog.Map) {
-	p.pass = p.listDueScans(m)
+	// Taking buckets early lets many share one pass over the partitions.
+	p.pass = p.listDueScans(m, 0.5)
 	for _, scan := range p.pass {
 		*scan = bucketScan{Bucket: scan.Bucket}
 	}

@@ -177,7 +177,7 @@ func (s *Server) handlePoll(caller rpc.Peer, status *DaemonStatus) (*jobList, er
 	s.reportRefusals(0)
 	m, reply := s.Maps.Current(), &jobList{}
 	for _, j := range s.jobs {
-		if j.lock.Acquire(1, s.Runtime.Now()) {
+		if !j.isPaused(m) && j.lock.Acquire(1, s.Runtime.Now()) {
 			if j.pending != nil || j.findDuePlanner(m) >= 0 {
 				reply.Jobs = append(reply.Jobs, j.name)
 			}
@@ -186,6 +186,8 @@ func (s *Server) handlePoll(caller rpc.Peer, status *DaemonStatus) (*jobList, er
 	}
 	return reply, nil
 }
+
+func (j *job) isPaused(m *catalog.Map) bool { return m.AreRemovalsPaused && j.execute != nil }
 
 // findDuePlanner returns the index of the next due planner in round-robin order, or -1.
 func (j *job) findDuePlanner(m *catalog.Map) int {
@@ -207,7 +209,7 @@ func (s *Server) handlePlan(caller rpc.Peer, request *planRequest) (*Plan, error
 	}
 	defer j.lock.Release(1)
 	m, idle := s.Maps.Current(), &Plan{Job: j.name, IsIdle: true}
-	if m.AreRemovalsPaused && j.execute != nil {
+	if j.isPaused(m) {
 		return idle, nil
 	}
 	if j.pending != nil {
