@@ -4,12 +4,14 @@ package admin
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/config"
 	"ringstore/internal/control"
+	"ringstore/internal/pki"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
@@ -25,6 +27,7 @@ const (
 type Client struct {
 	*control.Client
 	configuration config.Admin
+	credentials   *pki.Credentials
 	timeout       time.Duration
 	// endpoint reaches only the controllers, so it works before the cluster is initialized.
 	endpoint *rpc.Endpoint
@@ -33,10 +36,10 @@ type Client struct {
 	connection *config.Connection
 }
 
-// Open loads the credentials and contacts no process. timeout bounds each later call to the
+// Open loads the credentials and renews them if that is due. timeout bounds each call to the
 // controllers. The caller must Close the result.
 func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
-	credentials, err := configuration.LoadCredentials(rpc.RoleAdmin)
+	credentials, err := configuration.LoadAdminCredentials()
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +47,12 @@ func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
 		return control.ResolveController(configuration.Controllers, peer)
 	})
 	client := control.NewClient(sched.System{}, endpoint, len(configuration.Controllers)).WithTimeout(timeout)
-	return &Client{Client: client, configuration: configuration, timeout: timeout, endpoint: endpoint}, nil
+	if credentials.IsRenewalDue(time.Now()) {
+		if err := credentials.Renew(client.RenewCertificate); err != nil {
+			slog.Warn("could not renew the certificate", "expires_at", credentials.ExpiresAt(), "error", err)
+		}
+	}
+	return &Client{Client: client, credentials: credentials, configuration: configuration, timeout: timeout, endpoint: endpoint}, nil
 }
 
 // Close closes all connections.

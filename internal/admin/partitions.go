@@ -58,7 +58,7 @@ func (c *Client) DescribePartition(ctx context.Context, name string) (Partition,
 	}
 	return Partition{
 		ID: id, Name: id.String(), Epoch: placement.Epoch,
-		HasQuorum: placement.HasQuorum(func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) }),
+		HasQuorum: m.HasQuorum(placement),
 		Current:   describePositions(m, id.Policy(), placement.Current), Next: describePositions(m, id.Policy(), placement.Next),
 	}, nil
 }

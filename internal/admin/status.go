@@ -75,7 +75,7 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 func Assess(status *control.Status, m *catalog.Map) *Report {
 	r := &Report{Status: status, Findings: []Finding{}}
 	if status.Revision == 0 {
-		r.addFinding(HealthAttention, "not_initialized", "the cluster is not initialized", "run `ringstore cluster init`, or `ringstore controller restore` if it has existed before")
+		r.addFinding(HealthAttention, "not_initialized", fmt.Sprintf("the cluster is not initialized; %d nodes have joined", len(status.PendingNodes)), "run `ringstore cluster init`, or `ringstore controller restore` if it has existed before")
 		return r
 	}
 	r.assessNodes()
@@ -170,7 +170,7 @@ func isRetired(node control.NodeStatus) bool {
 func (r *Report) assessRedundancy(m *catalog.Map) {
 	var withoutQuorum []string
 	for placement := range m.AllPlacements() {
-		if !placement.HasQuorum(func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) }) {
+		if !m.HasQuorum(placement) {
 			withoutQuorum = append(withoutQuorum, placement.Partition.String())
 		}
 	}

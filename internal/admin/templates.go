@@ -11,9 +11,11 @@ import (
 
 // The values of generated files that an operator may have to edit.
 const (
-	defaultS3Address      = ":9000"
-	defaultStateDirectory = "/var/lib/ringstore"
-	defaultMountDirectory = "/srv/ringstore"
+	defaultControllerAddress = ":7000"
+	defaultNodeAddress       = ":7001"
+	defaultS3Address         = ":9000"
+	defaultStateDirectory    = "/var/lib/ringstore"
+	defaultMountDirectory    = "/srv/ringstore"
 )
 
 // getListenAddress returns the port of the validated address on all interfaces, because the host that
@@ -26,20 +28,41 @@ func getListenAddress(address string) string {
 	return ":" + port
 }
 
-// WriteControllerFiles writes controller-ID/controller.toml with its credentials, and returns its path.
+// makeTemplate returns the default configuration file of role, without the keys that the cluster supplies.
+func makeTemplate(role rpc.Role) config.File {
+	s3 := config.S3{S3Address: defaultS3Address}
+	switch role {
+	case rpc.RoleController:
+		return &config.Controller{RPCAddress: defaultControllerAddress, DataDirectory: filepath.Join(defaultStateDirectory, "controller")}
+	case rpc.RoleNode:
+		return &config.Node{S3: s3, HasGateway: true, RPCAddress: defaultNodeAddress, StateDirectory: filepath.Join(defaultStateDirectory, "node")}
+	case rpc.RoleGateway:
+		return &config.Gateway{S3: s3}
+	case rpc.RoleDaemon:
+		return new(config.Daemon)
+	default:
+		return new(config.Admin)
+	}
+}
+
+// WriteControllerFiles writes controller-ID/controller.toml with its credentials and the authority, and
+// returns its path.
 func (i *Issuer) WriteControllerFiles(id int) (string, error) {
 	if id < 1 || id > len(i.Controllers) {
 		return "", rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(i.Controllers))
 	}
-	peer := control.ControllerPeer(uint32(id))
-	return i.WriteFiles(filepath.Join(peer.String(), "controller"), peer, &config.Controller{
-		RPCAddress: getListenAddress(i.Controllers[id-1]), DataDirectory: filepath.Join(defaultStateDirectory, "controller"),
-	})
+	peer, file := control.ControllerPeer(uint32(id)), makeTemplate(rpc.RoleController).(*config.Controller)
+	file.RPCAddress, file.AuthorityPath = getListenAddress(i.Controllers[id-1]), AuthorityFileName
+	path, err := i.WriteFiles(filepath.Join(peer.String(), "controller"), peer, file)
+	if err != nil {
+		return "", err
+	}
+	return path, i.Authority.Save(filepath.Join(filepath.Dir(path), AuthorityFileName))
 }
 
 // WriteGatewayFiles writes gateway/gateway.toml with its credentials, and returns its path.
 func (i *Issuer) WriteGatewayFiles() (string, error) {
-	return i.WriteFiles(filepath.Join("gateway", "gateway"), rpc.Peer{Role: rpc.RoleGateway}, &config.Gateway{S3: config.S3{S3Address: defaultS3Address}})
+	return i.WriteFiles(filepath.Join("gateway", "gateway"), rpc.Peer{Role: rpc.RoleGateway}, makeTemplate(rpc.RoleGateway))
 }
 
 // WriteNodeFiles writes NAME/node.toml and NAME/daemon.toml of each spec with their credentials, and
@@ -47,10 +70,8 @@ func (i *Issuer) WriteGatewayFiles() (string, error) {
 func (i *Issuer) WriteNodeFiles(specs ...control.NodeSpec) ([]string, error) {
 	var paths []string
 	for _, spec := range specs {
-		node := &config.Node{
-			S3: config.S3{S3Address: defaultS3Address}, HasGateway: true,
-			RPCAddress: getListenAddress(spec.Address), StateDirectory: filepath.Join(defaultStateDirectory, "node"),
-		}
+		node := makeTemplate(rpc.RoleNode).(*config.Node)
+		node.RPCAddress = getListenAddress(spec.Address)
 		for _, device := range spec.Devices {
 			node.Devices = append(node.Devices, config.Device{Name: device.Name, Directory: filepath.Join(defaultMountDirectory, device.Name)})
 		}
@@ -65,19 +86,4 @@ func (i *Issuer) WriteNodeFiles(specs ...control.NodeSpec) ([]string, error) {
 		paths = append(paths, nodePath, daemonPath)
 	}
 	return paths, nil
-}
-
-// CreateClusterFiles writes the authority of a new cluster to directory, and returns the paths of the
-// configuration files of its administrator and then of its controllers.
-func CreateClusterFiles(directory string, controllers []string) ([]string, error) {
-	authority, err := CreateAuthority(directory)
-	if err != nil {
-		return nil, err
-	}
-	issuer, paths := Issuer{authority, controllers, directory}, make([]string, 1+len(controllers))
-	paths[0], err = issuer.WriteAdminFiles()
-	for id := 1; id < len(paths) && err == nil; id++ {
-		paths[id], err = issuer.WriteControllerFiles(id)
-	}
-	return paths, err
 }

@@ -30,6 +30,8 @@ type Node struct {
 	IsDown bool
 	// DownSince is the cluster time, in Unix milliseconds, at which IsDown was set.
 	DownSince int64
+	// IsRevoked means that no process accepts the credentials of the node or of its daemon.
+	IsRevoked bool
 }
 
 // Device is a disk of a node.

@@ -678,9 +678,9 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	o = append(o, 0x87, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -701,6 +701,9 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "DownSince"
 	o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x53, 0x69, 0x6e, 0x63, 0x65)
 	o = msgp.AppendInt64(o, z.DownSince)
+	// string "IsRevoked"
+	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsRevoked)
 	return
 }
 
@@ -758,6 +761,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DownSince")
 				return
 			}
+		case "IsRevoked":
+			z.IsRevoked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRevoked")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -772,7 +781,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.Int64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.Int64Size + 10 + msgp.BoolSize
 	return
 }
 

@@ -93,6 +93,15 @@ func (m *Map) FindNode(id ring.NodeID) *Node {
 	return m.Nodes[id]
 }
 
+// IsRevoked reports whether peer is a revoked node or its daemon.
+func (m *Map) IsRevoked(peer rpc.Peer) bool {
+	if peer.Role&(rpc.RoleNode|rpc.RoleDaemon) == 0 {
+		return false
+	}
+	node := m.FindNode(ring.NodeID(peer.ID))
+	return node != nil && node.IsRevoked
+}
+
 // FindDevice returns nil if id is unknown.
 func (m *Map) FindDevice(id ring.DeviceID) *Device {
 	if int(id) >= len(m.Devices) {

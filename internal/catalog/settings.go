@@ -16,6 +16,7 @@ import (
 type Settings struct {
 	NodeDownAfter      time.Duration
 	NodeOutAfter       time.Duration
+	RevokeAfter        time.Duration
 	RepairAfter        time.Duration
 	CheckpointInterval time.Duration
 	TombstoneRetention time.Duration
@@ -52,6 +53,7 @@ func DefaultSettings() Settings {
 	return Settings{
 		NodeDownAfter:         5 * time.Second,
 		NodeOutAfter:          30 * time.Minute,
+		RevokeAfter:           10 * time.Minute,
 		RepairAfter:           5 * time.Minute,
 		CheckpointInterval:    30 * time.Second,
 		TombstoneRetention:    7 * day,
@@ -98,6 +100,7 @@ func (s *Settings) bindFields() []settingField {
 	return []settingField{
 		bindDuration("node-down-after", &s.NodeDownAfter, 2*time.Second, "time without a heartbeat after which a node is marked down"),
 		bindDuration("node-out-after", &s.NodeOutAfter, time.Millisecond, "time that a device stays down before its partitions move away"),
+		bindDuration("revoke-after", &s.RevokeAfter, 0, "time for which a removed node keeps its credentials once it is drained, or down without partitions"),
 		bindDuration("repair-after", &s.RepairAfter, 0, "time that a device stays down before its older objects are copied to handoffs"),
 		bindDuration("checkpoint-interval", &s.CheckpointInterval, time.Millisecond, "time between the checkpoints of a partition that changes"),
 		bindDuration("tombstone-retention", &s.TombstoneRetention, 0, "minimum age of a tombstone that is reclaimed"),

@@ -9,13 +9,16 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 17
 	// string "NodeDownAfter"
-	o = append(o, 0xde, 0x0, 0x10, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x11, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.NodeDownAfter)
 	// string "NodeOutAfter"
 	o = append(o, 0xac, 0x4e, 0x6f, 0x64, 0x65, 0x4f, 0x75, 0x74, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.NodeOutAfter)
+	// string "RevokeAfter"
+	o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendDuration(o, z.RevokeAfter)
 	// string "RepairAfter"
 	o = append(o, 0xab, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.RepairAfter)
@@ -89,6 +92,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.NodeOutAfter, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "NodeOutAfter")
+				return
+			}
+		case "RevokeAfter":
+			z.RevokeAfter, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokeAfter")
 				return
 			}
 		case "RepairAfter":
@@ -189,6 +198,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size
+	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size
 	return
 }

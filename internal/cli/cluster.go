@@ -1,21 +1,26 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"ringstore/internal/admin"
-	"ringstore/internal/catalog"
 	"ringstore/internal/config"
 	"ringstore/internal/control"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
 )
 
 const (
 	defaultRegion         = "us-east-1"
 	defaultPartitionCount = 16384
+	statusPollInterval    = 500 * time.Millisecond
 	outputDirectoryFlag   = "output-directory"
 )
 
@@ -37,51 +42,85 @@ func newClusterCommand() *cobra.Command {
 }
 
 func newClusterCreateCommand() *cobra.Command {
-	command := addOutputDirectoryFlag(newCommand("create", "Step 1: write the certificate authority and the files of the administrator and the controllers"))
-	command.Example = "  ringstore cluster create --controllers host1:7000,host2:7000,host3:7000 -o ./deployment"
-	controllers := command.Flags().StringSlice("controllers", nil, "`HOST:PORT` of each of the 3 or 5 controllers, comma-separated (required)")
+	command := addOutputDirectoryFlag(newCommand("create", "On the first controller's host: write the certificate authority and the files of that controller and the administrator"))
+	command.Example = "  ringstore cluster create --controllers host1:7000,host2:7000,host3:7000 -o /etc/ringstore"
+	list := command.Flags().String("controllers", "", "`HOST:PORT` of each of the 3 or 5 controllers, comma-separated, starting with this host (required)")
+	host := admin.NewHost(rpc.RoleController)
+	config.AddTemplateFlags(command.Flags(), host.File)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := config.CheckControllers(*controllers); err != nil {
+		controllers := strings.Fields(strings.ReplaceAll(*list, ",", " "))
+		if err := config.CheckControllers(controllers); err != nil {
 			return newUsageError("--controllers: %w", err)
 		}
-		paths, err := admin.CreateClusterFiles(command.Flag(outputDirectoryFlag).Value.String(), *controllers)
+		host.Directory, host.Flags = command.Flag(outputDirectoryFlag).Value.String(), command.Flags()
+		adminPath, controllerPath, err := host.CreateCluster(controllers)
 		if err != nil {
 			return err
 		}
-		return printMessage(command, map[string]any{"admin_config": paths[0], "files": paths}, fmt.Sprintf(`%s
+		paths := []string{adminPath, controllerPath}
+		return printMessage(command, map[string]any{"admin_config": adminPath, "files": paths}, fmt.Sprintf(`%s
 Keep %s secret and back it up: it issues all credentials.
 
-Copy each controller's directory to its host, and run there:
-  ringstore controller --config controller.toml --allow-empty   # omit --allow-empty after the first start
-Then run here:
+Start the controller:%s
+Then create a token, and run "ringstore join controller ID" with it on the other controllers' hosts:
   export %s=%s
-  ringstore cluster init %s...`, describeFiles(paths), admin.AuthorityFileName, configVariable, quoteShellWord(paths[0]), nodeArgumentSyntax))
+  ringstore token create controller --uses %d`,
+			describeFiles(paths), admin.AuthorityFileName, describeStartCommands(controllerPath), configVariable, quoteShellWord(adminPath), len(controllers)-1))
 	}
 	return command
 }
 
 func newClusterInitCommand() *cobra.Command {
 	var spec control.ClusterSpec
-	command := newAdminCommand("init "+nodeArgumentSyntax+"...", "Step 2: build the rings on the running controllers and write the files of the first nodes", func(in *invocation) (err error) {
+	var expectedCount int
+	command := newAdminCommand("init [NODE]...", "Build the rings from the nodes that have joined", func(in *invocation) (err error) {
 		if spec.Nodes, err = in.parseNodeSpecs(in.arguments); err != nil {
 			return err
 		}
-		admin.AssignNodeIDs(catalog.NewMap(), spec.Nodes)
-		// This call fails much sooner than the initialization if the controllers are not running.
-		if _, err := in.client.GetStatus(); err != nil {
+		joinedCount, err := in.waitForJoins(expectedCount)
+		if err != nil {
 			return err
+		}
+		nodeCount := joinedCount + len(spec.Nodes) - len(spec.ExcludedNodes)
+		if minCount := ring.Hot.MinListLength(); nodeCount < minCount {
+			return fmt.Errorf("node_count=%d, expected at least %d; run `ringstore join node` on more hosts", nodeCount, minCount)
+		}
+		for index := range spec.Nodes {
+			spec.Nodes[index].ID = ring.NodeID(joinedCount + index + 1)
 		}
 		result, err := in.commitNewNodes(control.AdminChange{Initialize: &spec}, spec.Nodes)
 		if err != nil {
 			return err
 		}
-		return printMessage(in.Command, result, "The cluster is initialized."+describeNodeFiles(result.Files))
+		return printMessage(in.Command, result, fmt.Sprintf("The cluster is initialized with %d nodes.%s", nodeCount, describeNodeFiles(result.Files)))
 	})
-	command.Example = "  ringstore cluster init n1=host1:7001@rack1 n2=host2:7001@rack2 ... --device disk0,disk1 -o ./deployment"
+	command.Long = command.Short + ".\n\nEach NODE, of the form " + nodeArgumentSyntax + ", adds a node without a token and writes its files for you to copy."
+	command.Example = "  ringstore cluster init --wait-for-nodes 14 --partitions 16384"
+	command.Flags().IntVar(&expectedCount, "wait-for-nodes", 0, "first wait until this `count` of nodes has joined")
+	command.Flags().StringSliceVar(&spec.ExcludedNodes, "exclude", nil, "`name` of a node that joined by mistake; repeatable")
 	command.Flags().StringVar(&spec.Region, "region", defaultRegion, "S3 region")
 	command.Flags().IntVar(&spec.PartitionCount, "partitions", defaultPartitionCount, "number of partitions, which never changes; allow 100 for each future device")
 	command.Flags().StringArrayVar(&spec.Settings, "set", nil, "cluster setting `NAME=VALUE`; repeatable")
 	return addNodeSpecFlags(command)
+}
+
+// waitForJoins returns the number of nodes that wait for the initialization, once it reaches expectedCount.
+func (in *invocation) waitForJoins(expectedCount int) (joinedCount int, err error) {
+	err = admin.PollUntil(in.Context(), statusPollInterval, func() (bool, error) {
+		status, err := in.client.GetStatus()
+		if err != nil {
+			return true, err
+		}
+		if status.Revision > 0 {
+			return true, errors.New("the cluster is already initialized")
+		}
+		if count := len(status.PendingNodes); count != joinedCount && count < expectedCount {
+			fmt.Fprintf(os.Stderr, "%d of %d nodes have joined\n", count, expectedCount)
+		}
+		joinedCount = len(status.PendingNodes)
+		return joinedCount >= expectedCount, nil
+	})
+	return joinedCount, err
 }
 
 func newCredentialsCommand() *cobra.Command {

@@ -7,80 +7,190 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"ringstore/internal/devcluster"
+	"ringstore/internal/pki"
 )
 
-func (s *shell) startControllers(dataDirectory string) (commands []*exec.Cmd) {
-	for id := 1; id <= 3; id++ {
-		line := fmt.Sprintf("controller --config controller-%d/controller.toml --data-directory %s-%[1]d --allow-empty", id, dataDirectory)
-		commands = append(commands, s.startProcess(strings.Fields(line)...))
-	}
-	return commands
+// deployment is a cluster that was set up as in docs/deployment.md. Each host is a directory.
+type deployment struct {
+	*shell
+	basePort  int
+	processes map[string]*exec.Cmd
 }
 
-// startNode moves the directories of the generated file into the node's own, as an operator would edit them.
-func (s *shell) startNode(name string) {
-	path := filepath.Join(s.directory, name, "node.toml")
-	content, err := os.ReadFile(path)
+const (
+	firstNodeOffset = 3
+	gatewayOffset   = 12
+)
+
+func (d *deployment) getAddress(offset int) string {
+	return fmt.Sprintf("127.0.0.1:%d", d.basePort+offset)
+}
+
+func (d *deployment) startRole(host, role string, flags ...string) {
+	d.processes[host+"/"+role] = d.startProcess(append([]string{role, "--config", host + "/" + role + ".toml"}, flags...)...)
+}
+
+// createToken writes the file "token".
+func (d *deployment) createToken(arguments string) {
+	output, _ := d.runLine("token create "+arguments, 0)
+	d.requireNoError(os.WriteFile(filepath.Join(d.directory, "token"), []byte(output), 0o600))
+}
+
+func (d *deployment) formatNodeJoin(index int) string {
+	return fmt.Sprintf("join node --token-file token --name n%d --zone zone%[1]d --device n%[1]d/a,b=n%[1]d/b:50 --state-directory n%[1]d/state --gateway=false -o n%[1]d --rpc-address %s",
+		index, d.getAddress(firstNodeOffset+index))
+}
+
+func startDeployment(s *shell, controllerFlags string) *deployment {
+	basePort, err := devcluster.FindFreePorts(2)
 	s.requireNoError(err)
-	edited := strings.NewReplacer("/srv/ringstore/", "", "/var/lib/ringstore/", "").Replace(string(content))
-	if strings.Contains(edited, "'/") {
-		s.Fatalf("an absolute path remains in:\n%s", edited)
+	d := &deployment{s, basePort, map[string]*exec.Cmd{}}
+	create := fmt.Sprintf("cluster create --controllers %s,%s,%s -o c1 --data-directory c1/data %s", d.getAddress(0), d.getAddress(1), d.getAddress(2), controllerFlags)
+	d.requireJSON(create, "admin_config=c1/admin.toml files.#=2")
+	d.requireFailure(create, 1, "already holds the certificate authority")
+	d.environment = []string{"RINGSTORE_CONFIG=c1/admin.toml", "RINGSTORE_MAX_THREADS=2"}
+	d.requireFailure("status --timeout 100ms", 1, "no controller leader answered")
+	d.requireFailure("controller --config c1/controller.toml --data-directory absent", 1, "empty")
+	d.startRole("c1", "controller")
+	d.createToken("controller --uses 2")
+	for id := 2; id <= 3; id++ {
+		d.requireOutput(fmt.Sprintf("join controller %d --token-file token -o c%[1]d --data-directory c%[1]d/data %s", id, controllerFlags), "Joined")
+		d.startRole(fmt.Sprint("c", id), "controller")
 	}
-	s.requireNoError(os.WriteFile(path, []byte(edited), 0o600))
-	line := "node --gateway=false --config " + name + "/node.toml"
-	s.requireFailure(line, 1, "empty")
-	s.startProcess(strings.Fields(line + " --allow-empty")...)
+	d.requireFailure("join controller 3 --token-file token -o c4 --data-directory c4/data", 1, "max_uses=2")
+	d.requireJSON("status", "health=attention findings.0.code=not_initialized")
+	d.requireFailure("cluster init", 1, "node_count=0")
+
+	d.createToken("node --uses 5")
+	var joins []*exec.Cmd
+	for index := range 5 {
+		joins = append(joins, d.startProcess(strings.Fields(d.formatNodeJoin(index))...))
+	}
+	for index, join := range joins {
+		d.requireNoError(join.Wait())
+		d.startRole(fmt.Sprint("n", index), "node")
+		d.startRole(fmt.Sprint("n", index), "daemon")
+	}
+	d.requireFailure(d.formatNodeJoin(5), 1, "max_uses=5")
+	d.requireJSON("cluster init --partitions 16 --wait-for-nodes 5", "applied=true")
+	d.requireFailure("cluster init", 1, "initialized")
+	d.createToken("gateway")
+	d.requireOutput("join gateway --token-file token -o g --s3-address "+d.getAddress(gatewayOffset), "g/gateway.toml")
+	d.startRole("g", "gateway")
+	d.waitUntilHealthy()
+	return d
 }
 
-// testDeployment follows docs/deployment.md.
+// createBucket creates the tenant "studio" and the bucket "footage" with one object.
+func (d *deployment) createBucket() *s3.Client {
+	key := d.runJSON("tenant create studio", 0)
+	client := newS3Client(d.getAddress(gatewayOffset), key.getText("access_key"), key.getText("secret_key"))
+	_, err := client.CreateBucket(d.Context(), &s3.CreateBucketInput{Bucket: aws.String("footage")})
+	d.requireNoError(err)
+	d.requireNoError(d.putObject(client, "footage"))
+	return client
+}
+
 func testDeployment(s *shell) {
-	basePort, err := devcluster.FindFreePorts(1)
-	s.requireNoError(err)
-	getAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", basePort+offset) }
-	create := fmt.Sprintf("cluster create --controllers %s,%s,%s", getAddress(0), getAddress(1), getAddress(2))
-	s.requireJSON(create, "admin_config=admin.toml files.#=4")
-	s.requireFailure(create, 1, "already holds the certificate authority")
-	s.environment = []string{"RINGSTORE_CONFIG=admin.toml", "RINGSTORE_MAX_THREADS=2"}
-	s.requireFailure("status --timeout 100ms", 1, "no controller leader answered")
-	s.requireFailure("controller --config controller-1/controller.toml --data-directory absent", 1, "empty")
-
-	controllers := s.startControllers("raft")
-	s.requireJSON("status", "health=attention findings.0.code=not_initialized")
-	initialize := "cluster init --partitions 16 --device a,b=50"
-	for index := range 5 {
-		initialize += fmt.Sprintf(" n%d=%s@zone%[1]d", index, getAddress(3+index))
-	}
-	s.requireJSON(initialize, "applied=true files.#=10")
-	s.requireFailure(initialize, 1, "initialized")
-	s.requireOutput("credentials gateway", "gateway/gateway.toml")
-	s.startProcess("gateway", "--config", "gateway/gateway.toml", "--s3-address", getAddress(8))
-	for index := range 5 {
-		s.startNode(fmt.Sprint("n", index))
-	}
-	s.waitUntilHealthy()
-	s.requireJSON("node list", "nodes.#=5 nodes.4.zone=zone4 nodes.4.devices.1.weight=50")
-	s.requireFailure("status --config n0/daemon.toml", 1, "issued to daemon-1, expected role=admin")
+	d := startDeployment(s, "")
+	d.requireJSON("node list", "nodes.#=5 nodes.4.devices.0.name=disk0 nodes.4.devices.1.weight=50")
+	d.requireFailure("status --config n0/daemon.toml", 1, "expected role=admin")
+	d.requireOutput("credentials gateway", "gateway/gateway.toml")
 
 	// The tenant and the bucket are newer than the backup, so only the nodes know them.
-	s.requireOutput("controller backup state.backup", "state.backup")
-	key := s.runJSON("tenant create studio", 0)
-	client := newS3Client(getAddress(8), key.getText("access_key"), key.getText("secret_key"))
-	_, err = client.CreateBucket(s.Context(), &s3.CreateBucketInput{Bucket: aws.String("footage")})
-	s.requireNoError(err)
-	s.requireNoError(s.putObject(client, "footage"))
-	s.requireFailure("controller restore state.backup --yes", 1, "requires empty controllers")
-	for _, controller := range controllers {
-		s.stopProcess(controller, syscall.SIGTERM)
+	d.requireOutput("controller backup state.backup", "state.backup")
+	client := d.createBucket()
+	d.requireFailure("controller restore state.backup --yes", 1, "requires empty controllers")
+	hosts := []string{"c1", "c2", "c3"}
+	for _, host := range hosts {
+		d.stopProcess(d.processes[host+"/controller"], syscall.SIGTERM)
 	}
-	s.startControllers("restored")
-	s.requireJSON("controller restore state.backup --dry-run", "applied=false")
-	s.requireJSON("controller restore state.backup --yes", "applied=true")
-	s.requireJSON("status", "removals_paused=true")
-	s.requireJSON("bucket list", "buckets.0.name=footage buckets.0.tenant=studio")
-	s.requireNoError(s.checkObject(client, "footage"))
+	for _, host := range hosts {
+		d.startRole(host, "controller", "--data-directory", host+"/restored", "--allow-empty")
+	}
+	d.requireJSON("controller restore state.backup --dry-run", "applied=false")
+	d.requireJSON("controller restore state.backup --yes", "applied=true")
+	d.requireJSON("status", "removals_paused=true")
+	d.requireJSON("bucket list", "buckets.0.name=footage buckets.0.tenant=studio")
+	d.requireNoError(d.checkObject(client, "footage"))
+}
+
+func testMembership(s *shell) {
+	d := startDeployment(s, "")
+	client := d.createBucket()
+
+	d.createToken("node --lifetime 2h")
+	d.requireFailure(d.formatNodeJoin(0), 1, `node="n0" already exists`)
+	d.requireFailure("join admin --token-file token -o laptop", 1, "the token is for role=node")
+	for range 2 {
+		d.requireJSON(d.formatNodeJoin(5), "id=6 address="+d.getAddress(firstNodeOffset+5))
+	}
+	d.startRole("n5", "node")
+	d.startRole("n5", "daemon")
+	d.requireJSON("ring progress --wait", "done=true")
+
+	d.requireJSON("settings set revoke-after=0s", "applied=true")
+	d.requireJSON("node remove n5", "applied=true")
+	d.requireJSON("node progress n5 --wait", "safe_to_switch_off=true")
+	// The node is down because the controllers refuse its heartbeats on an open connection.
+	d.waitUntil("n5 is revoked and down", func() bool {
+		nodes := d.runJSON("node list", 0)
+		return nodes.getText("nodes.5.revoked") == "true" && nodes.getText("nodes.5.down") == "true"
+	})
+	d.stopProcess(d.processes["n5/node"], syscall.SIGTERM)
+	d.requireFailure("node --config n5/node.toml", 1, "revoked")
+	d.requireFailure("daemon --config n5/daemon.toml", 1, "revoked")
+	d.requireFailure(d.formatNodeJoin(5), 1, "already joined with this token")
+
+	// A host that has lost its files obtains the identity of its node again.
+	d.stopProcess(d.processes["n0/node"], syscall.SIGTERM)
+	d.requireNoError(os.Remove(filepath.Join(d.directory, "n0/node.pem")))
+	d.createToken("node --existing n0")
+	d.requireFailure(d.formatNodeJoin(1), 1, `the token is for node="n0"`)
+	d.requireJSON(d.formatNodeJoin(0), "name=n0")
+	d.startRole("n0", "node")
+
+	created := d.runJSON("token create admin --uses 2", 0)
+	d.environment = append(d.environment, "RINGSTORE_JOIN_TOKEN="+created.getText("token"))
+	d.requireOutput("join admin -o laptop", "laptop/admin.toml")
+	d.requireOutput("token list", created.getText("id"))
+	d.requireJSON("token revoke --config laptop/admin.toml "+created.getText("id"), "applied=true")
+	d.requireFailure("join admin -o laptop", 1, "was revoked")
+	d.waitUntilHealthy()
+	d.requireNoError(d.checkObject(client, "footage"))
+}
+
+func (d *deployment) getExpiry(path string) time.Time {
+	credentials, err := pki.LoadCredentials(filepath.Join(d.directory, path))
+	d.requireNoError(err)
+	return credentials.ExpiresAt()
+}
+
+func testRenewal(s *shell) {
+	d := startDeployment(s, "--certificate-lifetime 15s")
+	client := d.createBucket()
+	// The gateway has joined last, so every first certificate has expired by then.
+	firstExpiry := d.getExpiry("g/gateway.pem")
+	d.waitUntil("the first certificates have expired", func() bool {
+		d.runJSON("status", 0)
+		time.Sleep(time.Second)
+		return time.Since(firstExpiry) > time.Second
+	})
+	for _, path := range []string{"c1/admin.pem", "c1/controller.pem", "c3/controller.pem", "n1/node.pem", "n1/daemon.pem", "g/gateway.pem"} {
+		if remaining := time.Until(d.getExpiry(path)); remaining <= 0 || remaining > 15*time.Second {
+			d.Errorf("path=%q has remaining_lifetime=%v, expected up to 15s", path, remaining)
+		}
+	}
+	// These make new connections to processes that have never restarted.
+	d.requireJSON("verify", "lost_objects=0")
+	d.stopProcess(d.processes["c1/controller"], syscall.SIGTERM)
+	d.startRole("c1", "controller")
+	d.waitUntilHealthy()
+	d.requireNoError(d.checkObject(client, "footage"))
 }

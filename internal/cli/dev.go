@@ -87,6 +87,7 @@ func writeConnectionHelp(writer io.Writer, description devcluster.Description, d
   echo hello | aws s3 cp - s3://%s/hello.txt
   ringstore locate %[8]s hello.txt
   ringstore status
+  ringstore console    # prints a link to the web console
 
 %s lists every endpoint, process and log. Press Ctrl-C to stop the cluster.
 `, len(description.Endpoints), description.Endpoints[0], description.Region, description.AccessKey, description.SecretKey,

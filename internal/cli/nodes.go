@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -24,6 +26,7 @@ func listNodeSubcommands() []*cobra.Command {
 			}
 			return nil
 		}),
+		addConfirmationFlags(newAdminCommand("revoke NAME", "Remove a lost or compromised node, and refuse its credentials at once", revokeNode)),
 		newMembershipCommand("reweight NAME WEIGHT", "Set the weight of every device of a node; this also cancels its removal", func(arguments []string, change *control.MembershipChange) error {
 			return addReweight(change, control.DeviceSelector{Node: arguments[0]}, arguments[1])
 		}),
@@ -38,6 +41,23 @@ func listNodeSubcommands() []*cobra.Command {
 	}
 }
 
+func revokeNode(in *invocation) error {
+	change := control.MembershipChange{Revoke: in.arguments}
+	preview, err := in.client.PreviewMembership(change)
+	if err != nil {
+		return err
+	}
+	writePlan := func(writer io.Writer) {
+		fmt.Fprintf(writer, "%s will be disconnected like a failed node. Its copies must be rebuilt from the other nodes.\n\n", in.arguments[0])
+		writePreview(writer, preview)
+	}
+	result, err := in.commitConfirmedChange(control.AdminChange{ChangeMembership: &change}, in.arguments[0], writePlan)
+	if err != nil {
+		return err
+	}
+	return in.printOutcome(result, preview, writePlan, "Revoked. If the host is compromised, replace all S3 keys: it has a copy of them.")
+}
+
 func addReweight(change *control.MembershipChange, selector control.DeviceSelector, weightText string) error {
 	weight, err := parseWeight(weightText)
 	change.Reweight = append(change.Reweight, control.DeviceWeight{Selector: selector, Weight: weight})
@@ -49,15 +69,17 @@ func listNodes(in *invocation) error {
 	if err != nil {
 		return err
 	}
-	return printList(in.Command, "nodes", status.Nodes, "NODE\tID\tZONE\tADDRESS\tSTATE\tWEIGHT\tPARTITIONS\tSPACE", func(node control.NodeStatus) []any {
+	return printList(in.Command, "nodes", append(status.Nodes, status.PendingNodes...), "NODE\tID\tZONE\tADDRESS\tSTATE\tWEIGHT\tPARTITIONS\tSPACE", func(node control.NodeStatus) []any {
 		total := sumDevices(node.Devices)
-		return []any{node.Name, node.ID, node.Zone, node.Address, describeNodeState(node), total.Weight, total.PartitionCount, formatUsage(total)}
+		return []any{node.Name, node.ID, node.Zone, node.Address, selectText(status.Revision == 0, "joined", describeNodeState(node)), total.Weight, total.PartitionCount, formatUsage(total)}
 	})
 }
 
 func describeNodeState(node control.NodeStatus) string {
 	state := selectText(node.IsDown, "down", "up")
 	switch {
+	case node.IsRevoked:
+		return "revoked" + selectText(node.IsSafeToSwitchOff, ", safe to switch off", ", not drained")
 	case node.IsSafeToSwitchOff:
 		return state + ", safe to switch off"
 	case !slices.ContainsFunc(node.Devices, func(device control.DeviceStatus) bool { return !device.IsRemoved }):

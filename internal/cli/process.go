@@ -17,6 +17,7 @@ import (
 
 	"ringstore/internal/config"
 	"ringstore/internal/devcluster"
+	"ringstore/internal/telemetry"
 )
 
 const (
@@ -92,7 +93,7 @@ func startMetricsServer(process *config.Process) (*http.Server, error) {
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: metricsHeaderTimeout, IdleTimeout: metricsIdleTimeout}
+	server := &http.Server{Handler: telemetry.AddHealthEndpoints(mux), ReadHeaderTimeout: metricsHeaderTimeout, IdleTimeout: metricsIdleTimeout}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("the metrics server stopped", "error", err)

@@ -65,11 +65,11 @@ func newRootCommand() *cobra.Command {
 	)
 	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand())
 	addSection("Cluster:",
-		newClusterCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(), newPartitionCommand(),
+		newClusterCommand(), newTokenCommand(), newJoinCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(), newPartitionCommand(),
 		newSettingsCommand(), newTimeCommand(),
 	)
 	addSection("Removals:",
-		newRemovalsCommand(), newBreakerCommand(), newPurgeCommand(),
+		newRemovalsCommand(), newBreakerCommand(), newPurgeCommand(), newTrashCommand(),
 	)
 	root.AddCommand(newVersionCommand())
 	return root

@@ -10,7 +10,6 @@ import (
 	"ringstore/internal/controller"
 	"ringstore/internal/daemon"
 	"ringstore/internal/node"
-	"ringstore/internal/rpc"
 )
 
 func addAllowEmptyFlag(command *cobra.Command, allowEmpty *bool) {
@@ -21,13 +20,13 @@ func newControllerCommand() *cobra.Command {
 	var file config.Controller
 	var allowEmpty bool
 	command := newProcessCommand("controller", "Run a controller, or back up and restore the controllers' state", &file, &file.Process, func(ctx context.Context) error {
-		credentials, err := file.LoadCredentials(rpc.RoleController)
+		credentials, authority, err := file.LoadIdentity()
 		if err != nil {
 			return err
 		}
 		return controller.Run(ctx, controller.Options{
-			Credentials: credentials, ControllerAddresses: file.Controllers, ListenAddress: file.RPCAddress,
-			DataDirectory: file.DataDirectory, AllowEmpty: allowEmpty, Logger: slog.Default(),
+			Credentials: credentials, Authority: authority, ControllerAddresses: file.Controllers, ListenAddress: file.RPCAddress,
+			DataDirectory: file.DataDirectory, AllowEmpty: config.ConsumeEmptyMarker(file.DataDirectory) || allowEmpty, Logger: slog.Default(),
 		})
 	})
 	addAllowEmptyFlag(command, &allowEmpty)
@@ -58,6 +57,6 @@ func newDaemonCommand() *cobra.Command {
 	command := newProcessCommand("daemon", "Run the background roles of one node", &file, &file.Process, func(ctx context.Context) error {
 		return daemon.Run(ctx, file)
 	})
-	command.AddCommand(newRebuildIndexCommand())
+	command.AddCommand(newDaemonListCommand(), newRebuildIndexCommand())
 	return command
 }

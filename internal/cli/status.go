@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,29 +12,34 @@ import (
 	"ringstore/internal/control"
 )
 
-var healthSummaries = map[admin.Health]string{
-	admin.HealthOK:        "data is safe; no node reports a missing copy.",
-	admin.HealthAttention: "no node reports a missing copy, but the cluster needs an operator.",
-	admin.HealthDegraded:  "data is available, but some of it is short of full redundancy.",
-	admin.HealthCritical:  "some data may be unavailable or lost.",
-}
-
 func newStatusCommand() *cobra.Command {
+	var waitTimeout time.Duration
 	command := newAdminCommand("status", "Show whether data is safe and what to do next", func(in *invocation) error {
-		report, err := in.client.GetReport(in.Context())
+		report, err := in.waitForHealth(waitTimeout)
 		if err != nil {
 			return err
 		}
 		if err := printResult(in.Command, newStatusDocument(report), func(writer io.Writer) { writeReport(writer, report) }); err != nil {
 			return err
 		}
-		if in.isFlagTrue("check") && report.Health != admin.HealthOK {
+		if (in.isFlagTrue("check") || waitTimeout > 0) && report.Health != admin.HealthOK {
 			return fmt.Errorf("health=%v", report.Health)
 		}
 		return nil
 	})
 	command.Flags().Bool("check", false, "exit with code 1 unless the health is ok")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "like --check, but first wait up to this `timeout` for the health to be ok")
 	return command
+}
+
+// waitForHealth returns the first report whose health is ok, or the first one after timeout.
+func (in *invocation) waitForHealth(timeout time.Duration) (report *admin.Report, err error) {
+	deadline := time.Now().Add(timeout)
+	err = admin.PollUntil(in.Context(), statusPollInterval, func() (bool, error) {
+		report, err = in.client.GetReport(in.Context())
+		return err == nil && report.Health == admin.HealthOK || !time.Now().Before(deadline), err
+	})
+	return report, err
 }
 
 // newStatusDocument repeats the keys of "statistics" at the top level, where scripts expect them.
@@ -45,7 +51,7 @@ func newStatusDocument(report *admin.Report) any {
 }
 
 func writeReport(writer io.Writer, report *admin.Report) {
-	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), healthSummaries[report.Health])
+	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), report.Health.Summary())
 	var devices []control.DeviceStatus
 	for _, node := range report.Nodes {
 		devices = append(devices, node.Devices...)

@@ -38,13 +38,16 @@ type S3 struct {
 	TLSCertificatePath string   `toml:"tls_certificate,omitempty" path:"" help:"PEM certificate chain that makes s3_address serve HTTPS"`
 	TLSKeyPath         string   `toml:"tls_key,omitempty" path:"" help:"PEM private key of tls_certificate"`
 	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
+	AccessLogPath      string   `toml:"access_log,omitempty" path:"" help:"file that gets one JSON line for each S3 request (default none)"`
 }
 
 // Controller configures `ringstore controller`.
 type Controller struct {
 	Process
-	RPCAddress    string `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
-	DataDirectory string `toml:"data_directory" path:"" help:"directory of the Raft log and snapshots"`
+	RPCAddress          string `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
+	DataDirectory       string `toml:"data_directory" path:"" help:"directory of the Raft log and snapshots"`
+	AuthorityPath       string `toml:"authority" path:"" help:"PEM file of the certificate authority"`
+	CertificateLifetime string `toml:"certificate_lifetime,omitempty" help:"validity of the certificates that this controller issues (default 8760h)"`
 }
 
 // Node configures `ringstore node`.
@@ -78,8 +81,9 @@ type Gateway struct {
 // Daemon configures `ringstore daemon`. The ID in its credentials is that of its node.
 type Daemon struct {
 	Process
-	Roles          []string `toml:"roles,omitempty" help:"any of replicator, reconstructor, auditor, expirer and purger (default all)"`
-	BytesPerSecond int      `toml:"bytes_per_second,omitempty" help:"limit of the background I/O of all roles (default 134217728)"`
+	Roles                    []string `toml:"roles,omitempty" help:"any of replicator, reconstructor, auditor, expirer and purger (default all)"`
+	BytesPerSecond           int      `toml:"bytes_per_second,omitempty" help:"limit of the background I/O of all roles (default 134217728)"`
+	RemovalDelayMilliseconds int      `toml:"removal_delay_ms,omitempty" help:"time between logging a plan of removals and requesting them (default 0)"`
 }
 
 // Admin configures the administrative commands.

@@ -20,18 +20,8 @@ type Connection struct {
 	Client      *control.Client
 	Follower    *control.Follower
 	Environment catalog.Environment
-}
 
-// LoadCredentials reads the credentials and checks that they were issued for role.
-func (c Cluster) LoadCredentials(role rpc.Role) (*pki.Credentials, error) {
-	credentials, err := pki.LoadCredentials(c.CredentialsPath)
-	if err != nil {
-		return nil, err
-	}
-	if peer := credentials.Peer(); peer.Role != role {
-		return nil, fmt.Errorf("credentials=%q were issued to %v, expected role=%v", c.CredentialsPath, peer, role)
-	}
-	return credentials, nil
+	stopRenewal context.CancelFunc
 }
 
 // Connect waits until the controllers answer, the cluster is initialized and the catalog is current. ctx
@@ -47,10 +37,14 @@ func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory stri
 		return nil, err
 	}
 	endpoint := rpc.NewEndpoint(credentials, follower.ResolveAddress)
+	endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return follower.Current().IsRevoked(peer) })
+	lifetime, stopRenewal := context.WithCancel(context.WithoutCancel(ctx))
 	connection := &Connection{
-		Credentials: credentials, Endpoint: endpoint, Follower: follower,
+		Credentials: credentials, Endpoint: endpoint, Follower: follower, stopRenewal: stopRenewal,
 		Environment: catalog.Environment{Runtime: sched.System{}, Transport: endpoint, Maps: follower},
 	}
+	// The certificate may become due during the wait for the initialization.
+	go credentials.RunRenewal(lifetime, control.NewClient(sched.System{}, endpoint, len(c.Controllers)).RenewCertificate)
 	if stored := follower.Current().ClusterID; stored != "" && stored != credentials.ClusterID() {
 		err = fmt.Errorf("state_directory=%q belongs to cluster_id=%q, expected %q", stateDirectory, stored, credentials.ClusterID())
 	} else {
@@ -66,6 +60,7 @@ func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory stri
 
 // Close stops following the catalog and closes the endpoint.
 func (c *Connection) Close() {
+	c.stopRenewal()
 	c.Follower.Close()
 	c.Endpoint.Close()
 }

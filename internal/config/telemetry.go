@@ -6,12 +6,13 @@ import (
 	"ringstore/internal/telemetry"
 )
 
-// CollectMetrics adds the state of the cached catalog and of the endpoint to samples.
+// CollectMetrics adds the state of the cached catalog, the certificate and the endpoint to samples.
 func (c *Connection) CollectMetrics(samples telemetry.Samples) {
 	m := c.Follower.Current()
 	samples.AddGauge("catalog_revision", "Catalog revision that this process uses.", float64(m.Revision))
 	samples.AddGauge("catalog_ring_epoch", "Ring epoch that this process uses.", float64(m.Epoch))
 	samples.AddFlag("catalog_connected", "Whether the latest poll reached the controllers' leader.", c.Follower.IsConnected())
+	c.Credentials.CollectMetrics(samples)
 	c.Endpoint.CollectMetrics(samples)
 }
 

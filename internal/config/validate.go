@@ -21,6 +21,8 @@ type validator struct {
 	// origins maps a key, such as "device[0].name", to the line, variable or flag that set it.
 	origins map[string]string
 	errs    []error
+	// isTemplate means that the keys that the cluster supplies are still missing.
+	isTemplate bool
 }
 
 func (v *validator) validateFile(file File) error {
@@ -71,6 +73,9 @@ func CheckAddress(address string) error {
 }
 
 func (c *Cluster) validate(v *validator) {
+	if v.isTemplate {
+		return
+	}
 	v.checkRequired("credentials", c.CredentialsPath)
 	err := CheckControllers(c.Controllers)
 	v.check(err == nil, "controllers", "%v", err)
@@ -115,6 +120,9 @@ func (c *Controller) validate(v *validator) {
 	c.Process.validate(v)
 	v.checkListenAddress("rpc_address", c.RPCAddress)
 	v.checkRequired("data_directory", c.DataDirectory)
+	v.check(v.isTemplate || c.AuthorityPath != "", "authority", "a value is required")
+	v.check(c.CertificateLifetime == "" || c.GetCertificateLifetime() >= minCertificateLifetime, "certificate_lifetime",
+		"%q is not a duration, such as 720h, of at least %v", c.CertificateLifetime, minCertificateLifetime)
 }
 
 func (g *Gateway) validate(v *validator) {
@@ -125,6 +133,7 @@ func (g *Gateway) validate(v *validator) {
 func (d *Daemon) validate(v *validator) {
 	d.Process.validate(v)
 	v.check(d.BytesPerSecond >= 0, "bytes_per_second", "%d is negative", d.BytesPerSecond)
+	v.check(d.RemovalDelayMilliseconds >= 0, "removal_delay_ms", "%d is negative", d.RemovalDelayMilliseconds)
 	v.check(len(d.Roles) > 0, "roles", "at least one role is required")
 	for index, role := range d.Roles {
 		v.checkChoice("roles", role, ListDaemonRoles()...)

@@ -50,7 +50,19 @@ type ClusterSpec struct {
 	PartitionCount int
 	// Settings holds assignments of the form NAME=VALUE.
 	Settings []string
-	Nodes    []NodeSpec
+	// Nodes are added after those that have joined with a token.
+	Nodes []NodeSpec
+	// ExcludedNodes names nodes that have joined by mistake. They are revoked.
+	ExcludedNodes []string
+}
+
+// NodeAdmission is the join of a host that has shown a valid token.
+type NodeAdmission struct {
+	Node NodeSpec
+	// IsExisting means that the host takes the identity of the member with the same name.
+	IsExisting bool
+	// IsRepeated means that the token has admitted this name before, so it may add no successor.
+	IsRepeated bool
 }
 
 // NodeSpec describes a new node.
@@ -97,6 +109,8 @@ type MembershipChange struct {
 	// Reweight also cancels the removal of a device that it selects, unless the name was reused.
 	Reweight  []DeviceWeight
 	Readdress []NodeAddress
+	// Revoke removes the named nodes and revokes their credentials without a drain. Reweight cancels both.
+	Revoke []string
 }
 
 // Preview describes the moves that remain if a MembershipChange is applied.

@@ -1003,9 +1003,9 @@ func (z *BreakerReset) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ClusterSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Region"
-	o = append(o, 0x84, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x85, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendString(o, z.Region)
 	// string "PartitionCount"
 	o = append(o, 0xae, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -1025,6 +1025,12 @@ func (z *ClusterSpec) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Nodes", za0002)
 			return
 		}
+	}
+	// string "ExcludedNodes"
+	o = append(o, 0xad, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedNodes)))
+	for za0003 := range z.ExcludedNodes {
+		o = msgp.AppendString(o, z.ExcludedNodes[za0003])
 	}
 	return
 }
@@ -1109,6 +1115,29 @@ func (z *ClusterSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ExcludedNodes":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExcludedNodes")
+				return
+			}
+			if zb0004 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ExcludedNodes) >= int(zb0004) {
+				z.ExcludedNodes = (z.ExcludedNodes)[:zb0004]
+			} else {
+				z.ExcludedNodes = make([]string, zb0004)
+			}
+			for za0003 := range z.ExcludedNodes {
+				z.ExcludedNodes[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExcludedNodes", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1130,6 +1159,10 @@ func (z *ClusterSpec) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Nodes {
 		s += z.Nodes[za0002].Msgsize()
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0003 := range z.ExcludedNodes {
+		s += msgp.StringPrefixSize + len(z.ExcludedNodes[za0003])
 	}
 	return
 }
@@ -1454,9 +1487,9 @@ func (z *DeviceWeight) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Remove"
-	o = append(o, 0x85, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
+	o = append(o, 0x86, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Remove)))
 	for za0001 := range z.Remove {
 		// map header, size 2
@@ -1508,6 +1541,12 @@ func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Address"
 		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
 		o = msgp.AppendString(o, z.Readdress[za0005].Address)
+	}
+	// string "Revoke"
+	o = append(o, 0xa6, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoke)))
+	for za0006 := range z.Revoke {
+		o = msgp.AppendString(o, z.Revoke[za0006])
 	}
 	return
 }
@@ -1715,6 +1754,29 @@ func (z *MembershipChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Revoke":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoke")
+				return
+			}
+			if zb0009 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Revoke) >= int(zb0009) {
+				z.Revoke = (z.Revoke)[:zb0009]
+			} else {
+				z.Revoke = make([]string, zb0009)
+			}
+			for za0006 := range z.Revoke {
+				z.Revoke[za0006], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revoke", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1748,6 +1810,10 @@ func (z *MembershipChange) Msgsize() (s int) {
 	s += 10 + msgp.ArrayHeaderSize
 	for za0005 := range z.Readdress {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Readdress[za0005].Node) + 8 + msgp.StringPrefixSize + len(z.Readdress[za0005].Address)
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0006 := range z.Revoke {
+		s += msgp.StringPrefixSize + len(z.Revoke[za0006])
 	}
 	return
 }
@@ -1906,6 +1972,84 @@ func (z *NodeAddress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeAddress) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Node) + 8 + msgp.StringPrefixSize + len(z.Address)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NodeAdmission) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Node"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "IsExisting"
+	o = append(o, 0xaa, 0x49, 0x73, 0x45, 0x78, 0x69, 0x73, 0x74, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.IsExisting)
+	// string "IsRepeated"
+	o = append(o, 0xaa, 0x49, 0x73, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsRepeated)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeAdmission) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "IsExisting":
+			z.IsExisting, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsExisting")
+				return
+			}
+		case "IsRepeated":
+			z.IsRepeated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRepeated")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NodeAdmission) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
 

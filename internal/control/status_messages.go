@@ -35,6 +35,8 @@ type Status struct {
 	Statistics  Statistics         `json:"statistics"`
 	Nodes       []NodeStatus       `json:"nodes"`
 	Controllers []ControllerStatus `json:"controllers"`
+	// PendingNodes have joined and wait for the initialization.
+	PendingNodes []NodeStatus `json:"pending_nodes,omitempty"`
 }
 
 // ControllerStatus is the state of one controller at the leader's latest probe.
@@ -48,11 +50,12 @@ type ControllerStatus struct {
 
 // NodeStatus is the state of one node.
 type NodeStatus struct {
-	ID      ring.NodeID `json:"id"`
-	Name    string      `json:"name"`
-	Zone    string      `json:"zone"`
-	Address string      `json:"address"`
-	IsDown  bool        `json:"down"`
+	ID        ring.NodeID `json:"id"`
+	Name      string      `json:"name"`
+	Zone      string      `json:"zone"`
+	Address   string      `json:"address"`
+	IsDown    bool        `json:"down"`
+	IsRevoked bool        `json:"revoked"`
 	// HasHeartbeat means that this leader has had a heartbeat since the node last started. Without
 	// one, Statistics and the usage of the devices are unknown and zero.
 	HasHeartbeat      bool             `json:"has_heartbeat"`

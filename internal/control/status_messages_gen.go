@@ -254,9 +254,9 @@ func (z *DeviceStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "ID"
-	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -274,6 +274,9 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsDown"
 	o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 	o = msgp.AppendBool(o, z.IsDown)
+	// string "IsRevoked"
+	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsRevoked)
 	// string "HasHeartbeat"
 	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74)
 	o = msgp.AppendBool(o, z.HasHeartbeat)
@@ -359,6 +362,12 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDown")
 				return
 			}
+		case "IsRevoked":
+			z.IsRevoked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRevoked")
+				return
+			}
 		case "HasHeartbeat":
 			z.HasHeartbeat, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -420,7 +429,7 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeStatus) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 13 + msgp.BoolSize + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.BoolSize + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
@@ -430,9 +439,9 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
+	// map header, size 19
 	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x12, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x13, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
 	// string "LeaderID"
 	o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x49, 0x44)
@@ -515,6 +524,16 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Controllers[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Controllers", za0003)
+			return
+		}
+	}
+	// string "PendingNodes"
+	o = append(o, 0xac, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingNodes)))
+	for za0004 := range z.PendingNodes {
+		o, err = z.PendingNodes[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingNodes", za0004)
 			return
 		}
 	}
@@ -702,6 +721,29 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PendingNodes":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingNodes")
+				return
+			}
+			if zb0005 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PendingNodes) >= int(zb0005) {
+				z.PendingNodes = (z.PendingNodes)[:zb0005]
+			} else {
+				z.PendingNodes = make([]NodeStatus, zb0005)
+			}
+			for za0004 := range z.PendingNodes {
+				bts, err = z.PendingNodes[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingNodes", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -727,6 +769,10 @@ func (z *Status) Msgsize() (s int) {
 	s += 12 + msgp.ArrayHeaderSize
 	for za0003 := range z.Controllers {
 		s += z.Controllers[za0003].Msgsize()
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0004 := range z.PendingNodes {
+		s += z.PendingNodes[za0004].Msgsize()
 	}
 	return
 }

@@ -27,6 +27,7 @@ func (c *controller) newMux() *rpc.Mux {
 
 	handleOnLeader(c, mux, control.GetStatusMethod, (*leader).getStatus)
 	handleOnLeader(c, mux, control.AdministerMethod, (*leader).administer)
+	handleOnLeader(c, mux, control.AdmitNodeMethod, (*leader).admitNode)
 	handleOnLeader(c, mux, control.PreviewMethod, (*leader).previewMembership)
 	handleOnLeader(c, mux, control.FetchBackupMethod, (*leader).fetchBackup)
 	handleOnLeader(c, mux, control.UploadMethod, (*leader).receiveUpload)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
@@ -20,6 +21,8 @@ type stateMachine struct {
 	mutex   sync.Mutex
 	state   *state.State
 	history control.History
+	// published is the catalog of state, for readers without the mutex.
+	published atomic.Pointer[catalog.Map]
 	// changed holds a pending notification after the catalog has changed.
 	changed chan struct{}
 }
@@ -35,14 +38,12 @@ type outcome struct {
 }
 
 func newStateMachine() *stateMachine {
-	return &stateMachine{state: state.New(), changed: make(chan struct{}, 1)}
+	m := &stateMachine{state: state.New(), changed: make(chan struct{}, 1)}
+	m.published.Store(m.state.Map())
+	return m
 }
 
-func (m *stateMachine) getMap() *catalog.Map {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.state.Map()
-}
+func (m *stateMachine) getMap() *catalog.Map { return m.published.Load() }
 
 // Apply implements raft.FSM. An empty entry only proves that its leader had a quorum.
 func (m *stateMachine) Apply(entry *raft.Log) any {
@@ -72,6 +73,7 @@ func (m *stateMachine) Apply(entry *raft.Log) any {
 		default:
 		}
 	}
+	m.published.Store(m.state.Map())
 	return response
 }
 
@@ -99,6 +101,7 @@ func (m *stateMachine) Restore(reader io.ReadCloser) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = restored
+	m.published.Store(restored.Map())
 	return nil
 }
 

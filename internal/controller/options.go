@@ -15,6 +15,8 @@ import (
 type Options struct {
 	// Credentials names the cluster and the ID of the controller, from 1.
 	Credentials *pki.Credentials
+	// Authority signs the certificates of joins and renewals. Without it, the controller serves neither.
+	Authority *pki.Authority
 	// ControllerAddresses holds the address of the controller with ID i at index i-1. Its length
 	// never changes; an address may.
 	ControllerAddresses []string

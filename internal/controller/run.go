@@ -14,6 +14,7 @@ import (
 
 	"ringstore/internal/control"
 	"ringstore/internal/rpc"
+	"ringstore/internal/telemetry"
 )
 
 const defaultElectionTimeout = time.Second
@@ -52,17 +53,29 @@ func Run(ctx context.Context, options Options) error {
 		return control.ResolveController(options.ControllerAddresses, peer)
 	})
 	defer c.endpoint.Close()
+	c.endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return c.machine.getMap().IsRevoked(peer) })
 
-	lifetime, stop := context.WithCancel(ctx)
+	// The controller outlives ctx by the time that it takes to transfer leadership.
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	if err := c.startRaft(lifetime, listener.Addr()); err != nil {
 		return fmt.Errorf("start Raft in data_directory=%q: %w", options.DataDirectory, err)
 	}
-	c.endpoint.Serve(listener, c.newMux())
-	defer c.registerMetrics()()
+	var tasks sync.WaitGroup
+	mux := c.newMux()
+	if options.Authority != nil {
+		c.serveCredentials(mux)
+		tasks.Go(func() { c.renewOwnCertificate(lifetime) })
+	}
+	c.endpoint.Serve(listener, mux)
+	defer telemetry.RegisterSource(c.collectMetrics)()
+	telemetry.SetReadinessCheck(ctx, c.checkReadiness)
 	c.logger.Info("controller started", "controller_id", c.id, "address", listener.Addr().String(), "last_index", c.raft.LastIndex())
 
-	var tasks sync.WaitGroup
+	defer context.AfterFunc(ctx, func() {
+		c.transferLeadership(lifetime)
+		stop()
+	})()
 	tasks.Go(func() { c.watchLeadership(lifetime) })
 	err = c.watchPeers(lifetime)
 	stop()

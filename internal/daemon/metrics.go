@@ -6,8 +6,8 @@ import (
 )
 
 var (
-	passCounter            = newCounter("passes_total", "Passes that have ended.", "role", "job")
-	failedPassCounter      = newCounter("failed_passes_total", "Passes that have ended with an error.", "role", "job")
+	passCounter            = newCounter("passes_total", "Passes that have ended.", "role", "job_name")
+	failedPassCounter      = newCounter("failed_passes_total", "Passes that have ended with an error.", "role", "job_name")
 	inspectedObjectCounter = newCounter("inspected_objects_total", "Objects whose copies repair has surveyed.", "policy")
 	repairedCopyCounter    = newCounter("repaired_copies_total", "Replicas and fragments that repair has stored.", "policy")
 )

@@ -3,10 +3,12 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"ringstore/internal/config"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/telemetry"
 )
 
 // Run runs the roles of settings until ctx ends.
@@ -19,8 +21,11 @@ func Run(ctx context.Context, settings config.Daemon) error {
 	d := Start(connection.Environment, Options{
 		Node: ring.NodeID(connection.Credentials.Peer().ID), Roles: settings.Roles,
 		BytesPerSecond: settings.BytesPerSecond, Controller: connection.Client,
+		RemovalDelay: time.Duration(settings.RemovalDelayMilliseconds) * time.Millisecond,
 	})
 	defer d.Stop()
+	defer telemetry.RegisterSource(connection.CollectMetrics)()
+	telemetry.SetReadinessCheck(ctx, connection.CheckLeader)
 	slog.Info("daemon started", "roles", settings.Roles)
 	<-ctx.Done()
 	return nil

@@ -45,6 +45,8 @@ type Options struct {
 	BasePort, DefaultBasePort, SpareNodeCount int
 	// Settings holds cluster settings of the form NAME=VALUE.
 	Settings []string
+	// Zones, if set, holds the zones that new nodes are assigned to in turn.
+	Zones []string
 	// MaxThreads is the max_threads of each node. The default shares the cores among the nodes.
 	MaxThreads int
 	// AreDaemonsStopped configures the daemons without starting them.

@@ -71,7 +71,7 @@ func (c *Cluster) newProcess(role rpc.Role, index int) *Process {
 
 func (c *Cluster) defineController(index int) *Process {
 	p := c.newProcess(rpc.RoleController, index)
-	file := &config.Controller{DataDirectory: p.DataDirectory}
+	file := &config.Controller{DataDirectory: p.DataDirectory, AuthorityPath: admin.AuthorityFileName}
 	file.RPCAddress, p.MetricsAddress = c.layout.getControllerAddresses(index)
 	file.Process, p.file = p.makeProcessConfig(min(4, runtime.GOMAXPROCS(0))), file
 	return p
@@ -104,9 +104,13 @@ func (p *Process) makeProcessConfig(threadCount int) config.Process {
 func (c *Cluster) listNodeSpecs(startIndex, endIndex int) []control.NodeSpec {
 	var specs []control.NodeSpec
 	for index := startIndex; index < endIndex; index++ {
+		var zone string
+		if zones := c.options.Zones; len(zones) > 0 {
+			zone = zones[index%len(zones)]
+		}
 		specs = append(specs, control.NodeSpec{
 			ID: ring.NodeID(index + 1), Name: fmt.Sprintf("node-%d", index), Address: c.layout.getNodeAddress(index, portRPC),
-			Devices: []control.DeviceSpec{{Name: DeviceName, Weight: deviceWeight}},
+			Zone: zone, Devices: []control.DeviceSpec{{Name: DeviceName, Weight: deviceWeight}},
 		})
 	}
 	return specs

@@ -54,7 +54,9 @@ func openDevice(connection *config.Connection, settings config.Device, allowEmpt
 	}
 	store, err := storage.Open(storage.Options{
 		Directory: settings.Directory, IndexDirectory: settings.IndexDirectory, ClusterID: m.ClusterID, DeviceID: uint32(entry.ID),
-		AllowEmpty: allowEmpty, CapacityBytes: uint64(settings.CapacityBytes), CacheBytes: settings.CacheBytes,
+		AllowEmpty:    config.ConsumeEmptyMarker(settings.Directory) || allowEmpty,
+		CapacityBytes: uint64(settings.CapacityBytes), CacheBytes: settings.CacheBytes,
+		ObserveCommit: newCommitObserver(settings.Name),
 	})
 	if err != nil {
 		return nil, err
@@ -124,10 +126,6 @@ func mapDevices[T any](devices deviceSet, convert func(*device) T) []T {
 
 func (s deviceSet) listDisks() []register.Disk {
 	return mapDevices(s, func(d *device) register.Disk { return d.Disk })
-}
-
-func (s deviceSet) listBlobDevices() []*blob.Device {
-	return mapDevices(s, func(d *device) *blob.Device { return d.Blobs })
 }
 
 func (s deviceSet) listPositions() []control.DevicePosition {

@@ -8,13 +8,12 @@ import (
 	"log/slog"
 	"net"
 
-	"ringstore/internal/blob"
 	"ringstore/internal/config"
 	"ringstore/internal/control"
+	"ringstore/internal/fence"
+	"ringstore/internal/gctune"
 	"ringstore/internal/listing"
 	"ringstore/internal/object"
-	"ringstore/internal/redundancy"
-	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
@@ -43,31 +42,25 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 
 	c, mux := newClients(connection), rpc.NewMux()
 	c.blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
-	feeder := listing.NewFeeder(connection.Environment, c.records, c.records)
-	defer feeder.Close()
-	records, err := register.NewServer(c.records, devices.listDisks(), &object.Machine{}, feeder)
+	services, err := NewServices(fence.Dependencies{
+		Environment: connection.Environment, Controller: connection.Client, Blobs: c.blobs, Records: c.records, Objects: c.objects,
+		Disks: devices.listDisks(), GetUsage: c.listings.GetUsage,
+	}, &object.Machine{}, listing.ServerOptions{}, mux)
 	if err != nil {
 		return err
 	}
-	records.Register(mux)
+	defer services.Close()
+	records := services.Records
 	connection.Follower.RegisterHandlers(mux)
-	blob.NewServer(connection.Environment, devices.listBlobDevices()).Register(mux)
-	shards := listing.NewServer(connection.Environment, records, c.records, mux, listing.ServerOptions{})
-	defer shards.Close()
-	repairs, err := redundancy.NewServer(redundancy.NewInspector(connection.Environment, c.records, c.blobs, c.objects), records, devices.listDisks(), connection.Client)
-	if err != nil {
-		return err
-	}
-	repairs.Register(mux)
+	defer monitor{connection, devices, records, services.Repairs, services.Feeder}.start(ctx, mux)()
 
 	connection.Endpoint.Serve(listener, mux)
 	records.Start()
 	defer records.Resign()
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
-		statistics := repairs.Statistics()
-		statistics.RecoveringPartitionCount = int64(records.Statistics().RecoveringCount)
-		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: statistics}
+		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: services.Statistics()}
 	})
+	go gctune.Run(ctx)
 	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(devices))
 	if !settings.HasGateway {
 		<-ctx.Done()

@@ -2,11 +2,13 @@
 // each other.
 //
 // A certificate names its holder in one DNS name, ROLE-ID.CLUSTER.v1.ringstore.invalid, so the standard
-// TLS host name check verifies cluster, role and ID. Certificates never expire, because a wrong clock
-// must not split a cluster.
+// TLS host name check verifies cluster, role and ID. A certificate is valid from 1970, so a slow clock
+// cannot split a cluster; the serial number of its subject holds the Unix time of its issue. The authority's
+// own certificate never expires.
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -20,10 +22,15 @@ import (
 	"ringstore/internal/rpc"
 )
 
+// DefaultLifetime is the default of Authority.Lifetime.
+const DefaultLifetime = 365 * 24 * time.Hour
+
 var clusterIDPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
 
 // Authority is the certificate authority of one cluster.
 type Authority struct {
+	// Lifetime is that of the certificates that it issues. 0 selects DefaultLifetime.
+	Lifetime time.Duration
 	// keyPair has a self-signed leaf whose common name is the cluster ID.
 	keyPair tls.Certificate
 }
@@ -40,15 +47,22 @@ func NewAuthority(clusterID string) (*Authority, error) {
 	if !clusterIDPattern.MatchString(clusterID) {
 		return nil, fmt.Errorf("cluster_id=%q does not match %v", clusterID, clusterIDPattern)
 	}
-	keyPair, err := createKeyPair(&x509.Certificate{
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: clusterID},
 		KeyUsage: x509.KeyUsageCertSign,
-		IsCA:     true, MaxPathLenZero: true,
-	}, nil)
+		IsCA:     true, MaxPathLenZero: true, BasicConstraintsValid: true,
+		// RFC 5280 reserves this value of NotAfter for certificates without an expiration date.
+		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	if err != nil {
 		return nil, fmt.Errorf("create authority: %w", err)
 	}
-	return &Authority{keyPair: keyPair}, nil
+	return ImportAuthority(privateKey, certificate)
 }
 
 // LoadAuthority reads a file that Authority.Save wrote.
@@ -71,35 +85,29 @@ func (a *Authority) ClusterID() string { return a.keyPair.Leaf.Subject.CommonNam
 
 // Issue returns credentials with a new private key for peer.
 func (a *Authority) Issue(peer rpc.Peer) (*Credentials, error) {
-	keyPair, err := createKeyPair(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: peer.String()},
-		DNSNames:    []string{formatName(a.ClusterID(), peer)},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, &a.keyPair)
+	keyPair, err := createKeyPair(a.MakeSigner(peer))
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate for peer=%v: %w", peer, err)
 	}
 	return newCredentials(keyPair, a.keyPair.Leaf)
 }
 
-// createKeyPair completes template and signs it with issuer, or with the new key if issuer is nil.
-func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (tls.Certificate, error) {
-	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
-	if err != nil {
-		return tls.Certificate{}, err
+// MakeSigner binds Sign to peer.
+func (a *Authority) MakeSigner(peer rpc.Peer) Signer {
+	return func(publicKey ed25519.PublicKey) ([]byte, error) { return a.Sign(peer, publicKey) }
+}
+
+// Sign returns an encoded certificate that names the holder of publicKey as peer.
+func (a *Authority) Sign(peer rpc.Peer, publicKey ed25519.PublicKey) ([]byte, error) {
+	if len(publicKey) != ed25519.PublicKeySize {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "public_key_size=%d, expected %d", len(publicKey), ed25519.PublicKeySize)
 	}
-	template.BasicConstraintsValid = true
-	template.NotBefore = time.Unix(0, 0)
-	// RFC 5280 reserves this value for certificates without an expiration date.
-	template.NotAfter = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
-	if issuer == nil {
-		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
-	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	leaf, err := x509.ParseCertificate(encoded)
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: leaf}, err
+	now := time.Now()
+	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
+		Subject:     pkix.Name{CommonName: peer.String(), SerialNumber: fmt.Sprint(now.Unix())},
+		DNSNames:    []string{formatName(a.ClusterID(), peer)},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		NotBefore:   time.Unix(0, 0), NotAfter: now.Add(cmp.Or(a.Lifetime, DefaultLifetime)), BasicConstraintsValid: true,
+	}, a.keyPair.Leaf, publicKey, a.keyPair.PrivateKey)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"ringstore/internal/rpc"
 )
@@ -16,9 +17,11 @@ const nameSuffix = ".v1.ringstore.invalid"
 // Credentials is the identity of one process and the authority that it trusts. It implements rpc.Credentials.
 type Credentials struct {
 	peer      rpc.Peer
-	keyPair   tls.Certificate
+	keyPair   atomic.Pointer[tls.Certificate]
 	authority *x509.Certificate
 	config    *tls.Config
+	// path is empty unless the credentials were loaded from a file.
+	path string
 }
 
 func formatName(clusterID string, peer rpc.Peer) string {
@@ -31,17 +34,19 @@ func newCredentials(keyPair tls.Certificate, authority *x509.Certificate) (*Cred
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(authority)
-	c := &Credentials{keyPair: keyPair, authority: authority, config: &tls.Config{
-		Certificates: []tls.Certificate{keyPair},
-		RootCAs:      roots,
-		ClientCAs:    roots,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		MinVersion:   tls.VersionTLS13,
+	c := &Credentials{authority: authority, config: &tls.Config{
+		RootCAs:    roots,
+		ClientCAs:  roots,
+		ClientAuth: tls.RequireAndVerifyClientCert,
+		MinVersion: tls.VersionTLS13,
 		// One cheap key exchange and no tickets, because every pair of nodes shakes hands.
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}}
+	c.keyPair.Store(&keyPair)
+	c.config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.keyPair.Load(), nil }
+	c.config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.keyPair.Load(), nil }
 	c.config.VerifyConnection = func(state tls.ConnectionState) error {
 		_, err := c.IdentifyPeer(state)
 		return err
@@ -49,6 +54,9 @@ func newCredentials(keyPair tls.Certificate, authority *x509.Certificate) (*Cred
 	var err error
 	if c.peer, err = c.identifyHolder(keyPair.Leaf); err != nil {
 		return nil, err
+	}
+	if c.peer.Role == rpc.RoleController {
+		c.config.GetConfigForClient = c.selectJoinConfig
 	}
 	return c, nil
 }
@@ -71,15 +79,18 @@ func LoadCredentials(path string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: path=%q: %w", path, err)
 	}
+	credentials.path = path
 	return credentials, nil
 }
 
 // Save durably writes the private key, the certificate and the authority's certificate to one PEM file
 // with mode 0600.
-func (c *Credentials) Save(path string) error {
-	chain := c.keyPair
-	chain.Certificate = [][]byte{c.keyPair.Leaf.Raw, c.authority.Raw}
-	return saveKeyPair(path, chain)
+func (c *Credentials) Save(path string) error { return saveKeyPair(path, c.getChain()) }
+
+func (c *Credentials) getChain() tls.Certificate {
+	chain := *c.keyPair.Load()
+	chain.Certificate = [][]byte{chain.Leaf.Raw, c.authority.Raw}
+	return chain
 }
 
 // ClusterID returns the ID of the cluster.

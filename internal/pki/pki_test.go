@@ -38,11 +38,15 @@ func runHandshake(t *testing.T, clientConfig *tls.Config, server *Credentials) (
 func TestHandshake(t *testing.T) {
 	authority, daemonPeer := mustSucceed(NewAuthority("alpha")), rpc.Peer{Role: rpc.RoleDaemon, ID: 7}
 	server, daemon := mustSucceed(authority.Issue(rpc.NodePeer(1))), mustSucceed(authority.Issue(daemonPeer))
-	useAuthority := func(clusterID string) func(*tls.Config) {
+	useKeyPair := func(keyPair *tls.Certificate) func(*tls.Config) {
 		return func(config *tls.Config) {
-			config.Certificates = mustSucceed(mustSucceed(NewAuthority(clusterID)).Issue(daemonPeer)).config.Certificates
+			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return keyPair, nil }
 		}
 	}
+	useAuthority := func(clusterID string) func(*tls.Config) {
+		return useKeyPair(mustSucceed(mustSucceed(NewAuthority(clusterID)).Issue(daemonPeer)).keyPair.Load())
+	}
+	expired := mustSucceed((&Authority{Lifetime: -time.Hour, keyPair: authority.keyPair}).Issue(daemonPeer))
 	testCases := []struct {
 		name       string
 		dialed     rpc.Peer
@@ -53,10 +57,11 @@ func TestHandshake(t *testing.T) {
 		{"clock in 1970", server.Peer(), func(config *tls.Config) { config.Time = func() time.Time { return time.Unix(1, 0) } }, true},
 		{"other server ID", rpc.NodePeer(2), nil, false},
 		{"other server role", rpc.Peer{Role: rpc.RoleController, ID: 1}, nil, false},
-		{"no client certificate", server.Peer(), func(config *tls.Config) { config.Certificates = nil }, false},
+		{"no client certificate", server.Peer(), useKeyPair(new(tls.Certificate)), false},
+		{"expired client certificate", server.Peer(), useKeyPair(expired.keyPair.Load()), false},
 		{"client of another cluster", server.Peer(), useAuthority("beta"), false},
 		{"same cluster ID from another authority", server.Peer(), useAuthority("alpha"), false},
-		{"authority as a client", server.Peer(), func(config *tls.Config) { config.Certificates = []tls.Certificate{authority.keyPair} }, false},
+		{"authority as a client", server.Peer(), useKeyPair(&authority.keyPair), false},
 	}
 	for _, testCase := range testCases {
 		config := daemon.ClientConfig(testCase.dialed)

@@ -57,6 +57,9 @@ type Endpoint struct {
 	credentials Credentials
 	resolve     Resolver
 	limits      limits
+	// serveJoin and isRevoked may be nil.
+	serveJoin func(net.Conn)
+	isRevoked func(Peer) bool
 
 	executor executor
 	monitor  monitor
@@ -124,8 +127,9 @@ func (e *Endpoint) Serve(listener net.Listener, mux *Mux) {
 func (e *Endpoint) Send(peer Peer, method *Descriptor, request Message, deadline time.Time, done func(Message, error)) {
 	now := getInstant()
 	outgoing := call{method: method, deadline: toInstant(deadline), done: done}
-	var err error
+	err := e.checkRevocation(peer, CodeUnreachable)
 	switch {
+	case err != nil:
 	case outgoing.deadline <= now:
 		err = errDeadlineBeforeWrite
 	case peer == e.self:

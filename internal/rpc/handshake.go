@@ -108,8 +108,15 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 	var (
 		peer     Peer
 		received hello
+		isJoin   bool
 	)
 	err := runHandshake(e.lifetime, s, func() (err error) {
+		if err := s.secure.Handshake(); err != nil {
+			return err
+		}
+		if isJoin = s.secure.ConnectionState().NegotiatedProtocol == JoinProtocol && e.serveJoin != nil; isJoin {
+			return nil
+		}
 		if received, err = readHello(s.secure); errors.Is(err, errUnsupportedHello) {
 			// The reply lets the dialer report both versions.
 			return errors.Join(err, writeHello(s.secure, hello{}))
@@ -129,6 +136,10 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		if !errors.Is(err, io.EOF) && e.lifetime.Err() == nil {
 			e.refusalLog.Do(func() { slog.Warn("rpc: refused a connection", "error", err) })
 		}
+	case isJoin:
+		defer context.AfterFunc(e.lifetime, func() { _ = s.Close() })()
+		e.serveJoin(s.secure)
+		_ = s.secure.Close()
 	case received.lane == laneStream:
 		e.streams.Load().deliver(s.secure)
 	default:

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,9 +27,11 @@ func (t *transaction) initialize(initialization *Initialization) error {
 	}
 	region := cmp.Or(spec.Region, defaultRegion)
 	t.editCatalog().Identity = &catalog.Identity{ClusterID: initialization.ClusterID, Region: region, HashSecret: initialization.HashSecret}
-	if err := cmp.Or(checkName("region", region), t.changeSettings(spec.Settings), t.changeMembership(&control.MembershipChange{AddNodes: spec.Nodes})); err != nil {
+	members := &control.MembershipChange{AddNodes: slices.Concat(t.ledger.PendingNodes, spec.Nodes), Revoke: spec.ExcludedNodes}
+	if err := cmp.Or(checkName("region", region), t.changeSettings(spec.Settings), t.changeMembership(members)); err != nil {
 		return err
 	}
+	t.ledger.PendingNodes = nil
 	t.ledger.PartitionCount, t.ledger.ClusterTime = spec.PartitionCount, t.command.ReferenceTime
 	for _, node := range t.delta.Nodes {
 		node.DownSince = t.ledger.ClusterTime

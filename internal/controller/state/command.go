@@ -28,6 +28,7 @@ type Command struct {
 
 	Initialize   *Initialization         `msg:",omitempty"`
 	Administer   *control.AdminChange    `msg:",omitempty"`
+	AdmitNode    *control.NodeAdmission  `msg:",omitempty"`
 	ChangeBucket *control.BucketChange   `msg:",omitempty"`
 	Start        *Start                  `msg:",omitempty"`
 	Confirm      *control.ConfirmRequest `msg:",omitempty"`

@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Initialize == nil {
 		zb0001Len--
@@ -25,44 +25,48 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.ChangeBucket == nil {
+	if z.AdmitNode == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Start == nil {
+	if z.ChangeBucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Confirm == nil {
+	if z.Start == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Report == nil {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.AcquireLease == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Permit == nil {
+	if z.AcquireLease == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Tick == nil {
+	if z.Permit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Epoch == nil {
+	if z.Tick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Restore == nil {
+	if z.Epoch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -113,6 +117,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "AdmitNode"
+			o = append(o, 0xa9, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x4e, 0x6f, 0x64, 0x65)
+			if z.AdmitNode == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.AdmitNode.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmitNode")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "ChangeBucket"
 			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.ChangeBucket == nil {
@@ -125,7 +142,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Start"
 			o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
 			if z.Start == nil {
@@ -138,7 +155,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -151,7 +168,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -164,7 +181,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "AcquireLease"
 			o = append(o, 0xac, 0x41, 0x63, 0x71, 0x75, 0x69, 0x72, 0x65, 0x4c, 0x65, 0x61, 0x73, 0x65)
 			if z.AcquireLease == nil {
@@ -177,7 +194,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Permit"
 			o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x74)
 			if z.Permit == nil {
@@ -190,7 +207,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Tick"
 			o = append(o, 0xa4, 0x54, 0x69, 0x63, 0x6b)
 			if z.Tick == nil {
@@ -203,7 +220,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			if z.Epoch == nil {
@@ -216,7 +233,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
@@ -298,6 +315,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Administer.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Administer")
+					return
+				}
+			}
+		case "AdmitNode":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.AdmitNode = nil
+			} else {
+				if z.AdmitNode == nil {
+					z.AdmitNode = new(control.NodeAdmission)
+				}
+				bts, err = z.AdmitNode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmitNode")
 					return
 				}
 			}
@@ -457,7 +491,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 5 + z.Node.Msgsize() + 14 + msgp.Int64Size + 11
+	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 5 + z.Node.Msgsize() + 14 + msgp.Int64Size + 11
 	if z.Initialize == nil {
 		s += msgp.NilSize
 	} else {
@@ -468,6 +502,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Administer.Msgsize()
+	}
+	s += 10
+	if z.AdmitNode == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.AdmitNode.Msgsize()
 	}
 	s += 13
 	if z.ChangeBucket == nil {

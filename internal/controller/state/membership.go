@@ -36,6 +36,7 @@ func (s *State) PreviewMembership(change *control.MembershipChange) (*catalog.Ma
 		applyEach(change.AddDevices, e.addDeviceToNode),
 		applyEach(change.Reweight, e.reweightDevices),
 		applyEach(change.Readdress, e.readdressNode),
+		applyEach(change.Revoke, e.revokeNode),
 		e.checkNodeCount(),
 	)
 	if err != nil {
@@ -103,6 +104,7 @@ func (e *membershipEditor) removeDevices(selector control.DeviceSelector) error 
 
 func (e *membershipEditor) reweightDevices(change control.DeviceWeight) error {
 	return e.updateDevices(change.Selector, func(device *catalog.Device) {
+		e.setRevoked(device.Node, false)
 		device.Weight, device.IsRemoved = change.Weight, false
 		device.IsDrained = device.IsDrained && !device.IsAssignable()
 	})
@@ -151,6 +153,9 @@ func (e *membershipEditor) addDeviceToNode(addition control.DeviceWeight) error 
 	node, err := e.getNode(addition.Selector.Node)
 	if err != nil {
 		return err
+	}
+	if node.IsRevoked {
+		return rpc.Errorf(rpc.CodeConflict, "node=%q is revoked", node.Name)
 	}
 	return e.addDevice(node, control.DeviceSpec{Name: addition.Selector.Device, Weight: addition.Weight})
 }

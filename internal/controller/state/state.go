@@ -43,6 +43,10 @@ type ledger struct {
 	// UnlistedEpochs holds the ring epoch at which each device last left its last list.
 	UnlistedEpochs map[ring.DeviceID]ring.Epoch
 	Holds          Holds
+	// PendingNodes have joined before the initialization. The node at index i has the ID i+1.
+	PendingNodes []control.NodeSpec
+	// RetirementTimes holds the cluster time since which each removed node has awaited its revocation.
+	RetirementTimes map[ring.NodeID]int64
 
 	Leases              map[ring.NodeID][]control.Lease
 	RefusedRemovalCount uint64
@@ -68,6 +72,7 @@ type Result struct {
 	IsRestricting bool
 	Tenant        catalog.TenantID
 	Bucket        catalog.BucketID
+	Node          ring.NodeID
 	LeaseToken    uint64
 	Started       []control.StartedDevice
 }
@@ -77,12 +82,13 @@ func New() *State {
 	return &State{
 		current: catalog.NewMap(),
 		ledger: ledger{
-			Positions:      map[ring.DeviceID]control.Position{},
-			UnlistedEpochs: map[ring.DeviceID]ring.Epoch{},
-			Leases:         map[ring.NodeID][]control.Lease{},
-			Breakers:       map[catalog.TenantID]breaker{},
-			ObjectCounts:   map[ring.NodeID][]TenantObjectCount{},
-			Purges:         map[catalog.BucketID]*purgeProgress{},
+			Positions:       map[ring.DeviceID]control.Position{},
+			UnlistedEpochs:  map[ring.DeviceID]ring.Epoch{},
+			RetirementTimes: map[ring.NodeID]int64{},
+			Leases:          map[ring.NodeID][]control.Lease{},
+			Breakers:        map[catalog.TenantID]breaker{},
+			ObjectCounts:    map[ring.NodeID][]TenantObjectCount{},
+			Purges:          map[catalog.BucketID]*purgeProgress{},
 		},
 		results:            map[control.RequestID]Result{},
 		placementCounts:    map[ring.DeviceID]int{},
@@ -156,6 +162,8 @@ func (t *transaction) execute() error {
 		return t.initialize(c.Initialize)
 	case len(c.Restore) > 0:
 		return t.restore(c.Restore)
+	case c.AdmitNode != nil:
+		return t.admitNode(c.AdmitNode)
 	case c.Tick != nil:
 		t.applyTick(c.Tick)
 		return nil

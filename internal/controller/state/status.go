@@ -35,7 +35,7 @@ func (s *State) Describe() *control.Status {
 	for node := range m.AllNodes() {
 		devices := devicesByNode[node.ID]
 		status.Nodes = append(status.Nodes, control.NodeStatus{
-			ID: node.ID, Name: node.Name, Zone: node.Zone, Address: node.Address, IsDown: node.IsDown, Devices: devices,
+			ID: node.ID, Name: node.Name, Zone: node.Zone, Address: node.Address, IsDown: node.IsDown, IsRevoked: node.IsRevoked, Devices: devices,
 			IsSafeToSwitchOff: !slices.ContainsFunc(devices, func(device control.DeviceStatus) bool { return !device.IsDrained }),
 		})
 		if !node.IsDown {
@@ -43,6 +43,13 @@ func (s *State) Describe() *control.Status {
 		} else if slices.ContainsFunc(devices, func(device control.DeviceStatus) bool { return !device.IsRemoved || device.PartitionCount > 0 }) {
 			status.DownNodeCount++
 		}
+	}
+	for _, spec := range s.ledger.PendingNodes {
+		node := control.NodeStatus{ID: spec.ID, Name: spec.Name, Zone: spec.Zone, Address: spec.Address}
+		for _, device := range spec.Devices {
+			node.Devices = append(node.Devices, control.DeviceStatus{Name: device.Name, Weight: device.Weight})
+		}
+		status.PendingNodes = append(status.PendingNodes, node)
 	}
 	return status
 }

@@ -38,6 +38,7 @@ func (t *transaction) applyTick(tick *Tick) {
 			e.Devices[device.ID] = new(updated)
 		}
 	}
+	t.revokeRetiredNodes(e)
 	if nodes, devices := listReplaced(t.current.Nodes, e.Nodes), listReplaced(t.current.Devices, e.Devices); len(nodes)+len(devices) > 0 {
 		delta := t.editCatalog()
 		delta.Nodes, delta.Devices = nodes, devices

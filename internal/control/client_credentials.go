@@ -1,0 +1,58 @@
+package control
+
+import (
+	"crypto/ed25519"
+
+	"ringstore/internal/rpc"
+)
+
+// The methods that every controller serves by itself, so that they work without a quorum.
+var (
+	RenewCertificateMethod = rpc.NewMethod[RenewalRequest, RenewalReply](rpc.ControllerMethods+64, "control.renew_certificate", followerRoles)
+	CreateTokenMethod      = rpc.NewMethod[TokenSpec, CreatedToken](rpc.ControllerMethods+65, "control.create_token", rpc.RoleAdmin)
+	ListTokensMethod       = rpc.NewMethod[rpc.Empty, TokenList](rpc.ControllerMethods+66, "control.list_tokens", rpc.RoleAdmin)
+	RevokeTokenMethod      = rpc.NewMethod[TokenRevocation, TokenList](rpc.ControllerMethods+67, "control.revoke_token", rpc.RoleAdmin)
+)
+
+// AdmitNodeMethod is how the controller that has checked a token asks the leader for the node's ID.
+var AdmitNodeMethod = rpc.NewMethod[NodeAdmission, NodeSpec](rpc.ControllerMethods+68, "control.admit_node", rpc.RoleController)
+
+// RenewCertificate returns a new certificate of the caller.
+func (c *Client) RenewCertificate(publicKey ed25519.PublicKey) ([]byte, error) {
+	reply, err := callLeader(c, RenewCertificateMethod, &RenewalRequest{publicKey}, queryAttemptTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Certificate, nil
+}
+
+// AdmitNode returns the spec of admission with the node's ID.
+func (c *Client) AdmitNode(admission NodeAdmission) (*NodeSpec, error) {
+	return callLeader(c, AdmitNodeMethod, &admission, changeAttemptTimeout)
+}
+
+// CreateToken creates a join token at the first controller that answers.
+func (c *Client) CreateToken(spec TokenSpec) (*CreatedToken, error) {
+	return callLeader(c, CreateTokenMethod, &spec, queryAttemptTimeout)
+}
+
+// ListTokens returns the tokens of the controllers that answer, and the IDs of the others.
+func (c *Client) ListTokens() (tokens []TokenStatus, silentIDs []uint32) {
+	return collectTokens(c, ListTokensMethod, &rpc.Empty{})
+}
+
+// RevokeToken returns the token that it deleted, if any, and the IDs of the controllers that did not answer.
+func (c *Client) RevokeToken(id string) (tokens []TokenStatus, silentIDs []uint32) {
+	return collectTokens(c, RevokeTokenMethod, &TokenRevocation{id})
+}
+
+func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *TokenList], request Request) (tokens []TokenStatus, silentIDs []uint32) {
+	for id := uint32(1); id <= c.controllerCount; id++ {
+		if reply, err := method.Call(c.runtime, c.transport, ControllerPeer(id), request, c.runtime.Now().Add(changeAttemptTimeout)); err == nil {
+			tokens = append(tokens, reply.Tokens...)
+		} else {
+			silentIDs = append(silentIDs, id)
+		}
+	}
+	return tokens, silentIDs
+}
