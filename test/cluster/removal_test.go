@@ -8,10 +8,12 @@ import (
 	"ringstore/internal/admin"
 	"ringstore/internal/bench"
 	"ringstore/internal/catalog"
+	"ringstore/internal/config"
 	"ringstore/internal/control"
 	"ringstore/internal/devcluster"
 	"ringstore/internal/fence"
 	"ringstore/internal/register"
+	"ringstore/internal/ring"
 )
 
 func (h *harness) waitForRemovals(description string, isDone func() bool) {
@@ -103,4 +105,25 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 			return latest.FindBucket(bucket.ID).State == catalog.BucketPurged
 		})
 	}
+}
+
+func TestOverwritesContinueOnFullDisksWithDefaultSettings(t *testing.T) {
+	const capacityBytes, objectSize, nodeCount = 128 << 20, 64 << 10, 5
+	limitCapacity := func(_ string, file config.File) {
+		if node, isNode := file.(*config.Node); isNode {
+			node.Devices[0].CapacityBytes = capacityBytes
+		}
+	}
+	h := startHarness(t, devcluster.Options{NodeCount: nodeCount, EditConfig: limitCapacity}, func(options *bench.Options) {
+		options.Workload, options.Sizes, options.ColdShare, options.OperationCount = "put", "64KiB", 0, 500
+	})
+	// A full device refuses writes until its trash is emptied.
+	remainingCount := int64(2 * nodeCount * capacityBytes / objectSize / ring.Hot.CopyCount())
+	h.waitForRemovals("twice the capacity is written", func() bool {
+		report, err := h.generator.Run(t.Context())
+		h.check(err)
+		remainingCount -= int64(report.Total.SuccessCount)
+		return remainingCount <= 0
+	})
+	h.verifyObjects()
 }
