@@ -122,7 +122,7 @@ func TestOverwritesContinueOnFullDisksWithDefaultSettings(t *testing.T) {
 	h.waitForRemovals("twice the capacity is written", func() bool {
 		report, err := h.generator.Run(t.Context())
 		h.check(err)
-		remainingCount -= int64(report.Total.SuccessCount)
+		remainingCount -= report.Total.SuccessCount
 		return remainingCount <= 0
 	})
 	h.verifyObjects()
