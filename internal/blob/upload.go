@@ -35,7 +35,8 @@ func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io
 	switch {
 	case input.extentSize == 0:
 		err = input.checkEndOfStream()
-	case policy == ring.Hot && input.extentSize <= MaxInlineSize:
+	case policy == ring.Hot && input.extentSize <= MaxInlineSize && origin.Upload == nil:
+		// A re-proposal needs the inline blobs of its record, and a part is collected before its record.
 		err = upload.readInline(&input)
 	default:
 		err = c.uploadExtents(upload, placement.Partition, owner, &input)

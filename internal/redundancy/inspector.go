@@ -114,12 +114,20 @@ func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.
 	return nil
 }
 
+// listReferences returns none for a deleted or purged bucket, whose blobs may be removed before its records.
+func (i *Inspector) listReferences(entry register.Entry) (object.References, error) {
+	if bucket := i.environment.Maps.Current().FindBucket(entry.Key.Bucket()); bucket != nil && bucket.IsFinished() {
+		return object.References{}, nil
+	}
+	return i.objects.ListReferences(entry.Key, entry.Record)
+}
+
 // surveyPrefix returns the objects of the first entries, at least one.
 func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.Entry, depth Depth) (objects []Object) {
 	var references []blob.Reference
 	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount; index++ {
 		entry := entries[index]
-		listed, err := i.objects.ListReferences(entry.Key, entry.Record)
+		listed, err := i.listReferences(entry)
 		objects = append(objects, Object{entry.Key, entry.Record, make([]*blob.Status, len(listed.Blobs)), err})
 		for _, ref := range listed.Blobs {
 			references = append(references, blob.Reference{Owner: entry.Key, Ref: ref})
@@ -155,7 +163,7 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 		return err
 	}
 	for index, entry := range entries {
-		listed, err := i.objects.ListReferences(entry.Key, entry.Record)
+		listed, err := i.listReferences(entry)
 		if err != nil {
 			continue
 		}

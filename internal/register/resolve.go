@@ -140,7 +140,8 @@ func (l *leader) repropose(changes []change, indexes []int, views []view) error 
 func (l *leader) makeReproposal(key catalog.Key, v view) (proposal, error) {
 	for {
 		record := v.getContents()
-		if v.isChosen {
+		// The blobs of a finished bucket are removed whatever its records say.
+		if bucket := l.server.environment.Maps.Current().FindBucket(key.Bucket()); v.isChosen || bucket != nil && bucket.IsFinished() {
 			record.Attached = nil
 		}
 		if v.record == nil {
@@ -278,6 +279,9 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 			record := *v.record
 			record.History, reply.Records[index] = nil, &record
 		}
+	}
+	if request.WithBlob {
+		reply.Copy = l.replica.readProbeBlob(request.Changes[0].Key, reply.Records[0], nil)
 	}
 	return reply, nil
 }

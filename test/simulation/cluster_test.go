@@ -165,7 +165,7 @@ func (c *cluster) observeDelta(previous *catalog.Map, delta *catalog.Delta) {
 	for placement := range m.AllPlacements() {
 		if before, _ := previous.FindPlacement(placement.Partition); before.Epoch != placement.Epoch {
 			c.Tracef("revision=%d placement=%+v", m.Revision, placement)
-			c.disks.placements[control.PartitionEpoch{Partition: placement.Partition, Epoch: placement.Epoch}] = placement
+			c.disks.observePlacement(before, placement)
 			if before.IsJoint() && slices.Equal(before.Next, placement.Current) {
 				c.Counts["ring.move"]++
 			} else if before.IsJoint() {

@@ -35,6 +35,8 @@ type history struct {
 	purgeTimes map[catalog.BucketID]int64
 	// finishTimes holds the logical time at which each bucket was deleted or purged.
 	finishTimes map[catalog.BucketID]int64
+	// beforeCommit, if set, runs in the task of each write after the upload of its blob.
+	beforeCommit func()
 }
 
 // observedWrite is one call of register.Client.Commit.
@@ -109,6 +111,9 @@ func (r observedRecords) Commit(write register.Write, change register.Change) ([
 		r.history.beginOperation(o)
 	}
 	r.history.writes[write.ID] = &observedWrite{operation: o, command: string(change.Command)}
+	if r.history.beforeCommit != nil {
+		r.history.beforeCommit()
+	}
 	return r.Client.Commit(write, change)
 }
 

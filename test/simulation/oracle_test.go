@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
@@ -58,13 +59,20 @@ type diskOracle struct {
 type storedKey struct {
 	key    catalog.Key
 	chosen *register.Record
-	// acceptors holds the devices that have ever held each version above chosen.
-	acceptors map[version.Version]deviceSet
+	// proposals holds the stored records above chosen.
+	proposals []*proposal
 	// held is the version on each device, and credited the highest that a fault has destroyed there.
 	held, credited [maxDeviceCount]version.Version
 	// blobs and parts are those of an object key.
 	blobs []*storedBlob
 	parts []*storedKey
+}
+
+type proposal struct {
+	record    *register.Record
+	placement control.PartitionEpoch
+	// acceptors holds the devices that have ever held record.
+	acceptors deviceSet
 }
 
 func newDiskOracle(c *cluster) *diskOracle {
@@ -74,7 +82,7 @@ func newDiskOracle(c *cluster) *diskOracle {
 func (o *diskOracle) getKey(key catalog.Key) *storedKey {
 	k := o.keys[key]
 	if k == nil {
-		k = &storedKey{key: key, acceptors: map[version.Version]deviceSet{}}
+		k = &storedKey{key: key}
 		if o.keys[key], o.keyList = k, append(o.keyList, k); key.Kind() == catalog.KindPart {
 			owner := o.getKey(key.Owner())
 			owner.parts = append(owner.parts, k)
@@ -121,11 +129,14 @@ func (o *diskOracle) observeRecord(device ring.DeviceID, storageKey, value []byt
 	isLowered := record.Version.Less(k.held[device])
 	o.Tracef("device=%d stores key=%v version=%v", device, k.key, &record.Version)
 	if k.held[device] = record.Version; k.chosen.GetVersion().Less(record.Version) {
-		k.acceptors[record.Version] |= makeDeviceSet(device)
-		if o.placements[control.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch}].HasQuorum(k.acceptors[record.Version].contains) {
-			record.State.Value, record.History = append([]byte(nil), record.State.Value...), &register.History{}
+		index := slices.IndexFunc(k.proposals, func(p *proposal) bool { return p.record.Version == record.Version })
+		if index < 0 {
+			record.State.Value, record.History = slices.Clone(record.State.Value), &register.History{}
 			mustSucceed(record.History.UnmarshalMsg(encodedHistory))
-			o.chooseRecord(k, record)
+			index = len(k.proposals)
+			k.proposals = append(k.proposals, &proposal{record: record, placement: control.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch}})
+		}
+		if k.proposals[index].acceptors |= makeDeviceSet(device); o.evaluateProposals(k) {
 			return k
 		}
 	}
@@ -133,6 +144,31 @@ func (o *diskOracle) observeRecord(device ring.DeviceID, storageKey, value []byt
 		return k
 	}
 	return nil
+}
+
+// evaluateProposals reports whether a record became chosen.
+func (o *diskOracle) evaluateProposals(k *storedKey) bool {
+	previous := k.chosen
+	for _, p := range k.proposals {
+		if k.chosen.GetVersion().Less(p.record.Version) && o.placements[p.placement].HasQuorum(p.acceptors.contains) {
+			o.chooseRecord(k, p.record)
+		}
+	}
+	k.proposals = slices.DeleteFunc(k.proposals, func(p *proposal) bool { return !k.chosen.GetVersion().Less(p.record.Version) })
+	return k.chosen != previous
+}
+
+// observePlacement lets a quorum of the list that a move leaves in place choose a proposal of that move.
+func (o *diskOracle) observePlacement(before, after ring.Placement) {
+	o.placements[control.PartitionEpoch{Partition: after.Partition, Epoch: after.Epoch}] = after
+	if before.IsJoint() {
+		o.placements[control.PartitionEpoch{Partition: before.Partition, Epoch: before.Epoch}] = ring.Placement{Partition: after.Partition, Current: after.Current}
+		for _, k := range o.keyList {
+			if o.evaluateProposals(k) {
+				o.checkDurability(k)
+			}
+		}
+	}
 }
 
 func (o *diskOracle) chooseRecord(k *storedKey, record *register.Record) {
@@ -145,7 +181,6 @@ func (o *diskOracle) chooseRecord(k *storedKey, record *register.Record) {
 		}
 	}
 	k.chosen = record
-	delete(k.acceptors, record.Version)
 	if k.key.Kind() != catalog.KindIndex {
 		o.history.observeChosenRecord(record)
 		o.updateReferences(o.getKey(k.key.Owner()))
