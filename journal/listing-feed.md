@@ -23,3 +23,10 @@ crash hides up to 200 ms of writes until they are resent.
 Observations are cached per shard. A cache per index partition would save the extra read on a node's
 first write to a bucket, but it is unsafe: a tombstone can be reclaimed in one partition before a
 split moves its range to another, whose older observation would then admit the stale update.
+
+## Wrong guess
+
+Repeated updates were assumed to be rare, and each one recounted a segment of 256 records. A new
+coordinator repeats every change since the last checkpoint, so on real processes they are the
+majority after a fault. A repeat now costs one lookup, and republished keys wait while a shard
+reports congestion.
