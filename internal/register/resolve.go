@@ -280,8 +280,5 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 			record.History, reply.Records[index] = nil, &record
 		}
 	}
-	if request.WithBlob {
-		reply.Copy = l.replica.readProbeBlob(request.Changes[0].Key, reply.Records[0], nil)
-	}
 	return reply, nil
 }
