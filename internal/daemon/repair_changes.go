@@ -55,7 +55,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			state = &changedPartition{waitingSince: now.Add(sched.Jitter(runtime, interval*2/3) - interval)}
 		}
 		state.work, j.partitions[w.Partition] = w, state
-		if now.Sub(state.waitingSince) >= interval && (w.CanCheckpoint || w.Latest != state.inspectedLatest) {
+		if (w.IsUrgent || now.Sub(state.waitingSince) >= interval) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) {
 			due = append(due, state)
 		}
 	}

@@ -235,14 +235,13 @@ func (f *Feeder) releaseClientLocked(released *change) {
 	}
 }
 
-// WaitUntilFed implements register.Feed. After a result of false, changes may have been dropped,
-// and the caller must publish their keys again.
-func (f *Feeder) WaitUntilFed(partition ring.PartitionID, deadline time.Time) bool {
+// WaitUntilFed implements register.Feed.
+func (f *Feeder) WaitUntilFed(partition ring.PartitionID, deadline time.Time) (isFed, hasDropped bool) {
 	f.mutex.Lock()
 	origin := f.getSourceLocked(partition)
-	isComplete, waiter := !origin.hasDropped, &fedWaiter{sequence: f.sequence, remainingCount: origin.changeCount}
+	hasDropped, waiter := origin.hasDropped, &fedWaiter{sequence: f.sequence, remainingCount: origin.changeCount}
 	origin.hasDropped, origin.waiters = false, append(origin.waiters, waiter)
-	isFed := waiter.remainingCount == 0
+	isFed = waiter.remainingCount == 0
 	f.mutex.Unlock()
 
 	isFed = isFed || waiter.isFed.Wait(f.Runtime, deadline)
@@ -250,7 +249,7 @@ func (f *Feeder) WaitUntilFed(partition ring.PartitionID, deadline time.Time) bo
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	origin.waiters = slices.DeleteFunc(origin.waiters, func(other *fedWaiter) bool { return other == waiter })
-	return isFed && isComplete
+	return isFed, hasDropped
 }
 
 func (f *Feeder) getSourceLocked(partition ring.PartitionID) *source {

@@ -116,7 +116,7 @@ func TestPausedShardDelaysOneWriteAndBlocksCheckpoints(t *testing.T) {
 	})
 	for _, expected := range []bool{false, true} {
 		isFed := !expected
-		source.process.Run(time.Hour, func() { isFed = source.feeder.WaitUntilFed(partition, source.process.Now().Add(10*time.Second)) })
+		source.process.Run(time.Hour, func() { isFed = isComplete(source.feeder.WaitUntilFed(partition, source.process.Now().Add(10*time.Second))) })
 		if isFed != expected {
 			t.Fatalf("WaitUntilFed() = %t, expected %t", isFed, expected)
 		}
@@ -141,7 +141,7 @@ func TestBacklogThrottlesAndIsBounded(t *testing.T) {
 	}
 	c.deleteBucket()
 	isFed := true
-	node.process.Run(time.Hour, func() { isFed = node.feeder.WaitUntilFed(id, time.Time{}) })
+	node.process.Run(time.Hour, func() { isFed = isComplete(node.feeder.WaitUntilFed(id, time.Time{})) })
 	if isFed || node.feeder.Backlog() != 0 {
 		t.Errorf("is_fed=%t backlog=%d after a dropped change, expected false and 0", isFed, node.feeder.Backlog())
 	}
@@ -198,3 +198,5 @@ func TestRepeatedUpdatesCauseNoWriteOrRecount(t *testing.T) {
 		t.Errorf("read_count=%d visit_count=%d index_write_count=%d backlog=%d, expected only reads", c.readCount, c.visitCount, c.indexWriteCount, c.sumBacklogs())
 	}
 }
+
+func isComplete(isFed, hasDropped bool) bool { return isFed && !hasDropped }

@@ -144,7 +144,7 @@ func (r rebuild) waitForCapacity() error {
 }
 
 func (r rebuild) waitForPartition(partition ring.PartitionID) error {
-	if !r.feeder.WaitUntilFed(partition, r.makeDeadline(callTimeout)) {
+	if isFed, hasDropped := r.feeder.WaitUntilFed(partition, r.makeDeadline(callTimeout)); !isFed || hasDropped {
 		return rpc.Errorf(rpc.CodeUnavailable, "partition=%v was not indexed within timeout=%v", partition, callTimeout)
 	}
 	return nil

@@ -49,13 +49,14 @@ type Outcome struct {
 type Feed interface {
 	// PublishRecord reports a chosen record that was the latest of its key at some time after the
 	// local time since. Clients are answered when the Feed calls done, which it does within a bound.
+	// done is nil if no client waits.
 	PublishRecord(partition ring.PartitionID, entry Entry, since time.Time, done func())
 	// PublishKeys reports keys whose latest change may never have been fed. The Feed reads them.
 	PublishKeys(partition ring.PartitionID, keys []catalog.Key)
 	// WaitUntilFed reports whether all that was published for partition before the call became
-	// durable in the index before deadline. A checkpoint requires it. After a failure the Feed may
-	// have dropped keys, so the coordinator publishes all changes again.
-	WaitUntilFed(partition ring.PartitionID, deadline time.Time) bool
+	// durable in the index, or was dropped, before deadline. A checkpoint requires it. hasDropped
+	// means that the coordinator must publish all changes again.
+	WaitUntilFed(partition ring.PartitionID, deadline time.Time) (isFed, hasDropped bool)
 	// IsBacklogged reports whether client writes must be refused until the Feed catches up.
 	IsBacklogged() bool
 }
@@ -72,11 +73,13 @@ type ReadOptions struct {
 	Authorizer Authorizer
 	// WithBlob asks for small copies of State.ProbeBlob.
 	WithBlob bool
+	// KnownBlob, if not nil, is a blob that the caller already has.
+	KnownBlob *blob.ID
 	// WithHistory asks for Record.History.
 	WithHistory bool
 }
 
-// ReadResult is the latest chosen record of a key.
+// ReadResult is the latest chosen record of a key. Concurrent readers may share its memory.
 type ReadResult struct {
 	// Record is nil if the key is absent.
 	Record *Record

@@ -9,6 +9,9 @@ import (
 	"ringstore/internal/version"
 )
 
+// urgentChangeCount bounds the changes that the next coordinator of a busy partition proposes again.
+const urgentChangeCount = 1 << 15
+
 func (r *replica) setNeedsCheckpoint(isNeeded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -36,8 +39,11 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 		r.mutex.Lock()
 		latest, isDue := r.highest, r.needsCheckpoint || r.state.Markers.CompleteThrough.Less(r.highest)
 		r.mutex.Unlock()
-		if isDue && !placement.IsJoint() && r.findLeader(placement) != nil {
-			reply.Work = append(reply.Work, Work{Partition: r.partition, Latest: latest, CanCheckpoint: areAllReachable(s.environment, m, placement.Primaries())})
+		if l := r.findLeader(placement); isDue && !placement.IsJoint() && l != nil {
+			reply.Work = append(reply.Work, Work{
+				Partition: r.partition, Latest: latest, CanCheckpoint: areAllReachable(s.environment, m, placement.Primaries()),
+				IsUrgent: l.changeCount.Load() >= urgentChangeCount,
+			})
 		}
 	}
 	for _, policyRing := range m.Rings {
@@ -101,10 +107,10 @@ func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (
 // waitUntilFed succeeds if the listing index holds every chosen change. The caller has set isMaintaining.
 func (l *leader) waitUntilFed() error {
 	feed, partition := l.server.feed, l.placement.Partition
-	if !l.needsFeed && feed.WaitUntilFed(partition, l.server.environment.Runtime.Now().Add(callTimeout)) {
+	isFed, hasDropped := feed.WaitUntilFed(partition, l.server.environment.Runtime.Now().Add(callTimeout))
+	if l.needsFeed = l.needsFeed || hasDropped; isFed && !l.needsFeed {
 		return nil
 	}
-	l.needsFeed = true
 	for cursor := l.replica.visible.Load().markers.CompleteThrough; l.needsFeed; {
 		page, err := l.replica.listChanges(cursor, version.Highest, maxChangeCount)
 		if err != nil {
@@ -121,6 +127,7 @@ func (l *leader) waitUntilFed() error {
 // takeCheckpoint seals, repairs and commits all primaries.
 func (l *leader) takeCheckpoint(through version.Version) error {
 	s, primaries := l.server, l.placement.Primaries()
+	l.changeCount.Store(0)
 	if _, err := l.settleChanges(); err != nil {
 		return err
 	}

@@ -21,12 +21,15 @@ type Client struct {
 	environment           catalog.Environment
 	blobs                 *blob.Client
 	probeHedge, scanHedge rpc.Hedge
+	reads                 readSharer
 
 	mutex sync.Mutex
 	// ballots holds the last known ballot of each partition.
 	ballots map[ring.PartitionID]version.Ballot
 	// sequences holds the last sequence number from each coordinator, for all of its partitions.
 	sequences map[ring.DeviceID]sequenceSample
+	// acknowledgments holds the finished writes that each coordinator has yet to learn of.
+	acknowledgments map[ring.DeviceID][]blob.ID
 }
 
 type sequenceSample struct {
@@ -36,7 +39,10 @@ type sequenceSample struct {
 
 // NewClient returns a Client. Reads prefer the blob copies on blobs.LocalNode.
 func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
-	return &Client{environment: environment, blobs: blobs, ballots: map[ring.PartitionID]version.Ballot{}, sequences: map[ring.DeviceID]sequenceSample{}}
+	return &Client{
+		environment: environment, blobs: blobs, ballots: map[ring.PartitionID]version.Ballot{}, sequences: map[ring.DeviceID]sequenceSample{},
+		acknowledgments: map[ring.DeviceID][]blob.ID{}, reads: readSharer{nextGroups: map[readIdentity]*readGroup{}},
+	}
 }
 
 // callDevice calls route.Device. It gives up early, with an unknown outcome, if the device is suspected.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -19,13 +20,23 @@ type readAttempt struct {
 	options   ReadOptions
 	placement ring.Placement
 	deadline  time.Time
+	retry     retryState
+	// resolvedCopy is the blob copy that came with the coordinator's answer, or nil.
+	resolvedCopy *blob.Copy
 }
 
-// runRead repeats read while its failure is transient. It reports such a failure as rpc.CodeUnavailable.
+func (c *Client) newReadAttempt(options ReadOptions) *readAttempt {
+	return &readAttempt{authorization: authorization{authorizer: options.Authorizer}, client: c, options: options, retry: c.makeRetryState(readTimeout)}
+}
+
 func (c *Client) runRead(partition ring.PartitionID, options ReadOptions, read func(*readAttempt) error) error {
-	a := &readAttempt{authorization: authorization{authorizer: options.Authorizer}, client: c, options: options}
-	for retry := c.makeRetryState(readTimeout); ; {
-		m, placement, err := c.findPlacement(partition)
+	return c.newReadAttempt(options).repeatRead(partition, read)
+}
+
+// repeatRead repeats read while its failure is transient. It reports such a failure as rpc.CodeUnavailable.
+func (a *readAttempt) repeatRead(partition ring.PartitionID, read func(*readAttempt) error) error {
+	for retry := &a.retry; ; {
+		m, placement, err := a.client.findPlacement(partition)
 		if err == nil {
 			err = a.refresh(m)
 		}
@@ -68,7 +79,7 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *rpc.Hedge) ([]Entry, 
 	blobSource := f.first
 	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
 		withBlob := a.options.WithBlob && (!isHot || device == blobSource)
-		request := &readRequest{header{Route: m.MakeRoute(a.placement, device)}, keys, a.access, withBlob, a.options.WithHistory}
+		request := &readRequest{header{Route: m.MakeRoute(a.placement, device)}, keys, a.access, withBlob, a.options.WithHistory, a.options.KnownBlob}
 		probeMethod.Send(f.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
 	}
 	replies, err := f.run()
@@ -98,7 +109,7 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 			changes[position] = change{keys[index], views[index].record.Version}
 		}
 		reply, err := callCoordinator(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
-			return &resolveRequest{route, a.access, changes, a.options.WithHistory}
+			return &resolveRequest{route, a.access, changes, a.options.WithHistory, a.options.WithBlob && a.placement.Partition.Policy() == ring.Hot}
 		})
 		if err != nil {
 			return nil, err
@@ -106,6 +117,7 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 		if len(reply.Records) != len(indexes) {
 			return nil, rpc.Errorf(rpc.CodeInternal, "the coordinator returned %d records for %d keys", len(reply.Records), len(indexes))
 		}
+		a.resolvedCopy = reply.Copy
 		for position, index := range indexes {
 			entries[index].Record = reply.Records[position]
 		}
@@ -114,27 +126,45 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 }
 
 // Read implements Records.
-func (c *Client) Read(key catalog.Key, options ReadOptions) (result ReadResult, err error) {
-	placement, err := c.environment.Maps.Current().Locate(key)
+func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) {
+	a, m := c.newReadAttempt(options), c.environment.Maps.Current()
+	placement, err := m.Locate(key)
+	if err == nil {
+		err = a.refresh(m)
+	}
+	if err != nil {
+		return ReadResult{}, err
+	}
+	identity := readIdentity{key, a.access, options.WithBlob, options.WithHistory}
+	result := c.reads.shareRead(c.environment.Runtime, identity, c.probeHedge.Delay(), func() (result ReadResult, isShared bool) {
+		err = a.repeatRead(placement.Partition, func(a *readAttempt) (err error) {
+			result, err = a.probeKey(key)
+			return err
+		})
+		// Under a newer Map, each of the other readers needs its own authorization.
+		return result, err == nil && a.access == identity.access
+	})
+	return result, err
+}
+
+func (a *readAttempt) probeKey(key catalog.Key) (result ReadResult, err error) {
+	entries, replies, err := a.probeKeys([]catalog.Key{key}, &a.client.probeHedge)
 	if err != nil {
 		return result, err
 	}
-	err = c.runRead(placement.Partition, options, func(a *readAttempt) error {
-		entries, replies, err := a.probeKeys([]catalog.Key{key}, &c.probeHedge)
-		if err != nil {
-			return err
+	if result.Record = entries[0].Record; result.Record == nil || result.Record.State.ProbeBlob == nil {
+		return result, nil
+	}
+	addCopy := func(found *blob.Copy) {
+		if found != nil && found.Header.ID == *result.Record.State.ProbeBlob {
+			result.Copies = append(result.Copies, *found)
 		}
-		if result.Record = entries[0].Record; result.Record == nil || result.Record.State.ProbeBlob == nil {
-			return nil
-		}
-		for _, v := range replies {
-			if v.reply.Copy != nil && v.reply.Copy.Header.ID == *result.Record.State.ProbeBlob {
-				result.Copies = append(result.Copies, *v.reply.Copy)
-			}
-		}
-		return nil
-	})
-	return result, err
+	}
+	addCopy(a.resolvedCopy)
+	for _, v := range replies {
+		addCopy(v.reply.Copy)
+	}
+	return result, nil
 }
 
 // ReadBatch implements Records.

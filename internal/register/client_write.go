@@ -132,8 +132,12 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	}
 	request := w.template
 	request.Route, request.Access, request.Observed = m.MakeRoute(placement, observed.Ballot.Device), w.access, observed
+	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
 	reply, err := callDevice(c.environment, updateMethod, request.Route, &request, deadline)
 	if err == nil {
+		if reply.NeedsAcknowledgment {
+			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
+		}
 		if c.recordSequence(observed.Ballot.Device, reply.Sequence); reply.Status != statusForgotten {
 			w.template.RetryBound = version.Version{}
 		}

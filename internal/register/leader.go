@@ -39,14 +39,17 @@ type leader struct {
 	mergeFinished sched.Event
 	// isMaintaining excludes concurrent checkpoints and moves.
 	isMaintaining atomic.Bool
+	// changeCount is the number of proposals since the last attempt of a checkpoint.
+	changeCount atomic.Int64
 	// needsFeed means that the Feed may have dropped changes. isMaintaining guards it.
 	needsFeed bool
 
-	mutex     sync.Mutex
-	keys      map[catalog.Key]*keyState
-	rounds    []*round
-	isMerged  bool
-	uncertain map[catalog.Key]struct{}
+	mutex    sync.Mutex
+	keys     map[catalog.Key]*keyState
+	rounds   []*round
+	isMerged bool
+	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
+	uncertain map[catalog.Key]version.Version
 }
 
 // keyState exists while a task holds or waits for the lock of a key.
@@ -120,12 +123,11 @@ func (l *leader) findRound(v version.Version) *round {
 	return nil
 }
 
-// isLocallyReadable reports whether the local replica holds the latest record of key.
-func (l *leader) isLocallyReadable(key catalog.Key) bool {
+// findUncertain returns the zero version unless key is uncertain.
+func (l *leader) findUncertain(key catalog.Key) (isMerged bool, highest version.Version) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	_, isUncertain := l.uncertain[key]
-	return l.isMerged && !isUncertain
+	return l.isMerged, l.uncertain[key]
 }
 
 // isKnownChosen judges a version of key that the local replica has held.
@@ -133,7 +135,7 @@ func (l *leader) isKnownChosen(key catalog.Key, held version.Version) bool {
 	if held.Ballot == l.ballot {
 		return l.findRound(held) == nil && !l.isEnded.Load()
 	}
-	if l.ballot.Less(held.Ballot) || !l.isLocallyReadable(key) {
+	if isMerged, uncertain := l.findUncertain(key); l.ballot.Less(held.Ballot) || !isMerged || !uncertain.IsZero() {
 		return false
 	}
 	// The key may have been uncertain when held was read.

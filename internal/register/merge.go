@@ -123,12 +123,12 @@ func (l *leader) mergeChanges() error {
 	if err != nil {
 		return err
 	}
-	uncertain := map[catalog.Key]struct{}{}
+	uncertain := map[catalog.Key]version.Version{}
 	err = l.scanChanges(surveyed, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
 		keys := make([]catalog.Key, len(changes))
 		for index, c := range changes {
 			if keys[index] = c.Key; !c.isOnQuorum(l.placement) || !slices.Contains(c.holders, self) {
-				uncertain[c.Key] = struct{}{}
+				uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)
 			}
 		}
 		slices.Sort(keys)

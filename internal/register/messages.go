@@ -27,7 +27,7 @@ const (
 
 // Methods of an acceptor.
 var (
-	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode)
+	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.RoleAdmin)
 	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode)
 	acceptMethod   = rpc.NewMethod[acceptRequest, rpc.Empty](rpc.RegisterMethods+2, "register.accept", rpc.RoleNode)
 	probeMethod    = rpc.NewMethod[readRequest, readReply](rpc.RegisterMethods+3, "register.probe", readerRoles)
@@ -127,6 +127,8 @@ type readRequest struct {
 	Keys                  []catalog.Key
 	Access                catalog.Access
 	WithBlob, WithHistory bool
+	// KnownBlob, if not nil, is exempt from WithBlob.
+	KnownBlob *blob.ID
 }
 
 func (r *readRequest) IsBulk() bool { return len(r.Keys) >= bulkEntryCount }
@@ -241,6 +243,8 @@ type updateRequest struct {
 	Origin   *blob.Origin
 	Inline   *blob.Copy
 	Receipts []blob.Receipts
+	// Acknowledged holds applied writes, to any key, that the caller will never send again.
+	Acknowledged []blob.ID
 }
 
 // updateStatus is a definite outcome: it also settles all earlier attempts of the write.
@@ -258,6 +262,8 @@ type updateReply struct {
 	Status   updateStatus
 	Result   []byte `msg:",zerocopy"`
 	Sequence uint64
+	// NeedsAcknowledgment means that the write is applied, and that its record has a long history.
+	NeedsAcknowledgment bool
 }
 
 // resolveRequest asks for a chosen record of each key at or above the given version.
@@ -266,9 +272,14 @@ type resolveRequest struct {
 	Access      catalog.Access
 	Changes     []change
 	WithHistory bool
+	// WithBlob asks for the local copy of the State.ProbeBlob of the first key.
+	WithBlob bool
 }
 
-type resolveReply struct{ Records []*Record }
+type resolveReply struct {
+	Records []*Record
+	Copy    *blob.Copy
+}
 
 func (r *resolveRequest) IsBulk() bool { return len(r.Changes) >= bulkEntryCount }
 
@@ -286,6 +297,8 @@ type Work struct {
 	Latest version.Version
 	// CanCheckpoint means that every primary is reachable.
 	CanCheckpoint bool
+	// IsUrgent means that the partition has too many changes to wait for the checkpoint interval.
+	IsUrgent bool
 }
 
 type workReply struct{ Work []Work }

@@ -113,8 +113,8 @@ func (z *ChangePage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -127,6 +127,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.CanCheckpoint)
+	o = msgp.AppendBool(o, z.IsUrgent)
 	return
 }
 
@@ -171,6 +172,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUrgent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -185,7 +194,7 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Work) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.BoolSize + z.Latest.Msgsize() + msgp.BoolSize
+	s = 1 + z.Partition.Msgsize() + msgp.BoolSize + z.Latest.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2237,8 +2246,8 @@ func (z *readReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -2271,6 +2280,15 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.WithBlob)
 	o = msgp.AppendBool(o, z.WithHistory)
+	if z.KnownBlob == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.KnownBlob.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownBlob")
+			return
+		}
+	}
 	return
 }
 
@@ -2374,6 +2392,25 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.KnownBlob = nil
+		} else {
+			if z.KnownBlob == nil {
+				z.KnownBlob = new(blob.ID)
+			}
+			bts, err = z.KnownBlob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownBlob")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2393,14 +2430,19 @@ func (z *readRequest) Msgsize() (s int) {
 		s += z.Keys[za0001].Msgsize()
 	}
 	s += z.Access.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	if z.KnownBlob == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.KnownBlob.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *resolveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		if z.Records[za0001] == nil {
@@ -2411,6 +2453,15 @@ func (z *resolveReply) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Records", za0001)
 				return
 			}
+		}
+	}
+	if z.Copy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Copy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copy")
+			return
 		}
 	}
 	return
@@ -2461,6 +2512,25 @@ func (z *resolveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Copy = nil
+		} else {
+			if z.Copy == nil {
+				z.Copy = new(blob.Copy)
+			}
+			bts, err = z.Copy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copy")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2483,14 +2553,19 @@ func (z *resolveReply) Msgsize() (s int) {
 			s += z.Records[za0001].Msgsize()
 		}
 	}
+	if z.Copy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Copy.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *resolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -2517,6 +2592,7 @@ func (z *resolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.WithHistory)
+	o = msgp.AppendBool(o, z.WithBlob)
 	return
 }
 
@@ -2604,6 +2680,14 @@ func (z *resolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WithBlob, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithBlob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2622,7 +2706,7 @@ func (z *resolveRequest) Msgsize() (s int) {
 	for za0001 := range z.Changes {
 		s += 1 + z.Changes[za0001].Key.Msgsize() + z.Changes[za0001].Version.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -3300,11 +3384,12 @@ func (z *switchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *updateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Result)
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendBool(o, z.NeedsAcknowledgment)
 	return
 }
 
@@ -3356,6 +3441,14 @@ func (z *updateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsAcknowledgment, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsAcknowledgment")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3370,15 +3463,15 @@ func (z *updateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *updateReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Result) + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Result) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *updateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -3434,6 +3527,14 @@ func (z *updateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Receipts[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Receipts", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Acknowledged)))
+	for za0002 := range z.Acknowledged {
+		o, err = z.Acknowledged[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Acknowledged", za0002)
 			return
 		}
 	}
@@ -3587,6 +3688,31 @@ func (z *updateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Acknowledged")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Acknowledged) >= int(zb0004) {
+			z.Acknowledged = (z.Acknowledged)[:zb0004]
+		} else {
+			z.Acknowledged = make([]blob.ID, zb0004)
+		}
+		for za0002 := range z.Acknowledged {
+			bts, err = z.Acknowledged[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Acknowledged", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3615,6 +3741,10 @@ func (z *updateRequest) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Receipts {
 		s += z.Receipts[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Acknowledged {
+		s += z.Acknowledged[za0002].Msgsize()
 	}
 	return
 }

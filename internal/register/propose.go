@@ -72,6 +72,7 @@ func (l *leader) beginRound(proposals []proposal) (*round, error) {
 		p.Record.Version = version.Version{Ballot: l.ballot, Sequence: r.first + uint64(index)}
 	}
 	l.rounds = append(l.rounds, r)
+	l.changeCount.Add(int64(len(proposals)))
 	return r, nil
 }
 
@@ -96,7 +97,7 @@ func (l *leader) proposeAll(proposals []proposal, usesReserve, isFed bool) error
 		batch, since := proposals[:count], l.server.environment.Runtime.Now()
 		err := l.propose(acceptRequest{Proposals: batch, UsesReserve: usesReserve}, func() {
 			for index := 0; isFed && index < len(batch); index++ {
-				l.server.feed.PublishRecord(l.placement.Partition, Entry{batch[index].Key, batch[index].Record}, since, func() {})
+				l.server.feed.PublishRecord(l.placement.Partition, Entry{batch[index].Key, batch[index].Record}, since, nil)
 			}
 		})
 		if err != nil {

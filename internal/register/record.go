@@ -39,7 +39,8 @@ type Record struct {
 type History struct {
 	// Writes holds the recent client writes, oldest first.
 	Writes []AppliedWrite
-	// DiscardedThrough is at or above the version of every applied write that Writes lacks.
+	// DiscardedThrough is at or above the version of every applied write that Writes lacks, except
+	// those that their gateways have acknowledged.
 	DiscardedThrough version.Version
 	// BlobFences holds, for each class, the lowest birth of a blob that an update may introduce.
 	BlobFences [blob.ClassCount]version.Version

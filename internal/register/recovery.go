@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
@@ -83,11 +84,15 @@ func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, er
 
 // collectStatuses returns the status of every voter that answers before it is suspected.
 func (s *Server) collectStatuses(d destination) votes[*statusReply] {
-	voters, runtime := d.placement.Voters(), s.environment.Runtime
+	return fetchStatuses(s.environment, d.m, d.placement)
+}
+
+func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ring.Placement) votes[*statusReply] {
+	voters, runtime := placement.Voters(), environment.Runtime
 	statuses := make(votes[*statusReply], len(voters))
 	sched.ForEach(runtime, len(voters), len(voters), func(index int) {
-		if request := (&header{Route: d.m.MakeRoute(d.placement, voters[index])}); s.environment.IsReachable(d.m, voters[index]) {
-			if reply, err := callDevice(s.environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
+		if request := (&header{Route: m.MakeRoute(placement, voters[index])}); environment.IsReachable(m, voters[index]) {
+			if reply, err := callDevice(environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
 				statuses[index] = vote[*statusReply]{voters[index], callSucceeded, reply}
 			}
 		}

@@ -3,6 +3,7 @@ package register
 import (
 	"bytes"
 
+	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/rpc"
 	"ringstore/internal/version"
@@ -68,12 +69,19 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 		r.markChosen(key, &reply.Records[index], reply.Markers)
 	}
 	if request.WithBlob && len(request.Keys) == 1 {
-		if record := reply.Records[0].Record; record != nil && record.State.ProbeBlob != nil {
-			// A reader that gets no copy fetches the blob by itself, and meets the error there.
-			reply.Copy, _ = r.device.Blobs.ReadSmallCopy(r.partition, request.Keys[0].Owner(), *record.State.ProbeBlob)
-		}
+		reply.Copy = r.readProbeBlob(request.Keys[0], reply.Records[0].Record, request.KnownBlob)
 	}
 	return reply, nil
+}
+
+// readProbeBlob returns the local copy of the State.ProbeBlob of record, unless that is known.
+func (r *replica) readProbeBlob(key catalog.Key, record *Record, known *blob.ID) *blob.Copy {
+	if record == nil || record.State.ProbeBlob == nil || known != nil && *known == *record.State.ProbeBlob {
+		return nil
+	}
+	// A reader that gets no copy fetches the blob by itself, and meets the error there.
+	found, _ := r.device.Blobs.ReadSmallCopy(r.partition, key.Owner(), *record.State.ProbeBlob)
+	return found
 }
 
 func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers) {

@@ -3,6 +3,7 @@ package register
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/blob"
@@ -16,6 +17,7 @@ import (
 const (
 	// recordBatchSize is the number of records of maximum size that fit in one message.
 	recordBatchSize      = 256
+	batchConcurrency     = 8
 	blobFetchConcurrency = 8
 )
 
@@ -41,14 +43,15 @@ func (l *leader) loadChosen(changes []change) ([]view, error) {
 	views := make([]view, len(changes))
 	var remoteIndexes []int
 	for index, c := range changes {
-		if !l.isLocallyReadable(c.Key) {
-			remoteIndexes = append(remoteIndexes, index)
-		}
+		isMerged, uncertain := l.findUncertain(c.Key)
 		record, latest, err := l.replica.readLatest(c.Key)
 		if err != nil {
 			return nil, err
 		}
-		views[index] = view{record, true, latest}
+		if !isMerged || record.GetVersion().Less(uncertain) {
+			remoteIndexes = append(remoteIndexes, index)
+		}
+		views[index] = view{record, uncertain.IsZero(), latest}
 	}
 	// The local replica of an ended ballot may hold proposals that are not chosen.
 	if l.isEnded.Load() {
@@ -216,29 +219,49 @@ func (l *leader) resolve(changes []change) ([]view, error) {
 	})
 }
 
+// forEachBatch calls process concurrently for batches of changes, until one fails.
+func (l *leader) forEachBatch(changes []change, process func([]change) error) error {
+	var failure atomic.Pointer[error]
+	batches := slices.Collect(slices.Chunk(changes, recordBatchSize))
+	sched.ForEach(l.server.environment.Runtime, len(batches), batchConcurrency, func(index int) {
+		if failure.Load() == nil {
+			if err := process(batches[index]); err != nil {
+				failure.Store(&err)
+			}
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // resolveUncertain returns once the local replica holds or has queued the latest record of every key.
 func (l *leader) resolveUncertain(deadline time.Time) error {
-	l.mergeFinished.Wait(l.server.environment.Runtime, deadline)
+	runtime := l.server.environment.Runtime
+	l.mergeFinished.Wait(runtime, deadline)
 	l.mutex.Lock()
 	isMerged, keys := l.isMerged, slices.Collect(maps.Keys(l.uncertain))
 	l.mutex.Unlock()
 	if l.isClosed.Load() {
 		return l.makeEndedError()
 	}
-	if !isMerged {
+	makeTimeoutError := func() error {
 		return rpc.Errorf(rpc.CodeOverloaded, "the coordinator of partition=%v is still catching up", l.placement.Partition)
 	}
+	if !isMerged {
+		return makeTimeoutError()
+	}
 	slices.Sort(keys)
-	for batch := range slices.Chunk(keys, recordBatchSize) {
-		err := l.withKeysLocked(batch, deadline, func() error {
-			_, err := l.loadChosen(makeChanges(batch))
+	return l.forEachBatch(makeChanges(keys), func(batch []change) error {
+		if runtime.Now().After(deadline) {
+			return makeTimeoutError()
+		}
+		return l.withKeysLocked(listKeys(batch), deadline, func() error {
+			_, err := l.loadChosen(batch)
 			return err
 		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resolveReply, error) {
@@ -279,6 +302,9 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 			record := *v.record
 			record.History, reply.Records[index] = nil, &record
 		}
+	}
+	if request.WithBlob {
+		reply.Copy = l.replica.readProbeBlob(request.Changes[0].Key, reply.Records[0], nil)
 	}
 	return reply, nil
 }

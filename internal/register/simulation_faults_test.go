@@ -20,6 +20,9 @@ func (s *simulation) isRecovering(node *registertest.Node) bool {
 
 // drawNode prefers the voters.
 func (s *simulation) drawNode() ring.NodeID {
+	if peer := s.faults.GetFocusPeer(); peer.Role == rpc.RoleNode && s.World.DrawBool(0.5) {
+		return ring.NodeID(peer.ID)
+	}
 	if voters := s.getPlacement().Voters(); s.World.DrawBool(0.8) {
 		return ring.NodeID(voters[s.World.Random.IntN(len(voters))])
 	}
@@ -57,6 +60,7 @@ func (s *simulation) injectFaults(count int) {
 		{Name: "pause_node", Weight: 4, Inject: onNode(s.pauseNode)},
 		{Name: "cut_links", Weight: 4, Inject: func() bool { return s.faults.CutLinks(rpc.NodePeer(s.drawNode())) }},
 		{Name: "split_network", Weight: 1, Inject: s.faults.SplitNetwork},
+		{Name: "disrupt_method", Weight: 4, Inject: s.faults.DisruptMethod},
 		{Name: "copy_disk", Weight: 4, Inject: onNode(s.copyDisk)},
 		{Name: "lose_disk", Weight: 4, Inject: onNode(s.loseDisk)},
 		{Name: "cut_power", Weight: 1, Inject: s.cutPower},

@@ -96,7 +96,7 @@ func (l *leader) copyChanges(surveyed survey, through version.Version, targets r
 			}
 		}
 		slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.Key, b.Key), b.Version.Compare(a.Version)) })
-		for batch := range slices.Chunk(slices.CompactFunc(changes, func(a, b change) bool { return a.Key == b.Key }), recordBatchSize) {
+		return l.forEachBatch(slices.CompactFunc(changes, func(a, b change) bool { return a.Key == b.Key }), func(batch []change) error {
 			views, err := l.resolve(batch)
 			if err != nil {
 				return err
@@ -105,11 +105,9 @@ func (l *leader) copyChanges(surveyed survey, through version.Version, targets r
 			for index, v := range views {
 				entries[index] = Entry{batch[index].Key, v.record}
 			}
-			if _, err := callDevices(l, copyMethod, targets, func(h header) *copyRequest { return &copyRequest{h, entries} }); err != nil {
-				return err
-			}
-		}
-		return nil
+			_, err = callDevices(l, copyMethod, targets, func(h header) *copyRequest { return &copyRequest{h, entries} })
+			return err
+		})
 	})
 }
 

@@ -34,6 +34,7 @@ func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond f
 		err = l.checkUpdate(caller, request)
 	}
 	if err == nil {
+		s.acknowledgments.addWrites(request.Acknowledged)
 		err = l.enqueueUpdate(&queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond})
 	}
 	if err != nil {
@@ -122,6 +123,7 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	}
 	d := &draft{record: views[0].getContents(), version: version.Version{Ballot: l.ballot, Sequence: s.sequence.Add(1)}}
 	d.record.Attached, d.record.History = nil, d.record.History.clone()
+	d.record.History.Writes = slices.DeleteFunc(d.record.History.Writes, s.acknowledgments.takeWrite)
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
 		err := l.evaluateUpdate(d, update)
@@ -218,6 +220,8 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 		write.Class = update.Origin.Class
 	}
 	d.record.History.addWrite(write, input.Map.Settings.OrphanAge)
+	// Collecting the blob of a dropped write raises the fence, which would fail streamed uploads in progress.
+	update.reply.NeedsAcknowledgment = write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
 	return nil
 }
 

@@ -194,8 +194,10 @@ func (Authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 type discardingFeed struct{}
 
 func (discardingFeed) PublishRecord(_ ring.PartitionID, _ register.Entry, _ time.Time, done func()) {
-	done()
+	if done != nil {
+		done()
+	}
 }
-func (discardingFeed) PublishKeys(ring.PartitionID, []catalog.Key)   {}
-func (discardingFeed) WaitUntilFed(ring.PartitionID, time.Time) bool { return true }
-func (discardingFeed) IsBacklogged() bool                            { return false }
+func (discardingFeed) PublishKeys(ring.PartitionID, []catalog.Key)           {}
+func (discardingFeed) WaitUntilFed(ring.PartitionID, time.Time) (bool, bool) { return true, false }
+func (discardingFeed) IsBacklogged() bool                                    { return false }
