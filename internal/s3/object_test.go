@@ -97,7 +97,7 @@ func testConditions(f *fixture) {
 		f.send(method, "/key", "", `if-match: "other"`).expect("412 PreconditionFailed")
 	}
 	f.send("GET", "/key", "", "if-none-match: "+etag).expect("304")
-	f.send("PUT", "/copy", "", source, "x-amz-copy-source-if-match: "+etag).expect("200")
+	f.send("PUT", "/copy", "", source, "x-amz-copy-source-if-match: "+etag, annotationHeader+": EXCLUDE").expect("200")
 	f.send("GET", "/copy", "").expect("200", "first").expectHeader("x-amz-meta-a", "b").expectHeader("x-amz-tagging-count", "1")
 	f.send("PUT", "/key", "second", "if-match: "+etag).expect("200")
 }

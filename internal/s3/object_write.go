@@ -111,6 +111,10 @@ func (c *call) copyObject() (err error) {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
+	// No object has annotations, so both values are satisfied. The AWS CLI sends this header by default.
+	if directive := c.header(annotationHeader); directive != "" && directive != "COPY" && directive != "EXCLUDE" {
+		return newArgumentError(annotationHeader, directive, "COPY or EXCLUDE")
+	}
 	if len(c.requestTags) > 0 && !input.ReplacesTags {
 		return newError(object.CodeInvalidRequest, "x-amz-tagging requires x-amz-tagging-directive=REPLACE.")
 	}

@@ -51,6 +51,7 @@ const (
 	versionIDHeader     = "x-amz-version-id"
 	bypassHeader        = "x-amz-bypass-governance-retention"
 	expectedOwnerHeader = "x-amz-expected-bucket-owner"
+	annotationHeader    = "x-amz-object-annotation-directive"
 	metadataPrefix      = "x-amz-meta-"
 )
 
@@ -117,7 +118,8 @@ var operations = []operation{
 	{name: "PutObjectAcl", resource: objectResource, method: "PUT", subresource: "acl", action: "PutObjectAcl", handle: (*call).putObjectACL,
 		parameters: versionParameters, headers: aclHeaders, maxDocumentSize: smallDocumentSize},
 	{name: "CopyObject", resource: objectResource, method: "PUT", isCopy: true, action: "PutObject", handle: (*call).copyObject,
-		headers: slices.Concat(copySourceHeaders, attributeHeaders, writeConditionHeaders, []string{"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-checksum-algorithm"})},
+		headers: slices.Concat(copySourceHeaders, attributeHeaders, writeConditionHeaders,
+			[]string{"x-amz-metadata-directive", "x-amz-tagging-directive", annotationHeader, "x-amz-checksum-algorithm"})},
 	{name: "PutObject", resource: objectResource, method: "PUT", action: "PutObject", handle: (*call).putObject,
 		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
 

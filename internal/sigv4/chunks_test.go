@@ -55,9 +55,9 @@ func TestSignedChunks(t *testing.T) {
 		if err != nil || content != exampleContent || trailers.Has("x-amz-checksum-crc32c") != hasTrailer {
 			t.Fatalf("has_trailer=%v: size=%d trailers=%v err=%v", hasTrailer, len(content), trailers, err)
 		}
-		// The offsets cover all framing and the whole second chunk.
+		// The offsets cover all framing and the end of each chunk's content.
 		for offset := range len(body) {
-			if offset > 100 && offset < 0x10000 {
+			if strings.HasPrefix(body[offset:], exampleContent[:16]) {
 				continue
 			}
 			if _, _, err := decodeChunks(signature, body[:offset]); err == nil {
