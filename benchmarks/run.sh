@@ -1,0 +1,227 @@
+#!/usr/bin/env bash
+# Runs each named case on a new local cluster with default settings, and prints one line for each.
+# Needs Linux, jq and curl; strace for slow-disk, and openssl for https. docs/benchmarks.md lists the cases.
+# shellcheck disable=SC2317,SC2329 # The functions case_* are called by name.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+source benchmarks/cluster.sh
+
+small=(--connections "${CONNECTIONS:-1024}" --keys "${KEYS:-100000}")
+archive=(--connections "${CONNECTIONS:-512}" --keys "${KEYS:-100000}" --cold-share 0.3 --size 4KiB-64KiB)
+large=(--connections "${CONNECTIONS:-32}" --keys 128 --size 8MiB)
+# A count instead of a duration bounds the disk space: 12 GiB in the hot policy.
+large_writes=("${large[@]}" --distribution uniform --duration 0 --warmup 0 --operations "${LARGE_COUNT:-512}")
+multipart=("${large_writes[@]}" --workload multipart --size 32MiB --operations $((${LARGE_COUNT:-512} / 4)))
+
+# measure_load NODE_COUNT BENCH_FLAG...
+measure_load() {
+	start_cluster "$1"
+	shift
+	run_load result "$@"
+	format_report result
+}
+
+# measure_peak starts 14 nodes and writes the report "peak". Later loads with ${resumed[@]} use the same keys.
+measure_peak() {
+	start_cluster 14
+	resumed=("${archive[@]}" --state "$case_directory/state")
+	run_load peak "${resumed[@]}"
+}
+
+# measure_open_loop writes the report "healthy" at 70% of the peak, and sets the flags of that load in open_loop.
+measure_open_loop() {
+	measure_peak
+	open_loop=("${resumed[@]}" --connections 2048 --rate "$(query_report peak '.total.ops_per_s * 0.7')")
+	run_load healthy "${open_loop[@]}"
+}
+
+format_impairment() {
+	echo "p99 $(compute_ratio impaired healthy '.operations | map(.p99_ms) | max')x; healthy $(format_report healthy); impaired $(format_report impaired)"
+}
+
+# measure_repair BENCH_FLAG... loses the disk of a node, and times its repair on the idle cluster.
+measure_repair() {
+	local start seconds mebibytes copy_count
+	start_cluster 14
+	run_load put --workload put --distribution sequential --duration 0 --warmup 0 "$@"
+	signal_node KILL 3
+	wait_until 60 has_status '.nodes_down == 1'
+	mebibytes=$(du --summarize --block-size=1M "$(get_process_field node-3 data_dir)" | cut -f 1)
+	start=$(get_time)
+	run_admin node remove node-3 >/dev/null
+	wait_for_moves
+	seconds=$(get_elapsed_seconds "$start")
+	copy_count=$(query_cluster '.processes[] | select(.role == "daemon" and .name != "daemon-3") | "http://\(.metrics_address)/metrics"' |
+		xargs curl --silent | awk '/^ringstore_daemon_repaired_copies_total/ { sum += $2 } END { print sum }')
+	echo "$mebibytes MiB and $copy_count copies in $seconds s:" \
+		"$(jq --null-input --raw-output "\"\($mebibytes / $seconds | round) MiB/s \($copy_count / $seconds | round) copies/s\""); put $(format_report put)"
+}
+
+case_disk() {
+	local start index
+	start=$(get_time)
+	for index in 1 2 3 4; do
+		dd if=/dev/zero of="$case_directory/$index" bs=4M count=512 oflag=direct conv=fsync status=none &
+	done
+	wait
+	echo "$(jq --null-input "8192 / $(get_elapsed_seconds "$start") | round") MiB/s written with O_DIRECT"
+}
+
+case_hot-mix() { measure_load 5 "${small[@]}" --workload mix; }
+case_hot-mix-64k() { measure_load 5 "${archive[@]}" --workload mix --cold-share 0 --size 64KiB --keys 20000; }
+case_archive() { measure_load 14 "${archive[@]}"; }
+case_archive-large() { measure_load 14 "${archive[@]}" --size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 20000; }
+case_cold-mix() { measure_load 14 "${archive[@]}" --workload mix --cold-share 1 --size 4KiB; }
+case_put-large-hot() { measure_load 14 "${large_writes[@]}" --workload put; }
+case_put-large-cold() { measure_load 14 "${large_writes[@]}" --workload put --cold-share 1; }
+case_multipart-hot() { measure_load 14 "${multipart[@]}"; }
+case_multipart-cold() { measure_load 14 "${multipart[@]}" --cold-share 1; }
+case_get-large-hot() { measure_load 14 "${large[@]}" --workload get; }
+case_get-large-cold() { measure_load 14 "${large[@]}" --workload get --cold-share 1; }
+case_range-hot() { measure_load 14 "${large[@]}" --workload range --connections 256; }
+case_range-cold() { measure_load 14 "${large[@]}" --workload range --connections 256 --cold-share 1; }
+case_popular-key() { measure_load 5 "${small[@]}" --workload mix --distribution single; }
+case_uniform-keys() { measure_load 5 "${small[@]}" --workload mix --distribution uniform; }
+
+case_dead-node() {
+	local start seconds
+	measure_peak
+	start=$(get_time)
+	signal_node KILL 3
+	run_admin node remove node-3 >/dev/null
+	start_load impaired "${resumed[@]}" --duration 0 --warmup 0
+	wait_for_moves
+	seconds=$(get_elapsed_seconds "$start")
+	kill -INT "$load_pid"
+	wait_for_load "$load_pid"
+	echo "ops/s per core $(compute_ratio peak impaired .server_cpu.us_per_op)x, redundant after $seconds s;" \
+		"healthy $(format_report peak); impaired $(format_report impaired)"
+}
+
+case_kill-and-pause() {
+	measure_open_loop
+	start_load impaired "${open_loop[@]}"
+	sleep 4
+	signal_node KILL 3
+	signal_node STOP 8
+	wait_for_load "$load_pid"
+	signal_node CONT 8
+	format_impairment
+}
+
+# Each sync of one node takes 100 ms longer.
+case_slow-disk() {
+	measure_open_loop
+	restart_node 3 strace --daemonize --follow-forks --seccomp-bpf --output /dev/null --signal none \
+		--trace fsync,fdatasync --inject fsync,fdatasync:delay_exit=100000
+	run_load impaired "${open_loop[@]}"
+	format_impairment
+}
+
+# One of 14 live nodes leaves, which moves about 8% of the data. The load ends with the last move.
+case_rebalance() {
+	local start
+	measure_open_loop
+	start_load impaired "${open_loop[@]}" --duration 0
+	sleep 2
+	start=$(get_time)
+	run_admin node remove node-3 >/dev/null
+	wait_for_moves
+	kill -INT "$load_pid"
+	wait_for_load "$load_pid"
+	echo "moved in $(get_elapsed_seconds "$start") s, $(format_impairment)"
+}
+
+case_overload() {
+	local quiet=(--tenants-file "$case_directory/tenant" --bucket quiet --workload mix --keys 1000 --rate 200 --pids 0) quiet_pid
+	measure_peak
+	run_admin tenant create quiet >"$case_directory/tenant"
+	start_load quiet "${quiet[@]}"
+	quiet_pid=$load_pid
+	run_load impaired "${resumed[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --rate "$(query_report peak '.total.ops_per_s * 3')"
+	wait_for_load "$quiet_pid"
+	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x of $(query_report peak '.total.ops_per_s | round') ops/s," \
+		"$(query_report impaired .total.live_errors) refusals, largest peak RSS" \
+		"$(query_cluster '.processes[] | "/proc/\(.pid)/status"' | xargs cat | awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }') MiB;" \
+		"quiet tenant $(format_report quiet)"
+}
+
+case_repair-large-hot() { measure_repair --connections 32 --size 8MiB --keys "${KEYS:-2048}" --operations "${KEYS:-2048}"; }
+case_repair-large-cold() { measure_repair --connections 32 --size 8MiB --keys "${KEYS:-2048}" --operations "${KEYS:-2048}" --cold-share 1; }
+case_repair-small-hot() { measure_repair --connections 512 --keys "${KEYS:-1000000}" --operations "${KEYS:-1000000}"; }
+case_repair-small-cold() { measure_repair --connections 512 --keys "${KEYS:-300000}" --operations "${KEYS:-300000}" --cold-share 1; }
+
+case_head() { measure_load 5 "${small[@]}" --workload head; }
+case_delete() { measure_load 5 "${small[@]}" --workload delete --distribution sequential --duration 0 --warmup 0 --operations "${KEYS:-100000}"; }
+case_delete-objects() { measure_load 5 "${small[@]}" --workload delete-objects --connections 64 --distribution uniform --duration 0 --warmup 0 --operations $((${KEYS:-100000} / 20)); }
+case_copy() { measure_load 5 "${small[@]}" --workload copy; }
+case_copy-large() { measure_load 14 "${large_writes[@]}" --workload copy; }
+case_list-delimiter() { measure_load 5 "${small[@]}" --workload list-delimiter --connections 64; }
+case_complete-10000-parts() {
+	start_cluster 14
+	run_load result "${multipart[@]}" --cold-share 1 --part-size 5MiB --size 50000MiB --connections 1 --operations 1
+	query_report result '[.operations[] | "\(.operation) p50 \(.p50_ms | tenths) ms"] | join(", ")'
+}
+case_signed() { measure_load 5 "${small[@]}" --workload mix --payload sha256; }
+case_signed-large() { measure_load 14 "${large_writes[@]}" --workload put --payload sha256; }
+case_chunked() { measure_load 5 "${small[@]}" --workload mix --payload chunked; }
+case_chunked-large() { measure_load 14 "${large_writes[@]}" --workload put --payload chunked; }
+case_write-heavy() { measure_load 14 "${archive[@]}" --workload get=1,put=3; }
+
+# measure_https BENCH_FLAG...
+measure_https() {
+	local index
+	start_cluster 5
+	openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -addext subjectAltName=IP:127.0.0.1 \
+		-keyout "$case_directory/key.pem" -out "$case_directory/certificate.pem" 2>/dev/null
+	for index in 0 1 2 3 4; do
+		restart_node "$index" env "RINGSTORE_TLS_CERTIFICATE=$case_directory/certificate.pem" "RINGSTORE_TLS_KEY=$case_directory/key.pem"
+	done
+	run_load result --endpoint "$(query_cluster '.endpoints | map("https://" + .) | join(",")')" --ca-file "$case_directory/certificate.pem" "$@"
+	format_report result
+}
+case_https() { measure_https "${small[@]}" --workload mix; }
+case_https-large() { measure_https "${large[@]}" --workload get; }
+
+case_uncached-reads() {
+	local reads=("${archive[@]}" --workload get --distribution uniform --duration 0 --warmup 0 --state "$case_directory/state")
+	start_cluster 14
+	run_load preload "${reads[@]}" --operations 1
+	stop_cluster
+	start_cluster 14
+	sync --file-system "$case_directory"
+	find "$case_directory/cluster/data" -type f -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true
+	run_load result "${reads[@]}" --operations $((${KEYS:-100000} / 2))
+	format_report result
+}
+
+# Short retentions make the overwrites free space, so that garbage collection and compaction run.
+case_churn() {
+	start_cluster 14 --set trash-retention=10s --set tombstone-retention=1m
+	run_load result "${archive[@]}" --duration "${CHURN_DURATION:-600}s" --verify
+	echo "$(format_report result); ops/s by tenth of the run" \
+		"$(query_report result '.timeline[1:-1] | map(.successes) | [_nwise(length / 10 | ceil) | add / length | round] | join(" ")');" \
+		"$(du --summarize --block-size=1M "$case_directory/cluster/data" 2>/dev/null | cut -f 1) MiB on disk"
+}
+
+if (($# == 0)); then
+	fail "usage: $0 CASE...; the cases are: $(compgen -A function case_ | cut -d _ -f 2 | xargs)"
+fi
+for name in "$@"; do
+	declare -F "case_$name" >/dev/null || fail "unknown case=$name; run $0 without arguments for the list"
+done
+
+work_directory=$(mktemp --directory)
+trap 'rm -rf "$work_directory"' EXIT
+ulimit -n "$(ulimit -Hn)"
+ringstore=${RINGSTORE:-$work_directory/ringstore}
+[[ -n ${RINGSTORE:-} ]] || CGO_ENABLED=0 go build -o "$ringstore" ./cmd/ringstore
+for name in "$@"; do
+	(
+		case_directory=$work_directory/$name
+		mkdir "$case_directory"
+		trap clean_up EXIT
+		printf '%s: ' "$name"
+		"case_$name"
+	)
+done
