@@ -27,3 +27,5 @@ formatters:
     - gofmt
 run:
   allow-parallel-runners: true
+  build-tags:
+    - browser

@@ -53,22 +53,25 @@ func listUpNodes(m *catalog.Map) (peers []rpc.Peer) {
 	return peers
 }
 
-// FetchReports asks all nodes that are up at once. The value for a node that does not answer is nil.
-func FetchReports(environment catalog.Environment) map[rpc.Peer]*Report {
+// FetchReports asks all nodes that are up at once. silentCount is the number that did not answer.
+func FetchReports(environment catalog.Environment) (reports map[rpc.Peer]*Report, silentCount int) {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	reports, deadline := map[rpc.Peer]*Report{}, time.Now().Add(callTimeout)
-	for _, peer := range listUpNodes(environment.Maps.Current()) {
+	peers := listUpNodes(environment.Maps.Current())
+	for _, peer := range peers {
 		calls.Add(1)
-		reportMethod.Send(environment.Transport, peer, &rpc.Empty{}, deadline, func(report *Report, _ error) {
+		reportMethod.Send(environment.Transport, peer, &rpc.Empty{}, deadline, func(report *Report, err error) {
 			defer calls.Done()
 			mutex.Lock()
 			defer mutex.Unlock()
-			reports[peer] = report
+			if err == nil {
+				reports[peer] = report
+			}
 		})
 	}
 	calls.Wait()
-	return reports
+	return reports, len(peers) - len(reports)
 }
 
 // ForwardTraffic sends each increase of getTraffic to the first reachable node, until ctx ends.

@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addSection("Inspection:",
 		newStatusCommand(),
+		newConsoleCommand(),
 		newLocateCommand(),
 		newVerifyCommand(),
 	)

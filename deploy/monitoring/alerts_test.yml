@@ -1,0 +1,53 @@
+rule_files: [alerts.yml]
+tests:
+  - name: a node stays down across a change of leader
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_cluster_nodes_down{job="ringstore", instance="a"}', values: 1 1 1 stale }
+      - { series: 'ringstore_cluster_nodes_down{job="ringstore", instance="b"}', values: _ _ _ 1 1 1 }
+    promql_expr_test:
+      - { expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 4m }
+      - { expr: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="RingstoreNodeDown"}', value: 1 }] }
+
+  - name: no controller exports anything
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ringstore", instance="a"}', values: 1 1 1 0 0 }
+      - { series: 'ringstore_controller_leader{job="ringstore", instance="a"}', values: 1 1 1 stale }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 2m }
+      - {
+          expr: *firing,
+          eval_time: 4m,
+          exp_samples: [{ labels: '{alertname="RingstoreNoControllerLeader"}', value: 1 }],
+        }
+
+  - name: refusals continue after a rebalance
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_cluster_refused_removals_total{job="ringstore"}', values: 0+10x60 }
+      - { series: 'ringstore_cluster_ring_epoch{job="ringstore"}', values: 1+1x30 31x30 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 30m }
+      - { expr: *firing, eval_time: 60m, exp_samples: [{ labels: '{alertname="RingstoreRemovalsRefused"}', value: 1 }] }
+
+  - name: repair progresses and then stops
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_cluster_degraded_objects{job="ringstore"}', values: 100-1x40 60x40 0x40 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 40m }
+      - { expr: *firing, eval_time: 75m, exp_samples: [{ labels: '{alertname="RingstoreRepairStalled"}', value: 1 }] }
+      - { expr: *firing, eval_time: 120m }
+
+  - name: the first corrupt copy
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_fence_actions_total{job="ringstore", action="quarantined"}', values: _ 1x70 }
+    promql_expr_test:
+      - {
+          expr: *firing,
+          eval_time: 2m,
+          exp_samples: [{ labels: '{alertname="RingstoreCorruptCopiesFound"}', value: 1 }],
+        }
+      - { expr: *firing, eval_time: 70m }

@@ -1,0 +1,41 @@
+const SESSION_KEY = "ringstore-session";
+
+export const hasSession = () => sessionStorage.getItem(SESSION_KEY) !== null;
+
+/** Reloads the page, which discards all that it has shown. */
+function discardSession() {
+  sessionStorage.removeItem(SESSION_KEY);
+  location.reload();
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+export async function sendRequest(path, options) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem(SESSION_KEY) ?? ""}` };
+  const response = await fetch(`api/${path}`, { ...options, headers });
+  if (response.ok) return response.json();
+  if (response.status === 401 && hasSession()) discardSession();
+  const failure = await response.json().catch(() => ({ error: `status=${response.status}` }));
+  throw new Error(failure.error);
+}
+
+/**
+ * @template {keyof Documents} Path
+ * @param {Path} path
+ * @param {Record<string, string>} [parameters]
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Documents[Path]>}
+ */
+export function fetchDocument(path, parameters, signal) {
+  return sendRequest(`${path}?${new URLSearchParams(parameters)}`, { signal });
+}
+
+/** @param {string} credential The token or a login code. */
+export async function openSession(credential) {
+  const { session } = await sendRequest("session", { method: "POST", body: JSON.stringify({ credential }) });
+  sessionStorage.setItem(SESSION_KEY, session);
+}
+
+export const closeSession = () => sendRequest("session", { method: "DELETE" }).finally(discardSession);

@@ -1,0 +1,54 @@
+// Package monitoring_test checks the files in deploy/monitoring, and what real processes export.
+package monitoring_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const (
+	alertsPath    = "../../deploy/monitoring/alerts.yml"
+	dashboardPath = "../../deploy/monitoring/dashboard.json"
+	manualPath    = "../../docs/monitoring.md"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	check(t, err)
+	return string(content)
+}
+
+func TestDashboardQueriesAreValid(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skipf("%v; .ci/run installs it", err)
+	}
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	check(t, json.Unmarshal([]byte(readFile(t, dashboardPath)), &dashboard))
+	var rules []map[string]string
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			rules = append(rules, map[string]string{"record": "panel", "expr": strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")})
+		}
+	}
+	content, err := json.Marshal(map[string]any{"groups": []any{map[string]any{"name": "dashboard", "rules": rules}}})
+	check(t, err)
+	path := filepath.Join(t.TempDir(), "rules.yml")
+	check(t, os.WriteFile(path, content, 0o600))
+	if output, err := exec.Command("promtool", "check", "rules", "--lint=none", path).CombinedOutput(); err != nil || len(rules) == 0 {
+		t.Errorf("query_count=%d: %v\n%s", len(rules), err, output)
+	}
+}
