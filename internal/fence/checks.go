@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
+	"ringstore/internal/guard"
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -31,7 +32,7 @@ func checkLeaseOwner(lease control.Lease, node ring.NodeID) error {
 
 // checkRequestEpoch refuses a plan from another ring epoch than that of the evidence.
 func checkRequestEpoch(m *catalog.Map, epoch ring.Epoch) error {
-	if epoch != m.Epoch {
+	if guard.ChecksRemovals && epoch != m.Epoch {
 		return makeEpochError("request", m, epoch)
 	}
 	return nil
@@ -39,7 +40,7 @@ func checkRequestEpoch(m *catalog.Map, epoch ring.Epoch) error {
 
 // checkCommitEpoch keeps a device that has confirmed a copy at a newer epoch from executing an older removal.
 func checkCommitEpoch(m *catalog.Map, epoch ring.Epoch) error {
-	if epoch != m.Epoch {
+	if guard.ChecksRemovals && epoch != m.Epoch {
 		return makeEpochError("permit", m, epoch)
 	}
 	return nil
@@ -60,7 +61,7 @@ func checkNotPaused(m *catalog.Map) error {
 }
 
 func checkNotJoint(placement ring.Placement) error {
-	if placement.IsJoint() {
+	if guard.ChecksRemovals && placement.IsJoint() {
 		return rpc.Errorf(rpc.CodeConflict, "partition=%v is moving at epoch=%d", placement.Partition, placement.Epoch)
 	}
 	return nil
@@ -75,7 +76,7 @@ func checkOwner(m *catalog.Map, partition ring.PartitionID, owner catalog.Key) e
 }
 
 func checkPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
-	if bucket.State != catalog.BucketPurging || clusterTime.UnixMilli() < bucket.PurgeAfter {
+	if guard.ChecksPurgeOrders && (bucket.State != catalog.BucketPurging || clusterTime.UnixMilli() < bucket.PurgeAfter) {
 		return rpc.Errorf(rpc.CodeConflict, "no purge of bucket_id=%d is due: state=%v purge_after_ms=%d", bucket.ID, bucket.State, bucket.PurgeAfter)
 	}
 	return nil
@@ -83,7 +84,7 @@ func checkPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
 
 // checkPrimariesConfirm requires its own live copy, with the digest of the record, from every primary.
 func checkPrimariesConfirm(status *blob.Status) error {
-	if !status.IsComplete() {
+	if guard.ChecksRemovals && !status.IsComplete() {
 		return rpc.Errorf(rpc.CodeConflict, "not every primary confirms its copy at placement_epoch=%d: silent_devices=%v", status.Placement.Epoch, status.SilentDevices)
 	}
 	return nil
@@ -91,7 +92,7 @@ func checkPrimariesConfirm(status *blob.Status) error {
 
 // checkReplacementsVerified requires a successful read of every copy that replaces a surplus one.
 func checkReplacementsVerified(verifiedCount, requiredCount int) error {
-	if verifiedCount < requiredCount {
+	if guard.ChecksRemovals && verifiedCount < requiredCount {
 		return rpc.Errorf(rpc.CodeConflict, "verified_count=%d of required_count=%d replacing copies match their digest", verifiedCount, requiredCount)
 	}
 	return nil

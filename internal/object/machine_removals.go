@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/guard"
 	"ringstore/internal/object/lifecycle"
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
@@ -105,7 +106,7 @@ func isPurgeDue(bucket *catalog.Bucket, clusterTime time.Time) bool {
 }
 
 func (u *update) executePurge() error {
-	if !isPurgeDue(u.bucket, u.input.ClusterTime) {
+	if guard.ChecksPurgeOrders && !isPurgeDue(u.bucket, u.input.ClusterTime) {
 		return newError(CodePreconditionFailed, "no purge of bucket_id=%d is due: state=%v purge_after=%d cluster_time=%d",
 			u.bucket.ID, u.bucket.State, u.bucket.PurgeAfter, u.input.ClusterTime.UnixMilli())
 	}

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"ringstore/internal/guard"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/version"
@@ -46,7 +47,7 @@ func evaluateKey(placement ring.Placement, replies votes[*readReply], highest ma
 	for index, v := range replies {
 		held := getHeld(index)
 		heldVersion := held.Record.GetVersion()
-		if isVoid := !checkpoint.Less(heldVersion) && v.reply.Markers.CompleteThrough != checkpoint; isVoid {
+		if isVoid := !checkpoint.Less(heldVersion) && v.reply.Markers.CompleteThrough != checkpoint; guard.VoidsOldRecords && isVoid {
 			continue
 		}
 		switch result.record.GetVersion().Compare(heldVersion) {

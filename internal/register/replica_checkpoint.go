@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/guard"
 	"ringstore/internal/rpc"
 	"ringstore/internal/storage"
 	"ringstore/internal/version"
@@ -203,7 +204,7 @@ func (r *replica) switchInstall(request *switchRequest) error {
 			case install.through.Less(held) && !held.Less(d.Record.GetVersion()):
 			case d.Record != nil:
 				r.putRecordLocked(batch, d.Key, held, d.Record)
-			default:
+			case guard.VoidsOldRecords:
 				r.removeRecordLocked(batch, d.Key, held)
 			}
 		}

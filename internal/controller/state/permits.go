@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
+	"ringstore/internal/guard"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
@@ -56,10 +57,10 @@ func (t *transaction) grantPermit(request *control.PermitRequest) error {
 }
 
 func (s *State) checkPermit(request *control.PermitRequest) error {
-	if request.Epoch != s.current.Epoch {
+	if guard.ChecksRemovals && request.Epoch != s.current.Epoch {
 		return s.refuseStale("request_epoch=%d current_epoch=%d", request.Epoch, s.current.Epoch)
 	}
-	if err := s.CheckLease(request.Lease); err != nil {
+	if err := s.CheckLease(request.Lease); guard.ChecksRemovals && err != nil {
 		return err
 	}
 	if s.current.AreRemovalsPaused {
@@ -76,7 +77,7 @@ func (s *State) checkRemoval(removal control.BucketRemoval) error {
 		return rpc.Errorf(rpc.CodeInvalid, "unknown removal_class=%d", removal.Class)
 	case removal.Revision < bucket.Revision || removal.Revision > s.current.Revision:
 		return s.refuseStale("bucket_id=%d request_revision=%d bucket_revision=%d", bucket.ID, removal.Revision, bucket.Revision)
-	case removal.Class == control.RemovalPurge && !s.isPurgeDue(bucket):
+	case guard.ChecksPurgeOrders && removal.Class == control.RemovalPurge && !s.isPurgeDue(bucket):
 		return rpc.Errorf(rpc.CodeConflict, "no purge is due for bucket_id=%d: state=%v purge_after_ms=%d cluster_time_ms=%d", bucket.ID, bucket.State, bucket.PurgeAfter, s.ledger.ClusterTime)
 	case removal.Class == control.RemovalExpiry && bucket.State != catalog.BucketActive:
 		return rpc.Errorf(rpc.CodeConflict, "nothing expires in bucket_id=%d with state=%v", bucket.ID, bucket.State)

@@ -1,0 +1,15 @@
+//go:build !unguarded
+
+// Package guard names the safety checks that a build with the tag `unguarded` can remove, to show that
+// the scenarios detect their absence. In any other build they are constants.
+package guard
+
+const (
+	// ChecksRemovals makes a removal require the current ring epoch, a live lease, a partition that is not
+	// moving, and the confirmation of the primaries.
+	ChecksRemovals = true
+	// VoidsOldRecords discards a record below a checkpoint unless a complete replica holds it.
+	VoidsOldRecords = true
+	// ChecksPurgeOrders makes a purge require an administrator's order for the bucket ID.
+	ChecksPurgeOrders = true
+)

@@ -1,0 +1,14 @@
+//go:build unguarded
+
+package guard
+
+import "os"
+
+// The environment variable REMOVED_GUARD selects the guard that this build lacks.
+var (
+	ChecksRemovals    = isKept("removals")
+	VoidsOldRecords   = isKept("old-records")
+	ChecksPurgeOrders = isKept("purge-orders")
+)
+
+func isKept(name string) bool { return os.Getenv("REMOVED_GUARD") != name }
