@@ -38,20 +38,28 @@ on the same DIR resumes the cluster, with its own node count, partition count an
 	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("number of nodes, at least %d (default %d)", ring.Hot.MinListLength(), devcluster.DefaultNodeCount))
 	flags.IntVar(&options.PartitionCount, "partitions", 0, fmt.Sprintf("number of partitions (default %d)", devcluster.DefaultPartitionCount))
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of the 4*nodes+6 ports, and the S3 port of node-0 (default %d)", defaultBasePort))
-	flags.IntVar(&options.MaxThreads, "max-threads", 0, "max_threads of each node (default 2*cores/nodes, at least 2)")
+	flags.IntVar(&options.MaxThreads, "max-threads", 0, "max_threads of each node (default cores/nodes, at least 2)")
 	flags.StringArrayVar(&options.Settings, "set", nil, "cluster setting `NAME=VALUE`, as in 'ringstore settings list'; repeatable")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.Directory == "" {
 			return newUsageError("--data-dir is required")
 		}
-		for _, name := range []string{"nodes", "partitions", "base-port", "max-threads"} {
-			if value, _ := flags.GetInt(name); flags.Changed(name) && value <= 0 {
-				return newUsageError("--%s=%d is not positive", name, value)
-			}
+		if err := checkPositiveFlags(command, "nodes", "partitions", "base-port", "max-threads"); err != nil {
+			return err
 		}
 		return runDevCluster(command, options)
 	}
 	return command
+}
+
+// checkPositiveFlags checks those of the named integer flags that the command line sets.
+func checkPositiveFlags(command *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if value, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && value <= 0 {
+			return newUsageError("--%s=%d is not positive", name, value)
+		}
+	}
+	return nil
 }
 
 func runDevCluster(command *cobra.Command, options devcluster.Options) error {

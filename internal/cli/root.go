@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Evaluation:",
 		newDevCommand(),
 		bench.NewCommand(),
+		newScenarioCommand(),
 	)
 	addSection("Processes:",
 		newControllerCommand(),

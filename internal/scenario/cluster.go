@@ -1,0 +1,186 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/blob"
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/devcluster"
+	"ringstore/internal/fence"
+	"ringstore/internal/pki"
+	"ringstore/internal/register"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+	"ringstore/internal/scenario/history"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// statusDelay covers the heartbeats that carry a change of the nodes' gauges.
+	statusDelay = 3 * control.HeartbeatInterval
+	fullWeight  = 100
+)
+
+// host is a node with its only device and its daemon.
+type host struct {
+	index        int
+	id           ring.NodeID
+	device       ring.DeviceID
+	node, daemon *devcluster.Process
+}
+
+func (h host) makeWeight(weight int) control.DeviceWeight {
+	return control.DeviceWeight{Selector: control.DeviceSelector{Node: h.node.Name}, Weight: uint32(weight)}
+}
+
+func (r *run) getMap() *catalog.Map { return r.administrator.Follower.Current() }
+
+func (r *run) listHosts() (hosts []host) {
+	m, daemons := r.getMap(), r.cluster.Daemons()
+	for index, node := range r.cluster.Nodes() {
+		id := m.FindNodeByName(node.Name).ID
+		hosts = append(hosts, host{index, id, m.FindDeviceByName(id, devcluster.DeviceName).ID, node, daemons[index]})
+	}
+	return hosts
+}
+
+func (r *run) shuffleHosts() []host {
+	hosts := r.listHosts()
+	r.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts
+}
+
+func (r *run) listOtherGateways(excluded host) history.Gateways {
+	return slices.Delete(slices.Clone(r.gateways), excluded.index, excluded.index+1)
+}
+
+func excludeHosts(hosts []host, excluded ...host) []host {
+	return slices.DeleteFunc(slices.Clone(hosts), func(h host) bool { return slices.Contains(excluded, h) })
+}
+
+func signalDaemons(hosts []host, sendSignal func(*devcluster.Process) error) (err error) {
+	for _, h := range hosts {
+		err = errors.Join(err, sendSignal(h.daemon))
+	}
+	return err
+}
+
+func (r *run) makeFenceClient(h host) fence.Client {
+	return fence.Client{Environment: r.administrator.Environment, Node: h.id}
+}
+
+func (r *run) applyChange(change control.AdminChange) error {
+	_, err := r.cluster.Admin.WithTimeout(r.getStepTimeout()).Administer(change)
+	if errors.Is(err, control.ErrNotInForce) {
+		return nil
+	}
+	return err
+}
+
+func (r *run) changeSettings(assignments ...string) error {
+	return r.applyChange(control.AdminChange{ChangeSettings: assignments})
+}
+
+func (r *run) changeWeights(weights ...control.DeviceWeight) error {
+	return r.applyChange(control.AdminChange{ChangeMembership: &control.MembershipChange{Reweight: weights}})
+}
+
+func (r *run) issueCredentials(peer rpc.Peer) (*pki.Credentials, error) {
+	authority, err := pki.LoadAuthority(filepath.Join(filepath.Dir(r.cluster.Describe().AdminConfigPath), admin.AuthorityFileName))
+	if err != nil {
+		return nil, err
+	}
+	return authority.Issue(peer)
+}
+
+// openEnvironment returns an Environment that sends its requests with credentials.
+func (r *run) openEnvironment(credentials rpc.Credentials) (environment catalog.Environment, closeEnvironment func()) {
+	endpoint := rpc.NewEndpoint(credentials, r.administrator.Follower.ResolveAddress)
+	environment = r.administrator.Environment
+	environment.Transport = endpoint
+	return environment, endpoint.Close
+}
+
+func (r *run) getStepTimeout() time.Duration {
+	return 2*time.Minute + time.Duration(r.NodeCount)*2*time.Second
+}
+
+// waitUntil repeats check until it returns nil. It fails after a crash, a violation or the step timeout.
+func (r *run) waitUntil(condition string, interval time.Duration, check func() error) error {
+	ctx, cancel := context.WithTimeout(r.ctx, r.getStepTimeout())
+	defer cancel()
+	err := admin.PollUntil(ctx, interval, func() (bool, error) {
+		if err := errors.Join(r.cluster.CheckCrashes(), r.checkViolations()); err != nil {
+			return true, err
+		}
+		err := check()
+		return err == nil, err
+	})
+	if err != nil {
+		return fmt.Errorf("wait until %s: %w", condition, err)
+	}
+	return nil
+}
+
+// waitForStatus waits until isExpected has held for stableDuration.
+func (r *run) waitForStatus(condition string, stableDuration time.Duration, isExpected func(*control.Status) bool) error {
+	failedAt := time.Now()
+	return r.waitUntil(condition, pollInterval, func() error {
+		status, err := r.cluster.Admin.GetStatus()
+		if err == nil && !isExpected(status) {
+			err = fmt.Errorf("nodes_down=%d moving_partitions=%d joint_partitions=%d statistics=%+v", status.DownNodeCount, status.MovingPartitionCount, status.JointPartitionCount, status.Statistics)
+		}
+		if err != nil {
+			failedAt = time.Now()
+		} else if time.Since(failedAt) < stableDuration {
+			err = fmt.Errorf("the status has been stable for less than %v", stableDuration)
+		}
+		return err
+	})
+}
+
+func (r *run) waitForMoves() error {
+	return r.waitForStatus("no partition moves", time.Second, func(status *control.Status) bool { return status.MovingPartitionCount == 0 })
+}
+
+func (r *run) waitUntilReady() error {
+	ctx, cancel := context.WithTimeout(r.ctx, r.getStepTimeout())
+	defer cancel()
+	return r.cluster.WaitUntilReady(ctx)
+}
+
+func (r *run) waitForRepair() error {
+	return r.waitForStatus("redundancy is full", statusDelay, func(status *control.Status) bool {
+		isSilent := func(node control.NodeStatus) bool { return node.IsDown || !node.HasHeartbeat }
+		gauges := status.Statistics
+		return !slices.ContainsFunc(status.Nodes, isSilent) && gauges.RecoveringPartitionCount+gauges.ScanningPartitionCount+gauges.DegradedObjectCount == 0
+	})
+}
+
+// waitForCheckpoints waits until each node has had no unrepaired change at some time after the call.
+func (r *run) waitForCheckpoints() error {
+	credentials, err := r.issueCredentials(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
+	if err != nil {
+		return err
+	}
+	environment, closeEnvironment := r.openEnvironment(credentials)
+	defer closeEnvironment()
+	records, remaining := register.NewClient(environment, blob.NewClient(environment)), r.listHosts()
+	return r.waitUntil("every change has a checkpoint", pollInterval, func() (lastErr error) {
+		remaining = slices.DeleteFunc(remaining, func(h host) bool {
+			work, err := records.ListWork(h.id)
+			if err != nil || len(work) > 0 {
+				lastErr = errors.Join(err, fmt.Errorf("%s has work=%+v", h.node.Name, work))
+			}
+			return err == nil && len(work) == 0
+		})
+		return lastErr
+	})
+}

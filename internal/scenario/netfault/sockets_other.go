@@ -1,0 +1,7 @@
+//go:build !linux
+
+package netfault
+
+import "errors"
+
+func setSocketOptions(int, int, socketOptions) error { return errors.ErrUnsupported }
