@@ -22,7 +22,7 @@ type Fault struct {
 
 // Injector schedules the faults of one run and their ends, and holds its trace and coverage counters.
 type Injector struct {
-	// TimeScale is the typical duration of a fault, and the mean time between two faults.
+	// TimeScale is the typical duration of a fault, and bounds the usual time between two faults.
 	TimeScale time.Duration
 	// Counts holds "fault.NAME" for each Fault, and any counters of the caller.
 	Counts map[string]int
@@ -32,6 +32,9 @@ type Injector struct {
 	trace     io.Writer
 	undos     []func()
 	isStopped bool
+	// focusMethod and focusPeer belong to the request that the next fault follows.
+	focusMethod *rpc.Descriptor
+	focusPeer   rpc.Peer
 }
 
 // NewInjector returns an Injector that has caused no fault. trace may be nil.
@@ -67,22 +70,43 @@ func (i *Injector) InjectFaults(count int, faults []Fault) {
 	enabled := []Fault{DrawElement(i.world, faults...)}
 	for _, fault := range faults {
 		if i.world.DrawBool(0.6) {
-			enabled = append(enabled, slices.Repeat([]Fault{fault}, fault.Weight)...)
+			enabled = append(enabled, slices.Repeat([]Fault{fault}, fault.Weight*DrawElement(i.world, 1, 1, 1, 5))...)
 		}
 	}
 	for range count {
-		i.world.RunFor(i.world.DrawDuration(2 * i.TimeScale))
-		// A random number of events, unlike a random duration, tends to end within a protocol.
-		remainingCount := i.world.Random.IntN(100)
-		i.world.RunUntil(i.TimeScale, func() bool {
-			remainingCount--
-			return remainingCount < 0
-		})
+		i.world.RunFor(i.world.DrawDuration(i.TimeScale / DrawElement[time.Duration](i.world, 1, 1, 50)))
+		i.runUntilRareRequest()
 		if fault := DrawElement(i.world, enabled...); fault.Inject() {
 			i.Tracef("injected fault=%s", fault.Name)
 			i.Counts["fault."+fault.Name]++
 		}
 	}
+}
+
+// runUntilRareRequest stops within a round trip of a request. A method is selected in inverse proportion
+// to its frequency, so that faults also hit the steps of rare protocols.
+func (i *Injector) runUntilRareRequest() {
+	n := i.network
+	n.onRequest = func(from, to rpc.Peer, method *rpc.Descriptor) {
+		if i.world.DrawBool(0.5 / float64(n.RequestCounts[method])) {
+			i.focusMethod, i.focusPeer, n.onRequest = method, DrawElement(i.world, from, to), nil
+			i.Tracef("focus on method=%s from=%v to=%v", method.Name, from, to)
+		}
+	}
+	i.world.RunUntil(2*i.TimeScale, func() bool { return n.onRequest == nil })
+	n.onRequest = nil
+	i.world.RunFor(i.world.DrawDuration(DrawElement[time.Duration](i.world, 0, 2, 8) * n.MaxDelay))
+}
+
+// GetFocusPeer returns one end of the request that precedes the current fault.
+func (i *Injector) GetFocusPeer() rpc.Peer { return i.focusPeer }
+
+// DisruptMethod is a Fault.Inject that loses or stalls many or all messages of one method.
+func (i *Injector) DisruptMethod() bool {
+	method := i.focusMethod
+	i.network.methodLossRates[method] = DrawElement(i.world, 0.5, 1)
+	i.ScheduleUndo(func() { delete(i.network.methodLossRates, method) })
+	return method != nil
 }
 
 // ScheduleUndo calls undo once: after the duration of a fault, or at Stop.

@@ -32,13 +32,23 @@ type Network struct {
 	// Intercept, if set, sees each request as it is sent, and returns an extra delay and whether to drop it.
 	Intercept func(from, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (delay time.Duration, drop bool)
 
-	endpoints map[rpc.Peer]*Endpoint
-	cutLinks  map[[2]rpc.Peer]bool
+	// RequestCounts holds the number of requests sent for each method.
+	RequestCounts map[*rpc.Descriptor]int
+
+	// onRequest, if set, sees each request after it has been counted.
+	onRequest func(from, to rpc.Peer, method *rpc.Descriptor)
+	// methodLossRates adds to LossRate.
+	methodLossRates map[*rpc.Descriptor]float64
+	endpoints       map[rpc.Peer]*Endpoint
+	cutLinks        map[[2]rpc.Peer]bool
 }
 
 // NewNetwork returns a Network without faults.
 func NewNetwork(world *World) *Network {
-	return &Network{world: world, MaxDelay: 500 * time.Microsecond, endpoints: map[rpc.Peer]*Endpoint{}, cutLinks: map[[2]rpc.Peer]bool{}}
+	return &Network{
+		RequestCounts: map[*rpc.Descriptor]int{}, methodLossRates: map[*rpc.Descriptor]float64{},
+		world: world, MaxDelay: 500 * time.Microsecond, endpoints: map[rpc.Peer]*Endpoint{}, cutLinks: map[[2]rpc.Peer]bool{},
+	}
 }
 
 // SetLinkCut sets whether all messages from one peer to another are lost.
@@ -139,6 +149,9 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 		c.scheduleFailure(world.DrawDuration(n.MaxDelay), rpc.CodeUnreachable, peer, "is unreachable")
 		return
 	}
+	if n.RequestCounts[method]++; n.onRequest != nil {
+		n.onRequest(e.peer, peer, method)
+	}
 	target.addIncoming(c)
 	c.scheduleFailure(deadline.Sub(e.process.Now()), rpc.CodeNoReply, peer, "timed out")
 	if _, isSilent := e.silentSince[peer]; !isSilent {
@@ -185,7 +198,7 @@ func (e *Endpoint) serve(caller rpc.Peer, method *rpc.Descriptor, request rpc.Me
 
 func (n *Network) transmit(c *call, from, to *Endpoint, delay time.Duration, deliver func()) {
 	if from != to {
-		if isCut := n.isCut(from.peer, to.peer); isCut || n.world.DrawBool(n.LossRate) {
+		if isCut := n.isCut(from.peer, to.peer); isCut || n.world.DrawBool(n.LossRate+n.methodLossRates[c.method]) {
 			if !n.world.DrawBool(n.ResetRate) {
 				return
 			}
@@ -193,7 +206,7 @@ func (n *Network) transmit(c *call, from, to *Endpoint, delay time.Duration, del
 			if isCut || n.world.DrawBool(0.5) {
 				return
 			}
-			delay += n.world.DrawDuration(8 * n.MaxStall)
+			delay += n.world.DrawDuration(DrawElement[time.Duration](n.world, 4, 32) * n.MaxStall)
 		}
 		if n.world.DrawBool(n.StallRate) {
 			delay += n.world.DrawDuration(n.MaxStall)

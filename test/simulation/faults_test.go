@@ -23,6 +23,9 @@ func (w *workload) injectFaults(count int) {
 	onHost := func(inject func(*host) bool) func() bool {
 		return func() bool {
 			h := sim.DrawElement(w.world, w.hosts...)
+			if peer := w.GetFocusPeer(); peer.Role&(rpc.RoleNode|rpc.RoleDaemon) != 0 && w.world.DrawBool(0.6) {
+				h = w.hosts[peer.ID-1]
+			}
 			w.Tracef("select node=%d", h.id)
 			if other := sim.DrawElement(w.world, w.hosts...); f.images[other] == nil {
 				f.images[other] = other.store.Snapshot()
@@ -43,6 +46,7 @@ func (w *workload) injectFaults(count int) {
 		{Name: "depose_controller", Weight: 2, Inject: w.controllers.deposeLeader},
 		{Name: "cut_links", Weight: 4, Inject: onHost(func(h *host) bool { return w.CutLinks(rpc.NodePeer(h.id)) })},
 		{Name: "split_network", Weight: 1, Inject: w.SplitNetwork},
+		{Name: "disrupt_method", Weight: 6, Inject: w.DisruptMethod},
 		{Name: "empty_disk", Weight: 3, Inject: onHost(func(h *host) bool { return f.loseDisk(h, nil) })},
 		{Name: "old_disk", Weight: 6, Inject: onHost(f.restoreOldDisk)},
 		{Name: "full_disk", Weight: 2, Inject: onHost(f.fillDisk)},

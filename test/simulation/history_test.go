@@ -233,8 +233,9 @@ func (h *history) checkLinearizability() {
 		// Narrower intervals admit fewer orders, and spare the search among the orders of concurrent versions.
 		narrowed := slices.Clone(entries)
 		for index, entry := range entries {
-			if chosenAt := entry.Input.(*operation).chosenAt; entry.Call < chosenAt && chosenAt <= entry.Return && entry.Return != math.MaxInt64 {
-				narrowed[index].Call, narrowed[index].Return = chosenAt, chosenAt
+			// A part has its own register, and takes effect on the key when it finds its upload open.
+			if o := entry.Input.(*operation); o.kind != kindUploadPart && entry.Call < o.chosenAt && o.chosenAt <= entry.Return && entry.Return != math.MaxInt64 {
+				narrowed[index].Call, narrowed[index].Return = o.chosenAt, o.chosenAt
 			}
 		}
 		if porcupine.CheckOperations(keyModel, narrowed) {

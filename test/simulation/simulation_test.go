@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
 	"ringstore/internal/sim"
 	"ringstore/internal/sim/simtest"
 )
 
 const (
 	defaultSeedCount = 300
-	faultCount       = 16
+	faultCount       = 28
 )
 
 var requiredCounters = strings.Fields(`
@@ -22,7 +21,7 @@ var requiredCounters = strings.Fields(`
 	fault.crash_node fault.crash_daemon fault.crash_gateway fault.cut_power fault.pause_node fault.pause_daemon fault.pause_gateway
 	fault.pause_controller fault.pause_for_days fault.depose_controller fault.cut_links fault.split_network fault.empty_disk
 	fault.old_disk fault.full_disk fault.offline_disk fault.destroy_host fault.corrupt_copy fault.jump_clock
-	fault.jump_controller_clock fault.reweight_device fault.remove_node fault.add_node fault.abort_moves
+	fault.jump_controller_clock fault.reweight_device fault.remove_node fault.add_node fault.abort_moves fault.disrupt_method
 	operation.get operation.put operation.copy operation.delete operation.delete_version operation.legal_hold operation.list_versions
 	operation.list_objects operation.create_upload operation.upload_part operation.complete operation.abort
 	put.small put.buffered put.streamed put.multi_extent
@@ -61,11 +60,6 @@ func runSimulation(seed uint64) (map[string]int, error) {
 	defer world.Close()
 	c := newCluster(world, drawOptions(world))
 	c.Tracef("options=%+v", c.options)
-	requestCounts := map[*rpc.Descriptor]int{}
-	c.network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-		requestCounts[method]++
-		return 0, false
-	}
 	w := startWorkload(c)
 	c.StartMessageFaults()
 	w.injectFaults(faultCount)
@@ -83,7 +77,7 @@ func runSimulation(seed uint64) (map[string]int, error) {
 	for _, h := range c.hosts {
 		h.collectStatistics()
 	}
-	for method, count := range requestCounts {
+	for method, count := range c.network.RequestCounts {
 		c.Counts["request."+method.Name] = count
 	}
 	c.Counts["policy."+c.options.policy.String()], c.Counts["event"] = 1, int(world.EventCount())
