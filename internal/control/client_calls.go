@@ -61,9 +61,14 @@ func (c *Client) ChangeBucket(change BucketChange) (*ChangeReply, error) {
 }
 
 // StartDevices issues a new incarnation to each device. The node persists the incarnations, then
-// calls ConfirmDevices, and only then lets the devices vote.
-func (c *Client) StartDevices(devices []DevicePosition) (*StartReply, error) {
-	return callLeader(c, StartDevicesMethod, &StartRequest{c.makeRequestID(), devices}, changeAttemptTimeout)
+// calls ConfirmDevices, and only then lets the devices vote. Unless current is nil, the request fails
+// with rpc.CodeConflict if another process has confirmed an incarnation that current lacks.
+func (c *Client) StartDevices(current *catalog.Map, devices []DevicePosition) (*StartReply, error) {
+	request := &StartRequest{ID: c.makeRequestID(), Devices: devices}
+	for index := 0; current != nil && index < len(devices); index++ {
+		request.Known = append(request.Known, current.FindDevice(devices[index].Device).Incarnation)
+	}
+	return callLeader(c, StartDevicesMethod, request, changeAttemptTimeout)
 }
 
 // ConfirmDevices records the positions of devices that have persisted their new incarnations. A

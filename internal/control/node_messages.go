@@ -32,6 +32,8 @@ type DevicePosition struct {
 type StartRequest struct {
 	ID      RequestID
 	Devices []DevicePosition
+	// Known, unless it is empty, holds the incarnation of each of Devices in the catalog of the caller.
+	Known []catalog.Incarnation
 }
 
 // StartedDevice is the controller's answer for one device.

@@ -3,6 +3,8 @@
 package control
 
 import (
+	"ringstore/internal/catalog"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1598,9 +1600,9 @@ func (z *StartReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StartRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1613,6 +1615,16 @@ func (z *StartRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Devices[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Devices", za0001)
+			return
+		}
+	}
+	// string "Known"
+	o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
+	for za0002 := range z.Known {
+		o, err = z.Known[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0002)
 			return
 		}
 	}
@@ -1670,6 +1682,29 @@ func (z *StartRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Known":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Known")
+				return
+			}
+			if zb0003 > zc76a82f1limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Known) >= int(zb0003) {
+				z.Known = (z.Known)[:zb0003]
+			} else {
+				z.Known = make([]catalog.Incarnation, zb0003)
+			}
+			for za0002 := range z.Known {
+				bts, err = z.Known[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Known", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1687,6 +1722,10 @@ func (z *StartRequest) Msgsize() (s int) {
 	s = 1 + 3 + z.ID.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Known {
+		s += z.Known[za0002].Msgsize()
 	}
 	return
 }

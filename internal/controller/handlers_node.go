@@ -12,7 +12,7 @@ import (
 func (l *leader) startDevices(caller rpc.Peer, request *control.StartRequest) (*control.StartReply, error) {
 	node := ring.NodeID(caller.ID)
 	observed := accessState(l, func(s *state.State) []control.DevicePosition { return l.monitor.ListNewPositions(s, node) })
-	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: &state.Start{Found: request.Devices, Observed: observed}})
+	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: &state.Start{Found: request.Devices, Observed: observed, Known: request.Known}})
 	if err != nil {
 		return nil, err
 	}

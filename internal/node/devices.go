@@ -98,7 +98,7 @@ func (s deviceSet) startOnce(ctx context.Context, connection *config.Connection)
 			return fmt.Errorf("read incarnation: device=%d: %w", d.ID, err)
 		}
 	}
-	reply, err := connection.Client.StartDevices(s.listPositions())
+	reply, err := connection.Client.StartDevices(connection.Follower.Current(), s.listPositions())
 	if err != nil {
 		return fmt.Errorf("start devices: %w", err)
 	}

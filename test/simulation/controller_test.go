@@ -196,7 +196,7 @@ func (l *leader) waitForNodes(result state.Result, err error) (*control.ChangeRe
 }
 
 func (l *leader) startDevices(node ring.NodeID, request *control.StartRequest) (*control.StartReply, error) {
-	start := &state.Start{Found: request.Devices, Observed: l.monitor.ListNewPositions(l.state, node)}
+	start := &state.Start{Found: request.Devices, Observed: l.monitor.ListNewPositions(l.state, node), Known: request.Known}
 	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: start})
 	if err == nil {
 		l.monitor.RecordStart(node, l.process.Now())

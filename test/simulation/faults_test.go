@@ -127,9 +127,10 @@ func (f *faultSet) jumpControllerClock() bool {
 	return true
 }
 
+// isListed ignores a cold ring that added nodes have created in a hot run, because it has no spare node.
 func (c *cluster) isListed(device ring.DeviceID) bool {
 	for placement := range c.getMap().AllPlacements() {
-		if slices.Contains(placement.Devices(), device) {
+		if placement.Partition.Policy() <= c.options.policy && slices.Contains(placement.Devices(), device) {
 			return true
 		}
 	}

@@ -137,7 +137,7 @@ func readPosition(store *memstore.Store) control.Position {
 
 // startDisk obtains, persists and confirms an incarnation.
 func (h *host) startDisk(f *follower) (register.Disk, error) {
-	reply, err := f.controller.StartDevices([]control.DevicePosition{{Device: h.device, Position: readPosition(h.store)}})
+	reply, err := f.controller.StartDevices(f.current, []control.DevicePosition{{Device: h.device, Position: readPosition(h.store)}})
 	if err != nil {
 		return register.Disk{}, err
 	}

@@ -54,6 +54,8 @@ type Start struct {
 	Found []control.DevicePosition
 	// Observed holds the positions of the node's last heartbeat, which no Tick may have recorded yet.
 	Observed []control.DevicePosition
+	// Known is control.StartRequest.Known.
+	Known []catalog.Incarnation
 }
 
 // Report is the part of a control.Report that is replicated.

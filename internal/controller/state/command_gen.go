@@ -1015,9 +1015,9 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Start) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Found"
-	o = append(o, 0x82, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
+	o = append(o, 0x83, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Found)))
 	for za0001 := range z.Found {
 		o, err = z.Found[za0001].MarshalMsg(o)
@@ -1033,6 +1033,16 @@ func (z *Start) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Observed[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Observed", za0002)
+			return
+		}
+	}
+	// string "Known"
+	o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
+	for za0003 := range z.Known {
+		o, err = z.Known[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Known", za0003)
 			return
 		}
 	}
@@ -1095,6 +1105,25 @@ func (z *Start) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Known":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Known")
+				return
+			}
+			if cap(z.Known) >= int(zb0004) {
+				z.Known = (z.Known)[:zb0004]
+			} else {
+				z.Known = make([]catalog.Incarnation, zb0004)
+			}
+			for za0003 := range z.Known {
+				bts, err = z.Known[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Known", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1116,6 +1145,10 @@ func (z *Start) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Observed {
 		s += z.Observed[za0002].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Known {
+		s += z.Known[za0003].Msgsize()
 	}
 	return
 }

@@ -62,6 +62,13 @@ func (t *transaction) startDevices(start *Start) error {
 	if err := t.checkOwnership(start.Found); err != nil {
 		return err
 	}
+	// The delayed request of a process that has died must not supersede the process that serves the device.
+	for index, known := range start.Known[:min(len(start.Known), len(start.Found))] {
+		device := start.Found[index].Device
+		if confirmed := t.ledger.Positions[device].Incarnation; confirmed > known {
+			return rpc.Errorf(rpc.CodeConflict, "another process has started device=%d: confirmed_incarnation=%d known_incarnation=%d", device, confirmed, known)
+		}
+	}
 	t.recordPositions(start.Observed)
 	delta := t.editCatalog()
 	for _, found := range start.Found {

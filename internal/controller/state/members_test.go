@@ -12,6 +12,16 @@ import (
 	"ringstore/internal/rpc"
 )
 
+func TestDelayedStartDoesNotSupersedeRunningNode(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	position := control.Position{Incarnation: d.Map().FindDevice(1).Incarnation, Sequence: 9}
+	delayed := &state.Start{Found: []control.DevicePosition{{Device: 1, Position: position}}, Known: []catalog.Incarnation{position.Incarnation}}
+	// An incarnation that nobody has confirmed does not keep a process from starting.
+	d.StartDevice(1, position)
+	d.ConfirmDevice(1, d.Execute(state.Command{Node: 1, Start: delayed}, 0).Started[0].Incarnation, 10)
+	d.Execute(state.Command{Node: 1, Start: delayed}, rpc.CodeConflict)
+}
+
 func TestIncarnations(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	d.ChangeMembership(control.MembershipChange{AddNodes: []control.NodeSpec{statetest.MakeNodeSpec(6)}}, 0)
