@@ -22,9 +22,6 @@ func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
 	if err := e.checkRevocation(caller, CodeForbidden); err != nil {
 		return nil, err
 	}
-	if err := e.checkRevocation(caller, CodeForbidden); err != nil {
-		return nil, err
-	}
 	return mux.FindHandler(caller, method)
 }
 
@@ -51,7 +48,7 @@ func (e *Endpoint) releaseRequest(size int) {
 	e.requestBytes.Add(-int64(size))
 }
 
-func (r *inboundRequest) run() {
+func (r *inboundRequest) Run() {
 	r.handler.requests.Inc()
 	request := r.handler.Method.NewRequest()
 	if err := decodeMessage(request, r.message, r.payload); err != nil {

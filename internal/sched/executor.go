@@ -1,39 +1,43 @@
-package rpc
+package sched
 
 import "sync"
 
 // maxIdleWorkerCount bounds the goroutines, and thereby the grown stacks, that are kept for reuse.
-const maxIdleWorkerCount = 128
+const maxIdleWorkerCount = 256
 
-type job interface{ run() }
+// Job is a task that needs no closure.
+type Job interface{ Run() }
 
-type jobFunc func()
+// JobFunc adapts a function to Job.
+type JobFunc func()
 
-func (f jobFunc) run() { f() }
+// Run implements Job.
+func (f JobFunc) Run() { f() }
 
-// executor runs jobs in FIFO order on reused goroutines. Any job may block.
+// Executor runs jobs in FIFO order on reused goroutines. Any job may block.
 //
 // Invariant: while a job is queued, one worker has been woken and has not yet looked at the queue.
 // That standby takes over as soon as a running job blocks or a processor is idle. On a busy process
 // it is not scheduled until the running worker has drained the queue, so a batch of jobs costs one
 // wake-up, and a flush runs after the handlers that were queued before it.
-type executor struct {
+type Executor struct {
 	mutex      sync.Mutex
-	queue      fifo[job]
+	queue      FIFO[Job]
 	hasStandby bool
 	isClosed   bool
 	// idleWorkers is a stack, which keeps the most recently used goroutines hot.
 	idleWorkers []chan struct{}
 }
 
-func (x *executor) submit(j job) {
+// Submit never blocks.
+func (x *Executor) Submit(j Job) {
 	x.mutex.Lock()
-	x.queue.push(j)
+	x.queue.Push(j)
 	x.wakeStandbyAndUnlock()
 }
 
-func (x *executor) wakeStandbyAndUnlock() {
-	if x.hasStandby || x.queue.length == 0 {
+func (x *Executor) wakeStandbyAndUnlock() {
+	if x.hasStandby || x.queue.Len() == 0 {
 		x.mutex.Unlock()
 		return
 	}
@@ -50,15 +54,15 @@ func (x *executor) wakeStandbyAndUnlock() {
 	wake <- struct{}{}
 }
 
-func (x *executor) runWorker() {
+func (x *Executor) runWorker() {
 	wake := make(chan struct{}, 1)
 	for isOpen := true; isOpen; _, isOpen = <-wake {
 		x.mutex.Lock()
 		x.hasStandby = false
-		for x.queue.length > 0 {
-			next := x.queue.pop()
+		for x.queue.Len() > 0 {
+			next := x.queue.Pop()
 			x.wakeStandbyAndUnlock()
-			next.run()
+			next.Run()
 			x.mutex.Lock()
 		}
 		if x.isClosed || len(x.idleWorkers) >= maxIdleWorkerCount {
@@ -70,8 +74,8 @@ func (x *executor) runWorker() {
 	}
 }
 
-// close ends the idle workers. Jobs that are submitted later still run.
-func (x *executor) close() {
+// Close ends the idle workers. Jobs that are submitted later still run.
+func (x *Executor) Close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.isClosed = true
