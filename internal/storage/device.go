@@ -125,7 +125,7 @@ func Open(options Options) (*Device, error) {
 	d.queue.changed.L = &d.queue.mutex
 	d.segments.changed = make(chan struct{}, 1)
 	d.files.changed = make(chan struct{}, 1)
-	d.index.cache.resetSlots(minCacheSlotCount)
+	d.index.cache.resetSlots(minCacheSlotCount, d.options.CacheBytes)
 	err := d.load()
 	if failure := d.getFailure(); failure != nil {
 		err = failure
