@@ -25,10 +25,8 @@ func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, ref Ref, offset,
 	if length == 0 {
 		return nil
 	}
-	for index := range copies {
-		if replica := &copies[index]; replica.isWholeCopyOf(ring.Hot, ref) {
-			return writeContents(writer, replica.Data[offset:offset+length])
-		}
+	if contents := findWholeReplica(copies, ref); contents != nil {
+		return writeContents(writer, contents[offset:offset+length])
 	}
 	placement, err := c.locateOwner(owner)
 	if err != nil {
@@ -52,12 +50,26 @@ func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, ref Ref, offset,
 }
 
 // ReadAll returns a whole blob.
+// The result may alias one of copies.
 func (c *Client) ReadAll(owner catalog.Key, ref Ref, copies []Copy) ([]byte, error) {
+	if contents := findWholeReplica(copies, ref); contents != nil {
+		return contents, nil
+	}
 	contents := bytes.NewBuffer(make([]byte, 0, ref.Size))
 	if err := c.ReadRange(contents, owner, ref, 0, ref.Size, copies); err != nil {
 		return nil, err
 	}
 	return contents.Bytes(), nil
+}
+
+// findWholeReplica returns the verified bytes of ref if one of copies holds them all.
+func findWholeReplica(copies []Copy, ref Ref) []byte {
+	for index := range copies {
+		if replica := &copies[index]; replica.isWholeCopyOf(ring.Hot, ref) {
+			return replica.Data[:ref.Size:ref.Size]
+		}
+	}
+	return nil
 }
 
 // FetchInline returns a verified copy of an inline blob.

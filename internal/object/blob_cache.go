@@ -18,8 +18,8 @@ const (
 	blobCacheSlotCount = 8192
 )
 
-// blobCache holds small blobs. It is direct-mapped by object key, so that a GET knows before it
-// probes whether it needs the bytes. An entry is used only if the record names its blob ID, and so
+// blobCache holds small blobs. It is direct-mapped by object key, so that a GET can tell the
+// replicas which blob it already has. An entry is used only if the record names its blob ID, and so
 // is never invalidated.
 //
 // A blob is admitted at its second consecutive read in a slot. So a scan, or a key that is written

@@ -15,7 +15,10 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 		return GetOutput{}, err
 	}
 	cached := s.smallBlobs.findBlob(h.key)
-	version, copies, err := h.readVersion(input.VersionID, cached == nil && input.VersionID == "")
+	if cached != nil {
+		h.knownBlob = &cached.id
+	}
+	version, copies, err := h.readVersion(input.VersionID, input.VersionID == "")
 	if err != nil {
 		return GetOutput{}, err
 	}
@@ -36,8 +39,11 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 }
 
 func (h *handle) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies []blob.Copy) ([]byte, error) {
-	if cached != nil && cached.id == ref.ID {
-		return cached.data, nil
+	// A concurrent reader may have cached the blob during the probe.
+	for _, entry := range [...]*cachedBlob{cached, h.smallBlobs.findBlob(h.key)} {
+		if entry != nil && entry.id == ref.ID {
+			return entry.data, nil
+		}
 	}
 	data, err := h.blobs.ReadAll(h.key, ref, copies)
 	if err != nil {

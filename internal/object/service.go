@@ -79,6 +79,8 @@ type handle struct {
 	authorizer    register.Authorizer
 	bucket        *catalog.Bucket
 	configuration *Configuration
+	// knownBlob is the cached blob of the key, which a probe need not return, or nil.
+	knownBlob *blob.ID
 }
 
 func (s *Service) openTarget(target Target) (handle, error) {
@@ -105,7 +107,7 @@ func (s *Service) makeHandle(key catalog.Key, authorizer register.Authorizer) (h
 		return handle{}, newError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
 	}
 	configuration, err := s.GetConfiguration(bucket)
-	return handle{s, key, authorizer, bucket, configuration}, err
+	return handle{s, key, authorizer, bucket, configuration, nil}, err
 }
 
 // readValue returns the latest value, which is empty for an absent key.
@@ -116,7 +118,7 @@ func (h *handle) readValue() (objectValue, error) {
 
 // probeValue is readValue that, if withBlob, also returns unverified copies of a small current version.
 func (h *handle) probeValue(withBlob bool) (value objectValue, copies []blob.Copy, err error) {
-	read, err := h.records.Read(h.key, register.ReadOptions{Authorizer: h.authorizer, WithBlob: withBlob})
+	read, err := h.records.Read(h.key, register.ReadOptions{Authorizer: h.authorizer, WithBlob: withBlob, KnownBlob: h.knownBlob})
 	if err != nil {
 		return value, nil, convertError(err, CodeServiceUnavailable)
 	}
