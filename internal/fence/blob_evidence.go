@@ -167,7 +167,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 		if c.finding = findingRemove; c.reason != ReasonOrphan {
 			c.reason = ReasonGarbage
 		}
-	case isPart && record == nil, !isPart && (c.isTrashed() || isRetired):
+	case isPart && record == nil, !isPart && (c.isTrashed() || isRetired || record.MayHaveAcknowledgedBlob(header.Origin)):
 		// No write can be waiting to introduce this blob, but the record that proved it has been
 		// reclaimed or has dropped the write from its history.
 		c.finding, c.reason = findingNeedsFence, ReasonGarbage

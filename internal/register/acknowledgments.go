@@ -1,10 +1,12 @@
 package register
 
 import (
+	"slices"
 	"sync"
 
 	"ringstore/internal/blob"
 	"ringstore/internal/ring"
+	"ringstore/internal/version"
 )
 
 // A record remembers a write so that a retry does not apply it again. Once Commit has returned, no retry
@@ -39,14 +41,20 @@ func (s *acknowledgmentSet) addWrites(ids []blob.ID) {
 	}
 }
 
-// takeWrite reports whether write is acknowledged, and forgets that.
-func (s *acknowledgmentSet) takeWrite(write AppliedWrite) bool {
+// trimHistory removes the acknowledged writes from history, and forgets them.
+func (s *acknowledgmentSet) trimHistory(history *History) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previousCount := len(s.current) + len(s.previous)
-	delete(s.current, write.ID)
-	delete(s.previous, write.ID)
-	return len(s.current)+len(s.previous) < previousCount
+	history.Writes = slices.DeleteFunc(history.Writes, func(write AppliedWrite) bool {
+		previousCount := len(s.current) + len(s.previous)
+		delete(s.current, write.ID)
+		delete(s.previous, write.ID)
+		if len(s.current)+len(s.previous) == previousCount {
+			return false
+		}
+		history.AcknowledgedThrough = version.Max(history.AcknowledgedThrough, write.Version)
+		return true
+	})
 }
 
 func (c *Client) queueAcknowledgment(coordinator ring.DeviceID, id blob.ID) {

@@ -44,6 +44,8 @@ type History struct {
 	DiscardedThrough version.Version
 	// BlobFences holds, for each class, the lowest birth of a blob that an update may introduce.
 	BlobFences [blob.ClassCount]version.Version
+	// AcknowledgedThrough is the highest version of a write that left Writes because it was acknowledged.
+	AcknowledgedThrough version.Version
 }
 
 // AppliedWrite records that a write took effect.
@@ -72,6 +74,12 @@ func (r *Record) GetVersion() version.Version {
 
 // IsLive reports whether r exists and is not a tombstone.
 func (r *Record) IsLive() bool { return r != nil && !r.State.IsTombstone }
+
+// MayHaveAcknowledgedBlob reports whether a blob of origin may belong to a write that has left the history
+// early. Raising the fence above such a blob fails no client, because a buffered upload is repeated.
+func (r *Record) MayHaveAcknowledgedBlob(origin blob.Origin) bool {
+	return r != nil && r.History != nil && origin.Class == blob.Buffered && origin.Birth.Less(r.History.AcknowledgedThrough)
+}
 
 // ExcludesBlob reports whether no update after the chosen record r can introduce the blob: its
 // write has been applied, or it was born below the fence. r must have its History.

@@ -184,8 +184,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
 	for za0001 := range z.Writes {
 		o, err = z.Writes[za0001].MarshalMsg(o)
@@ -206,6 +206,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "BlobFences", za0002)
 			return
 		}
+	}
+	o, err = z.AcknowledgedThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "AcknowledgedThrough")
+		return
 	}
 	return
 }
@@ -268,6 +273,14 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.AcknowledgedThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcknowledgedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -290,6 +303,7 @@ func (z *History) Msgsize() (s int) {
 	for za0002 := range z.BlobFences {
 		s += z.BlobFences[za0002].Msgsize()
 	}
+	s += z.AcknowledgedThrough.Msgsize()
 	return
 }
 

@@ -123,7 +123,7 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	}
 	d := &draft{record: views[0].getContents(), version: version.Version{Ballot: l.ballot, Sequence: s.sequence.Add(1)}}
 	d.record.Attached, d.record.History = nil, d.record.History.clone()
-	d.record.History.Writes = slices.DeleteFunc(d.record.History.Writes, s.acknowledgments.takeWrite)
+	s.acknowledgments.trimHistory(d.record.History)
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
 		err := l.evaluateUpdate(d, update)
