@@ -15,8 +15,8 @@ import (
 type fault struct {
 	lostIncarnation catalog.Incarnation
 	// isOverdue means that the device has been down for repair-after, since downSince.
-	isOverdue bool
-	downSince int64
+	isDown, isOverdue bool
+	downSince         int64
 }
 
 type faultSet map[ring.DeviceID]fault
@@ -28,8 +28,9 @@ func findFaults(m *catalog.Map, clusterTime time.Time) faultSet {
 		if device.IsOffline {
 			downSince = device.OfflineSince
 		}
-		if m.IsDeviceDown(device.ID) && clusterTime.Sub(time.UnixMilli(downSince)) >= m.Settings.RepairAfter {
-			found.isOverdue, found.downSince = true, downSince
+		if m.IsDeviceDown(device.ID) {
+			found.isDown, found.downSince = true, downSince
+			found.isOverdue = clusterTime.Sub(time.UnixMilli(downSince)) >= m.Settings.RepairAfter
 		}
 		if found != (fault{}) {
 			faults[device.ID] = found
@@ -42,21 +43,33 @@ func listBlobPrimaries(placement ring.Placement) ring.List {
 	return placement.Current[:placement.Partition.Policy().CopyCount()]
 }
 
-// computeDigest returns 0 if no primary of placement has a fault.
+// computeDigest returns 0 if no primary of placement has a fault that requires a scan.
 func (f faultSet) computeDigest(placement ring.Placement) (digest uint64) {
+	usesHandoffs := f.needsHandoffs(placement)
 	for _, device := range listBlobPrimaries(placement) {
-		if found, hasFault := f[device]; hasFault {
+		found := f[device]
+		if found.lostIncarnation != 0 {
 			digest = extendDigest(digest, device, uint64(found.lostIncarnation))
-			if found.isOverdue {
-				digest = extendDigest(digest, device, uint64(found.downSince))
-			}
+		}
+		if found.isDown && usesHandoffs {
+			digest = extendDigest(digest, device, uint64(found.downSince))
 		}
 	}
 	return digest
 }
 
-func (f faultSet) hasOverduePrimary(placement ring.Placement) bool {
-	return slices.ContainsFunc(listBlobPrimaries(placement), func(device ring.DeviceID) bool { return f[device].isOverdue })
+func (f faultSet) countDownPrimaries(placement ring.Placement) (count int) {
+	for _, device := range listBlobPrimaries(placement) {
+		if f[device].isDown {
+			count++
+		}
+	}
+	return count
+}
+
+// needsHandoffs reports whether repair no longer waits for the primaries of placement to return.
+func (f faultSet) needsHandoffs(placement ring.Placement) bool {
+	return f.countDownPrimaries(placement) > 1 || slices.ContainsFunc(listBlobPrimaries(placement), func(device ring.DeviceID) bool { return f[device].isOverdue })
 }
 
 // sortByMargin puts first the placements with the most primaries that are down or have lost data.

@@ -27,6 +27,9 @@ type scansJob struct {
 	revision         catalog.Revision
 	faults           faultSet
 	corruptionPollAt time.Time
+	// unsampled holds the partitions that wait for a primary to return. Their first page shows that
+	// they have degraded objects, at a cost that does not grow with the stored objects.
+	unsampled []ring.Placement
 }
 
 func (j *scansJob) runPass() (hasMore bool, err error) {
@@ -38,6 +41,7 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		return false, err
 	}
 	j.startScans(m)
+	j.samplePartitions()
 	if err := cmp.Or(j.collectCorruption(), j.backlog.save()); err != nil {
 		return false, err
 	}
@@ -60,7 +64,8 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 // startScans covers the partitions in which the node has the first record primary that is up.
 func (j *scansJob) startScans(m *catalog.Map) {
 	faults := findFaults(m, j.environment.Maps.ClusterTime())
-	isUnchanged := m.Revision == j.revision && maps.Equal(faults, j.faults)
+	hasNewFaults := !maps.Equal(faults, j.faults)
+	isUnchanged := m.Revision == j.revision && !hasNewFaults
 	if j.revision, j.faults = m.Revision, faults; isUnchanged || len(faults) == 0 {
 		return
 	}
@@ -71,10 +76,25 @@ func (j *scansJob) startScans(m *catalog.Map) {
 	for placement := range m.Rings[j.policy].PlacementsWithDevices(local...) {
 		primaries := placement.Primaries()
 		first := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
-		if digest := faults.computeDigest(placement); digest != 0 && first >= 0 && slices.Contains(local, primaries[first]) && !placement.IsJoint() {
+		if first < 0 || !slices.Contains(local, primaries[first]) || placement.IsJoint() {
+			continue
+		}
+		if digest := faults.computeDigest(placement); digest != 0 {
 			j.backlog.requireScan(placement.Partition, digest)
 		}
+		if hasNewFaults && faults.countDownPrimaries(placement) > 0 && !faults.needsHandoffs(placement) {
+			j.unsampled = append(j.unsampled, placement)
+		}
 	}
+}
+
+func (j *scansJob) samplePartitions() {
+	// A failure only lowers the count, until the scan after repair-after.
+	_, _ = processEach(j.Daemon, j.unsampled, func(placement ring.Placement) error {
+		_, err := j.inspector.InspectPage(placement, redundancy.FirstCursor, redundancy.ReadIndexes, j.makeRepairer(placement, false))
+		return err
+	})
+	j.unsampled = nil
 }
 
 func (j *scansJob) collectCorruption() error {
@@ -94,7 +114,7 @@ func (j *scansJob) collectCorruption() error {
 
 // advancePartition scans one page, or retries the incomplete objects.
 func (j *scansJob) advancePartition(m *catalog.Map, placement ring.Placement) error {
-	repair := j.makeRepairer(placement, j.faults.hasOverduePrimary(placement))
+	repair := j.makeRepairer(placement, j.faults.needsHandoffs(placement))
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
 	if cursor == "" {
 		return j.inspector.InspectKeys(placement, keys, redundancy.ReadIndexes, repair)

@@ -10,6 +10,7 @@ import (
 
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
+	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/control"
 	"ringstore/internal/object"
 	"ringstore/internal/redundancy"
@@ -77,6 +78,19 @@ func TestStatisticsCountDegradedWrites(t *testing.T) {
 	}
 	c.waitForStatistics(control.Statistics{})
 	c.waitForHealth(redundancy.Complete)
+}
+
+func TestShortOutageIsCountedAndSecondOutageIsRepaired(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.Publisher.Publish(catalogtest.ChangeSettings(c.Map(), "repair-after=1000h"))
+		c.putObjects(10)
+		c.waitForCheckpoint()
+		c.stopNode(c.getNodeID(1))
+		c.waitForStatistics(control.Statistics{DegradedObjectCount: 10})
+		c.stopNode(c.getNodeID(2))
+		c.waitForHealth(redundancy.Misplaced)
+		c.waitForStatistics(control.Statistics{})
+	})
 }
 
 func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
