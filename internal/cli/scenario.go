@@ -20,7 +20,7 @@ const defaultScenarioRate = 200
 
 func newScenarioCommand() *cobra.Command {
 	command := newGroupCommand("scenario", "Inject a failure under load, and check the client history and the disks", newHistoryCommand())
-	for _, s := range []*scenario.Scenario{scenario.StaleReconstructor, scenario.ReturningNode, scenario.Chaos} {
+	for _, s := range []*scenario.Scenario{scenario.StaleReconstructor, scenario.ReturningNode, scenario.MisroutedPurge, scenario.Chaos} {
 		command.AddCommand(newFailureCommand(s))
 	}
 	return command

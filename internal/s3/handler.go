@@ -139,6 +139,9 @@ func (c *call) run(rawQuery string) error {
 		return err
 	}
 	if err := cmp.Or(c.route(), c.parseTaggingHeader()); err != nil {
+		if c.bucketName != "" {
+			return cmp.Or(validateBucketName(c.bucketName), err)
+		}
 		return err
 	}
 	if !c.handler.requests.acquire(c.tenant(), 1) {

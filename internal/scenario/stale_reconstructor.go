@@ -20,7 +20,7 @@ import (
 const (
 	movedPercent = 8
 	// planDelay is the time between a daemon's plan and its request, in which the scenario pauses it.
-	planDelay = 3 * time.Second
+	planDelay = 5 * time.Second
 )
 
 // StaleReconstructor resumes daemons that planned the removal of surplus copies under an earlier ring.
@@ -70,7 +70,7 @@ func sumOverHosts(hosts []host, count func(host) (int, error)) (int, error) {
 	return int(total.Load()), err
 }
 
-// createHandoffCopies pauses removals, so that each daemon repeats its plan until it is held.
+// createHandoffCopies pauses removals, so that the copies stay until holdPlans.
 func (s *staleReconstructor) createHandoffCopies() (err error) {
 	primary, moveLimit := s.hosts[0], 2*s.PartitionCount
 	err = errors.Join(
@@ -105,51 +105,54 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 	return s.runSteps(primary.node.Start, s.waitUntilReady)
 }
 
-// pauseAfterPlan pauses the daemon of h less than planDelay after it has planned to remove surplus copies.
-func (s *staleReconstructor) pauseAfterPlan(h host) (candidateCount int, err error) {
-	var previous []fence.JobStatus
-	var previousAt time.Time
-	err = s.waitUntil(h.daemon.Name+" plans a removal", pollInterval, func() error {
-		requestedAt := time.Now()
+// waitForPlan waits until the daemon of h has, or has no, plan to remove surplus copies.
+func (s *staleReconstructor) waitForPlan(h host, isExpected bool) (candidateCount int, err error) {
+	err = s.waitUntil(fmt.Sprintf("%s has planned=%v", h.daemon.Name, isExpected), pollInterval, func() error {
 		status, err := s.makeFenceClient(h).GetStatus()
-		if err != nil {
+		if candidateCount = 0; err != nil {
 			return err
 		}
 		for _, job := range status.Daemon.Jobs {
-			if isSurplusJob(job.Job) && !slices.Contains(previous, job) && time.Since(previousAt) < planDelay/2 {
+			if isSurplusJob(job.Job) {
 				candidateCount += job.PlannedCount
 			}
 		}
-		if previous, previousAt = status.Daemon.Jobs, requestedAt; candidateCount == 0 {
-			return errors.New("it has no new plan")
+		if (candidateCount > 0) != isExpected {
+			return fmt.Errorf("candidate_count=%d", candidateCount)
 		}
-		return h.daemon.Pause()
+		return nil
 	})
 	return candidateCount, err
 }
 
-// holdPlans pauses the daemons of hosts between a plan and its request, and then resumes removals.
+// holdPlans resumes removals, and pauses the daemons of hosts between their next plan and its request.
 func (s *staleReconstructor) holdPlans(hosts ...host) error {
-	candidateCount, err := sumOverHosts(hosts, s.pauseAfterPlan)
+	_, err := sumOverHosts(hosts, func(h host) (int, error) { return s.waitForPlan(h, false) })
+	if err := errors.Join(err, s.applyChange(control.AdminChange{ResumeRemovals: true})); err != nil {
+		return err
+	}
+	candidateCount, err := sumOverHosts(hosts, func(h host) (int, error) {
+		count, err := s.waitForPlan(h, true)
+		return count, errors.Join(err, h.daemon.Pause())
+	})
 	if err != nil {
 		return err
 	}
 	s.addCount("held_daemons", len(hosts))
 	s.addCount("planned_removals", candidateCount)
-	err = s.applyChange(control.AdminChange{ResumeRemovals: true})
 	s.held = heldPlans{s.getMap().Epoch, s.administrator.Follower.ReferenceTime().UnixMilli()}
 	s.logEvent("SIGSTOP holds %d daemons that have planned %d removals at ring epoch %d", len(hosts), candidateCount, s.held.epoch)
-	return err
+	return nil
 }
 
 // holdDaemons also undoes the repair of the primary, so that every handoff copy is needed.
 func (s *staleReconstructor) holdDaemons() error {
+	if err := errors.Join(signalDaemons(excludeHosts(s.hosts, s.holders...), (*devcluster.Process).Pause), s.holdPlans(s.holders...)); err != nil {
+		return err
+	}
 	primary := s.hosts[0].node
-	defer s.logEvent("%s has restarted with an empty disk, and no daemon repairs it", primary.Name)
-	return s.runSteps(
-		func() error { return signalDaemons(excludeHosts(s.hosts, s.holders...), (*devcluster.Process).Pause) },
-		func() error { return s.holdPlans(s.holders...) },
-		primary.Kill, primary.EmptyDataDirectory, primary.Start, s.waitUntilReady)
+	s.logEvent("%s restarts with an empty disk, and no daemon repairs it", primary.Name)
+	return s.runSteps(primary.Kill, primary.EmptyDataDirectory, primary.Start, s.waitUntilReady)
 }
 
 // planRebalance returns the smallest reduction of the first hosts' weights that moves movedPercent of the partitions.
@@ -182,7 +185,7 @@ func (s *staleReconstructor) startRebalance() error {
 	}
 	s.addCount("moved_partitions", movingCount)
 	s.logEvent("paused %s too; a rebalance moves %d partitions (%.1f%%)", s.holders[0].node.Name, movingCount, float64(100*movingCount)/float64(ring.PolicyCount*s.PartitionCount))
-	return s.waitForStatus("the moves start", planDelay, func(status *control.Status) bool { return status.JointPartitionCount > 0 })
+	return s.waitForStatus("the moves start", statusDelay, func(status *control.Status) bool { return status.JointPartitionCount > 0 })
 }
 
 // countStaleRequests returns the number of held requests that the node of h has refused, and of copies that it has removed for them.
@@ -208,7 +211,6 @@ func (s *staleReconstructor) countStaleRequests(h host) (refusedCount, removedCo
 
 // releasePlans resumes the daemons of hosts, and waits until each node has refused or executed a held request.
 func (s *staleReconstructor) releasePlans(hosts ...host) (refusedCount int, err error) {
-	s.held.pausedAt = max(s.held.pausedAt, s.administrator.Follower.ReferenceTime().Add(-planDelay/2).UnixMilli())
 	return sumOverHosts(hosts, func(h host) (refusedCount int, err error) {
 		if err := h.daemon.Resume(); err != nil {
 			return 0, err
@@ -284,7 +286,7 @@ func (s *staleReconstructor) moveAwayAndBack() error {
 	}, func() error {
 		return s.changeWeights(h.makeWeight(fullWeight))
 	}, func() error {
-		return s.waitForStatus("the partitions have moved back", planDelay, func(status *control.Status) bool {
+		return s.waitForStatus("the partitions have moved back", time.Second, func(status *control.Status) bool {
 			return status.Epoch > s.held.epoch && status.MovingPartitionCount == s.countCoordinatedMoves(h)
 		})
 	}, func() error {

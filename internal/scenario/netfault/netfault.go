@@ -37,26 +37,31 @@ const (
 // socketOptions holds 0 for a value that stays unchanged.
 type socketOptions struct{ ttl, minTTL int }
 
+var healedOptions = socketOptions{defaultTTL, peerMinTTL}
+
+func (d Direction) makeOptions() (options socketOptions) {
+	if d&Inbound != 0 {
+		options.minTTL = blockingTTL
+	}
+	if d&Outbound != 0 {
+		options.ttl = droppedTTL
+	}
+	return options
+}
+
 // PreparePeer makes the current sockets of the child pid drop the packets of a process with an Outbound
 // cut. It must not overlap with a cut of pid. It fails if the system does not permit cuts.
 func PreparePeer(pid int) error { return setSocketOptions(pid, 0, socketOptions{minTTL: peerMinTTL}) }
 
 // CutProcess drops packets of the child pid until ctx ends, except on its local port exemptPort.
 func CutProcess(ctx context.Context, pid int, direction Direction, exemptPort int) (err error) {
-	var options socketOptions
-	if direction&Inbound != 0 {
-		options.minTTL = blockingTTL
-	}
-	if direction&Outbound != 0 {
-		options.ttl = droppedTTL
-	}
 	for isCut := true; isCut; isCut = err == nil && control.Sleep(ctx, scanInterval) {
-		err = setSocketOptions(pid, exemptPort, options)
+		err = setSocketOptions(pid, exemptPort, direction.makeOptions())
 	}
 	// The later scans cover the sockets that were in the accept queue during the first.
 	for _, delay := range []time.Duration{0, scanInterval, 10 * scanInterval} {
 		time.Sleep(delay)
-		err = errors.Join(err, setSocketOptions(pid, exemptPort, socketOptions{defaultTTL, peerMinTTL}))
+		err = errors.Join(err, setSocketOptions(pid, exemptPort, healedOptions))
 	}
 	return err
 }
