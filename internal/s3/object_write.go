@@ -46,9 +46,10 @@ func (c *call) reportVersion(output *object.PutOutput) {
 }
 
 // parseCopySource decodes "[/]BUCKET/KEY[?versionId=ID]", in which the key is percent-encoded.
+// A "+" is a space, as s5cmd sends it.
 func parseCopySource(text string) (bucketName, key string, versionID object.VersionID, err error) {
 	encoded, versionText, hasVersion := strings.Cut(text, "?versionId=")
-	resource, resourceErr := url.PathUnescape(encoded)
+	resource, resourceErr := url.QueryUnescape(encoded)
 	versionText, versionErr := url.PathUnescape(versionText)
 	resource = strings.TrimPrefix(resource, "/")
 	if _, key, _ := strings.Cut(resource, "/"); resourceErr != nil || versionErr != nil || key == "" || hasVersion && versionText == "" {
