@@ -122,7 +122,10 @@ func (h *handle) probeValue(withBlob bool) (value objectValue, copies []blob.Cop
 	if err != nil {
 		return value, nil, convertError(err, CodeServiceUnavailable)
 	}
-	err = value.decodeRecord(read.Record)
+	if err = value.decodeRecord(read.Record); err == nil && h.authorizer != nil && len(value.Versions) > 0 {
+		// A write without a reply may be chosen after DeleteBucket has found the bucket empty.
+		err = checkBucketActive(h.maps.Current().FindBucket(h.bucket.ID))
+	}
 	return value, read.Copies, err
 }
 

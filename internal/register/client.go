@@ -22,6 +22,7 @@ type Client struct {
 	blobs                 *blob.Client
 	probeHedge, scanHedge rpc.Hedge
 	reads                 readSharer
+	recovered             recoveredVoters
 
 	mutex sync.Mutex
 	// ballots holds the last known ballot of each partition.

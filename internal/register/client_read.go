@@ -82,7 +82,7 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *rpc.Hedge) ([]Entry, 
 		request := &readRequest{header{Route: m.MakeRoute(a.placement, device)}, keys, a.access, withBlob, a.options.WithHistory, a.options.KnownBlob}
 		probeMethod.Send(f.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
 	}
-	replies, err := f.run()
+	replies, err := a.runProbes(f)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -204,7 +204,7 @@ func (c *Client) Scan(partition ring.PartitionID, lower, upper catalog.Key, limi
 			request := &scanRequest{header{Route: m.MakeRoute(a.placement, device)}, lower, upper, limit, options.WithHistory, isBucketClosed(m, lower)}
 			scanMethod.Send(c.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
 		}
-		replies, err := f.run()
+		replies, err := a.runProbes(f)
 		if err != nil {
 			return err
 		}

@@ -192,7 +192,7 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 	sent := mergeIncarnations(d.placement, d.state.Incarnations, announced)
 	d.mutex.Unlock()
 
-	f := newRound(l, prepareMethod, nil, func(h header) *prepareRequest { return &prepareRequest{h, sent} })
+	f := newRound(l, prepareMethod, nil, func(h header) *prepareRequest { return &prepareRequest{Header: h, Incarnations: sent} })
 	if participants == nil {
 		f.hedge = &s.writeHedge
 		f.isDone = func(promises votes[*statusReply]) bool {

@@ -17,6 +17,8 @@ type survey struct {
 	checkpoint version.Version
 	source     ring.DeviceID
 	floor      version.Version
+	// highest is at or above checkpoint and every record of a member.
+	highest version.Version
 	// hasChanges means that a member may hold a record above checkpoint.
 	hasChanges bool
 }
@@ -31,7 +33,7 @@ func makeSurvey(statuses votes[*statusReply]) (survey, error) {
 		}
 		result.floor, highest = version.Max(result.floor, status.reply.Markers.Floor), version.Max(highest, status.reply.Highest)
 	}
-	result.hasChanges = result.checkpoint.Less(highest)
+	result.hasChanges, result.highest = result.checkpoint.Less(highest), version.Max(result.checkpoint, highest)
 	return result, checkFloor(markers{Floor: result.floor, CompleteThrough: result.checkpoint})
 }
 

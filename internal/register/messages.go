@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:limit arrays:1048576 maps:64
 //msgp:vartuple header markers deviceIncarnation statusReply prepareRequest proposal acceptRequest
-//msgp:vartuple readRequest heldRecord readReply scanRequest changesRequest change changesReply
+//msgp:vartuple readRequest heldRecord readReply recoveryMark scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest
 //msgp:vartuple Work workReply ChangePage bucketRequest bucketReply devicePartitions
@@ -102,6 +102,8 @@ type statusReply struct {
 type prepareRequest struct {
 	Header       header
 	Incarnations []deviceIncarnation
+	// RecoveredThrough is set in an activation. It becomes recoveryMark.Through.
+	RecoveredThrough version.Version
 }
 
 type proposal struct {
@@ -148,6 +150,14 @@ type readReply struct {
 	IsRecovering bool
 	// HasMore means that a scan ended before its upper bound.
 	HasMore bool
+	// Recovery is nil unless the replica may lack records that an earlier incarnation accepted.
+	Recovery *recoveryMark
+}
+
+type recoveryMark struct {
+	Incarnation catalog.Incarnation
+	// Through is at or above every record that was chosen before the recovery.
+	Through version.Version
 }
 
 type scanRequest struct {

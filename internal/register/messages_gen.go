@@ -1764,8 +1764,8 @@ func (z *observeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -1797,6 +1797,11 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Incarnations", za0001, "Incarnation")
 			return
 		}
+	}
+	o, err = z.RecoveredThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RecoveredThrough")
+		return
 	}
 	return
 }
@@ -1903,6 +1908,14 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RecoveredThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveredThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1921,6 +1934,7 @@ func (z *prepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Incarnations {
 		s += 1 + z.Incarnations[za0001].Device.Msgsize() + z.Incarnations[za0001].Incarnation.Msgsize()
 	}
+	s += z.RecoveredThrough.Msgsize()
 	return
 }
 
@@ -2064,8 +2078,8 @@ func (z *proposal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -2102,6 +2116,22 @@ func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsRecovering)
 	o = msgp.AppendBool(o, z.HasMore)
+	if z.Recovery == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Recovery.Incarnation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovery", "Incarnation")
+			return
+		}
+		o, err = z.Recovery.Through.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovery", "Through")
+			return
+		}
+	}
 	return
 }
 
@@ -2216,6 +2246,51 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Recovery = nil
+		} else {
+			if z.Recovery == nil {
+				z.Recovery = new(recoveryMark)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recovery")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Recovery.Incarnation.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recovery", "Incarnation")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Recovery.Through.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recovery", "Through")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2240,6 +2315,11 @@ func (z *readReply) Msgsize() (s int) {
 		s += z.Copy.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize
+	if z.Recovery == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Recovery.Incarnation.Msgsize() + z.Recovery.Through.Msgsize()
+	}
 	return
 }
 
@@ -2435,6 +2515,67 @@ func (z *readRequest) Msgsize() (s int) {
 	} else {
 		s += z.KnownBlob.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *recoveryMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Incarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recoveryMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recoveryMark) Msgsize() (s int) {
+	s = 1 + z.Incarnation.Msgsize() + z.Through.Msgsize()
 	return
 }
 

@@ -126,11 +126,13 @@ func (s *Server) recoverVoters(d destination) error {
 	if err := l.synchronize(promises, targets); err != nil {
 		return err
 	}
+	// synchronize has applied read rule 1.
+	surveyed, _ := makeSurvey(promises)
 	_, err = callDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
-		return &prepareRequest{h, l.incarnations}
+		return &prepareRequest{h, l.incarnations, surveyed.highest}
 	})
-	if surveyed, _ := makeSurvey(promises); hasLoss && surveyed.hasChanges {
+	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)
 	}
 	s.counters.recoveries.Add(1)

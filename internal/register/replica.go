@@ -30,6 +30,8 @@ type replica struct {
 	// and after reading records has one snapshot.
 	visible atomic.Pointer[visibleState]
 	leader  atomic.Pointer[leader]
+	// recovery is set before an activation lets the replica answer probes.
+	recovery atomic.Pointer[recoveryMark]
 
 	mutex sync.Mutex
 	state replicaState
@@ -320,6 +322,7 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 		return nil
 	})
 	if err == nil {
+		r.recovery.CompareAndSwap(nil, &recoveryMark{r.device.Incarnation, request.RecoveredThrough})
 		r.isRecovering.Store(false)
 	}
 	return err

@@ -65,6 +65,7 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	if err != nil {
 		return nil, err
 	}
+	reply.Recovery = r.findRecoveryMark(reply.Markers)
 	for index, key := range request.Keys {
 		r.markChosen(key, &reply.Records[index], reply.Markers)
 	}
@@ -106,6 +107,7 @@ func (r *replica) scanRecords(request *scanRequest) (reply *readReply, err error
 			return true, err
 		})
 	})
+	reply.Recovery = r.findRecoveryMark(reply.Markers)
 	for index := range reply.Records {
 		r.markChosen(reply.Records[index].Key, &reply.Records[index], reply.Markers)
 	}

@@ -109,7 +109,7 @@ func (c *call) authorizeTarget() (err error) {
 		return err
 	}
 	c.authorizer = authorizer{call: c, action: action, bucket: c.bucket, key: c.key, isProvisional: c.operation.authorizesDocument}
-	if err = c.authorizer.start(); errors.Is(err, errBucketDeleting) {
+	if err = c.authorizer.start(); errors.Is(err, errBucketDeleting) || err == nil && c.key != "" && c.bucket.State == catalog.BucketDeleting {
 		c.waitForDeletion(time.Now().Add(deletionWaitTimeout))
 		c.authorizer.bucket = c.bucket
 		err = c.authorizer.start()

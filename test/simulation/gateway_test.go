@@ -211,12 +211,13 @@ func (g *gateway) emptyKey(key catalog.Key) {
 	}
 }
 
+func (g *gateway) setBucketState(id catalog.BucketID, revision catalog.Revision, state catalog.BucketState) (*control.ChangeReply, error) {
+	return g.controller.ChangeBucket(control.BucketChange{SetState: &control.BucketTransition{Bucket: id, IfRevision: revision, State: state}})
+}
+
 // deleteBucket has the steps of DeleteBucket in package s3, and reports whether it succeeded.
 func (g *gateway) deleteBucket(bucket *catalog.Bucket) bool {
-	setState := func(revision catalog.Revision, state catalog.BucketState) (*control.ChangeReply, error) {
-		return g.controller.ChangeBucket(control.BucketChange{SetState: &control.BucketTransition{Bucket: bucket.ID, IfRevision: revision, State: state}})
-	}
-	marked, err := setState(bucket.Revision, catalog.BucketDeleting)
+	marked, err := g.setBucketState(bucket.ID, bucket.Revision, catalog.BucketDeleting)
 	if marked == nil {
 		return false
 	}
@@ -228,6 +229,6 @@ func (g *gateway) deleteBucket(bucket *catalog.Bucket) bool {
 			g.Counts["bucket.not_empty"]++
 		}
 	}
-	_, err = setState(marked.Revision, next)
+	_, err = g.setBucketState(bucket.ID, marked.Revision, next)
 	return err == nil && next == catalog.BucketDeleted
 }

@@ -126,15 +126,15 @@ func (b *storedBlob) describeRemoval() string {
 	return "orphan_copy"
 }
 
-func (o *diskOracle) loadCopy(device ring.DeviceID, store storage.Store, storageKey []byte) {
+func (f *storedFragment) loadCopy(device ring.DeviceID, store storage.Store) {
 	var data []byte
-	header, _, err := store.ReadBlob(storageKey, 0, func(size int) []byte {
+	header, _, err := store.ReadBlob(f.storageKey, 0, func(size int) []byte {
 		data = make([]byte, size)
 		return data
 	})
-	if _, f := o.getFragment(storageKey); err == nil && bytes.Equal(data, f.data) {
+	if err == nil && bytes.Equal(data, f.data) {
 		f.addCopy(device, header)
-	} else {
+	} else if err == nil {
 		f.corrupt |= makeDeviceSet(device)
 	}
 }

@@ -212,12 +212,8 @@ func (o *diskOracle) checkDurability(k *storedKey) {
 
 // removeDevice forgets the contents of a disk.
 func (o *diskOracle) removeDevice(device ring.DeviceID, isCredited bool) {
-	for _, b := range o.blobList {
-		for _, e := range b.extents {
-			for index := range e.fragments {
-				e.fragments[index].removeCopy(device, isCredited)
-			}
-		}
+	for _, f := range o.listFragments() {
+		f.removeCopy(device, isCredited)
 	}
 	for _, k := range o.keyList {
 		if isCredited && k.credited[device].Less(k.held[device]) {
@@ -235,12 +231,18 @@ func (o *diskOracle) loadImage(device ring.DeviceID, store storage.Store) {
 		o.observeRecord(device, iterator.Key(), iterator.Value())
 	}
 	mustSucceed(0, iterator.Close())
-	var keys [][]byte
-	mustSucceed(0, store.ScanBlobs(nil, nil, func(key, _ []byte, _ int) bool {
-		keys = append(keys, append([]byte(nil), key...))
-		return true
-	}))
-	for _, key := range keys {
-		o.loadCopy(device, store, key)
+	for _, f := range o.listFragments() {
+		f.loadCopy(device, store)
 	}
+}
+
+func (o *diskOracle) listFragments() (fragments []*storedFragment) {
+	for _, b := range o.blobList {
+		for _, e := range b.extents {
+			for index := range e.fragments {
+				fragments = append(fragments, &e.fragments[index])
+			}
+		}
+	}
+	return fragments
 }

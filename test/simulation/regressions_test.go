@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
@@ -51,4 +53,34 @@ func TestMoveIgnoresRecordsOfDeletedBucket(t *testing.T) {
 	dead.isDestroyed = true
 	dead.replaceDisk(nil)
 	s.runUntil(time.Minute, func() error { return cmp.Or(s.checkNodesAreActive(), s.checkRingsAreSettled()) })
+}
+
+// The handoffs answer before a recovery, and the emptied primary after it. None of the three has the record.
+func TestReadSpansRecoveryOfEmptyDisk(t *testing.T) {
+	s := newScenario(t, ring.Hot, "checkpoint-interval=1h")
+	var put *operation
+	s.runTask(func() { put = s.requireCode(s.putObject(s.key, 100, object.PutInput{}), "") })
+	emptied, holders := s.findHost(0), []rpc.Peer{rpc.NodePeer(s.findHost(1).id), rpc.NodePeer(s.findHost(2).id)}
+	emptied.replaceDisk(nil)
+	s.world.Schedule(500*time.Millisecond, emptied.startNode)
+	s.network.Intercept = func(from, to rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, from.Role == rpc.RoleGateway && slices.Contains(holders, to) && !emptied.isActive()
+	}
+	s.requireETag(s.key, put.added.etag)
+}
+
+// A write without a reply is chosen between the emptiness check of DeleteBucket and its commit.
+func TestReadDoesNotReturnVersionThatDeleteBucketMissed(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	s.dropRequests("register.accept")
+	s.runTask(func() {
+		put := s.requireCode(s.putObject(s.key, 100, object.PutInput{}), object.CodeServiceUnavailable)
+		marked := mustSucceed(s.setBucketState(s.key.Bucket(), s.current.FindBucket(s.key.Bucket()).Revision, catalog.BucketDeleting))
+		s.network.Intercept = nil
+		if !waitUntil(s, time.Minute, func() bool { return put.chosenAt != 0 }) {
+			t.Error("the write was not chosen")
+		}
+		s.requireCode(s.getObject(s.key, "", 0), object.CodeSlowDown)
+		mustSucceed(s.setBucketState(s.key.Bucket(), marked.Revision, catalog.BucketDeleted))
+	})
 }
