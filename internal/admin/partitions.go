@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
@@ -15,19 +16,22 @@ type Partition struct {
 	ID    ring.PartitionID `json:"-"`
 	Name  string           `json:"partition"`
 	Epoch ring.Epoch       `json:"placement_epoch"`
-	// HasQuorum means that enough voters are up. They may still be recovering.
+	// HasQuorum means that enough voters answer. They may still be recovering.
 	HasQuorum bool       `json:"has_quorum"`
 	Current   []Position `json:"current"`
 	// Next is empty unless the partition is moving.
 	Next []Position `json:"next,omitempty"`
+	// PossibleLoss is what a rebuild from the voters that answer would lose.
+	PossibleLoss register.LossExtent `json:"possible_loss,omitempty"`
 }
 
 // Position is one entry of a partition's device list.
 type Position struct {
-	Node    string `json:"node"`
-	Device  string `json:"device"`
-	IsVoter bool   `json:"voter"`
-	IsDown  bool   `json:"down"`
+	Node       string              `json:"node"`
+	Device     string              `json:"device"`
+	IsVoter    bool                `json:"voter"`
+	IsDown     bool                `json:"down"`
+	VoterState register.VoterState `json:"voter_state,omitempty"`
 }
 
 // ParsePartition is the inverse of ring.PartitionID.String.
@@ -42,32 +46,37 @@ func ParsePartition(name string) (ring.PartitionID, error) {
 	return 0, rpc.Errorf(rpc.CodeInvalid, "partition=%q is not of the form hot/INDEX or cold/INDEX", name)
 }
 
-// DescribePartition returns the current placement of the partition with the name.
+// DescribePartition returns the current placement of the partition with the name, and the state of its voters.
 func (c *Client) DescribePartition(ctx context.Context, name string) (Partition, error) {
 	id, err := ParsePartition(name)
 	if err != nil {
 		return Partition{}, err
 	}
-	m, err := c.FetchMap(ctx)
+	connection, err := c.Connect(ctx)
 	if err != nil {
 		return Partition{}, err
 	}
+	m := connection.Follower.Current()
 	placement, found := m.FindPlacement(id)
 	if !found {
 		return Partition{}, rpc.Errorf(rpc.CodeNotFound, "partition=%v does not exist", id)
 	}
-	return Partition{
-		ID: id, Name: id.String(), Epoch: placement.Epoch,
-		HasQuorum: m.HasQuorum(placement),
-		Current:   describePositions(m, id.Policy(), placement.Current), Next: describePositions(m, id.Policy(), placement.Next),
-	}, nil
+	return inspectPartition(connection.Environment, m, placement), nil
 }
 
-func describePositions(m *catalog.Map, policy ring.Policy, list ring.List) []Position {
+func inspectPartition(environment catalog.Environment, m *catalog.Map, placement ring.Placement) Partition {
+	id, quorum := placement.Partition, register.InspectQuorum(environment, m, placement)
+	return Partition{
+		ID: id, Name: id.String(), Epoch: placement.Epoch, HasQuorum: quorum.HasAnsweringQuorum, PossibleLoss: quorum.PossibleLoss,
+		Current: describePositions(m, id.Policy(), placement.Current, quorum), Next: describePositions(m, id.Policy(), placement.Next, quorum),
+	}
+}
+
+func describePositions(m *catalog.Map, policy ring.Policy, list ring.List, quorum register.QuorumState) []Position {
 	var positions []Position
 	for index, id := range list {
 		device := m.FindDevice(id)
-		positions = append(positions, Position{m.FindNode(device.Node).Name, device.Name, index < policy.VoterCount(), m.IsDeviceDown(id)})
+		positions = append(positions, Position{m.FindNode(device.Node).Name, device.Name, index < policy.VoterCount(), m.IsDeviceDown(id), quorum.Voters[id]})
 	}
 	return positions
 }

@@ -68,7 +68,13 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 			return nil, err
 		}
 	}
-	return Assess(status, m), nil
+	lost, err := c.ListLostQuorums(ctx, status)
+	if err != nil {
+		return nil, err
+	}
+	report := Assess(status, m)
+	report.addLostQuorums(lost)
+	return report, nil
 }
 
 // Assess derives the findings from status and a Map of about the same revision.
@@ -82,8 +88,12 @@ func Assess(status *control.Status, m *catalog.Map) *Report {
 	r.assessControllers()
 	r.assessRedundancy(m)
 	r.assessControls(m)
-	slices.SortStableFunc(r.Findings, func(a, b Finding) int { return int(b.Severity) - int(a.Severity) })
+	r.sortFindings()
 	return r
+}
+
+func (r *Report) sortFindings() {
+	slices.SortStableFunc(r.Findings, func(a, b Finding) int { return int(b.Severity) - int(a.Severity) })
 }
 
 func (r *Report) addFinding(severity Health, code, message, action string) {
@@ -146,7 +156,7 @@ func (r *Report) assessNodes() {
 	r.addNames(outageSeverity, "nodes_down", "nodes down", down, "restart each, or run `ringstore node remove NAME` if it will not return")
 	r.addNames(outageSeverity, "devices_offline", "devices offline", offline, "read the node's log; replace the disk and restart the node with --allow-empty, or run `ringstore device remove NODE DEVICE`")
 	r.addNames(HealthAttention, "no_heartbeat", "counts are incomplete; nodes that have not reported yet", silent, "run `ringstore status` again in a few seconds")
-	r.addNames(HealthAttention, "devices_full", fmt.Sprintf("devices over %d%% full", fullDevicePercent), full, "run `ringstore node add`, `ringstore device add` or `ringstore device reweight`")
+	r.addNames(HealthAttention, "devices_full", fmt.Sprintf("devices over %d%% full", fullDevicePercent), full, "run `ringstore join node`, `ringstore device add` or `ringstore device reweight`")
 	r.addNames(HealthOK, "draining", "devices draining", draining, "keep each node running until `ringstore node progress NAME` says that it is safe")
 }
 
@@ -175,12 +185,12 @@ func (r *Report) assessRedundancy(m *catalog.Map) {
 		}
 	}
 	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount, "bring back every missing disk, then run `ringstore verify` to name them")
-	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum, "restart their nodes; only if those are lost for good, run `ringstore partition rebuild`")
+	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum, "restart their nodes; only if the disks are lost for good, start them with empty ones and run `ringstore status` again")
 	r.addCount(HealthDegraded, "degraded_objects", "objects short of full redundancy", r.Statistics.DegradedObjectCount, "if the count does not fall, check that the daemons are running")
 	r.addCount(HealthDegraded, "scanning", "partitions that repair is searching for missing copies", r.Statistics.ScanningPartitionCount, "wait for 0 before stopping another node")
 	r.addCount(HealthDegraded, "recovering", "partition replicas catching up after a restart", r.Statistics.RecoveringPartitionCount, "wait for 0 before restarting another node")
 	if m.Rings[ring.Hot] == nil {
-		r.addFinding(HealthAttention, "too_few_nodes", fmt.Sprintf("no bucket can exist with fewer than %d nodes", ring.Hot.MinListLength()), "run `ringstore node add`")
+		r.addFinding(HealthAttention, "too_few_nodes", fmt.Sprintf("no bucket can exist with fewer than %d nodes", ring.Hot.MinListLength()), "run `ringstore join node` on more hosts")
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 // others dial need not be local. A loopback address stays as it is.
 func getListenAddress(address string) string {
 	host, port, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if config.IsLoopback(host) {
 		return address
 	}
 	return ":" + port

@@ -91,7 +91,7 @@ func checkRemovalCommands(s *shell, client *s3.Client) {
 	s.requireJSON("partition show hot/31", "has_quorum=true current.#=5")
 	s.requireFailure("partition show hot/32", 1, "does not exist")
 	s.requireFailure("partition rebuild hot/1 --yes", 2, "--reason is required")
-	s.requireJSON("partition rebuild hot/1 --reason test --dry-run", "applied=false plan.partition=hot/1")
+	s.requireFailure("partition rebuild hot/1 --reason test --yes", 1, "needs no rebuild")
 }
 
 func checkMembershipCommands(s *shell) {

@@ -21,7 +21,7 @@ const testTimeout = 2 * time.Minute
 func TestBinary(t *testing.T) {
 	executable := devclustertest.BuildExecutable(t)
 	for name, test := range map[string]func(*shell){
-		"usage": testUsage, "dev": testDev, "deployment": testDeployment, "membership": testMembership, "renewal": testRenewal,
+		"usage": testUsage, "dev": testDev, "deployment": testDeployment, "membership": testMembership, "renewal": testRenewal, "metrics_token": testMetricsToken,
 		"administration": testAdministration, "copies": testCopies,
 	} {
 		t.Run(name, func(t *testing.T) {

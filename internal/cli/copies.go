@@ -43,7 +43,7 @@ func writeLocation(writer io.Writer, location *admin.ObjectLocation) {
 
 func newVerifyCommand() *cobra.Command {
 	return newAdminCommand("verify", "Read every copy of every object, and fail if any object is unreadable", func(in *invocation) error {
-		bar := newProgressBar("partitions")
+		bar := newProgressBar()
 		result, err := in.client.VerifyCluster(in.Context(), bar.update)
 		bar.close()
 		if err == nil {

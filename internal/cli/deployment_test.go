@@ -12,8 +12,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"ringstore/internal/control"
 	"ringstore/internal/devcluster"
 	"ringstore/internal/pki"
+	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 )
 
 // deployment is a cluster that was set up as in docs/deployment.md. Each host is a directory.
@@ -97,10 +100,30 @@ func (d *deployment) createBucket() *s3.Client {
 	return client
 }
 
+// checkOnlyAdministratorAdministers calls the controllers directly, because the command line refuses other roles itself.
+func (d *deployment) checkOnlyAdministratorAdministers() {
+	for _, path := range []string{"n0/daemon.pem", "n0/node.pem", "g/gateway.pem"} {
+		credentials, err := pki.LoadCredentials(filepath.Join(d.directory, path))
+		d.requireNoError(err)
+		endpoint := rpc.NewEndpoint(credentials, func(peer rpc.Peer) (string, bool) { return d.getAddress(int(peer.ID) - 1), true })
+		d.Cleanup(endpoint.Close)
+		client := control.NewClient(sched.System{}, endpoint, devcluster.ControllerCount)
+		_, changeErr := client.Administer(control.AdminChange{ResumeRemovals: true})
+		_, tokenErr := client.CreateToken(control.TokenSpec{Role: "admin", MaxUseCount: 1, Lifetime: time.Hour})
+		_, backupErr := client.Backup()
+		for _, err := range []error{changeErr, tokenErr, backupErr} {
+			if rpc.GetCode(err) != rpc.CodeForbidden {
+				d.Errorf("credentials=%q: error=%v, expected a refusal", path, err)
+			}
+		}
+	}
+}
+
 func testDeployment(s *shell) {
 	d := startDeployment(s, "")
 	d.requireJSON("node list", "nodes.#=5 nodes.4.devices.0.name=disk0 nodes.4.devices.1.weight=50")
 	d.requireFailure("status --config n0/daemon.toml", 1, "expected role=admin")
+	d.checkOnlyAdministratorAdministers()
 	d.requireOutput("credentials gateway", "gateway/gateway.toml")
 
 	// The tenant and the bucket are newer than the backup, so only the nodes know them.

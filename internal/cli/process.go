@@ -82,10 +82,6 @@ func configureRuntime(process *config.Process) error {
 
 // startMetricsServer serves the default Prometheus registry.
 func startMetricsServer(process *config.Process) (*http.Server, error) {
-	listener, err := net.Listen("tcp", process.MetricsAddress)
-	if err != nil {
-		return nil, fmt.Errorf("metrics_address: %w", err)
-	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
 	if process.HasProfiling {
@@ -93,7 +89,18 @@ func startMetricsServer(process *config.Process) (*http.Server, error) {
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
-	server := &http.Server{Handler: telemetry.AddHealthEndpoints(mux), ReadHeaderTimeout: metricsHeaderTimeout, IdleTimeout: metricsIdleTimeout}
+	var handler http.Handler = mux
+	if process.MetricsTokenPath != "" {
+		var err error
+		if handler, err = requireBearerToken(process.MetricsTokenPath, mux); err != nil {
+			return nil, fmt.Errorf("metrics_token_file: %w", err)
+		}
+	}
+	listener, err := net.Listen("tcp", process.MetricsAddress)
+	if err != nil {
+		return nil, fmt.Errorf("metrics_address: %w", err)
+	}
+	server := &http.Server{Handler: telemetry.AddHealthEndpoints(handler), ReadHeaderTimeout: metricsHeaderTimeout, IdleTimeout: metricsIdleTimeout}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("the metrics server stopped", "error", err)

@@ -21,17 +21,16 @@ const (
 
 // progressBar shows the completion, rate and remaining time of a task on standard error.
 type progressBar struct {
-	unit                string
 	isTerminal          bool
 	startedAt, loggedAt time.Time
 }
 
-func newProgressBar(unit string) *progressBar {
-	return &progressBar{unit: unit, isTerminal: isatty.IsTerminal(os.Stderr.Fd()), startedAt: time.Now(), loggedAt: time.Now()}
+func newProgressBar() *progressBar {
+	return &progressBar{isTerminal: isatty.IsTerminal(os.Stderr.Fd()), startedAt: time.Now(), loggedAt: time.Now()}
 }
 
 func (b *progressBar) update(doneCount, totalCount int) {
-	line := formatProgress(doneCount, totalCount, b.unit, time.Since(b.startedAt))
+	line := formatProgress(doneCount, totalCount, time.Since(b.startedAt))
 	if b.isTerminal {
 		fmt.Fprint(os.Stderr, eraseLine+line)
 	} else if time.Since(b.loggedAt) >= progressLogInterval {
@@ -46,12 +45,12 @@ func (b *progressBar) close() {
 	}
 }
 
-func formatProgress(doneCount, totalCount int, unit string, elapsed time.Duration) string {
+func formatProgress(doneCount, totalCount int, elapsed time.Duration) string {
 	filledWidth := progressBarWidth
 	if doneCount < totalCount {
 		filledWidth = progressBarWidth * doneCount / totalCount
 	}
-	line := fmt.Sprintf("[%-*s] %d/%d %s", progressBarWidth, strings.Repeat("#", filledWidth), doneCount, totalCount, unit)
+	line := fmt.Sprintf("[%-*s] %d/%d partitions", progressBarWidth, strings.Repeat("#", filledWidth), doneCount, totalCount)
 	if doneCount > 0 && doneCount < totalCount && elapsed > 0 {
 		rate := float64(doneCount) / elapsed.Seconds()
 		line += fmt.Sprintf(", %.1f/s, %v remaining", rate, time.Duration(float64(totalCount-doneCount)/rate)*time.Second)
@@ -65,7 +64,7 @@ func newProgressCommand(use, summary string) *cobra.Command {
 		nodeName := in.Flags().Arg(0)
 		progress, err := in.client.GetProgress(nodeName)
 		if err == nil && in.isFlagTrue("wait") {
-			bar, totalCount := newProgressBar("partitions"), 0
+			bar, totalCount := newProgressBar(), 0
 			progress, err = in.client.WaitForProgress(in.Context(), nodeName, func(progress admin.Progress) {
 				totalCount = max(totalCount, progress.RemainingPartitionCount)
 				bar.update(totalCount-progress.RemainingPartitionCount, totalCount)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -42,52 +41,4 @@ func abortMoves(in *invocation) error {
 		abort.Partitions = append(abort.Partitions, partition)
 	}
 	return in.applyChange(control.AdminChange{AbortMoves: &abort}, "Aborted. The moves wait for `ringstore ring resume` or the next membership change.")
-}
-
-func newPartitionCommand() *cobra.Command {
-	rebuild := addConfirmationFlags(newAdminCommand("rebuild PARTITION", "Rebuild a partition that has lost its quorum from the voters that remain", orderRebuild))
-	rebuild.Flags().String("reason", "", "justification, kept in the catalog as an audit record (required)")
-	return newGroupCommand("partition", "Show a partition, or rebuild one that has lost its quorum",
-		newAdminCommand("show PARTITION", "Show the devices of a partition such as hot/12", func(in *invocation) error {
-			partition, err := in.client.DescribePartition(in.Context(), in.arguments[0])
-			if err != nil {
-				return err
-			}
-			return printResult(in.Command, partition, func(writer io.Writer) { writePartition(writer, partition) })
-		}),
-		rebuild,
-	)
-}
-
-func writePartition(writer io.Writer, partition admin.Partition) {
-	fmt.Fprintf(writer, "%s at placement epoch %d: %s\n\n", partition.Name, partition.Epoch, selectText(partition.HasQuorum, "a quorum is up", "NO quorum is up"))
-	fmt.Fprintln(writer, "LIST\tPOSITION\tNODE\tDEVICE\tVOTER\tSTATE")
-	writePositions := func(listName string, positions []admin.Position) {
-		for index, position := range positions {
-			writeRow(writer, listName, index, position.Node, position.Device, selectText(position.IsVoter, "yes", "no"), selectText(position.IsDown, "down", "up"))
-		}
-	}
-	writePositions("current", partition.Current)
-	writePositions("next", partition.Next)
-}
-
-func orderRebuild(in *invocation) error {
-	reason := in.Flag("reason").Value.String()
-	if reason == "" {
-		return newUsageError("--reason is required")
-	}
-	partition, err := in.client.DescribePartition(in.Context(), in.arguments[0])
-	if err != nil {
-		return err
-	}
-	writePlan := func(writer io.Writer) {
-		writePartition(writer, partition)
-		fmt.Fprintln(writer, "\nA rebuild LOSES the writes and deletes that only the missing voters hold.")
-	}
-	request := control.RebuildRequest{Partition: partition.ID, Epoch: partition.Epoch, Reason: reason}
-	result, err := in.commitConfirmedChange(control.AdminChange{OrderRebuild: &request}, partition.Name, writePlan)
-	if err != nil {
-		return err
-	}
-	return in.printOutcome(result, partition, writePlan, "The rebuild is ordered. Run `ringstore verify` afterwards.")
 }

@@ -12,6 +12,8 @@ import (
 	"ringstore/internal/admin"
 )
 
+const defaultTrashLimit = 1000
+
 func newTrashCommand() *cobra.Command {
 	var prefix string
 	var limit int
@@ -19,7 +21,7 @@ func newTrashCommand() *cobra.Command {
 		return listTrash(in, admin.TrashSelector{Bucket: in.Flags().Arg(0), Prefix: prefix}, limit)
 	})
 	list.Flags().StringVar(&prefix, "prefix", "", "list only the keys that start with this `text`")
-	list.Flags().IntVar(&limit, "limit", 1000, "`count` of versions to print; the totals cover all")
+	list.Flags().IntVar(&limit, "limit", defaultTrashLimit, "`count` of versions to print; the totals cover all")
 
 	restore := newAdminCommand("restore BUCKET [KEY]", "Write the trashed versions of one key, a prefix or a whole bucket again", func(in *invocation) error {
 		return restoreTrash(in, admin.TrashSelector{Bucket: in.Flags().Arg(0), Key: in.Flags().Arg(1), Prefix: prefix})
@@ -27,11 +29,11 @@ func newTrashCommand() *cobra.Command {
 	restore.Flags().Bool("all", false, "restore every key of the bucket")
 	restore.Flags().StringVar(&prefix, "prefix", "", "restore the keys that start with this `text`")
 	restore.Flags().Bool("overwrite", false, "also replace a newer version that a client has written")
-	return newGroupCommand("trash", "List and restore the objects that expiry or purge has removed", list, restore)
+	return newGroupCommand("trash", "List and restore the objects that expiry or purge has removed", list, addConfirmationFlags(restore))
 }
 
 func listTrash(in *invocation, selector admin.TrashSelector, limit int) error {
-	bar := newProgressBar("partitions")
+	bar := newProgressBar()
 	listing, err := in.client.ListTrash(in.Context(), selector, limit, bar.update)
 	if bar.close(); err != nil {
 		return err
@@ -50,7 +52,18 @@ func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 	if hasKey, hasPrefix := selector.Key != "", selector.Prefix != ""; hasKey && hasPrefix || (hasKey || hasPrefix) == in.isFlagTrue("all") {
 		return newUsageError("pass exactly one of KEY, --prefix and --all")
 	}
-	bar := newProgressBar("partitions")
+	if in.isFlagTrue("dry-run") {
+		return listTrash(in, selector, defaultTrashLimit)
+	}
+	if in.isFlagTrue("overwrite") {
+		writePlan := func(writer io.Writer) {
+			fmt.Fprintln(writer, "--overwrite REPLACES the objects that clients have written since the removal.")
+		}
+		if err := in.requireConfirmation(selector.Bucket, writePlan); err != nil {
+			return err
+		}
+	}
+	bar := newProgressBar()
 	result, err := in.client.RestoreTrash(in.Context(), selector, in.isFlagTrue("overwrite"), bar.update)
 	switch bar.close(); {
 	case result == nil:

@@ -25,11 +25,12 @@ func (c *Cluster) SetCluster(cluster Cluster) { *c = cluster }
 // Process holds the keys of every long-running process.
 type Process struct {
 	Cluster
-	MetricsAddress string `toml:"metrics_address,omitempty" help:"[HOST]:PORT that serves /metrics (default none)"`
-	HasProfiling   bool   `toml:"profiling,omitempty" help:"also serve /debug/pprof/ on metrics_address"`
-	MaxThreads     int    `toml:"max_threads,omitempty" help:"threads that run Go code at once (default one per core)"`
-	LogLevel       string `toml:"log_level,omitempty" help:"debug, info (default), warn or error"`
-	LogFormat      string `toml:"log_format,omitempty" help:"text (default) or json"`
+	MetricsAddress   string `toml:"metrics_address,omitempty" help:"[HOST]:PORT that serves /metrics (default none)"`
+	MetricsTokenPath string `toml:"metrics_token_file,omitempty" path:"" help:"file with the bearer token for metrics_address; required unless that is a loopback address"`
+	HasProfiling     bool   `toml:"profiling,omitempty" help:"also serve /debug/pprof/ on metrics_address"`
+	MaxThreads       int    `toml:"max_threads,omitempty" help:"threads that run Go code at once (default one per core)"`
+	LogLevel         string `toml:"log_level,omitempty" help:"debug, info (default), warn or error"`
+	LogFormat        string `toml:"log_format,omitempty" help:"text (default) or json"`
 }
 
 // S3 configures the S3 front end of a node or gateway.
@@ -37,6 +38,8 @@ type S3 struct {
 	S3Address          string   `toml:"s3_address,omitempty" help:"[HOST]:PORT that serves S3"`
 	TLSCertificatePath string   `toml:"tls_certificate,omitempty" path:"" help:"PEM certificate chain that makes s3_address serve HTTPS"`
 	TLSKeyPath         string   `toml:"tls_key,omitempty" path:"" help:"PEM private key of tls_certificate"`
+	ShutdownDelay      string   `toml:"shutdown_delay,omitempty" help:"time between failing /-/ready and closing s3_address after SIGTERM (default 5s)"`
+	ShutdownTimeout    string   `toml:"shutdown_timeout,omitempty" help:"further time for the requests in progress (default 1m)"`
 	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
 	AccessLogPath      string   `toml:"access_log,omitempty" path:"" help:"file that gets one JSON line for each S3 request (default none)"`
 }

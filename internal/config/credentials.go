@@ -8,14 +8,6 @@ import (
 	"ringstore/internal/rpc"
 )
 
-const minCertificateLifetime = 3 * time.Second
-
-// GetCertificateLifetime returns the validated key certificate_lifetime, or 0 for the default.
-func (c *Controller) GetCertificateLifetime() time.Duration {
-	lifetime, _ := time.ParseDuration(c.CertificateLifetime)
-	return lifetime
-}
-
 // LoadCredentials reads the credentials, and checks that they were issued for role and have not expired.
 func (c Cluster) LoadCredentials(role rpc.Role) (*pki.Credentials, error) {
 	return c.loadCredentials(role, nil)

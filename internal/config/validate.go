@@ -64,6 +64,9 @@ func parseHost(address string) (host string, isValid bool) {
 	return host, err == nil && portErr == nil && port > 0
 }
 
+// IsLoopback reports whether only the local machine can reach host.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
 // CheckAddress returns an error unless other processes can dial address.
 func CheckAddress(address string) error {
 	if host, isValid := parseHost(address); !isValid || host == "" || net.ParseIP(host).IsUnspecified() {
@@ -101,6 +104,8 @@ func (p *Process) validate(v *validator) {
 	p.Cluster.validate(v)
 	if p.MetricsAddress != "" || p.HasProfiling {
 		v.checkListenAddress("metrics_address", p.MetricsAddress)
+		host, isValid := parseHost(p.MetricsAddress)
+		v.check(!isValid || IsLoopback(host) || p.MetricsTokenPath != "", "metrics_address", "%q is not a loopback address, so metrics_token_file is required", p.MetricsAddress)
 	}
 	v.check(p.MaxThreads >= 0 && p.MaxThreads <= maxThreadCount, "max_threads", "%d is not from 0 to %d", p.MaxThreads, maxThreadCount)
 	v.checkChoice("log_level", p.LogLevel, "debug", "info", "warn", "error")
@@ -109,6 +114,8 @@ func (p *Process) validate(v *validator) {
 
 func (s *S3) validate(v *validator) {
 	v.checkListenAddress("s3_address", s.S3Address)
+	v.checkDuration("shutdown_delay", s.ShutdownDelay, 0)
+	v.checkDuration("shutdown_timeout", s.ShutdownTimeout, 0)
 	v.check(s.TLSCertificatePath == "" || s.TLSKeyPath != "", "tls_certificate", "tls_key is required with it")
 	v.check(s.TLSKeyPath == "" || s.TLSCertificatePath != "", "tls_key", "tls_certificate is required with it")
 	for _, domain := range s.Domains {
@@ -121,8 +128,7 @@ func (c *Controller) validate(v *validator) {
 	v.checkListenAddress("rpc_address", c.RPCAddress)
 	v.checkRequired("data_directory", c.DataDirectory)
 	v.check(v.isTemplate || c.AuthorityPath != "", "authority", "a value is required")
-	v.check(c.CertificateLifetime == "" || c.GetCertificateLifetime() >= minCertificateLifetime, "certificate_lifetime",
-		"%q is not a duration, such as 720h, of at least %v", c.CertificateLifetime, minCertificateLifetime)
+	v.checkDuration("certificate_lifetime", c.CertificateLifetime, minCertificateLifetime)
 }
 
 func (g *Gateway) validate(v *validator) {

@@ -21,8 +21,8 @@ func (c *controller) checkReadiness() error {
 
 // collectMetrics adds the state of the controller to samples. Only the leader adds that of the cluster.
 func (c *controller) collectMetrics(samples telemetry.Samples) {
-	c.options.Credentials.CollectMetrics(samples)
 	samples = samples.WithLabel("cluster_id", c.options.Credentials.ClusterID()).WithLabel("controller_id", strconv.Itoa(int(c.id)))
+	c.options.Credentials.CollectMetrics(samples)
 	l, m := c.leader.Load(), c.machine.getMap()
 	samples.AddFlag("controller_leader", "Whether this controller leads.", l != nil)
 	samples.AddFlag("controller_voter", "Whether this controller has caught up since it started.", c.isAdmitted.Load())

@@ -99,6 +99,8 @@ func (t *gatedTransport) admitCall(call raft.RPC) (isAdmitted bool) {
 		isAdmitted = g.minTerm > 0 && request.Term >= g.minTerm
 	case *raft.RequestPreVoteRequest:
 		isAdmitted = g.permitsCandidate(request.LastLogTerm, request.LastLogIndex)
+	case *raft.TimeoutNowRequest:
+		isAdmitted = g.mayVote
 	case *raft.RequestVoteRequest:
 		isAdmitted = g.permitsVote(request)
 	}

@@ -46,11 +46,11 @@ func (c *Cluster) openAdministration() error {
 	return err
 }
 
-// getNodeThreadCount divides twice the cores among the nodes. With a thread per core in every process,
+// getNodeThreadCount divides the cores among the nodes. With a thread per core in every process,
 // idle threads would spin and each garbage collection would occupy the whole machine.
 func (c *Cluster) getNodeThreadCount() int {
 	coreCount := runtime.GOMAXPROCS(0)
-	return cmp.Or(c.options.MaxThreads, min(max(2*coreCount/c.layout.InitialNodeCount, 2), coreCount))
+	return cmp.Or(c.options.MaxThreads, min(max(coreCount/c.layout.InitialNodeCount, 2), coreCount))
 }
 
 func (c *Cluster) newProcess(role rpc.Role, index int) *Process {
@@ -82,7 +82,7 @@ func (c *Cluster) defineNode(index int) *Process {
 	p.Endpoint, p.MetricsAddress = c.layout.getNodeAddress(index, portS3), c.layout.getNodeAddress(index, portNodeMetrics)
 	p.file = &config.Node{
 		Process: p.makeProcessConfig(c.getNodeThreadCount()),
-		S3:      config.S3{S3Address: p.Endpoint, Domains: []string{"localhost"}}, HasGateway: true,
+		S3:      config.S3{S3Address: p.Endpoint, Domains: []string{"localhost"}, ShutdownDelay: "200ms", ShutdownTimeout: "5s"}, HasGateway: true,
 		RPCAddress:     c.layout.getNodeAddress(index, portRPC),
 		StateDirectory: filepath.Join(p.DataDirectory, "state"),
 		Devices:        []config.Device{{Name: DeviceName, Directory: filepath.Join(p.DataDirectory, DeviceName)}},

@@ -117,7 +117,9 @@ func ignoreConflict(_ *control.ChangeReply, err error) error {
 }
 
 func (c *Cluster) createCatalog() error {
-	spec := control.ClusterSpec{Region: Region, PartitionCount: c.layout.PartitionCount, Settings: c.options.Settings, Nodes: c.listNodeSpecs(0, c.layout.NodeCount)}
+	// A resumed cluster starts every process, including removed nodes.
+	settings := append([]string{"revoke-after=87600h"}, c.options.Settings...)
+	spec := control.ClusterSpec{Region: Region, PartitionCount: c.layout.PartitionCount, Settings: settings, Nodes: c.listNodeSpecs(0, c.layout.NodeCount)}
 	if err := ignoreConflict(c.Admin.WithTimeout(admin.InitializationTimeout).Administer(control.AdminChange{Initialize: &spec})); err != nil {
 		return fmt.Errorf("initialize the cluster: %w", err)
 	}

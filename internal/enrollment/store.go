@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -109,7 +110,7 @@ func (s *TokenStore) reserveUse(secret []byte, application Application, holder s
 	spec := token.status.TokenSpec
 	admission = control.NodeAdmission{Node: application.Node, IsExisting: spec.NodeName != "", IsRepeated: token.attemptCounts[holder] > 0}
 	switch {
-	case spec.Role != application.Role.String():
+	case spec.Role != application.Role.String() || bits.OnesCount8(uint8(application.Role)) != 1:
 		return admission, nil, rpc.Errorf(rpc.CodeForbidden, "the token is for role=%s, not %v", spec.Role, application.Role)
 	case admission.IsExisting && spec.NodeName != application.Node.Name:
 		return admission, nil, rpc.Errorf(rpc.CodeForbidden, "the token is for node=%q, not %.140q", spec.NodeName, application.Node.Name)

@@ -21,9 +21,6 @@ import (
 	"ringstore/internal/telemetry"
 )
 
-// shutdownTimeout is how long the S3 requests in progress may take to finish.
-const shutdownTimeout = 10 * time.Second
-
 // clients holds the client side of every layer.
 type clients struct {
 	connection *config.Connection
@@ -66,7 +63,10 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		defer accessLog.Close()
 	}
 	handler := s3.NewHandler(s3.Dependencies{
-		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.objects, Listings: c.listings, IsReady: isReady,
+		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.objects, Listings: c.listings,
+		IsReady: func() bool {
+			return ctx.Err() == nil && !c.connection.Follower.Current().IsRevoked(c.connection.Credentials.Peer()) && isReady()
+		},
 		Domains: settings.Domains, AccessLog: accessLog,
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()
@@ -86,7 +86,10 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		return err
 	case <-ctx.Done():
 	}
-	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	// Readiness has ended with ctx. Requests keep arriving until load balancers notice that.
+	server.DisableKeepAlives()
+	time.Sleep(settings.GetShutdownDelay())
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), settings.GetShutdownTimeout())
 	defer cancel()
 	if err := server.Shutdown(shutdownContext); !errors.Is(err, context.DeadlineExceeded) {
 		return err

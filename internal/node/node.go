@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
+	"time"
 
 	"ringstore/internal/config"
 	"ringstore/internal/control"
@@ -17,6 +19,9 @@ import (
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
+
+// replyFlushDelay lets the replies to the last coordinated writes leave before the connections close.
+const replyFlushDelay = 50 * time.Millisecond
 
 // Run serves the devices of settings, and S3 if settings.HasGateway, until ctx ends. allowEmpty
 // permits formatting an empty device directory.
@@ -56,7 +61,14 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 
 	connection.Endpoint.Serve(listener, mux)
 	records.Start()
-	defer records.Resign()
+	// Other primaries take over while the node still votes and finishes its S3 requests.
+	resign := sync.OnceFunc(func() {
+		records.Resign()
+		time.Sleep(replyFlushDelay)
+	})
+	defer resign()
+	defer context.AfterFunc(ctx, resign)()
+	go reportFinishedRebuilds(ctx, connection)
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
 		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: services.Statistics()}
 	})

@@ -42,7 +42,9 @@ func TestHealthyClusterListsEveryAcknowledgedWrite(t *testing.T) {
 
 func TestServiceContinuesWithoutTwoNodes(t *testing.T) {
 	h := startHarness(t, devcluster.Options{}, nil)
-	for _, fault := range []struct{ begin, end func(*devcluster.Process) error }{
+	for _, fault := range []struct {
+		begin, end func(*devcluster.Process) error
+	}{
 		{(*devcluster.Process).Kill, (*devcluster.Process).Start},
 		{(*devcluster.Process).Pause, (*devcluster.Process).Resume},
 	} {

@@ -16,7 +16,7 @@ import (
 	"ringstore/internal/ring"
 )
 
-func (h *harness) waitForRemovals(description string, isDone func() bool) {
+func (h *harness) waitUntil(description string, isDone func() bool) {
 	h.t.Helper()
 	ctx, cancel := context.WithTimeout(h.t.Context(), time.Minute)
 	defer cancel()
@@ -28,7 +28,7 @@ func (h *harness) waitForRemovals(description string, isDone func() bool) {
 
 func (h *harness) waitForLogEntry(action fence.Action, reason fence.Reason) {
 	h.t.Helper()
-	h.waitForRemovals("the log has action="+string(action)+" reason="+string(reason), func() bool {
+	h.waitUntil("the log has action="+string(action)+" reason="+string(reason), func() bool {
 		log, err := h.Admin.QueryRemovalLog(h.t.Context(), admin.RemovalQuery{Action: action, Reason: reason, Limit: 1})
 		h.check(err)
 		return len(log.Entries) > 0
@@ -46,7 +46,7 @@ func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
 	for _, reason := range []fence.Reason{fence.ReasonSurplus, fence.Reason(register.ReasonSurplus), fence.Reason(register.ReasonTombstone)} {
 		h.waitForLogEntry(fence.ActionRemoved, reason)
 	}
-	h.waitForRemovals("every object is on its primaries", func() bool {
+	h.waitUntil("every object is on its primaries", func() bool {
 		result, err := h.Admin.VerifyCluster(t.Context(), func(int, int) {})
 		if h.check(err); result.LostObjectCount > 0 {
 			t.Fatalf("verification found lost objects: %+v", result)
@@ -72,7 +72,7 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 		return control.AdminChange{OrderPurge: selector}
 	}
 	administerBuckets(makeOrder)
-	h.waitForRemovals("the breaker trips", func() bool {
+	h.waitUntil("the breaker trips", func() bool {
 		removals, err := h.Admin.GetRemovals(t.Context())
 		h.check(err)
 		return removals.IsClusterBreakerTripped
@@ -99,7 +99,7 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	h.check(err)
 	administerBuckets(makeOrder)
 	for bucket := range m.AllBuckets() {
-		h.waitForRemovals("the purge finishes", func() bool {
+		h.waitUntil("the purge finishes", func() bool {
 			latest, err := h.Admin.FetchMap(t.Context())
 			h.check(err)
 			return latest.FindBucket(bucket.ID).State == catalog.BucketPurged
@@ -119,7 +119,7 @@ func TestOverwritesContinueOnFullDisksWithDefaultSettings(t *testing.T) {
 	})
 	// A full device refuses writes until its trash is emptied.
 	remainingCount := int64(2 * nodeCount * capacityBytes / objectSize / ring.Hot.CopyCount())
-	h.waitForRemovals("twice the capacity is written", func() bool {
+	h.waitUntil("twice the capacity is written", func() bool {
 		report, err := h.generator.Run(t.Context())
 		h.check(err)
 		remainingCount -= report.Total.SuccessCount

@@ -37,6 +37,7 @@ type Server struct {
 	StallTimeout time.Duration
 	Logger       *slog.Logger
 
+	isDraining atomic.Bool
 	// isClosing is set under mutex.
 	isClosing   atomic.Bool
 	mutex       sync.Mutex
@@ -86,6 +87,10 @@ func (s *Server) startConnection(accepted net.Conn) error {
 	return nil
 }
 
+// DisableKeepAlives makes every later response end its connection, so that no busy client sends a request
+// on a connection that Shutdown is closing.
+func (s *Server) DisableKeepAlives() { s.isDraining.Store(true) }
+
 // Shutdown stops accepting connections and waits for the requests in progress until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	// Claiming an idle connection keeps it from starting another request.
@@ -110,6 +115,7 @@ func (s *Server) closeConnections(isSelected func(*connection) bool) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosing.Store(true)
+	s.DisableKeepAlives()
 	// Closing fails only for a socket that is already closed.
 	for _, listener := range s.listeners {
 		_ = listener.Close()
