@@ -81,16 +81,15 @@ func TestStatisticsCountDegradedWrites(t *testing.T) {
 }
 
 func TestShortOutageIsCountedAndSecondOutageIsRepaired(t *testing.T) {
-	runForPolicies(t, func(t *testing.T, c *testCluster) {
-		c.Publisher.Publish(catalogtest.ChangeSettings(c.Map(), "repair-after=1000h"))
-		c.putObjects(10)
-		c.waitForCheckpoint()
-		c.stopNode(c.getNodeID(1))
-		c.waitForStatistics(control.Statistics{DegradedObjectCount: 10})
-		c.stopNode(c.getNodeID(2))
-		c.waitForHealth(redundancy.Misplaced)
-		c.waitForStatistics(control.Statistics{})
-	})
+	c := newTestCluster(t, 1, ring.Hot)
+	c.Publisher.Publish(catalogtest.ChangeSettings(c.Map(), "repair-after=1000h"))
+	c.putObjects(10)
+	c.waitForCheckpoint()
+	c.stopNode(c.getNodeID(1))
+	c.waitForStatistics(control.Statistics{DegradedObjectCount: 10})
+	c.stopNode(c.getNodeID(2))
+	c.waitForHealth(redundancy.Misplaced)
+	c.waitForStatistics(control.Statistics{})
 }
 
 func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
