@@ -1,0 +1,106 @@
+#!/usr/bin/env bash
+# Runs workloads against a local Ceph RGW or SeaweedFS with 3 replicas, at each of several connection counts.
+# Needs jq, curl, and Debian's ceph-mon, ceph-osd and radosgw, or weed. SeaweedFS does not sync writes through S3.
+# shellcheck disable=SC2317,SC2329 # The functions start_* are called by name.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+source benchmarks/cluster.sh
+
+declare -A workloads=(
+	[hot-mix]="--workload mix --keys 10000"
+	[archive]="--size 4KiB-64KiB --keys 10000"
+	[archive-large]="--size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 10000"
+	[put-large]="--workload put --size 8MiB --keys 128 --distribution uniform --duration 0 --warmup 0 --operations 192"
+	[get-large]="--workload get --size 8MiB --keys 128"
+	[range]="--workload range --size 8MiB --keys 128"
+)
+export AWS_ACCESS_KEY_ID=benchmark AWS_SECRET_ACCESS_KEY=$SRANDOM$SRANDOM AWS_EC2_METADATA_DISABLED=true
+endpoint=127.0.0.1:9100
+server_pids=()
+
+start_server() {
+	"$@" >>"$case_directory/servers.log" 2>&1 &
+	server_pids+=($!)
+}
+
+start_ceph() {
+	local cluster_id osd_id index
+	cluster_id=$(</proc/sys/kernel/random/uuid)
+	export CEPH_CONF=$case_directory/ceph.conf
+	cat >"$CEPH_CONF" <<-END
+		[global]
+		fsid = $cluster_id
+		mon_host = [v2:127.0.0.1:9101]
+		public_addr = 127.0.0.1
+		cluster_addr = 127.0.0.1
+		auth_cluster_required = none
+		auth_service_required = none
+		auth_client_required = none
+		run_dir = $case_directory
+		log_file = $case_directory/\$name.log
+		mon_cluster_log_to_file = false
+		mon_data = $case_directory/monitor
+		osd_data = $case_directory/osd\$id
+		osd_pool_default_size = 3
+		osd_pool_default_pg_num = 32
+		osd_pool_default_pg_autoscale_mode = off
+		osd_crush_chooseleaf_type = 0
+		mon_max_pg_per_osd = 1000
+		bluestore_block_create = true
+		bluestore_block_size = 12G
+		bluestore_debug_enforce_settings = ssd
+		osd_op_num_shards = 8
+		osd_op_num_threads_per_shard = 2
+		ms_mon_client_mode = crc
+		[client.rgw]
+		debug_rgw = 0
+		rgw_frontends = beast endpoint=$endpoint tcp_nodelay=1
+	END
+	monmaptool --create --fsid "$cluster_id" --addv a '[v2:127.0.0.1:9101]' "$case_directory/monitor-map"
+	ceph-mon -i a --mkfs --monmap "$case_directory/monitor-map"
+	start_server ceph-mon -i a -f
+	for index in 0 1 2; do
+		osd_id=$(</proc/sys/kernel/random/uuid)
+		mkdir "$case_directory/osd$index"
+		ceph osd new "$osd_id" "$index"
+		ceph-osd -i "$index" --mkfs --osd-uuid "$osd_id" --no-mon-config
+		start_server ceph-osd -i "$index" -f
+	done
+	radosgw-admin user create --uid=benchmark --display-name=benchmark --access-key="$AWS_ACCESS_KEY_ID" --secret="$AWS_SECRET_ACCESS_KEY"
+	start_server radosgw -n client.rgw -f
+}
+
+start_seaweedfs() {
+	local address=(-ip=127.0.0.1 -ip.bind=127.0.0.1) master=127.0.0.1:9101 index
+	jq --null-input '{identities: [{name: "benchmark", actions: ["Admin", "Read", "Write", "List"],
+		credentials: [{accessKey: env.AWS_ACCESS_KEY_ID, secretKey: env.AWS_SECRET_ACCESS_KEY}]}]}' >"$case_directory/s3.json"
+	start_server weed -logtostderr master "${address[@]}" -port=9101 -mdir="$case_directory" -peers=none -defaultReplication=002 -telemetry=false
+	for index in 2 3 4; do
+		mkdir "$case_directory/volume$index"
+		start_server weed -logtostderr volume "${address[@]}" -port=910$index -dir="$case_directory/volume$index" -max=30 -master=$master
+	done
+	start_server weed -logtostderr filer "${address[@]}" -port=9105 -master=$master -defaultStoreDir="$case_directory"
+	start_server weed -logtostderr s3 -ip.bind=127.0.0.1 -port=9100 -port.iceberg=0 -filer=127.0.0.1:9105 -config="$case_directory/s3.json"
+}
+
+[[ $# -gt 1 && $1 =~ ^(ceph|seaweedfs)$ ]] || fail "usage: $0 ceph|seaweedfs WORKLOAD...; the workloads are: ${!workloads[*]}"
+peer=$1
+shift
+case_directory=$(mktemp --directory)
+trap 'kill -KILL "${server_pids[@]}"; clean_up 2>/dev/null' EXIT
+ulimit -n "$(ulimit -Hn)"
+ringstore=${RINGSTORE:-$case_directory/ringstore}
+[[ -n ${RINGSTORE:-} ]] || CGO_ENABLED=0 go build -o "$ringstore" ./cmd/ringstore
+"start_$peer" >>"$case_directory/servers.log" 2>&1
+wait_until 120 curl --silent --output /dev/null "http://$endpoint"
+for name in "$@"; do
+	read -ra flags <<<"${workloads[$name]}"
+	connection_counts=(32 64 256)
+	[[ $name != @(put|get)-large ]] || connection_counts=(16 32)
+	for connection_count in "${connection_counts[@]}"; do
+		"$ringstore" bench --endpoint "$endpoint" --pids "$(IFS=, && echo "${server_pids[*]}")" --json --state "$case_directory/$name.state" \
+			--duration "${DURATION:-20}s" --warmup 1s --connections "$connection_count" "${flags[@]}" >"$case_directory/result.json" 2>"$case_directory/bench.log" &
+		wait_for_load $!
+		echo "$peer $name $connection_count: $(format_report result)"
+	done
+done
