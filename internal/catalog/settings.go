@@ -71,6 +71,15 @@ func DefaultSettings() Settings {
 	}
 }
 
+// maxIntervalFactor bounds the result of ScaleCheckpointInterval.
+const maxIntervalFactor = 4
+
+// ScaleCheckpointInterval returns the interval at which a job with partitionCount pending partitions
+// visits maxCount of them per CheckpointInterval. A visit costs the same requests for one change as for hundreds.
+func (s Settings) ScaleCheckpointInterval(partitionCount, maxCount int) time.Duration {
+	return s.CheckpointInterval / time.Duration(maxCount) * time.Duration(min(max(partitionCount, maxCount), maxIntervalFactor*maxCount))
+}
+
 type settingField struct {
 	name, summary string
 	format        func() string

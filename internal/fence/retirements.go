@@ -20,6 +20,8 @@ const (
 	forwardConcurrency = 16
 	// maxForwardSize bounds the names of one round of forwarding, in bytes.
 	maxForwardSize = 2 << 20
+	// garbageBatchesPerInterval is the number of batches above which a device lets them accumulate for longer.
+	garbageBatchesPerInterval = 1024
 	// pressureBatchDelay is the longest time for which retirements accumulate under disk pressure.
 	pressureBatchDelay = 500 * time.Millisecond
 )
@@ -67,6 +69,12 @@ func (q *nameQueue) isDue(cutoff time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return len(q.batches) > 0 && (!q.batches[0].since.After(cutoff) || q.size >= maxQueueSize/4)
+}
+
+func (q *nameQueue) countBatches() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.batches)
 }
 
 // popBatch returns nil unless the queue is due. A queue has one consumer.
@@ -202,14 +210,18 @@ type garbagePlanner struct{ *device }
 
 func newGarbagePlanner(d *device) planner { return garbagePlanner{d} }
 
+func (p garbagePlanner) getBatchDelay(m *catalog.Map) time.Duration {
+	return m.Settings.ScaleCheckpointInterval(p.garbage.countBatches(), garbageBatchesPerInterval)
+}
+
 func (p garbagePlanner) isDue(m *catalog.Map) bool {
-	return p.garbage.isDue(p.makeBatchCutoff(m.Settings.CheckpointInterval))
+	return p.garbage.isDue(p.makeBatchCutoff(p.getBatchDelay(m)))
 }
 
 func (p garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 	plan.retired, plan.finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
 	// Taking younger batches too keeps the permits few.
-	cutoff := p.makeBatchCutoff(m.Settings.CheckpointInterval * 3 / 4)
+	cutoff := p.makeBatchCutoff(p.getBatchDelay(m) * 3 / 4)
 	for nameCount := 0; nameCount < planSize && len(plan.Targets) < planTargetCount; {
 		batch := p.garbage.popBatch(cutoff)
 		if batch == nil {

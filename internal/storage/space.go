@@ -81,18 +81,22 @@ func (d *Device) measureSpace() spaceEstimate {
 // of the index limits the device too.
 func (d *Device) sampleFilesystems() (totalBytes, availableBytes int64) {
 	usage, err := d.fs.GetDiskUsage(d.options.Directory)
+	totalBytes = getUsableBytes(usage)
 	if err == nil && d.options.IndexDirectory != d.options.Directory {
 		var indexUsage vfs.DiskUsage
 		indexUsage, err = d.fs.GetDiskUsage(d.options.IndexDirectory)
-		if int64(indexUsage.AvailBytes) < getReserveBytes(int64(indexUsage.TotalBytes)) {
-			usage.AvailBytes = min(usage.AvailBytes, indexUsage.AvailBytes, uint64(getReserveBytes(int64(usage.TotalBytes))))
+		if int64(indexUsage.AvailBytes) < getReserveBytes(getUsableBytes(indexUsage)) {
+			usage.AvailBytes = min(usage.AvailBytes, indexUsage.AvailBytes, uint64(getReserveBytes(totalBytes)))
 		}
 	}
 	if err != nil {
 		return d.space.totalBytes, 0
 	}
-	return int64(usage.TotalBytes), int64(usage.AvailBytes)
+	return totalBytes, int64(usage.AvailBytes)
 }
+
+// getUsableBytes excludes the blocks that the filesystem reserves, as df does for its percentage.
+func getUsableBytes(usage vfs.DiskUsage) int64 { return int64(usage.UsedBytes + usage.AvailBytes) }
 
 // reserveSpace adds size to reservedBytes or returns ErrNoSpace. An ordinary write needs a device
 // that is not full, and may overshoot into half of the reserve.
