@@ -152,7 +152,9 @@ func (c *testCluster) checkWriteRuleOnDisks(ref Ref) {
 
 func (c *testCluster) readRange(ref Ref, offset, length int, copies ...Copy) ([]byte, error) {
 	var output bytes.Buffer
-	err := c.runTask(func() error { return c.client.ReadRange(&output, c.owner, ref, uint64(offset), uint64(length), copies) })
+	err := c.runTask(func() error {
+		return c.client.ReadRange(&output, c.owner, []Ref{ref}, uint64(offset), uint64(length), copies)
+	})
 	return output.Bytes(), err
 }
 

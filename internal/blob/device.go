@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -79,7 +78,7 @@ func (d *Device) AddCopy(batch *storage.Batch, partition ring.PartitionID, owner
 
 // addLiveCopy replaces any previous copy under key, including one in the trash.
 func addLiveCopy(batch *storage.Batch, key []byte, header Header, prepared storage.PreparedBlob) {
-	header.TrashedAt = 0
+	header.TrashedAt, prepared.Stamp = 0, uint64(header.Origin.CreatedAt)
 	batch.PutBlob(key, EncodeHeader(key, &header), prepared)
 }
 
@@ -197,7 +196,7 @@ func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error)
 func (d *Device) findFragment(key []byte, candidates fragmentSet) (found bool, err error) {
 	var fragment uint8
 	prefix := key[: len(key)-1 : len(key)-1]
-	err = d.Store.ScanBlobs(prefix, append(prefix, maxCopyCount), func(localKey, _ []byte, _ int) bool {
+	err = d.Store.ScanBlobs([]storage.KeyRange{{Lower: prefix, Upper: append(prefix, maxCopyCount)}}, func(localKey, _ []byte, _ int) bool {
 		fragment = localKey[len(localKey)-1]
 		found = candidates.contains(int(fragment))
 		return !found
@@ -258,17 +257,22 @@ func (d *Device) VerifyCopy(address Address) error {
 // ScanCopies visits the local copies of partition whose owner is in [lower, upper), in key order,
 // until visit returns false. An empty upper is the end of the partition. visit must not block.
 func (d *Device) ScanCopies(partition ring.PartitionID, lower, upper catalog.Key, visit func(CopyInfo) bool) error {
-	return d.scanKeys(makeOwnerPrefix(partition, lower), makeOwnerPrefix(partition+1, ""), func(info CopyInfo) bool {
+	return d.scanKeys([]storage.KeyRange{makeOwnerRange(partition, lower, "")}, func(info CopyInfo) bool {
 		return (upper == "" || info.Owner < upper) && (info.Owner < lower || visit(info))
 	})
 }
 
-func (d *Device) scanKeys(lower, upper []byte, visit func(CopyInfo) bool) error {
-	if bytes.Compare(lower, upper) >= 0 {
-		return nil
+// makeOwnerRange takes an empty upper as the end of partition.
+func makeOwnerRange(partition ring.PartitionID, lower, upper catalog.Key) storage.KeyRange {
+	if upper == "" {
+		return storage.KeyRange{Lower: makeOwnerPrefix(partition, lower), Upper: makeOwnerPrefix(partition+1, "")}
 	}
+	return storage.KeyRange{Lower: makeOwnerPrefix(partition, lower), Upper: makeOwnerPrefix(partition, upper)}
+}
+
+func (d *Device) scanKeys(ranges []storage.KeyRange, visit func(CopyInfo) bool) error {
 	var formatErr error
-	scanErr := d.Store.ScanBlobs(lower, upper, func(key, encoded []byte, size int) bool {
+	scanErr := d.Store.ScanBlobs(ranges, func(key, encoded []byte, size int) bool {
 		header, err := decodeHeader(key, encoded)
 		if rpc.GetCode(err) == rpc.CodeCorrupt {
 			d.reportCorruption(key, err)

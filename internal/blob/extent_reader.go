@@ -81,6 +81,7 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 			r.waitForResults()
 		}
 	}
+	r.results.recordSuccess()
 	if missing := r.fragments &^ r.blocks.collectFragments(); missing != 0 {
 		return r.blocks.rebuildFragments(r.makeCopyID(0), missing, r.firstBlock)
 	}
@@ -142,10 +143,11 @@ func (r *extentReader) sendRequests(deadline time.Time) bool {
 	if !isDirect {
 		selected = r.selectAnySources(selected[:0], absent)
 	}
-	sentAt := r.results.beginRequests(len(selected))
+	now := r.client.environment.Runtime.Now()
 	for _, index := range selected {
 		target := &r.sources[index]
-		target.wasAsked, target.isPending = true, true
+		sent := r.results.beginRequest(target.device, now)
+		target.wasAsked, target.isPending, target.isLate = true, true, sent.isSlow
 		acceptable := absent &^ target.excluded
 		request := &readRequest{
 			Route: r.clusterMap.MakeRoute(r.placement, target.device), Owner: r.owner, Blob: r.ref.ID, Extent: uint32(r.extent),
@@ -156,7 +158,7 @@ func (r *extentReader) sendRequests(deadline time.Time) bool {
 			request.Fragment = uint8(acceptable.findLowest())
 		}
 		readMethod.Send(r.client.environment.Transport, r.clusterMap.DevicePeer(target.device), request, deadline, func(reply *readReply, err error) {
-			r.results.addReply(readResult{index, reply, err}, sentAt, err == nil && !reply.IsCorrupt)
+			r.results.addReply(readResult{index, reply, err}, sent, err == nil && !reply.IsCorrupt)
 		})
 	}
 	return slices.ContainsFunc(r.sources, func(other source) bool { return other.isPending })

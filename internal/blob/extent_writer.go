@@ -64,6 +64,7 @@ func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 		w.placement, _ = w.clusterMap.FindPlacement(w.partition)
 		durable := w.assignAttempts(putDurable)
 		if durable.meetsWriteRule() && w.collectPositions(putPending) == 0 {
+			w.results.recordSuccess()
 			return w.makeReceipts(durable), nil
 		}
 		if w.retryCount < staleRetryCount && w.retryFailures(isStaleMap, deadline) {
@@ -143,13 +144,17 @@ func (w *extentWriter) sendCopies(planned assignment, deadline time.Time) {
 		}
 	}
 	requests := make([]putRequest, len(w.attempts)-firstIndex)
-	sentAt := w.results.beginRequests(len(requests))
+	now := w.client.environment.Runtime.Now()
 	for index, attempt := range w.attempts[firstIndex:] {
 		request := &requests[index]
 		*request = putRequest{Route: w.clusterMap.MakeRoute(w.placement, attempt.Device), Owner: w.owner, Header: w.header, Payload: w.copies[attempt.Fragment]}
 		request.Header.Fragment = attempt.Fragment
+		sent := w.results.beginRequest(attempt.Device, now)
+		if sent.isSlow {
+			w.attempts[firstIndex+index].state = putLate
+		}
 		putMethod.Send(w.client.environment.Transport, w.clusterMap.DevicePeer(attempt.Device), request, deadline, func(reply *putReply, err error) {
-			w.results.addReply(putResult{firstIndex + index, reply, err}, sentAt, err == nil)
+			w.results.addReply(putResult{firstIndex + index, reply, err}, sent, err == nil)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
@@ -21,10 +22,21 @@ type fanout[Reply any] struct {
 	transferSize  int
 	hedgeDeadline time.Time
 
-	mutex        sync.Mutex
-	replies      []Reply
+	mutex   sync.Mutex
+	replies []Reply
+	// pendingCount omits the requests to slow devices.
 	pendingCount int
 	hasTimedOut  bool
+	// lastLatency is that of the latest reply.
+	lastLatency time.Duration
+}
+
+// ticket describes one request of a fanout.
+type ticket struct {
+	device ring.DeviceID
+	sentAt time.Time
+	// isSlow means that the request counts as late from the start.
+	isSlow bool
 }
 
 func (f *fanout[Reply]) initialize(runtime sched.Runtime, hedges *hedgeSet, transferSize, expectedCount int) {
@@ -32,30 +44,49 @@ func (f *fanout[Reply]) initialize(runtime sched.Runtime, hedges *hedgeSet, tran
 	f.replies = make([]Reply, 0, expectedCount)
 }
 
-// beginRequests precedes the sending of requestCount requests, and returns the current time.
-func (f *fanout[Reply]) beginRequests(requestCount int) time.Time {
-	now := f.runtime.Now()
-	if requestCount > 0 {
-		f.hedgeDeadline = now.Add(f.hedge.Delay() + time.Duration(f.transferSize)*transferTimePerByte)
+func (f *fanout[Reply]) getTransferTime() time.Duration {
+	return time.Duration(f.transferSize) * transferTimePerByte
+}
+
+// beginRequest precedes the sending of each request.
+func (f *fanout[Reply]) beginRequest(device ring.DeviceID, now time.Time) ticket {
+	if f.hedge.IsSlow(device) {
+		// The task plans again at once, and so sends the alternative request.
+		f.signal.Notify()
+		return ticket{device, now, true}
 	}
+	f.hedgeDeadline = now.Add(f.hedge.Delay() + f.getTransferTime())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.pendingCount += requestCount
-	return now
+	f.pendingCount++
+	return ticket{device, now, false}
 }
 
 // addReply is called once for each request, and never blocks.
-func (f *fanout[Reply]) addReply(reply Reply, sentAt time.Time, isSuccess bool) {
+func (f *fanout[Reply]) addReply(reply Reply, request ticket, isSuccess bool) {
+	latency := f.runtime.Now().Sub(request.sentAt)
 	f.mutex.Lock()
-	f.replies = append(f.replies, reply)
-	f.pendingCount--
+	f.replies, f.lastLatency = append(f.replies, reply), latency
+	if !request.isSlow {
+		f.pendingCount--
+	}
 	isLast, hasTimedOut := f.pendingCount == 0, f.hasTimedOut
 	f.mutex.Unlock()
-	if isLast && isSuccess {
-		f.hedge.AddSample(f.runtime.Now().Sub(sentAt))
+	if isSuccess {
+		f.hedge.RecordReply(request.device, latency-f.getTransferTime())
 	}
 	if isLast || hasTimedOut || !isSuccess {
 		f.signal.Notify()
+	}
+}
+
+// recordSuccess samples the reply that has completed the transfer. So one slow device does not raise the
+// hedge delay, and a slowdown of most devices does.
+func (f *fanout[Reply]) recordSuccess() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.lastLatency > 0 {
+		f.hedge.AddSample(f.lastLatency)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/storage"
 )
 
 // A page of an inventory ends after maxPageLength copies, or after it has verified maxVerifiedSize bytes.
@@ -80,28 +81,21 @@ func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte
 		page.Copies, totalSize = append(page.Copies, info), totalSize+int(info.StoredSize)
 		return true
 	}
-	cursorKey := append(makeOwnerPrefix(partition, ""), cursor...)
-	scanRange := func(lower, upper []byte) error {
-		if bytes.Compare(lower, cursorKey) < 0 {
-			lower = cursorKey
-		}
-		return d.scanKeys(lower, upper, addCopy)
-	}
+	ranges := make([]storage.KeyRange, 0, len(query.Blobs))
 	if len(query.Blobs) == 0 {
-		upper := makeOwnerPrefix(partition+1, "")
-		if query.Upper != "" {
-			upper = makeOwnerPrefix(partition, query.Upper)
-		}
-		return page, scanRange(makeOwnerPrefix(partition, query.Lower), upper)
+		ranges = append(ranges, makeOwnerRange(partition, query.Lower, query.Upper))
 	}
 	for _, name := range query.Blobs {
 		// No extent number starts with the byte 0xff.
 		upper := append(append(makeOwnerPrefix(partition, name.Owner), name.ID[:]...), 0xff)
-		if err := scanRange(upper[:len(upper)-1], upper); err != nil || page.NextCursor != nil {
-			return page, err
-		}
+		ranges = append(ranges, storage.KeyRange{Lower: upper[:len(upper)-1], Upper: upper})
 	}
-	return page, nil
+	cursorKey := append(makeOwnerPrefix(partition, ""), cursor...)
+	ranges = slices.DeleteFunc(ranges, func(keys storage.KeyRange) bool { return bytes.Compare(keys.Upper, cursorKey) <= 0 })
+	if len(ranges) > 0 && bytes.Compare(ranges[0].Lower, cursorKey) < 0 {
+		ranges[0].Lower = cursorKey
+	}
+	return page, d.scanKeys(ranges, addCopy)
 }
 
 // verifyCopies sets IsCorrupt from a complete read of each copy, and omits those removed meanwhile.
@@ -124,7 +118,7 @@ func (d *Device) ListPartitions() (partitions []ring.PartitionID, err error) {
 	end := makeOwnerPrefix(ring.MakePartitionID(ring.PolicyCount, 0), "")
 	for next, found := ring.PartitionID(0), true; found && err == nil; {
 		found = false
-		err = d.Store.ScanBlobs(makeOwnerPrefix(next, ""), end, func(key, _ []byte, _ int) bool {
+		err = d.Store.ScanBlobs([]storage.KeyRange{{Lower: makeOwnerPrefix(next, ""), Upper: end}}, func(key, _ []byte, _ int) bool {
 			partition := parseStorageKey(key).Partition
 			partitions, next, found = append(partitions, partition), partition+1, true
 			return false

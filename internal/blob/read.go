@@ -15,18 +15,20 @@ import (
 // readWindow is the number of spans in transfer while one is written to the caller.
 const readWindow = 2
 
-// ReadRange writes length bytes from offset to writer, and returns writer's errors wrapped. Every
-// byte has passed its block checksum. copies are unverified ones that arrived with the probes. If too
-// few copies are readable, the error has rpc.CodeUnavailable.
-func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, ref Ref, offset, length uint64, copies []Copy) error {
-	if offset > ref.Size || length > ref.Size-offset {
-		return rpc.Errorf(rpc.CodeInvalid, "offset=%d length=%d exceeds size=%d of blob=%x", offset, length, ref.Size, ref.ID)
+// ReadRange writes length bytes from offset of the concatenation of refs to writer, and returns writer's
+// errors wrapped. It reads ahead across blobs. Every byte has passed its block checksum. copies are
+// unverified ones that arrived with the probes. If too few copies are readable, the error has
+// rpc.CodeUnavailable.
+func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, refs []Ref, offset, length uint64, copies []Copy) error {
+	var size uint64
+	for _, ref := range refs {
+		size += ref.Size
+	}
+	if offset > size || length > size-offset {
+		return rpc.Errorf(rpc.CodeInvalid, "offset=%d length=%d exceeds size=%d of the blobs of owner=%v", offset, length, size, owner)
 	}
 	if length == 0 {
 		return nil
-	}
-	if contents := findWholeReplica(copies, ref); contents != nil {
-		return writeContents(writer, contents[offset:offset+length])
 	}
 	placement, err := c.locateOwner(owner)
 	if err != nil {
@@ -35,7 +37,11 @@ func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, ref Ref, offset,
 	transfers := pipeline[*rangeReader]{runtime: c.environment.Runtime}
 	writeRange := func(reader *rangeReader) error { return reader.writeRange(writer) }
 	for start, end := int(offset), int(offset+length); start < end; {
-		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, owner: owner, ref: ref}}
+		if skipped := int(refs[0].Size); start >= skipped {
+			refs, start, end = refs[1:], start-skipped, end-skipped
+			continue
+		}
+		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, owner: owner, ref: refs[0]}}
 		start += reader.selectSpan(start, end)
 		reader.addProbedFragments(copies)
 		if start == end && len(transfers.pending) == 0 {
@@ -56,7 +62,7 @@ func (c *Client) ReadAll(owner catalog.Key, ref Ref, copies []Copy) ([]byte, err
 		return contents, nil
 	}
 	contents := bytes.NewBuffer(make([]byte, 0, ref.Size))
-	if err := c.ReadRange(contents, owner, ref, 0, ref.Size, copies); err != nil {
+	if err := c.ReadRange(contents, owner, []Ref{ref}, 0, ref.Size, copies); err != nil {
 		return nil, err
 	}
 	return contents.Bytes(), nil

@@ -20,11 +20,8 @@ import (
 	"ringstore/internal/sched"
 )
 
-const (
-	// warningInterval separates two log entries about the failures of one job.
-	warningInterval      = 30 * time.Second
-	partitionConcurrency = 4
-)
+// warningInterval separates two log entries about the failures of one job.
+const warningInterval = 30 * time.Second
 
 // roles holds the constructor of the repair jobs of each role. removalJobs holds the other jobs.
 var roles = map[string]func(d *Daemon) []job{
@@ -45,7 +42,8 @@ type job struct {
 type Options struct {
 	Node  ring.NodeID
 	Roles []string
-	// BytesPerSecond limits the I/O of all roles together. 0 is redundancy.DefaultBytesPerSecond.
+	// BytesPerSecond limits the I/O of all roles together. 0 is redundancy.DefaultBytesPerSecond,
+	// which scans and moves may exceed while no client is active.
 	BytesPerSecond int
 	// Controller issues the leases. Without it, the daemon runs no job of package fence.
 	Controller LeaseIssuer
@@ -64,6 +62,7 @@ type Daemon struct {
 	objects     *object.Service
 	inspector   *redundancy.Inspector
 	throttle    *redundancy.Throttle
+	pacer       *redundancy.Pacer
 	stopped     sched.Event
 	statuses    statusTable
 	// phase is a random past time. Passes start at multiples of their interval after it.
@@ -80,6 +79,8 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 	d.objects = object.NewService(environment, d.records, d.blobs)
 	d.inspector = redundancy.NewInspector(environment, d.records, d.blobs, d.objects)
 	d.throttle = redundancy.NewThrottle(environment.Runtime, cmp.Or(options.BytesPerSecond, redundancy.DefaultBytesPerSecond))
+	d.pacer = redundancy.NewPacer(d.throttle, redundancy.Client{Environment: environment, Node: options.Node}.CountClientRequests)
+	d.pacer.IsLimitFixed = options.BytesPerSecond != 0
 	for _, role := range options.Roles {
 		newJobs := roles[role]
 		if newJobs == nil {
@@ -115,11 +116,11 @@ func (d *Daemon) waitForInterval(interval time.Duration) {
 	d.stopped.Wait(runtime, runtime.Now().Add(sched.Jitter(runtime, interval)))
 }
 
-// processEach calls process for the items in order, partitionConcurrency at a time. It returns the
+// processEach calls process for the items in order, concurrency at a time. It returns the
 // number of successes and the first error.
-func processEach[Item any](d *Daemon, items []Item, process func(Item) error) (successCount int, firstErr error) {
+func processEach[Item any](d *Daemon, items []Item, concurrency int, process func(Item) error) (successCount int, firstErr error) {
 	errs := make([]error, len(items))
-	sched.ForEach(d.environment.Runtime, len(items), partitionConcurrency, func(index int) { errs[index] = process(items[index]) })
+	sched.ForEach(d.environment.Runtime, len(items), concurrency, func(index int) { errs[index] = process(items[index]) })
 	for _, err := range errs {
 		if err == nil {
 			successCount++

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,10 +39,10 @@ func (r *repairRole) listWork(isJoint bool) ([]register.Work, error) {
 }
 
 // makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.
-func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool) func([]redundancy.Object) {
+func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, waitForBudget func(size int)) func([]redundancy.Object) {
 	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
 	return func(objects []redundancy.Object) {
-		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, r.throttle)
+		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, waitForBudget)
 		if err != nil {
 			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
 		}
@@ -55,8 +56,24 @@ func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool) f
 			}
 			r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
 		}
-		r.throttle.WaitForBudget(len(objects) * inspectionCost)
+		waitForBudget(len(objects) * inspectionCost)
 	}
+}
+
+// advancePartitions runs one step for each of placements. Steps wait for the pacer, except in a partition
+// that one more failure could cost data.
+func (r *repairRole) advancePartitions(m *catalog.Map, placements []ring.Placement, step func(ring.Placement) error) (successCount int, err error) {
+	return processEach(r.Daemon, placements, redundancy.StepConcurrency, func(placement ring.Placement) (err error) {
+		if countImpairedPrimaries(m, placement, false) >= r.policy.FaultTolerance() {
+			err = step(placement)
+		} else {
+			err = r.pacer.RunStep(func() error { return step(placement) })
+		}
+		if err != nil {
+			return fmt.Errorf("partition=%v: %w", placement.Partition, err)
+		}
+		return nil
+	})
 }
 
 // digestAvailability changes when a repair that has failed may succeed. It is never 0.

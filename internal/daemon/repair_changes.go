@@ -11,6 +11,11 @@ import (
 	"ringstore/internal/version"
 )
 
+const changesConcurrency = 4
+
+// checkpointsPerInterval is the number of changed partitions above which a role lengthens its interval.
+const checkpointsPerInterval = 96
+
 // changesJob repairs the blobs of changed keys and then takes checkpoints.
 //
 // Invariant: a checkpoint covers a change only if its object is complete or the node has stored that
@@ -45,6 +50,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	interval = m.Settings.ScaleCheckpointInterval(len(work), checkpointsPerInterval)
 	var due []*changedPartition
 	previous := j.partitions
 	j.partitions = make(map[ring.PartitionID]*changedPartition, len(work))
@@ -59,7 +65,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			due = append(due, state)
 		}
 	}
-	_, err = processEach(j.Daemon, due, func(state *changedPartition) error {
+	_, err = processEach(j.Daemon, due, changesConcurrency, func(state *changedPartition) error {
 		if err := j.processChanges(state); err != nil {
 			return fmt.Errorf("partition=%v: %w", state.work.Partition, err)
 		}
@@ -77,7 +83,7 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 			return err
 		}
 		placement, _ := j.environment.Maps.Current().FindPlacement(partition)
-		if err := j.inspector.InspectKeys(placement, page.Keys, redundancy.ReadIndexes, j.makeRepairer(placement, true)); err != nil {
+		if err := j.inspector.InspectKeys(placement, page.Keys, redundancy.ReadIndexes, j.makeRepairer(placement, true, j.throttle.WaitForBudget)); err != nil {
 			return err
 		}
 		state.cursor, hasMore = page.Through, page.HasMore

@@ -72,17 +72,21 @@ func (f faultSet) needsHandoffs(placement ring.Placement) bool {
 	return f.countDownPrimaries(placement) > 1 || slices.ContainsFunc(listBlobPrimaries(placement), func(device ring.DeviceID) bool { return f[device].isOverdue })
 }
 
-// sortByMargin puts first the placements with the most primaries that are down or have lost data.
-func sortByMargin(m *catalog.Map, placements []ring.Placement) {
-	countImpaired := func(placement ring.Placement) (count int) {
-		for _, device := range listBlobPrimaries(placement) {
-			if entry := m.FindDevice(device); m.IsDeviceDown(device) || entry.LostIncarnation == entry.Incarnation {
-				count++
-			}
+// countImpairedPrimaries counts those that are down and, if includesLosses is set, that have lost data.
+func countImpairedPrimaries(m *catalog.Map, placement ring.Placement, includesLosses bool) (count int) {
+	for _, device := range listBlobPrimaries(placement) {
+		if entry := m.FindDevice(device); m.IsDeviceDown(device) || includesLosses && entry.LostIncarnation == entry.Incarnation {
+			count++
 		}
-		return count
 	}
-	slices.SortStableFunc(placements, func(a, b ring.Placement) int { return countImpaired(b) - countImpaired(a) })
+	return count
+}
+
+// sortByMargin puts first the placements with the most impaired primaries.
+func sortByMargin(m *catalog.Map, placements []ring.Placement) {
+	slices.SortStableFunc(placements, func(a, b ring.Placement) int {
+		return countImpairedPrimaries(m, b, true) - countImpairedPrimaries(m, a, true)
+	})
 }
 
 func extendDigest(digest uint64, device ring.DeviceID, value uint64) uint64 {

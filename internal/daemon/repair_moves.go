@@ -2,13 +2,18 @@ package daemon
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
+	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/redundancy"
 	"ringstore/internal/ring"
+)
+
+const (
+	epochPollInterval = 25 * time.Millisecond
+	epochPollCount    = 30
 )
 
 // movesJob copies the blobs of joint partitions to their new lists. It then asks its node to verify and
@@ -26,13 +31,25 @@ func makeMoveID(placement ring.Placement) control.PartitionEpoch {
 
 func (j *movesJob) runPass() (hasMore bool, err error) {
 	m := j.environment.Maps.Current()
-	if policyRing := m.Rings[j.policy]; policyRing != nil && policyRing.JointCount() > 0 {
+	isMoving := m.Rings[j.policy] != nil && m.Rings[j.policy].JointCount() > 0
+	if isMoving {
 		hasMore, err = j.advanceMoves(m)
 	}
 	if !hasMore && slices.ContainsFunc(m.ListNodeDevices(j.options.Node), redundancy.IsDraining) {
 		err = cmp.Or(err, j.node.FinishDrains())
 	}
-	return hasMore, err
+	return hasMore || isMoving && len(j.cursors) > 0 && j.waitForNextEpoch(m.Epoch), err
+}
+
+// waitForNextEpoch lets the next moves begin as soon as the controller has committed the finished ones.
+func (j *movesJob) waitForNextEpoch(epoch ring.Epoch) bool {
+	for range epochPollCount {
+		if j.environment.Maps.Current().Epoch != epoch {
+			return true
+		}
+		j.environment.Runtime.Sleep(epochPollInterval)
+	}
+	return false
 }
 
 func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
@@ -51,7 +68,7 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 	}
 	sortByMargin(m, joint)
 	isCopied := func(placement ring.Placement) bool { return *j.cursors[makeMoveID(placement)] == "" }
-	successCount, err := processEach(j.Daemon, slices.DeleteFunc(slices.Clone(joint), isCopied), j.copyPage)
+	successCount, err := j.advancePartitions(m, slices.DeleteFunc(slices.Clone(joint), isCopied), j.copyPage)
 	var copied []control.PartitionEpoch
 	for _, placement := range joint {
 		if isCopied(placement) {
@@ -63,8 +80,6 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 
 func (j *movesJob) copyPage(placement ring.Placement) (err error) {
 	cursor := j.cursors[makeMoveID(placement)]
-	if *cursor, err = j.inspector.InspectPage(placement, *cursor, redundancy.ReadIndexes, j.makeRepairer(placement, true)); err != nil {
-		return fmt.Errorf("partition=%v: %w", placement.Partition, err)
-	}
-	return nil
+	*cursor, err = j.inspector.InspectPage(placement, *cursor, redundancy.ReadIndexes, j.makeRepairer(placement, true, j.pacer.WaitForBudget))
+	return err
 }

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -52,12 +51,7 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		}
 	}
 	sortByMargin(m, due)
-	successCount, err := processEach(j.Daemon, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error {
-		if err := j.advancePartition(m, placement); err != nil {
-			return fmt.Errorf("partition=%v: %w", placement.Partition, err)
-		}
-		return nil
-	})
+	successCount, err := j.advancePartitions(m, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error { return j.repairPage(m, placement) })
 	return successCount > 0, cmp.Or(err, j.backlog.save())
 }
 
@@ -90,8 +84,8 @@ func (j *scansJob) startScans(m *catalog.Map) {
 
 func (j *scansJob) samplePartitions() {
 	// A failure only lowers the count, until the scan after repair-after.
-	_, _ = processEach(j.Daemon, j.unsampled, func(placement ring.Placement) error {
-		_, err := j.inspector.InspectPage(placement, redundancy.FirstCursor, redundancy.ReadIndexes, j.makeRepairer(placement, false))
+	_, _ = processEach(j.Daemon, j.unsampled, changesConcurrency, func(placement ring.Placement) error {
+		_, err := j.inspector.InspectPage(placement, redundancy.FirstCursor, redundancy.ReadIndexes, j.makeRepairer(placement, false, j.throttle.WaitForBudget))
 		return err
 	})
 	j.unsampled = nil
@@ -112,9 +106,9 @@ func (j *scansJob) collectCorruption() error {
 	return err
 }
 
-// advancePartition scans one page, or retries the incomplete objects.
-func (j *scansJob) advancePartition(m *catalog.Map, placement ring.Placement) error {
-	repair := j.makeRepairer(placement, j.faults.needsHandoffs(placement))
+// repairPage scans one page, or retries the incomplete objects.
+func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) error {
+	repair := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.WaitForBudget)
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
 	if cursor == "" {
 		return j.inspector.InspectKeys(placement, keys, redundancy.ReadIndexes, repair)

@@ -13,38 +13,30 @@ import (
 // copyChunkSize is the number of bytes that a copy reads at a time: a whole number of extents.
 const copyChunkSize = 8 << 20
 
-// section is a byte range of the concatenation of the blobs of parts.
+// section is a byte range of the concatenation of refs.
 type section struct {
 	blobs          *blob.Client
 	owner          catalog.Key
-	parts          []part
+	refs           []blob.Ref
 	offset, length int64
 }
 
 // makeSection reads the manifest, if version has one.
 func (h *handle) makeSection(version *descriptor, offset, length int64) (section, error) {
 	parts, err := h.readVersionParts(version)
-	return section{h.blobs, h.key, parts, offset, length}, err
+	return h.selectBytes(parts, offset, length), err
+}
+
+func (h *handle) selectBytes(parts []part, offset, length int64) section {
+	refs := make([]blob.Ref, len(parts))
+	for index := range parts {
+		refs[index] = parts[index].Blob
+	}
+	return section{h.blobs, h.key, refs, offset, length}
 }
 
 func (s *section) writeBytes(writer io.Writer) error {
-	offset, remaining := uint64(s.offset), uint64(s.length)
-	for index := 0; index < len(s.parts) && remaining > 0; index++ {
-		ref := &s.parts[index].Blob
-		if offset >= ref.Size {
-			offset -= ref.Size
-			continue
-		}
-		length := min(remaining, ref.Size-offset)
-		if err := s.blobs.ReadRange(writer, s.owner, *ref, offset, length, nil); err != nil {
-			return convertError(err, CodeServiceUnavailable)
-		}
-		offset, remaining = 0, remaining-length
-	}
-	if remaining > 0 {
-		return newError(CodeInternalError, "the parts of key=%v end %d bytes before offset=%d", s.owner, remaining, s.offset+s.length)
-	}
-	return nil
+	return convertError(s.blobs.ReadRange(writer, s.owner, s.refs, uint64(s.offset), uint64(s.length), nil), CodeServiceUnavailable)
 }
 
 // readBytes returns all bytes in a buffer that the caller releases.

@@ -94,7 +94,7 @@ func (s *Service) Restore(input RestoreInput) (PutOutput, error) {
 
 // openStoredPart returns a Payload that is verified against the MD5 from the original upload.
 func (h *handle) openStoredPart(stored *part) (Payload, *sectionReader) {
-	reader := &sectionReader{section: section{blobs: h.blobs, owner: h.key, parts: []part{*stored}, length: int64(stored.Blob.Size)}}
+	reader := &sectionReader{section: h.selectBytes([]part{*stored}, 0, int64(stored.Blob.Size))}
 	payload := reader.makePayload(stored.Checksum.Algorithm)
 	if stored.Blob.Size > 0 {
 		payload.MD5 = stored.MD5[:]

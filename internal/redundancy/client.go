@@ -44,7 +44,16 @@ func (c Client) SaveProgress(entries []Progress) error {
 	return nil
 }
 
-// FinishMoves asks the node to verify joint placements and to report the complete ones to the
+// CountClientRequests returns the number of requests that the node has served for clients since its start.
+func (c Client) CountClientRequests() (uint64, error) {
+	reply, err := callNode(c, countRequestsMethod, &rpc.Empty{})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Count, nil
+}
+
+// FinishMoves asks the node to verify joint placements of one policy and to report the complete ones to the
 // controller. The caller repeats it for as long as they stay joint.
 func (c Client) FinishMoves(moves []control.PartitionEpoch) (firstErr error) {
 	for batch := range slices.Chunk(moves, maxListLength) {

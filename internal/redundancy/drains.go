@@ -68,12 +68,12 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 	}
 	runtime, errs := s.environment.Runtime, make([]error, len(states))
 	deadline := runtime.Now().Add(workTimeout)
-	sched.ForEach(runtime, len(states), verificationConcurrency, func(index int) {
+	sched.ForEach(runtime, len(states), StepConcurrency, func(index int) {
 		for state := states[index]; state.cursor != "" && errs[index] == nil && runtime.Now().Before(deadline); {
 			if state.needsCheckpoint {
 				errs[index] = s.verifyCheckpoint(state)
 			} else {
-				errs[index] = s.verifyLocalCopies(disk.Blobs, state)
+				errs[index] = s.pacer.RunStep(func() error { return s.verifyLocalCopies(disk.Blobs, state) })
 			}
 		}
 	})

@@ -26,10 +26,12 @@ const (
 	maxBatchBlobCount = 4096
 	surveyTimeout     = 5 * time.Second
 	// verifyTimeout covers reading one page of an inventory from a slow disk.
-	verifyTimeout     = time.Minute
-	repairConcurrency = 8
+	verifyTimeout = time.Minute
+	// The blobs of a batch are on the same devices, so concurrent repairs share system calls and syncs.
+	maxRepairConcurrency = 128
 	// repairMemoryLimit bounds the extents that all repairs of one Inspector hold.
 	repairMemoryLimit = 32 << 20
+	minRepairWeight   = 32 << 10
 	maxRepairWeight   = 8 << 20
 )
 
@@ -175,32 +177,38 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 	return nil
 }
 
+func getRepairWeight(status *blob.Status) int64 {
+	return int64(min(max(status.Ref.Size, minRepairWeight), maxRepairWeight))
+}
+
 // RepairObjects adds the missing copies, lowest margin first, and updates objects. Unless usesHandoffs
 // is set, handoffs receive copies only of blobs that lack more than one. It continues after a failure,
 // and returns the first.
-func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, throttle *Throttle) (copyCount int, err error) {
+func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, waitForBudget func(size int)) (copyCount int, err error) {
 	type candidate struct {
 		status            *blob.Status
 		margin, copyCount int
 		err               error
 	}
 	var candidates []candidate
+	concurrency := int64(maxRepairConcurrency)
 	for _, inspected := range objects {
 		err = cmp.Or(err, inspected.Err)
 		for _, status := range inspected.Blobs {
 			if !status.IsComplete() {
 				candidates = append(candidates, candidate{status: status, margin: status.ComputeMargin()})
+				concurrency = min(concurrency, 2*repairMemoryLimit/getRepairWeight(status))
 			}
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return a.margin - b.margin })
-	sched.ForEach(i.environment.Runtime, len(candidates), repairConcurrency, func(index int) {
+	sched.ForEach(i.environment.Runtime, len(candidates), int(concurrency), func(index int) {
 		c := &candidates[index]
-		weight := int64(min(c.status.Ref.Size, maxRepairWeight))
+		weight := getRepairWeight(c.status)
 		i.repairMemory.Acquire(weight, time.Time{})
 		defer i.repairMemory.Release(weight)
 		isUrgent := c.margin < c.status.Placement.Partition.Policy().FaultTolerance()-1
-		c.copyCount, c.err = i.blobs.Repair(c.status, usesHandoffs || isUrgent, throttle.WaitForBudget)
+		c.copyCount, c.err = i.blobs.Repair(c.status, usesHandoffs || isUrgent, waitForBudget)
 	})
 	for _, c := range candidates {
 		copyCount, err = copyCount+c.copyCount, cmp.Or(err, c.err)

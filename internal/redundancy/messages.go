@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple Counts Progress progressList loadRequest movesRequest
+//msgp:vartuple Counts Progress progressList loadRequest movesRequest requestCountReply
 //msgp:limit arrays:1024 maps:16
 
 const (
@@ -23,10 +23,11 @@ const (
 )
 
 var (
-	loadProgressMethod = rpc.NewMethod[loadRequest, progressList](firstMethod, "redundancy.load_progress", rpc.RoleDaemon)
-	saveProgressMethod = rpc.NewMethod[progressList, rpc.Empty](firstMethod+1, "redundancy.save_progress", rpc.RoleDaemon)
-	finishMovesMethod  = rpc.NewMethod[movesRequest, rpc.Empty](firstMethod+2, "redundancy.finish_moves", rpc.RoleDaemon)
-	finishDrainsMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](firstMethod+3, "redundancy.finish_drains", rpc.RoleDaemon)
+	loadProgressMethod  = rpc.NewMethod[loadRequest, progressList](firstMethod, "redundancy.load_progress", rpc.RoleDaemon)
+	saveProgressMethod  = rpc.NewMethod[progressList, rpc.Empty](firstMethod+1, "redundancy.save_progress", rpc.RoleDaemon)
+	finishMovesMethod   = rpc.NewMethod[movesRequest, rpc.Empty](firstMethod+2, "redundancy.finish_moves", rpc.RoleDaemon)
+	countRequestsMethod = rpc.NewMethod[rpc.Empty, requestCountReply](firstMethod+4, "redundancy.count_client_requests", rpc.RoleDaemon)
+	finishDrainsMethod  = rpc.NewMethod[rpc.Empty, rpc.Empty](firstMethod+3, "redundancy.finish_drains", rpc.RoleDaemon)
 )
 
 // Counts holds numbers of objects by Health. Degraded includes the unavailable ones.
@@ -60,4 +61,7 @@ type progressList struct{ Entries []Progress }
 // loadRequest asks for the first entries at or above Lower that have its policy.
 type loadRequest struct{ Lower ring.PartitionID }
 
+type requestCountReply struct{ Count uint64 }
+
+// movesRequest names partitions of one policy.
 type movesRequest struct{ Moves []control.PartitionEpoch }

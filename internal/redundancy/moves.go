@@ -14,11 +14,8 @@ import (
 	"ringstore/internal/sched"
 )
 
-const (
-	verificationConcurrency = 8
-	// moveRetryDelay separates two attempts on one move, and two reports of it.
-	moveRetryDelay = 2 * time.Second
-)
+// moveRetryDelay separates two attempts on one move, and two reports of it.
+const moveRetryDelay = 2 * time.Second
 
 // moveState is the verification of one joint placement.
 type moveState struct {
@@ -30,9 +27,24 @@ type moveState struct {
 	retryAt time.Time
 }
 
-func (s *Server) finishMoves(request *movesRequest) error {
+// makeMovesHandler returns a handler that serves one request of each policy at a time.
+func (s *Server) makeMovesHandler() func(*movesRequest) (*rpc.Empty, error) {
+	var handlers [ring.PolicyCount]func(*movesRequest) (*rpc.Empty, error)
+	for policy := range handlers {
+		states := map[ring.PartitionID]*moveState{}
+		handlers[policy] = makeExclusive(func(request *movesRequest) error { return s.finishMoves(states, request) })
+	}
+	return func(request *movesRequest) (*rpc.Empty, error) {
+		if len(request.Moves) > 0 && request.Moves[0].Partition.Policy() == ring.Cold {
+			return handlers[ring.Cold](request)
+		}
+		return handlers[ring.Hot](request)
+	}
+}
+
+func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *movesRequest) error {
 	runtime, m := s.environment.Runtime, s.environment.Maps.Current()
-	maps.DeleteFunc(s.moves, func(partition ring.PartitionID, state *moveState) bool {
+	maps.DeleteFunc(states, func(partition ring.PartitionID, state *moveState) bool {
 		return state.scope != makeEvidenceScope(m, partition)
 	})
 	var due []*moveState
@@ -42,15 +54,15 @@ func (s *Server) finishMoves(request *movesRequest) error {
 		if !placement.IsJoint() || placement.Epoch != move.Epoch {
 			continue
 		}
-		if s.moves[move.Partition] == nil {
-			s.moves[move.Partition] = &moveState{placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor}
+		if states[move.Partition] == nil {
+			states[move.Partition] = &moveState{placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor}
 		}
-		if state := s.moves[move.Partition]; !now.Before(state.retryAt) {
+		if state := states[move.Partition]; !now.Before(state.retryAt) {
 			state.retryAt, due = now.Add(moveRetryDelay), append(due, state)
 		}
 	}
 	errs := make([]error, len(due))
-	sched.ForEach(runtime, len(due), verificationConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
+	sched.ForEach(runtime, len(due), StepConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
 
 	var report control.Report
 	m = s.environment.Maps.Current()
@@ -65,27 +77,31 @@ func (s *Server) finishMoves(request *movesRequest) error {
 	return cmp.Or(errs...)
 }
 
-// verifyMove synchronizes the records first. A write that the scan misses is then later, and so meets
+func (s *Server) verifyMove(state *moveState, deadline time.Time) (err error) {
+	for err == nil && state.cursor != "" && s.environment.Runtime.Now().Before(deadline) {
+		err = s.pacer.RunStep(func() error { return s.verifyPage(state) })
+	}
+	return err
+}
+
+// verifyPage synchronizes the records first. A write that the scan misses is then later, and so meets
 // the write rule on the new list.
-func (s *Server) verifyMove(state *moveState, deadline time.Time) error {
-	for state.cursor != "" && s.environment.Runtime.Now().Before(deadline) {
-		if !state.isSynchronized {
-			if err := s.inspector.records.SynchronizeMove(state.placement); err != nil {
-				return err
-			}
-			state.isSynchronized = true
-		}
-		var blockingErr error
-		next, err := s.inspector.InspectPage(state.placement, state.cursor, ReadIndexes, func(objects []Object) {
-			// A lost blob does not block a move. Its fragments stay on the old list.
-			blockingErr = cmp.Or(blockingErr, s.requireRedundancy(dropLostBlobs(s.environment.Maps.Current(), objects)))
-		})
-		if err = cmp.Or(err, blockingErr); err != nil {
+func (s *Server) verifyPage(state *moveState) error {
+	if !state.isSynchronized {
+		if err := s.inspector.records.SynchronizeMove(state.placement); err != nil {
 			return err
 		}
+		state.isSynchronized = true
+	}
+	var blockingErr error
+	next, err := s.inspector.InspectPage(state.placement, state.cursor, ReadIndexes, func(objects []Object) {
+		// A lost blob does not block a move. Its fragments stay on the old list.
+		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(dropLostBlobs(s.environment.Maps.Current(), objects)))
+	})
+	if err = cmp.Or(err, blockingErr); err == nil {
 		state.cursor = next
 	}
-	return nil
+	return err
 }
 
 // dropLostBlobs also clears the Err of their objects, because the parts of a lost manifest are unknown.
@@ -102,7 +118,7 @@ func dropLostBlobs(m *catalog.Map, objects []Object) []Object {
 // requireRedundancy fails unless objects are fully redundant on the target list. It first adds the
 // copies that are missing, so that a stream of writes with 10 fragments cannot starve a verification.
 func (s *Server) requireRedundancy(objects []Object) error {
-	_, repairErr := s.inspector.RepairObjects(objects, true, s.throttle)
+	_, repairErr := s.inspector.RepairObjects(objects, true, s.pacer.WaitForBudget)
 	m := s.environment.Maps.Current()
 	for _, inspected := range objects {
 		if health := inspected.ComputeHealth(m); health > Misplaced {

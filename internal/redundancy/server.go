@@ -23,11 +23,10 @@ type Server struct {
 	replicas    *register.Server
 	disks       []register.Disk
 	reporter    Reporter
-	throttle    *Throttle
+	pacer       *Pacer
 	progress    *progressStore
 
-	// moves and drains each belong to one exclusive handler.
-	moves  map[ring.PartitionID]*moveState
+	// drains belongs to an exclusive handler.
 	drains map[drainKey]*drainState
 }
 
@@ -40,8 +39,8 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 	}
 	return &Server{
 		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
-		throttle: NewThrottle(environment.Runtime, DefaultBytesPerSecond), progress: progress,
-		moves: map[ring.PartitionID]*moveState{}, drains: map[drainKey]*drainState{},
+		pacer:    NewPacer(NewThrottle(environment.Runtime, DefaultBytesPerSecond), func() (uint64, error) { return replicas.CountClientRequests(), nil }),
+		progress: progress, drains: map[drainKey]*drainState{},
 	}, nil
 }
 
@@ -49,7 +48,10 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 func (s *Server) Register(mux *rpc.Mux) {
 	handleDaemon(s, mux, loadProgressMethod, s.progress.listEntries)
 	handleDaemon(s, mux, saveProgressMethod, s.handleSaveProgress)
-	handleDaemon(s, mux, finishMovesMethod, makeExclusive(s.finishMoves))
+	handleDaemon(s, mux, finishMovesMethod, s.makeMovesHandler())
+	handleDaemon(s, mux, countRequestsMethod, func(*rpc.Empty) (*requestCountReply, error) {
+		return &requestCountReply{s.replicas.CountClientRequests()}, nil
+	})
 	handleDaemon(s, mux, finishDrainsMethod, makeExclusive(s.finishDrains))
 }
 

@@ -145,6 +145,7 @@ func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply,
 			return nil, err
 		}
 	}
+	s.recordAccess(request.Access)
 	return d.readKeys(request)
 }
 

@@ -108,11 +108,21 @@ func (f *fanOut[Reply]) initialize() {
 // beginLocalCall precedes run. It returns the callback of a call that the caller makes itself.
 func (f *fanOut[Reply]) beginLocalCall(device ring.DeviceID) func(error) {
 	f.initialize()
-	f.first, f.votes.find(device).state = 0, callPending
+	f.first = 0
+	f.beginCallLocked(device)
+	sentAt := f.environment.Runtime.Now()
 	return func(err error) {
 		var reply Reply
-		f.recordReply(device, reply, err)
+		f.recordReply(device, sentAt, reply, err)
 	}
+}
+
+func (f *fanOut[Reply]) beginCallLocked(device ring.DeviceID) {
+	state := callPending
+	if f.hedge != nil && f.hedge.IsSlow(device) {
+		state = callLate
+	}
+	f.votes.find(device).state = state
 }
 
 // run returns the successful votes.
@@ -125,7 +135,7 @@ func (f *fanOut[Reply]) run() (votes[Reply], error) {
 	m, now, retryDelay, retryAt := f.environment.Maps.Current(), start, minRetryDelay, time.Time{}
 	for {
 		hedgeAt := now.Add(checkInterval)
-		if f.launchCalls(m) && f.hedge != nil {
+		if f.launchCalls(m, now) && f.hedge != nil {
 			hedgeAt = now.Add(f.hedge.Delay())
 		}
 		wakeAt := sched.Earliest(hedgeAt, f.deadline)
@@ -139,9 +149,6 @@ func (f *fanOut[Reply]) run() (votes[Reply], error) {
 		if f.isFinished {
 			succeeded := slices.DeleteFunc(f.votes, func(v vote[Reply]) bool { return v.state != callSucceeded })
 			f.mutex.Unlock()
-			if f.hedge != nil {
-				f.hedge.AddSample(now.Sub(start))
-			}
 			return succeeded, nil
 		}
 		err := f.findFailureLocked(m, now.Sub(start), now)
@@ -226,12 +233,12 @@ func checkPlacement(m *catalog.Map, placement ring.Placement) error {
 }
 
 // launchCalls sends as many requests as can complete the round, and reports whether it sent any.
-func (f *fanOut[Reply]) launchCalls(m *catalog.Map) (hasLaunched bool) {
+func (f *fanOut[Reply]) launchCalls(m *catalog.Map, now time.Time) (hasLaunched bool) {
 	for {
 		f.mutex.Lock()
 		device := f.selectDeviceLocked(m)
 		if device != 0 {
-			f.votes.find(device).state = callPending
+			f.beginCallLocked(device)
 		}
 		f.mutex.Unlock()
 		if device == 0 {
@@ -245,7 +252,7 @@ func (f *fanOut[Reply]) launchCalls(m *catalog.Map) (hasLaunched bool) {
 			if err != nil && f.onError != nil {
 				f.onError(device, err)
 			}
-			f.recordReply(device, reply, err)
+			f.recordReply(device, now, reply, err)
 		})
 	}
 }
@@ -295,7 +302,11 @@ func (f *fanOut[Reply]) selectIdleLocked(m *catalog.Map, devices ring.List) (fal
 }
 
 // recordReply wakes the round only if it has something to do.
-func (f *fanOut[Reply]) recordReply(device ring.DeviceID, reply Reply, err error) {
+func (f *fanOut[Reply]) recordReply(device ring.DeviceID, sentAt time.Time, reply Reply, err error) {
+	latency := f.environment.Runtime.Now().Sub(sentAt)
+	if f.hedge != nil && err == nil {
+		f.hedge.RecordReply(device, latency)
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isFinished {
@@ -309,6 +320,10 @@ func (f *fanOut[Reply]) recordReply(device ring.DeviceID, reply Reply, err error
 			f.isFinished = f.isDone(f.votes)
 		} else {
 			f.isFinished = f.isSufficientLocked(f.votes.hasSucceeded)
+		}
+		if f.isFinished && f.hedge != nil {
+			// The duration of the round would include the hedge delay, and so raise it without bound.
+			f.hedge.AddSample(latency)
 		}
 		if !f.isFinished && f.countLocked(callPending) > 0 {
 			return

@@ -33,7 +33,7 @@ type Server struct {
 	counters                counters
 }
 
-type counters struct{ ballots, reproposals, checkpoints, installs, recoveries atomic.Uint64 }
+type counters struct{ ballots, reproposals, checkpoints, installs, recoveries, clientRequests atomic.Uint64 }
 
 // Statistics holds the counters of a Server since its start.
 type Statistics struct {
@@ -89,6 +89,15 @@ func (s *Server) Statistics() Statistics {
 	return Statistics{
 		c.ballots.Load(), c.reproposals.Load(), c.checkpoints.Load(), c.installs.Load(), c.recoveries.Load(),
 		len(s.listRecovering()),
+	}
+}
+
+// CountClientRequests returns the number of probes and updates that the Server has received for clients.
+func (s *Server) CountClientRequests() uint64 { return s.counters.clientRequests.Load() }
+
+func (s *Server) recordAccess(access catalog.Access) {
+	if access != (catalog.Access{}) {
+		s.counters.clientRequests.Add(1)
 	}
 }
 

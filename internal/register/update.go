@@ -34,6 +34,7 @@ func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond f
 		err = l.checkUpdate(caller, request)
 	}
 	if err == nil {
+		s.recordAccess(request.Access)
 		s.acknowledgments.addWrites(request.Acknowledged)
 		err = l.enqueueUpdate(&queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond})
 	}

@@ -3,11 +3,18 @@ package rpc
 import (
 	"sync/atomic"
 	"time"
+
+	"ringstore/internal/ring"
 )
 
 const (
 	minHedgeDelay = 10 * time.Millisecond
 	maxHedgeDelay = 2 * time.Second
+
+	// A device is slow from slowScore, so one that recovers needs several prompt replies.
+	slowScore, maxScore = 6, 12
+	scoreBitCount       = 8
+	scoreSlotCount      = 256
 )
 
 // Hedge derives the delay after which a request is also sent to an alternative device from the
@@ -15,6 +22,8 @@ const (
 type Hedge struct {
 	// mean and deviation are moving averages in nanoseconds. A lost concurrent update is harmless.
 	mean, deviation atomic.Int64
+	// scores holds the ID of the latest late device of each slot, and then its late minus its prompt replies.
+	scores [scoreSlotCount]atomic.Uint64
 }
 
 // AddSample records the latency of a successful request.
@@ -29,3 +38,28 @@ func (h *Hedge) AddSample(latency time.Duration) {
 func (h *Hedge) Delay() time.Duration {
 	return min(max(time.Duration(2*h.mean.Load()+6*h.deviation.Load()), minHedgeDelay), maxHedgeDelay)
 }
+
+func (h *Hedge) getScore(device ring.DeviceID) uint64 {
+	if slot := h.scores[device%scoreSlotCount].Load(); slot>>scoreBitCount == uint64(device) {
+		return slot % (1 << scoreBitCount)
+	}
+	return 0
+}
+
+// RecordReply notes whether device has answered within the delay, also if nobody waits for it anymore.
+func (h *Hedge) RecordReply(device ring.DeviceID, latency time.Duration) {
+	score := h.getScore(device)
+	switch {
+	case latency > h.Delay():
+		score = min(score+1, maxScore)
+	case score > 0:
+		score--
+	default:
+		return
+	}
+	h.scores[device%scoreSlotCount].Store(uint64(device)<<scoreBitCount | score)
+}
+
+// IsSlow reports whether the recent replies of device were late. A caller still sends it the request, which
+// shows when it has recovered, but sends the alternative request at once.
+func (h *Hedge) IsSlow(device ring.DeviceID) bool { return h.getScore(device) >= slowScore }

@@ -11,6 +11,7 @@ import (
 type applier struct {
 	checkpoint checkpoint
 	batch      *pebble.Batch
+	stamps     stampFilter
 	// iterator is opened on demand and reads the state before the current frame.
 	iterator *pebble.Iterator
 	// blobEntries holds the entries that the current frame has changed, nil for a deleted one. An
@@ -89,14 +90,15 @@ func (d *Device) applyOperation(operation loggedOperation) error {
 	a := &d.index.applier
 	switch operation.kind {
 	case OperationSet:
-		d.index.cache.stageValue(operation.key, operation.value)
+		d.index.cache.stageValue(operation.key, operation.value, false)
 		return a.batch.Set(operation.key, operation.value, nil)
 	case OperationDelete:
-		d.index.cache.stageValue(operation.key, nil)
+		d.index.cache.stageValue(operation.key, nil, false)
 		return a.batch.Delete(operation.key, nil)
 	}
 	previous, isChanged := a.blobEntries[string(operation.key)]
-	if !isChanged {
+	a.checkpoint.maxStamp = max(a.checkpoint.maxStamp, operation.stamp)
+	if isNew := a.stamps.addKey(operation.key, operation.stamp); !isNew && !isChanged {
 		a.key = appendBlobKey(a.key[:0], operation.key)
 		err := d.retryWhileExhausted(func() (err error) {
 			if operation.kind == OperationPutBlob {
@@ -121,7 +123,7 @@ func (d *Device) applyOperation(operation loggedOperation) error {
 	}
 	a.blobEntries[string(operation.key)] = next
 	a.key = appendBlobKey(a.key[:0], operation.key)
-	d.index.cache.stageValue(a.key, next)
+	d.index.cache.stageValue(a.key, next, operation.kind == OperationPutBlob)
 	if next == nil {
 		return a.batch.Delete(a.key, nil)
 	}

@@ -25,6 +25,9 @@ type PreparedBlob struct {
 	// FileID names the synced file that holds the bytes otherwise, and FileSize is its length.
 	FileID   uint64
 	FileSize int
+	// Stamp, such as a creation time, must be the same in every put of one key. If the stamps of new keys
+	// mostly rise, storing a blob needs no index lookup. Violating the rule leaks space, never data.
+	Stamp uint64
 }
 
 // Operation is one change in a Batch.

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -157,14 +158,21 @@ func (d *Device) writeBlobFile(fileID uint64, directory *blobDirectory, data []b
 	return d.syncBlobDirectory(directory, createdCount)
 }
 
-// writeDirect bypasses the page cache, which costs several times more CPU than the copy into an
-// aligned buffer (journal/storage-log.md). It pads the file with zeros to a whole block.
+// writeDirect bypasses the page cache, which costs several times more CPU (journal/storage-log.md). It
+// copies only the bytes that are not in whole, aligned blocks, and pads the file with zeros to a whole block.
 func writeDirect(file vfs.File, data []byte) error {
 	enableDirectIO(file)
+	alignedBytes := 0
+	if reflect.ValueOf(data).Pointer()%directIOAlignment == 0 && len(data) > directIOChunkBytes {
+		alignedBytes = len(data) &^ (directIOAlignment - 1)
+		if _, err := file.WriteAt(data[:alignedBytes], 0); err != nil {
+			return err
+		}
+	}
 	// The Go allocator aligns an allocation of this size to a page.
 	chunk := buffer.Get(directIOChunkBytes)
 	defer chunk.Release()
-	for offset := 0; offset < len(data); offset += directIOChunkBytes {
+	for offset := alignedBytes; offset < len(data); offset += directIOChunkBytes {
 		length := copy(chunk.Data, data[offset:])
 		paddedLength := (length + directIOAlignment - 1) &^ (directIOAlignment - 1)
 		clear(chunk.Data[length:paddedLength])

@@ -200,19 +200,27 @@ func TestScanBlobsHonorsBoundsAndStops(t *testing.T) {
 				batch.Set([]byte(key+"1"), []byte("value"))
 			}
 		})
-		expectScan := func(lower, upper []byte, limit int, expected ...string) {
+		expectScan := func(ranges []storage.KeyRange, limit int, expected ...string) {
 			var visited []string
-			f.check(f.ScanBlobs(lower, upper, func(key, header []byte, size int) bool {
+			f.check(f.ScanBlobs(ranges, func(key, header []byte, size int) bool {
 				visited = append(visited, fmt.Sprintf("%s %s %d", key, header, size))
 				return len(visited) < limit
 			}))
 			if !slices.Equal(visited, expected) {
-				f.Errorf("ScanBlobs(%q, %q) visited %q, expected %q", lower, upper, visited, expected)
+				f.Errorf("ScanBlobs(%q) visited %q, expected %q", ranges, visited, expected)
 			}
 		}
-		expectScan([]byte("b"), []byte("d"), 9, "b hb 1", "c hc 2")
-		expectScan([]byte("d"), nil, 9, "d hd 3")
-		expectScan(nil, nil, 1, "a ha 0")
+		makeRange := func(lower, upper string) storage.KeyRange {
+			return storage.KeyRange{Lower: []byte(lower), Upper: []byte(upper)}
+		}
+		expectScan([]storage.KeyRange{makeRange("b", "d")}, 9, "b hb 1", "c hc 2")
+		expectScan([]storage.KeyRange{{Lower: []byte("d")}}, 9, "d hd 3")
+		expectScan([]storage.KeyRange{{}}, 1, "a ha 0")
+		expectScan(nil, 9)
+		expectScan([]storage.KeyRange{makeRange("c", "b")}, 9)
+		several := []storage.KeyRange{makeRange("a", "a0"), makeRange("a5", "a6"), makeRange("b", "c"), makeRange("d", "e"), makeRange("x", "y")}
+		expectScan(several, 9, "a ha 0", "b hb 1", "d hd 3")
+		expectScan(several, 2, "a ha 0", "b hb 1")
 	})
 }
 

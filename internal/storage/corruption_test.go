@@ -160,7 +160,7 @@ func FuzzFrameOperations(f *testing.F) {
 			return
 		}
 		check(t, err)
-		check(t, errors.Join(device.ScanBlobs(nil, nil, func(_, _ []byte, _ int) bool { return true }), device.Close()))
+		check(t, errors.Join(device.ScanBlobs([]KeyRange{{}}, func(_, _ []byte, _ int) bool { return true }), device.Close()))
 		if sequence := device.Status().Sequence; sequence != 1 {
 			t.Fatalf("sequence=%d, expected 1", sequence)
 		}

@@ -18,8 +18,9 @@ const (
 	maxFrameBytes    = maxBatchBytes + maxGroupBytes + frameHeaderBytes
 
 	locationBytes = 17
+	stampBytes    = 8
 	// maxOperationOverhead bounds the encoded bytes of an operation apart from its key and value.
-	maxOperationOverhead = 1 + 2*binary.MaxVarintLen32 + locationBytes
+	maxOperationOverhead = 1 + 2*binary.MaxVarintLen32 + locationBytes + stampBytes
 
 	// operationRelocateBlob moves a blob if it is still at the location that Value encodes.
 	operationRelocateBlob OperationKind = 128
@@ -191,6 +192,7 @@ type loggedOperation struct {
 	kind       OperationKind
 	key, value []byte
 	location   location
+	stamp      uint64
 }
 
 func hasLocation(kind OperationKind) bool {
@@ -213,7 +215,7 @@ func appendOperation(encoded []byte, operation *Operation, address location) []b
 	encoded = append(binary.AppendUvarint(encoded, uint64(len(operation.Key))), operation.Key...)
 	encoded = append(binary.AppendUvarint(encoded, uint64(len(operation.Value))), operation.Value...)
 	if hasLocation(operation.Kind) {
-		encoded = appendLocation(encoded, address)
+		encoded = byteOrder.AppendUint64(appendLocation(encoded, address), operation.Blob.Stamp)
 	}
 	return encoded
 }
@@ -227,11 +229,12 @@ func decodeOperations(encoded []byte, visit func(loggedOperation) error) error {
 		operation.value, encoded, hasValue = cutField(encoded)
 		isValid := hasKey && hasValue && (isValidClientOperation(operation.kind, operation.key) ||
 			operation.kind == operationRelocateBlob && len(operation.value) == locationBytes)
-		if !isValid || hasLocation(operation.kind) && len(encoded) < locationBytes {
+		if !isValid || hasLocation(operation.kind) && len(encoded) < locationBytes+stampBytes {
 			return fmt.Errorf("%w: malformed operation of kind=%d", ErrCorrupt, operation.kind)
 		}
 		if hasLocation(operation.kind) {
-			operation.location, encoded = decodeLocation(encoded), encoded[locationBytes:]
+			operation.location, operation.stamp = decodeLocation(encoded), byteOrder.Uint64(encoded[locationBytes:])
+			encoded = encoded[locationBytes+stampBytes:]
 		}
 		if err := visit(operation); err != nil {
 			return err

@@ -22,7 +22,7 @@ const (
 	segmentKeyLimit   = "\x00t"
 	checkpointKey     = "\x00z"
 
-	checkpointBytes = 40
+	checkpointBytes = 48
 )
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] != 0 }
@@ -44,10 +44,12 @@ type checkpoint struct {
 	// blobFileBytes is the size of all committed blob files, and maxBlobFileID the highest ID ever committed.
 	blobFileBytes int64
 	maxBlobFileID uint64
+	// maxStamp is the highest PreparedBlob.Stamp ever committed.
+	maxStamp uint64
 }
 
 func appendCheckpoint(encoded []byte, c *checkpoint) []byte {
-	for _, field := range [...]uint64{c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes), c.maxBlobFileID} {
+	for _, field := range [...]uint64{c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes), c.maxBlobFileID, c.maxStamp} {
 		encoded = byteOrder.AppendUint64(encoded, field)
 	}
 	return encoded
@@ -59,6 +61,7 @@ func decodeCheckpoint(encoded []byte) checkpoint {
 		checksum:      byteOrder.Uint64(encoded[16:]),
 		blobFileBytes: int64(byteOrder.Uint64(encoded[24:])),
 		maxBlobFileID: byteOrder.Uint64(encoded[32:]),
+		maxStamp:      byteOrder.Uint64(encoded[40:]),
 	}
 }
 
@@ -149,6 +152,7 @@ func (d *Device) loadIndexState() error {
 		return fmt.Errorf("%w: index checkpoint has length=%d, expected %d", ErrCorrupt, len(encoded), checkpointBytes)
 	}
 	d.index.applier.checkpoint = decodeCheckpoint(encoded)
+	d.index.applier.stamps.floor = d.index.applier.checkpoint.maxStamp
 	d.space.blobFileBytes.Store(d.index.applier.checkpoint.blobFileBytes)
 	return d.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
 		d.segments.addLiveBytes(byteOrder.Uint64(key[len(segmentKeyPrefix):]), int64(byteOrder.Uint64(value)))

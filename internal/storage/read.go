@@ -35,14 +35,22 @@ var firstClientKey = []byte{1}
 
 // NewIterator implements Store. A nil upper is unbounded.
 func (d *Device) NewIterator(lower, upper []byte) (Iterator, error) {
-	if !d.beginUse() {
-		return nil, ErrOffline
-	}
 	if !isClientKey(lower) {
 		lower = firstClientKey
 	}
 	if upper != nil && string(upper) < string(lower) {
 		upper = lower
+	}
+	iterator, err := d.openIterator(lower, upper)
+	if err != nil {
+		return nil, err
+	}
+	return iterator, nil
+}
+
+func (d *Device) openIterator(lower, upper []byte) (*deviceIterator, error) {
+	if !d.beginUse() {
+		return nil, ErrOffline
 	}
 	iterator, err := d.index.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
@@ -67,22 +75,43 @@ func (i *deviceIterator) Close() error {
 	return ErrOffline
 }
 
-// ScanBlobs implements Store. A nil upper is unbounded.
-func (d *Device) ScanBlobs(lower, upper []byte, visit func(key, header []byte, size int) bool) error {
-	if !d.beginUse() {
-		return ErrOffline
+// ScanBlobs implements Store. All ranges share one iterator, and adjacent ones need no seek.
+func (d *Device) ScanBlobs(ranges []KeyRange, visit func(key, header []byte, size int) bool) error {
+	iterator, err := d.openIterator([]byte(blobKeyPrefix), makeBlobLimit(ranges))
+	if err != nil {
+		return err
 	}
-	defer d.endUse()
-	limit := []byte(blobKeyLimit)
-	if upper != nil {
-		if string(upper) <= string(lower) {
-			return nil
+	visitBlobs(iterator.Iterator, ranges, visit)
+	return iterator.Close()
+}
+
+func makeBlobLimit(ranges []KeyRange) []byte {
+	if len(ranges) == 0 || ranges[len(ranges)-1].Upper == nil {
+		return []byte(blobKeyLimit)
+	}
+	return appendBlobKey(nil, ranges[len(ranges)-1].Upper)
+}
+
+// visitBlobs never moves an exhausted iterator, so Close reports the error that has exhausted it.
+func visitBlobs(iterator *pebble.Iterator, ranges []KeyRange, visit func(key, header []byte, size int) bool) {
+	var lower []byte
+	for index, keys := range ranges {
+		if lower = appendBlobKey(lower[:0], keys.Lower); index == 0 || string(iterator.Key()) < string(lower) {
+			iterator.SeekGE(lower)
 		}
-		limit = appendBlobKey(nil, upper)
+		for ; iterator.Valid(); iterator.Next() {
+			key := iterator.Key()[len(blobKeyPrefix):]
+			if keys.Upper != nil && string(key) >= string(keys.Upper) {
+				break
+			}
+			if entry, err := iterator.ValueAndErr(); err != nil || !visit(key, entry[locationBytes:], int(decodeLocation(entry).size)) {
+				return
+			}
+		}
+		if !iterator.Valid() {
+			return
+		}
 	}
-	return d.handleIndexError(d.index.scan(appendBlobKey(nil, lower), limit, func(key, entry []byte) bool {
-		return visit(key[len(blobKeyPrefix):], entry[locationBytes:], int(decodeLocation(entry).size))
-	}))
 }
 
 // lookUpBlob returns a copy of the index entry of a blob, or nil if there is none.

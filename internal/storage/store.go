@@ -34,9 +34,9 @@ type Store interface {
 	// NewIterator returns an unpositioned iterator over a snapshot of the keys in [lower, upper).
 	NewIterator(lower, upper []byte) (Iterator, error)
 
-	// ScanBlobs visits the blobs in [lower, upper) in key order until visit returns false. The
-	// slices are valid only during the call, and visit must not block.
-	ScanBlobs(lower, upper []byte, visit func(key, header []byte, size int) bool) error
+	// ScanBlobs visits the blobs of ranges, which are disjoint and ascending, in key order until visit
+	// returns false. The slices are valid only during the call, and visit must not block.
+	ScanBlobs(ranges []KeyRange, visit func(key, header []byte, size int) bool) error
 	// ReadBlob returns the header and size of a blob, and reads its bytes from offset into the
 	// slice that allocate returns, which must not extend past size. A nil allocate reads no bytes.
 	ReadBlob(key []byte, offset int, allocate func(size int) []byte) (header []byte, size int, err error)
@@ -54,6 +54,9 @@ type Store interface {
 	// Status returns the current counters.
 	Status() Status
 }
+
+// KeyRange is the keys in [Lower, Upper). A nil Upper is unbounded.
+type KeyRange struct{ Lower, Upper []byte }
 
 // Iterator reads keys in ascending order. Its slices are valid until it moves.
 type Iterator interface {

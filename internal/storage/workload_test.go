@@ -122,7 +122,7 @@ func readContents(device *Device) (contents, error) {
 	for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
 		state["value "+string(iterator.Key())] = string(iterator.Value())
 	}
-	scanErr := device.ScanBlobs(nil, nil, func(key, header []byte, size int) bool {
+	scanErr := device.ScanBlobs([]KeyRange{{}}, func(key, header []byte, size int) bool {
 		data := make([]byte, size)
 		if _, _, err = device.ReadBlob(key, 0, func(int) []byte { return data }); err == nil {
 			state["header "+string(key)], state["data "+string(key)] = string(header), string(data)

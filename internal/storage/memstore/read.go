@@ -21,16 +21,22 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 }
 
 // ScanBlobs implements storage.Store.
-func (s *Store) ScanBlobs(lower, upper []byte, visit func(key, header []byte, size int) bool) error {
+func (s *Store) ScanBlobs(ranges []storage.KeyRange, visit func(key, header []byte, size int) bool) error {
 	s.mutex.Lock()
 	blobs, err := s.state.blobs.Copy(), s.checkOnlineLocked()
 	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	blobs.Ascend(string(lower), func(key string, stored blob) bool {
-		return isBelow(key, upper) && visit([]byte(key), stored.header, len(stored.data))
-	})
+	for index, continues := 0, true; index < len(ranges) && continues; index++ {
+		blobs.Ascend(string(ranges[index].Lower), func(key string, stored blob) bool {
+			if !isBelow(key, ranges[index].Upper) {
+				return false
+			}
+			continues = visit([]byte(key), stored.header, len(stored.data))
+			return continues
+		})
+	}
 	return nil
 }
 

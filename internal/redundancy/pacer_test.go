@@ -1,0 +1,77 @@
+package redundancy
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"ringstore/internal/sched"
+)
+
+// virtualRuntime serves one task, whose sleeps advance the clock.
+type virtualRuntime struct {
+	sched.System
+	elapsed time.Duration
+}
+
+func (r *virtualRuntime) Now() time.Time { return time.Unix(1e9, 0).Add(r.elapsed) }
+
+func (r *virtualRuntime) Sleep(duration time.Duration) { r.elapsed += duration }
+
+func newTestPacer(clientRate float64, countErr error) (*Pacer, *virtualRuntime) {
+	runtime := &virtualRuntime{}
+	return NewPacer(NewThrottle(runtime, DefaultBytesPerSecond), func() (uint64, error) {
+		return uint64(clientRate * runtime.elapsed.Seconds()), countErr
+	}), runtime
+}
+
+func expectDuration(t *testing.T, name string, actual, expected time.Duration) {
+	t.Helper()
+	if (actual - expected).Abs() > expected/10+loadSampleInterval {
+		t.Errorf("%s: virtual_duration=%v, expected about %v", name, actual, expected)
+	}
+}
+
+func TestStepsYieldToClients(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		clientRate float64
+		countErr   error
+		expected   time.Duration
+	}{
+		{"idle", 0, nil, 10 * time.Second},
+		{"light load", halvingRate, nil, 10 * time.Second},
+		{"heavy load", (2*StepConcurrency - 1) * halvingRate, nil, 20 * time.Second},
+		{"overload", 1e9, nil, 10 * time.Second * (1 / minConcurrency)},
+		{"silent node", 1e9, errors.New("no reply"), 10 * time.Second},
+	} {
+		pacer, runtime := newTestPacer(c.clientRate, c.countErr)
+		for range 100 {
+			if err := pacer.RunStep(func() error { runtime.Sleep(100 * time.Millisecond); return nil }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectDuration(t, c.name, runtime.elapsed, c.expected)
+	}
+}
+
+func TestOnlyDefaultByteLimitIsLiftedWhileIdle(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		clientRate   float64
+		isLimitFixed bool
+		expected     time.Duration
+	}{
+		{"idle", 0, false, 0},
+		{"configured limit", 0, true, 10 * time.Second},
+		{"light load", halvingRate, false, 10 * time.Second},
+		{"overload", 1e9, false, 10 * time.Second * (1 / minConcurrency)},
+	} {
+		pacer, runtime := newTestPacer(c.clientRate, nil)
+		pacer.IsLimitFixed = c.isLimitFixed
+		for range 100 {
+			pacer.WaitForBudget(DefaultBytesPerSecond / 10)
+		}
+		expectDuration(t, c.name, runtime.elapsed, c.expected)
+	}
+}
