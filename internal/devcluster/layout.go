@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"time"
 
 	"ringstore/internal/control"
 	"ringstore/internal/pki"
@@ -29,6 +30,8 @@ const (
 	maxPort       = 65535
 	// Free ranges are sought below the ephemeral ports, which outbound connections take at any time.
 	minFreePort, maxFreePort = 10000, 32000
+	reservationStride        = 32
+	reservationDuration      = time.Minute
 	portSearchAttemptCount   = 100
 )
 
@@ -127,11 +130,38 @@ func checkPorts(basePort, nodeCount int) error {
 	return nil
 }
 
+// reservePorts binds the UDP ports with the numbers of some free TCP ports for reservationDuration, so that
+// a concurrent search does not select a range before its cluster listens on all of it.
+func reservePorts(basePort, nodeCount int) (err error) {
+	var reservations []net.PacketConn
+	releasePorts := func() {
+		for _, reservation := range reservations {
+			// The socket has no data to lose.
+			_ = reservation.Close()
+		}
+	}
+	for port := basePort - basePort%reservationStride; port < basePort+countPorts(nodeCount) && err == nil; port += reservationStride {
+		var reservation net.PacketConn
+		if reservation, err = net.ListenPacket("udp", formatAddress(port)); err == nil {
+			reservations = append(reservations, reservation)
+		}
+	}
+	if err == nil {
+		err = checkPorts(basePort, nodeCount)
+	}
+	if err != nil {
+		releasePorts()
+		return err
+	}
+	time.AfterFunc(reservationDuration, releasePorts)
+	return nil
+}
+
 // FindFreePorts returns a base port from which the ports of a cluster of nodeCount nodes are free.
 func FindFreePorts(nodeCount int) (basePort int, err error) {
 	for range portSearchAttemptCount {
 		basePort = minFreePort + rand.IntN(max(maxFreePort-minFreePort-countPorts(nodeCount), 1))
-		if err = checkPorts(basePort, nodeCount); err == nil {
+		if err = reservePorts(basePort, nodeCount); err == nil {
 			return basePort, nil
 		}
 	}

@@ -42,6 +42,7 @@ func (r *Report) runUnderLoad(ctx context.Context, options history.Options, hist
 		result, err = recorder.CheckHistory(ctx, healedAt)
 		maps.Copy(r.Counts, result.Counts)
 		maps.Copy(r.Violations, result.Violations)
+		err = errors.Join(err, r.checkViolations())
 		r.logEvent("checked %d answered operations on %d keys, and the listings", result.Counts["operations_answered"], result.Counts["history_keys"])
 	}
 	if historyPath != "" {

@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,7 @@ func (r *run) executeScenario(s *Scenario) (err error) {
 	if err := r.startCluster(s); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.cluster.CheckCrashes(), r.cluster.Stop()) }()
+	defer func() { err = errors.Join(cmp.Or(r.cluster.CheckCrashes(), err), r.cluster.Stop()) }()
 	if r.administrator, err = r.cluster.Admin.Connect(r.ctx); err != nil {
 		return err
 	}

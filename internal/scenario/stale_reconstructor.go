@@ -209,23 +209,36 @@ func (s *staleReconstructor) countStaleRequests(h host) (refusedCount, removedCo
 	return refusedCount, removedCount, nil
 }
 
-// releasePlans resumes the daemons of hosts, and waits until each node has refused or executed a held request.
-func (s *staleReconstructor) releasePlans(hosts ...host) (refusedCount int, err error) {
-	return sumOverHosts(hosts, func(h host) (refusedCount int, err error) {
-		if err := h.daemon.Resume(); err != nil {
+// resumeAfterPlan resumes the daemon of h, and waits until it has sent its held requests.
+func (s *staleReconstructor) resumeAfterPlan(h host) error {
+	held, err := s.makeFenceClient(h).GetStatus()
+	if err := errors.Join(err, h.daemon.Resume()); err != nil {
+		return err
+	}
+	return s.waitUntil(h.daemon.Name+" has sent its requests", pollInterval, func() error {
+		status, err := s.makeFenceClient(h).GetStatus()
+		isHeld := func(job fence.JobStatus) bool { return job.PlannedCount > 0 && slices.Contains(held.Daemon.Jobs, job) }
+		if err == nil && slices.ContainsFunc(status.Daemon.Jobs, isHeld) {
+			return errors.New("a pass has not ended")
+		}
+		return err
+	})
+}
+
+// releasePlans returns the number of held requests of the daemons of hosts that are refused.
+func (s *staleReconstructor) releasePlans(hosts ...host) (int, error) {
+	refusedCount, err := sumOverHosts(hosts, func(h host) (int, error) {
+		if err := s.resumeAfterPlan(h); err != nil {
 			return 0, err
 		}
-		var removedCount int
-		err = s.waitUntil(h.node.Name+" refuses a stale request", pollInterval, func() (err error) {
-			if refusedCount, removedCount, err = s.countStaleRequests(h); err == nil && refusedCount+removedCount == 0 {
-				return errors.New("its log has no refusal")
-			}
-			return err
-		})
-		s.addCount("refused_stale_requests", refusedCount)
+		refusedCount, removedCount, err := s.countStaleRequests(h)
 		s.addCount("stale_removals", removedCount)
 		return refusedCount, err
 	})
+	if s.addCount("refused_stale_requests", refusedCount); err == nil && refusedCount == 0 {
+		s.addViolation("no-refusal", fmt.Sprintf("no request of daemon_count=%d with ring_epoch=%d was refused", len(hosts), s.held.epoch))
+	}
+	return refusedCount, err
 }
 
 func (s *staleReconstructor) checkStaleRemovals() error {

@@ -94,8 +94,8 @@ func (l *listing) compareKey(key *keyHistory, state finalState) error {
 			unacknowledgedCount--
 		}
 	}
-	if unacknowledgedCount > key.unknownWriteCount {
-		return fmt.Errorf("unacknowledged_version_count=%d exceeds unknown_write_count=%d", unacknowledgedCount, key.unknownWriteCount)
+	if unacknowledgedCount > key.openWriteCount {
+		return fmt.Errorf("unacknowledged_version_count=%d exceeds unknown_write_count=%d", unacknowledgedCount, key.openWriteCount)
 	}
 	return nil
 }

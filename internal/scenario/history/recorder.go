@@ -16,10 +16,13 @@ import (
 )
 
 const (
-	// A key is replaced once it reaches either limit, which bounds the search for its linearization.
-	maxKeyOperationCount = 64
-	maxUnknownWriteCount = 4
-	requestTimeout       = 5 * time.Second
+	// These limits of one key bound the search for its linearization. A versioned key has a state for each
+	// order of its writes. A write is open until its outcome is known.
+	maxWriteCount          = 32
+	maxVersionedWriteCount = 10
+	maxOpenWriteCount      = 4
+
+	requestTimeout = 5 * time.Second
 	// burstLength consecutive requests go to one key, so that they overlap at any rate.
 	burstLength = 4
 )
@@ -57,7 +60,11 @@ type keyHistory struct {
 	IsVersioned bool         `json:"versioned"`
 	Operations  []*operation `json:"operations"`
 
-	index, startedCount, unknownWriteCount int
+	index, writeCount, openWriteCount int
+}
+
+func (k *keyHistory) acceptsWrite() bool {
+	return k.openWriteCount < maxOpenWriteCount && k.writeCount < maxWriteCount && (!k.IsVersioned || k.writeCount < maxVersionedWriteCount)
 }
 
 // listTargets returns the acknowledged writes that a request of kind can name. The ETag of a copy is
@@ -152,7 +159,7 @@ func (r *Recorder) drawBurst() (burst [burstLength]*request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	index := r.random.IntN(len(r.activeKeys))
-	if key := r.activeKeys[index]; key.startedCount >= maxKeyOperationCount || key.unknownWriteCount >= maxUnknownWriteCount {
+	if !r.activeKeys[index].acceptsWrite() {
 		r.activeKeys[index] = r.addKey()
 	}
 	for position := range burst {
@@ -166,8 +173,10 @@ func (r *Recorder) drawBurst() (burst [burstLength]*request) {
 }
 
 func (r *Recorder) drawRequest(key *keyHistory) *request {
-	key.startedCount++
 	o := &operation{Kind: workload[r.random.IntN(len(workload))], Gateway: r.random.IntN(len(r.options.Gateways))}
+	if o.Kind.isWrite() && !key.acceptsWrite() {
+		o.Kind = kindGet
+	}
 	next := &request{operation: o, key: key, size: r.drawSize()}
 	switch targets := key.listTargets(o.Kind); o.Kind {
 	case kindPut, kindMultipart:
@@ -189,6 +198,10 @@ func (r *Recorder) drawRequest(key *keyHistory) *request {
 		} else {
 			next.source = r.keys[key.index-1-r.random.IntN(min(key.index, len(r.activeKeys)))]
 		}
+	}
+	if o.Kind.isWrite() {
+		key.writeCount++
+		key.openWriteCount++
 	}
 	return next
 }
@@ -218,8 +231,8 @@ func (r *Recorder) sendRequest(ctx context.Context, next *request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	next.key.Operations = append(next.key.Operations, next.operation)
-	if next.Outcome == outcomeUnknown && next.Kind.isWrite() {
-		next.key.unknownWriteCount++
+	if next.Outcome != outcomeUnknown && next.Kind.isWrite() {
+		next.key.openWriteCount--
 	}
 	if next.Outcome == outcomeOK && next.Kind == kindCopy {
 		read := *next.operation
