@@ -62,9 +62,14 @@ func TestReadSpansRecoveryOfEmptyDisk(t *testing.T) {
 	s.runTask(func() { put = s.requireCode(s.putObject(s.key, 100, object.PutInput{}), "") })
 	emptied, holders := s.findHost(0), []rpc.Peer{rpc.NodePeer(s.findHost(1).id), rpc.NodePeer(s.findHost(2).id)}
 	emptied.replaceDisk(nil)
+	// This read makes the coordinator propose the record to a handoff, so the recovery finds it on a quorum.
+	s.startGateway(func(other *gateway) {
+		other.Sleep(300 * time.Millisecond)
+		other.getObject(s.key, "", 0)
+	})
 	s.world.Schedule(500*time.Millisecond, emptied.startNode)
 	s.network.Intercept = func(from, to rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-		return 0, from.Role == rpc.RoleGateway && slices.Contains(holders, to) && !emptied.isActive()
+		return 0, from == rpc.Peer{Role: rpc.RoleGateway, ID: 1} && slices.Contains(holders, to) && !emptied.isActive()
 	}
 	s.requireETag(s.key, put.added.etag)
 }

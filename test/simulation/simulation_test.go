@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	defaultSeedCount = 300
+	defaultSeedCount = 256
 	faultCount       = 28
 )
 
@@ -60,7 +60,7 @@ func runSimulation(seed uint64) (map[string]int, error) {
 	defer world.Close()
 	c := newCluster(world, drawOptions(world))
 	c.Tracef("options=%+v", c.options)
-	w := startWorkload(c)
+	w := startWorkload(c, seed%32 == 0)
 	c.StartMessageFaults()
 	w.injectFaults(faultCount)
 	c.Stop()

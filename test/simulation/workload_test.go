@@ -40,8 +40,8 @@ type workload struct {
 	needsMultiExtent bool
 }
 
-func startWorkload(c *cluster) *workload {
-	w := &workload{cluster: c, activeWorkers: map[*gateway]int{}, keyCount: sim.DrawElement(c.world, 1, 4, 12), needsMultiExtent: c.world.DrawBool(0.02)}
+func startWorkload(c *cluster, needsMultiExtent bool) *workload {
+	w := &workload{cluster: c, activeWorkers: map[*gateway]int{}, keyCount: sim.DrawElement(c.world, 1, 4, 12), needsMultiExtent: needsMultiExtent}
 	for _, name := range []string{plainBucket, versionedBucket, transientBucket} {
 		c.createBucket(name, w.drawConfigurations(name))
 		w.bucketNames = append(w.bucketNames, slices.Repeat([]string{name}, sim.DrawElement(c.world, 1, 1, 8))...)

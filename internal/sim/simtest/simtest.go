@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,6 +55,14 @@ func (simulate Simulation) runSeed(seed uint64) (counts map[string]int, err erro
 	return simulate(seed)
 }
 
+// getSlowdown returns the factor by which the race detector, if it is enabled, slows a seed.
+func getSlowdown() int {
+	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 16
+	}
+	return 1
+}
+
 // RunSeeds runs the seeds that the flags select on all processors. With defaultCount seeds or more,
 // it also fails if the total of one of requiredCounters is 0.
 func RunSeeds(t *testing.T, defaultCount int, simulate Simulation, requiredCounters ...string) {
@@ -62,7 +71,7 @@ func RunSeeds(t *testing.T, defaultCount int, simulate Simulation, requiredCount
 	defer debug.SetGCPercent(debug.SetGCPercent(600))
 	count := *seedCount
 	if count == 0 {
-		count = defaultCount
+		count = defaultCount / getSlowdown()
 	}
 	var mutex sync.Mutex
 	var failureCount atomic.Int64
