@@ -25,7 +25,7 @@ func runSharedReads(t *testing.T, callCount int, isShared bool, maxLatency time.
 				process.Sleep(sim.DrawElement(world, durations...))
 				return ReadResult{Record: own}, isShared
 			}).Record
-			if latency := process.Now().Sub(calledAt); record.WrittenAt < calledAt.UnixNano() || latency > maxLatency || !isShared && record != own {
+			if latency := process.Now().Sub(calledAt); record.WrittenAt < calledAt.UnixNano() || latency > maxLatency+schedulingJitter || !isShared && record != own {
 				t.Errorf("call at %d has latency=%v and the result of a read at %d; is_own=%t", calledAt.UnixNano(), latency, record.WrittenAt, record == own)
 			}
 		})
@@ -36,7 +36,11 @@ func runSharedReads(t *testing.T, callCount int, isShared bool, maxLatency time.
 	return readCount
 }
 
-const maxTestDelay = 10 * time.Millisecond
+const (
+	maxTestDelay = 10 * time.Millisecond
+	// schedulingJitter covers the random delays with which the simulation wakes tasks.
+	schedulingJitter = time.Millisecond
+)
 
 func TestSharedReadStartsAfterEachCall(t *testing.T) {
 	const duration = 5 * time.Millisecond
