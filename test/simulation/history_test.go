@@ -66,6 +66,7 @@ func (h *history) advanceClock() int64 {
 
 // Authorize implements register.Authorizer with the bucket checks of package s3.
 func (o *operation) Authorize(m *catalog.Map) (catalog.Access, error) {
+	o.revision = cmp.Or(o.revision, m.Revision)
 	switch bucket := m.FindBucket(o.key.Bucket()); {
 	case bucket.IsFinished() || bucket.State == catalog.BucketPurging:
 		return catalog.Access{}, &object.Error{Code: object.CodeNoSuchBucket}
@@ -148,6 +149,9 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 		h.Counts["object.paging"]++
 		return
 	}
+	if effect.IsUsageUpdate {
+		return
+	}
 	requested, added := o.added, makeModelVersion(effect.Added)
 	if requested.id = added.id; o.chosenAt != 0 || requested.etag != "" && requested != added {
 		h.reportViolation("a second or wrong effect with added=%v: %v", added, o)
@@ -157,6 +161,18 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 		o.uploadID = effect.ClosedUpload
 		h.Tracef("effect %v", o)
 		h.checkInternalEffect(o, effect)
+	} else if added.id != "" {
+		h.checkVersioning(o)
+	}
+}
+
+// checkVersioning requires that a write follows a versioning state no older than the one that its gateway knew.
+func (h *history) checkVersioning(o *operation) {
+	if !slices.ContainsFunc(h.controllers.revisions[o.revision:], func(m *catalog.Map) bool {
+		isEnabled := mustSucceed(object.DecodeConfiguration(m.FindBucket(o.key.Bucket()))).Versioning == object.VersioningEnabled
+		return isEnabled == (o.added.id != object.NullVersion)
+	}) {
+		h.reportViolation("stale versioning state below revision=%d: %v", o.revision, o)
 	}
 }
 

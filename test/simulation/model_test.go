@@ -60,6 +60,8 @@ type operation struct {
 	conditions object.WriteConditions
 	uploadID   string
 	isHeld     bool
+	// revision is that of the catalog under which the request was first authorized.
+	revision catalog.Revision
 
 	// calledAt, returnedAt and chosenAt are logical times, or 0.
 	calledAt, returnedAt, chosenAt int64
