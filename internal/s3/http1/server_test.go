@@ -146,7 +146,7 @@ var framingTests = map[string]string{
 	putHead + "A: b\rC: d\r\n\r\n":                                               "400",
 	putHead + "A: \x00\r\n\r\n":                                                  "400",
 	putHead + "Host: h\r\n\r\n":                                                  "400",
-	putHead + "Expect: other\r\n\r\n":                                            "417",
+	putHead + "Expect: other\r\n\r\n":                                            "200 /|200 /next",
 	putHead + strings.Repeat("A: b\r\n", MaxHeadSize/6) + "\r\n":                 "431",
 
 	"PUT / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n": "501",
