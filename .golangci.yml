@@ -29,3 +29,4 @@ run:
   allow-parallel-runners: true
   build-tags:
     - browser
+    - clients
