@@ -36,10 +36,12 @@ const (
 	inputDirectory  = "input/"
 	outputDirectory = "output/"
 	largeFileName   = "master.bin"
-	// fullLargeSize exceeds every client's multipart threshold, and shortLargeSize those of all but rclone and s5cmd.
-	fullLargeSize  = 201<<20 + 1
-	shortLargeSize = 17<<20 + 1
+	// defaultLargeSize exceeds the multipart thresholds of all clients but those in largeSizes.
+	defaultLargeSize = 17<<20 + 1
 )
+
+// largeSizes replaces defaultLargeSize, except with -short.
+var largeSizes = map[string]int{"s5cmd": 51 << 20, "mc": 65 << 20, "rclone": 201 << 20}
 
 func TestClients(t *testing.T) {
 	certificatePath, keyPath := writeCertificate(t)
@@ -48,7 +50,6 @@ func TestClients(t *testing.T) {
 			node.TLSCertificatePath, node.TLSKeyPath = certificatePath, keyPath
 		}
 	}}).Describe()
-	sourceDirectory := writeInputFiles(t)
 	combinations := []struct{ scheme, address, bucket string }{
 		{"http", cluster.Endpoints[0], devcluster.HotBucket}, {"https", cluster.Endpoints[1], devcluster.ColdBucket},
 		{"http", cluster.Endpoints[0], devcluster.ColdBucket}, {"https", cluster.Endpoints[1], devcluster.HotBucket},
@@ -64,7 +65,7 @@ func TestClients(t *testing.T) {
 					T: t, cluster: cluster, directory: t.TempDir(), certificatePath: certificatePath,
 					scheme: combination.scheme, address: combination.address, path: combination.bucket + "/" + name + "-" + combination.scheme,
 				}
-				checkSuccess(t, os.CopyFS(filepath.Join(f.directory, inputDirectory), os.DirFS(sourceDirectory)))
+				f.writeInputFiles(name)
 				checkSuccess(t, os.Mkdir(filepath.Join(f.directory, outputDirectory), 0o700))
 				run(f)
 			})
@@ -103,18 +104,16 @@ func writeFile(t *testing.T, path string, content []byte) {
 	checkSuccess(t, os.WriteFile(path, content, 0o600))
 }
 
-func writeInputFiles(t *testing.T) (directory string) {
-	directory = t.TempDir()
-	sizes := map[string]int{"empty": 0, "one": 1, "reel 1/a b+c=d&é%41.txt": 4096, "reel 1/proxies/proxy.bin": 1<<20 + 1, largeFileName: fullLargeSize}
-	if testing.Short() {
-		sizes[largeFileName] = shortLargeSize
+func (f *fixture) writeInputFiles(clientName string) {
+	sizes := map[string]int{"empty": 0, "one": 1, "reel 1/a b+c=d&é%41.txt": 4096, "reel 1/proxies/proxy.bin": 1<<20 + 1, largeFileName: defaultLargeSize}
+	if size, found := largeSizes[clientName]; found && !testing.Short() {
+		sizes[largeFileName] = size
 	}
 	for name, size := range sizes {
 		content := make([]byte, size)
 		rand.Read(content)
-		writeFile(t, filepath.Join(directory, name), content)
+		writeFile(f.T, filepath.Join(f.directory, inputDirectory, name), content)
 	}
-	return directory
 }
 
 // fixture is the working directory of one client, and its key prefix on one gateway.
