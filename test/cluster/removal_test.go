@@ -47,7 +47,7 @@ func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
 		h.waitForLogEntry(fence.ActionRemoved, reason)
 	}
 	h.waitUntil("every object is on its primaries", func() bool {
-		result, err := h.Admin.VerifyCluster(t.Context(), func(int, int) {})
+		result, err := h.Admin.VerifyCluster(t.Context(), 100, func(int, int) {})
 		if h.check(err); result.LostObjectCount > 0 {
 			t.Fatalf("verification found lost objects: %+v", result)
 		}
