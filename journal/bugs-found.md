@@ -30,3 +30,10 @@ Alarms that were errors of the checker:
 | Two missing directory syncs and two wrong errors in the storage engine | Crash tests ([storage-crash-tests.md](storage-crash-tests.md)) |
 | A coordinator that lagged behind the gateway's catalog applied a write under the old versioning state. | A read of the code. The simulation accepted either state; with a check for it, 7 of 1,200 seeds failed before the fix. |
 | `status` hung after a restore of the controllers. | The end-to-end deployment test |
+
+## Scenarios on real processes (`ringstore scenario`)
+
+| Effect | Cause | Fix | Found by | Test |
+|---|---|---|---|---|
+| A request such as `GET /../hot/?location` got 501 instead of 400 `InvalidBucketName`. It reached no storage. | Routing failed before the bucket name was validated. | An invalid name takes precedence over a routing error. | `misrouted-purge`, 135 of 3,326 requests | `TestScenarios` |
+| Two local clusters that started together took the same ports. | A range looked free until its processes listened. | The search reserves its range. | Two concurrent scenarios | `TestFindFreePortsReservesItsRange` |
