@@ -101,27 +101,27 @@ func (c *connection) enqueueLocked(frame outboundFrame) {
 		frame.payload.Owner.Release()
 		return
 	}
-	c.queue.Push(frame)
+	c.queue.push(frame)
 	c.queuedBytes += frame.size + queuedFrameOverhead
 	c.scheduleFlushLocked()
 }
 
 func (c *connection) popFrameLocked() outboundFrame {
-	frame := c.queue.Pop()
+	frame := c.queue.pop()
 	c.queuedBytes -= frame.size + queuedFrameOverhead
 	return frame
 }
 
 func (c *connection) scheduleFlushLocked() {
-	if !c.isFlushing && c.socket != nil && c.queue.Len() > 0 {
+	if !c.isFlushing && c.socket != nil && c.queue.length > 0 {
 		c.isFlushing = true
-		c.endpoint.executor.Submit(c)
+		c.endpoint.executor.submit(c)
 	}
 }
 
 // dropExpiredFramesLocked frees the queued requests whose calls have failed.
 func (c *connection) dropExpiredFramesLocked() {
-	for range c.queue.Len() {
+	for range c.queue.length {
 		frame := c.popFrameLocked()
 		if _, isOutstanding := c.table.calls[frame.callID]; frame.kind == frameRequest && !isOutstanding {
 			frame.payload.Owner.Release()
@@ -131,8 +131,8 @@ func (c *connection) dropExpiredFramesLocked() {
 	}
 }
 
-// Run writes one batch, and queues the connection again if frames remain.
-func (c *connection) Run() {
+// run writes one batch, and queues the connection again if frames remain.
+func (c *connection) run() {
 	// Runnable goroutines add their frames first, so a busy process makes fewer and larger writes.
 	runtime.Gosched()
 	batch := writeBatchPool.Get().(*writeBatch)
@@ -160,7 +160,7 @@ func (c *connection) fillBatch(batch *writeBatch) {
 	now := getInstant()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for size := 0; c.queue.Len() > 0 && size < maxBatchBytes; {
+	for size := 0; c.queue.length > 0 && size < maxBatchBytes; {
 		frame := c.popFrameLocked()
 		if frame.kind == frameRequest {
 			outgoing, isOutstanding := c.table.calls[frame.callID]
