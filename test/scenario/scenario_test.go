@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
-	"runtime"
 	"testing"
 
 	"ringstore/internal/devcluster"
@@ -13,14 +12,9 @@ import (
 	"ringstore/internal/scenario"
 )
 
-// clusterSlots gives each running cluster about 4 cores.
-var clusterSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
-
 func runScenario(t *testing.T, executable, removedGuard string, arguments ...string) (report *scenario.Report, exitCode int) {
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	defer func() { <-clusterSlots }()
-	command := exec.CommandContext(t.Context(), executable, append(append([]string{"scenario"}, arguments...), "--nodes=14", "--partitions=64", "--rate=50", "--seed=1", "--json")...)
+	command := exec.CommandContext(t.Context(), executable, append(append([]string{"scenario"}, arguments...), "--nodes=14", "--partitions=64", "--objects=600", "--rate=50", "--seed=1", "--json")...)
 	command.Env = append(os.Environ(), "REMOVED_GUARD="+removedGuard, "TMPDIR="+t.TempDir())
 	command.Stderr, command.SysProcAttr = t.Output(), devcluster.MakeChildAttributes()
 	output, err := command.Output()
