@@ -55,6 +55,9 @@ func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
 	return &Client{Client: client, credentials: credentials, configuration: configuration, timeout: timeout, endpoint: endpoint}, nil
 }
 
+// Identity returns the administrator that the credentials name.
+func (c *Client) Identity() rpc.Peer { return c.credentials.Peer() }
+
 // Close closes all connections.
 func (c *Client) Close() {
 	c.endpoint.Close()

@@ -72,5 +72,5 @@ func (i *Issuer) WriteFiles(name string, peer rpc.Peer, file config.File) (strin
 
 // WriteAdminFiles writes the files of an administrator who holds the authority in Directory.
 func (i *Issuer) WriteAdminFiles() (string, error) {
-	return i.WriteFiles("admin", rpc.Peer{Role: rpc.RoleAdmin}, &config.Admin{AuthorityPath: AuthorityFileName})
+	return i.WriteFiles("admin", pki.NewIdentity(rpc.RoleAdmin), &config.Admin{AuthorityPath: AuthorityFileName})
 }

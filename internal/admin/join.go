@@ -39,6 +39,8 @@ type Host struct {
 type JoinResult struct {
 	ClusterID string `json:"cluster_id"`
 	ID        uint32 `json:"id"`
+	// Identity has the form ROLE-ID.
+	Identity string `json:"identity"`
 	// Name and Address are those of a node.
 	Name    string   `json:"name,omitempty"`
 	Address string   `json:"address,omitempty"`
@@ -142,7 +144,7 @@ func (h *Host) writeFiles(membership *enrollment.Membership) (*JoinResult, error
 			return nil, err
 		}
 	}
-	result := &JoinResult{ClusterID: first.ClusterID(), ID: first.Peer().ID, Name: h.Node.Name, Address: h.Node.Address}
+	result := &JoinResult{ClusterID: first.ClusterID(), ID: first.Peer().ID, Identity: first.Peer().String(), Name: h.Node.Name, Address: h.Node.Address}
 	for index, credentials := range membership.Credentials {
 		role, file := credentials.Peer().Role, h.File
 		if index > 0 {

@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/config"
 	"ringstore/internal/control"
+	"ringstore/internal/pki"
 	"ringstore/internal/rpc"
 )
 
@@ -62,7 +63,7 @@ func (i *Issuer) WriteControllerFiles(id int) (string, error) {
 
 // WriteGatewayFiles writes gateway/gateway.toml with its credentials, and returns its path.
 func (i *Issuer) WriteGatewayFiles() (string, error) {
-	return i.WriteFiles(filepath.Join("gateway", "gateway"), rpc.Peer{Role: rpc.RoleGateway}, makeTemplate(rpc.RoleGateway))
+	return i.WriteFiles(filepath.Join("gateway", "gateway"), pki.NewIdentity(rpc.RoleGateway), makeTemplate(rpc.RoleGateway))
 }
 
 // WriteNodeFiles writes NAME/node.toml and NAME/daemon.toml of each spec with their credentials, and

@@ -138,6 +138,19 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, scope KeyScop
 	return Key{formatTenantID(tenant), tenantName, key.ID, key.Secret, scope}, err
 }
 
+// FetchKey returns an access key without its secret.
+func (c *Client) FetchKey(ctx context.Context, id string) (Key, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil {
+		return Key{}, err
+	}
+	key := m.FindAccessKey(id)
+	if key == nil {
+		return Key{}, rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
+	}
+	return describeKey(m, key), nil
+}
+
 // ListKeys returns the keys of a tenant, or of all tenants if tenantName is empty.
 func (c *Client) ListKeys(ctx context.Context, tenantName string) ([]Key, error) {
 	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)

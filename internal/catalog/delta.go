@@ -33,6 +33,9 @@ type Delta struct {
 	AccessKeys        []*AccessKey `msg:",omitempty"`
 	RevokedAccessKeys []string     `msg:",omitempty"`
 	Buckets           []*Bucket    `msg:",omitempty"`
+
+	// RevokedIdentities adds gateways and administrators, in the form ROLE-ID, to those already revoked.
+	RevokedIdentities []string `msg:",omitempty"`
 }
 
 // RingChanges holds the new placements of one ring.
@@ -88,6 +91,7 @@ func (m *Map) Snapshot() *Delta {
 		Tenants:           slices.Collect(m.AllTenants()),
 		AccessKeys:        slices.Collect(m.AllAccessKeys()),
 		Buckets:           slices.Collect(m.AllBuckets()),
+		RevokedIdentities: m.listRevokedIdentities(),
 	}
 }
 

@@ -17,8 +17,8 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Identity == nil {
 		zb0001Len--
@@ -67,6 +67,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -265,6 +269,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 						return
 					}
 				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "RevokedIdentities"
+			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
+			for za0011 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0011])
 			}
 		}
 	}
@@ -682,6 +694,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "RevokedIdentities":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedIdentities")
+				return
+			}
+			if zb0013 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RevokedIdentities) >= int(zb0013) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0013]
+			} else {
+				z.RevokedIdentities = make([]string, zb0013)
+			}
+			for za0011 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0011], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedIdentities", za0011)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,6 +815,10 @@ func (z *Delta) Msgsize() (s int) {
 		} else {
 			s += z.Buckets[za0010].Msgsize()
 		}
+	}
+	s += 18 + msgp.ArrayHeaderSize
+	for za0011 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0011])
 	}
 	return
 }

@@ -38,6 +38,7 @@ type Map struct {
 	accessKeys    *btree.Map[string, *AccessKey]
 	buckets       *btree.Map[BucketID, *Bucket]
 	bucketsByName *btree.Map[string, *Bucket]
+	revokedPeers  map[rpc.Peer]bool
 }
 
 // HasRing reports whether policy is valid and has a ring.
@@ -91,15 +92,6 @@ func (m *Map) FindNode(id ring.NodeID) *Node {
 		return nil
 	}
 	return m.Nodes[id]
-}
-
-// IsRevoked reports whether peer is a revoked node or its daemon.
-func (m *Map) IsRevoked(peer rpc.Peer) bool {
-	if peer.Role&(rpc.RoleNode|rpc.RoleDaemon) == 0 {
-		return false
-	}
-	node := m.FindNode(ring.NodeID(peer.ID))
-	return node != nil && node.IsRevoked
 }
 
 // FindDevice returns nil if id is unknown.

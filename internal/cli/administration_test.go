@@ -44,6 +44,8 @@ func checkTenantCommands(s *shell, endpoint string) {
 	s.requireNoError(s.putObject(connect(key), "hot"))
 	s.requireJSON("tenant list", "tenants.#=2 tenants.0.name=dev tenants.0.keys=2 tenants.0.buckets=1")
 	s.requireJSON("key list dev", "keys.#=2 keys.0.secret_key=<nil>")
+	s.requireJSON("key revoke --dry-run "+key.getText("access_key"), "applied=false plan.secret_key=<nil> plan.access_key="+key.getText("access_key"))
+	s.requireNoError(s.putObject(connect(key), "hot"))
 	s.requireJSON("key revoke "+key.getText("access_key"), "applied=true")
 	s.requireS3Error(s.putObject(connect(key), "hot"), "InvalidAccessKeyId")
 	s.requireFailure("key create nobody", 1, `tenant="nobody" does not exist`)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringstore/internal/admin"
+	"ringstore/internal/catalog"
 	"ringstore/internal/config"
 	"ringstore/internal/control"
 	"ringstore/internal/ring"
@@ -124,7 +125,8 @@ func (in *invocation) waitForJoins(expectedCount int) (joinedCount int, err erro
 }
 
 func newCredentialsCommand() *cobra.Command {
-	return newGroupCommand("credentials", "Write new credentials and a configuration file for a process",
+	return newGroupCommand("credentials", "Write new credentials and a configuration file for a process, or revoke credentials",
+		addDryRunFlag(newAdminCommand("revoke IDENTITY", "Permanently refuse the gateway-ID or admin-ID that join printed", revokeIdentity)),
 		newIssueCommand("gateway", "Write the files of a stand-alone gateway", func(_ *invocation, issuer *admin.Issuer) ([]string, error) {
 			path, err := issuer.WriteGatewayFiles()
 			return []string{path}, err
@@ -163,4 +165,16 @@ func newIssueCommand(use, summary string, writeFiles func(*invocation, *admin.Is
 		}
 		return printMessage(in.Command, map[string]any{"files": paths}, describeFiles(paths))
 	}))
+}
+
+func revokeIdentity(in *invocation) error {
+	peer, err := catalog.ParseRevocableIdentity(in.arguments[0])
+	if err != nil {
+		return usageError{err}
+	}
+	if peer == in.client.Identity() {
+		return fmt.Errorf("identity=%v is this administrator's own; revoke it as another administrator", peer)
+	}
+	message := fmt.Sprintf("Revoked %v. If the host is compromised, replace all S3 keys and revoke all join tokens.", peer)
+	return in.applyChange(control.AdminChange{RevokeIdentity: peer.String()}, message)
 }

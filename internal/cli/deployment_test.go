@@ -103,9 +103,7 @@ func (d *deployment) createBucket() *s3.Client {
 // checkOnlyAdministratorAdministers calls the controllers directly, because the command line refuses other roles itself.
 func (d *deployment) checkOnlyAdministratorAdministers() {
 	for _, path := range []string{"n0/daemon.pem", "n0/node.pem", "g/gateway.pem"} {
-		credentials, err := pki.LoadCredentials(filepath.Join(d.directory, path))
-		d.requireNoError(err)
-		endpoint := rpc.NewEndpoint(credentials, func(peer rpc.Peer) (string, bool) { return d.getAddress(int(peer.ID) - 1), true })
+		endpoint := rpc.NewEndpoint(d.loadCredentials(path), func(peer rpc.Peer) (string, bool) { return d.getAddress(int(peer.ID) - 1), true })
 		d.Cleanup(endpoint.Close)
 		client := control.NewClient(sched.System{}, endpoint, devcluster.ControllerCount)
 		_, changeErr := client.Administer(control.AdminChange{ResumeRemovals: true})
@@ -126,9 +124,12 @@ func testDeployment(s *shell) {
 	d.checkOnlyAdministratorAdministers()
 	d.requireOutput("credentials gateway", "gateway/gateway.toml")
 
-	// The tenant and the bucket are newer than the backup, so only the nodes know them.
+	// The tenant, the bucket and the revocation are newer than the backup, so only the nodes know them.
 	d.requireOutput("controller backup state.backup", "state.backup")
 	client := d.createBucket()
+	d.createToken("admin")
+	identity := d.runJSON("join admin --token-file token -o laptop", 0).getText("identity")
+	d.requireJSON("credentials revoke "+identity, "applied=true")
 	d.requireFailure("controller restore state.backup --yes", 1, "requires empty controllers")
 	hosts := []string{"c1", "c2", "c3"}
 	for _, host := range hosts {
@@ -140,6 +141,7 @@ func testDeployment(s *shell) {
 	d.requireJSON("controller restore state.backup --dry-run", "applied=false")
 	d.requireJSON("controller restore state.backup --yes", "applied=true")
 	d.requireJSON("status", "removals_paused=true")
+	d.requireFailure("tenant list --config laptop/admin.toml", 1, "revoked")
 	d.requireJSON("bucket list", "buckets.0.name=footage buckets.0.tenant=studio")
 	d.requireNoError(d.checkObject(client, "footage"))
 }
@@ -187,13 +189,32 @@ func testMembership(s *shell) {
 	d.requireFailure("join admin -o laptop", 1, "was revoked")
 	d.waitUntilHealthy()
 	d.requireNoError(d.checkObject(client, "footage"))
+	d.checkIdentityRevocation(client)
 }
 
-func (d *deployment) getExpiry(path string) time.Time {
+// checkIdentityRevocation revokes the administrator "laptop" and the gateway that client uses.
+func (d *deployment) checkIdentityRevocation(client *s3.Client) {
+	formatRevocation := func(path string) string { return "credentials revoke " + d.loadCredentials(path).Peer().String() }
+	d.requireFailure(formatRevocation("c1/admin.pem"), 1, "own")
+	d.requireFailure(formatRevocation("n1/node.pem"), 2, "gateway-ID or admin-ID")
+	d.requireJSON(formatRevocation("laptop/admin.pem")+" --dry-run", "applied=false")
+	d.requireJSON("tenant list --config laptop/admin.toml", "tenants.#=1")
+	d.requireJSON(formatRevocation("laptop/admin.pem"), "applied=true")
+	d.requireNoError(d.checkObject(client, "footage"))
+	d.requireJSON(formatRevocation("g/gateway.pem"), "applied=true")
+	d.requireFailure("tenant list --config laptop/admin.toml", 1, "revoked")
+	if d.checkObject(client, "footage") == nil {
+		d.Error("a revoked gateway has read an object")
+	}
+}
+
+func (d *deployment) loadCredentials(path string) *pki.Credentials {
 	credentials, err := pki.LoadCredentials(filepath.Join(d.directory, path))
 	d.requireNoError(err)
-	return credentials.ExpiresAt()
+	return credentials
 }
+
+func (d *deployment) getExpiry(path string) time.Time { return d.loadCredentials(path).ExpiresAt() }
 
 func testRenewal(s *shell) {
 	d := startDeployment(s, "--certificate-lifetime 15s")

@@ -100,6 +100,8 @@ func newJoinRoleCommand(role rpc.Role, parameters, summary string, describeHost 
 		message := "Joined cluster " + result.ClusterID
 		if role == rpc.RoleNode {
 			message += " as " + result.Name + " with the address " + result.Address
+		} else {
+			message += " as " + result.Identity
 		}
 		return printMessage(command, result, message+". Run on this host:"+describeStartCommands(result.Files...))
 	}

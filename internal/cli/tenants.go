@@ -13,7 +13,10 @@ import (
 	"ringstore/internal/control"
 )
 
-const bucketHeader = "BUCKET\tID\tTENANT\tPOLICY\tSTATE"
+const (
+	bucketHeader = "BUCKET\tID\tTENANT\tPOLICY\tSTATE"
+	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS"
+)
 
 func newTenantCommand() *cobra.Command {
 	return newGroupCommand("tenant", "Create and list tenants",
@@ -46,14 +49,29 @@ func newKeyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printList(in.Command, "keys", keys, "ACCESS KEY\tTENANT\tACCESS\tBUCKETS", func(key admin.Key) []any {
-				return []any{key.AccessKey, key.TenantName, selectText(key.IsReadOnly, "read-only", "read-write"), cmp.Or(strings.Join(key.BucketNames, ", "), "(all)")}
-			})
+			return printList(in.Command, "keys", keys, keyHeader, listKeyCells)
 		}),
-		newAdminCommand("revoke ACCESS_KEY", "Revoke an access key; no request succeeds with it afterwards", func(in *invocation) error {
-			return in.applyChange(control.AdminChange{RevokeAccessKey: in.arguments[0]}, "Revoked "+in.arguments[0]+".")
-		}),
+		addDryRunFlag(newAdminCommand("revoke ACCESS_KEY", "Revoke an access key; no request succeeds with it afterwards", revokeKey)),
 	)
+}
+
+func listKeyCells(key admin.Key) []any {
+	return []any{key.AccessKey, key.TenantName, selectText(key.IsReadOnly, "read-only", "read-write"), cmp.Or(strings.Join(key.BucketNames, ", "), "(all)")}
+}
+
+func revokeKey(in *invocation) error {
+	key, err := in.client.FetchKey(in.Context(), in.arguments[0])
+	if err != nil {
+		return err
+	}
+	result, err := in.commitChange(control.AdminChange{RevokeAccessKey: key.AccessKey})
+	if err != nil {
+		return err
+	}
+	return in.printOutcome(result, key, func(writer io.Writer) {
+		fmt.Fprintln(writer, keyHeader)
+		writeRow(writer, listKeyCells(key)...)
+	}, "Revoked "+key.AccessKey+".")
 }
 
 func (in *invocation) printNewKey(key admin.Key, err error) error {

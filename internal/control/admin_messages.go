@@ -19,6 +19,8 @@ type AdminChange struct {
 	ChangeMembership *MembershipChange `msg:",omitempty"`
 	// ChangeSettings holds assignments of the form NAME=VALUE.
 	ChangeSettings []string `msg:",omitempty"`
+	// RevokeIdentity names a gateway or an administrator in the form ROLE-ID.
+	RevokeIdentity string `msg:",omitempty"`
 
 	CreateTenant    *TenantCreation    `msg:",omitempty"`
 	CreateAccessKey *catalog.AccessKey `msg:",omitempty"`

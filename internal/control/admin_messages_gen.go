@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Initialize == nil {
 		zb0001Len--
@@ -34,57 +34,61 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.CreateTenant == nil {
+	if z.RevokeIdentity == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.CreateAccessKey == nil {
+	if z.CreateTenant == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.RevokeAccessKey == "" {
+	if z.CreateAccessKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.SetQuota == nil {
+	if z.RevokeAccessKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.AbortMoves == nil {
+	if z.SetQuota == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.ResumeMoves == false {
+	if z.AbortMoves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.PauseRemovals == false {
+	if z.ResumeMoves == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.ResumeRemovals == false {
+	if z.PauseRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.ResetBreaker == nil {
+	if z.ResumeRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.OrderPurge == nil {
+	if z.ResetBreaker == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.CancelPurge == nil {
+	if z.OrderPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.StepClusterTime == 0 {
+	if z.CancelPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.OrderRebuild == nil {
+	if z.StepClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.OrderRebuild == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -133,6 +137,11 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "RevokeIdentity"
+			o = append(o, 0xae, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x79)
+			o = msgp.AppendString(o, z.RevokeIdentity)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "CreateTenant"
 			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
 			if z.CreateTenant == nil {
@@ -151,7 +160,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "CreateAccessKey"
 			o = append(o, 0xaf, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 			if z.CreateAccessKey == nil {
@@ -164,12 +173,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "RevokeAccessKey"
 			o = append(o, 0xaf, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.RevokeAccessKey)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "SetQuota"
 			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x51, 0x75, 0x6f, 0x74, 0x61)
 			if z.SetQuota == nil {
@@ -199,7 +208,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "AbortMoves"
 			o = append(o, 0xaa, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			if z.AbortMoves == nil {
@@ -221,22 +230,22 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "ResumeMoves"
 			o = append(o, 0xab, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.ResumeMoves)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "PauseRemovals"
 			o = append(o, 0xad, 0x50, 0x61, 0x75, 0x73, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.PauseRemovals)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "ResumeRemovals"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.ResumeRemovals)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "ResetBreaker"
 			o = append(o, 0xac, 0x52, 0x65, 0x73, 0x65, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72)
 			if z.ResetBreaker == nil {
@@ -255,7 +264,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.ResetBreaker.Allowance)
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "OrderPurge"
 			o = append(o, 0xaa, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.OrderPurge == nil {
@@ -278,7 +287,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "CancelPurge"
 			o = append(o, 0xab, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.CancelPurge == nil {
@@ -301,12 +310,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "StepClusterTime"
 			o = append(o, 0xaf, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendDuration(o, z.StepClusterTime)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "OrderRebuild"
 			o = append(o, 0xac, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64)
 			if z.OrderRebuild == nil {
@@ -420,6 +429,12 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "ChangeSettings", za0001)
 					return
 				}
+			}
+		case "RevokeIdentity":
+			z.RevokeIdentity, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokeIdentity")
+				return
 			}
 		case "CreateTenant":
 			if msgp.IsNil(bts) {
@@ -877,7 +892,7 @@ func (z *AdminChange) Msgsize() (s int) {
 	for za0001 := range z.ChangeSettings {
 		s += msgp.StringPrefixSize + len(z.ChangeSettings[za0001])
 	}
-	s += 13
+	s += 15 + msgp.StringPrefixSize + len(z.RevokeIdentity) + 13
 	if z.CreateTenant == nil {
 		s += msgp.NilSize
 	} else {

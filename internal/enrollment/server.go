@@ -37,9 +37,10 @@ func (s *Server) ServeJoin(connection net.Conn) {
 	if s.joinCount.Add(1) > maxConcurrentJoinCount || connection.SetDeadline(time.Now().Add(transferTimeout)) != nil || readMessage(connection, &received) != nil {
 		return
 	}
-	outgoing, err := s.answerRequest(&received)
-	s.Logger.Info("join request", "role", received.Role.String(), "remote_address", connection.RemoteAddr().String(), "error", err)
+	logger := s.Logger.With("role", received.Role.String(), "remote_address", connection.RemoteAddr().String())
+	outgoing, err := s.answerRequest(&received, logger)
 	if err != nil {
+		logger.Info("join refused", "error", err)
 		outgoing = &reply{Error: rpc.ToError(err)}
 	}
 	// The client reports a missing reply.
@@ -47,7 +48,7 @@ func (s *Server) ServeJoin(connection net.Conn) {
 	_ = json.NewEncoder(connection).Encode(outgoing)
 }
 
-func (s *Server) answerRequest(received *request) (*reply, error) {
+func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, error) {
 	roles, holder := received.listRoles(), rand.Text()
 	if len(received.PublicKeys) != len(roles) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "public_key_count=%d, expected %d", len(received.PublicKeys), len(roles))
@@ -74,6 +75,7 @@ func (s *Server) answerRequest(received *request) (*reply, error) {
 	if received.Role == rpc.RoleController {
 		outgoing.AuthorityKey = authorityKey
 	}
+	logger.Info("host joined", "identity", rpc.Peer{Role: received.Role, ID: id}.String())
 	return outgoing, nil
 }
 
@@ -86,7 +88,7 @@ func (s *Server) assignID(application Application, admission control.NodeAdmissi
 		}
 		return uint32(admitted.ID), nil
 	case application.Role != rpc.RoleController:
-		return 0, nil
+		return pki.NewIdentity(application.Role).ID, nil
 	case id < 1 || int(id) > len(s.Controllers):
 		return 0, rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(s.Controllers))
 	default:

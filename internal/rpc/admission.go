@@ -16,7 +16,7 @@ func (e *Endpoint) SetRevocationCheck(isRevoked func(Peer) bool) { e.isRevoked =
 
 func (e *Endpoint) checkRevocation(peer Peer, code Code) error {
 	if e.isRevoked != nil && e.isRevoked(peer) {
-		return Errorf(code, "the credentials of %v are revoked, because its node was removed", peer)
+		return Errorf(code, "the credentials of %v are revoked", peer)
 	}
 	return nil
 }

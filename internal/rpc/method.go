@@ -29,7 +29,7 @@ const (
 // Peer is the authenticated identity of a process.
 type Peer struct {
 	Role Role
-	// ID is the node ID of a node or of its daemon, the ID of a controller, or 0.
+	// ID is the node ID of a node or of its daemon, the ID of a controller, or random for the other roles.
 	ID uint32
 }
 

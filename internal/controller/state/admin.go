@@ -43,6 +43,7 @@ func (t *transaction) administer(change *control.AdminChange) error {
 	return executeSelected(
 		bindOperation(change.ChangeMembership, t.changeMembership),
 		operation{len(change.ChangeSettings) > 0, func() error { return t.changeSettings(change.ChangeSettings) }},
+		bindOperation(change.RevokeIdentity, t.revokeIdentity),
 		bindOperation(change.CreateTenant, t.createTenant),
 		bindOperation(change.CreateAccessKey, t.createAccessKey),
 		bindOperation(change.RevokeAccessKey, t.revokeAccessKey),
@@ -63,6 +64,15 @@ func (t *transaction) changeSettings(assignments []string) error {
 	settings, err := t.current.Settings.WithAssignments(assignments)
 	t.editCatalog().Settings = &settings
 	return err
+}
+
+func (t *transaction) revokeIdentity(identity string) error {
+	if _, err := catalog.ParseRevocableIdentity(identity); err != nil {
+		return err
+	}
+	t.editCatalog().RevokedIdentities = []string{identity}
+	t.result.IsRestricting = true
+	return nil
 }
 
 func (t *transaction) setRemovalsPaused(isPaused bool) error {
