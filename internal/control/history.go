@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"sync"
 
 	"ringstore/internal/catalog"
@@ -9,7 +8,7 @@ import (
 )
 
 const (
-	maxHistoryLength = 1024
+	maxHistoryLength = 16384
 	// maxHistorySize must not exceed the array limit of PollReply, which also applies to byte strings.
 	maxHistorySize = 4 << 20
 )
@@ -46,7 +45,7 @@ func (h *History) Append(delta *catalog.Delta, encoded []byte) {
 	h.size += len(encoded)
 	for len(h.entries) > maxHistoryLength || h.size > maxHistorySize {
 		h.size -= len(h.entries[0].complete)
-		h.entries = slices.Delete(h.entries, 0, 1)
+		h.entries[0], h.entries = historyEntry{}, h.entries[1:]
 		h.base++
 	}
 }
