@@ -28,7 +28,7 @@ is_cluster_ready() {
 	[[ -f $case_directory/cluster/cluster.json ]]
 }
 
-# start_cluster NODE_COUNT [DEV_FLAG]... also resumes a stopped cluster.
+# start_cluster NODES [DEV_FLAG]... also resumes a stopped cluster.
 start_cluster() {
 	local extra_flags
 	read -ra extra_flags <<<"${DEV_FLAGS:-}"

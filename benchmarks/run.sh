@@ -9,13 +9,13 @@ source benchmarks/cluster.sh
 small=(--connections "${CONNECTIONS:-1024}" --keys "${KEYS:-100000}")
 archive=(--connections "${CONNECTIONS:-512}" --keys "${KEYS:-100000}" --cold-share 0.3 --size 4KiB-64KiB)
 large=(--connections "${CONNECTIONS:-32}" --keys 128 --size 8MiB)
-# A count instead of a duration bounds the disk space: 12 GiB in the hot policy.
-large_writes=("${large[@]}" --distribution uniform --duration 0 --warmup 0 --operations "${LARGE_COUNT:-512}")
-multipart=("${large_writes[@]}" --workload multipart --size 32MiB --operations $((${LARGE_COUNT:-512} / 4)))
+# These fill the disk at its full bandwidth, so they are short.
+large_writes=("${large[@]}" --connections "${CONNECTIONS:-64}" --distribution uniform --warmup 4s --duration "${WRITE_DURATION:-8}s")
+multipart=("${large_writes[@]}" --workload multipart --size 32MiB)
 
-# measure_load NODE_COUNT BENCH_FLAG...
+# measure_load NODES BENCH_FLAG...
 measure_load() {
-	start_cluster "$1"
+	start_cluster "${NODES:-$1}"
 	shift
 	run_load result "$@"
 	format_report result

@@ -52,9 +52,11 @@ type extentReader struct {
 	clusterMap *catalog.Map
 	placement  ring.Placement
 	sources    []source
-	results    fanout[readResult]
+	results    *fanout[readResult]
 	lastErr    error
 	mayRetry   bool
+	// isRouteStale means that a device has refused the placement epoch of this attempt.
+	isRouteStale bool
 }
 
 func (r *extentReader) makeCopyID(fragment uint8) CopyID {
@@ -68,20 +70,24 @@ func (r *extentReader) getStoredSize() int {
 // fetchBlocks fills r.blocks, which the caller releases, also after an error.
 func (r *extentReader) fetchBlocks(deadline time.Time) error {
 	environment := r.client.environment
-	r.results.initialize(environment.Runtime, &r.client.readHedges, r.getStoredSize(), r.fragments.count())
 	for retryCount := 0; !r.hasEnoughFragments(); retryCount++ {
 		if retryCount > 0 && (!r.mayRetry || !r.client.waitBeforeRetry(retryCount-1, deadline)) {
 			return rpc.Errorf(rpc.CodeUnavailable, "too few readable copies: partition=%v blob=%x extent=%d found_count=%d last_error=%v",
 				r.partition, r.ref.ID, r.extent, r.blocks.collectFragments().count(), r.lastErr)
 		}
-		r.clusterMap, r.mayRetry = environment.Maps.Current(), false
+		// The replies to an earlier attempt index another list of sources.
+		r.results = &fanout[readResult]{}
+		r.results.initialize(environment.Runtime, &r.client.readHedges, r.getStoredSize(), r.fragments.count())
+		r.clusterMap, r.mayRetry, r.isRouteStale = environment.Maps.Current(), false, false
 		r.placement, _ = r.clusterMap.FindPlacement(r.partition)
 		r.listSources()
 		for !r.hasEnoughFragments() && r.sendRequests(deadline) {
 			r.waitForResults()
 		}
 	}
-	r.results.recordSuccess()
+	if r.results != nil {
+		r.results.recordSuccess()
+	}
 	if missing := r.fragments &^ r.blocks.collectFragments(); missing != 0 {
 		return r.blocks.rebuildFragments(r.makeCopyID(0), missing, r.firstBlock)
 	}
@@ -136,14 +142,15 @@ func (r *extentReader) selectFirstPosition() int {
 	return int(r.ref.ID[len(r.ref.ID)-1]) + r.extent
 }
 
-// sendRequests returns false if no request is pending and no source is left.
+// sendRequests returns false if no request is pending and no source is left. With a stale route, the next
+// attempt is preferred to the wait for a suspected device.
 func (r *extentReader) sendRequests(deadline time.Time) bool {
 	absent := makeRangeSet(countFragments(r.partition.Policy())) &^ r.blocks.collectFragments()
 	selected, isDirect := r.selectDirectSources(make([]int, 0, maxCopyCount), r.fragments&absent)
 	if !isDirect {
 		selected = r.selectAnySources(selected[:0], absent)
 	}
-	now := r.client.environment.Runtime.Now()
+	now, results := r.client.environment.Runtime.Now(), r.results
 	for _, index := range selected {
 		target := &r.sources[index]
 		sent := r.results.beginRequest(target.device, now)
@@ -158,10 +165,12 @@ func (r *extentReader) sendRequests(deadline time.Time) bool {
 			request.Fragment = uint8(acceptable.findLowest())
 		}
 		readMethod.Send(r.client.environment.Transport, r.clusterMap.DevicePeer(target.device), request, deadline, func(reply *readReply, err error) {
-			r.results.addReply(readResult{index, reply, err}, sent, err == nil && !reply.IsCorrupt)
+			results.addReply(readResult{index, reply, err}, sent, err == nil && !reply.IsCorrupt)
 		})
 	}
-	return slices.ContainsFunc(r.sources, func(other source) bool { return other.isPending })
+	return slices.ContainsFunc(r.sources, func(other source) bool {
+		return other.isPending && (!r.isRouteStale || r.client.environment.IsReachable(r.clusterMap, other.device))
+	})
 }
 
 // selectDirectSources reports whether each missing fragment has a responsive device that is expected
@@ -211,6 +220,7 @@ func (r *extentReader) waitForResults() {
 		sender.isPending, sender.isLate = false, false
 		if result.err != nil {
 			sender.excluded, r.lastErr, r.mayRetry = allFragments, result.err, r.mayRetry || isRetryable(result.err)
+			r.isRouteStale = r.isRouteStale || rpc.GetCode(result.err) == rpc.CodeStaleMap
 			r.client.environment.LearnFromError(r.clusterMap.DevicePeer(sender.device), result.err)
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
@@ -115,4 +116,47 @@ func TestFetchInline(t *testing.T) {
 	if err := c.runTask(fetch); rpc.GetCode(err) != rpc.CodeUnavailable {
 		t.Errorf("error=%v, expected CodeUnavailable", err)
 	}
+}
+
+func TestRangeSpansSeveralBlobs(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		var refs []Ref
+		var contents []byte
+		for _, size := range []int{0, 70_000, 0, 1, 1<<20 + 5, 0} {
+			upload, part := c.uploadBlob(size)
+			refs, contents = append(refs, upload.Ref), append(contents, part...)
+		}
+		for _, bounds := range [][2]int{{0, len(contents)}, {69_999, 70_002}, {70_000, 70_001}, {70_001, len(contents) - 1}} {
+			var output bytes.Buffer
+			c.requireSuccess(func() error {
+				return c.client.ReadRange(&output, c.owner, refs, uint64(bounds[0]), uint64(bounds[1]-bounds[0]), nil)
+			})
+			if !bytes.Equal(output.Bytes(), contents[bounds[0]:bounds[1]]) {
+				t.Errorf("bounds=%v: read %d wrong bytes", bounds, output.Len())
+			}
+		}
+		if c.client.ReadRange(nil, c.owner, refs, 1, uint64(len(contents)), nil) == nil {
+			t.Error("a range beyond the last blob was accepted")
+		}
+	})
+}
+
+func TestReadWithStaleRouteDoesNotWaitForSilentDevice(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		upload, contents := c.uploadBlob(4096)
+		c.getProcess(0).Pause()
+		c.publisher.Publish(catalogtest.SetNodeDown(c.publisher.Latest(), ring.NodeID(c.placement.Current[0]), true))
+		c.world.RunFor(2 * c.publisher.MaxDelay)
+		// The move starts while the requests are in transit.
+		transitEnd := c.gateway.Now().Add(2 * c.publisher.MaxDelay)
+		c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			return max(transitEnd.Sub(c.gateway.Now()), 0), false
+		}
+		next := append(ring.List{15}, c.placement.Current[1:]...)
+		c.publisher.Publish(catalogtest.SetPlacement(c.publisher.Latest(), c.placement.Partition, c.placement.Current, next))
+		c.checkContents(upload.Ref, contents)
+		if delay := c.gateway.Now().Sub(transitEnd); delay > time.Second {
+			t.Errorf("the read ended delay=%v of simulated time after its route was refused", delay)
+		}
+	})
 }

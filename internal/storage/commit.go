@@ -8,8 +8,10 @@ import (
 	"ringstore/internal/rpc"
 )
 
+// MaxBatchBytes is the limit of the encoded size of a Batch.
+const MaxBatchBytes = 64 << 20
+
 const (
-	maxBatchBytes       = 64 << 20
 	maxQueuedBytes      = 64 << 20
 	maxQueuedBatchCount = 1 << 16
 	// maxGroupBytes ends a group, which always takes at least one batch.
@@ -40,6 +42,8 @@ type commitQueue struct {
 	queuedBytes int
 	isWriting   bool
 	sealTimer   *time.Timer
+	// window belongs to the worker that has set isWriting.
+	window commitWindow
 	// applyMutex is taken before isWriting is cleared, which keeps groups in log order.
 	applyMutex sync.Mutex
 }
@@ -64,9 +68,12 @@ func usesBlobFile(operation *Operation) bool {
 	return operation.Kind == OperationPutBlob && operation.Blob.FileID != 0
 }
 
+// Validate returns the error with which every Store refuses b, or nil.
+func (b *Batch) Validate() error { return validateBatch(new(measureBatch(b.Operations, nil))) }
+
 func validateBatch(batch *queuedBatch) error {
-	if batch.size > maxBatchBytes {
-		return rpc.Errorf(rpc.CodeInvalid, "batch size=%d exceeds the limit of %d bytes", batch.size, maxBatchBytes)
+	if batch.size > MaxBatchBytes {
+		return rpc.Errorf(rpc.CodeInvalid, "batch size=%d exceeds the limit of %d bytes", batch.size, MaxBatchBytes)
 	}
 	for i := range batch.operations {
 		operation := &batch.operations[i]
@@ -160,6 +167,12 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 		}
 		q.changed.Wait()
 	}
+	q.isWriting = true
+	if q.queuedBytes > 0 && q.queuedBytes < maxDelayedBytes {
+		q.mutex.Unlock()
+		q.window.waitForBatches()
+		q.mutex.Lock()
+	}
 	count, groupBytes := 0, 0
 	for count < len(q.batches) && groupBytes < maxGroupBytes {
 		groupBytes += q.batches[count].size
@@ -175,7 +188,6 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 	q.batches = append(q.batches, rest...)
 	clear(rest)
 	q.queuedBytes -= groupBytes
-	q.isWriting = true
 	return group
 }
 
