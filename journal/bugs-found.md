@@ -29,6 +29,7 @@ Alarms that were errors of the checker:
 | A pre-vote that waited for dead voters starved recovery. A device counted as not intact in partitions that it joined after its loss. | The register's simulation ([simulation-runtime.md](simulation-runtime.md)) |
 | Two missing directory syncs and two wrong errors in the storage engine | Crash tests ([storage-crash-tests.md](storage-crash-tests.md)) |
 | A coordinator that lagged behind the gateway's catalog applied a write under the old versioning state. | A read of the code. The simulation accepted either state; with a check for it, 7 of 1,200 seeds failed before the fix. |
+| `degraded_objects` stayed above 0 for good: the progress that a killed daemon had sent was stored after its successor's load. A save now needs the token of the latest load. | `TestRedundancyReturnsAfterRandomFaults`, seed 18; now `TestNodeRefusesProgressOfEarlierDaemon` |
 | `status` hung after a restore of the controllers. | The end-to-end deployment test |
 
 ## Scenarios on real processes (`ringstore scenario`)
