@@ -16,22 +16,17 @@ import (
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
-)
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"ringstore/internal/testutil"
+)
 
 func parseKeys(t *testing.T, content []byte) (keys []string) {
 	t.Helper()
 	for line := range bytes.Lines(content) {
 		var fields struct{ Key string }
-		check(t, json.Unmarshal(line, &fields))
+		testutil.RequireNoError(t, json.Unmarshal(line, &fields))
 		key, err := url.PathUnescape(fields.Key)
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		keys = append(keys, key)
 	}
 	return keys
@@ -40,13 +35,13 @@ func parseKeys(t *testing.T, content []byte) (keys []string) {
 func readKeys(t *testing.T, path string) []string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return parseKeys(t, content)
 }
 
 func countDroppedLines(t testing.TB) int {
 	var metric dto.Metric
-	check(t, droppedLineCounter.Write(&metric))
+	testutil.RequireNoError(t, droppedLineCounter.Write(&metric))
 	return int(metric.GetCounter().GetValue())
 }
 
@@ -70,7 +65,7 @@ func TestCloseWritesEveryConcurrentLine(t *testing.T) {
 	const writerCount, linesPerWriter = 8, 1000
 	path := filepath.Join(t.TempDir(), "access.log")
 	log, err := Open(path)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	var writers sync.WaitGroup
 	for writer := range writerCount {
 		writers.Go(func() {
@@ -80,7 +75,7 @@ func TestCloseWritesEveryConcurrentLine(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	check(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	keys, distinctKeys := readKeys(t, path), map[string]bool{}
 	for _, key := range keys {
 		distinctKeys[key] = true
@@ -94,12 +89,12 @@ func TestRenamedFileIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "access.log")
 		log, err := Open(path)
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		log.Record(&Entry{Key: "before"})
 		time.Sleep(2 * flushDelay)
-		check(t, os.Rename(path, path+".1"))
+		testutil.RequireNoError(t, os.Rename(path, path+".1"))
 		log.Record(&Entry{Key: "after"})
-		check(t, log.Close())
+		testutil.RequireNoError(t, log.Close())
 		if rotated, current := readKeys(t, path+".1"), readKeys(t, path); strings.Join(rotated, ",") != "before" || strings.Join(current, ",") != "after" {
 			t.Errorf("rotated=%q current=%q, expected one line in each", rotated, current)
 		}
@@ -108,12 +103,12 @@ func TestRenamedFileIsReplaced(t *testing.T) {
 
 func TestStalledFileDropsLinesWithoutBlocking(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "pipe")
-	check(t, syscall.Mkfifo(path, 0o600))
+	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
 	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer reader.Close()
 	log, err := Open(path)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	const lineCount = 3 * maxPendingBytes / maxTextLength
 	entry, initialCount := Entry{Key: strings.Repeat("k", maxTextLength)}, countDroppedLines(t)
 	for range lineCount {
@@ -122,8 +117,8 @@ func TestStalledFileDropsLinesWithoutBlocking(t *testing.T) {
 	closed := make(chan error)
 	go func() { closed <- log.Close() }()
 	content, err := io.ReadAll(reader)
-	check(t, err)
-	check(t, <-closed)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, <-closed)
 	writtenCount, droppedCount := bytes.Count(content, []byte{'\n'}), countDroppedLines(t)-initialCount
 	if droppedCount == 0 || writtenCount+droppedCount != lineCount {
 		t.Errorf("written_count=%d dropped_count=%d, expected drops and a sum of %d", writtenCount, droppedCount, lineCount)
@@ -133,7 +128,7 @@ func TestStalledFileDropsLinesWithoutBlocking(t *testing.T) {
 // BenchmarkRecord paces itself at 100,000 lines per second, and reports the CPU time of the whole process.
 func BenchmarkRecord(b *testing.B) {
 	log, err := Open(filepath.Join(b.TempDir(), "access.log"))
-	check(b, err)
+	testutil.RequireNoError(b, err)
 	entry := Entry{
 		StartedAt: time.Now(), Duration: time.Millisecond, RequestID: "5f1d0c3b9a7e2c41", RemoteAddress: "192.0.2.10:51234",
 		AccessKeyID: "AKIAIOSFODNN7EXAMPLE", TenantID: 17, Method: "GET", Operation: "GetObject", Bucket: "footage",
@@ -141,7 +136,7 @@ func BenchmarkRecord(b *testing.B) {
 	}
 	measureCPU := func() int64 {
 		var usage syscall.Rusage
-		check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return usage.Utime.Nano() + usage.Stime.Nano()
 	}
 	ticks, initialCPU, initialCount := time.Tick(10*time.Millisecond), measureCPU(), countDroppedLines(b)
@@ -151,7 +146,7 @@ func BenchmarkRecord(b *testing.B) {
 			<-ticks
 		}
 	}
-	check(b, log.Close())
+	testutil.RequireNoError(b, log.Close())
 	b.ReportMetric(float64(measureCPU()-initialCPU)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(countDroppedLines(b)-initialCount), "dropped")
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"ringstore/internal/testutil"
 )
 
 // prepareCommandTest starts a store, and enters an empty directory with the store in the environment.
@@ -44,13 +46,13 @@ func executeJSONCommand(t *testing.T, arguments, outputPath string, expectedErr 
 	if !errors.Is(err, expectedErr) {
 		t.Fatalf("bench %s: err=%v, expected %v", arguments, err, expectedErr)
 	}
-	requireNoError(t, json.Unmarshal([]byte(output), &report))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(output), &report))
 	writeFile(t, outputPath, output)
 	return report
 }
 
 func writeFile(t *testing.T, path, text string) {
-	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
 }
 
 func TestCommandSavesStateAndVerifiesLater(t *testing.T) {
@@ -91,7 +93,7 @@ func TestMergeCombinesHistogramsAndTimelines(t *testing.T) {
 			results.addSamples([]sample{{start: start, latency: part.latency}})
 		}
 		encoded, err := json.Marshal(results.finishReport())
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		writeFile(t, fmt.Sprint(index), string(encoded))
 	}
 	merged := executeJSONCommand(t, "merge 0 1", "merged.json", nil)
@@ -151,7 +153,7 @@ func TestCommandRejectsInvalidInput(t *testing.T) {
 	} {
 		output, err := executeCommand(arguments + " --json")
 		var document struct{ Error string }
-		requireNoError(t, json.Unmarshal([]byte(output), &document))
+		testutil.RequireNoError(t, json.Unmarshal([]byte(output), &document))
 		if err == nil || !strings.Contains(document.Error, expectedText) {
 			t.Errorf("bench %s: err=%v output=%s, expected an error with %q", arguments, err, output, expectedText)
 		}

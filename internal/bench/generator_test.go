@@ -12,16 +12,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"ringstore/internal/testutil"
 )
 
 var allOperations = strings.Join(operationNames[:operationUploadPart], ",")
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func startServer(t *testing.T, handler http.Handler) *httptest.Server {
 	server := httptest.NewServer(handler)
@@ -42,10 +37,10 @@ func startStore(t *testing.T) (*fakeStore, Options) {
 func preloadGenerator(t *testing.T, options Options) *Generator {
 	t.Helper()
 	g, err := New(options)
-	requireNoError(t, err)
-	requireNoError(t, g.Prepare(t.Context()))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, g.Prepare(t.Context()))
 	_, err = g.Preload(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return g
 }
 
@@ -53,9 +48,9 @@ func preloadGenerator(t *testing.T, options Options) *Generator {
 func runAndVerify(t *testing.T, g *Generator) *Report {
 	t.Helper()
 	report, err := g.Run(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	report.Verification, err = g.Verify(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return report
 }
 
@@ -128,10 +123,10 @@ func TestUnknownOutcomesOnOneKeyAreNotWrongAnswers(t *testing.T) {
 	}
 
 	path := filepath.Join(t.TempDir(), "state")
-	requireNoError(t, g.SaveState(path))
+	testutil.RequireNoError(t, g.SaveState(path))
 	options.OperationCount = 200
 	resumed, err := LoadState(options, path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	runAndVerify(t, resumed)
 }
 
@@ -141,12 +136,12 @@ func TestSavedStateRetainsPendingWrites(t *testing.T) {
 	g := preloadGenerator(t, options)
 	store.setFaults(faults{editResponse: func(response *httptest.ResponseRecorder, _ *http.Request) { response.Code = 503 }})
 	_, err := g.Run(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "state")
-	requireNoError(t, g.SaveState(path))
+	testutil.RequireNoError(t, g.SaveState(path))
 
 	g, err = LoadState(options, path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	oldest, newest := faults{selectVersion: selectOldest}, faults{}
 	for index, step := range []struct {
 		injected    faults
@@ -207,7 +202,7 @@ func TestRunContinuesWithoutKilledAndPausedEndpoints(t *testing.T) {
 	resumeServer()
 	g.options.OperationCount = 0
 	_, err := g.Run(usageContext)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if !errors.Is(usageContext.Err(), context.Canceled) {
 		t.Error("the resumed endpoint received no request")
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 	"pgregory.net/rapid"
+
+	"ringstore/internal/testutil"
 )
 
 func finishRead(h *history, start tick, returned write) error {
@@ -49,7 +51,7 @@ func TestHistoryScripts(t *testing.T) {
 			var err error
 			writes, starts := map[string]write{}, map[string]tick{}
 			for step := range strings.SplitSeq(testCase.script, ",") {
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				switch words := strings.Fields(step); words[0] {
 				case "put", "delete":
 					writes[words[1]] = h.beginWrite(write{Exists: words[0] == "put"})
@@ -159,9 +161,9 @@ func TestHistoryReleasesSupersededWrites(t *testing.T) {
 	start := h.beginRead()
 	for range 1000 {
 		value := h.beginWrite(write{Exists: true})
-		requireNoError(t, h.acknowledgeWrite(value.Sequence, 0))
+		testutil.RequireNoError(t, h.acknowledgeWrite(value.Sequence, 0))
 		next := h.beginRead()
-		requireNoError(t, finishRead(&h, start, value))
+		testutil.RequireNoError(t, finishRead(&h, start, value))
 		if start = next; len(h.active.superseded) > 1 {
 			t.Fatalf("superseded_count=%d, expected at most 1", len(h.active.superseded))
 		}

@@ -8,15 +8,17 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"ringstore/internal/testutil"
 )
 
 func TestDistributionsHaveTheirExpectedShares(t *testing.T) {
 	const drawCount, keyCount = 100_000, 1000
 	random := rand.New(rand.NewPCG(1, 2))
 	workload, err := parseWorkload("archive")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	sizes, err := parseWeightedChoice("4KiB-64KiB=3,1MB=1,7=0", parseSizeRange)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	space := newKeySpace("prefix", hotPolicy, keyCount, 1)
 	isFirstKey := func(distribution string, exponent float64) func() bool {
 		options := &Options{KeyDistribution: distribution, ZipfExponent: exponent}
@@ -65,10 +67,10 @@ func TestContentIsIncompressible(t *testing.T) {
 	body := content{length: 1 << 20}
 	var compressed bytes.Buffer
 	writer, err := flate.NewWriter(&compressed, flate.DefaultCompression)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	byteCount, err := writer.Write(body.takeBytes(make([]byte, body.length)))
-	requireNoError(t, err)
-	requireNoError(t, writer.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, writer.Close())
 	if compressed.Len() < byteCount {
 		t.Errorf("%d bytes compress to %d", byteCount, compressed.Len())
 	}

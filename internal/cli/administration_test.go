@@ -18,7 +18,7 @@ func testAdministration(s *shell) {
 	s.requireJSON("status --check", "ring_epoch=1 nodes_up=6 nodes_down=0 moving_partitions=0 degraded_objects=0 refused_removals=0 findings.#=0")
 	s.requireOutput("status", "OK: data is safe")
 	checkTenantCommands(s, description.Endpoints[0])
-	checkRemovalCommands(s, newS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey))
+	checkRemovalCommands(s, devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey))
 	checkMembershipCommands(s)
 }
 
@@ -31,7 +31,7 @@ func (s *shell) requireS3Error(err error, expectedCode string) {
 
 func checkTenantCommands(s *shell, endpoint string) {
 	connect := func(key document) *s3.Client {
-		return newS3Client(endpoint, key.getText("access_key"), key.getText("secret_key"))
+		return devclustertest.NewS3Client(endpoint, key.getText("access_key"), key.getText("secret_key"))
 	}
 	tenant := s.runJSON("tenant create studio", 0)
 	buckets, err := connect(tenant).ListBuckets(s.Context(), nil)

@@ -13,6 +13,7 @@ import (
 
 	"ringstore/internal/devcluster"
 	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/testutil"
 )
 
 const testTimeout = 2 * time.Minute
@@ -147,18 +148,12 @@ func (s *shell) stopProcess(command *exec.Cmd, signal os.Signal) {
 
 func (s *shell) requireNoError(err error) {
 	s.Helper()
-	if err != nil {
-		s.Fatal(err)
-	}
+	testutil.RequireNoError(s, err)
 }
 
 func (s *shell) waitUntil(description string, condition func() bool) {
 	s.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			s.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(s, testTimeout, description, condition)
 }
 
 func (s *shell) waitUntilHealthy() {

@@ -16,7 +16,7 @@ func testCopies(s *shell) {
 	cluster := devclustertest.Start(s, devcluster.Options{Executable: s.executable, NodeCount: 12, PartitionCount: 4, Settings: []string{"checkpoint-interval=1s"}})
 	description := cluster.Describe()
 	s.environment = []string{"RINGSTORE_CONFIG=" + description.AdminConfigPath}
-	client := newS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
+	client := devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
 	_, err := client.PutObject(s.Context(), &s3.PutObjectInput{Bucket: new("cold"), Key: new("clip"), Body: strings.NewReader("contents")})
 	s.requireNoError(err)
 	waitUntilComplete := func() {

@@ -14,6 +14,7 @@ import (
 
 	"ringstore/internal/control"
 	"ringstore/internal/devcluster"
+	"ringstore/internal/devcluster/devclustertest"
 	"ringstore/internal/pki"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
@@ -93,7 +94,7 @@ func startDeployment(s *shell, controllerFlags string) *deployment {
 // createBucket creates the tenant "studio" and the bucket "footage" with one object.
 func (d *deployment) createBucket() *s3.Client {
 	key := d.runJSON("tenant create studio", 0)
-	client := newS3Client(d.getAddress(gatewayOffset), key.getText("access_key"), key.getText("secret_key"))
+	client := devclustertest.NewS3Client(d.getAddress(gatewayOffset), key.getText("access_key"), key.getText("secret_key"))
 	_, err := client.CreateBucket(d.Context(), &s3.CreateBucketInput{Bucket: aws.String("footage")})
 	d.requireNoError(err)
 	d.requireNoError(d.putObject(client, "footage"))

@@ -11,20 +11,13 @@ import (
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"ringstore/internal/devcluster"
+	"ringstore/internal/devcluster/devclustertest"
 )
 
 const objectContent = "content"
-
-func newS3Client(endpoint, accessKey, secretKey string) *s3.Client {
-	return s3.New(s3.Options{
-		BaseEndpoint: aws.String("http://" + endpoint), UsePathStyle: true, Region: devcluster.Region,
-		Credentials: credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""),
-	})
-}
 
 func (s *shell) putObject(client *s3.Client, bucket string) error {
 	_, err := client.PutObject(s.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: aws.String("key"), Body: strings.NewReader(objectContent)})
@@ -70,7 +63,7 @@ func testDev(s *shell) {
 	if info, err := os.Stat(descriptionPath); err != nil || info.Mode() != 0o600 {
 		s.Fatalf("info=%v error=%v, expected mode 0600", info, err)
 	}
-	client := newS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
+	client := devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
 	s.requireNoError(s.putObject(client, "hot"))
 	s.requireNoError(os.Symlink("local cluster", filepath.Join(s.directory, "link")))
 	s.requireJSON("daemon rebuild-index hot --config link/config/daemon-0.toml", "applied=true")

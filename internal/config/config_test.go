@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/pki"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 const nodeDocument = `credentials = "node.pem"
@@ -33,15 +34,8 @@ index_directory = "/flash"
 
 func writeDocument(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "node.toml")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func checkErrorText(t *testing.T, err error, expected string) {
@@ -59,14 +53,14 @@ func TestLoadResolvesPathsAndSaveRoundTrips(t *testing.T) {
 	for _, document := range []string{nodeDocument, addBOMAndCRLF(nodeDocument)} {
 		path := writeDocument(t, document)
 		var node, reloaded Node
-		requireNoError(t, Load(path, &node, nil))
+		testutil.RequireNoError(t, Load(path, &node, nil))
 		expectedDevices := []Device{{Name: "disk0", Directory: filepath.Join(filepath.Dir(path), "disk0")}, {Name: "disk1", Directory: "/disk1", IndexDirectory: "/flash"}}
 		if !node.HasGateway || node.CredentialsPath != filepath.Join(filepath.Dir(path), "node.pem") || !slices.Equal(node.Devices, expectedDevices) {
 			t.Fatalf("loaded %+v from %q", node, document)
 		}
 		node.HasGateway = false
-		requireNoError(t, Save(path, &node))
-		if requireNoError(t, Load(path, &reloaded, nil)); !reflect.DeepEqual(reloaded, node) {
+		testutil.RequireNoError(t, Save(path, &node))
+		if testutil.RequireNoError(t, Load(path, &reloaded, nil)); !reflect.DeepEqual(reloaded, node) {
 			t.Fatalf("reloaded %+v, expected %+v", reloaded, node)
 		}
 	}
@@ -103,7 +97,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 func loadWithArguments(t *testing.T, path string, file File, arguments ...string) error {
 	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
 	AddFlags(flags, file)
-	requireNoError(t, flags.Parse(arguments))
+	testutil.RequireNoError(t, flags.Parse(arguments))
 	return Load(path, file, flags)
 }
 
@@ -112,7 +106,7 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	t.Setenv("RINGSTORE_MAX_THREADS", "3")
 	t.Setenv("RINGSTORE_RPC_ADDRESS", ":7002")
 	var node Node
-	requireNoError(t, loadWithArguments(t, path, &node, "--rpc-address=:7003", "--gateway=false", "--controllers=x:1, y:1,z:1"))
+	testutil.RequireNoError(t, loadWithArguments(t, path, &node, "--rpc-address=:7003", "--gateway=false", "--controllers=x:1, y:1,z:1"))
 	if node.MaxThreads != 3 || node.RPCAddress != ":7003" || node.HasGateway || !slices.Equal(node.Controllers, []string{"x:1", "y:1", "z:1"}) {
 		t.Fatalf("loaded %+v", node)
 	}
@@ -123,9 +117,9 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 
 func TestDaemonRoles(t *testing.T) {
 	var all, subset Daemon
-	requireNoError(t, loadWithArguments(t, "", &all, "--credentials=d.pem", "--controllers=a:1"))
+	testutil.RequireNoError(t, loadWithArguments(t, "", &all, "--credentials=d.pem", "--controllers=a:1"))
 	path := writeDocument(t, "credentials = 'd.pem'\ncontrollers = ['a:1']\nroles = ['auditor']")
-	requireNoError(t, Load(path, &subset, nil))
+	testutil.RequireNoError(t, Load(path, &subset, nil))
 	if !slices.Equal(all.Roles, ListDaemonRoles()) || !slices.Equal(subset.Roles, []string{RoleAuditor}) {
 		t.Fatalf("default roles=%q, configured roles=%q", all.Roles, subset.Roles)
 	}
@@ -134,11 +128,11 @@ func TestDaemonRoles(t *testing.T) {
 
 func TestConnectRefusesCredentialsOfAnotherRole(t *testing.T) {
 	authority, err := pki.NewAuthority("test")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	credentials, err := authority.Issue(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	cluster := Cluster{CredentialsPath: filepath.Join(t.TempDir(), "daemon.pem")}
-	requireNoError(t, credentials.Save(cluster.CredentialsPath))
+	testutil.RequireNoError(t, credentials.Save(cluster.CredentialsPath))
 	_, err = cluster.Connect(t.Context(), rpc.RoleAdmin, "")
 	checkErrorText(t, err, "issued to daemon-1, expected role=admin")
 }

@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/admin"
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/control"
+	"ringstore/internal/testutil"
 )
 
 // makeLargeOverview describes 240 nodes in 6 zones, of which 2 are down, with 65,536 partitions.
@@ -47,7 +48,7 @@ func TestBrowserShowsALargeCluster(t *testing.T) {
 	p.expectTrue(`location.hash === "" && document.querySelectorAll(".node").length === 240 && !rings.innerText.includes("worst of")`)
 	p.expectTrue(`zones.scrollHeight <= zones.clientHeight`)
 	_, err := chromedp.Call(p.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: "dark"}}})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	p.saveScreenshot("large")
 
 	// One unavailable partition among 1,048,576 stays visible, and a click on its cell selects it.

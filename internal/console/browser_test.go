@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/chromedp/chromedp"
 
@@ -27,6 +26,7 @@ import (
 	"ringstore/internal/devcluster/devclustertest"
 	"ringstore/internal/fence"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -40,40 +40,37 @@ func startConsoleProcess(t *testing.T, cluster *devcluster.Cluster) (url, token 
 	command := exec.Command(cluster.Nodes()[0].Command[0], "console", "--json", "--address=127.0.0.1:0", "--config", cluster.Describe().AdminConfigPath)
 	command.Stderr = &logs
 	pipe, err := command.StdoutPipe()
-	check(t, err)
-	check(t, command.Start())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
-		check(t, command.Process.Signal(os.Interrupt))
-		check(t, command.Wait())
+		testutil.RequireNoError(t, command.Process.Signal(os.Interrupt))
+		testutil.RequireNoError(t, command.Wait())
 		if text := output.String() + logs.String(); strings.Contains(text, token) || strings.Contains(text, "#code=") {
 			t.Errorf("the output holds a secret: %s", text)
 		}
 	})
 	var document map[string]string
-	check(t, json.NewDecoder(io.TeeReader(pipe, &output)).Decode(&document))
+	testutil.RequireNoError(t, json.NewDecoder(io.TeeReader(pipe, &output)).Decode(&document))
 	content, err := os.ReadFile(document["token_file"])
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return document["url"], strings.TrimSpace(string(content))
 }
 
 func putObject(t *testing.T, description devcluster.Description, bucket, key string) {
-	client := s3.New(s3.Options{
-		Region: description.Region, BaseEndpoint: new("http://" + description.Endpoints[0]), UsePathStyle: true,
-		Credentials: credentials.NewStaticCredentialsProvider(description.AccessKey, description.SecretKey, ""),
-	})
+	client := devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
 	_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: bytes.NewReader(make([]byte, 1<<20))})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 // startLoad sends requests to the first 4 nodes until stop is called.
 func startLoad(t *testing.T, directory string, requestsPerSecond float64) (stop func()) {
 	options := bench.DefaultOptions()
-	check(t, options.LoadCluster(filepath.Join(directory, devcluster.DescriptionFileName)))
+	testutil.RequireNoError(t, options.LoadCluster(filepath.Join(directory, devcluster.DescriptionFileName)))
 	options.Endpoints, options.Rate, options.Duration, options.KeyCount, options.ColdShare = options.Endpoints[:4], requestsPerSecond, 0, 500, 0.1
 	generator, err := bench.New(options)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = generator.Preload(t.Context())
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() {
@@ -82,16 +79,16 @@ func startLoad(t *testing.T, directory string, requestsPerSecond float64) (stop 
 	}()
 	return func() {
 		cancel()
-		check(t, <-result)
+		testutil.RequireNoError(t, <-result)
 	}
 }
 
 // sendStaleRemoval makes the first node refuse a request that its daemon planned at ring epoch 1.
 func sendStaleRemoval(t *testing.T, directory string) {
 	var file config.Daemon
-	check(t, config.Load(filepath.Join(directory, "config", "daemon-0.toml"), &file, nil))
+	testutil.RequireNoError(t, config.Load(filepath.Join(directory, "config", "daemon-0.toml"), &file, nil))
 	connection, err := file.Connect(t.Context(), rpc.RoleDaemon, "")
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer connection.Close()
 	request := &fence.Request{Lease: control.Lease{Node: 1, Name: config.RoleReplicator, Token: 1}, Epoch: 1, Revision: connection.Follower.Current().Revision}
 	request.Plan = fence.Plan{Job: fence.JobRecords, Targets: []fence.Target{{Device: 1}}}
@@ -124,11 +121,11 @@ func TestBrowserFollowsAClusterThroughFailures(t *testing.T) {
 
 	time.Sleep(chartDelay)
 	_, err := cluster.AddNodes(t.Context(), 1)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	p.waitForText("#rebalance", `running.*\b[1-9]\d* of [\d,]+ partitions moved`)
 	p.waitForText("#rings", `moving\s+\d+`)
 	time.Sleep(chartDelay)
-	check(t, cluster.Nodes()[7].Kill())
+	testutil.RequireNoError(t, cluster.Nodes()[7].Kill())
 	p.waitForText("#verdict", "Degraded.*nodes down: node-7")
 	p.waitForText("#zones", `rack-2\s+4 of 5 up.*node-7\s+down`)
 	p.waitForText("#ring-hot", `1 holder down\s+\d+`)
@@ -151,7 +148,7 @@ func TestBrowserFollowsAClusterThroughFailures(t *testing.T) {
 	p.waitForText("#ring-hot", "partitions")
 	p.expectTrue("document.documentElement.scrollWidth <= 390")
 	for _, controller := range cluster.Controllers() {
-		check(t, controller.Kill())
+		testutil.RequireNoError(t, controller.Kill())
 	}
 	p.waitForText("#verdict", "Unknown: the controllers do not answer")
 	p.saveScreenshot("narrow")
@@ -187,7 +184,7 @@ func checkRemovalControls(p *page, cluster *devcluster.Cluster) {
 	expectState := func(state string) {
 		p.waitForText("#removal-state", state)
 		status, err := cluster.Admin.GetStatus()
-		check(p.t, err)
+		testutil.RequireNoError(p.t, err)
 		if status.AreRemovalsPaused != (state == "paused") {
 			p.t.Fatalf("removals_paused=%v, expected state=%s", status.AreRemovalsPaused, state)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"ringstore/internal/admin"
+	"ringstore/internal/testutil"
 )
 
 const pageTimeout = 90 * time.Second
@@ -60,7 +61,7 @@ func runAction[Result any](p *page, action chromedp.Action[Result]) Result {
 	ctx, cancel := context.WithTimeout(p.ctx, pageTimeout)
 	defer cancel()
 	result, err := chromedp.Run(ctx, action)
-	check(p.t, err)
+	testutil.RequireNoError(p.t, err)
 	return result
 }
 
@@ -90,7 +91,7 @@ func (p *page) waitForText(selector, pattern string) {
 	ctx, cancel := context.WithTimeout(p.ctx, pageTimeout)
 	defer cancel()
 	expression := fmt.Sprintf(`(element => element?.checkVisibility() ? element.innerText : "")(document.querySelector(%q))`, selector)
-	check(p.t, admin.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+	testutil.RequireNoError(p.t, admin.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
 		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](expression))
 		if err == nil && !regexp.MustCompile("(?s)"+pattern).MatchString(text) {
 			err = fmt.Errorf("selector=%q has text=%q, expected pattern=%q", selector, text, pattern)
@@ -109,6 +110,6 @@ func (p *page) expectTrue(expression string) {
 func (p *page) saveScreenshot(name string) {
 	p.t.Helper()
 	if *screenshotDirectory != "" {
-		check(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), runAction(p, chromedp.FullScreenshot(100)), 0o644))
+		testutil.RequireNoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), runAction(p, chromedp.FullScreenshot(100)), 0o644))
 	}
 }

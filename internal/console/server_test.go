@@ -12,16 +12,11 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ringstore/internal/testutil"
 )
 
 const testToken = "0123456789abcdefghijklmnopqrstuvwxyz"
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // newDetachedServer returns a Server without a cluster. A request that would reach the cluster panics.
 func newDetachedServer() *Server {
@@ -53,7 +48,7 @@ func TestEveryEndpointRequiresASession(t *testing.T) {
 	expectStatus(t, s, 401, "POST /api/session", `{"credential":"wrong"}`)
 	expectStatus(t, s, 400, "POST /api/session", `{"credential":"`+testToken+strings.Repeat(" ", maxRequestBytes)+`"}`)
 	var login struct{ Session string }
-	check(t, json.Unmarshal(expectStatus(t, s, 200, "POST /api/session", `{"credential":"`+testToken+`\n"}`).Body.Bytes(), &login))
+	testutil.RequireNoError(t, json.Unmarshal(expectStatus(t, s, 200, "POST /api/session", `{"credential":"`+testToken+`\n"}`).Body.Bytes(), &login))
 	for pattern := range s.listEndpoints() {
 		expectStatus(t, s, 401, pattern, "")
 		expectStatus(t, s, 401, pattern, "", "Authorization", "Bearer "+testToken)
@@ -98,14 +93,14 @@ func TestTokenIsRandomPersistentAndPrivate(t *testing.T) {
 	var tokens []string
 	for _, tokenPath := range []string{path, path, path + "2"} {
 		token, err := loadToken(tokenPath)
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		tokens = append(tokens, token)
 	}
 	if tokens[0] != tokens[1] || tokens[0] == tokens[2] {
 		t.Errorf("tokens=%q, expected only the first two to be equal", tokens)
 	}
-	check(t, os.Chmod(path, 0o644))
-	check(t, os.WriteFile(path+"2", []byte("password\n"), 0o600))
+	testutil.RequireNoError(t, os.Chmod(path, 0o644))
+	testutil.RequireNoError(t, os.WriteFile(path+"2", []byte("password\n"), 0o600))
 	for _, tokenPath := range []string{path, path + "2"} {
 		if _, err := loadToken(tokenPath); err == nil {
 			t.Errorf("path=%q was accepted", tokenPath)
@@ -126,16 +121,16 @@ func TestListenServesTLS(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	defer issuer.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "console.pem")
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw})
-	check(t, os.WriteFile(path, append(certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, append(certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 	s, err := Listen(nil, Options{Address: "127.0.0.1:0", CertificatePath: path, KeyPath: path, TokenPath: path + ".token"})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer s.listener.Close()
 	go func() { _ = http.Serve(s.listener, s.newHandler()) }()
 	response, err := issuer.Client().Get(s.URL())
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != 200 || response.TLS == nil {
 		t.Errorf("GET %s: status=%d, expected 200 over TLS", s.URL(), response.StatusCode)

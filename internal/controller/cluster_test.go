@@ -21,6 +21,7 @@ import (
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -49,26 +50,10 @@ type testCluster struct {
 	admin     *control.Client
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireCode(t testing.TB, err error, expected rpc.Code) {
 	t.Helper()
 	if rpc.GetCode(err) != expected {
 		t.Fatalf("error = %v with code=%d, expected code=%d", err, rpc.GetCode(err), expected)
-	}
-}
-
-func waitUntil(t testing.TB, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout=%v expired before %s", testTimeout, description)
-		}
 	}
 }
 
@@ -78,7 +63,7 @@ func useShortTimeouts(options *Options) {
 
 func startCluster(t testing.TB, controllerCount int, configure func(*Options)) *testCluster {
 	authority, err := pki.NewAuthority(pki.NewClusterID())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	c := &testCluster{t: t, authority: authority, directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), configure: configure, stops: map[uint32]func(){}}
 	if testing.Verbose() {
 		c.logger = slog.Default().With("test", t.Name())
@@ -86,7 +71,7 @@ func startCluster(t testing.TB, controllerCount int, configure func(*Options)) *
 	var listeners []net.Listener
 	for range controllerCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		listeners, c.addresses = append(listeners, listener), append(c.addresses, listener.Addr().String())
 	}
 	for index, listener := range listeners {
@@ -100,13 +85,13 @@ func startCluster(t testing.TB, controllerCount int, configure func(*Options)) *
 func (c *testCluster) initialize(nodeCount, partitionCount int, settings ...string) catalog.AccessKey {
 	c.administer(control.AdminChange{Initialize: new(statetest.MakeClusterSpec(nodeCount, partitionCount, settings...))})
 	accessKey, err := c.admin.CreateTenant("tenant")
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return accessKey
 }
 
 func (c *testCluster) issueCredentials(peer rpc.Peer) *pki.Credentials {
 	credentials, err := c.authority.Issue(peer)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return credentials
 }
 
@@ -138,7 +123,7 @@ func (c *testCluster) runController(id uint32, listener net.Listener) {
 
 func (c *testCluster) startControllers(ids ...uint32) {
 	for _, id := range ids {
-		waitUntil(c.t, "the port was free", func() bool {
+		testutil.WaitUntil(c.t, testTimeout, "the port was free", func() bool {
 			listener, err := net.Listen("tcp", c.addresses[id-1])
 			if err == nil {
 				c.runController(id, listener)
@@ -157,7 +142,7 @@ func (c *testCluster) stopControllers(ids ...uint32) {
 func (c *testCluster) eraseControllers(ids ...uint32) {
 	c.stopControllers(ids...)
 	for _, id := range ids {
-		requireNoError(c.t, os.RemoveAll(c.getDirectory(control.ControllerPeer(id))))
+		testutil.RequireNoError(c.t, os.RemoveAll(c.getDirectory(control.ControllerPeer(id))))
 	}
 }
 
@@ -178,11 +163,11 @@ func (c *testCluster) startFollower(peer rpc.Peer) *control.Follower {
 		config.StateDirectory = c.getDirectory(peer)
 	}
 	follower, err := control.NewFollower(config)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(follower.Close)
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
-	requireNoError(c.t, follower.Start(ctx, c.newEndpoint(peer)))
+	testutil.RequireNoError(c.t, follower.Start(ctx, c.newEndpoint(peer)))
 	return follower
 }
 
@@ -197,9 +182,9 @@ func (c *testCluster) startNode(id int, found control.Position) *testNode {
 	node, device := &testNode{Follower: c.startFollower(rpc.NodePeer(ring.NodeID(id)))}, ring.DeviceID(id)
 	client := node.Client().WithTimeout(testTimeout)
 	reply, err := client.StartDevices(nil, []control.DevicePosition{{Device: device, Position: found}})
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	node.started = reply.Devices[0]
-	requireNoError(c.t, client.ConfirmDevices([]control.DevicePosition{{Device: device, Position: control.Position{Incarnation: node.started.Incarnation}}}))
+	testutil.RequireNoError(c.t, client.ConfirmDevices([]control.DevicePosition{{Device: device, Position: control.Position{Incarnation: node.started.Incarnation}}}))
 	go node.RunHeartbeat(func() control.Heartbeat {
 		position := control.Position{Incarnation: node.started.Incarnation, Sequence: node.sequence.Load()}
 		return control.Heartbeat{Devices: []control.DeviceHeartbeat{{Device: device, Position: position, UsedBytes: int64(position.Sequence)}}}
@@ -223,7 +208,7 @@ func (c *testCluster) startNodes(nodeCount int) []*testNode {
 func (c *testCluster) administer(change control.AdminChange) {
 	c.t.Helper()
 	_, err := c.admin.Administer(change)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 }
 
 func makeBucketCreation(name string) control.BucketChange {
@@ -233,7 +218,7 @@ func makeBucketCreation(name string) control.BucketChange {
 func (c *testCluster) createBucket(name string) *control.ChangeReply {
 	c.t.Helper()
 	reply, err := c.admin.ChangeBucket(makeBucketCreation(name))
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return reply
 }
 
@@ -246,7 +231,7 @@ func (c *testCluster) requireBucket(name string) {
 func (c *testCluster) getStatus() *control.Status {
 	c.t.Helper()
 	status, err := c.admin.GetStatus()
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return status
 }
 
@@ -255,7 +240,7 @@ func (c *testCluster) waitForProbe(callerID, id uint32, isReady func(*probeReply
 	c.t.Helper()
 	endpoint := c.newEndpoint(control.ControllerPeer(callerID))
 	defer endpoint.Close()
-	waitUntil(c.t, fmt.Sprintf("controller_id=%d gave the expected probe reply", id), func() bool {
+	testutil.WaitUntil(c.t, testTimeout, fmt.Sprintf("controller_id=%d gave the expected probe reply", id), func() bool {
 		var err error
 		reply, err = probeMethod.Call(sched.System{}, endpoint, control.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(time.Second))
 		return err == nil && isReady(reply)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"ringstore/internal/control"
+	"ringstore/internal/testutil"
 )
 
 func TestChangesSurviveFailoverAndPowerLoss(t *testing.T) {
@@ -47,7 +48,7 @@ func TestEveryControllerIsReplacedInTurn(t *testing.T) {
 			c.createBucket(fmt.Sprintf("bucket-%d-%d", id, index))
 		}
 		// The leader has compacted its log, so the empty controller needs a snapshot.
-		waitUntil(t, "the leader took a snapshot", func() bool {
+		testutil.WaitUntil(t, testTimeout, "the leader took a snapshot", func() bool {
 			paths, err := filepath.Glob(filepath.Join(c.getDirectory(control.ControllerPeer(c.getStatus().LeaderID)), "snapshots", "*[0-9]"))
 			return err == nil && len(paths) > 0
 		})
@@ -68,7 +69,7 @@ func TestControllerMovesToNewAddress(t *testing.T) {
 	c.stopControllers(c.listByRole()...)
 	c.eraseControllers(3)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	c.addresses = append(slices.Clone(c.addresses[:2]), listener.Addr().String())
 	c.runController(3, listener)
 	c.startControllers(1, 2)
@@ -91,7 +92,7 @@ func TestControllerThatLostDataDoesNotVote(t *testing.T) {
 			directory, image := c.getDirectory(control.ControllerPeer(damaged)), t.TempDir()
 			if disk == "old" {
 				c.stopControllers(damaged)
-				requireNoError(t, os.CopyFS(image, os.DirFS(directory)))
+				testutil.RequireNoError(t, os.CopyFS(image, os.DirFS(directory)))
 				c.startControllers(damaged)
 				admitted := c.waitForProbe(lagging, damaged, func(reply *probeReply) bool { return reply.IsAdmitted })
 				c.waitForProbe(damaged, lagging, func(reply *probeReply) bool { return reply.CallerAppliedIndex > admitted.AppliedIndex })
@@ -100,7 +101,7 @@ func TestControllerThatLostDataDoesNotVote(t *testing.T) {
 			c.createBucket("committed")
 			c.stopControllers(intact)
 			c.eraseControllers(damaged)
-			requireNoError(t, os.CopyFS(directory, os.DirFS(image)))
+			testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(image)))
 
 			c.startControllers(damaged, lagging)
 			c.requireNoLeader()

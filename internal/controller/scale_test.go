@@ -13,11 +13,12 @@ import (
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
+	"ringstore/internal/testutil"
 )
 
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -56,7 +57,7 @@ func BenchmarkScale(b *testing.B) {
 					return
 				}
 				_, err := c.newClient(rpc.NodePeer(ring.NodeID(index+1))).StartDevices(nil, []control.DevicePosition{{Device: ring.DeviceID(index + 1)}})
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 			})
 			measureCluster(b, c, followers)
 		})

@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 func TestFollowersReceiveTheCatalog(t *testing.T) {
@@ -25,14 +26,14 @@ func TestFollowersReceiveTheCatalog(t *testing.T) {
 		change := makeBucketCreation(name)
 		change.Create.Configurations = map[string][]byte{"document": make([]byte, control.ChunkSize)}
 		_, err := c.admin.ChangeBucket(change)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	createLargeBucket("videos")
 	node, daemon := c.startNode(1, control.Position{}), c.startFollower(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
 	secondKey, err := c.admin.CreateTenant("second")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	createLargeBucket("photos")
-	requireNoError(t, errors.Join(node.Sync(), daemon.Sync()))
+	testutil.RequireNoError(t, errors.Join(node.Sync(), daemon.Sync()))
 	for _, accessKey := range []catalog.AccessKey{firstKey, secondKey} {
 		if node.Current().FindAccessKey(accessKey.ID) == nil || daemon.Current().FindAccessKey(accessKey.ID) != nil {
 			t.Errorf("expected the node, and not the daemon, to have the key of tenant_id=%d", accessKey.Tenant)
@@ -42,7 +43,7 @@ func TestFollowersReceiveTheCatalog(t *testing.T) {
 		t.Errorf("revision=%d of the daemon lacks the bucket or the cold ring", m.Revision)
 	}
 	startTime := daemon.ClusterTime()
-	waitUntil(t, "cluster time advanced", func() bool { return daemon.ClusterTime().After(startTime) })
+	testutil.WaitUntil(t, testTimeout, "cluster time advanced", func() bool { return daemon.ClusterTime().After(startTime) })
 	if daemon.ClusterTime().After(time.Now()) {
 		t.Errorf("cluster_time=%v is in the future", daemon.ClusterTime())
 	}
@@ -52,7 +53,7 @@ func TestFollowersReceiveTheCatalog(t *testing.T) {
 	requireCode(t, err, rpc.CodeForbidden)
 
 	families, err := prometheus.DefaultGatherer.Gather()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var names []string
 	for _, family := range families {
 		names = append(names, family.GetName())
@@ -68,7 +69,7 @@ func TestOldDiskIsDetectedFromHeartbeats(t *testing.T) {
 	c.initialize(5, 16)
 	node := c.startNode(1, control.Position{})
 	node.sequence.Store(100)
-	waitUntil(t, "the heartbeat arrived", func() bool { return c.getStatus().Nodes[0].Devices[0].UsedBytes == 100 })
+	testutil.WaitUntil(t, testTimeout, "the heartbeat arrived", func() bool { return c.getStatus().Nodes[0].Devices[0].UsedBytes == 100 })
 	node.Close()
 	expected := control.StartedDevice{Incarnation: 2, HasLostData: true}
 	if started := c.startNode(1, control.Position{Incarnation: 1, Sequence: 99}).started; started != expected {
@@ -101,7 +102,7 @@ func TestRestrictingChangeWaitsForEveryQuorum(t *testing.T) {
 func reportMoves(t testing.TB, nodes []*testNode) {
 	for placement := range nodes[1].Current().Rings[ring.Hot].JointPlacements() {
 		report := control.Report{FinishedMoves: []control.PartitionEpoch{{Partition: placement.Partition, Epoch: placement.Epoch}}}
-		requireNoError(t, nodes[placement.Current[0]].Client().Report(report))
+		testutil.RequireNoError(t, nodes[placement.Current[0]].Client().Report(report))
 	}
 }
 
@@ -112,15 +113,15 @@ func TestNodeRemovalContinuesAfterFailover(t *testing.T) {
 	nodes, ids := c.startNodes(6), c.listByRole()
 	removal := control.MembershipChange{Remove: []control.DeviceSelector{{Node: "node-6"}}}
 	preview, err := c.admin.PreviewMembership(removal)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	c.administer(control.AdminChange{ChangeMembership: &removal})
 	c.stopControllers(ids[0])
 	if status, expected := c.getStatus(), preview.Policies[0].MovingPartitionCount; status.MovingPartitionCount != expected || expected == 0 || status.Nodes[5].IsSafeToSwitchOff {
 		t.Fatalf("moving_count=%d safe_to_switch_off=%t, expected %d and false", status.MovingPartitionCount, status.Nodes[5].IsSafeToSwitchOff, expected)
 	}
-	waitUntil(t, "the node was drained", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the node was drained", func() bool {
 		reportMoves(t, nodes)
-		requireNoError(t, nodes[6].Client().Report(control.Report{Drained: []control.DrainReport{{Device: 6, Epoch: nodes[6].Current().Epoch}}}))
+		testutil.RequireNoError(t, nodes[6].Client().Report(control.Report{Drained: []control.DrainReport{{Device: 6, Epoch: nodes[6].Current().Epoch}}}))
 		return c.getStatus().Nodes[5].IsSafeToSwitchOff
 	})
 	if device := c.getStatus().Nodes[5].Devices[0]; device.PartitionCount != 0 {
@@ -143,20 +144,20 @@ func TestEpochWaitsForPermit(t *testing.T) {
 			}
 			daemon := c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
 			lease, err := daemon.AcquireLease("replicator")
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			request := control.PermitRequest{Epoch: 1, Lease: lease, Removals: []control.BucketRemoval{{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: control.RemovalRedundant}}}
 			permit, err := nodes[1].Client().RequestPermit(request)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if issuer == "previous leader" {
 				c.stopControllers(1)
 				c.startControllers(1)
 			}
 			c.administer(control.AdminChange{ChangeMembership: &control.MembershipChange{Remove: []control.DeviceSelector{{Node: "node-6"}}}})
-			waitUntil(t, "the epoch changed", func() bool { return c.getStatus().Epoch > 1 })
+			testutil.WaitUntil(t, testTimeout, "the epoch changed", func() bool { return c.getStatus().Epoch > 1 })
 			if remaining := time.Until(permit.Deadline); remaining > 0 {
 				t.Errorf("the epoch changed while the permit was live for another %v", remaining)
 			}
-			requireNoError(t, daemon.RenewLease(lease))
+			testutil.RequireNoError(t, daemon.RenewLease(lease))
 			_, err = nodes[1].Client().RequestPermit(request)
 			requireCode(t, err, rpc.CodeStaleMap)
 			if count := c.getStatus().RefusedRemovalCount; count != 1 {
@@ -171,9 +172,9 @@ func TestRestoreAdoptsNewestCatalog(t *testing.T) {
 	c := startCluster(t, 3, useShortTimeouts)
 	c.initialize(5, 16)
 	backup, err := c.admin.Backup()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	nodes, lastBucket := c.startNodes(5), c.createBucket("after-backup")
-	requireNoError(t, nodes[2].Sync())
+	testutil.RequireNoError(t, nodes[2].Sync())
 	_, err = c.admin.Restore(backup, false)
 	requireCode(t, err, rpc.CodeConflict)
 
@@ -188,10 +189,10 @@ func TestRestoreAdoptsNewestCatalog(t *testing.T) {
 	_, err = c.admin.Administer(control.AdminChange{Initialize: &control.ClusterSpec{PartitionCount: 16}})
 	requireCode(t, err, rpc.CodeConflict)
 	reply, err := c.admin.Restore(backup, true)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	m, err := nodes[1].WaitUntil(t.Context(), func(m *catalog.Map) bool { return m.Revision >= reply.Revision })
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if m.FindBucketByName("after-backup") == nil || !m.AreRemovalsPaused {
 		t.Errorf("revision=%d lacks the newest bucket or the pause", m.Revision)
 	}

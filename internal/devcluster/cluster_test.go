@@ -11,14 +11,8 @@ import (
 
 	"ringstore/internal/devcluster"
 	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
 	options := devcluster.Options{Directory: t.TempDir(), Executable: devclustertest.BuildExecutable(t), NodeCount: 5, PartitionCount: 16, SpareNodeCount: 1}
@@ -29,25 +23,25 @@ func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
 	if nodes[0].EmptyDataDirectory() == nil || nodes[0].Start() == nil {
 		t.Fatal("a running node was emptied or started twice")
 	}
-	requireNoError(t, nodes[0].Pause())
-	requireNoError(t, nodes[0].Resume())
-	requireNoError(t, nodes[0].Kill())
-	requireNoError(t, nodes[0].CopyDataDirectory(image))
-	requireNoError(t, nodes[0].Start())
-	requireNoError(t, nodes[2].Restart())
-	requireNoError(t, cluster.WaitUntilReady(ctx))
+	testutil.RequireNoError(t, nodes[0].Pause())
+	testutil.RequireNoError(t, nodes[0].Resume())
+	testutil.RequireNoError(t, nodes[0].Kill())
+	testutil.RequireNoError(t, nodes[0].CopyDataDirectory(image))
+	testutil.RequireNoError(t, nodes[0].Start())
+	testutil.RequireNoError(t, nodes[2].Restart())
+	testutil.RequireNoError(t, cluster.WaitUntilReady(ctx))
 
-	requireNoError(t, nodes[0].Stop())
-	requireNoError(t, nodes[0].ReplaceDataDirectory(image))
-	requireNoError(t, nodes[0].Start())
-	requireNoError(t, nodes[1].Kill())
-	requireNoError(t, nodes[1].EmptyDataDirectory())
-	requireNoError(t, nodes[1].Start())
-	requireNoError(t, cluster.WaitUntilReady(ctx))
+	testutil.RequireNoError(t, nodes[0].Stop())
+	testutil.RequireNoError(t, nodes[0].ReplaceDataDirectory(image))
+	testutil.RequireNoError(t, nodes[0].Start())
+	testutil.RequireNoError(t, nodes[1].Kill())
+	testutil.RequireNoError(t, nodes[1].EmptyDataDirectory())
+	testutil.RequireNoError(t, nodes[1].Start())
+	testutil.RequireNoError(t, cluster.WaitUntilReady(ctx))
 	added, err := cluster.AddNodes(ctx, 1)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	m, err := cluster.Admin.FetchMap(ctx)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var incarnations []string
 	for device := range m.AllDevices() {
 		incarnations = append(incarnations, fmt.Sprintf("%d/%d", device.Incarnation, device.LostIncarnation))
@@ -56,9 +50,9 @@ func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
 		t.Fatalf("current/lost incarnations=%v added=%s, expected %s and node-5", incarnations, added[0].Name, expected)
 	}
 
-	requireNoError(t, cluster.Stop())
+	testutil.RequireNoError(t, cluster.Stop())
 	options.BasePort, err = devcluster.FindFreePorts(6)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	resumed := devclustertest.Start(t, options).Describe()
 	if len(resumed.Endpoints) != 6 || resumed.Endpoints[0] != fmt.Sprint("127.0.0.1:", options.BasePort) || resumed.SecretKey != cluster.Describe().SecretKey {
 		t.Fatalf("endpoints=%v, expected 6 from base_port=%d and an unchanged key", resumed.Endpoints, options.BasePort)
@@ -67,7 +61,7 @@ func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
 
 func TestStartReportsLogOfCrashedProcess(t *testing.T) {
 	options := devcluster.Options{Directory: t.TempDir(), Executable: filepath.Join(t.TempDir(), "crash"), NodeCount: 5}
-	requireNoError(t, os.WriteFile(options.Executable, []byte("#!/bin/sh\necho cause of the crash\nexit 3\n"), 0o700))
+	testutil.RequireNoError(t, os.WriteFile(options.Executable, []byte("#!/bin/sh\necho cause of the crash\nexit 3\n"), 0o700))
 	// The second attempt shows that the first has released the directory.
 	for range 2 {
 		if _, err := devcluster.Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), "cause of the crash") {

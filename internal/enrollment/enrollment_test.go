@@ -16,19 +16,13 @@ import (
 	"ringstore/internal/pki"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
-
-func mustSucceed[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // startServer returns a controller that refuses the node "duplicate", and a token with spec.
 func startServer(t *testing.T, spec control.TokenSpec, createdAt time.Time) (*Server, Token) {
-	authority := mustSucceed(pki.NewAuthority("alpha"))
-	credentials, listener := mustSucceed(authority.Issue(control.ControllerPeer(1))), mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	authority := testutil.MustSucceed(pki.NewAuthority("alpha"))
+	credentials, listener := testutil.MustSucceed(authority.Issue(control.ControllerPeer(1))), testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
 	var lastID atomic.Uint32
 	server := &Server{Authority: authority, Controllers: []string{listener.Addr().String()}, Logger: slog.New(slog.DiscardHandler)}
 	server.AdmitNode = func(admission control.NodeAdmission) (*control.NodeSpec, error) {
@@ -42,7 +36,7 @@ func startServer(t *testing.T, spec control.TokenSpec, createdAt time.Time) (*Se
 	endpoint.HandleJoins(server.ServeJoin)
 	endpoint.Serve(listener, rpc.NewMux())
 	spec.Lifetime = time.Hour
-	return server, Token{credentials.AuthorityFingerprint(), mustSucceed(server.Tokens.CreateToken(spec, createdAt)).Secret, server.Controllers[0]}
+	return server, Token{credentials.AuthorityFingerprint(), testutil.MustSucceed(server.Tokens.CreateToken(spec, createdAt)).Secret, server.Controllers[0]}
 }
 
 func joinCluster(t *testing.T, token Token, role rpc.Role, name string) (*Membership, error) {

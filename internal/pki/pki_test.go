@@ -11,23 +11,17 @@ import (
 	"time"
 
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
-
-func mustSucceed[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // runHandshake returns the identity that server sees.
 func runHandshake(t *testing.T, clientConfig *tls.Config, server *Credentials) (rpc.Peer, error) {
-	listener := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	outbound := tls.Client(mustSucceed(net.Dial("tcp", listener.Addr().String())), clientConfig)
+	outbound := tls.Client(testutil.MustSucceed(net.Dial("tcp", listener.Addr().String())), clientConfig)
 	defer outbound.Close()
 	go func() { _, _ = io.Copy(io.Discard, outbound) }()
-	inbound := tls.Server(mustSucceed(listener.Accept()), server.ServerConfig())
+	inbound := tls.Server(testutil.MustSucceed(listener.Accept()), server.ServerConfig())
 	defer inbound.Close()
 	if err := inbound.HandshakeContext(t.Context()); err != nil {
 		return rpc.Peer{}, err
@@ -36,17 +30,17 @@ func runHandshake(t *testing.T, clientConfig *tls.Config, server *Credentials) (
 }
 
 func TestHandshake(t *testing.T) {
-	authority, daemonPeer := mustSucceed(NewAuthority("alpha")), rpc.Peer{Role: rpc.RoleDaemon, ID: 7}
-	server, daemon := mustSucceed(authority.Issue(rpc.NodePeer(1))), mustSucceed(authority.Issue(daemonPeer))
+	authority, daemonPeer := testutil.MustSucceed(NewAuthority("alpha")), rpc.Peer{Role: rpc.RoleDaemon, ID: 7}
+	server, daemon := testutil.MustSucceed(authority.Issue(rpc.NodePeer(1))), testutil.MustSucceed(authority.Issue(daemonPeer))
 	useKeyPair := func(keyPair *tls.Certificate) func(*tls.Config) {
 		return func(config *tls.Config) {
 			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return keyPair, nil }
 		}
 	}
 	useAuthority := func(clusterID string) func(*tls.Config) {
-		return useKeyPair(mustSucceed(mustSucceed(NewAuthority(clusterID)).Issue(daemonPeer)).keyPair.Load())
+		return useKeyPair(testutil.MustSucceed(testutil.MustSucceed(NewAuthority(clusterID)).Issue(daemonPeer)).keyPair.Load())
 	}
-	expired := mustSucceed((&Authority{Lifetime: -time.Hour, keyPair: authority.keyPair}).Issue(daemonPeer))
+	expired := testutil.MustSucceed((&Authority{Lifetime: -time.Hour, keyPair: authority.keyPair}).Issue(daemonPeer))
 	testCases := []struct {
 		name       string
 		dialed     rpc.Peer
@@ -77,19 +71,19 @@ func TestHandshake(t *testing.T) {
 func TestSavedFilesRoundTripAndAreChecked(t *testing.T) {
 	directory := t.TempDir()
 	getPath := func(name string) string { return filepath.Join(directory, name) }
-	authority := mustSucceed(NewAuthority(NewClusterID()))
-	mustSucceed(0, authority.Save(getPath("authority")))
-	mustSucceed(0, mustSucceed(authority.Issue(rpc.NodePeer(1))).Save(getPath("node")))
-	server := mustSucceed(LoadCredentials(getPath("node")))
-	client := mustSucceed(mustSucceed(LoadAuthority(getPath("authority"))).Issue(rpc.NodePeer(2)))
+	authority := testutil.MustSucceed(NewAuthority(NewClusterID()))
+	testutil.MustSucceed(0, authority.Save(getPath("authority")))
+	testutil.MustSucceed(0, testutil.MustSucceed(authority.Issue(rpc.NodePeer(1))).Save(getPath("node")))
+	server := testutil.MustSucceed(LoadCredentials(getPath("node")))
+	client := testutil.MustSucceed(testutil.MustSucceed(LoadAuthority(getPath("authority"))).Issue(rpc.NodePeer(2)))
 	if peer, err := runHandshake(t, client.ClientConfig(rpc.NodePeer(1)), server); err != nil || peer != rpc.NodePeer(2) || server.ClusterID() != authority.ClusterID() {
 		t.Fatalf("peer=%v cluster_id=%q error=%v, expected node-2 of %q", peer, server.ClusterID(), err, authority.ClusterID())
 	}
 
-	content := mustSucceed(os.ReadFile(getPath("node")))
-	mustSucceed(0, WriteSecretFile(getPath("truncated"), content[:100]))
-	mustSucceed(0, WriteSecretFile(getPath("readable"), content))
-	mustSucceed(0, os.Chmod(getPath("readable"), 0o644))
+	content := testutil.MustSucceed(os.ReadFile(getPath("node")))
+	testutil.MustSucceed(0, WriteSecretFile(getPath("truncated"), content[:100]))
+	testutil.MustSucceed(0, WriteSecretFile(getPath("readable"), content))
+	testutil.MustSucceed(0, os.Chmod(getPath("readable"), 0o644))
 	for name, expected := range map[string]string{"authority": "certificate_count=1", "truncated": "parse", "readable": "mode=0644", "missing": "no such file"} {
 		if _, err := LoadCredentials(getPath(name)); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), getPath(name)) {
 			t.Errorf("LoadCredentials(%s): error=%v, expected the path and %q", name, err, expected)

@@ -18,6 +18,7 @@ import (
 	"ringstore/internal/devcluster/devclustertest"
 	"ringstore/internal/pki"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 var (
@@ -30,7 +31,7 @@ func waitUntil(t *testing.T, checkCondition func() error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	check(t, admin.PollUntil(ctx, 200*time.Millisecond, func() (bool, error) {
+	testutil.RequireNoError(t, admin.PollUntil(ctx, 200*time.Millisecond, func() (bool, error) {
 		err := checkCondition()
 		return err == nil, err
 	}))
@@ -60,21 +61,21 @@ func waitForStatus(t *testing.T, address, path string, expectedStatus int) {
 // startGateway runs a gateway process with an access log.
 func startGateway(t *testing.T, cluster *devcluster.Cluster) (gateway config.Gateway) {
 	var administrator config.Admin
-	check(t, config.Load(cluster.Describe().AdminConfigPath, &administrator, nil))
+	testutil.RequireNoError(t, config.Load(cluster.Describe().AdminConfigPath, &administrator, nil))
 	authority, err := pki.LoadAuthority(administrator.AuthorityPath)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	credentials, err := authority.Issue(rpc.Peer{Role: rpc.RoleGateway})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	gateway.CredentialsPath, gateway.AccessLogPath = filepath.Join(t.TempDir(), "gateway.pem"), filepath.Join(t.TempDir(), "access.log")
-	check(t, credentials.Save(gateway.CredentialsPath))
+	testutil.RequireNoError(t, credentials.Save(gateway.CredentialsPath))
 	port, err := devcluster.FindFreePorts(0)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	gateway.S3Address, gateway.MetricsAddress = fmt.Sprintf("127.0.0.1:%d", port), fmt.Sprintf("127.0.0.1:%d", port+1)
 	command := exec.CommandContext(t.Context(), cluster.Nodes()[0].Command[0], "gateway", "--credentials", gateway.CredentialsPath,
 		"--controllers", strings.Join(administrator.Controllers, ","), "--s3-address", gateway.S3Address,
 		"--metrics-address", gateway.MetricsAddress, "--access-log", gateway.AccessLogPath)
 	command.Stderr = t.Output()
-	check(t, command.Start())
+	testutil.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	waitForStatus(t, gateway.S3Address, "/-/ready", 200)
 	return gateway
@@ -96,8 +97,8 @@ func TestRunningCluster(t *testing.T) {
 	waitUntil(t, func() error { return checkExportedMetrics(addresses, names) })
 
 	// Without a leader, only the processes that can still do their work are ready.
-	check(t, cluster.Controllers()[1].Kill())
-	check(t, cluster.Controllers()[2].Kill())
+	testutil.RequireNoError(t, cluster.Controllers()[1].Kill())
+	testutil.RequireNoError(t, cluster.Controllers()[2].Kill())
 	waitForStatus(t, cluster.Controllers()[0].MetricsAddress, "/-/ready", 503)
 	waitForStatus(t, cluster.Daemons()[0].MetricsAddress, "/-/ready", 503)
 	waitForStatus(t, cluster.Daemons()[0].MetricsAddress, "/-/live", 200)

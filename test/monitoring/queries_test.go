@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -16,17 +18,10 @@ const (
 	manualPath    = "../../docs/monitoring.md"
 )
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return string(content)
 }
 
@@ -37,7 +32,7 @@ func TestDashboardQueriesAreValid(t *testing.T) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	check(t, json.Unmarshal([]byte(readFile(t, dashboardPath)), &dashboard))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(readFile(t, dashboardPath)), &dashboard))
 	var rules []map[string]string
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
@@ -45,9 +40,9 @@ func TestDashboardQueriesAreValid(t *testing.T) {
 		}
 	}
 	content, err := json.Marshal(map[string]any{"groups": []any{map[string]any{"name": "dashboard", "rules": rules}}})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "rules.yml")
-	check(t, os.WriteFile(path, content, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	if output, err := exec.Command("promtool", "check", "rules", "--lint=none", path).CombinedOutput(); err != nil || len(rules) == 0 {
 		t.Errorf("query_count=%d: %v\n%s", len(rules), err, output)
 	}

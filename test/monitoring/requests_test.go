@@ -10,12 +10,13 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws/middleware"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"ringstore/internal/activity"
 	"ringstore/internal/config"
 	"ringstore/internal/devcluster"
+	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -35,20 +36,17 @@ type accessLine struct {
 
 // sendRequests writes, reads and deletes one object, and returns the expected lines of the access log.
 func sendRequests(t *testing.T, description devcluster.Description, address string) []accessLine {
-	client := s3.New(s3.Options{
-		Region: description.Region, BaseEndpoint: new("http://" + address), UsePathStyle: true, RetryMaxAttempts: 1,
-		Credentials: credentials.NewStaticCredentialsProvider(description.AccessKey, description.SecretKey, ""),
-	})
+	client := devclustertest.NewS3Client(address, description.AccessKey, description.SecretKey, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 	bucket, key := new(devcluster.HotBucket), new(objectKey)
 	written, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(make([]byte, objectSize))})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	read, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: key})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer read.Body.Close()
 	_, err = io.Copy(io.Discard, read.Body)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	deleted, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: key})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	writeID, _ := middleware.GetRequestIDMetadata(written.ResultMetadata)
 	readID, _ := middleware.GetRequestIDMetadata(read.ResultMetadata)
 	deleteID, _ := middleware.GetRequestIDMetadata(deleted.ResultMetadata)
@@ -63,7 +61,7 @@ func sendRequests(t *testing.T, description devcluster.Description, address stri
 func checkRequestAccounting(t *testing.T, cluster *devcluster.Cluster, gateway config.Gateway) {
 	expectedLines := sendRequests(t, cluster.Describe(), gateway.S3Address)
 	refusal, err := fetchText(gateway.S3Address, "/hot/anonymous", 403)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	_, requestID, _ := strings.Cut(refusal, "<RequestId>")
 	requestID, _, _ = strings.Cut(requestID, "<")
 	expectedLines = append(expectedLines, accessLine{requestID, "", "GetObject", "anonymous", "AccessDenied", 403, 0, len(refusal)})
@@ -84,7 +82,7 @@ func checkRequestAccounting(t *testing.T, cluster *devcluster.Cluster, gateway c
 	})
 
 	metrics, err := fetchText(gateway.MetricsAddress, "/metrics", 200)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	for _, series := range []string{`requests_total{operation="GetObject",result="AccessDenied"} 1`, `request_duration_seconds_count{operation="GetObject"} 2`, "received_bytes_total 5e+06", "server_errors_total 0"} {
 		if !strings.Contains(metrics, "\nringstore_s3_"+series+"\n") {
 			t.Errorf("the gateway does not export ringstore_s3_%s", series)
@@ -92,7 +90,7 @@ func checkRequestAccounting(t *testing.T, cluster *devcluster.Cluster, gateway c
 	}
 
 	connection, err := cluster.Admin.Connect(t.Context())
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	waitUntil(t, func() error {
 		var counts [activity.ClassCount]uint64
 		reports, _ := activity.FetchReports(connection.Environment)

@@ -18,6 +18,7 @@ import (
 	"ringstore/internal/sched"
 	"ringstore/internal/sim"
 	"ringstore/internal/sim/simtest"
+	"ringstore/internal/testutil"
 )
 
 const tenantID catalog.TenantID = 1
@@ -58,13 +59,6 @@ type cluster struct {
 	gatewayCount uint32
 }
 
-func mustSucceed[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // waitUntil blocks a task until isDone holds, and reports false after timeout.
 func waitUntil(runtime sched.Runtime, timeout time.Duration, isDone func() bool) bool {
 	for deadline, delay := runtime.Now().Add(timeout), time.Millisecond; !isDone(); delay = min(2*delay, 100*time.Millisecond) {
@@ -84,7 +78,7 @@ func newCluster(world *sim.World, options clusterOptions) *cluster {
 	c.controllers = &controllers{cluster: c, state: state.New(), revisions: []*catalog.Map{catalog.NewMap()}}
 	c.disks, c.history = newDiskOracle(c), newHistory(c)
 	spec := statetest.MakeClusterSpec(options.policy.MinListLength()+options.spareNodeCount, options.partitionCount, options.settings...)
-	mustSucceed(c.controllers.applyCommand(state.Command{
+	testutil.MustSucceed(c.controllers.applyCommand(state.Command{
 		Initialize: &state.Initialization{Spec: spec, ClusterID: "simulation", HashSecret: [2]uint64{world.Random.Uint64(), 1}},
 	}))
 	c.applyChange(control.AdminChange{CreateTenant: &control.TenantCreation{Name: "test", AccessKey: catalog.AccessKey{ID: "test", Secret: "test-secret"}}})
@@ -106,7 +100,7 @@ func (c *cluster) applyChange(change control.AdminChange) bool {
 
 func (c *cluster) createBucket(name string, configurations map[string][]byte) catalog.BucketID {
 	creation := &control.BucketCreation{Tenant: tenantID, Name: name, Policy: c.options.policy, Configurations: configurations}
-	return mustSucceed(c.controllers.applyCommand(state.Command{ChangeBucket: &control.BucketChange{Create: creation}})).Bucket
+	return testutil.MustSucceed(c.controllers.applyCommand(state.Command{ChangeBucket: &control.BucketChange{Create: creation}})).Bucket
 }
 
 func (c *cluster) reportViolation(format string, arguments ...any) {

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 	"ringstore/internal/sim"
+	"ringstore/internal/testutil"
 )
 
 const controllerCount = 3
@@ -104,7 +105,7 @@ func (c *controllers) deposeLeader() bool {
 	if deposed == nil {
 		return false
 	}
-	c.leader, c.state = nil, mustSucceed(state.Decode(c.state.Snapshot().Encode()))
+	c.leader, c.state = nil, testutil.MustSucceed(state.Decode(c.state.Snapshot().Encode()))
 	c.world.Schedule(c.world.DrawDuration(time.Second), deposed.process.Kill)
 	c.ScheduleUndo(func() { c.startLeader(deposed.id%controllerCount + 1) })
 	return true
@@ -154,8 +155,8 @@ func (l *leader) runRebalancer() {
 	for planner := new(scheduler.Scheduler); ; l.process.Sleep(sched.Jitter(l.process, 200*time.Millisecond)) {
 		m := l.state.Map()
 		input := scheduler.Input{Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m)}
-		mustSucceed(planner.UpdatePlan(input))
-		if change := mustSucceed(planner.SelectChanges(input)); change != nil {
+		testutil.MustSucceed(planner.UpdatePlan(input))
+		if change := testutil.MustSucceed(planner.SelectChanges(input)); change != nil {
 			// The next iteration plans a refused epoch again.
 			_, _ = l.proposeWithoutPermits(state.Command{Epoch: change})
 		}

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -55,7 +56,7 @@ func (o *diskOracle) listCurrentVersions(bucket catalog.BucketID) map[string]str
 	etags := map[string]string{}
 	for _, k := range o.keyList {
 		if k.key.Bucket() == bucket && k.key.Kind() == catalog.KindObject && k.chosen.IsLive() {
-			if current := mustSucceed(object.Summarize(k.chosen.State)).Current; current != nil {
+			if current := testutil.MustSucceed(object.Summarize(k.chosen.State)).Current; current != nil {
 				etags[k.key.Name()] = current.ETag
 			}
 		}
@@ -117,7 +118,7 @@ func (o *diskOracle) checkRedundancy(isAudited bool) error {
 
 func (o *diskOracle) checkFragments(description string, isValid func(f *storedFragment, expected deviceSet) bool) error {
 	for _, k := range o.keyList {
-		placement, isFinished := mustSucceed(o.getMap().Locate(k.key)), o.isBucketFinished(k.key)
+		placement, isFinished := testutil.MustSucceed(o.getMap().Locate(k.key)), o.isBucketFinished(k.key)
 		for _, b := range k.blobs {
 			for _, e := range b.extents {
 				for index := range e.fragments {
@@ -138,7 +139,7 @@ func (o *diskOracle) checkFragments(description string, isValid func(f *storedFr
 func (o *diskOracle) checkNoGarbage() error {
 	for _, k := range o.keyList {
 		var actual, expected deviceSet
-		placement := mustSucceed(o.getMap().Locate(k.key))
+		placement := testutil.MustSucceed(o.getMap().Locate(k.key))
 		if k.chosen.IsLive() && !o.isBucketFinished(k.key) && (k.key.Kind() != catalog.KindPart || o.getKey(k.key.Owner()).isUploadOpen(k.key)) {
 			expected = makeDeviceSet(placement.Primaries()...)
 		}
@@ -173,7 +174,7 @@ func (g *gateway) abortOpenUploads() {
 	g.runTask(func() {
 		for _, key := range g.listActiveKeys() {
 			if chosen := g.disks.getKey(key).chosen; chosen.IsLive() {
-				for _, info := range mustSucceed(object.Summarize(chosen.State)).Uploads {
+				for _, info := range testutil.MustSucceed(object.Summarize(chosen.State)).Uploads {
 					g.abortUpload(&upload{key: key, id: info.UploadID})
 				}
 			}
@@ -200,7 +201,7 @@ func (g *gateway) writeAllPartitions() {
 	g.runTask(func() {
 		isWritten := map[ring.PartitionID]bool{}
 		for _, key := range g.listActiveKeys() {
-			if partition := mustSucceed(g.current.Locate(key)).Partition; !isWritten[partition] {
+			if partition := testutil.MustSucceed(g.current.Locate(key)).Partition; !isWritten[partition] {
 				isWritten[partition] = true
 				g.requireCode(g.putObject(key, 100, object.PutInput{}), "")
 			}

@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/listing"
 	"ringstore/internal/object"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 // gateway issues operations and records them in the history. Its methods run in its tasks.
@@ -171,7 +172,7 @@ func (g *gateway) completeUpload(u *upload) *operation {
 	for index, etag := range u.etags {
 		if etag != "" {
 			input.Parts = append(input.Parts, object.CompletedPart{Number: index + 1, ETag: etag})
-			digests, data = append(digests, mustSucceed(hex.DecodeString(etag))...), append(data, g.contents[etag]...)
+			digests, data = append(digests, testutil.MustSucceed(hex.DecodeString(etag))...), append(data, g.contents[etag]...)
 		}
 	}
 	o := &operation{kind: kindComplete, key: u.key, uploadID: u.id, added: modelVersion{etag: fmt.Sprintf("%x-%d", md5.Sum(digests), len(input.Parts))}}

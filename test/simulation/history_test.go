@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
 	"ringstore/internal/register"
+	"ringstore/internal/testutil"
 	"ringstore/internal/version"
 )
 
@@ -127,7 +128,7 @@ type observedMachine struct {
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(input)
 	if outcome.Next != nil && input.Key.Kind() == catalog.KindObject {
-		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = mustSucceed(object.DescribeEffect(input, outcome.Next))
+		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = testutil.MustSucceed(object.DescribeEffect(input, outcome.Next))
 	}
 	return outcome, err
 }
@@ -169,7 +170,7 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 // checkVersioning requires that a write follows a versioning state no older than the one that its gateway knew.
 func (h *history) checkVersioning(o *operation) {
 	if !slices.ContainsFunc(h.controllers.revisions[o.revision:], func(m *catalog.Map) bool {
-		isEnabled := mustSucceed(object.DecodeConfiguration(m.FindBucket(o.key.Bucket()))).Versioning == object.VersioningEnabled
+		isEnabled := testutil.MustSucceed(object.DecodeConfiguration(m.FindBucket(o.key.Bucket()))).Versioning == object.VersioningEnabled
 		return isEnabled == (o.added.id != object.NullVersion)
 	}) {
 		h.reportViolation("stale versioning state below revision=%d: %v", o.revision, o)

@@ -19,6 +19,7 @@ import (
 	"ringstore/internal/rpc"
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
+	"ringstore/internal/testutil"
 )
 
 var incarnationKey = []byte{storage.PrefixNode, 'i'}
@@ -162,7 +163,7 @@ func (h *host) runNode(f *follower) {
 	}
 	c, mux := h.newClients(f), rpc.NewMux()
 	c.blobs.LocalNode = h.id
-	h.services = mustSucceed(node.NewServices(fence.Dependencies{
+	h.services = testutil.MustSucceed(node.NewServices(fence.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
 		Disks: []register.Disk{disk}, GetUsage: c.listings.GetUsage,
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))

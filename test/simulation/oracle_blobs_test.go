@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/storage"
+	"ringstore/internal/testutil"
 )
 
 // Offsets and sizes in the stored form of a copy.
@@ -174,7 +175,7 @@ func markReferenced(blobs []*storedBlob) {
 func (k *storedKey) isUploadOpen(part catalog.Key) bool {
 	id, _ := part.Part()
 	return k.chosen.IsLive() && bytes.Contains(k.chosen.State.Value, id[:]) &&
-		slices.ContainsFunc(mustSucceed(object.Summarize(k.chosen.State)).Uploads, func(upload object.UploadInfo) bool {
+		slices.ContainsFunc(testutil.MustSucceed(object.Summarize(k.chosen.State)).Uploads, func(upload object.UploadInfo) bool {
 			return upload.UploadID == object.FormatUploadID(id)
 		})
 }
@@ -260,7 +261,7 @@ func (o *diskOracle) toleratesLoss(b *storedBlob, devices deviceSet) bool {
 	if b.wasReferenced && !b.isReferenced && !b.isPart || o.isBucketFinished(b.owner.key) {
 		return true
 	}
-	placement := mustSucceed(o.getMap().Locate(b.owner.key))
+	placement := testutil.MustSucceed(o.getMap().Locate(b.owner.key))
 	for _, e := range b.extents {
 		isRepaired := b.isReferenced && e.isComplete(placement)
 		var lost deviceSet

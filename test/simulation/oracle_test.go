@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/storage"
+	"ringstore/internal/testutil"
 	"ringstore/internal/version"
 )
 
@@ -125,14 +126,14 @@ func (o *diskOracle) observeRecord(device ring.DeviceID, storageKey, value []byt
 		return k
 	}
 	record := &register.Record{}
-	encodedHistory := mustSucceed(record.UnmarshalMsg(value[1:]))
+	encodedHistory := testutil.MustSucceed(record.UnmarshalMsg(value[1:]))
 	isLowered := record.Version.Less(k.held[device])
 	o.Tracef("device=%d stores key=%v version=%v", device, k.key, &record.Version)
 	if k.held[device] = record.Version; k.chosen.GetVersion().Less(record.Version) {
 		index := slices.IndexFunc(k.proposals, func(p *proposal) bool { return p.record.Version == record.Version })
 		if index < 0 {
 			record.State.Value, record.History = slices.Clone(record.State.Value), &register.History{}
-			mustSucceed(record.History.UnmarshalMsg(encodedHistory))
+			testutil.MustSucceed(record.History.UnmarshalMsg(encodedHistory))
 			index = len(k.proposals)
 			k.proposals = append(k.proposals, &proposal{record: record, placement: control.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch}})
 		}
@@ -226,11 +227,11 @@ func (o *diskOracle) removeDevice(device ring.DeviceID, isCredited bool) {
 
 // loadImage adds the contents of an old disk.
 func (o *diskOracle) loadImage(device ring.DeviceID, store storage.Store) {
-	iterator := mustSucceed(store.NewIterator([]byte{storage.PrefixRecord}, []byte{storage.PrefixRecord + 1}))
+	iterator := testutil.MustSucceed(store.NewIterator([]byte{storage.PrefixRecord}, []byte{storage.PrefixRecord + 1}))
 	for isValid := iterator.SeekGE([]byte{storage.PrefixRecord}); isValid; isValid = iterator.Next() {
 		o.observeRecord(device, iterator.Key(), iterator.Value())
 	}
-	mustSucceed(0, iterator.Close())
+	testutil.MustSucceed(0, iterator.Close())
 	for _, f := range o.listFragments() {
 		f.loadCopy(device, store)
 	}

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 // The tests of this file repeat bugs that random seeds found. Any change to the code renumbers those seeds.
@@ -80,12 +81,12 @@ func TestReadDoesNotReturnVersionThatDeleteBucketMissed(t *testing.T) {
 	s.dropRequests("register.accept")
 	s.runTask(func() {
 		put := s.requireCode(s.putObject(s.key, 100, object.PutInput{}), object.CodeServiceUnavailable)
-		marked := mustSucceed(s.setBucketState(s.key.Bucket(), s.current.FindBucket(s.key.Bucket()).Revision, catalog.BucketDeleting))
+		marked := testutil.MustSucceed(s.setBucketState(s.key.Bucket(), s.current.FindBucket(s.key.Bucket()).Revision, catalog.BucketDeleting))
 		s.network.Intercept = nil
 		if !waitUntil(s, time.Minute, func() bool { return put.chosenAt != 0 }) {
 			t.Error("the write was not chosen")
 		}
 		s.requireCode(s.getObject(s.key, "", 0), object.CodeSlowDown)
-		mustSucceed(s.setBucketState(s.key.Bucket(), marked.Revision, catalog.BucketDeleted))
+		testutil.MustSucceed(s.setBucketState(s.key.Bucket(), marked.Revision, catalog.BucketDeleted))
 	})
 }

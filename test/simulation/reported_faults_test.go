@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/rpc"
 	"ringstore/internal/sim"
 	"ringstore/internal/sim/simtest"
+	"ringstore/internal/testutil"
 )
 
 // The tests of this file reproduce faults that have lost data in other object stores. All checks of the
@@ -51,7 +52,7 @@ func runForPolicies(t *testing.T, test func(*scenario), settings ...string) {
 
 // findHost returns the host at position in the list of s.key.
 func (s *scenario) findHost(position int) *host {
-	return s.hosts[mustSucceed(s.getMap().Locate(s.key)).Current[position]-1]
+	return s.hosts[testutil.MustSucceed(s.getMap().Locate(s.key)).Current[position]-1]
 }
 
 // putObjects writes inline, buffered and streamed objects, and returns their keys.

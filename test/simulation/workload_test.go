@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/object"
 	"ringstore/internal/object/lifecycle"
 	"ringstore/internal/sim"
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -69,10 +70,10 @@ func (w *workload) drawConfigurations(name string) map[string][]byte {
 	rule := lifecycle.Rule{ID: "expire", IsEnabled: true, Filter: lifecycle.Filter{Prefix: expiringPrefix}, ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 2}
 	documents := map[string][]byte{}
 	if name != transientBucket && w.world.DrawBool(0.5) {
-		documents[object.LifecycleDocument] = mustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
+		documents[object.LifecycleDocument] = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
 	}
 	if name == versionedBucket || name == transientBucket && w.world.DrawBool(0.3) {
-		documents[object.VersioningDocument] = mustSucceed(new(object.Configuration).EncodeVersioning(object.VersioningEnabled))
+		documents[object.VersioningDocument] = testutil.MustSucceed(new(object.Configuration).EncodeVersioning(object.VersioningEnabled))
 		if w.world.DrawBool(0.6) {
 			documents[object.LockDocument] = object.EncodeInitialLock()
 		}
@@ -231,7 +232,7 @@ func (w *workload) restoreKey(_ *gateway, key catalog.Key) {
 func (w *workload) changeBucket(g *gateway, key catalog.Key) {
 	switch bucket := g.current.FindBucket(key.Bucket()); {
 	case bucket.Name == versionedBucket && !hasObjectLock(g, key):
-		document := mustSucceed(new(object.Configuration).EncodeVersioning(sim.DrawElement(w.world, object.VersioningEnabled, object.VersioningSuspended)))
+		document := testutil.MustSucceed(new(object.Configuration).EncodeVersioning(sim.DrawElement(w.world, object.VersioningEnabled, object.VersioningSuspended)))
 		_, _ = g.controller.ChangeBucket(control.BucketChange{
 			Configure: &control.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.VersioningDocument, Document: document},
 		})
