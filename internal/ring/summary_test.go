@@ -8,30 +8,30 @@ import (
 
 // Summary is the preview of a plan.
 type Summary struct {
-	PartitionCount      int `json:"partitions"`
-	MovedPartitionCount int `json:"moved_partitions"`
+	PartitionCount      int
+	MovedPartitionCount int
 	// CopyCount is the number of copy positions in the ring.
-	CopyCount int `json:"copies"`
+	CopyCount int
 	// MovedCopyCount is the number of copy positions whose blobs must be transferred.
-	MovedCopyCount int `json:"moved_copies"`
+	MovedCopyCount int
 	// Devices is ordered by ID.
-	Devices []DeviceSummary `json:"devices"`
+	Devices []DeviceSummary
 }
 
 // DeviceSummary is the load of one device before and after a plan.
 type DeviceSummary struct {
-	Device DeviceID `json:"device"`
-	Before Load     `json:"before"`
-	After  Load     `json:"after"`
+	Device DeviceID
+	Before Load
+	After  Load
 }
 
 // Load counts the partitions in which a device has each role. A coordinator is also a record
 // primary, and a record primary also holds a copy.
 type Load struct {
-	CoordinatorCount int `json:"coordinator"`
-	PrimaryCount     int `json:"primary"`
-	CopyCount        int `json:"copy"`
-	HandoffCount     int `json:"handoff"`
+	CoordinatorCount int
+	PrimaryCount     int
+	CopyCount        int
+	HandoffCount     int
 }
 
 func (l *Load) addPosition(policy Policy, position, delta int) {
