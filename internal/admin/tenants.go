@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"strconv"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -48,8 +47,6 @@ type Bucket struct {
 	PurgeAfter time.Time `json:"purge_after,omitzero"`
 }
 
-func formatTenantID(id catalog.TenantID) string { return strconv.FormatUint(uint64(id), 10) }
-
 func findTenant(m *catalog.Map, name string) (*catalog.Tenant, error) {
 	if tenant := m.FindTenantByName(name); tenant != nil {
 		return tenant, nil
@@ -81,7 +78,7 @@ func (c *Client) fetchTenantFilter(ctx context.Context, name string) (*catalog.M
 // AddTenant creates a tenant and returns its first key.
 func (c *Client) AddTenant(name string) (Key, error) {
 	key, err := c.CreateTenant(name)
-	return Key{formatTenantID(key.Tenant), name, key.ID, key.Secret, KeyScope{}}, err
+	return Key{key.Tenant.String(), name, key.ID, key.Secret, KeyScope{}}, err
 }
 
 // ListTenants returns the tenants in order of creation.
@@ -100,7 +97,7 @@ func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
 	tenants := []Tenant{}
 	for tenant := range m.AllTenants() {
 		tenants = append(tenants, Tenant{
-			ID: formatTenantID(tenant.ID), Name: tenant.Name, BucketCount: bucketCounts[tenant.ID], KeyCount: keyCounts[tenant.ID], IsPurging: tenant.IsPurging,
+			ID: tenant.ID.String(), Name: tenant.Name, BucketCount: bucketCounts[tenant.ID], KeyCount: keyCounts[tenant.ID], IsPurging: tenant.IsPurging,
 		})
 	}
 	return tenants, nil
@@ -116,7 +113,7 @@ func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
 		}
 		scope.BucketNames = append(scope.BucketNames, name)
 	}
-	return Key{TenantID: formatTenantID(key.Tenant), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope}
+	return Key{TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope}
 }
 
 // CreateKey adds an access key to a tenant.
@@ -135,7 +132,7 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, scope KeyScop
 		key.Buckets = append(key.Buckets, bucket.ID)
 	}
 	_, err = c.Administer(control.AdminChange{CreateAccessKey: &key})
-	return Key{formatTenantID(tenant), tenantName, key.ID, key.Secret, scope}, err
+	return Key{tenant.String(), tenantName, key.ID, key.Secret, scope}, err
 }
 
 // FetchKey returns an access key without its secret.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strconv"
 
 	"ringstore/internal/ring"
 )
@@ -16,6 +17,9 @@ type BucketID uint64
 
 // TenantID identifies a tenant. IDs start at 1 and are never reused.
 type TenantID uint64
+
+// String returns the owner ID that S3 clients see.
+func (id TenantID) String() string { return strconv.FormatUint(uint64(id), 10) }
 
 // Incarnation numbers the starts of a device, from 1.
 type Incarnation uint32

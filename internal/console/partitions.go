@@ -50,7 +50,7 @@ func describeRings(m *catalog.Map, reports map[rpc.Peer]*activity.Report) (rings
 // classifyPlacement counts the copy holders of the current list, which has the data until a move is committed.
 func classifyPlacement(m *catalog.Map, placement ring.Placement) byte {
 	policy, downCount := placement.Partition.Policy(), 0
-	for _, device := range placement.Current[:policy.CopyCount()] {
+	for _, device := range placement.BlobPrimaries() {
 		if m.IsDeviceDown(device) {
 			downCount++
 		}

@@ -219,7 +219,7 @@ func (i *inspection) confirmSurplus(candidates []*candidate) {
 			confirmed = append(confirmed, candidates[index])
 		}
 	}
-	detail := fmt.Sprintf("confirmed by devices=%v at placement_epoch=%d", listBlobPrimaries(i.placement), i.placement.Epoch)
+	detail := fmt.Sprintf("confirmed by devices=%v at placement_epoch=%d", i.placement.BlobPrimaries(), i.placement.Epoch)
 	verifiedCounts, requiredCounts := i.verifyReplacements(confirmed)
 	for index, c := range confirmed {
 		if err := checkReplacementsVerified(verifiedCounts[index], requiredCounts[index]); err != nil {
@@ -237,7 +237,7 @@ func (i *inspection) confirmSurplus(candidates []*candidate) {
 // verifyReplacements makes the primaries read the copies that replace those of each candidate.
 func (i *inspection) verifyReplacements(candidates []*candidate) (verifiedCounts, requiredCounts []int) {
 	verifiedCounts, requiredCounts = make([]int, len(candidates)), make([]int, len(candidates))
-	for _, primary := range listBlobPrimaries(i.placement) {
+	for _, primary := range i.placement.BlobPrimaries() {
 		var indexes []int
 		var names []blob.Name
 		fragment := findOwnFragment(i.placement, primary)

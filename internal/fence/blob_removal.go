@@ -51,9 +51,7 @@ func (r *removal) removeBlobs() error {
 
 // commitEach runs count commits concurrently, so that they share disk syncs. It logs one refusal for all.
 func (r *removal) commitEach(count int, commit func(index int) error) error {
-	errs := make([]error, count)
-	sched.ForEach(r.Runtime, count, commitConcurrency, func(index int) { errs[index] = commit(index) })
-	err := cmp.Or(errs...)
+	err := sched.TryEach(r.Runtime, count, commitConcurrency, commit)
 	if isRefusal(err) {
 		r.recordRefusal(Entry{}, err)
 	}

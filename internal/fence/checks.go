@@ -105,7 +105,7 @@ func isMisplaced(placement ring.Placement, device ring.DeviceID, fragment uint8)
 
 // findOwnFragment returns the fragment for which device is a primary, or -1.
 func findOwnFragment(placement ring.Placement, device ring.DeviceID) int {
-	position := slices.Index(listBlobPrimaries(placement), device)
+	position := slices.Index(placement.BlobPrimaries(), device)
 	if position < 0 {
 		return -1
 	}

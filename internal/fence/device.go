@@ -61,12 +61,8 @@ func (s *Server) openDevice(disk register.Disk) (*device, error) {
 	return d, d.loadLog()
 }
 
-func listBlobPrimaries(placement ring.Placement) ring.List {
-	return placement.Current[:placement.Partition.Policy().CopyCount()]
-}
-
 func (s *Server) areBlobPrimariesReachable(m *catalog.Map, placement ring.Placement) bool {
-	return !slices.ContainsFunc(listBlobPrimaries(placement), func(id ring.DeviceID) bool { return !s.IsReachable(m, id) })
+	return !slices.ContainsFunc(placement.BlobPrimaries(), func(id ring.DeviceID) bool { return !s.IsReachable(m, id) })
 }
 
 func (d *device) isUnderPressure() bool { return d.store.Status().IsUnderDiskPressure }

@@ -165,7 +165,7 @@ func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID) ring
 	if placement.IsJoint() || !f.areBlobPrimariesReachable(m, placement) {
 		return placement.Devices()
 	}
-	return listBlobPrimaries(placement)
+	return placement.BlobPrimaries()
 }
 
 func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Target) {

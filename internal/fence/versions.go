@@ -101,15 +101,15 @@ func (r *removal) executeBatch(batch versionBatch, permit control.Permit) {
 	referenceTime := r.Maps.ReferenceTime()
 	expiresAt := referenceTime.Add(permit.Deadline.Sub(r.Runtime.Now()))
 	terms := object.Permit{Epoch: r.request.Epoch, Revision: r.m.FindBucket(batch.bucket).Revision, ExpiresAt: expiresAt.UnixMilli()}
-	errs := make([]error, len(runs))
-	sched.ForEach(r.Runtime, len(runs), commitConcurrency, func(index int) {
+	err := sched.TryEach(r.Runtime, len(runs), commitConcurrency, func(index int) error {
 		for _, planned := range runs[index] {
-			if errs[index] = r.executeVersion(planned, permit, terms); errs[index] != nil {
-				return
+			if err := r.executeVersion(planned, permit, terms); err != nil {
+				return err
 			}
 		}
+		return nil
 	})
-	if r.addToResult(0, len(batch.removals)*updateCost); cmp.Or(errs...) != nil {
+	if r.addToResult(0, len(batch.removals)*updateCost); err != nil {
 		r.failedBuckets[batch.bucket] = false
 	}
 }

@@ -50,9 +50,8 @@ func keepLatest(updates []update) []update {
 // commitUpdates makes the updates of generation durable.
 func (s *shard) commitUpdates(updates []update, generation uint64) error {
 	batches := splitIntoBatches(keepLatest(updates))
-	errs := make([]error, len(batches))
-	sched.ForEach(s.runtime, len(batches), commitConcurrency, func(index int) { errs[index] = s.commitBatch(batches[index]) })
-	if err := cmp.Or(errs...); err != nil {
+	err := sched.TryEach(s.runtime, len(batches), commitConcurrency, func(index int) error { return s.commitBatch(batches[index]) })
+	if err != nil {
 		return err
 	}
 	s.mutex.Lock()

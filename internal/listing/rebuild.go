@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 
@@ -58,16 +57,16 @@ func (r rebuild) runSteps() error {
 // visitPartitions stops at the first error.
 func (r rebuild) visitPartitions(policy ring.Policy, partitionCount int, visit func(ring.PartitionID) error) error {
 	var hasFailed atomic.Bool
-	errs := make([]error, partitionCount)
-	sched.ForEach(r.Runtime, partitionCount, rebuildConcurrency, func(index int) {
+	return sched.TryEach(r.Runtime, partitionCount, rebuildConcurrency, func(index int) error {
 		if hasFailed.Load() {
-			return
+			return nil
 		}
-		if errs[index] = visit(ring.MakePartitionID(policy, index)); errs[index] != nil {
+		err := visit(ring.MakePartitionID(policy, index))
+		if err != nil {
 			hasFailed.Store(true)
 		}
+		return err
 	})
-	return cmp.Or(errs...)
 }
 
 // restoreHeaders follows the chain of shards, and gives one without a header its range in the shard map.

@@ -2,7 +2,6 @@ package listing
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -259,17 +258,15 @@ func (c splitCopier) sendUpdates(updates []update) error {
 		updates[index].Observed = c.observed
 	}
 	batches, deadline := splitIntoBatches(updates), c.server.makeDeadline(callTimeout)
-	errs := make([]error, len(batches))
-	sched.ForEach(c.runtime, len(batches), commitConcurrency, func(index int) {
+	return sched.TryEach(c.runtime, len(batches), commitConcurrency, func(index int) error {
 		reply, err := callShard(c.server.caller, feedMethod, shardKey{c.key.bucket, c.target.Shard}, deadline, func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
 			return &feedRequest{Address: address, Updates: batches[index], IsSplitCopy: true}, c.getFailure()
 		})
 		if err == nil && !reply.acknowledges(c.target.Name, c.observed) {
 			err = fmt.Errorf("target refused observed=%v below min_observed=%v", c.observed, reply.MinObserved)
 		}
-		errs[index] = err
+		return err
 	})
-	return cmp.Or(errs...)
 }
 
 // publishTarget runs on the commit task, while no update is pending or accepted.

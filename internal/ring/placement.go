@@ -114,6 +114,9 @@ func (p Placement) Target() List {
 // Primaries returns the record primaries of both lists, in order of preference as coordinator.
 func (p Placement) Primaries() List { return p.mergePrefixes(p.Partition.Policy().QuorumSize()) }
 
+// BlobPrimaries returns the devices of the current list that store the copies of blobs.
+func (p Placement) BlobPrimaries() List { return p.Current[:p.Partition.Policy().CopyCount()] }
+
 // Voters returns the voters of both lists.
 func (p Placement) Voters() List { return p.mergePrefixes(p.Partition.Policy().VoterCount()) }
 

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -168,4 +169,12 @@ func ForEach(runtime Runtime, count, concurrency int, visit func(index int)) {
 	}
 	runWorker()
 	finished.Wait(runtime, time.Time{})
+}
+
+// TryEach is ForEach for a visit that can fail. It visits every index, and returns the error of the
+// lowest one that failed.
+func TryEach(runtime Runtime, count, concurrency int, visit func(index int) error) error {
+	errs := make([]error, count)
+	ForEach(runtime, count, concurrency, func(index int) { errs[index] = visit(index) })
+	return cmp.Or(errs...)
 }
