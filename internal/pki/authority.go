@@ -14,7 +14,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"regexp"
@@ -41,14 +40,6 @@ func NewClusterID() string {
 	var id [16]byte
 	rand.Read(id[:])
 	return hex.EncodeToString(id[:])
-}
-
-// NewIdentity returns a gateway or an administrator with a random ID, which renewals keep and by
-// which it is revoked.
-func NewIdentity(role rpc.Role) rpc.Peer {
-	var id [4]byte
-	rand.Read(id[:])
-	return rpc.Peer{Role: role, ID: binary.BigEndian.Uint32(id[:])}
 }
 
 // NewAuthority creates the authority of a new cluster. clusterID is a lower-case DNS label.
