@@ -185,7 +185,7 @@ func (r *Report) assessRedundancy(m *catalog.Map) {
 		}
 	}
 	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount, "bring back every missing disk, then run `ringstore verify` to name them; upload again or delete those that stay lost")
-	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum, "restart their nodes; only if the disks are lost for good, start them with empty ones and run `ringstore status` again")
+	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum, "restart their nodes; only if the disks are lost permanently, start them with empty ones and run `ringstore status` again")
 	r.addCount(HealthDegraded, "degraded_objects", "objects short of full redundancy", r.Statistics.DegradedObjectCount, "if the count does not fall, check that the daemons are running")
 	r.addCount(HealthDegraded, "scanning", "partitions that repair is searching for missing copies", r.Statistics.ScanningPartitionCount, "wait for 0 before stopping another node")
 	r.addCount(HealthDegraded, "recovering", "partition replicas catching up after a restart", r.Statistics.RecoveringPartitionCount, "wait for 0 before restarting another node")

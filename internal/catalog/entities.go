@@ -121,7 +121,7 @@ func (s BucketState) String() string {
 	return [...]string{"active", "deleting", "deleted", "purging", "purged"}[s]
 }
 
-// Bucket is the catalog entry of a bucket. The entry of a deleted or purged bucket stays for good.
+// Bucket is the catalog entry of a bucket. The entry of a deleted or purged bucket stays permanently.
 type Bucket struct {
 	ID     BucketID
 	Name   string
@@ -146,7 +146,7 @@ type Bucket struct {
 func (b *Bucket) IsFinished() bool { return b.State == BucketDeleted || b.State == BucketPurged }
 
 // RebuildOrder is an administrator's consent to rebuild a partition from a minority of its voters.
-// The entry stays for good, as an audit record.
+// The entry stays permanently, as an audit record.
 type RebuildOrder struct {
 	// Revision is the one that added the order, and identifies it.
 	Revision  Revision

@@ -64,10 +64,10 @@ func applyOverrides(file File, flags *pflag.FlagSet, v *validator) {
 			*target = strings.FieldsFunc(text, func(character rune) bool { return character == ',' || character == ' ' })
 		case *bool:
 			*target, err = strconv.ParseBool(text)
-			v.check(err == nil, key.name, "%q is not true or false", text)
+			v.checkValue(err == nil, key.name, "%q is not true or false", text)
 		case *int:
 			*target, err = strconv.Atoi(text)
-			v.check(err == nil, key.name, "%q is not an integer", text)
+			v.checkValue(err == nil, key.name, "%q is not an integer", text)
 		}
 	}
 }

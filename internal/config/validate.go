@@ -30,7 +30,7 @@ func (v *validator) validateFile(file File) error {
 	return errors.Join(v.errs...)
 }
 
-func (v *validator) check(isValid bool, key, format string, arguments ...any) bool {
+func (v *validator) checkValue(isValid bool, key, format string, arguments ...any) bool {
 	if !isValid {
 		origin, found := v.origins[key]
 		if table, _, _ := strings.Cut(key, "."); !found {
@@ -44,17 +44,17 @@ func (v *validator) check(isValid bool, key, format string, arguments ...any) bo
 }
 
 func (v *validator) checkRequired(key, value string) bool {
-	return v.check(value != "", key, "a value is required")
+	return v.checkValue(value != "", key, "a value is required")
 }
 
 func (v *validator) checkChoice(key, value string, choices ...string) {
-	v.check(slices.Contains(choices, value), key, "%q is not one of %s", value, strings.Join(choices, ", "))
+	v.checkValue(slices.Contains(choices, value), key, "%q is not one of %s", value, strings.Join(choices, ", "))
 }
 
 func (v *validator) checkListenAddress(key, address string) {
 	if v.checkRequired(key, address) {
 		_, isValid := parseHost(address)
-		v.check(isValid, key, "%q is not [HOST]:PORT with a port from 1 to 65535", address)
+		v.checkValue(isValid, key, "%q is not [HOST]:PORT with a port from 1 to 65535", address)
 	}
 }
 
@@ -81,7 +81,7 @@ func (c *Cluster) validate(v *validator) {
 	}
 	v.checkRequired("credentials", c.CredentialsPath)
 	err := CheckControllers(c.Controllers)
-	v.check(err == nil, "controllers", "%v", err)
+	v.checkValue(err == nil, "controllers", "%v", err)
 }
 
 // CheckControllers returns an error unless addresses is a valid value of the key controllers.
@@ -105,9 +105,9 @@ func (p *Process) validate(v *validator) {
 	if p.MetricsAddress != "" || p.HasProfiling {
 		v.checkListenAddress("metrics_address", p.MetricsAddress)
 		host, isValid := parseHost(p.MetricsAddress)
-		v.check(!isValid || IsLoopback(host) || p.MetricsTokenPath != "", "metrics_address", "%q is not a loopback address, so metrics_token_file is required", p.MetricsAddress)
+		v.checkValue(!isValid || IsLoopback(host) || p.MetricsTokenPath != "", "metrics_address", "%q is not a loopback address, so metrics_token_file is required", p.MetricsAddress)
 	}
-	v.check(p.MaxThreads >= 0 && p.MaxThreads <= maxThreadCount, "max_threads", "%d is not from 0 to %d", p.MaxThreads, maxThreadCount)
+	v.checkValue(p.MaxThreads >= 0 && p.MaxThreads <= maxThreadCount, "max_threads", "%d is not from 0 to %d", p.MaxThreads, maxThreadCount)
 	v.checkChoice("log_level", p.LogLevel, "debug", "info", "warn", "error")
 	v.checkChoice("log_format", p.LogFormat, "text", "json")
 }
@@ -116,10 +116,10 @@ func (s *S3) validate(v *validator) {
 	v.checkListenAddress("s3_address", s.S3Address)
 	v.checkDuration("shutdown_delay", s.ShutdownDelay, 0)
 	v.checkDuration("shutdown_timeout", s.ShutdownTimeout, 0)
-	v.check(s.TLSCertificatePath == "" || s.TLSKeyPath != "", "tls_certificate", "tls_key is required with it")
-	v.check(s.TLSKeyPath == "" || s.TLSCertificatePath != "", "tls_key", "tls_certificate is required with it")
+	v.checkValue(s.TLSCertificatePath == "" || s.TLSKeyPath != "", "tls_certificate", "tls_key is required with it")
+	v.checkValue(s.TLSKeyPath == "" || s.TLSCertificatePath != "", "tls_key", "tls_certificate is required with it")
 	for _, domain := range s.Domains {
-		v.check(domainPattern.MatchString(domain), "domains", "%q is not a lower-case DNS name without a port", domain)
+		v.checkValue(domainPattern.MatchString(domain), "domains", "%q is not a lower-case DNS name without a port", domain)
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *Controller) validate(v *validator) {
 	c.Process.validate(v)
 	v.checkListenAddress("rpc_address", c.RPCAddress)
 	v.checkRequired("data_directory", c.DataDirectory)
-	v.check(v.isTemplate || c.AuthorityPath != "", "authority", "a value is required")
+	v.checkValue(v.isTemplate || c.AuthorityPath != "", "authority", "a value is required")
 	v.checkDuration("certificate_lifetime", c.CertificateLifetime, minCertificateLifetime)
 }
 
@@ -138,12 +138,12 @@ func (g *Gateway) validate(v *validator) {
 
 func (d *Daemon) validate(v *validator) {
 	d.Process.validate(v)
-	v.check(d.BytesPerSecond >= 0, "bytes_per_second", "%d is negative", d.BytesPerSecond)
-	v.check(d.RemovalDelayMilliseconds >= 0, "removal_delay_ms", "%d is negative", d.RemovalDelayMilliseconds)
-	v.check(len(d.Roles) > 0, "roles", "at least one role is required")
+	v.checkValue(d.BytesPerSecond >= 0, "bytes_per_second", "%d is negative", d.BytesPerSecond)
+	v.checkValue(d.RemovalDelayMilliseconds >= 0, "removal_delay_ms", "%d is negative", d.RemovalDelayMilliseconds)
+	v.checkValue(len(d.Roles) > 0, "roles", "at least one role is required")
 	for index, role := range d.Roles {
 		v.checkChoice("roles", role, ListDaemonRoles()...)
-		v.check(!slices.Contains(d.Roles[:index], role), "roles", "%q is repeated", role)
+		v.checkValue(!slices.Contains(d.Roles[:index], role), "roles", "%q is repeated", role)
 	}
 }
 
@@ -157,24 +157,24 @@ func (n *Node) validate(v *validator) {
 	checkDirectory := func(key, directory string) {
 		if v.checkRequired(key, directory) {
 			directory = filepath.Clean(directory)
-			v.check(keysByDirectory[directory] == "", key, "%q is also the value of %s", directory, keysByDirectory[directory])
+			v.checkValue(keysByDirectory[directory] == "", key, "%q is also the value of %s", directory, keysByDirectory[directory])
 			keysByDirectory[directory] = key
 		}
 	}
 	checkDirectory("state_directory", n.StateDirectory)
-	v.check(len(n.Devices) > 0, "device", "at least one [[device]] table is required")
+	v.checkValue(len(n.Devices) > 0, "device", "at least one [[device]] table is required")
 	names := map[string]bool{}
 	for index, device := range n.Devices {
 		prefix := fmt.Sprintf("device[%d].", index)
 		if v.checkRequired(prefix+"name", device.Name) {
-			v.check(!names[device.Name], prefix+"name", "%q is repeated", device.Name)
+			v.checkValue(!names[device.Name], prefix+"name", "%q is repeated", device.Name)
 			names[device.Name] = true
 		}
 		checkDirectory(prefix+"directory", device.Directory)
 		if device.IndexDirectory != "" {
 			checkDirectory(prefix+"index_directory", device.IndexDirectory)
 		}
-		v.check(device.CapacityBytes >= 0, prefix+"capacity_bytes", "%d is negative", device.CapacityBytes)
-		v.check(device.CacheBytes >= 0, prefix+"cache_bytes", "%d is negative", device.CacheBytes)
+		v.checkValue(device.CapacityBytes >= 0, prefix+"capacity_bytes", "%d is negative", device.CapacityBytes)
+		v.checkValue(device.CacheBytes >= 0, prefix+"cache_bytes", "%d is negative", device.CacheBytes)
 	}
 }

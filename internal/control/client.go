@@ -39,7 +39,7 @@ func NewClient(runtime sched.Runtime, transport rpc.Transport, controllerCount i
 	return client
 }
 
-// WithTimeout returns a Client whose calls give up after timeout.
+// WithTimeout returns a Client whose calls fail after timeout.
 func (c *Client) WithTimeout(timeout time.Duration) *Client {
 	client := *c
 	client.timeout = timeout

@@ -84,7 +84,7 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 	f.client = NewClient(sched.System{}, transport, len(f.config.ControllerAddresses))
 	warningDelay, startedAt := 5*time.Second, time.Now()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		err := f.poll(true, queryAttemptTimeout)
+		err := f.pollLeader(true, queryAttemptTimeout)
 		if err == nil && f.Current().Revision > 0 {
 			break
 		}

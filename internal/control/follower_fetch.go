@@ -36,7 +36,7 @@ func (f *Follower) syncOnce() error {
 	if !f.isConnected.Load() {
 		return rpc.Errorf(rpc.CodeUnavailable, "sync the catalog: no controller leader is reachable")
 	}
-	err := f.poll(true, syncAttemptTimeout)
+	err := f.pollLeader(true, syncAttemptTimeout)
 	if rpc.GetCode(err) == rpc.CodeUnavailable {
 		f.isConnected.Store(false)
 	}
@@ -100,7 +100,7 @@ func (f *Follower) followLeader() {
 		if isReconnecting {
 			timeout = queryAttemptTimeout
 		}
-		err := f.poll(isReconnecting, timeout)
+		err := f.pollLeader(isReconnecting, timeout)
 		f.isConnected.Store(err == nil)
 		switch {
 		case err == nil && isFailing:
@@ -117,8 +117,8 @@ func (f *Follower) followLeader() {
 	}
 }
 
-// poll makes one request to the leader and catches up with the revision of its reply.
-func (f *Follower) poll(isLinearizable bool, attemptTimeout time.Duration) error {
+// pollLeader makes one request to the leader and catches up with the revision of its reply.
+func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration) error {
 	for {
 		m, sentAt := f.Current(), time.Now()
 		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))

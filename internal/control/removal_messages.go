@@ -70,5 +70,5 @@ type PermitRequest struct {
 	Removals []BucketRemoval
 }
 
-// PermitReturn gives up the permit of the PermitRequest with this ID.
+// PermitReturn releases the permit of the PermitRequest with this ID.
 type PermitReturn struct{ ID RequestID }

@@ -9,7 +9,7 @@ import (
 )
 
 // transferLeadership makes another voter the leader, which spares the cluster an election timeout. It
-// gives up after about two election timeouts.
+// times out after about two election timeouts.
 func (c *controller) transferLeadership(ctx context.Context) {
 	l := c.leader.Load()
 	if l == nil {

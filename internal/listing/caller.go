@@ -46,7 +46,7 @@ func isCoordinatorFailure(err error) bool {
 }
 
 // callPartition sends the result of makeRequest to the coordinator of partition until it succeeds,
-// fails for good or deadline passes. An error of makeRequest ends the call.
+// fails permanently or deadline passes. An error of makeRequest ends the call.
 func callPartition[Request, Reply rpc.Message](
 	c caller, method *rpc.Method[Request, Reply], partition ring.PartitionID, deadline time.Time,
 	makeRequest func(m *catalog.Map, route catalog.Route) (Request, error),

@@ -39,7 +39,7 @@ func newCredentials(keyPair tls.Certificate, authority *x509.Certificate) (*Cred
 		ClientCAs:  roots,
 		ClientAuth: tls.RequireAndVerifyClientCert,
 		MinVersion: tls.VersionTLS13,
-		// One cheap key exchange and no tickets, because every pair of nodes shakes hands.
+		// One cheap key exchange and no tickets, because every pair of nodes performs a handshake.
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -39,7 +39,7 @@ func Build(policy Policy, partitionCount int, members []Member, epoch Epoch) (*R
 	if err != nil {
 		return nil, fmt.Errorf("build ring: %w", err)
 	}
-	rows := solve(layout, layout.newRowTable())
+	rows := solveRows(layout, layout.newRowTable())
 	r := newRing(policy, partitionCount)
 	var list List
 	for index := range partitionCount {
@@ -58,7 +58,7 @@ func Plan(r *Ring, members []Member) ([]Move, error) {
 	}
 	rows, isSolved := substituteDevices(layout, r)
 	if !isSolved {
-		rows = solve(layout, layout.loadTargets(r, layout.deviceIndexes))
+		rows = solveRows(layout, layout.loadTargets(r, layout.deviceIndexes))
 	}
 	var moves []Move
 	var list List

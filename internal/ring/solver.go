@@ -33,9 +33,9 @@ type solver struct {
 	random *rand.PCG
 }
 
-// solve returns valid, balanced rows that differ little from rows. A round depends only on its
+// solveRows returns valid, balanced rows that differ little from rows. A round depends only on its
 // input, and solve returns after a round without a change, so its result is a fixed point.
-func solve(layout *topology, rows rowTable) rowTable {
+func solveRows(layout *topology, rows rowTable) rowTable {
 	for range maxRoundCount {
 		next := runRound(layout, rows)
 		if slices.Equal(next.devices, rows.devices) {

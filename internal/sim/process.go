@@ -52,7 +52,7 @@ func (p *Process) Run(timeout time.Duration, task func()) bool {
 	return p.world.RunUntil(timeout, func() bool { return isDone })
 }
 
-// Kill stops p for good. Its tasks do not unwind.
+// Kill stops p permanently. Its tasks do not unwind.
 func (p *Process) Kill() { p.isKilled, p.deferred = true, nil }
 
 // Pause stops p until Resume. Its clock continues.

@@ -53,7 +53,7 @@ func TestServiceContinuesWithoutTwoNodes(t *testing.T) {
 		h.runLoad(nil)
 		h.verifyObjects()
 		h.runLoad(func() error { return applyToAll(nodes, fault.end) })
-		h.check(h.WaitUntilReady(t.Context()))
+		h.requireNoError(h.WaitUntilReady(t.Context()))
 		h.verifyObjects()
 	}
 }
@@ -61,13 +61,13 @@ func TestServiceContinuesWithoutTwoNodes(t *testing.T) {
 func TestAcknowledgedObjectsSurviveCrashOfAllAndLossOfTwo(t *testing.T) {
 	h := startHarness(t, devcluster.Options{}, nil)
 	h.runLoad(nil)
-	h.check(applyToAll(h.Processes(), (*devcluster.Process).Kill))
+	h.requireNoError(applyToAll(h.Processes(), (*devcluster.Process).Kill))
 	lost, start := h.selectTwoNodes(), time.Now()
-	survivors := slices.DeleteFunc(h.Processes(), func(process *devcluster.Process) bool { return slices.Contains(lost, process) })
-	h.check(applyToAll(survivors, (*devcluster.Process).Start))
+	remaining := slices.DeleteFunc(h.Processes(), func(process *devcluster.Process) bool { return slices.Contains(lost, process) })
+	h.requireNoError(applyToAll(remaining, (*devcluster.Process).Start))
 	h.verifyObjects()
 	t.Logf("every object was read %v after the restart", time.Since(start))
-	h.check(h.WaitUntilReady(t.Context()))
+	h.requireNoError(h.WaitUntilReady(t.Context()))
 	h.runLoad(nil)
 }
 
@@ -76,18 +76,18 @@ func TestNodesWithOldOrEmptyDisksReturnNoStaleData(t *testing.T) {
 	nodes, images := h.selectTwoNodes(), map[*devcluster.Process]string{}
 	for _, node := range nodes {
 		images[node] = t.TempDir()
-		h.check(errors.Join(node.Pause(), node.CopyDataDirectory(images[node]), node.Resume()))
+		h.requireNoError(errors.Join(node.Pause(), node.CopyDataDirectory(images[node]), node.Resume()))
 	}
 	for _, replaceDisk := range []func(*devcluster.Process) error{
 		func(node *devcluster.Process) error { return node.ReplaceDataDirectory(images[node]) },
 		(*devcluster.Process).EmptyDataDirectory,
 	} {
 		h.runLoad(nil)
-		h.check(errors.Join(applyToAll(nodes, (*devcluster.Process).Kill), applyToAll(nodes, replaceDisk)))
+		h.requireNoError(errors.Join(applyToAll(nodes, (*devcluster.Process).Kill), applyToAll(nodes, replaceDisk)))
 		start := time.Now()
-		h.check(applyToAll(nodes, (*devcluster.Process).Start))
+		h.requireNoError(applyToAll(nodes, (*devcluster.Process).Start))
 		h.runLoad(nil)
-		h.check(h.WaitUntilReady(t.Context()))
+		h.requireNoError(h.WaitUntilReady(t.Context()))
 		t.Logf("the nodes served again within %v", time.Since(start))
 		h.verifyObjects()
 	}

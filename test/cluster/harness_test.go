@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/bench"
 	"ringstore/internal/devcluster"
 	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/testutil"
 )
 
 // harness is a cluster with both policies, and a load generator that verifies every answer.
@@ -23,7 +24,7 @@ func startHarness(t *testing.T, clusterOptions devcluster.Options, editOptions f
 	clusterOptions.Directory, clusterOptions.PartitionCount = t.TempDir(), 64
 	h := &harness{Cluster: devclustertest.Start(t, clusterOptions), t: t}
 	options := bench.DefaultOptions()
-	h.check(options.LoadCluster(filepath.Join(clusterOptions.Directory, devcluster.DescriptionFileName)))
+	h.requireNoError(options.LoadCluster(filepath.Join(clusterOptions.Directory, devcluster.DescriptionFileName)))
 	options.Workload, options.Sizes, options.ColdShare, options.KeyCount = "archive", "1KiB-128KiB", 0.3, 500
 	options.ConnectionCount, options.Warmup, options.Duration, options.OperationCount = 64, 0, 0, 4000
 	options.RetryTimeout = 30 * time.Second
@@ -32,18 +33,16 @@ func startHarness(t *testing.T, clusterOptions devcluster.Options, editOptions f
 	}
 	var err error
 	h.generator, err = bench.New(options)
-	h.check(err)
-	h.check(h.generator.Prepare(t.Context()))
+	h.requireNoError(err)
+	h.requireNoError(h.generator.Prepare(t.Context()))
 	_, err = h.generator.Preload(t.Context())
-	h.check(err)
+	h.requireNoError(err)
 	return h
 }
 
-func (h *harness) check(err error) {
+func (h *harness) requireNoError(err error) {
 	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
+	testutil.RequireNoError(h.t, err)
 }
 
 // runLoad fails on a wrong answer, and on any error through a gateway that is alive. injectFault,
@@ -57,7 +56,7 @@ func (h *harness) runLoad(injectFault func() error) {
 		time.AfterFunc(20*time.Millisecond, func() { injected <- injectFault() })
 	}
 	report, err := h.generator.Run(h.t.Context())
-	h.check(<-injected)
+	h.requireNoError(<-injected)
 	if err != nil || report.Total.LiveErrorCount > 0 || report.Total.SuccessCount == 0 {
 		h.t.Fatalf("load failed: %v\n%v", err, report)
 	}

@@ -30,7 +30,7 @@ func (h *harness) waitForLogEntry(action fence.Action, reason fence.Reason) {
 	h.t.Helper()
 	h.waitUntil("the log has action="+string(action)+" reason="+string(reason), func() bool {
 		log, err := h.Admin.QueryRemovalLog(h.t.Context(), admin.RemovalQuery{Action: action, Reason: reason, Limit: 1})
-		h.check(err)
+		h.requireNoError(err)
 		return len(log.Entries) > 0
 	})
 }
@@ -48,7 +48,7 @@ func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
 	}
 	h.waitUntil("every object is on its primaries", func() bool {
 		result, err := h.Admin.VerifyCluster(t.Context(), 100, func(int, int) {})
-		if h.check(err); result.LostObjectCount > 0 {
+		if h.requireNoError(err); result.LostObjectCount > 0 {
 			t.Fatalf("verification found lost objects: %+v", result)
 		}
 		return result.DegradedObjectCount+result.MisplacedObjectCount+result.UnavailableObjectCount == 0
@@ -61,11 +61,11 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	settings := []string{"checkpoint-interval=500ms", "purge-grace=0s", "cluster-breaker-minimum=300"}
 	h := startHarness(t, devcluster.Options{Settings: settings}, nil)
 	m, err := h.Admin.FetchMap(t.Context())
-	h.check(err)
+	h.requireNoError(err)
 	administerBuckets := func(makeChange func(*control.PurgeSelector) control.AdminChange) {
 		for bucket := range m.AllBuckets() {
 			_, err := h.Admin.Administer(makeChange(&control.PurgeSelector{Bucket: bucket.ID}))
-			h.check(err)
+			h.requireNoError(err)
 		}
 	}
 	makeOrder := func(selector *control.PurgeSelector) control.AdminChange {
@@ -74,7 +74,7 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	administerBuckets(makeOrder)
 	h.waitUntil("the breaker trips", func() bool {
 		removals, err := h.Admin.GetRemovals(t.Context())
-		h.check(err)
+		h.requireNoError(err)
 		return removals.IsClusterBreakerTripped
 	})
 	h.waitForLogEntry(fence.ActionTrashed, "")
@@ -84,7 +84,7 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	restoredCount := 0
 	for bucket := range m.AllBuckets() {
 		result, err := h.Admin.RestoreTrash(t.Context(), admin.TrashSelector{Bucket: bucket.Name}, false, func(int, int) {})
-		if h.check(err); result.FailedKeyCount > 0 {
+		if h.requireNoError(err); result.FailedKeyCount > 0 {
 			t.Fatalf("restore failed: %+v", result)
 		}
 		restoredCount += result.RestoredCount
@@ -94,14 +94,14 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	}
 	h.verifyObjects()
 
-	h.check(h.Admin.ResetBreaker(t.Context(), "", 1000))
+	h.requireNoError(h.Admin.ResetBreaker(t.Context(), "", 1000))
 	_, err = h.Admin.Administer(control.AdminChange{ChangeSettings: []string{"trash-retention=1s"}})
-	h.check(err)
+	h.requireNoError(err)
 	administerBuckets(makeOrder)
 	for bucket := range m.AllBuckets() {
 		h.waitUntil("the purge finishes", func() bool {
 			latest, err := h.Admin.FetchMap(t.Context())
-			h.check(err)
+			h.requireNoError(err)
 			return latest.FindBucket(bucket.ID).State == catalog.BucketPurged
 		})
 	}
@@ -121,7 +121,7 @@ func TestOverwritesContinueOnFullDisksWithDefaultSettings(t *testing.T) {
 	remainingCount := int64(2 * nodeCount * capacityBytes / objectSize / ring.Hot.CopyCount())
 	h.waitUntil("twice the capacity is written", func() bool {
 		report, err := h.generator.Run(t.Context())
-		h.check(err)
+		h.requireNoError(err)
 		remainingCount -= report.Total.SuccessCount
 		return remainingCount <= 0
 	})

@@ -31,7 +31,7 @@ func (h *harness) runCommand(line string, expectedCode int, expected string) {
 
 func (h *harness) waitUntilHealthy() {
 	h.t.Helper()
-	h.check(h.WaitUntilReady(h.t.Context()))
+	h.requireNoError(h.WaitUntilReady(h.t.Context()))
 	h.runCommand("status --wait 90s", 0, "OK")
 }
 
@@ -74,21 +74,21 @@ func TestRollingRestartBehindLoadBalancerCausesNoClientError(t *testing.T) {
 	h.runUnderLoad(func() {
 		for range devcluster.ControllerCount {
 			status, err := h.Admin.GetStatus()
-			h.check(err)
+			h.requireNoError(err)
 			leader := h.Controllers()[status.LeaderID-1]
-			h.check(os.Truncate(leader.LogPath, 0))
-			h.check(leader.Stop())
+			h.requireNoError(os.Truncate(leader.LogPath, 0))
+			h.requireNoError(leader.Stop())
 			if log := leader.ReadLogTail(); !strings.Contains(log, "transferred leadership") {
 				t.Errorf("%s stopped without a transfer of leadership:\n%s", leader.Name, log)
 			}
 			h.waitForReport(func(report *admin.Report) bool { return !report.Controllers[status.LeaderID-1].IsReachable })
-			h.check(leader.Start())
+			h.requireNoError(leader.Start())
 			h.waitUntilHealthy()
 		}
 		for index, node := range h.Nodes() {
 			processes := []*devcluster.Process{h.Daemons()[index], node}
-			h.check(applyToAll(processes, (*devcluster.Process).Stop))
-			h.check(applyToAll(processes, (*devcluster.Process).Start))
+			h.requireNoError(applyToAll(processes, (*devcluster.Process).Stop))
+			h.requireNoError(applyToAll(processes, (*devcluster.Process).Start))
 			h.waitUntilHealthy()
 		}
 	})
@@ -99,9 +99,9 @@ func TestReplacedDiskAndControllerAreRefilled(t *testing.T) {
 	h := startRunbookHarness(t, func(options *bench.Options) { options.Endpoints = options.Endpoints[1:] })
 	h.runUnderLoad(func() {
 		for _, process := range []*devcluster.Process{h.Nodes()[0], h.Controllers()[0]} {
-			h.check(process.Stop())
-			h.check(process.EmptyDataDirectory())
-			h.check(process.Start())
+			h.requireNoError(process.Stop())
+			h.requireNoError(process.EmptyDataDirectory())
+			h.requireNoError(process.Start())
 			h.waitUntilHealthy()
 		}
 	})
@@ -114,14 +114,14 @@ func TestAddedNodeReplacesRemovedNode(t *testing.T) {
 	h := startRunbookHarness(t, func(options *bench.Options) { options.Endpoints = options.Endpoints[2:] })
 	h.runUnderLoad(func() {
 		_, err := h.AddNodes(t.Context(), 1)
-		h.check(err)
+		h.requireNoError(err)
 		h.runCommand("node remove node-0", 0, "Applied")
 		h.runCommand("node progress node-0 --wait", 0, "node-0 is safe to switch off")
-		h.check(h.Nodes()[0].Stop())
+		h.requireNoError(h.Nodes()[0].Stop())
 		h.runCommand("node revoke node-1", 2, "--yes")
 		h.runCommand("node revoke node-1 --yes", 0, "Revoked")
 		h.runCommand("node progress node-1 --wait", 0, "all partitions have left")
-		h.check(h.Nodes()[1].Stop())
+		h.requireNoError(h.Nodes()[1].Stop())
 		h.waitUntilHealthy()
 	})
 	h.runCommand("verify --json", 0, `"degraded_objects": 0`)
@@ -132,7 +132,7 @@ func TestLostQuorumIsNamedAndRebuilt(t *testing.T) {
 	h := startRunbookHarness(t, nil)
 	h.runCommand("partition rebuild hot/0 --dry-run", 1, "needs no rebuild")
 	for _, action := range []func(*devcluster.Process) error{(*devcluster.Process).Kill, (*devcluster.Process).EmptyDataDirectory, (*devcluster.Process).Start} {
-		h.check(applyToAll(h.Nodes()[:3], action))
+		h.requireNoError(applyToAll(h.Nodes()[:3], action))
 	}
 	h.waitForReport(func(report *admin.Report) bool {
 		return !slices.ContainsFunc([]int{0, 1, 2}, func(index int) bool { return report.Nodes[index].Statistics.RecoveringPartitionCount == 0 })
@@ -141,10 +141,10 @@ func TestLostQuorumIsNamedAndRebuilt(t *testing.T) {
 	h.runCommand("partition rebuild --all --dry-run", 0, "recent_changes")
 	h.runCommand("partition rebuild --all --reason test", 2, "--yes")
 	h.runCommand("partition rebuild --all --reason test --yes", 0, "Ordered")
-	h.check(h.WaitUntilReady(t.Context()))
+	h.requireNoError(h.WaitUntilReady(t.Context()))
 	h.waitUntil("every rebuild order is finished", func() bool {
 		m, err := h.Admin.FetchMap(t.Context())
-		h.check(err)
+		h.requireNoError(err)
 		return len(m.RebuildOrders) > 0 && !slices.ContainsFunc(m.RebuildOrders, func(order *catalog.RebuildOrder) bool { return !order.IsFinished })
 	})
 	result, err := h.Admin.VerifyCluster(t.Context(), 100, func(int, int) {})

@@ -45,14 +45,14 @@ func TestSDKWritesMeetWriteRule(t *testing.T) {
 			var holders, killed []*devcluster.Process
 			killHolders := func(count int) {
 				killed = append(killed, holders[:count]...)
-				f.check(applyToAll(killed, (*devcluster.Process).Kill))
+				f.requireNoError(applyToAll(killed, (*devcluster.Process).Kill))
 			}
 			for _, killCount := range []int{0, 2} {
 				killHolders(killCount)
 				for _, size := range []int{0, 1, 4096, 256<<10 + 1, 1<<20 + 1, multipartSize, 9 << 20} {
 					content = make([]byte, size)
 					rand.Read(content)
-					f.check(f.uploadObject(content))
+					f.requireNoError(f.uploadObject(content))
 					holders = f.locateHolders(size)
 					if !bytes.Equal(f.downloadObject(), content) {
 						t.Fatalf("size=%d killed_count=%d: the download differs from the upload", size, len(killed))
@@ -67,8 +67,8 @@ func TestSDKWritesMeetWriteRule(t *testing.T) {
 					t.Errorf("size=%d killed_count=%d: err=%v, expected status 503", size, len(killed), err)
 				}
 			}
-			f.check(applyToAll(killed, (*devcluster.Process).Start))
-			f.check(f.WaitUntilReady(t.Context()))
+			f.requireNoError(applyToAll(killed, (*devcluster.Process).Start))
+			f.requireNoError(f.WaitUntilReady(t.Context()))
 			if actual := f.downloadObject(); !bytes.Equal(actual, content) {
 				t.Errorf("the object has size=%d after the refused writes, expected the last acknowledged content", len(actual))
 			}
@@ -98,9 +98,9 @@ func (f *sdkFixture) uploadObject(content []byte) error {
 func (f *sdkFixture) downloadObject() []byte {
 	f.t.Helper()
 	output, err := f.newTransferManager().GetObject(f.t.Context(), &transfermanager.GetObjectInput{Bucket: &f.bucket, Key: &f.key})
-	f.check(err)
+	f.requireNoError(err)
 	content, err := io.ReadAll(output.Body)
-	f.check(err)
+	f.requireNoError(err)
 	return content
 }
 
@@ -108,7 +108,7 @@ func (f *sdkFixture) downloadObject() []byte {
 func (f *sdkFixture) locateHolders(size int) (holders []*devcluster.Process) {
 	f.t.Helper()
 	location, err := f.Admin.LocateObject(f.t.Context(), f.bucket, f.key)
-	f.check(err)
+	f.requireNoError(err)
 	hasFragment := map[int]bool{}
 	for _, node := range f.Nodes() {
 		for _, stored := range location.Copies {

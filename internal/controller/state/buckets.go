@@ -16,7 +16,7 @@ const (
 	// maxConfigurationSize bounds the names and documents of one bucket, which every process caches.
 	maxConfigurationSize = 2 << 20
 	// DeletionTimeout is the cluster time after which a deleting bucket becomes active again, so that
-	// a gateway that dies during DeleteBucket does not block writes for good.
+	// a gateway that dies during DeleteBucket does not block writes permanently.
 	DeletionTimeout = 2 * time.Minute
 )
 
