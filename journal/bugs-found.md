@@ -8,7 +8,7 @@ Seeds are those of the day's source; any change renumbers them. The last column 
 |---|---|---|---|---|
 | **An existing key was read as absent.** | Recovery left a record on a quorum without the emptied voter. A read combined that voter's reply with replies that two handoffs had given before the recovery. | Read rule 4: probe again once. Copying all changes to the voter would not cover a handoff whose record a checkpoint has since passed. | Porcupine, seed 14367 (1 in about 15,000) | `TestReadSpansRecoveryOfEmptyDisk` |
 | **DeleteBucket succeeded although a read returned a version.** | A read authorized during the deletion completed a minority proposal after the emptiness check. | A read that finds a version in a bucket that is not active is refused. | Porcupine, seed 12725 | `TestReadDoesNotReturnVersionThatDeleteBucketMissed` |
-| **A partition stopped recovering, listing and moving for good.** | The inline blob of a part was collected before the part's record, whose re-proposal then waited for it. | A part is never inline. A record of a finished bucket is proposed without its blobs. | Convergence, seeds 1468, 1866, 2483 | `TestRecoveryProposesRecordOfCollectedPart` |
+| **A partition stopped recovering, listing and moving permanently.** | The inline blob of a part was collected before the part's record, whose re-proposal then waited for it. | A part is never inline. A record of a finished bucket is proposed without its blobs. | Convergence, seeds 1468, 1866, 2483 | `TestRecoveryProposesRecordOfCollectedPart` |
 | A move never finished. | Repair required the collected blobs of a deleted bucket's remaining records. | Repair ignores finished buckets. | Convergence, seed 2278 | `TestMoveIgnoresRecordsOfDeletedBucket` |
 | A primary never received its replica. | A slow retry that had read an older record cleared the key from the backlog. | A result cannot clear one that was recorded after its inspection began. | Copies on disk, seed 203 | `TestEarlierInspectionDoesNotClearLaterResult` |
 | A running node stayed marked down. | The delayed start request of its killed predecessor superseded its incarnation. | The request names the incarnation that its sender knew. | Progress, seed 459 | `TestDelayedStartDoesNotSupersedeRunningNode` |
@@ -29,7 +29,7 @@ Alarms that were errors of the checker:
 | A pre-vote that waited for dead voters starved recovery. A device counted as not intact in partitions that it joined after its loss. | The register's simulation ([simulation-runtime.md](simulation-runtime.md)) |
 | Two missing directory syncs and two wrong errors in the storage engine | Crash tests ([storage-crash-tests.md](storage-crash-tests.md)) |
 | A coordinator that lagged behind the gateway's catalog applied a write under the old versioning state. | A read of the code. The simulation accepted either state; with a check for it, 7 of 1,200 seeds failed before the fix. |
-| `degraded_objects` stayed above 0 for good: the progress that a killed daemon had sent was stored after its successor's load. A save now needs the token of the latest load. | `TestRedundancyReturnsAfterRandomFaults`, seed 18; now `TestNodeRefusesProgressOfEarlierDaemon` |
+| `degraded_objects` stayed above 0 permanently: the progress that a killed daemon had sent was stored after its successor's load. A save now needs the token of the latest load. | `TestRedundancyReturnsAfterRandomFaults`, seed 18; now `TestNodeRefusesProgressOfEarlierDaemon` |
 | `status` hung after a restore of the controllers. | The end-to-end deployment test |
 
 ## Scenarios on real processes (`ringstore scenario`)

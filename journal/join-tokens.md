@@ -3,7 +3,7 @@
 ## Problem
 
 The first deployment procedure generated every private key on the administrator's machine and needed one `scp` per host.
-Certificates never expired and could not be revoked, so a discarded system disk gave access to all data for good.
+Certificates never expired and could not be revoked, so a discarded system disk gave access to all data permanently.
 
 ## Where tokens live
 
@@ -34,6 +34,16 @@ Revoking at `node remove` would stop the drain. Revoking when the node is down a
 restarts before it has confirmed that its copies exist elsewhere. So revocation follows 10 minutes after either a finished
 drain or such an outage, and `node revoke` exists for theft. The check runs on every call, not in the handshake, because
 connections last for months.
+
+## Revoking gateways and administrators
+
+At first all gateways had the ID 0, as did all administrators. None could be revoked, and a stolen certificate could renew itself.
+
+| Option | Objection |
+|---|---|
+| A list of revoked certificates | The holder renews first, and has another certificate. |
+| Named members in the Raft log, as for nodes | A join would need a quorum, which an administrator who comes to restore the controllers lacks. |
+| A random ID that renewals keep, and a list of revoked IDs in the catalog (chosen) | No command lists the IDs, so a mistyped one would be revoked in silence. The ID therefore has a MOD 97 checksum. |
 
 ## Wrong guess
 
