@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/activity"
 	"ringstore/internal/blob"
 	"ringstore/internal/config"
-	"ringstore/internal/gctune"
 	"ringstore/internal/listing"
 	"ringstore/internal/object"
 	"ringstore/internal/register"
@@ -46,7 +45,6 @@ func RunGateway(ctx context.Context, settings config.Gateway) error {
 		return err
 	}
 	defer connection.Close()
-	go gctune.Run(ctx)
 	defer telemetry.RegisterSource(connection.CollectMetrics)()
 	telemetry.SetReadinessCheck(ctx, func() error { return nil })
 	go activity.ForwardTraffic(ctx, connection.Environment, s3.SumTraffic)

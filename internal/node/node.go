@@ -13,7 +13,6 @@ import (
 	"ringstore/internal/config"
 	"ringstore/internal/control"
 	"ringstore/internal/fence"
-	"ringstore/internal/gctune"
 	"ringstore/internal/listing"
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
@@ -72,7 +71,6 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
 		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: services.Statistics()}
 	})
-	go gctune.Run(ctx)
 	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(devices))
 	if !settings.HasGateway {
 		<-ctx.Done()

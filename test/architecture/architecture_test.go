@@ -17,7 +17,7 @@ const sourceDirectory = "../../internal"
 
 // layers lists the top-level packages from the lowest layer up. A package imports none of a higher layer.
 var layers = []string{
-	"guard sched buffer rawio gctune version ring catalog control config storage rpc pki sigv4 checksum telemetry accesslog activity enrollment sim testutil",
+	"guard sched buffer rawio version ring catalog control config storage rpc pki sigv4 checksum telemetry accesslog activity enrollment sim testutil",
 	"blob register",
 	"object listing redundancy fence",
 	"s3 daemon node controller admin",
