@@ -9,6 +9,7 @@ source benchmarks/cluster.sh
 declare -A workloads=(
 	[hot-mix]="--workload mix --keys 10000"
 	[archive]="--size 4KiB-64KiB --keys 10000"
+	[mix-up-to-64k]="--workload mix --size 4KiB-64KiB --keys 10000"
 	[archive-large]="--size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 10000"
 	[put-large]="--workload put --size 8MiB --keys 128 --distribution uniform --duration 0 --warmup 0 --operations 192"
 	[get-large]="--workload get --size 8MiB --keys 128"
