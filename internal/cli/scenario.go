@@ -64,7 +64,7 @@ policies. It then checks their history, stops the cluster and reads the disks. I
 violation.`
 	command.Example = "  ringstore scenario " + s.Name + " --nodes 14"
 	flags := command.Flags()
-	flags.IntVar(&options.NodeCount, "nodes", s.DefaultNodeCount, "number of nodes, at least 12")
+	flags.IntVar(&options.NodeCount, "nodes", s.DefaultNodeCount, "number of nodes, at least 12, or 13 for returning-node")
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions (default 65536 with 240 nodes, down to 256 with 14)")
 	flags.IntVar(&options.ObjectCount, "objects", 0, "scale of the object counts (default 40000 with 240 nodes, and proportional to --nodes)")
 	flags.StringVar(&options.Directory, "data-dir", "", "empty `DIR` that keeps the disks, logs and history.jsonl (default a temporary one)")

@@ -177,7 +177,6 @@ func (p *misroutedPurge) checkTrash(name string) error {
 		peakRate = max(peakRate, end-start)
 	}
 	p.addCount(name+"_trashed_objects", len(times))
-	p.addCount(name+"_peak_objects_per_s", peakRate)
 	p.logEvent("the breaker stopped the %s after %d objects, up to %d of them in one second", name, len(times), peakRate)
 	if len(times) > p.getBreakerLimit() {
 		p.addViolation("breaker-exceeded", fmt.Sprintf("the %s removed object_count=%d, above limit=%d", name, len(times), p.getBreakerLimit()))

@@ -27,6 +27,7 @@ var shortRetentions = []string{"tombstone-retention=1s", "trash-retention=2s"}
 // ReturningNode brings back a node whose objects were deleted, after their tombstones were reclaimed.
 var ReturningNode = &Scenario{
 	Name: "returning-node", Summary: "Bring back a node whose objects were deleted and whose tombstones are reclaimed", DefaultNodeCount: FullNodeCount,
+	spareNodeCount: 1,
 	injectFaults: func(r *run) error {
 		hosts := r.shuffleHosts()
 		restored, killed, paused := hosts[0], hosts[1], hosts[2]

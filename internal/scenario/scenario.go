@@ -57,6 +57,8 @@ type Scenario struct {
 	DefaultNodeCount int
 
 	removalDelay time.Duration
+	// spareNodeCount nodes must be able to leave the rings.
+	spareNodeCount int
 	// injectFaults returns once it has healed all of its faults.
 	injectFaults func(*run) error
 }
@@ -86,8 +88,8 @@ func (s *Scenario) Run(ctx context.Context, options Options) (*Report, error) {
 }
 
 func (r *run) executeScenario(s *Scenario) (err error) {
-	if minCount := ring.Cold.MinListLength(); r.NodeCount < minCount {
-		return fmt.Errorf("nodes=%d is below the %d that the cold policy needs", r.NodeCount, minCount)
+	if minCount := ring.Cold.MinListLength() + s.spareNodeCount; r.NodeCount < minCount {
+		return fmt.Errorf("nodes=%d is below the %d that this scenario needs for the cold policy", r.NodeCount, minCount)
 	}
 	if r.getObjectCount() < minObjectCount {
 		return fmt.Errorf("objects=%d is below %d", r.getObjectCount(), minObjectCount)
