@@ -1,0 +1,53 @@
+// Package mutation_test removes each safety rule from the source in turn, and requires a test to fail.
+// TestMutantsAreCaught needs the build tag `mutation`.
+package mutation_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const moduleDirectory = "../.."
+
+// mutation replaces the only occurrence of oldText in file, which is relative to internal/.
+type mutation struct{ name, file, oldText, newText string }
+
+// mutationGroup holds mutations that one of packages must catch. The packages are tested in order.
+type mutationGroup struct {
+	packages  []string
+	mutations []mutation
+}
+
+var groups = slices.Concat(registerGroups, removalGroups, requestGroups, controllerGroups, storageGroups)
+
+func (m mutation) getPath() string { return filepath.Join(moduleDirectory, "internal", m.file) }
+
+func (m mutation) mutateSource(t *testing.T) []byte {
+	t.Helper()
+	source, err := os.ReadFile(m.getPath())
+	if count := strings.Count(string(source), m.oldText); err != nil || count != 1 {
+		t.Fatalf("file=%s contains old_text=%q %d times, expected 1: error=%v", m.file, m.oldText, count, err)
+	}
+	return []byte(strings.Replace(string(source), m.oldText, m.newText, 1))
+}
+
+func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {
+	for _, group := range groups {
+		for _, m := range group.mutations {
+			t.Run(m.name, func(t *testing.T) { test(t, m, group.packages) })
+		}
+	}
+}
+
+func TestMutationsMatchSource(t *testing.T) {
+	isUsed := map[string]bool{}
+	runForMutations(t, func(t *testing.T, m mutation, _ []string) {
+		if m.mutateSource(t); isUsed[m.name] || m.oldText == m.newText {
+			t.Errorf("name=%q is used twice, or its mutation changes nothing", m.name)
+		}
+		isUsed[m.name] = true
+	})
+}

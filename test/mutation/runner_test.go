@@ -1,0 +1,77 @@
+//go:build mutation
+
+package mutation_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"testing"
+)
+
+var (
+	// failurePattern matches the first failed test and its next two lines, or a panic.
+	failurePattern = regexp.MustCompile(`(?m)^(--- FAIL: .*\n.*\n.*|panic: .*|fatal error: .*)`)
+	// inconclusivePattern matches failures that show no violated property.
+	inconclusivePattern = regexp.MustCompile(`test timed out|no seed covered`)
+)
+
+// runTests returns the first failure of packagePath, or "" if it passes. overlayPath may be empty.
+func runTests(packagePath, overlayPath string) (failure string, err error) {
+	command := exec.Command("go", "test", "-overlay="+overlayPath, "-count=1", "-failfast", "-timeout=10m", "-vet=off", "-ldflags=-s -w", "./"+packagePath)
+	command.Dir, command.Env = moduleDirectory, append(os.Environ(), "GOMAXPROCS=2")
+	output, err := command.CombinedOutput()
+	if err == nil {
+		return "", nil
+	}
+	if failure = string(failurePattern.Find(output)); failure == "" || inconclusivePattern.MatchString(failure) {
+		return "", fmt.Errorf("package=%s has no result: %w\n%.4000s", packagePath, err, output)
+	}
+	return failure, nil
+}
+
+func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
+	directory := t.TempDir()
+	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
+	sourcePath, pathErr := filepath.Abs(m.getPath())
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutantPath}})
+	if err := errors.Join(pathErr, err, os.WriteFile(mutantPath, m.mutateSource(t), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return overlayPath
+}
+
+// TestMutantsAreCaught uses two processors for each parallel subtest. A failure counts only if the same
+// package passes without the mutation.
+func TestMutantsAreCaught(t *testing.T) {
+	baselines := map[string]func() (string, error){}
+	for _, group := range groups {
+		for _, packagePath := range group.packages {
+			baselines[packagePath] = sync.OnceValues(func() (string, error) { return runTests(packagePath, "") })
+		}
+	}
+	runForMutations(t, func(t *testing.T, m mutation, packages []string) {
+		t.Parallel()
+		overlayPath := writeOverlay(t, m)
+		for _, packagePath := range packages {
+			failure, err := runTests(packagePath, overlayPath)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if failure == "" {
+				continue
+			}
+			if baselineFailure, err := baselines[packagePath](); err != nil || baselineFailure != "" {
+				t.Fatalf("package=%s fails without the mutation: error=%v failure=%q", packagePath, err, baselineFailure)
+			}
+			t.Logf("caught: name=%s package=%s failure=%.300q", m.name, packagePath, failure)
+			return
+		}
+		t.Errorf("survived: name=%s packages=%v", m.name, packages)
+	})
+}

@@ -1,0 +1,31 @@
+package mutation_test
+
+var storageGroups = []mutationGroup{
+	{[]string{"internal/storage"}, []mutation{
+		{"sync-log-frame", "storage/logwriter.go", "if err := w.file.SyncData(); err != nil {", "if err := error(nil); err != nil {"},
+		{"sync-log-directory", "storage/logwriter.go", "return d.syncDirectory(d.getPath(logDirectoryName))", "return nil"},
+		{"sync-truncated-log", "storage/recovery.go", "return file.SyncData()\n}\n\n// resumeLog", "return nil\n}\n\n// resumeLog"},
+		{"sync-recovered-log", "storage/recovery.go", "\t\t}\n\t}\n\treturn file.SyncData()", "\t\t}\n\t}\n\treturn nil"},
+		{"recovery-rewrites-frame", "storage/recovery.go", "d.writeAt(file, frame.encoded, position.offset)", "error(nil)"},
+		{"sync-blob-file", "storage/blobfile.go", "wrapSyncError(file.Sync(), path)", "nil"},
+		{"sync-blob-parent-directory", "storage/blobfile.go", "d.syncSharedDirectory(d.getPath(blobDirectoryName))", "error(nil)"},
+		{"sync-blob-directory", "storage/blobfile.go", "d.syncSharedDirectory(d.getBlobDirectoryPath(directory.id))", "error(nil)"},
+		{"sync-before-identity", "storage/identity.go", "before this sync.\n\treturn d.syncDirectory(d.options.Directory)", "before this sync.\n\treturn nil"},
+		{"sync-identity-file", "storage/identity.go", "if err := file.Sync(); err != nil {", "if err := error(nil); err != nil {"},
+		{"sync-identity-directory", "storage/identity.go", "\t}\n\treturn d.syncDirectory(d.options.Directory)", "\t}\n\treturn nil"},
+		{"sync-new-parent-directory", "storage/identity.go", "return d.syncDirectory(parent)", "return nil"},
+		{"sync-existing-parent-directory", "storage/identity.go", "_ = d.syncDirectory(parent)", "_ = parent"},
+		{"sync-index-file", "storage/indexfs.go", "return f.runSync(f.File.Sync) }", "return nil }"},
+		{"sync-index-data", "storage/indexfs.go", "return f.runSync(f.File.SyncData) }", "return nil }"},
+		{"compaction-flushes-index", "storage/compaction.go", "c.index.database.Flush()", "error(nil)"},
+		{"compaction-checks-failure", "storage/compaction.go", "if c.getFailure() != nil {", "if false {"},
+		{"segment-is-empty", "storage/segments.go", "case entry.liveBytes == 0:", "case entry.liveBytes < 1000:"},
+		{"blob-file-is-unreferenced", "storage/collection.go", " && !isLive[fileID]", ""},
+		{"relocation-compares-location", "storage/apply.go", "case bytes.HasPrefix(previous, operation.value):", "case true:"},
+		{"recovery-detects-lost-frame", "storage/recovery.go", "if err != nil || !wasDurable {", "if _ = wasDurable; true {"},
+		{"frame-data-checksum", "storage/recovery.go", " && xxh3.Hash(data) == header.dataChecksum", " && len(data) >= 0"},
+		{"frame-operation-checksum", "storage/recovery.go", "xxh3.Hash(operations) == header.operationChecksum", "len(operations) >= 0"},
+		{"cache-hides-unapplied-frame", "storage/valuecache.go", "if slot.frameNumber <= appliedFrameCount {", "if appliedFrameCount >= 0 {"},
+		{"sync-index-directory", "storage/indexfs.go", "f.device.syncDirectory(f.PathDir(name))", "error(nil)"},
+	}},
+}
