@@ -1,0 +1,58 @@
+package register_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/catalog/catalogtest"
+	"ringstore/internal/register/registertest"
+	"ringstore/internal/rpc"
+)
+
+func (c *scriptedCluster) writeKeys(first, end int) {
+	for index := first; index < end; index++ {
+		c.writeValue(catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint(index)), 1)
+	}
+}
+
+func TestRecoveryProposesOnlyMissedChanges(t *testing.T) {
+	const heldCount, missedCount = 500, 10
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeKeys(0, heldCount)
+	c.World.RunFor(time.Second)
+	c.Kill(3)
+	c.writeKeys(heldCount, heldCount+missedCount)
+	c.Restart(3)
+	c.requireActive()
+	c.requireNoError(c.takeCheckpoint())
+	var reproposalCount uint64
+	for _, node := range c.Nodes {
+		reproposalCount += node.Server.Statistics().ReproposalCount
+	}
+	if reproposalCount > 2*missedCount {
+		t.Errorf("reproposal_count=%d after missed_count=%d", reproposalCount, missedCount)
+	}
+}
+
+func TestGatewayLearnsAllBallotsOfCoordinatorAtOnce(t *testing.T) {
+	const nodeCount, keyCount = 5, 100
+	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
+		Seed: 1, Machine: swapMachine{}, Catalog: catalogtest.Options{NodeCount: nodeCount, PartitionCount: 1024},
+	})}
+	defer c.Close()
+	c.gateway = c.NewClient(rpc.RoleGateway)
+	c.writeKeys(0, keyCount)
+	observeCount := 0
+	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if from.Role == rpc.RoleGateway && method.Name == "register.observe" {
+			observeCount++
+		}
+		return 0, false
+	}
+	c.gateway = c.NewClient(rpc.RoleGateway)
+	if c.writeKeys(0, keyCount); observeCount != nodeCount {
+		t.Errorf("observe_count=%d for key_count=%d, expected %d", observeCount, keyCount, nodeCount)
+	}
+}
