@@ -22,6 +22,14 @@ Alarms that were errors of the checker:
 - The copy of a multipart object has another ETag than its source.
 - Porcupine timed out on concurrent versions. It now first tries the order in which the disks chose the writes.
 
+## Code review ([design-review.md](design-review.md))
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| **A PUT could replace a version although versioning had been enabled, or omit a default retention.** | Voters checked the gateway's catalog revision, but the coordinator applied the command under its own, which could be older. | The coordinator refuses a write until it has the bucket's revision. | `TestStaleCoordinatorLearnsBucketChangeBeforeItApplies` |
+| **A primary of a partition with more than 64 MiB of records never recovered from an empty disk, and no move to a new primary finished.** | An Install staged up to 512 MiB for one batch, and a device refuses more than 64 MiB. The simulated disk had no limit. | Pages are stored as they arrive. Both stores validate batches alike. | `TestPartitionLargerThanOneBatchIsInstalled` |
+| A drained device could hold fragments of a version that was chosen later. | A drain waited for a checkpoint only in partitions in which the device held records. | It waits in those with copies too. | `TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint` |
+
 ## Other tests
 
 | Bug | Found by |

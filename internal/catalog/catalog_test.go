@@ -145,3 +145,11 @@ func TestSettings(t *testing.T) {
 		}
 	}
 }
+
+func TestAccessOlderThanTenantChangeIsRefused(t *testing.T) {
+	m, key := catalogtest.NewMap(catalogtest.Options{PartitionCount: 1}), catalog.MakeObjectKey(catalogtest.HotBucket, "key")
+	m, tenant := catalogtest.AddTenant(m, "other")
+	if err := m.CheckKey(catalog.Route{}, key, catalog.Access{Tenant: tenant, Revision: m.Revision - 1}); rpc.GetCode(err) != rpc.CodeStaleMap {
+		t.Errorf("error=%v, expected CodeStaleMap", err)
+	}
+}

@@ -149,3 +149,16 @@ func TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint(t *testing.T) {
 	c.World.RunFor(time.Minute)
 	c.waitUntil("drain", c.isDrainReported)
 }
+
+func TestMoveIsNotReportedBeforeNewPrimaryIsInstalled(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putObjects(2)
+	c.waitForCheckpoint()
+	c.dropRequests("register.switch")
+	c.removeDevice(1)
+	if c.World.RunFor(time.Minute); c.isMoveReported() {
+		t.Fatal("the move was reported before the new primary was complete")
+	}
+	c.dropRequests("")
+	c.waitUntil("move", c.isMoveReported)
+}

@@ -218,6 +218,7 @@ func TestMachineReevaluatesExpiry(t *testing.T) {
 		{"cluster time behind", func(f *machineFixture, _ *Permit) { f.input.ClusterTime = f.input.ClusterTime.Add(-day) }, CodePreconditionFailed},
 		{"bucket changed", func(f *machineFixture, _ *Permit) { f.updateBucket(func(*catalog.Bucket) {}) }, CodePreconditionFailed},
 		{"coordinator behind", func(_ *machineFixture, permit *Permit) { permit.Revision++ }, CodePreconditionFailed},
+		{"removals paused", func(f *machineFixture, _ *Permit) { f.input.Map.AreRemovalsPaused = true }, CodePreconditionFailed},
 		{"stale epoch", func(_ *machineFixture, permit *Permit) { permit.Epoch-- }, CodePreconditionFailed},
 		{"lapsed permit", func(f *machineFixture, _ *Permit) { f.advanceTime(time.Minute) }, CodePreconditionFailed},
 	} {

@@ -206,3 +206,13 @@ func TestFailedIndexFlushKeepsSegments(t *testing.T) {
 	}
 	check(t, device.Close())
 }
+
+// Another goroutine may have recorded a failure without having stopped the device yet.
+func TestIndexFlushDoesNotCountAfterRecordedFailure(t *testing.T) {
+	device := openDevice(t, buildFaultOptions(newFaultFS()))
+	defer device.Close()
+	device.failure.Store(new(error(syscall.EIO)))
+	if (&compactor{Device: device}).flushIndex(firstSegmentID) == nil {
+		t.Error("flushIndex() = nil, expected an error")
+	}
+}

@@ -17,6 +17,7 @@ var controllerGroups = []mutationGroup{
 	}},
 	{[]string{"internal/controller/monitor"}, []mutation{
 		{"report-epoch", "controller/state/reports.go", "placement.Epoch == reported.Epoch", "true"},
+		{"report-epoch-at-commit", "controller/monitor/monitor.go", "placement.Epoch != epoch", "placement.Epoch < epoch"},
 		{"permits-of-earlier-leader", "controller/monitor/permits.go", " && !now.Before(p.inheritedLapseAt)", ""},
 		{"permits-stop", "controller/monitor/permits.go", "p.stopCount > 0", "false"},
 		{"cluster-time-limit", "controller/monitor/tick.go", "min(timeLimit, ", "min("},

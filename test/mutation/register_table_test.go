@@ -53,6 +53,7 @@ var registerGroups = []mutationGroup{
 	}},
 	{[]string{"internal/register"}, []mutation{
 		{"promise", "register/replica.go", "if h.Ballot.Less(r.state.Promise) {", "if false {"},
+		{"read-rule-4", "register/recovered_voters.go", "if v.reply.Recovery == nil {", "if true {"},
 		{"prepare-is-strict", "register/replica.go", "if request.Header.Ballot == r.state.Promise {", "if false {"},
 		{"accept-above-held", "register/replica.go", "bound := version.Max(held,", "bound := version.Max(version.Version{},"},
 		{"accept-above-floor", "register/replica.go", "version.Max(r.state.Markers.Floor, r.state.SealedThrough)", "r.state.SealedThrough"},
@@ -65,7 +66,7 @@ var registerGroups = []mutationGroup{
 		{"record-removal-epoch", "register/removal.go", "checkPlacement(s.environment.Maps.Current(), plan.Placement)", "error(nil)"},
 		{"merge-marks-uncertain", "register/merge.go", "uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)", ""},
 		{"checkpoint-repairs", "register/checkpoint.go", "len(c.holders) < len(primaries)", "false"},
-		{"synchronize-copies", "register/synchronize.go", "!l.placement.HasQuorum(isCounted)", "false"},
+		{"synchronize-copies", "register/synchronize.go", "!c.isOnQuorum(l.placement)", "false"},
 		{"retry-finds-write", "register/update.go", "case applied != nil:", "case false:"},
 		{"retry-writes", "register/update.go", "d.isRequired = d.isRequired || isRetry", ""},
 		{"write-deadline", "register/update.go", "case now.UnixMilli() > update.Deadline:", "case false:"},

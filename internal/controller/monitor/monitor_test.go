@@ -152,6 +152,8 @@ func TestFinishedMoveIsValidOnlyForItsPlacement(t *testing.T) {
 	}
 	reportAll(0, 1, 0)
 	reportAll(1, 2, l.Describe().JointPartitionCount)
+	// A delayed report does not replace a valid one.
+	reportAll(1, 1, l.Describe().JointPartitionCount)
 	l.Administer(control.AdminChange{AbortMoves: &control.MoveAbort{IsAll: true}}, 0)
 	l.AdvanceRings(false)
 	l.Administer(control.AdminChange{ResumeMoves: true}, 0)
