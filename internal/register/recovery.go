@@ -79,6 +79,10 @@ func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, er
 	if err = s.recoverVoters(d); err != nil {
 		slog.Debug("recovery failed", "partition", d.partition.String(), "device", d.device.ID, "error", err)
 	}
+	// CodeNotLeader would send the caller to the next primary, which would preempt the ballot that has just won.
+	if rpc.GetCode(err) == rpc.CodeNotLeader {
+		err = rpc.Errorf(rpc.CodeConflict, "recovery was preempted: %v", err)
+	}
 	return &rpc.Empty{}, err
 }
 
