@@ -30,6 +30,13 @@ Alarms that were errors of the checker:
 | **A primary of a partition with more than 64 MiB of records never recovered from an empty disk, and no move to a new primary finished.** | An Install staged up to 512 MiB for one batch, and a device refuses more than 64 MiB. The simulated disk had no limit. | Pages are stored as they arrive. Both stores validate batches alike. | `TestPartitionLargerThanOneBatchIsInstalled` |
 | A drained device could hold fragments of a version that was chosen later. | A drain waited for a checkpoint only in partitions in which the device held records. | It waits in those with copies too. | `TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint` |
 
+## Independent check on real machines ([promise-check.md](promise-check.md))
+
+| Effect | Cause | Fix | Found by | Test |
+|---|---|---|---|---|
+| **After a power loss of all nodes, a partition stayed in recovery: for over 5 minutes in simulation.** | A preempted recovery returned `CodeNotLeader`, so its caller asked the next primary, whose ballot preempted the winner. Each failure caused another. | A preempted recovery returns `CodeConflict`, so the caller backs off and starts again at the first primary. | One partition that answered 503 for 28 s, in a history that passed | `TestPrimariesStopPreemptingEachOtherAfterPowerLoss` |
+| A process replaced its valid certificate with an expired one. | Renewal accepted whatever a controller with a late clock signed. | It keeps the current certificate and retries. | A read of the code while planning the clock faults | `TestRenewalByAControllerWithALateClockKeepsTheValidCertificate` |
+
 ## Other tests
 
 | Bug | Found by |

@@ -140,6 +140,21 @@ func TestClientClassifiesEachResponseWithoutRetrying(t *testing.T) {
 	}
 }
 
+func TestFinalReadsAvoidAnUnreachableEndpoint(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	server.Close()
+	unreachable, other := newClient(server.URL, testCredentials), newClient(server.URL, testCredentials)
+	if result := unreachable.getObject(t.Context(), kindGet, testName); result.Outcome != outcomeRefused {
+		t.Fatalf("expected outcome=%s, got %+v", outcomeRefused, result)
+	}
+	reader := finalStateReader{clients: []*client{unreachable, other}}
+	for range 100 {
+		if reader.pickClient() == unreachable {
+			t.Fatal("pickClient returned the unreachable endpoint")
+		}
+	}
+}
+
 func TestRecordingDetectsAServerThatDiscardsWrites(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", testCredentials.AccessKeyID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", testCredentials.SecretAccessKey)

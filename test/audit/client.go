@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -23,6 +24,7 @@ import (
 const (
 	region         = "us-east-1"
 	partSize       = 5 << 20
+	dialTimeout    = 3 * time.Second
 	requestTimeout = 30 * time.Second
 )
 
@@ -32,6 +34,8 @@ type client struct {
 	credentials aws.Credentials
 	httpClient  *http.Client
 	s3          *s3.Client
+	// isUnreachable is set while the last connection attempt has failed.
+	isUnreachable atomic.Bool
 }
 
 // condition is the object that a conditional write requires. The zero value requires an absent key.
@@ -48,17 +52,25 @@ func (c *condition) getHeaders() (ifMatch, ifNoneMatch *string) {
 }
 
 func newClient(endpoint string, credentials aws.Credentials) *client {
-	httpClient := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 1024, IdleConnTimeout: 2 * time.Second}}
-	return &client{endpoint, credentials, httpClient, s3.New(s3.Options{
+	c := &client{endpoint: endpoint, credentials: credentials}
+	c.httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DialContext: c.dialEndpoint, MaxIdleConnsPerHost: 1024, IdleConnTimeout: 2 * time.Second}}
+	c.s3 = s3.New(s3.Options{
 		BaseEndpoint: &endpoint,
 		Region:       region,
 		UsePathStyle: true,
-		HTTPClient:   httpClient,
+		HTTPClient:   c.httpClient,
 		Retryer:      aws.NopRetryer{},
 		Credentials:  aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 		// Validation by the SDK would report wrong bytes as a failed request.
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
-	})}
+	})
+	return c
+}
+
+func (c *client) dialEndpoint(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	c.isUnreachable.Store(err != nil)
+	return connection, err
 }
 
 func computeDigest(body []byte) string {

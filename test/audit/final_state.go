@@ -23,7 +23,14 @@ type finalStateReader struct {
 	etags map[objectName]string
 }
 
-func (r *finalStateReader) pickClient() *client { return r.clients[rand.IntN(len(r.clients))] }
+// pickClient avoids unreachable endpoints, whose timeouts would count as time that the listings take to converge.
+func (r *finalStateReader) pickClient() *client {
+	candidates := slices.DeleteFunc(slices.Clone(r.clients), func(candidate *client) bool { return candidate.isUnreachable.Load() })
+	if len(candidates) == 0 {
+		candidates = r.clients
+	}
+	return candidates[rand.IntN(len(candidates))]
+}
 
 func (r *finalStateReader) readAllObjects(ctx context.Context) {
 	r.etags = map[objectName]string{}

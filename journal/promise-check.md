@@ -1,0 +1,89 @@
+# Independent check of the promises
+
+A model that wrote none of the store listed the promises of the README and `docs/`, wrote [`test/audit`](../docs/audit.md),
+and ran it while machines failed. It tested commit `e13bdb0`, except for the rows that name `86e7118`.
+
+## Setup
+
+Four clusters ran side by side, each on 16 virtual machines with 2 cores, plus 2 spares and an 8-core client. Each had
+4 zones, 2 devices a node on one filesystem, 1,024 partitions, and every daemon role. The settings were `checkpoint-interval=3s`
+(10 s with 16,384 partitions), 5 s for `trash-retention` and `purge-grace`, and 10 s for `tombstone-retention`, `orphan-age`,
+`repair-after` and `lifecycle-day`. `ringstore bench` added 1,500 operations/s, and 10 PUT/s under a lifecycle rule.
+The network was tunnelled and the CPUs were often saturated, so the times are not benchmarks.
+
+## Histories
+
+Each row is one run. The clients stayed on their endpoints, also on those of dead and partitioned machines. The keys of
+each short history were read again after all faults of its cluster. The listing time includes a GET of every key.
+
+| Fault | Operations | Acknowledged writes | 503s | Listings agree after (s) |
+|---|---|---|---|---|
+| Power loss of 2 machines, for 22 s | 11,689 | 4,429 | 0 | 2.7 |
+| Power loss of all | 5,827 | 1,899 | 0 | 5.9 |
+| 2 machines destroyed under load (**failed P5**; see below) | 10,765 | 4,204 | 0 | 122.5 |
+| The same on another cluster, with the corrected client | 10,206 | 3,904 | 0 | 6.5 |
+| Power loss of all during a rebalance; half start 30 s late, 2 of them with empty disks | 5,118 | 1,138 | 46 | 28.7 |
+| Partition of 6 from 10, for 27 s | 5,309 | 2,007 | 242 | 3.2 |
+| One-way partition of the same, for 30 s | 4,715 | 1,751 | 254 | 3.2 |
+| 2 of 3 controllers killed, for 35 s | 23,450 | 9,313 | 0 | 1.8 |
+| One machine's disk at 20 IOPS and 2 MiB/s | 12,958 | 5,095 | 0 | 2.4 |
+| Full disks on 6 machines, one with a controller | 8,197 | 3,064 | 285 | 2.5 |
+| All disks full, then a power loss and a start while full | 6,175 | 951 | 542 | 3.2 |
+| Clocks: four nodes at ±2 years and ±10 minutes, the leading controller at +2 years | 17,656 | 6,906 | 0 | 1.5 |
+| The same with the leading controller at -2 years | 16,675 | 6,469 | 0 | 1.5 |
+| Overload: 12,000 more connections to 2 gateways | 4,366 | 1,719 | 15 | 3.9 |
+| Rolling restart of every process, over HTTPS | 54,838 | 21,422 | 0 | 6.9 |
+| 5 long histories that span the rows above and the runbooks | 352,609 | 143,641 | 428 | 6.5 |
+| `86e7118`, 16,384 partitions: power loss of all | 5,474 | 1,742 | 0 | 8.8 |
+| `86e7118`: power loss during a rebalance, as above | 5,136 | 1,196 | 43 | 16.5 |
+| `86e7118`: long history | 23,229 | 8,992 | 35 | 2.5 |
+| Total | 584,392 | 229,842 | 1,890 |  |
+
+**The failed row was an error of the client.** Its final GETs chose endpoints at random, and waited 30 s for each destroyed
+machine, so its first listing came after 122 s. That listing had no difference. The client now avoids an endpoint that it
+cannot connect to. The limit of 60 s and the mix of requests did not change.
+
+## Promises
+
+| Promise | Record | Result |
+|---|---|---|
+| P1: an acknowledged PUT survives power loss and the loss of two nodes | Final GETs of every key; `ringstore verify` after the faults and after the load | Held. No object was lost or corrupt, and none degraded at the end. Where two destroyed nodes were not replaced, 15,978 of 28,175 objects had a copy on a handoff. |
+| P2: no older version, revived object or mixed bytes; conditional writes are serialized | Porcupine and SHA-256, for both policies and multipart uploads; 3.4 million operations that `bench` checked | Held. |
+| P3: removals need the current epoch and evidence | About 100,000 removal actions a node in the first 6 minutes; `verify`; samples of `removals log` | Held. The log shows garbage, orphans, surplus copies, tombstones, expiry and purge. The samples had 1,149 refusals of surplus copies where two nodes stayed destroyed, and the controller refused permits for a stale epoch. |
+| P4: malformed requests are refused | 17 kinds, 3% of the operations | Held. None succeeded or became visible. |
+| P5: listings converge within 60 s | Keys and ETags against the final GETs | Held, in at most 28.7 s, apart from the client's error. |
+| P6: overload gives 503; a refused write never takes effect | The 503s above; 78,801 `SlowDown` and 183 `ServiceUnavailable` to the overloading `bench` | Held. There was no 500 and no visible refused write. |
+| Without a controller quorum, GET and PUT continue and removals stop | No client error; each node's removal counter | Held. All 16 counters stood still for 28 s, and then rose. |
+| A rolling restart causes no client error | Clients that poll `/-/ready` each second | Held. |
+| One wrong clock does not move cluster time | `status` every 2 s | Held. Gateways that were 2 years off answered 403 `RequestTimeTooSkewed` 16 times. |
+| The trash restores a purge; a restore of the controllers keeps newer changes | 1,000 of 1,000 objects read back; a tenant and ring changes newer than the backup | Held. |
+
+Not checked here: misrouted internal requests, paused daemons, versioning, Object Lock, quotas and policies, objects above
+12 MiB, and an upgrade between versions. Copies were counted after repair had run, not at the instant of the acknowledgement.
+
+## Deployment and runbooks
+
+A script of `deployment.md` took 16 machines from the release archive to a tenant in 4 to 6 s, five times. The Debian package
+installed, and its node joined and served as the user `ringstore`. The machines had no running systemd, so only the units'
+command lines were run. Every runbook worked, all but the lost quorum under load. For that one, five nodes lost their disks:
+221 partitions were rebuilt, `verify` named 2,292 lost objects, and the health was `ok` once they were deleted.
+
+| Problem | Change |
+|---|---|
+| `verify` named only 100 lost objects. | `verify --limit` |
+| The health stayed `critical` after a lost quorum, and after the lost keys were deleted, because of open uploads. | The runbook has the last step. |
+| A restore sets cluster time back to the backup's, which no page said. | The runbook has `time step`. |
+| `status` and `device add` advised `--allow-empty`, which covers every disk and does not fit a unit. | They name the file `allow-empty`. |
+| The machines had no `sudo`. | `runuser` |
+| A node does not start on a filesystem that another program has filled. | A runbook says so. |
+| A leading controller with a clock 2 years ahead keeps leading, and refuses every new connection. | Documented only. GET and PUT continued. |
+| `status` shows a replaced controller as voting for up to 2 s. | Documented only. |
+| `verify` lists removed nodes as silent. `bench verify` waited 31 s for a destroyed endpoint. | None. |
+
+## Bugs
+
+[bugs-found.md](bugs-found.md) has both. The 28.7 s above passed, but one partition caused 18 s of it: all ten of its voters
+were still recovering after nearly all others had finished. The logs did not show why. The guess was that its primaries preempted
+each other. A simulation without records recovered in 0.5 s, which seemed to refute that. With 20 changed keys and two
+empty disks a recovery is long enough to be preempted: 12 of 20 seeds took over 10 s, and at least 3 had not finished after
+5 minutes. With the fix, all 20 pass. The fix has not yet run on these machines.
