@@ -25,7 +25,8 @@ measure_load() {
 measure_peak() {
 	start_cluster 14
 	resumed=("${archive[@]}" --state "$case_directory/state")
-	run_load peak "${resumed[@]}"
+	# The warm-up lets checkpoints and garbage collection begin, because the later loads include them.
+	run_load peak "${resumed[@]}" --warmup "${PEAK_WARMUP:-45}s"
 }
 
 # measure_open_loop writes the report "healthy" at 70% of the peak, and sets the flags of that load in open_loop.

@@ -15,7 +15,7 @@ import (
 const (
 	// readWindow is the number of spans in transfer while one is written to the caller.
 	readWindow = 2
-	// maxHotSpanSize keeps a span in the processor's cache from the disk read to the socket.
+	// maxHotSpanSize lets the disk read, the transfer and the response of one extent overlap.
 	maxHotSpanSize = 1 << 20
 )
 

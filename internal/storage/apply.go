@@ -90,10 +90,10 @@ func (d *Device) applyOperation(operation loggedOperation) error {
 	a := &d.index.applier
 	switch operation.kind {
 	case OperationSet:
-		d.index.cache.stageValue(operation.key, operation.value, false)
+		d.index.cache.stageValue(operation.key, operation.value)
 		return a.batch.Set(operation.key, operation.value, nil)
 	case OperationDelete:
-		d.index.cache.stageValue(operation.key, nil, false)
+		d.index.cache.stageValue(operation.key, nil)
 		return a.batch.Delete(operation.key, nil)
 	}
 	previous, isChanged := a.blobEntries[string(operation.key)]
@@ -123,7 +123,7 @@ func (d *Device) applyOperation(operation loggedOperation) error {
 	}
 	a.blobEntries[string(operation.key)] = next
 	a.key = appendBlobKey(a.key[:0], operation.key)
-	d.index.cache.stageValue(a.key, next, operation.kind == OperationPutBlob)
+	d.index.cache.stageValue(a.key, next)
 	if next == nil {
 		return a.batch.Delete(a.key, nil)
 	}

@@ -76,7 +76,7 @@ func storeObjects(b *testing.B, device *Device, objectCount, blobBytes, depth in
 		batch.Set(makeObjectKey(PrefixRecord, index), record)
 		batch.Set(makeObjectKey(PrefixChange, index), record[:24])
 		batch.Delete(makeObjectKey(PrefixChange, index-1000))
-		batch.PutBlob(makeObjectKey('b', index), record[:48], PreparedBlob{Data: data})
+		batch.PutBlob(makeObjectKey('b', index), record[:48], PreparedBlob{Data: data, Stamp: uint64(index)})
 		pending.Add(1)
 		if err := device.Commit(&batch, done); err != nil {
 			b.Fatal(err)

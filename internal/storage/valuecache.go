@@ -75,13 +75,12 @@ func (t *cacheTable) fillSlot(slot *cacheSlot, key, value []byte, visibleFrom ui
 }
 
 // stageValue is called for each key of the frame that the index is about to apply. value is nil for a deletion.
-// admitsKey also caches a key that no lookup has asked for.
-func (c *valueCache) stageValue(key, value []byte, admitsKey bool) {
+func (c *valueCache) stageValue(key, value []byte) {
 	table := c.table.Load()
 	slot := table.lockSlot(key)
 	defer slot.mutex.Unlock()
 	slot.frameNumber = c.appliedFrameCount.Load() + 1
-	if admitsKey || slot.hasKey(key) {
+	if slot.hasKey(key) {
 		table.fillSlot(slot, key, value, slot.frameNumber)
 	}
 }

@@ -10,6 +10,13 @@ import (
 // maxMargin is the margin of a cold partition whose devices are all up.
 const maxMargin = ring.ParityFragmentCount
 
+// Each start of a move costs its partition an election. One epoch therefore starts the moves of only a
+// fraction of a ring's healthy partitions (journal/repair-pacing.md).
+const (
+	healthyStartDivisor  = 32
+	minHealthyStartCount = 48
+)
+
 // batch collects the changes of one epoch.
 type batch struct {
 	Input
@@ -114,11 +121,15 @@ func (b *batch) startMoves(pendingMoves *[ring.PolicyCount][]ring.Move) {
 			}
 		}
 	}
-	for _, movesByPolicy := range candidates {
+	for margin, movesByPolicy := range candidates {
 		for policy, moves := range movesByPolicy {
+			limit := b.Map.Settings.MoveLimit
+			if len(moves) > 0 && margin == ring.Policy(policy).FaultTolerance() {
+				limit = min(limit, b.jointCount+int64(max(b.Map.Rings[policy].PartitionCount()/healthyStartDivisor, minHealthyStartCount)))
+			}
 			for _, move := range moves {
-				if b.jointCount >= b.Map.Settings.MoveLimit {
-					return
+				if b.jointCount >= limit {
+					break
 				}
 				if placement := b.Map.Rings[policy].Placement(move.Index); b.canStart(placement, move.Target, isDeviceUp) {
 					b.addChange(placement.Partition, placement.Current, move.Target)
