@@ -66,8 +66,13 @@ func TestBlobBornBelowFenceIsRefused(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	write, node := c.beginWrite(firstKey), &c.Node(2).Client
 	c.requireNoError(c.runTask(node, func() error { return node.Records.RaiseFence(firstKey, write.Origin) }))
+	c.requireFenced(write)
+}
+
+func (c *scriptedCluster) requireFenced(write register.Write) {
+	c.t.Helper()
 	if err := c.commitWrite(write, 1, c.uploadBlob(write, 8)); !errors.Is(err, register.ErrBlobFenced) {
-		t.Errorf("error=%v, expected ErrBlobFenced", err)
+		c.t.Errorf("error=%v, expected ErrBlobFenced", err)
 	}
 }
 
@@ -134,8 +139,7 @@ func TestRecordRemovalIsRefusedAfterPlacementChanges(t *testing.T) {
 	plan, err := server.PlanRecordRemoval(3, hotPartition)
 	c.requireNoError(err)
 	c.setPlacement(ring.List{1, 2, 4, 3, 5}, nil)
-	_, err = server.ExecuteRecordRemoval(plan, func() error { return nil })
-	c.requireCode(err, rpc.CodeStaleMap)
+	c.requireCode(c.executeRemoval(plan), rpc.CodeStaleMap)
 	if plan, err = server.PlanRecordRemoval(3, hotPartition); plan != nil || err != nil {
 		t.Errorf("plan=%+v error=%v, expected none until floor exceeds complete_through", plan, err)
 	}
@@ -193,4 +197,63 @@ func TestRecoveryAfterPowerLossOmitsOnlyVotersThatAreMarkedDown(t *testing.T) {
 	}
 	c.SetDown(5, true)
 	c.requireActive()
+}
+
+func (c *scriptedCluster) runOperation(o operation) error {
+	return c.runTask(c.gateway, func() error {
+		_, err := executeOperation(c.gateway, firstKey, o)
+		return err
+	})
+}
+
+var failingCondition = operation{isWrite: true, isConditional: true, expected: 9}
+
+func TestJointReadNeedsQuorumOfBothLists(t *testing.T) {
+	for _, first := range []ring.NodeID{1, 6} {
+		c := newScriptedCluster(t, swapMachine{})
+		c.setPlacement(ring.List{1, 2, 3, 4, 5}, ring.List{6, 7, 8, 9, 10})
+		c.dropRequests("register.probe", first, first+1, first+2)
+		c.requireCode(c.runOperation(operation{}), rpc.CodeUnavailable)
+	}
+}
+
+func TestFailedConditionConfirmsBallot(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.dropRequests("register.status", 2, 3, 4, 5)
+	if c.runOperation(failingCondition) == nil {
+		t.Error("the coordinator answered without a quorum")
+	}
+}
+
+func TestReadDoesNotReturnProposalInProgress(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.dropRequests("register.accept", 2, 3, 4, 5)
+	var value uint64
+	c.gateway.Process.Run(time.Second, func() { _, _ = executeOperation(c.gateway, firstKey, operation{isWrite: true, value: 2}) })
+	if c.gateway.Process.Run(time.Minute, func() { value, _ = executeOperation(c.gateway, firstKey, operation{}) }); value == 2 {
+		t.Error("the read returned a value that only the coordinator holds")
+	}
+}
+
+func TestRetryWritesAlthoughItsConditionFails(t *testing.T) {
+	c, counts := newScriptedCluster(t, swapMachine{}), map[string]int{}
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		counts[method.Name]++
+		return 0, method.Name == "register.update" && counts[method.Name] == 1
+	}
+	if c.requireNoError(c.runOperation(failingCondition)); counts["register.accept"] == 0 {
+		t.Error("no proposal superseded the first attempt")
+	}
+}
+
+func TestReceiptOfSupersededIncarnationIsVerifiedAgain(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	write := c.beginWrite(firstKey)
+	upload := c.uploadBlob(write, blob.MaxInlineSize+1)
+	c.Restart(ring.NodeID(upload.Ref.Devices[2]))
+	c.requireActive()
+	c.dropRequests("blob.inventory", 1, 2, 3, 4, 5)
+	c.requireCode(c.commitWrite(write, 1, upload), rpc.CodeOverloaded)
 }
