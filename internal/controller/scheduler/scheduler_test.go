@@ -169,3 +169,18 @@ func TestRandomChangesConverge(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyHealthyPartitionsStartGradually(t *testing.T) {
+	const startCountPerEpoch = 48
+	d := statetest.NewDriver(t, 11, 1024, "device-move-limit=1024")
+	d.ChangeMembership(control.MembershipChange{Remove: []control.DeviceSelector{{Node: "node-1"}}}, 0)
+	for epochCount := 1; epochCount <= 2; epochCount++ {
+		d.AdvanceRings(false)
+		requireJointCount(t, d, epochCount*startCountPerEpoch)
+	}
+	d.AdvanceTime(0, 1)
+	d.AdvanceRings(false)
+	if count := d.Describe().JointPartitionCount; count <= 6*startCountPerEpoch {
+		t.Errorf("joint_count=%d, expected the partitions of the dead node to start at once", count)
+	}
+}
