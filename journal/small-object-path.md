@@ -6,12 +6,17 @@ Figures are from otherwise idle virtual machines with 32 AMD EPYC vCPUs, `CGO_EN
 median (range) of three alternating runs of 3 or 4 s with 1,024 connections and 10,000 Zipf keys. *Mix* is `-w mix` on 5 nodes. *Archive* is
 `--cold-share .3 --size 4KiB-64KiB` on 14. Hypervisor steal reached 13% in single runs, so µs per operation is the steadier figure, and differences under 3% are noise.
 
-| Workload | 3dc792b: thousand ops/s; µs | After |
-|---|---|---|
-| Mix | 58.0 (56.4-58.7); 398 | 100.8 (97.2-102.9); 213 |
-| Archive | 34.0 (26.8-36.2); 707 | 46.3 (45.3-46.9); 440 |
+| Workload, alternating | 3dc792b: thousand ops/s; µs | After | Highest p99 of GET, PUT and LIST, ms |
+|---|---|---|---|
+| Mix | 58.3 (58.0-61.3); 389 | 102.8 (92.0-107.7); 209 | 68 before, 35 after |
+| Mix, 1,536 connections | | 105.7 (86.8-106.4); 207 | 50 |
+| Mix, uniform keys | | 93.4 (75.3-98.6); 242 | 51 |
+| Mix, one key | | 79.9 (74.4-81.0); 184 | 115 |
+| Archive | 32.4 (27.4-35.5); 690 | 50.5 (45.6-52.6); 417 | 172 before, 108 after |
+| Archive, 3,072 connections | | 61.6 (51.9-65.4); 350 | 224 |
 
-The two columns are from separate machines.
+No node exceeded 324 MiB. One key had reached 104,600 ops/s (101,900-110,400) before the commit window existed. Its rate above matches 64 writes per proposal
+in a window of nearly 4 ms, so a proposal now takes 128. That has not been measured on an idle machine.
 
 **Short runs overstate the rate.** Over 52 s at d7b1cea, which lacks the commit window, the mix fell from about 95,000 ops/s in the first 15 s to 75,000-87,000 in the last
 15 s, when index compaction, checkpoints and blob collection all run. Whole runs cost 251 µs (245-260) with a p99 of 44 ms (38-45), and had no error.
@@ -69,7 +74,8 @@ it may raise the fence at once. Streamed uploads are never acknowledged, because
 ## Wrong guesses
 
 - **Garbage collection looked like the obvious first fix.** The adaptive target (`internal/gctune` in ce16666) took a node from 210 to 560 MiB, and saved 2% on the mix and nothing on the
-  archive. Without cgo, Pebble's memtables and cache are on the Go heap, where they already act as ballast.
+  archive. Without cgo, Pebble's memtables and cache are on the Go heap, where they already act as ballast. A build with cgo
+  used 7% to 9% more CPU per operation, in single runs on a loaded machine.
 - **A profile of an overloaded machine misleads.** It charged 2.6% to stack growth and about as much to timers. Removing both changed nothing on an idle machine.
 - **Batching mattered more than instructions.** One `runtime.Gosched` gained as much as the history and the value cache together: larger groups save syncs, and their replies share writes.
 

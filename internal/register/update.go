@@ -18,7 +18,7 @@ const (
 	maxResultSize = 1 << 10
 	// maxQueuedUpdates bounds the queue of one key, and maxSharedUpdates the updates of one proposal.
 	maxQueuedUpdates = 4096
-	maxSharedUpdates = 64
+	maxSharedUpdates = 128
 )
 
 type queuedUpdate struct {
