@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
-	"ringstore/internal/control"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -77,7 +77,7 @@ func FetchReports(environment catalog.Environment) (reports map[rpc.Peer]*Report
 // ForwardTraffic sends each increase of getTraffic to the first reachable node, until ctx ends.
 func ForwardTraffic(ctx context.Context, environment catalog.Environment, getTraffic func() Traffic) {
 	var previous Traffic
-	for control.Sleep(ctx, forwardInterval) {
+	for sched.SleepContext(ctx, forwardInterval) {
 		current, increase := getTraffic(), new(Traffic)
 		if current == previous {
 			continue

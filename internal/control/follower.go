@@ -95,7 +95,7 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.ControllerAddresses, "error", err)
 			warningDelay *= 2
 		}
-		if rpc.GetCode(err) != rpc.CodeUnavailable || !Sleep(ctx, sched.Jitter(sched.System{}, delay)) {
+		if rpc.GetCode(err) != rpc.CodeUnavailable || !sched.SleepContext(ctx, sched.Jitter(sched.System{}, delay)) {
 			return fmt.Errorf("fetch the catalog: %w", err)
 		}
 	}
@@ -185,7 +185,7 @@ func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
 		if _, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval); err != nil && rpc.GetCode(err) != rpc.CodeUnavailable {
 			f.config.Logger.Warn("the controller refused a heartbeat", "error", err)
 		}
-		if !Sleep(f.lifetime, time.Until(deadline)) {
+		if !sched.SleepContext(f.lifetime, time.Until(deadline)) {
 			return
 		}
 	}
@@ -237,14 +237,4 @@ func (f *Follower) publishLocked(m *catalog.Map, deltas [][]byte) error {
 		notify(previous.current, m)
 	}
 	return nil
-}
-
-// Sleep waits for duration. It returns false if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

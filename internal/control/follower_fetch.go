@@ -71,7 +71,7 @@ func (f *Follower) serveRevisionRequests() {
 		case request := <-f.revisionRequests:
 			if err := f.fetchRevision(request); err != nil {
 				f.config.Logger.Debug("could not fetch a catalog revision", "revision", request.revision, "error", err)
-				Sleep(f.lifetime, minSyncInterval)
+				sched.SleepContext(f.lifetime, minSyncInterval)
 			}
 		}
 	}
@@ -109,7 +109,7 @@ func (f *Follower) followLeader() {
 			f.config.Logger.Warn("cannot follow the controllers; using the cached catalog", "revision", f.Current().Revision, "error", err)
 		}
 		if isFailing = err != nil; isFailing {
-			Sleep(f.lifetime, sched.Jitter(sched.System{}, delay))
+			sched.SleepContext(f.lifetime, sched.Jitter(sched.System{}, delay))
 			delay = min(delay+delay/4, maxPollRetryDelay)
 		} else {
 			delay = minRetryDelay

@@ -3,9 +3,9 @@ package controller
 import (
 	"context"
 
-	"github.com/hashicorp/raft"
+	"ringstore/internal/sched"
 
-	"ringstore/internal/control"
+	"github.com/hashicorp/raft"
 )
 
 // transferLeadership makes another voter the leader, which spares the cluster an election timeout. It
@@ -27,7 +27,7 @@ func (c *controller) transferLeadership(ctx context.Context) {
 			continue
 		}
 		// The candidate may need this controller's vote.
-		for control.Sleep(ctx, maxWaitInterval) {
+		for sched.SleepContext(ctx, maxWaitInterval) {
 			if _, leaderID := c.raft.LeaderWithID(); leaderID != "" && leaderID != formatServerID(c.id) {
 				c.logger.Info("transferred leadership", "controller_id", leaderID)
 				return

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/controller/monitor"
 	"ringstore/internal/controller/state"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -59,7 +60,7 @@ func (c *controller) runLeader(ctx context.Context) {
 	l := &leader{controller: c, lifetime: ctx}
 	first, err := l.appendEntry(nil)
 	for ; err != nil; first, err = l.appendEntry(nil) {
-		if !control.Sleep(ctx, replicationRetryDelay) {
+		if !sched.SleepContext(ctx, replicationRetryDelay) {
 			return
 		}
 	}
@@ -137,7 +138,7 @@ func (l *leader) updateMonitor(update func(*state.State)) {
 func (l *leader) waitUntil(timeout time.Duration, isDone func() bool) bool {
 	deadline := time.Now().Add(timeout)
 	for interval := time.Millisecond; !isDone(); interval = min(interval+interval/2, maxWaitInterval) {
-		if time.Now().After(deadline) || !control.Sleep(l.lifetime, interval) {
+		if time.Now().After(deadline) || !sched.SleepContext(l.lifetime, interval) {
 			return false
 		}
 	}
@@ -145,7 +146,7 @@ func (l *leader) waitUntil(timeout time.Duration, isDone func() bool) bool {
 }
 
 func (l *leader) runTicks() {
-	for control.Sleep(l.lifetime, monitor.PlanInterval) {
+	for sched.SleepContext(l.lifetime, monitor.PlanInterval) {
 		timeLimit := l.getMedianTime()
 		if tick := accessState(l, func(s *state.State) *state.Tick { return l.monitor.PlanTick(s, time.Now(), timeLimit) }); tick != nil {
 			// A tick fails only at the end of the term.

@@ -123,7 +123,7 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 // watchPeers probes the other controllers until ctx ends or the disk fails.
 func (c *controller) watchPeers(ctx context.Context) error {
 	admission := admission{controller: c, startedAt: time.Now()}
-	for interval := time.Duration(0); control.Sleep(ctx, interval); {
+	for interval := time.Duration(0); sched.SleepContext(ctx, interval); {
 		peers, probeErr := c.probePeers()
 		own, err := c.answerProbe(c.endpoint.Peer(), nil)
 		c.peers.record(c.id, own)

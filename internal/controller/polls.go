@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/controller/state"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -106,7 +107,7 @@ func (l *leader) servePolls() {
 		case <-l.machine.changed:
 			polls := l.polls.removeAll()
 			l.answerPolls(polls...)
-			control.Sleep(l.lifetime, time.Duration(len(polls))*replySpacing)
+			sched.SleepContext(l.lifetime, time.Duration(len(polls))*replySpacing)
 		case <-expiry.C:
 			l.answerPolls(l.polls.removeReceivedUntil(time.Now().Add(pollExpiryInterval - control.MaxPollWait))...)
 		case <-l.lifetime.Done():

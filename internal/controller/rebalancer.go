@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
-	"ringstore/internal/control"
 	"ringstore/internal/controller/scheduler"
 	"ringstore/internal/controller/state"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -27,7 +27,7 @@ type rebalanceProgress struct {
 func (l *leader) runRebalancer() {
 	var planner scheduler.Scheduler
 	var idleRevision catalog.Revision
-	for delay := time.Duration(0); control.Sleep(l.lifetime, delay); {
+	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		if delay = rebalancePollInterval; input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 {
 			continue

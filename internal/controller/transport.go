@@ -13,6 +13,7 @@ import (
 
 	"ringstore/internal/control"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -144,7 +145,7 @@ func (t *gatedTransport) AppendEntries(id raft.ServerID, target raft.ServerAddre
 	for {
 		err := t.NetworkTransport.AppendEntries(id, target, request, response)
 		owner := t.owner.Load()
-		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term || !control.Sleep(t.lifetime, replicationRetryDelay) {
+		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term || !sched.SleepContext(t.lifetime, replicationRetryDelay) {
 			return err
 		}
 	}

@@ -39,14 +39,10 @@ func findFaults(m *catalog.Map, clusterTime time.Time) faultSet {
 	return faults
 }
 
-func listBlobPrimaries(placement ring.Placement) ring.List {
-	return placement.Current[:placement.Partition.Policy().CopyCount()]
-}
-
 // computeDigest returns 0 if no primary of placement has a fault that requires a scan.
 func (f faultSet) computeDigest(placement ring.Placement) (digest uint64) {
 	usesHandoffs := f.needsHandoffs(placement)
-	for _, device := range listBlobPrimaries(placement) {
+	for _, device := range placement.BlobPrimaries() {
 		found := f[device]
 		if found.lostIncarnation != 0 {
 			digest = extendDigest(digest, device, uint64(found.lostIncarnation))
@@ -59,7 +55,7 @@ func (f faultSet) computeDigest(placement ring.Placement) (digest uint64) {
 }
 
 func (f faultSet) countDownPrimaries(placement ring.Placement) (count int) {
-	for _, device := range listBlobPrimaries(placement) {
+	for _, device := range placement.BlobPrimaries() {
 		if f[device].isDown {
 			count++
 		}
@@ -69,12 +65,12 @@ func (f faultSet) countDownPrimaries(placement ring.Placement) (count int) {
 
 // needsHandoffs reports whether repair no longer waits for the primaries of placement to return.
 func (f faultSet) needsHandoffs(placement ring.Placement) bool {
-	return f.countDownPrimaries(placement) > 1 || slices.ContainsFunc(listBlobPrimaries(placement), func(device ring.DeviceID) bool { return f[device].isOverdue })
+	return f.countDownPrimaries(placement) > 1 || slices.ContainsFunc(placement.BlobPrimaries(), func(device ring.DeviceID) bool { return f[device].isOverdue })
 }
 
 // countImpairedPrimaries counts those that are down and, if includesLosses is set, that have lost data.
 func countImpairedPrimaries(m *catalog.Map, placement ring.Placement, includesLosses bool) (count int) {
-	for _, device := range listBlobPrimaries(placement) {
+	for _, device := range placement.BlobPrimaries() {
 		if entry := m.FindDevice(device); m.IsDeviceDown(device) || includesLosses && entry.LostIncarnation == entry.Incarnation {
 			count++
 		}

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -34,7 +35,7 @@ func listOrderedPlacements(m *catalog.Map, node ring.NodeID) (placements []ring.
 // order cannot permit a second loss.
 func reportFinishedRebuilds(ctx context.Context, connection *config.Connection) {
 	node := ring.NodeID(connection.Credentials.Peer().ID)
-	for control.Sleep(ctx, rebuildReportInterval) {
+	for sched.SleepContext(ctx, rebuildReportInterval) {
 		m, err := connection.Follower.WaitUntil(ctx, func(m *catalog.Map) bool { return len(listOrderedPlacements(m, node)) > 0 })
 		if err != nil {
 			return

@@ -119,13 +119,13 @@ func checkPartOrder(requested []CompletedPart) error {
 // readRequestedParts returns the stored part that matches each element of requested.
 func (h *handle) readRequestedParts(id catalog.UploadID, requested []CompletedPart) ([]part, error) {
 	parts := make([]part, len(requested))
-	failures := make([]error, (len(requested)+register.MaxBatchSize-1)/register.MaxBatchSize)
-	sched.ForEach(h.runtime, len(failures), partReadConcurrency, func(batchIndex int) {
+	batchCount := (len(requested) + register.MaxBatchSize - 1) / register.MaxBatchSize
+	err := sched.TryEach(h.runtime, batchCount, partReadConcurrency, func(batchIndex int) error {
 		start := batchIndex * register.MaxBatchSize
 		end := min(start+register.MaxBatchSize, len(requested))
-		failures[batchIndex] = h.readPartBatch(id, requested[start:end], parts[start:end])
+		return h.readPartBatch(id, requested[start:end], parts[start:end])
 	})
-	return parts, cmp.Or(failures...)
+	return parts, err
 }
 
 func (h *handle) readPartBatch(id catalog.UploadID, requested []CompletedPart, parts []part) error {

@@ -33,7 +33,7 @@ const (
 	VersioningSuspended
 )
 
-// LockConfiguration is the Object Lock document. Its presence enables Object Lock for good.
+// LockConfiguration is the Object Lock document. Its presence enables Object Lock permanently.
 type LockConfiguration struct {
 	// DefaultMode is NoRetention if new versions get no retention by default. Otherwise exactly
 	// one of DefaultDays and DefaultYears is positive.

@@ -63,7 +63,7 @@ func (s *Service) openUploadTarget(target Target, uploadID string) (handle, cata
 }
 
 // readOpenUpload precedes the upload of every part. So if a record that was read after a part was
-// seen lacks its upload, that upload is closed for good.
+// seen lacks its upload, that upload is closed permanently.
 func (s *Service) readOpenUpload(target Target, uploadID string) (handle, *openUpload, error) {
 	h, id, err := s.openUploadTarget(target, uploadID)
 	if err != nil {

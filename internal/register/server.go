@@ -76,7 +76,7 @@ func (s *Server) Start() {
 	s.environment.Runtime.Go(s.runMonitor)
 }
 
-// Resign finishes the proposals in progress and stops coordinating for good. The node still votes.
+// Resign finishes the proposals in progress and stops coordinating permanently. The node still votes.
 func (s *Server) Resign() {
 	s.isResigned.Store(true)
 	replicas := s.listReplicas(func(r *replica) bool { return r.leader.Load() != nil })

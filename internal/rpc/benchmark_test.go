@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 func getCPUNanoseconds(b *testing.B) int64 {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
@@ -23,7 +24,7 @@ func BenchmarkEcho(b *testing.B) {
 			f := newFixture(b)
 			f.startServer(serverPeer, rpc.TestLimits{})
 			client, request := f.startClient(clientPeer, rpc.TestLimits{}), makeMessage(shape.size)
-			requireNoError(b, pingServer(client))
+			testutil.RequireNoError(b, pingServer(client))
 			b.SetBytes(2 * int64(shape.size))
 			b.ReportAllocs()
 			b.ResetTimer()

@@ -11,6 +11,7 @@ import (
 
 	"ringstore/internal/buffer"
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 // runLocalAndRemote runs test with the server as its own client, and with a separate client.
@@ -87,11 +88,11 @@ func TestErrorKeepsItsFields(t *testing.T) {
 
 func TestDeadlineShowsWhetherRequestWasSent(t *testing.T) {
 	runLocalAndRemote(t, rpc.TestLimits{}, func(f *fixture, client *rpc.Endpoint) {
-		requireNoError(f, pingServer(client))
+		testutil.RequireNoError(f, pingServer(client))
 		requireCode(f, (<-sendRequest(client, holdMethod, &message{}, -time.Second)).err, rpc.CodeUnreachable)
 		requireCode(f, (<-sendRequest(client, holdMethod, &message{}, 500*time.Millisecond)).err, rpc.CodeNoReply)
 		(<-f.responders)()
-		requireNoError(f, pingServer(client))
+		testutil.RequireNoError(f, pingServer(client))
 		if len(f.responders) > 0 {
 			f.Fatal("an expired request reached its handler")
 		}
@@ -124,8 +125,8 @@ func requireCapacityOfOneCall(f *fixture, client *rpc.Endpoint) {
 	respond := <-f.responders
 	requireCode(f, pingServer(client), rpc.CodeOverloaded)
 	respond()
-	requireNoError(f, (<-results).err)
-	requireNoError(f, pingServer(client))
+	testutil.RequireNoError(f, (<-results).err)
+	testutil.RequireNoError(f, pingServer(client))
 	if count := f.echoCount.Load(); count != 1 {
 		f.Fatalf("echo_count=%d, expected 1", count)
 	}
@@ -153,7 +154,7 @@ func TestRefusedRequestLeavesConnectionUsable(t *testing.T) {
 			proxy, client, errs := f.startProxy(), f.startClient(clientPeer, testCase.limits), make(chan error, 1)
 			client.Send(serverPeer, testCase.method, testCase.request, time.Now().Add(testTimeout), func(_ rpc.Message, err error) { errs <- err })
 			requireCode(t, <-errs, testCase.expectedCode)
-			requireNoError(t, pingServer(client))
+			testutil.RequireNoError(t, pingServer(client))
 			if f.echoCount.Load() != 1 || proxy.connectionCount.Load() != 1 {
 				t.Fatalf("echo_count=%d connection_count=%d, expected 1 and 1", f.echoCount.Load(), proxy.connectionCount.Load())
 			}
@@ -173,7 +174,7 @@ func TestQueuedRequestsShareTLSRecords(t *testing.T) {
 	}
 	proxy.resume()
 	for _, received := range results {
-		requireNoError(t, (<-received).err)
+		testutil.RequireNoError(t, (<-received).err)
 	}
 	if byteCount, limit := proxy.uploadedBytes.Load(), int64(requestCount*(frameSize+recordOverhead/4)); byteCount > limit {
 		t.Fatalf("uploaded_bytes=%d, expected at most %d", byteCount, limit)
@@ -184,18 +185,18 @@ func TestStalledBulkLaneDoesNotBlockOtherCalls(t *testing.T) {
 	f := newFixture(t)
 	f.startServer(serverPeer, rpc.TestLimits{})
 	proxy, client := f.startProxy(), f.startClient(clientPeer, rpc.TestLimits{})
-	requireNoError(t, pingServer(client))
+	testutil.RequireNoError(t, pingServer(client))
 	request := makeMessage(16 << 20)
 	request.isBulk = true
-	requireNoError(t, (<-sendRequest(client, echoMethod, request, testTimeout)).err)
+	testutil.RequireNoError(t, (<-sendRequest(client, echoMethod, request, testTimeout)).err)
 	proxy.pausedFrom.Store(1)
 	results := sendRequest(client, echoMethod, request, testTimeout)
 	for range 100 {
-		requireNoError(t, pingServer(client))
+		testutil.RequireNoError(t, pingServer(client))
 	}
 	if len(results) > 0 {
 		t.Fatalf("the bulk call ended while its connection was paused: %v", (<-results).err)
 	}
 	proxy.resume()
-	requireNoError(t, (<-results).err)
+	testutil.RequireNoError(t, (<-results).err)
 }

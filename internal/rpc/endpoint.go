@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringstore/internal/sched"
+
 	"golang.org/x/time/rate"
 )
 
@@ -205,19 +207,9 @@ func (e *Endpoint) removeConnection(c *connection) {
 }
 
 func (e *Endpoint) closeIdleConnections() {
-	for e.sleep(e.limits.idleTimeout / 4) {
+	for sched.SleepContext(e.lifetime, e.limits.idleTimeout/4) {
 		for _, c := range e.listConnections() {
 			c.closeIfIdle(getInstant())
 		}
-	}
-}
-
-// sleep returns false if the Endpoint is closed before duration has passed.
-func (e *Endpoint) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-e.lifetime.Done():
-		return false
 	}
 }

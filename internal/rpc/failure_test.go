@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 func TestDeadPeerIsSuspectedUntilItReturnsAtNewAddress(t *testing.T) {
@@ -21,8 +22,8 @@ func TestDeadPeerIsSuspectedUntilItReturnsAtNewAddress(t *testing.T) {
 	requireCode(t, pingServer(client), rpc.CodeUnreachable)
 
 	f.startServer(serverPeer, rpc.TestLimits{})
-	waitUntil(t, "the suspicion ends without a call", func() bool { return !client.IsSuspected(serverPeer) })
-	requireNoError(t, pingServer(client))
+	testutil.WaitUntil(t, testTimeout, "the suspicion ends without a call", func() bool { return !client.IsSuspected(serverPeer) })
+	testutil.RequireNoError(t, pingServer(client))
 	if len(f.responders) > 0 || f.echoCount.Load() != 1 {
 		t.Fatal("a failed request was sent after the reconnection")
 	}
@@ -35,10 +36,10 @@ func TestPausedPeerIsSuspectedUntilItResumes(t *testing.T) {
 	for _, stage := range []string{"during the handshake", "after the handshake"} {
 		proxy.pause()
 		results := sendRequest(client, echoMethod, &message{}, testTimeout)
-		waitUntil(t, "the peer is suspected "+stage, func() bool { return client.IsSuspected(serverPeer) })
+		testutil.WaitUntil(t, testTimeout, "the peer is suspected "+stage, func() bool { return client.IsSuspected(serverPeer) })
 		proxy.resume()
-		requireNoError(t, (<-results).err)
-		waitUntil(t, "the suspicion ends "+stage, func() bool { return !client.IsSuspected(serverPeer) })
+		testutil.RequireNoError(t, (<-results).err)
+		testutil.WaitUntil(t, testTimeout, "the suspicion ends "+stage, func() bool { return !client.IsSuspected(serverPeer) })
 	}
 }
 
@@ -49,7 +50,7 @@ func TestRequestThatExpiresInQueueIsNeverSent(t *testing.T) {
 	proxy.pause()
 	requireCode(t, (<-sendRequest(client, echoMethod, &message{}, 20*time.Millisecond)).err, rpc.CodeUnreachable)
 	proxy.resume()
-	requireNoError(t, pingServer(client))
+	testutil.RequireNoError(t, pingServer(client))
 	if count := f.echoCount.Load(); count != 1 {
 		t.Fatalf("echo_count=%d, expected 1", count)
 	}
@@ -64,12 +65,12 @@ func TestSilenceTimeoutAppliesToPeerAndNotToHandler(t *testing.T) {
 	results := sendRequest(client, holdMethod, &message{}, time.Hour)
 	time.Sleep(silenceTimeout * 3 / 2)
 	(<-f.responders)()
-	requireNoError(t, (<-results).err)
+	testutil.RequireNoError(t, (<-results).err)
 
 	proxy.pause()
 	requireCode(t, (<-sendRequest(client, echoMethod, makeMessage(24<<20), time.Hour)).err, rpc.CodeNoReply)
 	proxy.resume()
-	waitUntil(t, "a call succeeds again", func() bool { return pingServer(client) == nil })
+	testutil.WaitUntil(t, testTimeout, "a call succeeds again", func() bool { return pingServer(client) == nil })
 }
 
 func TestPeersShareOneConnectionAndCloseItWhenIdle(t *testing.T) {
@@ -77,14 +78,14 @@ func TestPeersShareOneConnectionAndCloseItWhenIdle(t *testing.T) {
 	f, limits := newFixture(t), rpc.TestLimits{IdleTimeout: time.Second}
 	server, client := f.startServer(serverPeer, limits), f.startServer(clientPeer, limits)
 	f.addresses.Delete(clientPeer)
-	requireNoError(t, pingServer(client))
+	testutil.RequireNoError(t, pingServer(client))
 	_, err := callEcho(server, clientPeer, &message{})
-	requireNoError(t, err)
-	waitUntil(t, "both sides have closed", func() bool { return server.ConnectionCount()+client.ConnectionCount() == 0 })
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, testTimeout, "both sides have closed", func() bool { return server.ConnectionCount()+client.ConnectionCount() == 0 })
 	if client.IsSuspected(serverPeer) || server.IsSuspected(clientPeer) {
 		t.Fatal("closing an idle connection caused a suspicion")
 	}
-	requireNoError(t, pingServer(client))
+	testutil.RequireNoError(t, pingServer(client))
 }
 
 func TestUnknownAddressIsNotCached(t *testing.T) {
@@ -92,7 +93,7 @@ func TestUnknownAddressIsNotCached(t *testing.T) {
 	client := f.startClient(clientPeer, rpc.TestLimits{})
 	requireCode(t, pingServer(client), rpc.CodeUnreachable)
 	f.startServer(serverPeer, rpc.TestLimits{})
-	requireNoError(t, pingServer(client))
+	testutil.RequireNoError(t, pingServer(client))
 }
 
 func TestLongPollPingsOnlyAfterItsDeadline(t *testing.T) {
@@ -105,12 +106,12 @@ func TestLongPollPingsOnlyAfterItsDeadline(t *testing.T) {
 	byteCount := proxy.uploadedBytes.Load()
 	time.Sleep(300 * time.Millisecond)
 	respond()
-	requireNoError(t, (<-results).err)
+	testutil.RequireNoError(t, (<-results).err)
 	if extraCount := proxy.uploadedBytes.Load() - byteCount; extraCount != 0 {
 		t.Fatalf("uploaded_bytes=%d during the poll, expected 0", extraCount)
 	}
 
 	proxy.pause()
 	requireCode(t, (<-sendRequest(client, &pollMethod, &message{}, 500*time.Millisecond)).err, rpc.CodeNoReply)
-	waitUntil(t, "the dead connection is closed", func() bool { return client.ConnectionCount() == 0 })
+	testutil.WaitUntil(t, testTimeout, "the dead connection is closed", func() bool { return client.ConnectionCount() == 0 })
 }

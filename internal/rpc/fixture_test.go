@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/pki"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
+	"ringstore/internal/testutil"
 )
 
 const testTimeout = 20 * time.Second
@@ -58,13 +59,13 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	authority, err := pki.NewAuthority("test")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return &fixture{TB: t, authority: authority, responders: make(chan func(), 1024)}
 }
 
 func (f *fixture) issueCredentials(peer rpc.Peer) *pki.Credentials {
 	credentials, err := f.authority.Issue(peer)
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	return credentials
 }
 
@@ -82,7 +83,7 @@ func (f *fixture) startClient(peer rpc.Peer, limits rpc.TestLimits) *rpc.Endpoin
 
 func (f *fixture) listenAs(peer rpc.Peer) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	f.addresses.Store(peer, listener.Addr().String())
 	return listener
 }
@@ -178,25 +179,9 @@ func pingServer(client *rpc.Endpoint) error {
 	return err
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireCode(t testing.TB, err error, expected rpc.Code) {
 	t.Helper()
 	if code := rpc.GetCode(err); code != expected {
 		t.Fatalf("code=%d error=%v, expected code=%d", code, err, expected)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringstore/internal/rpc"
+	"ringstore/internal/testutil"
 )
 
 func TestHandshakeChecksIdentity(t *testing.T) {
@@ -33,11 +34,11 @@ func TestHandshakeChecksIdentity(t *testing.T) {
 func (f *fixture) dialAndWrite(data string) *tls.Conn {
 	address, _ := f.resolveAddress(serverPeer)
 	connection, err := tls.Dial("tcp", address, f.issueCredentials(clientPeer).ClientConfig(serverPeer))
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	f.Cleanup(func() { connection.Close() })
-	requireNoError(f, connection.SetDeadline(time.Now().Add(testTimeout)))
+	testutil.RequireNoError(f, connection.SetDeadline(time.Now().Add(testTimeout)))
 	_, err = io.WriteString(connection, data)
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	return connection
 }
 
@@ -69,12 +70,12 @@ func TestPartialFrameReleasesCapacityWhenClientDies(t *testing.T) {
 	for range 100 {
 		connection := f.dialAndWrite(clientHello)
 		_, err := io.ReadFull(connection, make([]byte, len(serverHello)))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = io.WriteString(connection, "\x01\x00\x01\x00\x01\x00\x00\x00\x01\x00\x00\x00\x00\x00\x10\x00partial")
-		requireNoError(t, err)
-		requireNoError(t, connection.NetConn().Close())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, connection.NetConn().Close())
 	}
-	waitUntil(t, "the server has freed the connections", func() bool { return server.ConnectionCount() == 0 && !server.HasReservedCapacity() })
+	testutil.WaitUntil(t, testTimeout, "the server has freed the connections", func() bool { return server.ConnectionCount() == 0 && !server.HasReservedCapacity() })
 }
 
 func TestDialerReportsVersionMismatch(t *testing.T) {
@@ -85,10 +86,10 @@ func TestDialerReportsVersionMismatch(t *testing.T) {
 	defer client.Close()
 	results := sendRequest(client, echoMethod, &message{}, testTimeout)
 	connection, err := listener.Accept()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer connection.Close()
 	_, err = io.WriteString(connection, newerHello)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	err = (<-results).err
 	if requireCode(t, err, rpc.CodeUnreachable); !strings.Contains(err.Error(), "protocol_version=2") {
 		t.Fatalf("error=%v, expected it to name protocol_version=2", err)
@@ -102,12 +103,12 @@ func TestOnlyControllersOpenStreams(t *testing.T) {
 		t.Fatal("a node opened a stream")
 	}
 	outbound, err := f.startClient(rpc.Peer{Role: rpc.RoleController, ID: 2}, rpc.TestLimits{}).DialStream(t.Context(), controller)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = io.WriteString(outbound, "entries")
-	requireNoError(t, err)
-	requireNoError(t, outbound.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, outbound.Close())
 	inbound, err := listener.Accept()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer inbound.Close()
 	if data, err := io.ReadAll(inbound); err != nil || string(data) != "entries" {
 		t.Fatalf("data=%q error=%v, expected %q", data, err, "entries")

@@ -77,7 +77,7 @@ const (
 	RegisterMethods
 	BlobMethods
 	ListingMethods
-	ObjectMethods
+	_
 	FenceMethods
 	NodeMethods
 )

@@ -132,7 +132,7 @@ func (r *remotePeer) redial(failed lane) {
 	for delay := minRedialDelay; r.continueRedial(); delay = min(2*delay, maxRedialDelay) {
 		s, err := e.dial(e.lifetime, r.peer, failed)
 		r.finishRedialAttempt(failed, s, err)
-		if !e.sleep(sched.Jitter(sched.System{}, delay)) {
+		if !sched.SleepContext(e.lifetime, sched.Jitter(sched.System{}, delay)) {
 			return
 		}
 	}

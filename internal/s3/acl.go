@@ -94,7 +94,7 @@ func (c *call) parseACL() (access.ACL, error) {
 	}
 	// A DisplayName only repeats what a read of the ACL returned.
 	owner := root.findChild("Owner")
-	if owner.findChild("DisplayName"); owner != nil && owner.getToken("ID") != formatTenantID(c.bucket.Tenant) {
+	if owner.findChild("DisplayName"); owner != nil && owner.getToken("ID") != c.bucket.Tenant.String() {
 		return nil, newError(object.CodeAccessDenied, "An ACL cannot change the owner.")
 	}
 	for _, grant := range root.findChild("AccessControlList").findChildren("Grant") {

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"errors"
-	"strconv"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -91,13 +90,11 @@ func (c *call) findBucket(name, ownerHeader string) (*catalog.Bucket, error) {
 			return nil, newNoSuchBucketError(name)
 		}
 	}
-	if expected, found := c.request.Headers.Find(ownerHeader); found && expected != formatTenantID(bucket.Tenant) {
+	if expected, found := c.request.Headers.Find(ownerHeader); found && expected != bucket.Tenant.String() {
 		return nil, newError(object.CodeAccessDenied, "The owner of the bucket %q is not %s=%.64q.", name, ownerHeader, expected)
 	}
 	return bucket, nil
 }
-
-func formatTenantID(id catalog.TenantID) string { return strconv.FormatUint(uint64(id), 10) }
 
 // authorizeTarget sets c.bucket and c.authorizer.
 func (c *call) authorizeTarget() (err error) {

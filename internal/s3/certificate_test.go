@@ -13,19 +13,21 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ringstore/internal/testutil"
 )
 
 // writeCertificate writes a self-signed certificate for 127.0.0.1 and its key to one file, and returns its content.
 func writeCertificate(t *testing.T, path string, serialNumber int64) []byte {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	checkSuccess(t, os.WriteFile(path, content, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	return content
 }
 
@@ -34,14 +36,14 @@ func TestCertificateReload(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "server.pem")
 		writeCertificate(t, path, 1)
 		loader, err := newCertificateLoader(path, path, slog.New(slog.DiscardHandler))
-		checkSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		checkServed := func(expected int64) {
 			time.Sleep(certificateReloadInterval)
 			certificate, err := loader.getCertificate(nil)
-			checkSuccess(t, err)
+			testutil.RequireNoError(t, err)
 			checkEqual(t, "serial number", certificate.Leaf.SerialNumber.Int64(), expected)
 		}
-		checkSuccess(t, os.Truncate(path, 10))
+		testutil.RequireNoError(t, os.Truncate(path, 10))
 		checkServed(1)
 		writeCertificate(t, path, 2)
 		checkServed(2)

@@ -26,7 +26,7 @@ var conditionReaders = func() map[string]conditionReader {
 			host, _, err := net.SplitHostPort(c.remoteAddress)
 			return host, err == nil
 		},
-		access.AccountKey:     func(c *call) (string, bool) { return formatTenantID(c.tenant()), c.tenant() != access.Anonymous },
+		access.AccountKey:     func(c *call) (string, bool) { return c.tenant().String(), c.tenant() != access.Anonymous },
 		"aws:securetransport": func(c *call) (string, bool) { return strconv.FormatBool(c.isSecure), true },
 		"aws:currenttime":     func(c *call) (string, bool) { return c.startedAt.UTC().Format(time.RFC3339), true },
 		"aws:epochtime":       func(c *call) (string, bool) { return strconv.FormatInt(c.startedAt.Unix(), 10), true },

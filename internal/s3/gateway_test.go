@@ -32,6 +32,7 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sigv4"
+	"ringstore/internal/testutil"
 )
 
 // TestGateway runs each case with its own tenant, bucket and in-process gateway, in front of one real cluster.
@@ -62,15 +63,15 @@ func TestGateway(t *testing.T) {
 
 func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
 	var administrator config.Admin
-	checkSuccess(t, config.Load(cluster.Describe().AdminConfigPath, &administrator, nil))
+	testutil.RequireNoError(t, config.Load(cluster.Describe().AdminConfigPath, &administrator, nil))
 	authority, err := pki.LoadAuthority(administrator.AuthorityPath)
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	issued, err := authority.Issue(rpc.Peer{Role: rpc.RoleGateway, ID: 1})
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	settings := config.Cluster{CredentialsPath: filepath.Join(t.TempDir(), "gateway.pem"), Controllers: administrator.Controllers}
-	checkSuccess(t, issued.Save(settings.CredentialsPath))
+	testutil.RequireNoError(t, issued.Save(settings.CredentialsPath))
 	connection, err := settings.Connect(t.Context(), rpc.RoleGateway, "")
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
 	blobs := blob.NewClient(connection.Environment)
 	records := register.NewClient(connection.Environment, blobs)
@@ -91,13 +92,6 @@ type fixture struct {
 	key              catalog.AccessKey
 }
 
-func checkSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func checkEqual[Value comparable](t testing.TB, name string, actual, expected Value) {
 	t.Helper()
 	if actual != expected {
@@ -108,12 +102,12 @@ func checkEqual[Value comparable](t testing.TB, name string, actual, expected Va
 // startServer directs f to a new gateway.
 func (f *fixture) startServer(options ServerOptions) {
 	server, err := NewServer(NewHandler(f.dependencies), options)
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	listener, err := new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0")
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
-	f.Cleanup(func() { checkSuccess(f, cmp.Or(server.Close(), <-served)) })
+	f.Cleanup(func() { testutil.RequireNoError(f, cmp.Or(server.Close(), <-served)) })
 	f.endpoint, f.transport = "http://"+listener.Addr().String(), &http.Transport{DisableCompression: true}
 }
 
@@ -138,13 +132,13 @@ func (f *fixture) withBucket(name string) *fixture {
 
 func (f *fixture) withNewTenant(suffix string) *fixture {
 	key, err := f.cluster.Admin.CreateTenant(f.bucket + "-" + suffix)
-	checkSuccess(f, cmp.Or(err, f.dependencies.Catalog.Sync()))
+	testutil.RequireNoError(f, cmp.Or(err, f.dependencies.Catalog.Sync()))
 	return f.withKey(key)
 }
 
 func (f *fixture) administer(change control.AdminChange) {
 	f.Helper()
-	checkSuccess(f, cmp.Or(discardResult(f.cluster.Admin.Administer(change)), f.dependencies.Catalog.Sync()))
+	testutil.RequireNoError(f, cmp.Or(discardResult(f.cluster.Admin.Administer(change)), f.dependencies.Catalog.Sync()))
 }
 
 func (f *fixture) newSDKClient() *sdk.Client {
@@ -158,7 +152,7 @@ func (f *fixture) newSDKClient() *sdk.Client {
 // newRequest appends target to the bucket's URL. Each of headers has the form "NAME: VALUE".
 func (f *fixture) newRequest(method, target, body string, headers ...string) *http.Request {
 	request, err := http.NewRequestWithContext(f.Context(), method, f.endpoint+"/"+strings.TrimPrefix(f.bucket+target, "/"), strings.NewReader(body))
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	for _, header := range headers {
 		if name, value, _ := strings.Cut(header, ": "); name == "host" {
 			request.Host = value
@@ -169,7 +163,7 @@ func (f *fixture) newRequest(method, target, body string, headers ...string) *ht
 	if f.key.ID != "" {
 		payloadHash := cmp.Or(request.Header.Get("x-amz-content-sha256"), sigv4.UnsignedPayload)
 		request.Header.Set("x-amz-content-sha256", payloadHash)
-		checkSuccess(f, v4.NewSigner().SignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret}, request,
+		testutil.RequireNoError(f, v4.NewSigner().SignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret}, request,
 			payloadHash, "s3", devcluster.Region, time.Now(), func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }))
 	}
 	return request
@@ -189,9 +183,9 @@ type reply struct {
 
 func (f *fixture) readReply(response *http.Response, err error) *reply {
 	f.Helper()
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	body, err := io.ReadAll(response.Body)
-	checkSuccess(f, cmp.Or(err, response.Body.Close()))
+	testutil.RequireNoError(f, cmp.Or(err, response.Body.Close()))
 	return &reply{f, response.StatusCode, response.Header, string(body)}
 }
 

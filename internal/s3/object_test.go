@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
 	"ringstore/internal/sigv4"
+	"ringstore/internal/testutil"
 )
 
 // trailerBody is "abc" as boto3 sends it over HTTPS, with trailerHeaders.
@@ -31,12 +32,12 @@ func testSDKOverHTTPS(f *fixture) {
 	for index, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256", ""} {
 		content := strings.Repeat("0123456", index*index*30000)
 		_, err := client.PutObject(f.Context(), &sdk.PutObjectInput{Bucket: &f.bucket, Key: new("key"), Body: strings.NewReader(content), ChecksumAlgorithm: algorithm})
-		checkSuccess(f, err)
+		testutil.RequireNoError(f, err)
 		checkEqual(f, "body", f.send("GET", "/key", "").expectHeader("content-encoding", "").body, content)
 	}
 	// The SDK sends a CRC32 and no Content-MD5.
 	_, err := client.DeleteObjects(f.Context(), &sdk.DeleteObjectsInput{Bucket: &f.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key")}}}})
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	f.checkBucketEmpty()
 }
 
@@ -54,7 +55,7 @@ func testRangedChecksum(f *fixture) {
 func testPresigned(f *fixture) {
 	f.send("PUT", "/private", "private content").expect("200")
 	presigned, err := sdk.NewPresignClient(f.newSDKClient()).PresignPutObject(f.Context(), &sdk.PutObjectInput{Bucket: &f.bucket, Key: new("key")})
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	holder, target := f.withKey(catalog.AccessKey{}), strings.TrimPrefix(presigned.URL, f.endpoint+"/"+f.bucket)
 	holder.send("PUT", target, "upload", "content-type: text/plain").expect("200")
 	holder.send("PUT", target, "", "x-amz-copy-source: "+f.bucket+"/private").expect("403 AccessDenied")
@@ -67,7 +68,7 @@ func testOpaqueKeys(f *fixture) {
 	keys := []string{"a//b", "/a", "a/", ".", "a/../b", "dir1", "dir1/entry", "a", "b", "a/b", "+ %2F&;?#<é\x01", strings.Repeat("k", maxKeyLength)}
 	for _, key := range keys {
 		_, err := f.newSDKClient().PutObject(f.Context(), &sdk.PutObjectInput{Bucket: &f.bucket, Key: &key, Body: strings.NewReader(key)})
-		checkSuccess(f, err)
+		testutil.RequireNoError(f, err)
 	}
 	slices.Sort(keys)
 	for index, key := range keys {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ringstore/internal/object"
+	"ringstore/internal/testutil"
 )
 
 func FuzzRange(f *testing.F) {
@@ -27,7 +28,7 @@ func FuzzRange(f *testing.F) {
 func TestCopySourceEncodings(t *testing.T) {
 	for _, text := range []string{"bucket/a%20b%2B%3D%26/c?versionId=v", "/bucket/a+b%2B=&/c?versionId=v", "bucket%2Fa b%2B=&%2Fc?versionId=v"} {
 		bucketName, key, versionID, err := parseCopySource(text)
-		checkSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		checkEqual(t, text, [3]string{bucketName, key, string(versionID)}, [3]string{"bucket", "a b+=&/c", "v"})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/listing"
+	"ringstore/internal/testutil"
 )
 
 const quotaExceeded = "403 QuotaExceeded"
@@ -18,7 +19,7 @@ func (f *fixture) setBucketQuota(quota catalog.Quota) {
 func (f *fixture) checkUsage(expected listing.Usage) {
 	f.Helper()
 	var actual listing.Usage
-	checkSuccess(f, xml.Unmarshal([]byte(f.send("GET", "?usage", "").expect("200").body), &actual))
+	testutil.RequireNoError(f, xml.Unmarshal([]byte(f.send("GET", "?usage", "").expect("200").body), &actual))
 	checkEqual(f, "usage", fmt.Sprintf("%+v", actual), fmt.Sprintf("%+v", expected))
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringstore/internal/sigv4"
+	"ringstore/internal/testutil"
 )
 
 // rawExchange is a request whose body the test sends by hand.
@@ -23,9 +24,9 @@ type rawExchange struct {
 
 func (f *fixture) openExchange() *rawExchange {
 	socket, err := new(net.Dialer).DialContext(f.Context(), "tcp", strings.TrimPrefix(f.endpoint, "http://"))
-	checkSuccess(f, err)
-	f.Cleanup(func() { checkSuccess(f, socket.Close()) })
-	checkSuccess(f, socket.SetDeadline(time.Now().Add(time.Minute)))
+	testutil.RequireNoError(f, err)
+	f.Cleanup(func() { testutil.RequireNoError(f, socket.Close()) })
+	testutil.RequireNoError(f, socket.SetDeadline(time.Now().Add(time.Minute)))
 	return &rawExchange{f, socket, bufio.NewReader(socket)}
 }
 
@@ -33,7 +34,7 @@ func (f *fixture) openExchange() *rawExchange {
 func (f *fixture) sendHeaders(method, target, framing string, headers ...string) *rawExchange {
 	request, exchange := f.newRequest(method, target, "", headers...), f.openExchange()
 	var text strings.Builder
-	checkSuccess(f, request.Header.Write(&text))
+	testutil.RequireNoError(f, request.Header.Write(&text))
 	exchange.write(fmt.Sprintf("%s %s HTTP/1.1\r\nHost: %s\r\n%s\r\n%s\r\n", method, request.URL.RequestURI(), request.Host, framing, text.String()))
 	return exchange
 }
@@ -48,7 +49,7 @@ func (f *fixture) startUpload(target string, size int) *rawExchange {
 
 func (e *rawExchange) write(text string) {
 	e.f.Helper()
-	checkSuccess(e.f, discardResult(io.WriteString(e.socket, text)))
+	testutil.RequireNoError(e.f, discardResult(io.WriteString(e.socket, text)))
 }
 
 // writeUntilClosed repeats text in the background.
@@ -114,7 +115,7 @@ func testTruncatedBodies(f *fixture) {
 		for framing, prefix := range map[string]string{fmt.Sprint("Content-Length: ", size): "", "Transfer-Encoding: chunked": fmt.Sprintf("%x\r\n", size)} {
 			exchange := f.sendHeaders("PUT", "/key", framing)
 			exchange.write(prefix + strings.Repeat("a", size-1))
-			checkSuccess(f, exchange.socket.(*net.TCPConn).CloseWrite())
+			testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
 			exchange.readReply().expect("400 IncompleteBody")
 		}
 	}
@@ -166,7 +167,7 @@ func testAdmission(f *fixture) {
 		f.sendHeaders("PUT", "/key", "Content-Length: 1073741824", "expect: 100-continue").readReply().expect("503 SlowDown")
 		f.withKey(other.key).withBucket(other.bucket).send("PUT", "/key", strings.Repeat("a", 1<<20)).expect("200")
 		for _, upload := range uploads {
-			checkSuccess(f, upload.socket.(*net.TCPConn).CloseWrite())
+			testutil.RequireNoError(f, upload.socket.(*net.TCPConn).CloseWrite())
 			upload.readReply().expect("400 IncompleteBody")
 		}
 		f.startUpload("/key", 1<<30)

@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/s3/access"
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -135,7 +136,7 @@ func testACLs(f *fixture) {
 		anonymous.send("GET", target, "").expect(denied)
 	}
 	partner.send("PUT", "/copy?acl", "", "x-amz-acl: public-read").expect(denied)
-	f.send("PUT", "/copy?acl", "", "x-amz-grant-write-acp: id="+formatTenantID(partner.key.Tenant)).expect("200")
+	f.send("PUT", "/copy?acl", "", "x-amz-grant-write-acp: id="+partner.key.Tenant.String()).expect("200")
 	partner.send("GET", "/copy", "").expect(denied)
 	partner.send("PUT", "/copy?acl", f.send("GET", "/public?acl", "").body).expect("200")
 	anonymous.send("GET", "/copy", "").expect("200")
@@ -173,7 +174,7 @@ func testForms(f *fixture) {
 		func(options *sdk.PresignPostOptions) {
 			options.Conditions = []any{[]any{"content-length-range", 2, 100000}, []any{"starts-with", "$Content-Type", "image/"}}
 		})
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	postForm := func(content string, omittedCount int, changes map[string]string, headers ...string) *reply {
 		fields := map[string]string{"Content-Type": "image/png"}
 		maps.Copy(fields, presigned.Values)
@@ -181,10 +182,10 @@ func testForms(f *fixture) {
 		var body strings.Builder
 		writer := multipart.NewWriter(&body)
 		for name, value := range fields {
-			checkSuccess(f, writer.WriteField(name, value))
+			testutil.RequireNoError(f, writer.WriteField(name, value))
 		}
-		checkSuccess(f, writer.WriteField("file", content))
-		checkSuccess(f, writer.Close())
+		testutil.RequireNoError(f, writer.WriteField("file", content))
+		testutil.RequireNoError(f, writer.Close())
 		return f.withKey(catalog.AccessKey{}).send("POST", "", body.String()[:body.Len()-omittedCount], append(headers, "content-type: "+writer.FormDataContentType())...)
 	}
 	content := strings.Repeat("a", 100000)

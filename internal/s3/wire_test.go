@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/devcluster"
 	"ringstore/internal/sigv4"
+	"ringstore/internal/testutil"
 )
 
 // The cases in this file cover the spellings in which real clients differ.
@@ -73,7 +74,7 @@ func testConditionPrecedence(f *fixture) {
 func testStoredHeaders(f *fixture) {
 	f.send("PUT", "/key", "<html></html>", "X-Amz-Meta-Reel-Name: One").expect("200")
 	response, err := io.ReadAll(f.sendHeaders("GET", "/key", "Connection: close", "range: bytes=0-1,3-4").reader)
-	checkSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	for _, expected := range []string{"HTTP/1.1 200 ", "\r\nx-amz-meta-reel-name: One\r\n", "/octet-stream\r\n", "\r\n\r\n<html></html>"} {
 		if !strings.Contains(string(response), expected) {
 			f.Errorf("response=%q, expected it to contain %q", response, expected)
@@ -90,7 +91,7 @@ func testPresignedChecksum(f *fixture) {
 		request := holder.newRequest(http.MethodPut, "/key?X-Amz-Expires=900&x-id=PutObject&x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+digest+"%3D%3D", "")
 		signedURL, _, err := v4.NewSigner().PresignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret},
 			request, sigv4.UnsignedPayload, "s3", devcluster.Region, time.Now())
-		checkSuccess(f, err)
+		testutil.RequireNoError(f, err)
 		holder.send(http.MethodPut, strings.TrimPrefix(signedURL, f.endpoint+"/"+f.bucket), "abc").expect(expected)
 	}
 }

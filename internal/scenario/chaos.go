@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/ring"
 	"ringstore/internal/scenario/history"
 	"ringstore/internal/scenario/netfault"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -99,7 +100,7 @@ func (c *chaos) revertDisk(ctx context.Context, p *devcluster.Process) error {
 	if err != nil {
 		return err
 	}
-	control.Sleep(c.ctx, minImageAge)
+	sched.SleepContext(c.ctx, minImageAge)
 	<-ctx.Done()
 	return restoreDiskImage(h, image)
 }

@@ -7,8 +7,8 @@ import (
 	"maps"
 	"time"
 
-	"ringstore/internal/control"
 	"ringstore/internal/scenario/history"
+	"ringstore/internal/sched"
 )
 
 // RecordHistory sends load to a running cluster for duration and checks it. All faults must have healed by
@@ -16,7 +16,7 @@ import (
 func RecordHistory(ctx context.Context, options history.Options, duration time.Duration, historyPath string, progress io.Writer) (*Report, error) {
 	report := newReport("history", options.Seed, progress)
 	return report, report.setVerdict(report.runUnderLoad(ctx, options, historyPath, func() error {
-		control.Sleep(ctx, duration)
+		sched.SleepContext(ctx, duration)
 		return ctx.Err()
 	}))
 }

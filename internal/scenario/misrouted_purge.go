@@ -33,7 +33,7 @@ type misroutedPurge struct {
 	// host receives the misrouted requests.
 	host   host
 	tenant catalog.TenantID
-	victim *fixture
+	target *fixture
 }
 
 func (p *misroutedPurge) sendMisroutedRequests() error {
@@ -117,11 +117,11 @@ func (p *misroutedPurge) makeMistakes() error {
 		return err
 	}
 	for _, name := range names {
-		if p.victim, err = p.writeFixture(gateways, []string{name}, "master/", p.getObjectCount()/len(names), 0); err != nil {
+		if p.target, err = p.writeFixture(gateways, []string{name}, "master/", p.getObjectCount()/len(names), 0); err != nil {
 			return err
 		}
-		p.addCount("objects", len(p.victim.objects))
-		p.logEvent("%s has %d objects, and its tenant's breaker permits %d removals per hour", name, len(p.victim.objects), p.getBreakerLimit())
+		p.addCount("objects", len(p.target.objects))
+		p.logEvent("%s has %d objects, and its tenant's breaker permits %d removals per hour", name, len(p.target.objects), p.getBreakerLimit())
 		if err := p.runSteps(p.orderMistakenPurge, p.addMistakenRule); err != nil {
 			return err
 		}
@@ -130,7 +130,7 @@ func (p *misroutedPurge) makeMistakes() error {
 }
 
 func (p *misroutedPurge) orderMistakenPurge() error {
-	selector := &control.PurgeSelector{Bucket: p.victim.objects[0].key.Bucket()}
+	selector := &control.PurgeSelector{Bucket: p.target.objects[0].key.Bucket()}
 	p.logEvent("an administrator orders it purged by mistake")
 	return p.undoMistake("purge",
 		func() error { return p.applyChange(control.AdminChange{OrderPurge: selector}) },
@@ -143,7 +143,7 @@ func (p *misroutedPurge) addMistakenRule() error {
 		_, err := client.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: bucket})
 		return err
 	}
-	return p.undoMistake("expiry", p.victim.addExpiryRules, func() error { return p.victim.changeBuckets(deleteRules) })
+	return p.undoMistake("expiry", p.target.addExpiryRules, func() error { return p.target.changeBuckets(deleteRules) })
 }
 
 func (p *misroutedPurge) undoMistake(name string, begin, cancel func() error) error {
@@ -151,15 +151,15 @@ func (p *misroutedPurge) undoMistake(name string, begin, cancel func() error) er
 	waitForBreaker := func() error {
 		return p.waitForStatus("the breaker trips", control.PermitDuration, func(status *control.Status) bool { return slices.Contains(status.TrippedTenants, p.tenant) })
 	}
-	return p.runSteps(begin, waitForBreaker, cancel, func() error { return p.checkTrash(name) }, p.restoreTrash, p.victim.verifyObjects)
+	return p.runSteps(begin, waitForBreaker, cancel, func() error { return p.checkTrash(name) }, p.restoreTrash, p.target.verifyObjects)
 }
 
 func ignoreProgress(int, int) {}
 
 func (p *misroutedPurge) checkTrash(name string) error {
 	var times []time.Time
-	for _, bucket := range p.victim.buckets {
-		listing, err := p.cluster.Admin.ListTrash(p.ctx, admin.TrashSelector{Bucket: bucket}, len(p.victim.objects), ignoreProgress)
+	for _, bucket := range p.target.buckets {
+		listing, err := p.cluster.Admin.ListTrash(p.ctx, admin.TrashSelector{Bucket: bucket}, len(p.target.objects), ignoreProgress)
 		if err != nil {
 			return err
 		}
@@ -185,7 +185,7 @@ func (p *misroutedPurge) checkTrash(name string) error {
 }
 
 func (p *misroutedPurge) restoreTrash() error {
-	for _, bucket := range p.victim.buckets {
+	for _, bucket := range p.target.buckets {
 		result, err := p.cluster.Admin.RestoreTrash(p.ctx, admin.TrashSelector{Bucket: bucket}, false, ignoreProgress)
 		if err != nil {
 			return err

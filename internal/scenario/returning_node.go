@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/devcluster"
 	"ringstore/internal/scenario/history"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -82,7 +83,7 @@ func (a *absence) waitForHoldings(condition string, hosts []host, isExpected fun
 			startedAt := time.Now()
 			if held, err := a.fixture.readHoldings(hosts[0]); err != nil || !isExpected(held) {
 				// The node was paused during the read, and needs time to make progress.
-				control.Sleep(a.ctx, 4*time.Since(startedAt))
+				sched.SleepContext(a.ctx, 4*time.Since(startedAt))
 				return errors.Join(err, fmt.Errorf("%s has record_count=%d copy_count=%d", hosts[0].node.Name, held.recordCount, held.copyCount))
 			}
 		}
@@ -122,7 +123,7 @@ func (a *absence) returnUnderProbes() error {
 }
 
 func (a *absence) sendProbes(ctx context.Context, gateways history.Gateways) {
-	for index := 0; control.Sleep(ctx, probeInterval); index++ {
+	for index := 0; sched.SleepContext(ctx, probeInterval); index++ {
 		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
 		// A request that fails revives nothing.
 		if index%probesPerListing != 0 {

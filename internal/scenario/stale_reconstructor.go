@@ -90,7 +90,7 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 	for key, copies := range s.before.copies {
 		placement, _ := m.Locate(key)
 		for _, stored := range copies {
-			if !slices.Contains(placement.Current[:placement.Partition.Policy().CopyCount()], stored.Device) {
+			if !slices.Contains(placement.BlobPrimaries(), stored.Device) {
 				isHolder[stored.Device] = true
 				handoffCount++
 			}

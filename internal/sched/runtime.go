@@ -8,6 +8,7 @@
 package sched
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 )
@@ -73,6 +74,17 @@ func (s channelSignal) Wait(deadline time.Time) bool {
 	case <-s:
 		return true
 	case <-timer.C:
+		return false
+	}
+}
+
+// SleepContext blocks for duration or until ctx ends, and reports whether ctx is still live. It uses the
+// real clock, so simulated code cannot call it.
+func SleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
 		return false
 	}
 }

@@ -14,27 +14,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringstore/internal/sched"
+	"ringstore/internal/testutil"
 )
 
 var densityObjectCount = flag.Int("density-objects", 1_500_000, "objects that BenchmarkDensity stores")
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openDevice(t testing.TB, options Options) *Device {
 	t.Helper()
 	device, err := Open(options)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return device
 }
 
 func openTemporaryDevice(t testing.TB) *Device {
 	device := openDevice(t, Options{Directory: t.TempDir(), AllowEmpty: true})
-	t.Cleanup(func() { check(t, device.Close()) })
+	t.Cleanup(func() { testutil.RequireNoError(t, device.Close()) })
 	return device
 }
 
@@ -136,11 +130,11 @@ func BenchmarkDensity(b *testing.B) {
 	reportCPU(b, "cpu-µs/Commit", objectCount, func() { storeObjects(b, device, objectCount, 64, 8192) })
 	usedBytes := device.Status().UsedBytes
 	// Close does not flush the index, so Open replays as much as after a crash.
-	check(b, device.Close())
+	testutil.RequireNoError(b, device.Close())
 	start := time.Now()
 	device = openDevice(b, device.options)
 	openDuration := time.Since(start)
-	check(b, device.Close())
+	testutil.RequireNoError(b, device.Close())
 	// A read-only device has no compaction whose CPU time would count towards the reads.
 	options := device.options
 	options.ReadOnly = true
@@ -149,7 +143,7 @@ func BenchmarkDensity(b *testing.B) {
 	b.ReportMetric(openDuration.Seconds(), "s/Open")
 	b.ReportMetric(float64(usedBytes)/float64(objectCount), "disk-B/object")
 	b.ReportMetric(float64(getResourceUsage().Maxrss)/1024, "peak-RSS-MiB")
-	check(b, device.Close())
+	testutil.RequireNoError(b, device.Close())
 }
 
 // BenchmarkLargeBlob compares the device with plain files that are written and synced.
@@ -185,7 +179,7 @@ func BenchmarkLargeBlob(b *testing.B) {
 				for range b.N {
 					writers.Go(func() error { return write(formatID(rand.Uint64())) })
 				}
-				check(b, writers.Wait())
+				testutil.RequireNoError(b, writers.Wait())
 			})
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"ringstore/internal/testutil"
 )
 
 // buildClosedDevice returns the whole workload: half in index tables, half only in the log.
@@ -16,12 +18,12 @@ func buildClosedDevice(t testing.TB) *faultFS {
 	options.tuning.minSegmentBytes = 1 << 20
 	device := openDevice(t, options)
 	for i, batch := range workloadBatches {
-		check(t, prepareAndCommit(device, batch.Operations...))
+		testutil.RequireNoError(t, prepareAndCommit(device, batch.Operations...))
 		if i == len(workloadBatches)/2 {
-			check(t, device.index.database.Flush())
+			testutil.RequireNoError(t, device.index.database.Flush())
 		}
 	}
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 	return filesystem
 }
 
@@ -81,7 +83,7 @@ func TestFlippedBitsAreDetected(t *testing.T) {
 func TestVerifyIndexFindsCorruptTable(t *testing.T) {
 	filesystem := buildClosedDevice(t)
 	device := openDevice(t, buildFaultOptions(filesystem))
-	check(t, device.VerifyIndex(selectAll))
+	testutil.RequireNoError(t, device.VerifyIndex(selectAll))
 	filesystem.runLocked(func() {
 		filesystem.root.visitFiles("", func(name string, file *inode) {
 			if strings.HasSuffix(name, ".sst") {
@@ -101,11 +103,11 @@ func TestReadErrorAffectsOnlyItsBlob(t *testing.T) {
 	if _, err := readContents(device); !errors.Is(err, ErrBlobUnreadable) {
 		t.Errorf("readContents() = %v, expected ErrBlobUnreadable", err)
 	}
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 	if _, err := Open(buildFaultOptions(filesystem)); err == nil {
 		t.Fatal("Open treated a read error as the end of the log")
 	}
-	check(t, crashPoint{"after read errors", filesystem, uint64(len(workloadBatches))}.verifyRestarts(1))
+	testutil.RequireNoError(t, crashPoint{"after read errors", filesystem, uint64(len(workloadBatches))}.verifyRestarts(1))
 }
 
 func TestCompactionRelocatesBlobsOfDamagedSegment(t *testing.T) {
@@ -117,8 +119,8 @@ func TestCompactionRelocatesBlobsOfDamagedSegment(t *testing.T) {
 		return nil
 	}
 	var acknowledgedCount atomic.Uint64
-	check(t, runWorkload(filesystem, &acknowledgedCount))
-	check(t, verifyRecovery(filesystem, &acknowledgedCount))
+	testutil.RequireNoError(t, runWorkload(filesystem, &acknowledgedCount))
+	testutil.RequireNoError(t, verifyRecovery(filesystem, &acknowledgedCount))
 }
 
 func FuzzLogRecovery(f *testing.F) {
@@ -138,7 +140,7 @@ func FuzzLogRecovery(f *testing.F) {
 		if isTruncated {
 			segment.data = segment.data[:end]
 		}
-		check(t, verifyDamagedDevice(filesystem, minSequence, 8*len(patch)))
+		testutil.RequireNoError(t, verifyDamagedDevice(filesystem, minSequence, 8*len(patch)))
 	})
 }
 
@@ -150,7 +152,7 @@ func FuzzFrameOperations(f *testing.F) {
 	f.Fuzz(func(t *testing.T, operations []byte) {
 		filesystem := newFaultFS()
 		device := openDevice(t, buildFaultOptions(filesystem))
-		check(t, device.Close())
+		testutil.RequireNoError(t, device.Close())
 		frame := append(make([]byte, frameHeaderBytes), operations...)
 		finishFrame(frame, &frameHeader{kind: frameKindGroup, position: device.log.position, sequence: 1}, device.salt)
 		segment := filesystem.findInode(firstSegmentPath)
@@ -159,8 +161,8 @@ func FuzzFrameOperations(f *testing.F) {
 		if errors.Is(err, ErrCorrupt) {
 			return
 		}
-		check(t, err)
-		check(t, errors.Join(device.ScanBlobs([]KeyRange{{}}, func(_, _ []byte, _ int) bool { return true }), device.Close()))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, errors.Join(device.ScanBlobs([]KeyRange{{}}, func(_, _ []byte, _ int) bool { return true }), device.Close()))
 		if sequence := device.Status().Sequence; sequence != 1 {
 			t.Fatalf("sequence=%d, expected 1", sequence)
 		}

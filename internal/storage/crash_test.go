@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"ringstore/internal/testutil"
 )
 
 // crashPoint is the state of the filesystem before one call.
@@ -61,7 +63,7 @@ func selectRandomly(seed int) func(int) bool {
 
 func recordWorkload(t testing.TB) []crashPoint {
 	points, err := crashPoint{description: "workload", filesystem: newFaultFS()}.recordCrashPoints(runWorkload)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return points
 }
 
@@ -72,7 +74,7 @@ func runCases(t *testing.T, caseCount int, run func(index int) error) {
 	for index := 0; index < caseCount && ctx.Err() == nil; index++ {
 		group.Go(func() error { return run(index) })
 	}
-	check(t, group.Wait())
+	testutil.RequireNoError(t, group.Wait())
 	t.Logf("case_count=%d", caseCount)
 }
 
@@ -172,13 +174,13 @@ func TestTwoTornWritesDoNotRestoreDroppedBatch(t *testing.T) {
 				return nil
 			}
 		})
-		check(t, errors.Join(putBlob(device, key, bytes.Repeat([]byte{1}, 3*sectorBytes)), device.Close()))
+		testutil.RequireNoError(t, errors.Join(putBlob(device, key, bytes.Repeat([]byte{1}, 3*sectorBytes)), device.Close()))
 	}
 	device := openDevice(t, buildFaultOptions(filesystem))
 	if sequence := device.Status().Sequence; sequence != 0 {
 		t.Errorf("sequence=%d after two torn writes, expected 0", sequence)
 	}
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 }
 
 func TestFailedIndexFlushKeepsSegments(t *testing.T) {
@@ -204,7 +206,7 @@ func TestFailedIndexFlushKeepsSegments(t *testing.T) {
 	if sequence := device.Status().Sequence; sequence < acknowledgedCount {
 		t.Errorf("sequence=%d, expected at least %d", sequence, acknowledgedCount)
 	}
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 }
 
 // Another goroutine may have recorded a failure without having stopped the device yet.

@@ -84,7 +84,7 @@ func (d *Device) lockAndFormat() error {
 	d.lock = lock
 	isFormatted, err := d.hasPath(d.getPath(identityName))
 	if err == nil && !isFormatted {
-		err = d.format()
+		err = d.formatDirectory()
 	}
 	if err != nil {
 		return err
@@ -128,8 +128,8 @@ func (d *Device) checkUnformatted() error {
 	return nil
 }
 
-// format makes an empty log and index durable before the identity file appears.
-func (d *Device) format() error {
+// formatDirectory makes an empty log and index durable before the identity file appears.
+func (d *Device) formatDirectory() error {
 	d.salt = rand.Uint64()
 	if err := d.writePendingIdentity(); err != nil {
 		return err

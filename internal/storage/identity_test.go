@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"ringstore/internal/testutil"
 )
 
 func TestOpenRefusesWrongDirectory(t *testing.T) {
@@ -24,14 +26,14 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 	}
 	device := openDevice(t, options)
 	expectRefusal(options, "another process may be using")
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 	expectRefusal(Options{Directory: options.Directory, ClusterID: "b", DeviceID: 1}, `found cluster_id="a" device_id=1, expected cluster_id="b"`)
 	expectRefusal(Options{Directory: options.Directory, ClusterID: "a", DeviceID: 2}, ErrWrongIdentity.Error())
 	for _, name := range []string{"log/0000000000000001.log", indexDirectoryName, identityName} {
-		check(t, os.RemoveAll(filepath.Join(options.Directory, name)))
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
 		expectRefusal(options, ErrCorrupt.Error())
 	}
-	check(t, os.WriteFile(filepath.Join(options.Directory, identityName), []byte(`{"format_version": 99}`), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, identityName), []byte(`{"format_version": 99}`), 0o600))
 	expectRefusal(options, "unsupported format_version=99")
 }
 
@@ -39,19 +41,19 @@ func TestPlainCopyOpens(t *testing.T) {
 	options := Options{Directory: t.TempDir(), AllowEmpty: true}
 	device := openDevice(t, options)
 	large := strings.Repeat("large", 200_000)
-	check(t, errors.Join(putBlob(device, "small", []byte("data")), putBlob(device, "large", []byte(large)), device.Close()))
+	testutil.RequireNoError(t, errors.Join(putBlob(device, "small", []byte("data")), putBlob(device, "large", []byte(large)), device.Close()))
 	source := os.DirFS(options.Directory)
-	check(t, fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && !entry.Type().IsRegular() {
 			t.Errorf("%s has type %v", name, entry.Type())
 		}
 		return err
 	}))
 	options.Directory = t.TempDir()
-	check(t, os.CopyFS(options.Directory, source))
+	testutil.RequireNoError(t, os.CopyFS(options.Directory, source))
 	device = openDevice(t, options)
 	expectContents(t, device, contents{"data small": "data", "data large": large})
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 }
 
 func TestReadOnlyOpenChangesNothing(t *testing.T) {
@@ -67,5 +69,5 @@ func TestReadOnlyOpenChangesNothing(t *testing.T) {
 	if err := deleteBlobWithReserve(device, "permanent0"); !errors.Is(err, errReadOnly) {
 		t.Errorf("Commit() = %v, expected errReadOnly", err)
 	}
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 }

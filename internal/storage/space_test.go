@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringstore/internal/sched"
+	"ringstore/internal/testutil"
 )
 
 func expectContents(t *testing.T, device *Device, expected contents) {
@@ -46,7 +47,7 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 			options.CapacityBytes, options.tuning.fileThresholdBytes = uint64(limits.capacityBytes), limits.fileThresholdBytes
 			device := openDevice(t, options)
 			expected := contents{"data permanent": "relocated"}
-			check(t, putBlob(device, "permanent", []byte("relocated")))
+			testutil.RequireNoError(t, putBlob(device, "permanent", []byte("relocated")))
 			var isFinished atomic.Bool
 			var reader errgroup.Group
 			reader.Go(func() error {
@@ -67,22 +68,22 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 					delete(expected, "data "+key)
 				}
 				var err error
-				check(t, waitUntil("compaction frees space", func() bool { err = commit(); return !errors.Is(err, ErrNoSpace) }))
-				check(t, err)
+				testutil.RequireNoError(t, waitUntil("compaction frees space", func() bool { err = commit(); return !errors.Is(err, ErrNoSpace) }))
+				testutil.RequireNoError(t, err)
 			}
-			check(t, waitUntil("used bytes are below twice the live bytes", func() bool {
+			testutil.RequireNoError(t, waitUntil("used bytes are below twice the live bytes", func() bool {
 				usage, _ := filesystem.GetDiskUsage("")
 				return usage.UsedBytes < 2*liveBytes+ballastBytes
 			}))
 			isFinished.Store(true)
-			check(t, errors.Join(reader.Wait(), device.Close()))
+			testutil.RequireNoError(t, errors.Join(reader.Wait(), device.Close()))
 			device = openDevice(t, options)
 			expectContents(t, device, expected)
 			for key := range keyCount {
-				check(t, deleteBlobWithReserve(device, fmt.Sprint(key)))
+				testutil.RequireNoError(t, deleteBlobWithReserve(device, fmt.Sprint(key)))
 			}
-			check(t, waitUntil("deleted blobs are reclaimed", func() bool { return device.Status().UsedBytes < liveBytes/8 }))
-			check(t, device.Close())
+			testutil.RequireNoError(t, waitUntil("deleted blobs are reclaimed", func() bool { return device.Status().UsedBytes < liveBytes/8 }))
+			testutil.RequireNoError(t, device.Close())
 		})
 	}
 }
@@ -107,24 +108,24 @@ func TestFullDiskRefusesWritesAndServesReads(t *testing.T) {
 		if errors.Is(err, ErrNoSpace) {
 			break
 		}
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		expected["data "+key] = string(data)
 	}
 	expectContents(t, device, expected)
-	check(t, device.Close())
+	testutil.RequireNoError(t, device.Close())
 
 	// Another program takes the reserve, so that only the ballast is left for the restart.
 	filesystem.capacityBytes = filesystem.countUsedBytes()
 	device = openDevice(t, buildFaultOptions(filesystem))
 	filesystem.runLocked(func() { filesystem.capacityBytes = 1 })
-	check(t, waitUntil("the device is full", func() bool { return device.Status().IsFull }))
+	testutil.RequireNoError(t, waitUntil("the device is full", func() bool { return device.Status().IsFull }))
 	if err := putBlob(device, "refused", []byte("data")); !errors.Is(err, ErrNoSpace) {
 		t.Fatalf("putBlob() = %v, expected ErrNoSpace", err)
 	}
 	expectContents(t, device, expected)
 	filesystem.runLocked(func() { filesystem.capacityBytes = 1 << 30 })
-	check(t, waitUntil("writes resume", func() bool { return putBlob(device, "accepted", []byte("data")) == nil }))
-	check(t, device.Close())
+	testutil.RequireNoError(t, waitUntil("writes resume", func() bool { return putBlob(device, "accepted", []byte("data")) == nil }))
+	testutil.RequireNoError(t, device.Close())
 }
 
 func TestUncommittedBlobFileIsRemoved(t *testing.T) {
@@ -133,12 +134,12 @@ func TestUncommittedBlobFileIsRemoved(t *testing.T) {
 		options.tuning.preparedFileTimeout = timeout
 		device := openDevice(t, options)
 		blob, err := device.PrepareBlob(make([]byte, 5000))
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		if timeout == time.Hour {
-			check(t, device.Close())
+			testutil.RequireNoError(t, device.Close())
 			device = openDevice(t, options)
 		}
-		check(t, waitUntil("the file is removed", func() bool {
+		testutil.RequireNoError(t, waitUntil("the file is removed", func() bool {
 			exists, _ := device.hasPath(device.getFilePath(fileName{isBlobFile: true, id: blob.FileID}))
 			return !exists
 		}))
@@ -147,6 +148,6 @@ func TestUncommittedBlobFileIsRemoved(t *testing.T) {
 		if CommitAndWait(sched.System{}, device, &batch) == nil {
 			t.Errorf("timeout=%v: Commit accepted a removed file", timeout)
 		}
-		check(t, device.Close())
+		testutil.RequireNoError(t, device.Close())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringstore/internal/sched"
+	"ringstore/internal/testutil"
 )
 
 // A repeated put that is taken for a first one leaves the replaced bytes counted as live.
@@ -22,12 +23,12 @@ func TestStampedPutsKeepLiveBytesExact(t *testing.T) {
 				batch.PutBlob(key, nil, PreparedBlob{Data: data, Stamp: stamp})
 				expectedByKey[string(key)] = getLiveBytes(key, location{size: uint32(len(data))})
 			}
-			check(t, CommitAndWait(sched.System{}, device, &batch))
+			testutil.RequireNoError(t, CommitAndWait(sched.System{}, device, &batch))
 		}
 		if round%2 == 0 {
-			check(t, device.index.database.Flush())
+			testutil.RequireNoError(t, device.index.database.Flush())
 		}
-		check(t, device.Close())
+		testutil.RequireNoError(t, device.Close())
 		var liveBytes, expectedBytes int64
 		for _, entry := range device.segments.segments {
 			liveBytes += entry.liveBytes

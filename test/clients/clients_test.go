@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"ringstore/internal/testutil"
 )
 
 var clientTests = map[string]func(*fixture){
@@ -21,7 +23,7 @@ func (f *fixture) bindAWSCLI() func(...string) string {
 }
 
 func (f *fixture) removeInputFile() {
-	checkSuccess(f.T, os.Remove(filepath.Join(f.directory, inputDirectory, "one")))
+	testutil.RequireNoError(f.T, os.Remove(filepath.Join(f.directory, inputDirectory, "one")))
 }
 
 func testAWSCLI(f *fixture) {
@@ -39,7 +41,7 @@ func testAWSCLI(f *fixture) {
 
 func (f *fixture) runScript(name string) {
 	path, err := filepath.Abs(name)
-	checkSuccess(f.T, err)
+	testutil.RequireNoError(f.T, err)
 	f.runProgram("python3", path, f.endpoint(), f.certificatePath, f.path, inputDirectory, outputDirectory)
 	f.checkDownload(outputDirectory)
 }
@@ -54,7 +56,7 @@ func testRclone(f *fixture) {
 	runRclone, remote := f.bindProgram("rclone"), "store:"+f.path
 	runRclone("sync", inputDirectory, remote+"/original")
 	// rclone stores a new modification time by copying the object onto itself.
-	checkSuccess(f.T, os.Chtimes(filepath.Join(f.directory, inputDirectory, largeFileName), time.Time{}, time.Unix(1e9, 0)))
+	testutil.RequireNoError(f.T, os.Chtimes(filepath.Join(f.directory, inputDirectory, largeFileName), time.Time{}, time.Unix(1e9, 0)))
 	f.removeInputFile()
 	runRclone("sync", inputDirectory, remote+"/original")
 	runRclone("check", inputDirectory, remote+"/original")

@@ -28,6 +28,7 @@ import (
 	"ringstore/internal/config"
 	"ringstore/internal/devcluster"
 	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/testutil"
 )
 
 const (
@@ -66,33 +67,26 @@ func TestClients(t *testing.T) {
 					scheme: combination.scheme, address: combination.address, path: combination.bucket + "/" + name + "-" + combination.scheme,
 				}
 				f.writeInputFiles(name)
-				checkSuccess(t, os.Mkdir(filepath.Join(f.directory, outputDirectory), 0o700))
+				testutil.RequireNoError(t, os.Mkdir(filepath.Join(f.directory, outputDirectory), 0o700))
 				run(f)
 			})
 		}
 	}
 }
 
-func checkSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // writeCertificate writes a certificate for 127.0.0.1 that is its own authority.
 func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "127.0.0.1"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(24 * time.Hour),
 		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	checkSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	certificatePath, keyPath = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
 	writeFile(t, certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
 	writeFile(t, keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}))
@@ -100,8 +94,8 @@ func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
 }
 
 func writeFile(t *testing.T, path string, content []byte) {
-	checkSuccess(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	checkSuccess(t, os.WriteFile(path, content, 0o600))
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 }
 
 func (f *fixture) writeInputFiles(clientName string) {
@@ -165,7 +159,7 @@ func (f *fixture) bindProgram(name string, options ...string) func(arguments ...
 
 func (f *fixture) hashFiles(directory string) map[string]string {
 	files, digests := os.DirFS(filepath.Join(f.directory, directory)), map[string]string{}
-	checkSuccess(f.T, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+	testutil.RequireNoError(f.T, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 	"ringstore/internal/catalog"
 )
 
-const owner, partner, stranger catalog.TenantID = 1, 2, 3
+const owner, partner, otherTenant catalog.TenantID = 1, 2, 3
 
 func parseStatements(statements string) (*Policy, error) {
 	return ParsePolicy([]byte(`{"Statement":[`+statements+`]}`), "media", func(name string) bool { return strings.HasPrefix(name, "aws:") })
@@ -41,8 +41,8 @@ func TestPolicyDecisions(t *testing.T) {
 		key         string
 		expected    bool
 	}{
-		{partner, "", GetObject, "a", true}, {partner, "", PutObject, "a", false}, {stranger, "", GetObject, "a", false},
-		{stranger, "KEY", PutObject, "inbox/a", true}, {stranger, "OTHER", PutObject, "inbox/a", false}, {stranger, "KEY", DeleteObject, "inbox/a", false},
+		{partner, "", GetObject, "a", true}, {partner, "", PutObject, "a", false}, {otherTenant, "", GetObject, "a", false},
+		{otherTenant, "KEY", PutObject, "inbox/a", true}, {otherTenant, "OTHER", PutObject, "inbox/a", false}, {otherTenant, "KEY", DeleteObject, "inbox/a", false},
 		{Anonymous, "", GetObject, "public/a", true}, {Anonymous, "", GetObject.ForVersion("v"), "public/a", false}, {Anonymous, "", GetObject, "Public/a", false},
 		{Anonymous, "", GetObject, "public/a.key", false}, {owner, "", GetObject, "a.key", false},
 		{owner, "", GetObject, "internal/a", true}, {partner, "", GetObject, "internal/a", false},
@@ -124,9 +124,9 @@ func TestACLDecisions(t *testing.T) {
 		request  Request
 		expected bool
 	}{
-		{Rules{}, Request{Tenant: stranger, Action: ListBucket}, true},
+		{Rules{}, Request{Tenant: otherTenant, Action: ListBucket}, true},
 		{Rules{}, Request{Action: ListBucket}, false},
-		{Rules{}, Request{Tenant: stranger, Action: GetObject}, false},
+		{Rules{}, Request{Tenant: otherTenant, Action: GetObject}, false},
 		{Rules{}, Request{Action: GetObject, VersionACL: public}, true},
 		{Rules{}, Request{Action: "GetObjectTagging", VersionACL: ACL{{AllUsers, FullControl}}}, false},
 		{Rules{}, Request{Tenant: partner, Action: DeleteObject.ForVersion("v")}, false},

@@ -154,7 +154,7 @@ func (c *connection) run() {
 	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
 	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout = idleTimeout {
 		if !c.serveRequest() {
-			c.linger()
+			c.drainInput()
 			return
 		}
 		c.isClaimed.Store(false)
@@ -170,7 +170,7 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 		if record, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && record.Conn != nil {
 			c.stream, c.exchange = c.socket, Exchange{connection: c}
 			c.exchange.refuse(&protocolError{400, "this port requires HTTPS"})
-			c.linger()
+			c.drainInput()
 		}
 	}
 	return err == nil && !c.isClaimed.Swap(true)
@@ -192,8 +192,8 @@ func (c *connection) serveRequest() bool {
 	return e.finishResponse() && !e.isLast && e.discardBody()
 }
 
-// linger ends the output, and discards input until the client closes or lingerTimeout passes.
-func (c *connection) linger() {
+// drainInput ends the output, and discards input until the client closes or lingerTimeout passes.
+func (c *connection) drainInput() {
 	if c.stream.(interface{ CloseWrite() error }).CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.Copy(io.Discard, c.socket.TCPConn)
 	}

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"ringstore/internal/sched"
 
-	"ringstore/internal/control"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // ConvergenceTimeout is the time after the last fault within which listings must agree with reads.
@@ -108,10 +108,10 @@ func (r *Recorder) checkConvergence(ctx context.Context, healedAt time.Time, res
 	var latest listing
 	var listErr error
 	states, differing := make([]finalState, len(r.keys)), r.keys
-	for isLast := false; !isLast; isLast = len(differing) == 0 || !control.Sleep(listContext, time.Second) {
+	for isLast := false; !isLast; isLast = len(differing) == 0 || !sched.SleepContext(listContext, time.Second) {
 		finished := make(chan error, 1)
 		go func() { finished <- r.readFinalStates(ctx, differing, states) }()
-		for isReading := true; isReading; isReading = len(finished) == 0 && control.Sleep(listContext, time.Second) {
+		for isReading := true; isReading; isReading = len(finished) == 0 && sched.SleepContext(listContext, time.Second) {
 			listErr = r.refreshListing(listContext, &latest, healedAt)
 		}
 		if err := <-finished; err != nil {

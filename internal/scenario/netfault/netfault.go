@@ -11,7 +11,7 @@ import (
 	"errors"
 	"time"
 
-	"ringstore/internal/control"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -55,7 +55,7 @@ func PreparePeer(pid int) error { return setSocketOptions(pid, 0, socketOptions{
 
 // CutProcess drops packets of the child pid until ctx ends, except on its local port exemptPort.
 func CutProcess(ctx context.Context, pid int, direction Direction, exemptPort int) (err error) {
-	for isCut := true; isCut; isCut = err == nil && control.Sleep(ctx, scanInterval) {
+	for isCut := true; isCut; isCut = err == nil && sched.SleepContext(ctx, scanInterval) {
 		err = setSocketOptions(pid, exemptPort, direction.makeOptions())
 	}
 	// The later scans cover the sockets that were in the accept queue during the first.
