@@ -3,9 +3,9 @@ package controller
 import (
 	"context"
 
-	"ringstore/internal/sched"
-
 	"github.com/hashicorp/raft"
+
+	"ringstore/internal/sched"
 )
 
 // transferLeadership makes another voter the leader, which spares the cluster an election timeout. It

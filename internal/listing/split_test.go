@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -8,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"flag"
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringstore/internal/sched"
-
 	"golang.org/x/time/rate"
+
+	"ringstore/internal/sched"
 )
 
 // Credentials authenticates a process and its peers. *pki.Credentials implements it.

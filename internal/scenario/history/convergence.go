@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/sched"
-
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"ringstore/internal/sched"
 )
 
 // ConvergenceTimeout is the time after the last fault within which listings must agree with reads.
