@@ -10,6 +10,7 @@ declare -A workloads=(
 	[hot-mix]="--workload mix --keys 10000"
 	[archive]="--size 4KiB-64KiB --keys 10000"
 	[mix-up-to-64k]="--workload mix --size 4KiB-64KiB --keys 10000"
+	[mix-up-to-4m]="--workload mix --size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 10000"
 	[archive-large]="--size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 10000"
 	[put-large]="--workload put --size 8MiB --keys 128 --distribution uniform --duration 0 --warmup 0 --operations 192"
 	[get-large]="--workload get --size 8MiB --keys 128"
@@ -98,6 +99,7 @@ for name in "$@"; do
 	read -ra flags <<<"${workloads[$name]}"
 	connection_counts=(32 64 256)
 	[[ $name != @(put|get)-large ]] || connection_counts=(16 32)
+	[[ -z ${CONNECTIONS:-} ]] || read -ra connection_counts <<<"$CONNECTIONS"
 	for connection_count in "${connection_counts[@]}"; do
 		"$ringstore" bench --endpoint "$endpoint" --pids "$(IFS=, && echo "${server_pids[*]}")" --json --state "$case_directory/$name.state" \
 			--duration "${DURATION:-20}s" --warmup 1s --connections "$connection_count" "${flags[@]}" >"$case_directory/result.json" 2>"$case_directory/bench.log" &

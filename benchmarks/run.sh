@@ -71,7 +71,9 @@ case_disk() {
 case_hot-mix() { measure_load 5 "${small[@]}" --workload mix; }
 case_hot-mix-64k() { measure_load 5 "${archive[@]}" --workload mix --cold-share 0 --size 64KiB --keys 20000; }
 case_archive() { measure_load 14 "${archive[@]}"; }
-case_archive-large() { measure_load 14 "${archive[@]}" --size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 20000; }
+case_archive-large() { measure_load 14 "${archive[@]}" --size 4KiB-64KiB=99,1MiB-4MiB=1 --keys "${KEYS:-20000}"; }
+case_mix-up-to-64k() { measure_load 14 "${archive[@]}" --workload mix; }
+case_mix-up-to-4m() { measure_load 14 "${archive[@]}" --workload mix --size 4KiB-64KiB=99,1MiB-4MiB=1 --keys "${KEYS:-20000}"; }
 case_cold-mix() { measure_load 14 "${archive[@]}" --workload mix --cold-share 1 --size 4KiB; }
 case_put-large-hot() { measure_load 14 "${large_writes[@]}" --workload put; }
 case_put-large-cold() { measure_load 14 "${large_writes[@]}" --workload put --cold-share 1; }
@@ -142,7 +144,7 @@ case_overload() {
 	run_load impaired "${resumed[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --rate "$(query_report peak '.total.ops_per_s * 3')"
 	wait_for_load "$quiet_pid"
 	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x of $(query_report peak '.total.ops_per_s | round') ops/s," \
-		"$(query_report impaired .total.live_errors) refusals, largest peak RSS" \
+		"$(query_report impaired '"\(.total.live_errors) refusals with p99 \(.total.live_error_latency.p99_ms // 0 | tenths) ms"'), largest peak RSS" \
 		"$(query_cluster '.processes[] | "/proc/\(.pid)/status"' | xargs cat | awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }') MiB;" \
 		"quiet tenant $(format_report quiet)"
 }
