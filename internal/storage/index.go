@@ -109,7 +109,8 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 		options.TargetFileSizes[level] = tableBytes
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Compression halves the index and its disk reads. Cached blocks are not compressed.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.FileCacheShards = 2
 	options.Experimental.ReadSamplingMultiplier = -1
 	// The default scheduler polls ten times a second for changes of a limit that is constant here.
