@@ -53,7 +53,6 @@ var registerGroups = []mutationGroup{
 	}},
 	{[]string{"internal/register"}, []mutation{
 		{"promise", "register/replica.go", "if h.Ballot.Less(r.state.Promise) {", "if false {"},
-		{"read-rule-4", "register/recovered_voters.go", "if v.reply.Recovery == nil {", "if true {"},
 		{"prepare-is-strict", "register/replica.go", "if request.Header.Ballot == r.state.Promise {", "if false {"},
 		{"accept-above-held", "register/replica.go", "bound := version.Max(held,", "bound := version.Max(version.Version{},"},
 		{"accept-above-floor", "register/replica.go", "version.Max(r.state.Markers.Floor, r.state.SealedThrough)", "r.state.SealedThrough"},
@@ -77,10 +76,15 @@ var registerGroups = []mutationGroup{
 		{"install-above-floor", "register/replica_checkpoint.go", "if install.through.Less(r.state.Markers.Floor) {", "if false {"},
 		{"install-tracks-proposals", "register/replica.go", "r.trackInstallLocked(entry)", ""},
 		{"install-copies-pages", "register/replica_checkpoint.go", "return r.copyPageLocked(batch, request)", "return nil"},
+		{"drop-unauthorized", "register/resolve.go", "if v.isChosen || v.record.Revision == 0 {", "if true {"},
+		{"install-in-parts", "register/replica_checkpoint.go", "byteCount > maxSwitchBytes {", "false {"},
 		{"install-page-floor", "register/replica_checkpoint.go", "if r.state.Markers.CompleteThrough.Less(floor) {", "if true {"},
 		{"entry-checks-key", "register/acceptor.go", "return m.CheckKey(route, entry.Key, catalog.Access{})", "return nil"},
 		{"update-checks-key", "register/update.go", "m.CheckKey(request.Route, request.Key, request.Access)", "error(nil)"},
 		{"gateway-needs-access", "register/update.go", "case caller.Role != rpc.RoleNode && !isClient:", "case false:"},
 		{"only-node-names-ballot", "register/acceptor.go", "if caller.Role != rpc.RoleNode &&", "if false &&"},
+	}},
+	{[]string{"test/simulation"}, []mutation{
+		{"read-rule-4", "register/recovered_voters.go", "if v.reply.Recovery == nil {", "if true {"},
 	}},
 }
