@@ -73,8 +73,8 @@ func (r testReplica) stageInstall(through version.Version, entries []Entry) {
 	RequireCode(r.t, r.stagePage(&stageRequest{InstallID: 1, Through: through, Entries: entries}), 0)
 }
 
-func (r testReplica) switchUnderBallot(counter uint32) error {
-	return r.switchInstall(&switchRequest{Header: makeBallotHeader(counter), InstallID: 1})
+func (r testReplica) switchUnderFirstBallot() error {
+	return r.switchInstall(&switchRequest{Header: makeBallotHeader(1), InstallID: 1})
 }
 
 func (r testReplica) requireVersion(expected version.Version) {
@@ -117,7 +117,7 @@ func TestFloorRefusesProposalsCopiesAndInstalls(t *testing.T) {
 	RequireCode(t, r.storeCopies(makeEntries(makeVersion(1, 5)), false), 0)
 	r.requireVersion(version.Version{})
 	r.stageInstall(makeVersion(1, 4), nil)
-	RequireCode(t, r.switchUnderBallot(1), rpc.CodeConflict)
+	RequireCode(t, r.switchUnderFirstBallot(), rpc.CodeConflict)
 }
 
 func TestCommitNeedsPromiseAndIncarnationOfSeal(t *testing.T) {
@@ -151,7 +151,7 @@ func TestSwitchIsRefusedUnderHigherPromise(t *testing.T) {
 	r := newTestReplica(t)
 	r.stageInstall(makeVersion(1, 5), nil)
 	RequireCode(t, r.promise(makeBallotHeader(2)), 0)
-	RequireCode(t, r.switchUnderBallot(1), rpc.CodeNotLeader)
+	RequireCode(t, r.switchUnderFirstBallot(), rpc.CodeNotLeader)
 }
 
 func TestSwitchReplacesOnlyRecordsThatItsCheckpointCovers(t *testing.T) {
@@ -168,7 +168,7 @@ func TestSwitchReplacesOnlyRecordsThatItsCheckpointCovers(t *testing.T) {
 		RequireCode(t, r.acceptVersion(test.held), 0)
 		r.stageInstall(makeVersion(1, 5), test.source)
 		r.requireVersion(test.held)
-		RequireCode(t, r.switchUnderBallot(1), 0)
+		RequireCode(t, r.switchUnderFirstBallot(), 0)
 		r.requireVersion(test.expected)
 	}
 }
@@ -179,7 +179,7 @@ func TestInstallTracksConcurrentProposals(t *testing.T) {
 		RequireCode(t, r.acceptVersion(makeVersion(1, 1)), 0)
 		r.stageInstall(makeVersion(1, 5), nil)
 		RequireCode(t, r.acceptVersion(makeVersion(1, sequence)), 0)
-		RequireCode(t, r.switchUnderBallot(1), expected)
+		RequireCode(t, r.switchUnderFirstBallot(), expected)
 		r.requireVersion(makeVersion(1, sequence))
 	}
 }
@@ -188,7 +188,7 @@ func TestStagingAddsNoRecordBelowCheckpointOfCompleteReplica(t *testing.T) {
 	r := newTestReplica(t)
 	RequireCode(t, r.commitCheckpoint(&checkpointRequest{makeBallotHeader(1), makeVersion(1, 9)}), 0)
 	r.stageInstall(makeVersion(1, 5), makeEntries(makeVersion(1, 3)))
-	RequireCode(t, r.switchUnderBallot(1), 0)
+	RequireCode(t, r.switchUnderFirstBallot(), 0)
 	r.requireVersion(version.Version{})
 }
 
@@ -198,7 +198,7 @@ func TestFormerHandoffStagesNoRecordInMemory(t *testing.T) {
 	if r.stageInstall(makeVersion(1, 5), makeEntries(makeVersion(1, 3))); r.install.byteCount != 0 {
 		t.Errorf("byte_count=%d, expected 0", r.install.byteCount)
 	}
-	RequireCode(t, r.switchUnderBallot(1), 0)
+	RequireCode(t, r.switchUnderFirstBallot(), 0)
 	r.requireVersion(makeVersion(1, 3))
 }
 
@@ -219,7 +219,7 @@ func TestProbeIsRefusedBetweenSwitchAndItsMarkers(t *testing.T) {
 		OnDurable: func(*storage.Batch) { _, probeErr = r.readKeys(&readRequest{Keys: []catalog.Key{testKey}}) },
 	})})
 	r.stageInstall(makeVersion(1, 5), nil)
-	RequireCode(t, r.switchUnderBallot(1), 0)
+	RequireCode(t, r.switchUnderFirstBallot(), 0)
 	RequireCode(t, probeErr, rpc.CodeOverloaded)
 }
 
