@@ -92,7 +92,7 @@ func (s *Server) reportRefusals(count uint32) {
 // counted, from its listing index, by the node at position 0 of the partition of its first shard.
 type objectCounter struct {
 	*Server
-	// countedAt is when the latest pass began, and revision is that of its Map.
+	// countedAt is when the latest pass began. No change through revision needs another.
 	countedAt time.Time
 	revision  catalog.Revision
 	remaining []catalog.BucketID
@@ -106,11 +106,15 @@ func (c *objectCounter) isDue(m *catalog.Map) bool {
 	if len(c.remaining) > 0 || c.Runtime.Now().Sub(c.countedAt) >= countRetryDelayCount*getRetryDelay(m) {
 		return true
 	}
+	if m.Revision == c.revision {
+		return false
+	}
 	for bucket := range m.AllBucketsByName() {
 		if bucket.Revision > c.revision && (bucket.State == catalog.BucketPurging || hasLifecycle(bucket)) {
 			return true
 		}
 	}
+	c.revision = m.Revision
 	return false
 }
 

@@ -78,7 +78,13 @@ type scanPlanner struct {
 	pass       []*bucketScan
 	partitions []ring.PartitionID
 	cursor     catalog.Key
+	// No scan was due under idleRevision. While that is current, isDue reads no bucket before idleUntil.
+	idleRevision catalog.Revision
+	idleUntil    time.Time
 }
+
+// idleTimePerBucket keeps the CPU share of idle polls constant as the catalog grows.
+const idleTimePerBucket = time.Millisecond
 
 func (r scanRules) newPlanner(d *device) planner { return &scanPlanner{device: d, rules: r} }
 
@@ -109,7 +115,15 @@ func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []
 }
 
 func (p *scanPlanner) isDue(m *catalog.Map) bool {
-	return p.pass != nil || len(p.listDueScans(m, 1)) > 0
+	now := p.Runtime.Now()
+	if p.pass != nil || m.Revision == p.idleRevision && now.Before(p.idleUntil) {
+		return p.pass != nil
+	}
+	if len(p.listDueScans(m, 1)) > 0 {
+		return true
+	}
+	p.idleRevision, p.idleUntil = m.Revision, now.Add(time.Duration(m.BucketCount())*idleTimePerBucket)
+	return false
 }
 
 // isResponsible reports whether device is the first primary of placement that is up.
