@@ -18,11 +18,18 @@ Three bugs are fixed; [bugs-found.md](bugs-found.md) has their tests. No data ra
 | An Install of more than 64 MiB failed at every attempt. | Each page is stored as copies of chosen records, which the protocol already allows. A larger batch would hold several copies of the partition in memory. Storing them below the floor of a replica that is not complete is new: read rules 1 and 2 ignore them until the switch. The simulation runs this path in every Install; the protocol model does not have it. |
 | A device without records was drained without a checkpoint. | Every partition in which it holds a record or a copy needs one. |
 
+Two more were fixed after the review:
+
+| Bug | Choice |
+|---|---|
+| A write that started after a restricting change had returned could take effect under the old catalog, if gateway and coordinator both lacked the change. Voters refused it, but the next ballot completed the coordinator's own copy. | The record stores its revision. A stale proposal is superseded when a quorum without it proves that it was not chosen. |
+| The switch of an Install dropped all void records in one batch, which failed above about 200,000. | A large switch first raises the floor and clears `complete_through`, and then proceeds in batches. A small one stays atomic, because a raised floor makes reads depend on a replica that has the checkpoint. |
+
 These remain open:
 
 | Finding | Condition | Possible fix |
 |---|---|---|
-| A write that starts after a restricting change has returned can take effect under the old catalog: with a revoked key, or as an unversioned overwrite. Voters refuse it, but a later ballot completes the coordinator's own copy. Found by reading, not reproduced. The first design has the same gap. | Gateway and coordinator both lack the change: they are cut off from the controllers, and no node with the change has contacted them. | Store the revision in the record, and supersede a stale proposal when a quorum without it proves that it was not chosen. |
+| Such a stale write is still completed if a voter is unreachable, because it may have been chosen. Its client got 503 with an unknown outcome, or a retry authorized it again. | Gateway and coordinator both lack a change that has returned, and a voter is down. | A lease on the catalog, which would stop writes while the controllers are down. |
 | In the same state, a failed precondition is answered without a voter checking the revision. It changes nothing. | The same. | Send the revision with the confirmation of the ballot. |
 | The switch of an Install still drops all void records in one batch. | A returning disk has about 200,000 in one partition. Emptying the disk recovers it. | Clear `complete_through`, then drop them in several batches. |
 | A key cannot be written if a new coordinator must propose its record again and every copy of its inline blob is lost. | Three lost copies, which is beyond the fault model. | An administrator's order. |

@@ -31,6 +31,8 @@ type Record struct {
 	WrittenAt int64
 	// Attached holds the inline blobs that travel in the Accept of this record.
 	Attached []blob.ID
+	// Revision is the oldest catalog revision under which a write of this proposal was authorized, or 0.
+	Revision catalog.Revision
 	// History is nil in a record that was read without it.
 	History *History
 }

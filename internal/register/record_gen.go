@@ -310,8 +310,8 @@ func (z *History) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -330,6 +330,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Attached", za0001)
 			return
 		}
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
 	}
 	if z.History == nil {
 		o = msgp.AppendNil(o)
@@ -397,6 +402,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
@@ -434,6 +447,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Attached {
 		s += z.Attached[za0001].Msgsize()
 	}
+	s += z.Revision.Msgsize()
 	if z.History == nil {
 		s += msgp.NilSize
 	} else {

@@ -66,6 +66,8 @@ type visibleState struct {
 // replicaBatch is one atomic change of a replica. It is built and committed under replica.mutex.
 type replicaBatch struct {
 	storage.Batch
+	// remainder is the Install that continues once this batch is queued.
+	remainder *stagedInstall
 	// state is the next replicaState, or nil if it does not change.
 	state    *replicaState
 	entries  []*Entry
@@ -171,6 +173,9 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 			r.visible.Store(&restored)
 		}
 		return err
+	}
+	if batch.remainder != nil {
+		r.install = batch.remainder
 	}
 	if batch.state != nil {
 		r.state = *batch.state

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// maxInstallBytes bounds the differences that one Install stages in memory and commits at once.
-	maxInstallBytes = storage.MaxBatchBytes - 1<<20
+	// maxInstallBytes bounds the differences that one Install holds in memory, and maxSwitchBytes those of one batch.
+	maxInstallBytes = 1 << 30
+	maxSwitchBytes  = storage.MaxBatchBytes / 8
 	// differenceOverheadBytes bounds the three storage operations of a difference, without its key and record.
 	differenceOverheadBytes = 192
 	// installTimeout is the longest pause between two steps of an Install.
@@ -94,6 +95,8 @@ type difference struct {
 	held version.Version
 }
 
+func (d difference) measureBytes() int { return d.Msgsize() + len(d.Key) + differenceOverheadBytes }
+
 // trackInstallLocked abandons the Install if a change would invalidate its comparison.
 func (r *replica) trackInstallLocked(entry *Entry) {
 	switch stored := entry.Record.GetVersion(); {
@@ -171,7 +174,7 @@ func (r *replica) stagePage(request *stageRequest) error {
 		return err
 	}
 	for _, d := range differences {
-		install.byteCount += d.Msgsize() + len(d.Key) + differenceOverheadBytes
+		install.byteCount += d.measureBytes()
 	}
 	if install.byteCount > maxInstallBytes {
 		r.install = nil
@@ -206,40 +209,58 @@ func (r *replica) compareRange(request *stageRequest) (differences []difference,
 	return differences, err
 }
 
-// switchInstall atomically applies a staged Install and sets the markers.
-func (r *replica) switchInstall(request *switchRequest) error {
-	return r.update(func(batch *replicaBatch) error {
-		install, err := r.findInstallLocked(request.InstallID)
-		switch {
-		case err != nil:
+// switchInstall applies a staged Install and sets the markers, in one batch if it fits.
+func (r *replica) switchInstall(request *switchRequest) (err error) {
+	for hasMore := true; hasMore && err == nil; {
+		err = r.update(func(batch *replicaBatch) error {
+			err := r.switchPartLocked(batch, request)
+			hasMore = batch.isStaging
 			return err
-		case request.Header.Ballot.Less(r.state.Promise):
-			return rpc.Errorf(rpc.CodeNotLeader, "partition=%v ballot=%v is below promise=%v", r.partition, request.Header.Ballot, r.state.Promise)
-		case !install.isComplete || r.visible.Load().isSwitching:
-			return rpc.Errorf(rpc.CodeConflict, "install_id=%d is not ready to switch", install.id)
-		}
-		if r.install = nil; !r.state.Markers.CompleteThrough.Less(install.through) {
-			return nil
-		}
-		if install.through.Less(r.state.Markers.Floor) {
-			return rpc.Errorf(rpc.CodeConflict, "partition=%v checkpoint=%v is below floor=%v", r.partition, install.through, r.state.Markers.Floor)
-		}
-		batch.isSwitch, batch.UsesReserve = true, r.isRecovering.Load()
-		r.sweptThrough, r.oldestTombstoneTime = version.Version{}, 0
-		r.editStateLocked(batch).Markers = markers{
-			Floor: install.through, CompleteThrough: install.through,
-			ReclaimedThrough: version.Max(r.state.Markers.ReclaimedThrough, request.ReclaimedThrough),
-		}
-		for _, d := range install.differences {
-			held := version.Max(d.held, install.stored[d.Key])
-			switch {
-			case install.through.Less(held) && !held.Less(d.Record.GetVersion()):
-			case d.Record != nil:
-				r.putRecordLocked(batch, d.Key, held, d.Record)
-			case guard.VoidsOldRecords:
-				r.removeRecordLocked(batch, d.Key, held)
-			}
-		}
+		})
+	}
+	return err
+}
+
+// switchPartLocked sets batch.isStaging if differences remain. Until the last part, the replica has
+// the new floor and is complete through nothing, so no read relies on its records below that floor.
+func (r *replica) switchPartLocked(batch *replicaBatch, request *switchRequest) error {
+	install, err := r.findInstallLocked(request.InstallID)
+	switch {
+	case err != nil:
+		return err
+	case request.Header.Ballot.Less(r.state.Promise):
+		return rpc.Errorf(rpc.CodeNotLeader, "partition=%v ballot=%v is below promise=%v", r.partition, request.Header.Ballot, r.state.Promise)
+	case !install.isComplete || r.visible.Load().isSwitching:
+		return rpc.Errorf(rpc.CodeConflict, "install_id=%d is not ready to switch", install.id)
+	}
+	if r.install = nil; !r.state.Markers.CompleteThrough.Less(install.through) {
 		return nil
-	})
+	}
+	if install.through.Less(r.state.Markers.Floor) {
+		return rpc.Errorf(rpc.CodeConflict, "partition=%v checkpoint=%v is below floor=%v", r.partition, install.through, r.state.Markers.Floor)
+	}
+	batch.isSwitch, batch.UsesReserve = true, r.isRecovering.Load()
+	r.sweptThrough, r.oldestTombstoneTime = version.Version{}, 0
+	r.editStateLocked(batch).Markers = markers{
+		Floor: install.through, CompleteThrough: install.through,
+		ReclaimedThrough: version.Max(r.state.Markers.ReclaimedThrough, request.ReclaimedThrough),
+	}
+	byteCount := 0
+	for index, d := range install.differences {
+		if byteCount += d.measureBytes(); byteCount > maxSwitchBytes {
+			remainder := *install
+			remainder.differences = install.differences[index:]
+			batch.remainder, batch.isStaging, batch.state.Markers.CompleteThrough = &remainder, true, version.Version{}
+			break
+		}
+		held := version.Max(d.held, install.stored[d.Key])
+		switch {
+		case install.through.Less(held) && !held.Less(d.Record.GetVersion()):
+		case d.Record != nil:
+			r.putRecordLocked(batch, d.Key, held, d.Record)
+		case guard.VoidsOldRecords:
+			r.removeRecordLocked(batch, d.Key, held)
+		}
+	}
+	return nil
 }

@@ -141,8 +141,9 @@ func (l *leader) repropose(changes []change, indexes []int, views []view) error 
 // makeReproposal attaches the inline blobs of a record that may not be chosen. If one is
 // unreadable, a quorum without that record proves that it was not chosen, and supplies an older one.
 func (l *leader) makeReproposal(key catalog.Key, v view) (proposal, error) {
-	for {
+	for v = l.dropUnauthorized(key, v); ; {
 		record := v.getContents()
+		record.Revision = 0
 		// The blobs of a finished bucket are removed whatever its records say.
 		if bucket := l.server.environment.Maps.Current().FindBucket(key.Bucket()); v.isChosen || bucket != nil && bucket.IsFinished() {
 			record.Attached = nil
@@ -154,14 +155,37 @@ func (l *leader) makeReproposal(key catalog.Key, v view) (proposal, error) {
 		if err == nil {
 			return proposal{key, &record, blobs}, nil
 		}
-		views, err := l.readQuorum([]catalog.Key{key}, func(reply *readReply) bool {
-			return len(reply.Records) == 1 && reply.Records[0].Record.GetVersion().Less(record.Version)
-		})
-		if err != nil {
+		if v, err = l.readBelow(key, record.Version); err != nil {
 			return proposal{}, err
 		}
-		v = views[0]
 	}
+}
+
+// readBelow reads key from a quorum that holds only versions below bound.
+func (l *leader) readBelow(key catalog.Key, bound version.Version) (view, error) {
+	views, err := l.readQuorum([]catalog.Key{key}, func(reply *readReply) bool {
+		return len(reply.Records) == 1 && reply.Records[0].Record.GetVersion().Less(bound)
+	})
+	if err != nil {
+		return view{}, err
+	}
+	return views[0], nil
+}
+
+// dropUnauthorized returns the view before a proposal that predates a restricting change of its
+// bucket or tenant, if a quorum proves that it was not chosen. Otherwise it must be completed.
+func (l *leader) dropUnauthorized(key catalog.Key, v view) view {
+	if v.isChosen || v.record.Revision == 0 {
+		return v
+	}
+	m := l.server.environment.Maps.Current()
+	access := catalog.Access{Tenant: m.FindBucket(key.Bucket()).Tenant, Revision: v.record.Revision}
+	if checkAccess(m, m.MakeRoute(l.placement, l.ballot.Device), key, access) != nil && areAllReachable(l.server.environment, m, l.placement.Voters()) {
+		if earlier, err := l.readBelow(key, v.record.Version); err == nil {
+			return earlier
+		}
+	}
+	return v
 }
 
 func (l *leader) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []*blob.Copy, err error) {

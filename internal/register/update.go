@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -127,7 +128,7 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		return
 	}
 	d := &draft{record: views[0].getContents(), version: version.Version{Ballot: l.ballot, Sequence: s.sequence.Add(1)}}
-	d.record.Attached, d.record.History = nil, d.record.History.clone()
+	d.record.Attached, d.record.Revision, d.record.History = nil, 0, d.record.History.clone()
 	s.acknowledgments.trimHistory(d.record.History)
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
@@ -196,6 +197,7 @@ func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	d.isRequired = d.isRequired || isRetry
 	if update.Access != (catalog.Access{}) && !slices.Contains(d.accesses, update.Access) {
 		d.accesses = append(d.accesses, update.Access)
+		d.record.Revision = min(cmp.Or(d.record.Revision, update.Access.Revision), update.Access.Revision)
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ var restrictedNames = map[string][]string{
 	"OperationDeleteBlob":    {"storage/"},
 	"OperationSetBlobHeader": {"storage/"},
 	// An Install replaces the records of a replica with those of a later checkpoint.
-	"removeRecordLocked": {"register/removal.go:ExecuteRecordRemoval", "register/replica_checkpoint.go:switchInstall"},
+	"removeRecordLocked": {"register/removal.go:ExecuteRecordRemoval", "register/replica_checkpoint.go:switchPartLocked"},
 	// Only removeRecordLocked deletes a record. The others delete entries of their own indexes.
 	"Delete": {
 		"register/replica.go:removeRecordLocked", "register/replica.go:putRecordLocked", "register/replica_checkpoint.go:pruneChanges",
