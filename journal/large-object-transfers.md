@@ -10,9 +10,12 @@ Single runs of 3 to 12 s of `benchmarks/run.sh`, on a quiet 32-vCPU guest unless
 | Cold PUT, 64 connections, after 4 s | 1,306 | 127% | 58 ms |
 | Hot PUT, 32 connections, no warm-up, two runs | 353, 671 | 63%, 130% | 103, 90 ms |
 | Cold multipart, 64 connections, 4 s | 747 | 72% | 57 ms |
+| Cold multipart, 8 s | 694 | 65% | 59 ms |
+| Hot multipart, 8 s | 228 | 43% | 85 ms |
 
-The runs vary widely, and `dd` with 4 jobs is evidently not the disk's limit. The slower hot run and the multipart run had
-requests of 3 and 5.7 s, whose cause was not found. In a profile, system calls are 36%, TLS between nodes 21%, MD5 14% and
+The runs vary widely, and `dd` with 4 jobs is evidently not the disk's limit. The slower hot run and the multipart runs had
+operations of 3 to 17 s, whose cause was not found. One suspect is that devices were marked as slow while the mean latency
+still lagged the load, which duplicates transfers. Large transfers now mark none; the effect is not measured. In a profile, system calls are 36%, TLS between nodes 21%, MD5 14% and
 copying 13%. MD5 already runs beside the I/O. An aligned replica is now written without a copy; that was not measured alone.
 
 ## Reads

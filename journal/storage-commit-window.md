@@ -44,6 +44,11 @@ A second series, in this order, on `a487984` or later. The machine became faster
 `BenchmarkCommit/grouped` from 41.7, 32.7 and 39.6 µs to 33.4, 34.9 and 31.1 µs (alternating, on a loaded machine). The shared
 inventory iterator was not measured alone; one iterator for each blob was 3.5% of a profile with garbage collection.
 
+## The steady state is much slower
+
+With 100,000 keys and 25 s measured after 45 s of load, `4b3af2b` served **19,735 ops/s** at 1,122 µs, with a PUT p99 of 137 ms.
+That run includes checkpoints, garbage collection and a larger index. Their shares were not profiled.
+
 ## Not built
 
 | Candidate | Reason |

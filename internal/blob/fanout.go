@@ -13,6 +13,10 @@ import (
 // before their rpc.Hedge has enough samples.
 const transferTimePerByte = 50 * time.Nanosecond
 
+// A transfer of minUnscoredSize marks no device as slow. Its mean latency has too few samples to follow the
+// load, and a needless duplicate is expensive.
+const minUnscoredSize = 256 << 10
+
 // fanout collects the replies to parallel requests. While all succeed within the hedge delay, it
 // wakes its task once, for the last reply.
 type fanout[Reply any] struct {
@@ -72,7 +76,7 @@ func (f *fanout[Reply]) addReply(reply Reply, request ticket, isSuccess bool) {
 	}
 	isLast, hasTimedOut := f.pendingCount == 0, f.hasTimedOut
 	f.mutex.Unlock()
-	if isSuccess {
+	if isSuccess && f.transferSize < minUnscoredSize {
 		f.hedge.RecordReply(request.device, latency-f.getTransferTime())
 	}
 	if isLast || hasTimedOut || !isSuccess {
