@@ -1,0 +1,94 @@
+// Package formats_test checks that this build opens the data directories of every earlier release.
+//
+// Each archive in testdata is a local cluster with throwaway credentials, and the description of its
+// contents as its own release served them. An archive never changes. A release that changes a format adds one:
+//
+//	go test ./test/formats -run Write -archive testdata/formats-2.zip
+package formats_test
+
+import (
+	"archive/zip"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/devcluster"
+	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/testutil"
+)
+
+const descriptionName = "contents.txt"
+
+func newClient(cluster *devcluster.Cluster) *s3.Client {
+	description := cluster.Describe()
+	return devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
+}
+
+func TestEarlierFormatsOpenWhole(t *testing.T) {
+	paths := testutil.MustSucceed(filepath.Glob("testdata/*.zip"))
+	if len(paths) == 0 {
+		t.Fatal("testdata has no archive")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, directory := testutil.MustSucceed(zip.OpenReader(path)), t.TempDir()
+			defer archive.Close()
+			testutil.RequireNoError(t, os.CopyFS(directory, archive))
+			testutil.RequireNoError(t, os.Chmod(filepath.Join(directory, "config", admin.AuthorityFileName), 0o600))
+			executable := devclustertest.BuildExecutable(t)
+			cluster := devclustertest.Start(t, devcluster.Options{Directory: directory, Executable: executable, BasePort: testutil.MustSucceed(devcluster.FindFreePorts(nodeCount))})
+
+			expected := testutil.MustSucceed(os.ReadFile(filepath.Join(directory, descriptionName)))
+			if actual := describeContents(t, newClient(cluster)); actual != string(expected) {
+				t.Errorf("the cluster holds:\n%s\nexpected:\n%s", actual, expected)
+			}
+			var counts map[string]any
+			output := testutil.MustSucceed(exec.Command(executable, "verify", "--json", "--config", cluster.Describe().AdminConfigPath).Output())
+			if err := json.Unmarshal(output, &counts); err != nil || counts["degraded_objects"] != 0.0 || counts["objects"] == 0.0 {
+				t.Errorf("verify printed %s, expected every copy of every object", output)
+			}
+			writeObjects(t, newClient(cluster), "upgraded/")
+		})
+	}
+}
+
+// describeContents reads the configuration, versions and open uploads of every bucket.
+func describeContents(t *testing.T, client *s3.Client) string {
+	var text strings.Builder
+	ctx := t.Context()
+	for _, bucket := range testutil.MustSucceed(client.ListBuckets(ctx, &s3.ListBucketsInput{})).Buckets {
+		fmt.Fprintln(&text, "bucket", *bucket.Name, testutil.MustSucceed(client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: bucket.Name})).Status)
+		listing := testutil.MustSucceed(client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket.Name}))
+		for _, marker := range listing.DeleteMarkers {
+			fmt.Fprintln(&text, "marker", *marker.Key, *marker.VersionId)
+		}
+		for _, version := range listing.Versions {
+			object := testutil.MustSucceed(client.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId}))
+			fmt.Fprintf(&text, "version %s %s %s %d %x %v %s %s %s", *version.Key, *version.VersionId, *object.ETag, object.LastModified.Unix(),
+				sha256.Sum256(testutil.MustSucceed(io.ReadAll(object.Body))), object.Metadata, *object.ContentType, aws.ToString(object.ChecksumCRC32), object.ObjectLockLegalHoldStatus)
+			for _, tag := range testutil.MustSucceed(client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId})).TagSet {
+				fmt.Fprint(&text, " ", *tag.Key, "=", *tag.Value)
+			}
+			fmt.Fprintln(&text)
+		}
+		for _, upload := range testutil.MustSucceed(client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: bucket.Name})).Uploads {
+			for _, part := range testutil.MustSucceed(client.ListParts(ctx, &s3.ListPartsInput{Bucket: bucket.Name, Key: upload.Key, UploadId: upload.UploadId})).Parts {
+				fmt.Fprintln(&text, "part", *upload.Key, *upload.UploadId, *part.PartNumber, *part.ETag)
+			}
+		}
+	}
+	rule := testutil.MustSucceed(client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: new(lockedBucket)})).Rules[0]
+	fmt.Fprintln(&text, "rule", *rule.Filter.Prefix, *rule.Expiration.Days)
+	fmt.Fprintln(&text, "policy", *testutil.MustSucceed(client.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: new(lockedBucket)})).Policy)
+	return text.String()
+}

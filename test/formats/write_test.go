@@ -1,0 +1,107 @@
+package formats_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/devcluster"
+	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/testutil"
+)
+
+const (
+	nodeCount    = 12
+	lockedBucket = "locked"
+	// pagedVersionCount makes a key spill its old versions to pages.
+	pagedVersionCount = 150
+)
+
+var archivePath = flag.String("archive", "", "file that TestWriteArchive creates")
+
+func TestWriteArchive(t *testing.T) {
+	if *archivePath == "" {
+		t.Skip("-archive is not set")
+	}
+	options := devcluster.Options{Directory: t.TempDir(), NodeCount: nodeCount, PartitionCount: 16, Settings: []string{"checkpoint-interval=1s"}}
+	cluster := devclustertest.Start(t, options)
+	createLockedBucket(t, newClient(cluster))
+	writeObjects(t, newClient(cluster), "indexed/")
+	testutil.RequireNoError(t, cluster.Stop())
+
+	// A crash leaves these objects only in the tails of the logs.
+	cluster = devclustertest.Start(t, options)
+	writeObjects(t, newClient(cluster), "logged/")
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, descriptionName), []byte(describeContents(t, newClient(cluster))), 0o600))
+	for _, process := range cluster.Processes() {
+		testutil.RequireNoError(t, process.Kill())
+	}
+	testutil.RequireNoError(t, cluster.Stop())
+	for _, pattern := range []string{"logs", "locks", "config/*"} {
+		for _, path := range testutil.MustSucceed(filepath.Glob(filepath.Join(options.Directory, pattern))) {
+			if filepath.Base(path) != admin.AuthorityFileName {
+				testutil.RequireNoError(t, os.RemoveAll(path))
+			}
+		}
+	}
+	var contents bytes.Buffer
+	archive := zip.NewWriter(&contents)
+	testutil.RequireNoError(t, errors.Join(archive.AddFS(os.DirFS(options.Directory)), archive.Close()))
+	testutil.RequireNoError(t, os.WriteFile(*archivePath, contents.Bytes(), 0o644))
+}
+
+func createLockedBucket(t *testing.T, client *s3.Client) {
+	ctx, bucket := t.Context(), new(lockedBucket)
+	testutil.MustSucceed(client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket, ObjectLockEnabledForBucket: new(true)}))
+	rule := types.LifecycleRule{Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("temporary/")}, Expiration: &types.LifecycleExpiration{Days: new(int32(30))}}
+	testutil.MustSucceed(client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}},
+	}))
+	policy := `{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::locked/public/*"}]}`
+	testutil.MustSucceed(client.PutBucketPolicy(ctx, &s3.PutBucketPolicyInput{Bucket: bucket, Policy: &policy}))
+}
+
+// makeBody returns bytes that compress well and differ between names.
+func makeBody(name string, size int) *bytes.Reader {
+	return bytes.NewReader(bytes.Repeat([]byte(name), size/len(name)+1)[:size])
+}
+
+// writeObjects stores every kind of record and blob under prefix.
+func writeObjects(t *testing.T, client *s3.Client, prefix string) {
+	ctx := t.Context()
+	for _, bucket := range []string{devcluster.HotBucket, devcluster.ColdBucket, lockedBucket} {
+		for _, size := range []int{0, 1, 1000, 200 << 10, 1 << 20} {
+			key := fmt.Sprint(prefix, size)
+			input := &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: makeBody(key, size), ContentType: new("video/mp4"), Metadata: map[string]string{"take": key}, Tagging: new("reel=7")}
+			if bucket == lockedBucket {
+				input.ObjectLockLegalHoldStatus = types.ObjectLockLegalHoldStatusOn
+			}
+			testutil.MustSucceed(client.PutObject(ctx, input))
+		}
+		testutil.MustSucceed(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &bucket, Key: new(prefix + "1")}))
+		uploadParts(t, client, bucket, prefix+"open", 100)
+		testutil.MustSucceed(client.CompleteMultipartUpload(ctx, uploadParts(t, client, bucket, prefix+"multipart", 5<<20, 100)))
+	}
+	for size := range pagedVersionCount {
+		testutil.MustSucceed(client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(lockedBucket), Key: new(prefix + "versions"), Body: makeBody(prefix, size)}))
+	}
+}
+
+func uploadParts(t *testing.T, client *s3.Client, bucket, key string, sizes ...int) *s3.CompleteMultipartUploadInput {
+	upload := testutil.MustSucceed(client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key}))
+	var parts []types.CompletedPart
+	for index, size := range sizes {
+		input := &s3.UploadPartInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(index + 1)), Body: makeBody(key, size)}
+		parts = append(parts, types.CompletedPart{PartNumber: input.PartNumber, ETag: testutil.MustSucceed(client.UploadPart(t.Context(), input)).ETag})
+	}
+	return &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}}
+}
