@@ -53,6 +53,9 @@ func Run(ctx context.Context) {
 			debug.SetGCPercent(percent)
 		}
 		previous = current
+		if percent > defaultPercent && os.Getenv("X_THP") != "" {
+			adviseHugePages(true)
+		}
 	}
 }
 

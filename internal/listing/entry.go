@@ -32,9 +32,15 @@ const (
 	detailsOffset = sizeOffset + 8
 )
 
+const (
+	// hiddenUsageFlag, in the byte of the views, means that the entry ends with hidden_usage.
+	hiddenUsageFlag = 1 << 7
+	hiddenUsageSize = 4 * 8
+)
+
 // entry is the value of the index record of one name:
 //
-//	format(1) views(1) source_version(20) size(8) details
+//	format(1) views(1) source_version(20) size(8) details [hidden_usage(32)]
 //
 // views has one bit for each view that shows the name. An entry that no view shows is a tombstone,
 // and ends after source_version.
@@ -66,12 +72,19 @@ func makeEntry(source version.Version, summary object.Summary) entry {
 	encoded := source.AppendOrdered(append(make([]byte, 0, detailsOffset+stored.Msgsize()), formatVersion, views))
 	// The generated encoder of a struct of plain fields cannot fail.
 	encoded, _ = stored.MarshalMsg(binary.BigEndian.AppendUint64(encoded, uint64(size)))
+	if hidden := summary.Hidden; hidden != (object.HiddenUsage{}) {
+		encoded[viewsOffset] |= hiddenUsageFlag
+		for _, count := range [...]int64{hidden.NoncurrentCount, hidden.NoncurrentByteCount, hidden.UploadCount, hidden.PartByteCount} {
+			encoded = binary.BigEndian.AppendUint64(encoded, uint64(count))
+		}
+	}
 	return encoded
 }
 
 // parseEntry checks all of value that the accessors of entry read.
 func parseEntry(value []byte) (entry, error) {
-	if len(value) < sizeOffset || value[0] != formatVersion || (value[viewsOffset] != 0 && len(value) <= detailsOffset) {
+	if len(value) < sizeOffset || value[0] != formatVersion || (value[viewsOffset] != 0 && len(value) <= detailsOffset) ||
+		(value[viewsOffset]&hiddenUsageFlag != 0 && len(value) <= detailsOffset+hiddenUsageSize) {
 		return nil, fmt.Errorf("index entry %.32x is malformed or not of format_version=%d", value, formatVersion)
 	}
 	return value, nil
@@ -84,7 +97,7 @@ func (e entry) getViews() byte {
 	if e == nil {
 		return 0
 	}
-	return e[viewsOffset]
+	return e[viewsOffset] &^ hiddenUsageFlag
 }
 
 func (e entry) isTombstone() bool { return e.getViews() == 0 }
@@ -92,6 +105,24 @@ func (e entry) isTombstone() bool { return e.getViews() == 0 }
 func (e entry) isShownIn(v view) bool { return e.getViews()&(1<<v) != 0 }
 
 func (e entry) size() int64 { return int64(binary.BigEndian.Uint64(e[sizeOffset:])) }
+
+func (e entry) decodeHiddenUsage() object.HiddenUsage {
+	if e[viewsOffset]&hiddenUsageFlag == 0 {
+		return object.HiddenUsage{}
+	}
+	getCount := func(index int) int64 { return int64(binary.BigEndian.Uint64(e[len(e)-hiddenUsageSize+8*index:])) }
+	return object.HiddenUsage{NoncurrentCount: getCount(0), NoncurrentByteCount: getCount(1), UploadCount: getCount(2), PartByteCount: getCount(3)}
+}
+
+// decodeUsage requires an entry that is not a tombstone.
+func (e entry) decodeUsage() Usage {
+	hidden := e.decodeHiddenUsage()
+	usage := Usage{0, e.size(), hidden.NoncurrentCount, hidden.NoncurrentByteCount, hidden.UploadCount, hidden.PartByteCount}
+	if e.isShownIn(objectView) {
+		usage.ObjectCount = 1
+	}
+	return usage
+}
 
 // supersedes reports whether e replaces stored. The higher source version wins. Two entries of one
 // version differ only when a rebuild corrects the index, and then a tombstone is final.
@@ -112,7 +143,7 @@ func decodeSummary(value []byte) (object.Summary, error) {
 	if _, err := stored.UnmarshalMsg(e[detailsOffset:]); err != nil {
 		return object.Summary{}, fmt.Errorf("decode index entry: %w", err)
 	}
-	summary := object.Summary{HasOtherVersions: stored.HasOtherVersions}
+	summary := object.Summary{HasOtherVersions: stored.HasOtherVersions, Hidden: e.decodeHiddenUsage()}
 	if e.isShownIn(objectView) {
 		summary.Current = &object.CurrentVersion{
 			VersionID: object.VersionID(stored.VersionID), Size: e.size(), ETag: stored.ETag, LastModified: time.UnixMilli(stored.LastModified).UTC(),

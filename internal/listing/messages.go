@@ -116,6 +116,18 @@ type Usage struct {
 	ObjectCount int64
 	// ByteCount is the size of their current versions.
 	ByteCount int64
+	// The remaining fields are the sums of those of object.HiddenUsage.
+	NoncurrentCount, NoncurrentByteCount, UploadCount, PartByteCount int64
+}
+
+// Add adds other to u if sign is 1, and subtracts it if sign is -1.
+func (u *Usage) Add(other Usage, sign int64) {
+	u.ObjectCount += sign * other.ObjectCount
+	u.ByteCount += sign * other.ByteCount
+	u.NoncurrentCount += sign * other.NoncurrentCount
+	u.NoncurrentByteCount += sign * other.NoncurrentByteCount
+	u.UploadCount += sign * other.UploadCount
+	u.PartByteCount += sign * other.PartByteCount
 }
 
 type shardRequest struct{ Address shardAddress }

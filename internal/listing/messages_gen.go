@@ -13,12 +13,16 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Usage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
+	o = msgp.AppendInt64(o, z.NoncurrentCount)
+	o = msgp.AppendInt64(o, z.NoncurrentByteCount)
+	o = msgp.AppendInt64(o, z.UploadCount)
+	o = msgp.AppendInt64(o, z.PartByteCount)
 	return
 }
 
@@ -47,6 +51,38 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NoncurrentCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoncurrentCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NoncurrentByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoncurrentByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UploadCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -60,8 +96,8 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Usage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+func (z *Usage) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -1569,10 +1605,11 @@ func (z *usageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Usage.ObjectCount)
-	o = msgp.AppendInt64(o, z.Usage.ByteCount)
+	o, err = z.Usage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Next.Name)
@@ -1589,53 +1626,27 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Usage.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Usage")
 			return
 		}
-		for zb0002 > 0 {
-			z.Usage.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Usage", "ObjectCount")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Usage.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Usage", "ByteCount")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Next")
 			return
 		}
-		for zb0003 > 0 {
+		for zb0002 > 0 {
 			z.Next.Name, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Next", "Name")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
 			z.Next.Shard, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1643,10 +1654,10 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Next", "Shard")
 				return
 			}
-			if zb0003--; zb0003 == 0 {
+			if zb0002--; zb0002 == 0 {
 				break
 			}
-			for ; zb0003 > 0; zb0003-- {
+			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -1671,6 +1682,6 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usageReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size
+	s = 1 + z.Usage.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size
 	return
 }

@@ -88,8 +88,7 @@ func (c *scanner) appendItem(name string, value entry) {
 func (s *shard) readUsage() (*usageReply, error) {
 	var reply usageReply
 	err := s.runAfterCommit(func() error {
-		total := s.segments.total
-		reply = usageReply{Usage{int64(total.shown[objectView]), total.byteCount}, s.getHeader().Next}
+		reply = usageReply{s.segments.total.usage, s.getHeader().Next}
 		return nil
 	})
 	return &reply, err

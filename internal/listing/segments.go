@@ -18,7 +18,7 @@ type counts struct {
 	// shown counts the entries in each view, and liveCount those in any.
 	shown     [viewCount]int
 	liveCount int
-	byteCount int64
+	usage     Usage
 }
 
 // addEntry adds value, which may be nil, if sign is 1, and subtracts it if sign is -1.
@@ -27,7 +27,7 @@ func (c *counts) addEntry(value entry, sign int) {
 		return
 	}
 	c.liveCount += sign
-	c.byteCount += int64(sign) * value.size()
+	c.usage.Add(value.decodeUsage(), int64(sign))
 	for v := range viewCount {
 		if value.isShownIn(v) {
 			c.shown[v] += sign
@@ -37,7 +37,7 @@ func (c *counts) addEntry(value entry, sign int) {
 
 func (c *counts) addCounts(other counts, sign int) {
 	c.liveCount += sign * other.liveCount
-	c.byteCount += int64(sign) * other.byteCount
+	c.usage.Add(other.usage, int64(sign))
 	for v := range viewCount {
 		c.shown[v] += sign * other.shown[v]
 	}

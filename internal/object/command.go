@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file command.go -io=false -tests=false -unexported
 //msgp:vartuple command result selector pagedVersion putCommand deleteCommand editCommand repageCommand
-//msgp:vartuple removeCommand uploadCommand restoreCommand
+//msgp:vartuple removeCommand uploadCommand restoreCommand countPartCommand
 //msgp:replace VersionID with:string
 //msgp:limit arrays:4096 maps:16
 
@@ -28,9 +28,11 @@ type command struct {
 	PutPart      *part
 	Repage       *repageCommand
 
-	// Only a node may issue the operations below.
+	// Only a node may issue Remove and RepageTrash.
 	Remove      *removeCommand
 	RepageTrash *repageCommand
+
+	CountPart *countPartCommand
 }
 
 // selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -95,6 +97,12 @@ type removeCommand struct {
 
 type uploadCommand struct {
 	ID catalog.UploadID
+}
+
+// countPartCommand adds a committed part to the usage of its upload.
+type countPartCommand struct {
+	Upload catalog.UploadID
+	Size   int64
 }
 
 // repageCommand moves versions between the record and its pages, and changes nothing that a client sees.

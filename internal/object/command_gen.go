@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -112,6 +112,18 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RepageTrash")
 			return
 		}
+	}
+	if z.CountPart == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.CountPart.Upload.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CountPart", "Upload")
+			return
+		}
+		o = msgp.AppendInt64(o, z.CountPart.Size)
 	}
 	return
 }
@@ -349,6 +361,51 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.CountPart = nil
+		} else {
+			if z.CountPart == nil {
+				z.CountPart = new(countPartCommand)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CountPart")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.CountPart.Upload.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CountPart", "Upload")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.CountPart.Size, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CountPart", "Size")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -414,6 +471,68 @@ func (z *command) Msgsize() (s int) {
 	} else {
 		s += z.RepageTrash.Msgsize()
 	}
+	if z.CountPart == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.CountPart.Upload.Msgsize() + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *countPartCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Upload.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Upload")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Size)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *countPartCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Upload.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *countPartCommand) Msgsize() (s int) {
+	s = 1 + z.Upload.Msgsize() + msgp.Int64Size
 	return
 }
 

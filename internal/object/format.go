@@ -63,6 +63,8 @@ type pageRef struct {
 	Newest       int64
 	Oldest       int64
 	VersionCount int
+	// ByteCount is the sum of the sizes of the versions.
+	ByteCount int64
 }
 
 // page is an immutable blob with consecutive noncurrent versions, newest first, or with trashed versions.
@@ -77,6 +79,8 @@ type openUpload struct {
 	ChecksumAlgorithm checksum.Algorithm
 	ChecksumType      checksum.Type
 	Attributes        Attributes
+	// PartByteCount is the size of the acknowledged parts. It includes replaced ones, which stay on disk until the upload closes.
+	PartByteCount int64
 }
 
 // part is the value of the record of a part key, and an element of a manifest.

@@ -527,8 +527,8 @@ func (z *objectValue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *openUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -550,6 +550,7 @@ func (z *openUpload) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Attributes")
 		return
 	}
+	o = msgp.AppendInt64(o, z.PartByteCount)
 	return
 }
 
@@ -602,6 +603,14 @@ func (z *openUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PartByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -616,7 +625,7 @@ func (z *openUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *openUpload) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Int64Size + z.ChecksumAlgorithm.Msgsize() + z.ChecksumType.Msgsize() + z.Attributes.Msgsize()
+	s = 1 + z.ID.Msgsize() + msgp.Int64Size + z.ChecksumAlgorithm.Msgsize() + z.ChecksumType.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -694,8 +703,8 @@ func (z *page) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pageRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -704,6 +713,7 @@ func (z *pageRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Newest)
 	o = msgp.AppendInt64(o, z.Oldest)
 	o = msgp.AppendInt(o, z.VersionCount)
+	o = msgp.AppendInt64(o, z.ByteCount)
 	return
 }
 
@@ -748,6 +758,14 @@ func (z *pageRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -762,7 +780,7 @@ func (z *pageRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pageRef) Msgsize() (s int) {
-	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.IntSize
+	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Int64Size
 	return
 }
 

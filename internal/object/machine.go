@@ -102,6 +102,7 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 	consider(c.CreateUpload != nil, applyCreateUpload, catalog.KindObject, permitClient)
 	consider(c.AbortUpload != nil, applyAbortUpload, catalog.KindObject, permitClient)
 	consider(c.PutPart != nil, (*update).putPart, catalog.KindPart, permitClient)
+	consider(c.CountPart != nil, applyCountPart, catalog.KindObject, permitClient)
 	consider(c.Repage != nil, applyRepage, catalog.KindObject, permitPaging)
 	consider(c.RepageTrash != nil, applyRepageTrash, catalog.KindObject, permitNode)
 	consider(c.Remove != nil && c.Remove.Kind != ClearPart, applyRemove, catalog.KindObject, permitNode)
@@ -109,6 +110,7 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 	if count != 1 ||
 		c.Put != nil && !c.Put.Version.Checksum.Algorithm.IsValid() ||
 		c.PutPart != nil && !c.PutPart.Checksum.Algorithm.IsValid() ||
+		c.CountPart != nil && (c.CountPart.Size < 0 || c.CountPart.Size > MaxPutSize) ||
 		c.CreateUpload != nil && !c.CreateUpload.ChecksumAlgorithm.SupportsType(c.CreateUpload.ChecksumType) {
 		selected = nil
 	}
@@ -121,6 +123,7 @@ var (
 	applyEdit         = modifyObject((*update).editVersion)
 	applyCreateUpload = modifyObject((*update).createUpload)
 	applyAbortUpload  = modifyObject((*update).abortUpload)
+	applyCountPart    = modifyObject((*update).countPart)
 	applyRepage       = modifyObject((*update).movePagedVersions)
 	applyRepageTrash  = modifyObject((*update).movePagedTrash)
 	applyRemove       = modifyObject((*update).executeRemoval)

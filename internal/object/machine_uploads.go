@@ -42,6 +42,16 @@ func (u *update) abortUpload() error {
 	return err
 }
 
+func (u *update) countPart() error {
+	request := u.command.CountPart
+	index := u.value.findUploadIndex(request.Upload)
+	if index < 0 {
+		return newNoSuchUploadError(request.Upload)
+	}
+	u.value.Uploads[index].PartByteCount += request.Size
+	return nil
+}
+
 // putPart retires no blob: a CompleteUpload that read the previous part may still commit.
 func (u *update) putPart() (*register.State, error) {
 	stored := *u.command.PutPart

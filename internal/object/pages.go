@@ -81,6 +81,7 @@ func (m *mutation) attachPage(versions []descriptor) *pageRef {
 			position = versions[index].TrashedAt
 		}
 		ref.Newest, ref.Oldest = max(ref.Newest, position), min(ref.Oldest, position)
+		ref.ByteCount += versions[index].Size
 	}
 	m.data, m.blobRef = encode(&page{versions}), &ref.Blob
 	return ref

@@ -16,6 +16,33 @@ type Summary struct {
 	HasOtherVersions bool
 	// Uploads holds the open multipart uploads, oldest first.
 	Uploads []UploadInfo
+	Hidden  HiddenUsage
+}
+
+// HiddenUsage is what a key stores besides Summary.Current and its trash.
+type HiddenUsage struct {
+	// NoncurrentCount counts the noncurrent versions and all delete markers.
+	NoncurrentCount, NoncurrentByteCount int64
+	// PartByteCount is the size of the acknowledged parts of the open uploads, replaced parts included.
+	UploadCount, PartByteCount int64
+}
+
+func (v *objectValue) sumHiddenUsage() HiddenUsage {
+	usage := HiddenUsage{UploadCount: int64(len(v.Uploads))}
+	for index := range v.Versions {
+		if version := &v.Versions[index]; index > 0 || version.IsDeleteMarker {
+			usage.NoncurrentCount++
+			usage.NoncurrentByteCount += version.Size
+		}
+	}
+	for _, ref := range v.Pages {
+		usage.NoncurrentCount += int64(ref.VersionCount)
+		usage.NoncurrentByteCount += ref.ByteCount
+	}
+	for index := range v.Uploads {
+		usage.PartByteCount += v.Uploads[index].PartByteCount
+	}
+	return usage
 }
 
 // CurrentVersion describes the version that a GET returns.
@@ -38,7 +65,7 @@ func Summarize(state register.State) (Summary, error) {
 	if err := value.decodeState(&state); err != nil {
 		return summary, err
 	}
-	summary.HasOtherVersions = len(value.Versions) > 0
+	summary.HasOtherVersions, summary.Hidden = len(value.Versions) > 0, value.sumHiddenUsage()
 	if current := value.findCurrent(); current != nil && !current.IsDeleteMarker {
 		summary.HasOtherVersions = len(value.Versions) > 1 || len(value.Pages) > 0
 		summary.Current = &CurrentVersion{

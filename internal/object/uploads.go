@@ -86,7 +86,7 @@ func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) {
 	if err != nil {
 		return PartInfo{}, err
 	}
-	stored, err := h.putPart(upload, input.PartNumber, input.Payload)
+	stored, err := h.putCountedPart(upload, input.PartNumber, input.Payload)
 	if err != nil {
 		return PartInfo{}, err
 	}
@@ -104,7 +104,7 @@ func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutpu
 		return UploadPartCopyOutput{}, err
 	}
 	defer reader.releaseBuffer()
-	stored, err := h.putPart(upload, input.PartNumber, reader.makePayload(checksum.None))
+	stored, err := h.putCountedPart(upload, input.PartNumber, reader.makePayload(checksum.None))
 	if err != nil {
 		return UploadPartCopyOutput{}, err
 	}
@@ -116,6 +116,21 @@ func checkPartNumber(partNumber int, code Code) error {
 		return newError(code, "part_number=%d is outside [1, %d]", partNumber, MaxPartNumber)
 	}
 	return nil
+}
+
+// putCountedPart is putPart followed by an update of the usage in the record of the key, which is
+// the only record that the listing index receives.
+func (h *handle) putCountedPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
+	stored, err := h.putPart(upload, partNumber, payload)
+	if err != nil || stored.Blob.Size == 0 {
+		return stored, err
+	}
+	_, err = h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{upload.ID, int64(stored.Blob.Size)}}})
+	if err != nil && GetCode(err) != CodeNoSuchUpload {
+		// The part is committed, so the code must not be one that rules out an effect.
+		return nil, newError(CodeServiceUnavailable, "add part_number=%d to the usage: %v", partNumber, err)
+	}
+	return stored, nil
 }
 
 // putPart accepts any checksum if the upload declared none.

@@ -222,7 +222,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	}
 	d.record.History.addWrite(write, input.Map.Settings.OrphanAge)
 	// Collecting the blob of a dropped write raises the fence, which would fail streamed uploads in progress.
-	update.reply.NeedsAcknowledgment = write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
+	update.reply.NeedsAcknowledgment = experiment != "noack" && write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
 	return nil
 }
 

@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
+	"time"
 )
 
 const (
@@ -24,6 +26,7 @@ type writeBatch struct {
 	plaintext []byte
 }
 
+var xFlush, _ = time.ParseDuration(os.Getenv("X_FLUSH"))
 var writeBatchPool = sync.Pool{New: func() any { return new(writeBatch) }}
 
 // enqueueRequest is called under remotePeer.mutex while c takes new calls, so c is not closed.
@@ -134,7 +137,11 @@ func (c *connection) dropExpiredFramesLocked() {
 // Run writes one batch, and queues the connection again if frames remain.
 func (c *connection) Run() {
 	// Runnable goroutines add their frames first, so a busy process makes fewer and larger writes.
-	runtime.Gosched()
+	if xFlush > 0 {
+		time.Sleep(xFlush)
+	} else {
+		runtime.Gosched()
+	}
 	batch := writeBatchPool.Get().(*writeBatch)
 	c.fillBatch(batch)
 	err := batch.writeTo(c.socket)

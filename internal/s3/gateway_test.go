@@ -45,7 +45,7 @@ func TestGateway(t *testing.T) {
 		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies, "oversized": testOversizedRequests,
 		"slow-clients": testSlowClients, "admission": testAdmission,
 		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy, "acls": testACLs,
-		"cors": testCORS, "forms": testForms, "quotas": testQuotas,
+		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions, "part-quotas": testQuotaCountsParts,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

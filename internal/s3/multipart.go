@@ -34,6 +34,7 @@ func (c *call) createUpload() error {
 	if err != nil {
 		return err
 	}
+	c.recordUsage(0)
 	c.setHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
 	c.setHeader("x-amz-checksum-type", upload.ChecksumType.String())
 	writer := c.newUploadWriter("InitiateMultipartUploadResult")
@@ -53,6 +54,7 @@ func (c *call) uploadPart() (err error) {
 	if err != nil {
 		return err
 	}
+	c.recordUsage(part.Size)
 	c.setHeader("ETag", quoteETag(part.ETag))
 	c.setChecksumHeader(part.Checksum)
 	return c.sendEmpty(200)
@@ -75,6 +77,7 @@ func (c *call) uploadPartCopy() (err error) {
 	if err != nil {
 		return err
 	}
+	c.recordUsage(output.Size)
 	c.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
 	writer := newResultWriter("CopyPartResult")
 	writer.addPartContents(&output.PartInfo)
@@ -126,9 +129,6 @@ func (c *call) completeUpload() error {
 	}
 	if input.Checksum.Digest == nil {
 		input.Checksum = checksum.Value{}
-	}
-	if err := c.checkCompletionQuotas(&input); err != nil {
-		return err
 	}
 	output, err := c.handler.objects.CompleteUpload(input)
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/listing"
-	"ringstore/internal/object"
 )
 
 const (
@@ -27,23 +26,41 @@ type quotaScope struct {
 	bucket catalog.BucketID
 }
 
+// quotaUsage is the two quantities that a quota limits.
+type quotaUsage struct {
+	objectCount, byteCount int64
+}
+
+// makeQuotaUsage counts every version, delete marker and open upload as an object.
+func makeQuotaUsage(usage listing.Usage) quotaUsage {
+	return quotaUsage{usage.ObjectCount + usage.NoncurrentCount + usage.UploadCount, usage.ByteCount + usage.NoncurrentByteCount + usage.PartByteCount}
+}
+
 // usageEstimate is the usage in the listing index at fetchedAt, plus this gateway's later writes.
 type usageEstimate struct {
 	mutex     sync.Mutex
-	usage     listing.Usage
+	usage     quotaUsage
 	fetchedAt time.Time
 	// hasLocalWrites means that usage may count an overwritten key twice.
 	hasLocalWrites bool
 }
 
-func addUsage(total *listing.Usage, added listing.Usage) {
-	total.ObjectCount += added.ObjectCount
-	total.ByteCount += added.ByteCount
+// exceedsQuota does not apply MaxObjectCount to a part, which adds no object.
+func exceedsQuota(usage, added quotaUsage, quota catalog.Quota) bool {
+	return quota.MaxByteCount > 0 && usage.byteCount+added.byteCount > quota.MaxByteCount ||
+		quota.MaxObjectCount > 0 && added.objectCount > 0 && usage.objectCount+added.objectCount > quota.MaxObjectCount
 }
 
-func exceedsQuota(usage, added listing.Usage, quota catalog.Quota) bool {
-	addUsage(&usage, added)
-	return quota.MaxByteCount > 0 && usage.ByteCount > quota.MaxByteCount || quota.MaxObjectCount > 0 && usage.ObjectCount > quota.MaxObjectCount
+// computeAddedUsage returns what the operation of c adds if it stores size bytes.
+func (c *call) computeAddedUsage(size int64) quotaUsage {
+	switch {
+	case c.operation.name == completeUploadName:
+		// The upload and its parts are already counted.
+		return quotaUsage{}
+	case c.operation.subresource == "uploadId":
+		return quotaUsage{byteCount: size}
+	}
+	return quotaUsage{objectCount: 1, byteCount: size}
 }
 
 // listTenantBuckets returns the buckets of tenant that serve requests, in order of name.
@@ -68,7 +85,7 @@ func (h *Handler) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Usage
 	}
 	err = group.Wait()
 	for _, usage := range usages {
-		addUsage(&total, usage)
+		total.Add(usage, 1)
 	}
 	return usages, total, err
 }
@@ -87,20 +104,20 @@ func (c *call) visitQuotas(visit func(quotaScope, catalog.Quota, *usageEstimate)
 	}
 }
 
-// checkQuotas refuses a new object of size bytes that would exceed a quota. size is negative if it is unknown.
+// checkQuotas refuses a write of size bytes that would exceed a quota. size is negative if it is unknown.
 func (c *call) checkQuotas(size int64) (err error) {
-	added := listing.Usage{ObjectCount: 1, ByteCount: size}
 	if size < 0 {
-		added.ByteCount = 1
+		size = 1
 	}
 	c.visitQuotas(func(scope quotaScope, quota catalog.Quota, estimate *usageEstimate) {
+		added := c.computeAddedUsage(size)
 		isOutdated := c.startedAt.Sub(estimate.fetchedAt) > usageLifetime
 		if err == nil && (isOutdated || estimate.hasLocalWrites && exceedsQuota(estimate.usage, added, quota)) {
 			err = c.refreshUsage(scope, estimate)
 		}
 		if err == nil && exceedsQuota(estimate.usage, added, quota) {
 			err = newError("QuotaExceeded", "The write exceeds a quota: byte_count=%d max_byte_count=%d object_count=%d max_object_count=%d.",
-				estimate.usage.ByteCount, quota.MaxByteCount, estimate.usage.ObjectCount, quota.MaxObjectCount)
+				estimate.usage.byteCount, quota.MaxByteCount, estimate.usage.objectCount, quota.MaxObjectCount)
 		}
 	})
 	return err
@@ -121,32 +138,6 @@ func (r *quotaReader) Read(destination []byte) (int, error) {
 	return byteCount, err
 }
 
-// checkCompletionQuotas sums the selected parts, which count toward no usage while the upload is open.
-func (c *call) checkCompletionQuotas(input *object.CompleteUploadInput) error {
-	if c.bucket.Quota == (catalog.Quota{}) && c.bucketOwner().Quota == (catalog.Quota{}) {
-		return nil
-	}
-	sizes := map[int]int64{}
-	for page, hasMore := (object.PartPage{MaxParts: object.MaxPageSize}), true; hasMore; {
-		output, err := c.handler.objects.ListParts(input.Target, input.UploadID, page)
-		if object.GetCode(err) == object.CodeNoSuchUpload {
-			// A repeated completion adds nothing.
-			return nil
-		} else if err != nil {
-			return err
-		}
-		for _, part := range output.Parts {
-			sizes[part.Number], page.Marker = part.Size, part.Number
-		}
-		hasMore = output.IsTruncated
-	}
-	var size int64
-	for _, part := range input.Parts {
-		size += sizes[part.Number]
-	}
-	return c.checkQuotas(size)
-}
-
 // refreshUsage keeps the previous estimate for another usageLifetime after a failure, so that
 // requests do not queue behind an unavailable index.
 func (c *call) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
@@ -156,15 +147,17 @@ func (c *call) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
 	}
 	_, total, err := c.handler.fetchUsages(buckets)
 	if estimate.fetchedAt, estimate.hasLocalWrites = time.Now(), false; err == nil {
-		estimate.usage = total
+		estimate.usage = makeQuotaUsage(total)
 	}
 	return err
 }
 
-// recordUsage counts a new object of size bytes.
+// recordUsage counts a write of size bytes.
 func (c *call) recordUsage(size int64) {
 	c.visitQuotas(func(_ quotaScope, _ catalog.Quota, estimate *usageEstimate) {
-		addUsage(&estimate.usage, listing.Usage{ObjectCount: 1, ByteCount: size})
+		added := c.computeAddedUsage(size)
+		estimate.usage.objectCount += added.objectCount
+		estimate.usage.byteCount += added.byteCount
 		estimate.hasLocalWrites = true
 	})
 }
@@ -172,6 +165,10 @@ func (c *call) recordUsage(size int64) {
 func (w *xmlWriter) addUsage(usage listing.Usage, quota catalog.Quota) {
 	w.addInteger("ObjectCount", usage.ObjectCount)
 	w.addInteger("ByteCount", usage.ByteCount)
+	w.addInteger("NoncurrentCount", usage.NoncurrentCount)
+	w.addInteger("NoncurrentByteCount", usage.NoncurrentByteCount)
+	w.addInteger("UploadCount", usage.UploadCount)
+	w.addInteger("PartByteCount", usage.PartByteCount)
 	w.addPositiveInteger("MaxObjectCount", quota.MaxObjectCount)
 	w.addPositiveInteger("MaxByteCount", quota.MaxByteCount)
 }

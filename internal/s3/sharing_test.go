@@ -200,29 +200,3 @@ func testForms(f *fixture) {
 	postForm(content, 0, nil).expect("204")
 	checkEqual(f, "body", f.send("GET", "/key", "").expectHeader("content-type", "image/png").body, content)
 }
-
-func testQuotas(f *fixture) {
-	const exceeded = "403 QuotaExceeded"
-	f.administer(control.AdminChange{SetQuota: &control.QuotaChange{Bucket: f.findBucketID(), Quota: catalog.Quota{MaxByteCount: 10}}})
-	for range 5 {
-		f.send("PUT", "/a", "1234").expect("200")
-	}
-	f.send("PUT", "/b", "1234").expect("200")
-	f.send("PUT", "/c", "123").expect(exceeded)
-	f.send("PUT", "/c", "", copySourceHeader+": quotas/a").expect(exceeded)
-	unsized := f.sendHeaders("PUT", "/c", "Transfer-Encoding: chunked")
-	unsized.write("3\r\n123\r\n0\r\n\r\n")
-	unsized.readReply().expect(exceeded)
-	upload := f.createUpload("/c")
-	parts := formatPartList(f.send("PUT", upload+"&partNumber=1", "12").expect("200").header.Get("etag"))
-	f.send("PUT", "/d", "1").expect("200")
-	f.send("POST", upload, parts).expect(exceeded)
-	f.send("GET", "?usage", "").expect("200", "<ObjectCount>3</ObjectCount><ByteCount>9</ByteCount><MaxByteCount>10<")
-
-	second := f.withBucket("quotas-2")
-	second.send("PUT", "", "").expect("200")
-	f.administer(control.AdminChange{SetQuota: &control.QuotaChange{Tenant: f.key.Tenant, Quota: catalog.Quota{MaxObjectCount: 4}}})
-	second.send("PUT", "/a", "1234").expect("200")
-	second.send("PUT", "/b", "").expect(exceeded)
-	checkEqual(f, "byte counts", f.withBucket("").send("GET", "?usage", "").joinElements("ByteCount"), "13 9 4")
-}

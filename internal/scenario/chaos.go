@@ -108,7 +108,7 @@ func (c *chaos) revertDisk(ctx context.Context, p *devcluster.Process) error {
 func (c *chaos) startRemovals() error {
 	const purgedBucket = "purged"
 	settings := append([]string{
-		"node-down-after=3s", "repair-after=2s", "node-out-after=7s", "orphan-age=30s", "purge-grace=10s",
+		"repair-after=1s", "node-out-after=4s", "orphan-age=30s", "purge-grace=10s",
 		"lifecycle-day=" + (30 * c.getCheckpointInterval()).String(), "tenant-breaker-minimum=100000000", "cluster-breaker-minimum=100000000",
 	}, shortRetentions...)
 	if err := errors.Join(c.changeSettings(settings...), c.gateways.CreateBucket(c.ctx, purgedBucket, ring.Hot.String())); err != nil {

@@ -46,7 +46,13 @@ func (System) Now() time.Time { return time.Now() }
 var systemTasks Executor
 
 // Go implements Runtime.
-func (System) Go(task func()) { systemTasks.Submit(JobFunc(task)) }
+func (System) Go(task func()) {
+	if experiment == "noreuse" {
+		go task()
+		return
+	}
+	systemTasks.Submit(JobFunc(task))
+}
 
 // Sleep implements Runtime.
 func (System) Sleep(duration time.Duration) { time.Sleep(duration) }
@@ -80,7 +86,9 @@ func (s channelSignal) Wait(deadline time.Time) bool {
 	} else {
 		timer = time.NewTimer(time.Until(deadline))
 	}
-	defer timers.Put(timer)
+	if experiment != "noreuse" {
+		defer timers.Put(timer)
+	}
 	defer timer.Stop()
 	select {
 	case <-s:

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	maxGroupBytes = 4 << 20
 )
 
+var xLast int
+var xAt time.Time
 var errReadOnly = rpc.Errorf(rpc.CodeForbidden, "device is open read-only")
 
 type queuedBatch struct {
@@ -160,6 +163,17 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 		}
 		q.changed.Wait()
 	}
+	if experiment == "yield" || experiment == "pace" && xLast >= 3 {
+		q.isWriting = true
+		q.mutex.Unlock()
+		if experiment == "yield" {
+			runtime.Gosched()
+		} else {
+			time.Sleep(2*time.Millisecond - time.Since(xAt))
+		}
+		q.mutex.Lock()
+	}
+	xAt, xLast = time.Now(), len(q.batches)
 	count, groupBytes := 0, 0
 	for count < len(q.batches) && groupBytes < maxGroupBytes {
 		groupBytes += q.batches[count].size

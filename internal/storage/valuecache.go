@@ -99,7 +99,7 @@ func (d *Device) lookUpCached(key []byte) ([]byte, error) {
 	slot.mutex.Unlock()
 
 	value, err := d.index.readValue(key)
-	if err != nil || len(key)+len(value) > maxCacheEntryBytes {
+	if err != nil || len(key)+len(value) > maxCacheEntryBytes || experiment == "oldcache" && len(key)+len(value) > 492 {
 		return value, d.handleIndexError(err)
 	}
 	slot.mutex.Lock()

@@ -97,6 +97,25 @@ func TestUnenforceablePoliciesAreRefused(t *testing.T) {
 	}
 }
 
+func TestActionNamesAreValidated(t *testing.T) {
+	for elements, isValid := range map[string]bool{
+		`"Deny","Action":"s3:deleteobject"`:                   true,
+		`"Deny","Action":"s3:*Obj?ct"`:                        true,
+		`"Deny","Action":"s3:PutBucketWebsite"`:               true,
+		`"Allow","Action":"s3:GetObjectAttributes"`:           true,
+		`"Deny","Action":"s3:GetObjectAttributes"`:            false,
+		`"Deny","Action":["s3:PutObject","s3:DeleteObjects"]`: false,
+		`"Deny","Action":"s3:Remove*"`:                        false,
+		`"Allow","Action":"s3:HeadObject"`:                    false,
+		`"Allow","NotAction":"s3:DeleteObject "`:              false,
+		`"Allow","NotAction":"s3:GetObjectAttributes"`:        false,
+	} {
+		if _, err := parseStatements(`{"Principal":"*","Resource":"*","Effect":` + elements + `}`); (err == nil) != isValid {
+			t.Errorf("statement with %s: err=%v, expected is_valid=%t", elements, err, isValid)
+		}
+	}
+}
+
 func TestACLDecisions(t *testing.T) {
 	acl := ACL{{AuthenticatedUsers, Read}, {Grantee(partner), Write}}
 	public, _ := MakeCannedACL("public-read", owner)

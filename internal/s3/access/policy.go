@@ -149,6 +149,9 @@ func (t *statementText) parse(bucketName string, isKnownKey func(string) bool) (
 	s.resources, errs[2] = parsePatterns("Resource", t.Resource, t.NotResource, resourcePrefix)
 	s.conditions, errs[3] = parseConditions(t.Condition, isKnownKey)
 	for index, pattern := range s.actions.patterns {
+		if err := checkActionPattern(pattern, s.isDenial != s.actions.isNegated); err != nil {
+			return s, err
+		}
 		s.actions.patterns[index] = strings.ToLower(pattern)
 	}
 	for _, pattern := range s.resources.patterns {

@@ -1,0 +1,5 @@
+package register
+
+import "os"
+
+var experiment = os.Getenv("X")

@@ -1,0 +1,53 @@
+package access
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The action names that a policy may use, in lowercase.
+var (
+	// enforcedActions authorize requests.
+	enforcedActions = splitNames(`
+		AbortMultipartUpload BypassGovernanceRetention CreateBucket DeleteBucket DeleteBucketPolicy
+		DeleteObject DeleteObjectTagging DeleteObjectVersion DeleteObjectVersionTagging
+		GetBucketAcl GetBucketCORS GetBucketLocation GetBucketObjectLockConfiguration GetBucketOwnershipControls GetBucketPolicy
+		GetBucketPolicyStatus GetBucketPublicAccessBlock GetBucketTagging GetBucketUsage GetBucketVersioning GetLifecycleConfiguration
+		GetObject GetObjectAcl GetObjectLegalHold GetObjectRetention GetObjectTagging GetObjectVersion GetObjectVersionAcl GetObjectVersionTagging
+		ListAllMyBuckets ListBucket ListBucketMultipartUploads ListBucketVersions ListMultipartUploadParts
+		PutBucketAcl PutBucketCORS PutBucketObjectLockConfiguration PutBucketOwnershipControls PutBucketPolicy
+		PutBucketPublicAccessBlock PutBucketTagging PutBucketVersioning PutLifecycleConfiguration
+		PutObject PutObjectAcl PutObjectLegalHold PutObjectRetention PutObjectTagging PutObjectVersionAcl PutObjectVersionTagging`)
+
+	// unimplementedActions belong to operations of Amazon S3 that are refused for everyone, so a Deny of one holds.
+	unimplementedActions = splitNames(`
+		DeleteBucketWebsite GetBucketLogging GetBucketNotification GetBucketRequestPayment GetBucketWebsite
+		GetAccelerateConfiguration GetAnalyticsConfiguration GetEncryptionConfiguration GetIntelligentTieringConfiguration
+		GetInventoryConfiguration GetMetricsConfiguration GetReplicationConfiguration
+		GetObjectTorrent GetObjectVersionForReplication GetObjectVersionTorrent
+		PutBucketLogging PutBucketNotification PutBucketRequestPayment PutBucketWebsite
+		PutAccelerateConfiguration PutAnalyticsConfiguration PutEncryptionConfiguration PutIntelligentTieringConfiguration
+		PutInventoryConfiguration PutMetricsConfiguration PutReplicationConfiguration
+		InitiateReplication ObjectOwnerOverrideToBucketOwner ReplicateDelete ReplicateObject ReplicateTags RestoreObject`)
+
+	// impliedActions are never evaluated, because GetObject or GetObjectVersion authorizes their operation.
+	impliedActions = splitNames(`GetObjectAttributes GetObjectVersionAttributes`)
+)
+
+func splitNames(text string) []string { return strings.Fields(strings.ToLower(text)) }
+
+// checkActionPattern refuses a pattern that matches no action, and a denial that would have no effect.
+func checkActionPattern(pattern string, isDenied bool) error {
+	lowercase := strings.ToLower(pattern)
+	isMatch := func(name string) bool { return MatchWildcard(lowercase, name) }
+	switch {
+	case slices.ContainsFunc(enforcedActions, isMatch), slices.ContainsFunc(unimplementedActions, isMatch):
+		return nil
+	case !slices.ContainsFunc(impliedActions, isMatch):
+		return fmt.Errorf("action=%.128q matches no known action", "s3:"+pattern)
+	case isDenied:
+		return fmt.Errorf("action=%.128q cannot be denied on its own; deny s3:GetObject and s3:GetObjectVersion", "s3:"+pattern)
+	}
+	return nil
+}

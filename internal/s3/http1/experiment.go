@@ -1,0 +1,5 @@
+package http1
+
+import "os"
+
+var experiment = os.Getenv("X")

@@ -1,0 +1,5 @@
+package sched
+
+import "os"
+
+var experiment = os.Getenv("X")

@@ -1,0 +1,5 @@
+package storage
+
+import "os"
+
+var experiment = os.Getenv("X")

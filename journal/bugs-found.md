@@ -1,31 +1,0 @@
-# Bugs found, and what found them
-
-Seeds are those of the day's source; any change renumbers them. The last column names the test that now fails without the fix.
-
-## Whole-stack simulation (`test/simulation`)
-
-| Effect | Cause | Fix | Found by | Test |
-|---|---|---|---|---|
-| **An existing key was read as absent.** | Recovery left a record on a quorum without the emptied voter. A read combined that voter's reply with replies that two handoffs had given before the recovery. | Read rule 4: probe again once. Copying all changes to the voter would not cover a handoff whose record a checkpoint has since passed. | Porcupine, seed 14367 (1 in about 15,000) | `TestReadSpansRecoveryOfEmptyDisk` |
-| **DeleteBucket succeeded although a read returned a version.** | A read authorized during the deletion completed a minority proposal after the emptiness check. | A read that finds a version in a bucket that is not active is refused. | Porcupine, seed 12725 | `TestReadDoesNotReturnVersionThatDeleteBucketMissed` |
-| **A partition stopped recovering, listing and moving for good.** | The inline blob of a part was collected before the part's record, whose re-proposal then waited for it. | A part is never inline. A record of a finished bucket is proposed without its blobs. | Convergence, seeds 1468, 1866, 2483 | `TestRecoveryProposesRecordOfCollectedPart` |
-| A move never finished. | Repair required the collected blobs of a deleted bucket's remaining records. | Repair ignores finished buckets. | Convergence, seed 2278 | `TestMoveIgnoresRecordsOfDeletedBucket` |
-| A primary never received its replica. | A slow retry that had read an older record cleared the key from the backlog. | A result cannot clear one that was recorded after its inspection began. | Copies on disk, seed 203 | `TestEarlierInspectionDoesNotClearLaterResult` |
-| A running node stayed marked down. | The delayed start request of its killed predecessor superseded its incarnation. | The request names the incarnation that its sender knew. | Progress, seed 459 | `TestDelayedStartDoesNotSupersedeRunningNode` |
-
-Alarms that were errors of the checker:
-
-- After an aborted move, a quorum of the old list alone chooses a proposal of the joint ballot. The oracle still required both lists, and so took a retired blob for a referenced one.
-- A replaced part is kept while its upload is open. The final phase now aborts open uploads.
-- An object written while the controllers' clocks were a day ahead expires a day later. The final phase now skips further.
-- Adding a twelfth node to a hot run creates a cold ring without a spare node, which a dead node cannot leave.
-- The copy of a multipart object has another ETag than its source.
-- Porcupine timed out on concurrent versions. It now first tries the order in which the disks chose the writes.
-
-## Other tests
-
-| Bug | Found by |
-|---|---|
-| A pre-vote that waited for dead voters starved recovery. A device counted as not intact in partitions that it joined after its loss. | The register's simulation ([simulation-runtime.md](simulation-runtime.md)) |
-| Two missing directory syncs and two wrong errors in the storage engine | Crash tests ([storage-crash-tests.md](storage-crash-tests.md)) |
-| `status` hung after a restore of the controllers. | The end-to-end deployment test |

@@ -1,41 +1,0 @@
-# Joining hosts, and the life of their certificates
-
-## Problem
-
-The first deployment procedure generated every private key on the administrator's machine and needed one `scp` per host.
-Certificates never expired and could not be revoked, so a discarded system disk gave access to all data for good.
-
-## Where tokens live
-
-| Option | Objection |
-|---|---|
-| In the Raft log | Controllers 2 and 3 must join before a Raft group exists, and a replacement may have to join without a quorum. That needs a second mechanism. A restored backup revives used tokens. |
-| Signed and stateless | It cannot count uses or be revoked. |
-| In the memory of the controller that created it (chosen) | A restart of that controller ends its tokens. Creating another is one command. |
-
-Only the node's ID goes through Raft. The admission is idempotent until the node first starts, so a lost reply needs no
-cleanup. Before the rings exist, joined nodes wait in a list: adding them one by one to a live cluster would build the
-ring on the first five and then move almost every partition.
-
-## Who signs
-
-Renewal without an operator needs an online signer, so the controllers hold the authority's key. An intermediate
-authority would keep the root offline, but gains nothing until intermediates can be revoked, and a controller can already
-rewrite the catalog.
-
-## Expiry
-
-Certificates had no expiry so that a wrong clock could not split a cluster. They now start in 1970, last a year and are
-renewed after four months, so a clock has to be eight months fast to matter.
-
-## When to revoke
-
-Revoking at `node remove` would stop the drain. Revoking when the node is down and on no list would catch a node that
-restarts before it has confirmed that its copies exist elsewhere. So revocation follows 10 minutes after either a finished
-drain or such an outage, and `node revoke` exists for theft. The check runs on every call, not in the handshake, because
-connections last for months.
-
-## Wrong guess
-
-That check needed the controller's catalog without a lock. The first version published the catalog whenever a command
-returned a delta. A restore returns none, so `status` hung after it. The end-to-end deployment test found this.
