@@ -154,7 +154,7 @@ func (r *Report) assessNodes() {
 		outageSeverity = HealthDegraded
 	}
 	r.addNames(outageSeverity, "nodes_down", "nodes down", down, "restart each, or run `ringstore node remove NAME` if it will not return")
-	r.addNames(outageSeverity, "devices_offline", "devices offline", offline, "read the node's log; replace the disk and restart the node with --allow-empty, or run `ringstore device remove NODE DEVICE`")
+	r.addNames(outageSeverity, "devices_offline", "devices offline", offline, "read the node's log; replace the disk, create the file allow-empty on it and restart the node, or run `ringstore device remove NODE DEVICE`")
 	r.addNames(HealthAttention, "no_heartbeat", "counts are incomplete; nodes that have not reported yet", silent, "run `ringstore status` again in a few seconds")
 	r.addNames(HealthAttention, "devices_full", fmt.Sprintf("devices over %d%% full", fullDevicePercent), full, "run `ringstore join node`, `ringstore device add` or `ringstore device reweight`")
 	r.addNames(HealthOK, "draining", "devices draining", draining, "keep each node running until `ringstore node progress NAME` says that it is safe")
@@ -184,7 +184,7 @@ func (r *Report) assessRedundancy(m *catalog.Map) {
 			withoutQuorum = append(withoutQuorum, placement.Partition.String())
 		}
 	}
-	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount, "bring back every missing disk, then run `ringstore verify` to name them")
+	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount, "bring back every missing disk, then run `ringstore verify` to name them; upload again or delete those that stay lost")
 	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum, "restart their nodes; only if the disks are lost for good, start them with empty ones and run `ringstore status` again")
 	r.addCount(HealthDegraded, "degraded_objects", "objects short of full redundancy", r.Statistics.DegradedObjectCount, "if the count does not fall, check that the daemons are running")
 	r.addCount(HealthDegraded, "scanning", "partitions that repair is searching for missing copies", r.Statistics.ScanningPartitionCount, "wait for 0 before stopping another node")

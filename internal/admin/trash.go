@@ -178,7 +178,7 @@ func (c *Client) RestoreTrash(ctx context.Context, selector TrashSelector, super
 		defer s.mutex.Unlock()
 		if err == nil {
 			total.RestoredCount, total.SkippedCount = total.RestoredCount+result.RestoredCount, total.SkippedCount+result.SkippedCount
-		} else if total.FailedKeyCount++; len(total.Errors) < maxFindingCount {
+		} else if total.FailedKeyCount++; len(total.Errors) < DefaultFindingLimit {
 			total.Errors = append(total.Errors, fmt.Sprintf("key=%q: %v", key.Name(), err))
 		}
 	})

@@ -18,8 +18,8 @@ import (
 const (
 	verifyConcurrency      = 16
 	inspectionAttemptCount = 2
-	// maxFindingCount limits each list of a Verification.
-	maxFindingCount = 100
+	// DefaultFindingLimit bounds the lists of objects in a result.
+	DefaultFindingLimit = 100
 )
 
 // Verification is the result of reading every referenced copy.
@@ -50,8 +50,9 @@ type ImpairedObject struct {
 }
 
 type verifier struct {
-	inspector *redundancy.Inspector
-	maps      catalog.Source
+	inspector    *redundancy.Inspector
+	maps         catalog.Source
+	findingLimit int
 
 	mutex         sync.Mutex
 	result        Verification
@@ -59,14 +60,14 @@ type verifier struct {
 }
 
 // VerifyCluster makes the nodes read every copy that a chosen record references, and changes nothing.
-// reportProgress is called after each partition, one call at a time.
-func (c *Client) VerifyCluster(ctx context.Context, reportProgress func(doneCount, totalCount int)) (*Verification, error) {
+// findingLimit bounds each list of the result. reportProgress is called after each partition, one call at a time.
+func (c *Client) VerifyCluster(ctx context.Context, findingLimit int, reportProgress func(doneCount, totalCount int)) (*Verification, error) {
 	inspector, environment, err := c.connectInspector(ctx)
 	if err != nil {
 		return nil, err
 	}
 	v := &verifier{
-		inspector: inspector, maps: environment.Maps, silentDevices: map[ring.DeviceID]struct{}{},
+		inspector: inspector, maps: environment.Maps, findingLimit: findingLimit, silentDevices: map[ring.DeviceID]struct{}{},
 		result: Verification{PartitionErrors: []string{}, Impaired: []ImpairedObject{}},
 	}
 	var partitions []ring.PartitionID
@@ -78,13 +79,14 @@ func (c *Client) VerifyCluster(ctx context.Context, reportProgress func(doneCoun
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		if err != nil {
-			if v.result.UnreadablePartitionCount++; len(v.result.PartitionErrors) < maxFindingCount {
+			if v.result.UnreadablePartitionCount++; len(v.result.PartitionErrors) < v.findingLimit {
 				v.result.PartitionErrors = append(v.result.PartitionErrors, partitions[index].String()+": "+err.Error())
 			}
 		}
 		v.result.PartitionCount++
 		reportProgress(v.result.PartitionCount, len(partitions))
 	})
+	v.keepWorstObjects()
 	v.result.SilentNodes = listNodeNames(environment.Maps.Current(), slices.Collect(maps.Keys(v.silentDevices)))
 	return &v.result, ctx.Err()
 }
@@ -146,14 +148,19 @@ func (v *verifier) addObject(inspected *redundancy.Object) {
 		v.result.LostObjectCount++
 	}
 	if health >= redundancy.Degraded {
-		v.result.addImpaired(ImpairedObject{m.FindBucket(inspected.Key.Bucket()).Name, inspected.Key.Name(), health})
+		v.addImpaired(ImpairedObject{m.FindBucket(inspected.Key.Bucket()).Name, inspected.Key.Name(), health})
 	}
 }
 
-func (v *Verification) addImpaired(added ImpairedObject) {
-	index, _ := slices.BinarySearchFunc(v.Impaired, added, func(a, b ImpairedObject) int {
+func (v *verifier) addImpaired(added ImpairedObject) {
+	if v.result.Impaired = append(v.result.Impaired, added); len(v.result.Impaired)/2 > v.findingLimit {
+		v.keepWorstObjects()
+	}
+}
+
+func (v *verifier) keepWorstObjects() {
+	slices.SortFunc(v.result.Impaired, func(a, b ImpairedObject) int {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
 	})
-	v.Impaired = slices.Insert(v.Impaired, index, added)
-	v.Impaired = v.Impaired[:min(len(v.Impaired), maxFindingCount)]
+	v.result.Impaired = v.result.Impaired[:min(len(v.result.Impaired), v.findingLimit)]
 }

@@ -12,8 +12,12 @@ import (
 	"ringstore/internal/rpc"
 )
 
-// readWindow is the number of spans in transfer while one is written to the caller.
-const readWindow = 2
+const (
+	// readWindow is the number of spans in transfer while one is written to the caller.
+	readWindow = 2
+	// maxHotSpanSize keeps a span in the processor's cache from the disk read to the socket.
+	maxHotSpanSize = 1 << 20
+)
 
 // ReadRange writes length bytes from offset of the concatenation of refs to writer, and returns writer's
 // errors wrapped. It reads ahead across blobs. Every byte has passed its block checksum. copies are
@@ -116,6 +120,9 @@ func (r *rangeReader) selectSpan(start, end int) int {
 	r.extent, r.start = start/getMaxExtentSize(policy), start%getMaxExtentSize(policy)
 	geometry := makeLayout(policy, r.ref.Size, r.extent)
 	limit, fragmentSize := min(r.start+end-start, geometry.extentSize), geometry.payloadSize()
+	if policy == ring.Hot {
+		limit = min(limit, (r.start/maxHotSpanSize+1)*maxHotSpanSize)
+	}
 	for r.end = r.start; r.end < limit; {
 		fragment, offset := r.end/fragmentSize, r.end%fragmentSize
 		size := min(fragmentSize-offset, limit-r.end)

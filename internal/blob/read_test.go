@@ -116,3 +116,26 @@ func TestFetchInline(t *testing.T) {
 		t.Errorf("error=%v, expected CodeUnavailable", err)
 	}
 }
+
+func TestRangeSpansSeveralBlobs(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		var refs []Ref
+		var contents []byte
+		for _, size := range []int{0, 70_000, 0, 1, 1<<20 + 5, 0} {
+			upload, part := c.uploadBlob(size)
+			refs, contents = append(refs, upload.Ref), append(contents, part...)
+		}
+		for _, bounds := range [][2]int{{0, len(contents)}, {69_999, 70_002}, {70_000, 70_001}, {70_001, len(contents) - 1}} {
+			var output bytes.Buffer
+			c.requireSuccess(func() error {
+				return c.client.ReadRange(&output, c.owner, refs, uint64(bounds[0]), uint64(bounds[1]-bounds[0]), nil)
+			})
+			if !bytes.Equal(output.Bytes(), contents[bounds[0]:bounds[1]]) {
+				t.Errorf("bounds=%v: read %d wrong bytes", bounds, output.Len())
+			}
+		}
+		if c.client.ReadRange(nil, c.owner, refs, 1, uint64(len(contents)), nil) == nil {
+			t.Error("a range beyond the last blob was accepted")
+		}
+	})
+}

@@ -205,3 +205,30 @@ func TestCheckWriteRule(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadsStopWaitingForSlowDevice(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		slowDevice, delay := c.placement.Current[1], 100*time.Millisecond
+		c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+			if put, isPut := request.(*putRequest); isPut && put.Route.Device == slowDevice {
+				return delay, false
+			}
+			return 0, false
+		}
+		uploadRepeatedly := func() (last *Upload, latency time.Duration) {
+			for range 300 {
+				start := c.gateway.Now()
+				last, _ = c.uploadBlob(MaxInlineSize + 1)
+				latency = c.gateway.Now().Sub(start)
+			}
+			return last, latency
+		}
+		if last, latency := uploadRepeatedly(); latency >= new(rpc.Hedge).Delay() || slices.Contains(last.Ref.Devices, slowDevice) {
+			t.Errorf("simulated_latency=%v devices=%v, expected no wait for device=%d", latency, last.Ref.Devices, slowDevice)
+		}
+		delay = 0
+		if last, _ := uploadRepeatedly(); !slices.Equal(last.Ref.Devices, c.placement.Current[:c.policy.CopyCount()]) {
+			t.Errorf("devices=%v, expected the primaries after device=%d has recovered", last.Ref.Devices, slowDevice)
+		}
+	})
+}

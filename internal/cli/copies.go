@@ -42,9 +42,10 @@ func writeLocation(writer io.Writer, location *admin.ObjectLocation) {
 }
 
 func newVerifyCommand() *cobra.Command {
-	return newAdminCommand("verify", "Read every copy of every object, and fail if any object is unreadable", func(in *invocation) error {
+	var findingLimit uint32
+	command := newAdminCommand("verify", "Read every copy of every object, and fail if any object is unreadable", func(in *invocation) error {
 		bar := newProgressBar()
-		result, err := in.client.VerifyCluster(in.Context(), bar.update)
+		result, err := in.client.VerifyCluster(in.Context(), int(findingLimit), bar.update)
 		bar.close()
 		if err == nil {
 			err = printResult(in.Command, result, func(writer io.Writer) { writeVerification(writer, result) })
@@ -55,6 +56,8 @@ func newVerifyCommand() *cobra.Command {
 		}
 		return err
 	})
+	command.Flags().Uint32Var(&findingLimit, "limit", admin.DefaultFindingLimit, "`count` of impaired objects, and of unreadable partitions, to name")
+	return command
 }
 
 func writeVerification(writer io.Writer, result *admin.Verification) {

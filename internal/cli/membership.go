@@ -48,7 +48,7 @@ func (in *invocation) changeMembership(change control.MembershipChange) error {
 		message = fmt.Sprintf("Applied. Keep the node running until `ringstore node progress %s --wait` says that it is safe.", change.Remove[0].Node)
 	}
 	if len(change.AddDevices) > 0 {
-		message += "\nAdd a [[device]] table to the node's configuration file, and restart the node once with --allow-empty."
+		message += "\nAdd a [[device]] table to the node's configuration file, create the file allow-empty on the new disk, and restart the node."
 	}
 	return in.printOutcome(result, preview, func(writer io.Writer) { writePreview(writer, preview) }, message+describeNodeFiles(result.Files))
 }

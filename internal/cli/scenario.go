@@ -34,7 +34,7 @@ func setScenarioAction(command *cobra.Command, seed *uint64, rate *int, execute 
 		if duration, err := command.Flags().GetDuration("duration"); err == nil && duration <= 0 {
 			return newUsageError("--duration=%v is not positive", duration)
 		}
-		if err := checkPositiveFlags(command, "nodes", "partitions", "rate", "clients"); err != nil {
+		if err := checkPositiveFlags(command, "nodes", "partitions", "objects", "rate", "clients"); err != nil {
 			return err
 		}
 		if !command.Flags().Changed("seed") {
@@ -61,11 +61,12 @@ func newFailureCommand(s *scenario.Scenario) *cobra.Command {
 
 The command starts its own cluster of real processes on 127.0.0.1 and sends it recorded S3 requests in both
 policies. It then checks their history, stops the cluster and reads the disks. It exits with 1 after any
-violation. The object counts scale with --nodes.`
+violation.`
 	command.Example = "  ringstore scenario " + s.Name + " --nodes 14"
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", s.DefaultNodeCount, "number of nodes, at least 12")
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions (default 65536 with 240 nodes, down to 256 with 14)")
+	flags.IntVar(&options.ObjectCount, "objects", 0, "scale of the object counts (default 40000 with 240 nodes, and proportional to --nodes)")
 	flags.StringVar(&options.Directory, "data-dir", "", "empty `DIR` that keeps the disks, logs and history.jsonl (default a temporary one)")
 	if s == scenario.Chaos {
 		flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults start")

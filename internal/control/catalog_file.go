@@ -21,6 +21,9 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// syncFile is replaced in tests.
+var syncFile = (*os.File).Sync
+
 // catalogFile persists a node's Map. It holds a version byte and then frames of the form
 // length(4) crc32c(4) body: a snapshot followed by consecutive deltas.
 type catalogFile struct {
@@ -92,7 +95,7 @@ func (f *catalogFile) writeDurably(data []byte) error {
 	if _, err := f.file.Write(data); err != nil {
 		return err
 	}
-	return f.file.Sync()
+	return syncFile(f.file)
 }
 
 // rewrite syncs a temporary file, renames it, then syncs the directory.
@@ -118,7 +121,7 @@ func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
 		return err
 	}
 	defer directory.Close()
-	return directory.Sync()
+	return syncFile(directory)
 }
 
 func (f *catalogFile) close() {

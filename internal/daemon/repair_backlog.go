@@ -29,10 +29,11 @@ type backlog struct {
 	policy ring.Policy
 	// exchangeLock orders the requests to the node, so that an older entry never replaces a newer one.
 	exchangeLock *sched.Semaphore
+	// token, which exchangeLock guards, is that of the last load, or 0 if a load is due.
+	token uint64
 
-	mutex    sync.Mutex
-	isLoaded bool
-	entries  map[ring.PartitionID]*backlogEntry
+	mutex   sync.Mutex
+	entries map[ring.PartitionID]*backlogEntry
 	// unsettled holds the partitions that may be unfinished or differ from their stored Progress.
 	unsettled map[ring.PartitionID]struct{}
 	keysSize  int
@@ -103,8 +104,8 @@ func (b *backlog) editEntry(partition ring.PartitionID, edit func(entry *backlog
 	edit(b.entries[partition])
 }
 
-// load precedes every other method. It fetches the stored entries at first, and again after each restart
-// of the node, whose disks may be old or empty. An entry in memory then replaces the stored one.
+// load precedes every other method. It fetches the stored entries at first, after a failed save, and after
+// each restart of the node, whose disks may be old or empty. An entry in memory then replaces the stored one.
 func (b *backlog) load() error {
 	b.exchangeLock.Acquire(1, time.Time{})
 	defer b.exchangeLock.Release(1)
@@ -112,23 +113,24 @@ func (b *backlog) load() error {
 	for _, device := range b.node.Environment.Maps.Current().ListNodeDevices(b.node.Node) {
 		incarnationSum += uint64(device.Incarnation)
 	}
-	if b.isLoaded && incarnationSum == b.incarnationSum {
+	if b.token != 0 && incarnationSum == b.incarnationSum {
 		return nil
 	}
-	stored, err := b.node.LoadProgress(b.policy)
+	stored, token, err := b.node.LoadProgress(b.policy)
 	if err != nil {
 		return err
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isLoaded, b.incarnationSum = true, incarnationSum
+	b.token, b.incarnationSum = token, incarnationSum
 	for partition, entry := range b.entries {
-		entry.stored, b.unsettled[partition] = nil, struct{}{}
+		entry.stored, b.unsettled[partition] = &redundancy.Progress{Partition: partition}, struct{}{}
 	}
 	for _, progress := range stored {
 		if b.entries[progress.Partition] == nil {
-			b.entries[progress.Partition], b.unsettled[progress.Partition] = &backlogEntry{Progress: progress, stored: &progress}, struct{}{}
+			b.entries[progress.Partition], b.unsettled[progress.Partition] = &backlogEntry{Progress: progress}, struct{}{}
 		}
+		b.entries[progress.Partition].stored = &progress
 	}
 	return nil
 }
@@ -138,7 +140,8 @@ func (b *backlog) save() error {
 	b.exchangeLock.Acquire(1, time.Time{})
 	defer b.exchangeLock.Release(1)
 	changed := b.collectChanges()
-	if err := b.node.SaveProgress(changed); err != nil {
+	if err := b.node.SaveProgress(changed, b.token); err != nil {
+		b.token = 0
 		return err
 	}
 	for _, progress := range changed {

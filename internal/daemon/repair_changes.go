@@ -29,11 +29,19 @@ type changesJob struct {
 // changedPartition exists while the partition is in the node's work list.
 type changedPartition struct {
 	work register.Work
-	// waitingSince is when the current checkpoint interval began.
-	waitingSince time.Time
-	cursor       version.Version
+	// dueAt ends the current checkpoint interval, and sparseDueAt replaces it while work.IsSparse.
+	dueAt, sparseDueAt time.Time
+	cursor             version.Version
 	// inspectedLatest is the Work.Latest that cursor covers.
 	inspectedLatest version.Version
+}
+
+func (p *changedPartition) isDue(now time.Time) bool {
+	// While a primary is unreachable, the changed objects lack a copy.
+	if p.work.IsSparse && p.work.CanCheckpoint {
+		return !now.Before(p.sparseDueAt)
+	}
+	return p.work.IsUrgent || !now.Before(p.dueAt)
 }
 
 func (j *changesJob) runPass() (hasMore bool, err error) {
@@ -50,7 +58,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	interval = m.Settings.ScaleCheckpointInterval(len(work), checkpointsPerInterval)
+	sparseInterval := m.Settings.ScaleCheckpointInterval(len(work), checkpointsPerInterval)
 	var due []*changedPartition
 	previous := j.partitions
 	j.partitions = make(map[ring.PartitionID]*changedPartition, len(work))
@@ -58,10 +66,10 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		state := previous[w.Partition]
 		if state == nil {
 			// The jitter spreads the checkpoints of partitions that changed together.
-			state = &changedPartition{waitingSince: now.Add(sched.Jitter(runtime, interval*2/3) - interval)}
+			state = &changedPartition{dueAt: now.Add(sched.Jitter(runtime, interval*2/3)), sparseDueAt: now.Add(sched.Jitter(runtime, sparseInterval*2/3))}
 		}
 		state.work, j.partitions[w.Partition] = w, state
-		if (w.IsUrgent || now.Sub(state.waitingSince) >= interval) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) {
+		if state.isDue(now) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) {
 			due = append(due, state)
 		}
 	}
@@ -69,7 +77,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		if err := j.processChanges(state); err != nil {
 			return fmt.Errorf("partition=%v: %w", state.work.Partition, err)
 		}
-		state.waitingSince = runtime.Now()
+		state.dueAt, state.sparseDueAt = runtime.Now().Add(interval), runtime.Now().Add(sparseInterval)
 		return nil
 	})
 	return false, err

@@ -132,3 +132,20 @@ func TestPartitionsAreSortedByMargin(t *testing.T) {
 		}
 	}
 }
+
+// Until a checkpoint, a proposal that a minority holds can be chosen, and then needs the fragments on the old list.
+func TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold)
+	c.putObjects(2)
+	c.waitForCheckpoint()
+	c.removeDevice(ring.Cold.VoterCount())
+	c.waitUntil("move", c.isMoveReported)
+	c.dropRequests("register.checkpoint")
+	c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+	if c.World.RunFor(time.Minute); c.isDrainReported() {
+		t.Fatal("the drain was reported without a checkpoint at the current epoch")
+	}
+	c.dropRequests("")
+	c.World.RunFor(time.Minute)
+	c.waitUntil("drain", c.isDrainReported)
+}

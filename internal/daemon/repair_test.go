@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"go/build"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"ringstore/internal/redundancy"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sim"
 )
 
 func TestDaemonDoesNotImportStorage(t *testing.T) {
@@ -233,5 +235,22 @@ func TestRedundancyReturnsAfterRandomFaults(t *testing.T) {
 			c.waitForCheckpoint()
 			c.checkContents()
 		})
+	}
+}
+
+// The save of a killed daemon can arrive after its successor's load. Nobody would correct that count.
+func TestNodeRefusesProgressOfEarlierDaemon(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	process := c.World.NewProcess()
+	environment, _ := sim.NewEnvironment(process, c.Network, c.Publisher, rpc.Peer{Role: rpc.RoleDaemon, ID: 1}, nil)
+	node := redundancy.Client{Environment: environment, Node: 1}
+	entries := []redundancy.Progress{{Partition: c.partition, Incomplete: redundancy.Counts{Degraded: 1}}}
+	err := c.runTask(process, func() error {
+		_, earlierToken, earlierErr := node.LoadProgress(ring.Hot)
+		_, _, laterErr := node.LoadProgress(ring.Hot)
+		return cmp.Or(earlierErr, laterErr, node.SaveProgress(entries, earlierToken))
+	})
+	if statistics := c.sumStatistics(); rpc.GetCode(err) != rpc.CodeConflict || statistics.DegradedObjectCount != 0 {
+		t.Errorf("error=%v statistics=%+v, expected a conflict and no degraded object", err, statistics)
 	}
 }

@@ -2,13 +2,17 @@ package devcluster
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"ringstore/internal/admin"
 	"ringstore/internal/catalog"
+	"ringstore/internal/config"
 	"ringstore/internal/control"
 )
 
@@ -16,9 +20,6 @@ const (
 	pollInterval = 50 * time.Millisecond
 	probeTimeout = 2 * time.Second
 )
-
-// probeClient uses no proxy, and leaves no connection open.
-var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: probeTimeout}
 
 // waitForSuccess repeats check until it returns nil, a process crashes or ctx ends.
 func (c *Cluster) waitForSuccess(ctx context.Context, check func() error) error {
@@ -55,11 +56,29 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return c.waitForSuccess(ctx, func() error { return c.checkStatus(status.Revision) })
 }
 
+// newProbeClient returns a client that uses no proxy and leaves no connection open. If Options.EditConfig
+// gave the node a certificate, the client trusts it.
+func (p *Process) newProbeClient() (client *http.Client, scheme string, err error) {
+	roots := x509.NewCertPool()
+	client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots}}, Timeout: probeTimeout}
+	node, isNode := p.file.(*config.Node)
+	if !isNode || node.TLSCertificatePath == "" {
+		return client, "http", nil
+	}
+	certificate, err := os.ReadFile(node.TLSCertificatePath)
+	roots.AppendCertsFromPEM(certificate)
+	return client, "https", err
+}
+
 func (p *Process) probeGateway() error {
 	if !p.IsRunning() {
 		return nil
 	}
-	response, err := probeClient.Get("http://" + p.Endpoint + "/-/ready")
+	client, scheme, err := p.newProbeClient()
+	if err != nil {
+		return err
+	}
+	response, err := client.Get(scheme + "://" + p.Endpoint + "/-/ready")
 	if err != nil {
 		return fmt.Errorf("%s is not ready: %w", p.Name, err)
 	}

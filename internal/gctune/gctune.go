@@ -53,9 +53,6 @@ func Run(ctx context.Context) {
 			debug.SetGCPercent(percent)
 		}
 		previous = current
-		if percent > defaultPercent && os.Getenv("X_THP") != "" {
-			adviseHugePages(true)
-		}
 	}
 }
 

@@ -147,8 +147,7 @@ func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
 			t.learnBoundary(reply.Next)
 			// A reply counts only if its range starts where the counted ranges end.
 			if shards[index].Name == from && (from == "" || !t.getShardMap(bucket).lacks(boundary{Name: from})) {
-				total.ObjectCount += reply.Usage.ObjectCount
-				total.ByteCount += reply.Usage.ByteCount
+				total.Add(reply.Usage, 1)
 				from = reply.Next.Name
 			}
 		}

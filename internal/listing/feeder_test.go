@@ -116,7 +116,9 @@ func TestPausedShardDelaysOneWriteAndBlocksCheckpoints(t *testing.T) {
 	})
 	for _, expected := range []bool{false, true} {
 		isFed := !expected
-		source.process.Run(time.Hour, func() { isFed = isComplete(source.feeder.WaitUntilFed(partition, source.process.Now().Add(10*time.Second))) })
+		source.process.Run(time.Hour, func() {
+			isFed = isComplete(source.feeder.WaitUntilFed(partition, source.process.Now().Add(10*time.Second)))
+		})
 		if isFed != expected {
 			t.Fatalf("WaitUntilFed() = %t, expected %t", isFed, expected)
 		}

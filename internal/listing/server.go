@@ -29,6 +29,8 @@ type Server struct {
 	caller
 	leaders        register.Leaders
 	splitThreshold int
+	// dropping holds the shardKey of each drop in progress.
+	dropping sync.Map
 
 	mutex  sync.Mutex
 	shards map[shardKey]*list.Element
@@ -158,6 +160,11 @@ func (s *Server) handleDrop(peer rpc.Peer, request *shardRequest) (*rpc.Empty, e
 	if store.key.id == rootShard {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v is a root shard and cannot be dropped", store.key)
 	}
+	// A large drop outlasts its request. The retries would compete with it for the locks of the same keys.
+	if _, isRunning := s.dropping.LoadOrStore(store.key, nil); isRunning {
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "%v is being dropped", store.key)
+	}
+	defer s.dropping.Delete(store.key)
 	// Without a header no session loads, so no commit follows the end of the current session.
 	headerKey := store.key.makeHeaderKey()
 	if err := store.eraseRange(headerKey, headerKey.Next()); err != nil {

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"ringstore/internal/catalog"
@@ -66,13 +67,16 @@ func (s shardStore) eraseRange(lower, upper catalog.Key) error {
 			if !state.IsTombstone {
 				keys = append(keys, catalog.Key(strings.Clone(string(key))))
 			}
-			return "", len(keys) < register.MaxBatchSize
+			return "", len(keys) < commitConcurrency*register.MaxBatchSize
 		})
 		if err != nil || len(keys) == 0 {
 			return err
 		}
 		lower = keys[len(keys)-1].Next()
-		if err := s.modifyKeys(keys, eraseLiveRecord); err != nil {
+		batches := slices.Collect(slices.Chunk(keys, register.MaxBatchSize))
+		errs := make([]error, len(batches))
+		sched.ForEach(s.runtime, len(batches), commitConcurrency, func(index int) { errs[index] = s.modifyKeys(batches[index], eraseLiveRecord) })
+		if err := cmp.Or(errs...); err != nil {
 			return err
 		}
 	}

@@ -50,7 +50,8 @@ func BenchmarkSmallObject(b *testing.B) {
 		checkCode(b, err, "")
 		service.records = &replayedRecords{read: read, result: encode(&result{})}
 	})
-	reader, slot := bytes.NewReader(nil), service.smallBlobs.selectSlot(catalog.MakeObjectKey(target.Bucket, target.Name))
+	reader := bytes.NewReader(nil)
+	slot, _ := service.smallBlobs.selectSlot(catalog.MakeObjectKey(target.Bucket, target.Name))
 	runBenchmark := func(name string, operation func() error) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -2,7 +2,6 @@ package object
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -22,8 +21,8 @@ const (
 // replicas which blob it already has. An entry is used only if the record names its blob ID, and so
 // is never invalidated.
 //
-// A blob is admitted at its second consecutive read in a slot. So a scan, or a key that is written
-// as often as it is read, allocates nothing and evicts nothing.
+// A key is admitted at its second consecutive miss in a slot, so a scan allocates nothing and evicts
+// nothing. Its later versions are admitted at their first read.
 type blobCache struct {
 	slots         [blobCacheSlotCount]blobCacheSlot
 	size          atomic.Int64
@@ -32,7 +31,7 @@ type blobCache struct {
 
 type blobCacheSlot struct {
 	entry atomic.Pointer[cachedBlob]
-	// candidate is a prefix of the ID of the last blob that missed.
+	// candidate is the hash of the last key that missed.
 	candidate atomic.Uint64
 }
 
@@ -49,13 +48,15 @@ func (b *cachedBlob) getSize() int64 {
 	return int64(len(b.key) + len(b.data) + cacheEntryOverhead)
 }
 
-func (c *blobCache) selectSlot(key catalog.Key) *blobCacheSlot {
-	return &c.slots[xxh3.HashString(string(key))%blobCacheSlotCount]
+func (c *blobCache) selectSlot(key catalog.Key) (slot *blobCacheSlot, hash uint64) {
+	hash = xxh3.HashString(string(key))
+	return &c.slots[hash%blobCacheSlotCount], hash
 }
 
 // findBlob returns the cached blob of some version of key, or nil.
 func (c *blobCache) findBlob(key catalog.Key) *cachedBlob {
-	if entry := c.selectSlot(key).entry.Load(); entry != nil && entry.key == key {
+	slot, _ := c.selectSlot(key)
+	if entry := slot.entry.Load(); entry != nil && entry.key == key {
 		return entry
 	}
 	return nil
@@ -63,11 +64,8 @@ func (c *blobCache) findBlob(key catalog.Key) *cachedBlob {
 
 // recordMiss reports a verified blob that the cache lacked. It does not retain data.
 func (c *blobCache) recordMiss(key catalog.Key, id blob.ID, data []byte) {
-	slot, prefix := c.selectSlot(key), binary.LittleEndian.Uint64(id[:])
-	if slot.candidate.Swap(prefix) != prefix {
-		if c.findBlob(key) != nil {
-			c.replaceEntry(slot, nil)
-		}
+	slot, hash := c.selectSlot(key)
+	if slot.candidate.Swap(hash) != hash && c.findBlob(key) == nil {
 		return
 	}
 	c.replaceEntry(slot, &cachedBlob{key, id, bytes.Clone(data)})

@@ -11,6 +11,8 @@ import (
 type Effect struct {
 	// IsPaging means that the command only moved versions between the record and its pages.
 	IsPaging bool
+	// IsUsageUpdate means that the command only added a committed part to the usage.
+	IsUsageUpdate bool
 	// Added is the new current version, and Trashed the version that entered the trash. Either may be nil.
 	Added, Trashed *Info
 	TrashedBy      RemovalKind
@@ -23,6 +25,7 @@ func DescribeEffect(input register.Input, next *register.State) (effect Effect, 
 	var applied command
 	var before, after objectValue
 	err = cmp.Or(decode(input.Command, &applied), before.decodeState(&input.Current), after.decodeState(next))
+	effect.IsUsageUpdate = applied.CountPart != nil
 	if effect.IsPaging = applied.Repage != nil || applied.RepageTrash != nil; err != nil || effect.IsPaging {
 		return effect, err
 	}

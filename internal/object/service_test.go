@@ -120,13 +120,13 @@ func TestRangesAndReadConditions(t *testing.T) {
 
 func TestCachedBlobIsNeverStale(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		for range 3 {
+		for writeIndex := range 3 {
 			data := f.makeData(4096)
 			_, err := f.node.Put(PutInput{Target: f.target, Payload: makePayload(data)})
 			checkCode(t, err, "")
 			for readIndex := range 3 {
 				f.checkContents(GetInput{}, data)
-				checkEqual(t, "is_cached", f.gateway.smallBlobs.findBlob(f.key) != nil, readIndex > 0)
+				checkEqual(t, "is_cached", f.gateway.smallBlobs.findBlob(f.key) != nil, writeIndex+readIndex > 0)
 			}
 		}
 		_, err := f.node.Delete(DeleteInput{Target: f.target})

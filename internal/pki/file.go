@@ -10,6 +10,9 @@ import (
 	"path/filepath"
 )
 
+// syncFile is replaced in tests.
+var syncFile = (*os.File).Sync
+
 // WriteSecretFile atomically and durably replaces the file at path with one that has mode 0600.
 func WriteSecretFile(path string, content []byte) error {
 	if err := replaceFile(path, content); err != nil {
@@ -30,13 +33,13 @@ func replaceFile(path string, content []byte) error {
 		return err
 	}
 	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, syncFile(file), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return directory.Sync()
+	return syncFile(directory)
 }
 
 // ReadSecretFile refuses a file that its group or other users can access.

@@ -53,6 +53,10 @@ func (c *Credentials) Renew(sign Signer) error {
 	if renewed.peer != c.peer {
 		return fmt.Errorf("the renewed certificate names peer=%v, expected %v", renewed.peer, c.peer)
 	}
+	// The signer's clock may be behind. A holder of an expired certificate could not connect to renew it.
+	if expiresAt := renewed.ExpiresAt(); expiresAt.Before(c.ExpiresAt()) && expiresAt.Before(time.Now()) {
+		return fmt.Errorf("the renewed certificate has expires_at=%v, which has passed: check the controllers' clocks", expiresAt)
+	}
 	if c.keyPair.Store(&keyPair); c.path == "" {
 		return nil
 	}

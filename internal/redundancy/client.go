@@ -21,23 +21,23 @@ func callNode[Request, Reply rpc.Message](c Client, method *rpc.Method[Request, 
 	return method.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), request, runtime.Now().Add(callTimeout))
 }
 
-// LoadProgress returns the stored entries of policy.
-func (c Client) LoadProgress(policy ring.Policy) (entries []Progress, err error) {
+// LoadProgress returns the stored entries of policy, and a non-zero token for SaveProgress.
+func (c Client) LoadProgress(policy ring.Policy) (entries []Progress, token uint64, err error) {
 	for lower := ring.MakePartitionID(policy, 0); ; lower = entries[len(entries)-1].Partition + 1 {
 		page, err := callNode(c, loadProgressMethod, &loadRequest{lower})
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if entries = append(entries, page.Entries...); len(page.Entries) < maxListLength {
-			return entries, nil
+			return entries, page.Token, nil
 		}
 	}
 }
 
-// SaveProgress stores entries durably.
-func (c Client) SaveProgress(entries []Progress) error {
+// SaveProgress stores entries durably, unless a later LoadProgress has replaced token.
+func (c Client) SaveProgress(entries []Progress, token uint64) error {
 	for batch := range slices.Chunk(entries, maxListLength) {
-		if _, err := callNode(c, saveProgressMethod, &progressList{batch}); err != nil {
+		if _, err := callNode(c, saveProgressMethod, &progressList{batch, token}); err != nil {
 			return err
 		}
 	}
@@ -46,7 +46,8 @@ func (c Client) SaveProgress(entries []Progress) error {
 
 // CountClientRequests returns the number of requests that the node has served for clients since its start.
 func (c Client) CountClientRequests() (uint64, error) {
-	reply, err := callNode(c, countRequestsMethod, &rpc.Empty{})
+	runtime := c.Environment.Runtime
+	reply, err := countRequestsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), &rpc.Empty{}, runtime.Now().Add(countTimeout))
 	if err != nil {
 		return 0, err
 	}

@@ -62,7 +62,7 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 		key, scope := drainKey{disk.ID, partition}, makeEvidenceScope(m, partition)
 		if state := s.drains[key]; state == nil || state.scope != scope {
 			placement, _ := m.FindPlacement(partition)
-			s.drains[key] = &drainState{placement, scope, slices.Contains(withRecords, partition), FirstCursor}
+			s.drains[key] = &drainState{placement: placement, scope: scope, needsCheckpoint: true, cursor: FirstCursor}
 		}
 		states = append(states, s.drains[key])
 	}
@@ -86,7 +86,8 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 	return s.reporter.Report(control.Report{Drained: []control.DrainReport{{Device: disk.ID, Epoch: m.Epoch}}})
 }
 
-// verifyCheckpoint requests a checkpoint at the current placement epoch unless there is one.
+// verifyCheckpoint requests a checkpoint at the current placement epoch unless there is one. A device
+// without records needs it too: until then, a proposal that references its copies can still be chosen.
 func (s *Server) verifyCheckpoint(state *drainState) error {
 	records, partition := s.inspector.records, state.placement.Partition
 	checkpoint, err := records.FindCheckpoint(partition)

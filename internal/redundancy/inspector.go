@@ -146,14 +146,21 @@ func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.En
 	return objects
 }
 
-// dropRetiredBlobs reads the records of the incomplete objects again, so that a blob that was replaced
+// mayBeCollected reports whether an incomplete blob has fewer live copies than silent devices explain.
+func mayBeCollected(status *blob.Status) bool {
+	return !status.IsComplete() && (status.ComputeMargin() < max(status.Placement.Partition.Policy().FaultTolerance()-len(status.SilentDevices), 0) ||
+		slices.ContainsFunc(status.Extents, func(extent blob.ExtentStatus) bool {
+			return slices.ContainsFunc(extent.Locations, func(location blob.Location) bool { return location.IsTrashed })
+		}))
+}
+
+// dropRetiredBlobs reads the records of the objects that lack copies again, so that a blob that was replaced
 // and collected during the survey is neither rebuilt nor reported lost.
 func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Object) error {
 	var keys []catalog.Key
 	var incomplete []*Object
-	m := i.environment.Maps.Current()
 	for index := range objects {
-		if objects[index].ComputeHealth(m) != Complete {
+		if objects[index].Err != nil || slices.ContainsFunc(objects[index].Blobs, mayBeCollected) {
 			keys, incomplete = append(keys, objects[index].Key), append(incomplete, &objects[index])
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	// A handler starts no further page after workTimeout, and continues at the next request.
 	workTimeout = 10 * time.Second
 	callTimeout = time.Minute
+	// countTimeout is short, because every step of a Pacer waits for the count.
+	countTimeout = 500 * time.Millisecond
 )
 
 var (
@@ -56,7 +58,11 @@ type Progress struct {
 	Incomplete Counts
 }
 
-type progressList struct{ Entries []Progress }
+type progressList struct {
+	Entries []Progress
+	// Token is issued by a load, and permits saves of that policy until the next load.
+	Token uint64
+}
 
 // loadRequest asks for the first entries at or above Lower that have its policy.
 type loadRequest struct{ Lower ring.PartitionID }

@@ -8,10 +8,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"ringstore/internal/control"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 	"ringstore/internal/storage"
 )
@@ -28,6 +30,10 @@ type progressStore struct {
 	runtime sched.Runtime
 	disks   []register.Disk
 
+	// requestLock guards tokens. A save ends before a load or is refused, so no load misses a delayed save.
+	requestLock *sched.Semaphore
+	tokens      map[ring.Policy]uint64
+
 	mutex      sync.Mutex
 	entries    map[ring.PartitionID]Progress
 	statistics control.Statistics
@@ -35,6 +41,7 @@ type progressStore struct {
 
 func loadProgressStore(runtime sched.Runtime, disks []register.Disk) (*progressStore, error) {
 	p := &progressStore{runtime: runtime, disks: disks, entries: map[ring.PartitionID]Progress{}}
+	p.requestLock, p.tokens = sched.NewSemaphore(runtime, 1), map[ring.Policy]uint64{}
 	for _, disk := range disks {
 		if err := p.loadEntries(disk.Store); err != nil {
 			return nil, fmt.Errorf("load repair progress: device=%d: %w", disk.ID, err)
@@ -83,9 +90,14 @@ func (p *progressStore) setEntry(entry Progress) {
 }
 
 // saveEntries succeeds if one disk has stored entries.
-func (p *progressStore) saveEntries(entries []Progress) error {
+func (p *progressStore) saveEntries(entries []Progress, token uint64) error {
+	p.requestLock.Acquire(1, time.Time{})
+	defer p.requestLock.Release(1)
 	batch := storage.Batch{UsesReserve: true}
 	for _, entry := range entries {
+		if token == 0 || token != p.tokens[entry.Partition.Policy()] {
+			return rpc.Errorf(rpc.CodeConflict, "token=%x is not that of the latest load of the progress of partition=%v", token, entry.Partition)
+		}
 		key := binary.BigEndian.AppendUint32([]byte{storage.PrefixNode, progressTag}, uint32(entry.Partition))
 		if entry.isEmpty() {
 			batch.Delete(key)
@@ -111,9 +123,12 @@ func (p *progressStore) saveEntries(entries []Progress) error {
 }
 
 func (p *progressStore) listEntries(request *loadRequest) (*progressList, error) {
+	p.requestLock.Acquire(1, time.Time{})
+	defer p.requestLock.Release(1)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	page := &progressList{}
+	page := &progressList{Token: p.runtime.Uint64() | 1}
+	p.tokens[request.Lower.Policy()] = page.Token
 	for _, partition := range slices.Sorted(maps.Keys(p.entries)) {
 		if partition >= request.Lower && partition.Policy() == request.Lower.Policy() && len(page.Entries) < maxListLength {
 			page.Entries = append(page.Entries, p.entries[partition])

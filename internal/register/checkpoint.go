@@ -12,6 +12,9 @@ import (
 // urgentChangeCount bounds the changes that the next coordinator of a busy partition proposes again.
 const urgentChangeCount = 1 << 15
 
+// sparseChangeCount is the limit of Work.IsSparse.
+const sparseChangeCount = 128
+
 func (r *replica) setNeedsCheckpoint(isNeeded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -42,7 +45,7 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 		if l := r.findLeader(placement); isDue && !placement.IsJoint() && l != nil {
 			reply.Work = append(reply.Work, Work{
 				Partition: r.partition, Latest: latest, CanCheckpoint: areAllReachable(s.environment, m, placement.Primaries()),
-				IsUrgent: l.changeCount.Load() >= urgentChangeCount,
+				IsUrgent: l.changeCount.Load() >= urgentChangeCount, IsSparse: l.changeCount.Load() < sparseChangeCount,
 			})
 		}
 	}

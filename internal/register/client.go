@@ -16,6 +16,9 @@ import (
 // sequenceLifetime is how long the last sequence number from a node serves as a recent version.
 const sequenceLifetime = 5 * time.Second
 
+// ballotListInterval is the least time between two requests for all ballots of a device.
+const ballotListInterval = 15 * time.Second
+
 // Client implements Records and Router. It is safe for concurrent use.
 type Client struct {
 	environment           catalog.Environment
@@ -27,6 +30,8 @@ type Client struct {
 	mutex sync.Mutex
 	// ballots holds the last known ballot of each partition.
 	ballots map[ring.PartitionID]version.Ballot
+	// ballotsListedAt holds the time of the last request for all ballots of each device.
+	ballotsListedAt map[ring.DeviceID]time.Time
 	// sequences holds the last sequence number from each coordinator, for all of its partitions.
 	sequences map[ring.DeviceID]sequenceSample
 	// acknowledgments holds the finished writes that each coordinator has yet to learn of.
@@ -42,6 +47,7 @@ type sequenceSample struct {
 func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
 	return &Client{
 		environment: environment, blobs: blobs, ballots: map[ring.PartitionID]version.Ballot{}, sequences: map[ring.DeviceID]sequenceSample{},
+		ballotsListedAt: map[ring.DeviceID]time.Time{},
 		acknowledgments: map[ring.DeviceID][]blob.ID{}, reads: readSharer{nextGroups: map[readIdentity]*readGroup{}},
 	}
 }
@@ -102,7 +108,33 @@ func (c *Client) observe(m *catalog.Map, placement ring.Placement, request obser
 	if isUsable && c.environment.Runtime.Now().Before(sample.expiresAt) && c.environment.IsReachable(m, ballot.Device) {
 		return version.Version{Ballot: ballot, Sequence: sample.sequence}, nil
 	}
+	// A gateway of a large cluster seldom writes twice to a partition, but often to its coordinator.
+	request.WithBallots = ballot.Epoch != placement.Epoch && c.claimBallotList(placement.Current[0])
 	return c.observePrimaries(m, placement, request, deadline)
+}
+
+// claimBallotList reports whether the caller should ask device for all of its ballots.
+func (c *Client) claimBallotList(device ring.DeviceID) bool {
+	now := c.environment.Runtime.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Before(c.ballotsListedAt[device].Add(ballotListInterval)) {
+		return false
+	}
+	c.ballotsListedAt[device] = now
+	return true
+}
+
+func (c *Client) recordObservation(partition ring.PartitionID, reply *observeReply) {
+	c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ballots[partition] = reply.Observed.Ballot
+	for _, listed := range reply.Ballots {
+		if c.ballots[listed.Partition].Less(listed.Ballot) {
+			c.ballots[listed.Partition] = listed.Ballot
+		}
+	}
 }
 
 // observePrimaries asks the primaries in order, the reachable ones first, until one names a coordinator.
@@ -124,10 +156,7 @@ func (c *Client) observePrimaries(m *catalog.Map, placement ring.Placement, requ
 			reply, callErr = callDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		}
 		if callErr == nil {
-			c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence)
-			c.mutex.Lock()
-			c.ballots[placement.Partition] = reply.Observed.Ballot
-			c.mutex.Unlock()
+			c.recordObservation(placement.Partition, reply)
 			return reply.Observed, nil
 		}
 		if rpc.GetCode(callErr) == rpc.CodeStaleMap {

@@ -84,7 +84,11 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 			if request.NeedsCheckpoint {
 				d.setNeedsCheckpoint(true)
 			}
-			return &observeReply{l.observeVersion()}, nil
+			reply = &observeReply{Observed: l.observeVersion()}
+			if request.WithBallots {
+				reply.Ballots = d.device.listBallots()
+			}
+			return reply, nil
 		}
 		if attempt == electionAttempts || attempt > 0 && request.IsRelayed {
 			return nil, rpc.Errorf(rpc.CodeNotLeader, "device=%d does not coordinate partition=%v", d.device.ID, d.partition)
@@ -96,6 +100,15 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 		})
 	}
 	return reply, err
+}
+
+func (d *device) listBallots() (ballots []partitionBallot) {
+	for _, r := range d.listReplicas(func(r *replica) bool { return r.leader.Load() != nil }) {
+		if l := r.leader.Load(); l != nil && !l.isClosed.Load() {
+			ballots = append(ballots, partitionBallot{r.partition, l.ballot})
+		}
+	}
+	return ballots
 }
 
 // relayOrTakeOver returns the answer of another coordinator, or nil after it has won a ballot.

@@ -13,6 +13,8 @@ import (
 // survey is the combined status of some replicas that have promised a ballot.
 type survey struct {
 	members ring.List
+	// recovering holds the members that addRecovering has added. They count towards no quorum.
+	recovering votes[*statusReply]
 	// checkpoint is the highest CompleteThrough, and source is a member that has it.
 	checkpoint version.Version
 	source     ring.DeviceID
@@ -37,20 +39,32 @@ func makeSurvey(statuses votes[*statusReply]) (survey, error) {
 	return result, checkFloor(markers{Floor: result.floor, CompleteThrough: result.checkpoint})
 }
 
+// addRecovering makes scanChanges list the changes of targets too, unless their floor is above the checkpoint.
+func (s *survey) addRecovering(targets votes[*statusReply]) {
+	for _, target := range targets {
+		if !slices.Contains(s.members, target.device) && !s.checkpoint.Less(target.reply.Markers.Floor) {
+			s.members, s.recovering = append(s.members, target.device), append(s.recovering, target)
+		}
+	}
+}
+
 // heldChange is an entry of the change index, with the devices that have it.
 type heldChange struct {
 	change
 	holders ring.List
 }
 
-func (c heldChange) isOnQuorum(placement ring.Placement) bool {
-	return placement.HasQuorum(func(device ring.DeviceID) bool { return slices.Contains(c.holders, device) })
-}
+func (c heldChange) isHeldBy(device ring.DeviceID) bool { return slices.Contains(c.holders, device) }
 
 // scanChanges visits, page by page, the changes in (surveyed.checkpoint, through] of all members.
 func (l *leader) scanChanges(surveyed survey, through version.Version, visit func([]heldChange) error) error {
 	for cursor := surveyed.checkpoint; surveyed.hasChanges && cursor.Less(through); {
-		replies, err := callDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest { return &changesRequest{h, cursor, through} })
+		replies, err := callDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest {
+			if target := surveyed.recovering.find(h.Route.Device); target != nil {
+				h.Incarnation = target.reply.Incarnation
+			}
+			return &changesRequest{h, cursor, through}
+		})
 		if err != nil {
 			return err
 		}
@@ -129,7 +143,7 @@ func (l *leader) mergeChanges() error {
 	err = l.scanChanges(surveyed, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
 		keys := make([]catalog.Key, len(changes))
 		for index, c := range changes {
-			if keys[index] = c.Key; !c.isOnQuorum(l.placement) || !slices.Contains(c.holders, self) {
+			if keys[index] = c.Key; !l.placement.HasQuorum(c.isHeldBy) || !c.isHeldBy(self) {
 				uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)
 			}
 		}

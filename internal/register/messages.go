@@ -12,7 +12,7 @@ import (
 //msgp:limit arrays:1048576 maps:64
 //msgp:vartuple header markers deviceIncarnation statusReply prepareRequest proposal acceptRequest
 //msgp:vartuple readRequest heldRecord readReply recoveryMark scanRequest changesRequest change changesReply
-//msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply
+//msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest
 //msgp:vartuple Work workReply ChangePage bucketRequest bucketReply devicePartitions
 
@@ -230,11 +230,20 @@ type observeRequest struct {
 	NeedsSpace bool
 	// NeedsCheckpoint means that the caller holds records that no checkpoint covers.
 	NeedsCheckpoint bool
+	// WithBallots asks for observeReply.Ballots.
+	WithBallots bool
+}
+
+type partitionBallot struct {
+	Partition ring.PartitionID
+	Ballot    version.Ballot
 }
 
 type observeReply struct {
 	// Observed is below every version that its ballot has yet to assign.
 	Observed version.Version
+	// Ballots holds every ballot of the coordinator's device.
+	Ballots []partitionBallot
 }
 
 type updateRequest struct {
@@ -255,6 +264,9 @@ type updateRequest struct {
 	Receipts []blob.Receipts
 	// Acknowledged holds applied writes, to any key, that the caller will never send again.
 	Acknowledged []blob.ID
+	// BucketRevision is the latest change of the bucket that the caller knows. Voters check only the
+	// caller's revision, so the coordinator must not apply Command under an older configuration.
+	BucketRevision catalog.Revision
 }
 
 // updateStatus is a definite outcome: it also settles all earlier attempts of the write.
@@ -309,6 +321,8 @@ type Work struct {
 	CanCheckpoint bool
 	// IsUrgent means that the partition has too many changes to wait for the checkpoint interval.
 	IsUrgent bool
+	// IsSparse means that the requests of a checkpoint cost more than its changes do.
+	IsSparse bool
 }
 
 type workReply struct{ Work []Work }

@@ -113,8 +113,8 @@ func (z *ChangePage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -128,6 +128,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.CanCheckpoint)
 	o = msgp.AppendBool(o, z.IsUrgent)
+	o = msgp.AppendBool(o, z.IsSparse)
 	return
 }
 
@@ -180,6 +181,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSparse, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSparse")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -194,7 +203,7 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Work) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.BoolSize + z.Latest.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Partition.Msgsize() + msgp.BoolSize + z.Latest.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1628,12 +1637,27 @@ func (z *markers) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *observeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Observed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Observed")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ballots)))
+	for za0001 := range z.Ballots {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Ballots[za0001].Partition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballots", za0001, "Partition")
+			return
+		}
+		o, err = z.Ballots[za0001].Ballot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballots", za0001, "Ballot")
+			return
+		}
 	}
 	return
 }
@@ -1655,6 +1679,57 @@ func (z *observeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballots")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ballots) >= int(zb0002) {
+			z.Ballots = (z.Ballots)[:zb0002]
+		} else {
+			z.Ballots = make([]partitionBallot, zb0002)
+		}
+		for za0001 := range z.Ballots {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ballots", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Ballots[za0001].Partition.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ballots", za0001, "Partition")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Ballots[za0001].Ballot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ballots", za0001, "Ballot")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1669,15 +1744,18 @@ func (z *observeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *observeReply) Msgsize() (s int) {
-	s = 1 + z.Observed.Msgsize()
+	s = 1 + z.Observed.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Ballots {
+		s += 1 + z.Ballots[za0001].Partition.Msgsize() + z.Ballots[za0001].Ballot.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *observeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -1691,6 +1769,7 @@ func (z *observeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRelayed)
 	o = msgp.AppendBool(o, z.NeedsSpace)
 	o = msgp.AppendBool(o, z.NeedsCheckpoint)
+	o = msgp.AppendBool(o, z.WithBallots)
 	return
 }
 
@@ -1743,6 +1822,14 @@ func (z *observeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WithBallots, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithBallots")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1757,7 +1844,68 @@ func (z *observeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *observeRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Above.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Above.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *partitionBallot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Partition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Partition")
+		return
+	}
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *partitionBallot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Partition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *partitionBallot) Msgsize() (s int) {
+	s = 1 + z.Partition.Msgsize() + z.Ballot.Msgsize()
 	return
 }
 
@@ -3611,8 +3759,8 @@ func (z *updateReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *updateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -3678,6 +3826,11 @@ func (z *updateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Acknowledged", za0002)
 			return
 		}
+	}
+	o, err = z.BucketRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BucketRevision")
+		return
 	}
 	return
 }
@@ -3854,6 +4007,14 @@ func (z *updateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.BucketRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3887,6 +4048,7 @@ func (z *updateRequest) Msgsize() (s int) {
 	for za0002 := range z.Acknowledged {
 		s += z.Acknowledged[za0002].Msgsize()
 	}
+	s += z.BucketRevision.Msgsize()
 	return
 }
 

@@ -123,7 +123,7 @@ func (s *Server) recoverVoters(d destination) error {
 	if !wasLeading {
 		defer l.retire()
 	}
-	if err := l.synchronize(promises, targets); err != nil {
+	if err := l.synchronize(promises, targets, true); err != nil {
 		return err
 	}
 	// synchronize has applied read rule 1.
@@ -134,6 +134,10 @@ func (s *Server) recoverVoters(d destination) error {
 	})
 	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)
+	}
+	// This ballot has merged with a quorum that lacks the targets, and would propose every change again.
+	if err == nil && surveyed.hasChanges && slices.ContainsFunc(d.placement.Primaries(), targets.hasSucceeded) {
+		l.retire()
 	}
 	s.counters.recoveries.Add(1)
 	return err

@@ -70,6 +70,8 @@ type replicaBatch struct {
 	state    *replicaState
 	entries  []*Entry
 	isSwitch bool
+	// isStaging means that the current Install compares the entries once they are durable.
+	isStaging bool
 }
 
 func (r *replica) editStateLocked(batch *replicaBatch) *replicaState {
@@ -183,7 +185,9 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 		r.pending[entry.Key] = entry
 		r.highest = version.Max(r.highest, entry.Record.GetVersion())
 		r.mayHoldTombstones = r.mayHoldTombstones || entry.Record != nil && entry.Record.State.IsTombstone
-		r.trackInstallLocked(entry)
+		if !batch.isStaging {
+			r.trackInstallLocked(entry)
+		}
 	}
 	return nil
 }

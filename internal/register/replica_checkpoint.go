@@ -12,7 +12,9 @@ import (
 
 const (
 	// maxInstallBytes bounds the differences that one Install stages in memory and commits at once.
-	maxInstallBytes = 512 << 20
+	maxInstallBytes = storage.MaxBatchBytes - 1<<20
+	// differenceOverheadBytes bounds the three storage operations of a difference, without its key and record.
+	differenceOverheadBytes = 192
 	// installTimeout is the longest pause between two steps of an Install.
 	installTimeout = time.Minute
 )
@@ -72,7 +74,7 @@ func (r *replica) pruneChanges(through version.Version) error {
 }
 
 // stagedInstall holds the differences between a replica and a source that is complete through a
-// later checkpoint. It changes nothing that a probe returns, and a restart discards it.
+// later checkpoint. A restart discards it.
 type stagedInstall struct {
 	id      uint64
 	through version.Version
@@ -110,20 +112,53 @@ func (r *replica) findInstallLocked(id uint64) (*stagedInstall, error) {
 	return r.install, nil
 }
 
-// stagePage compares one page of an Install with the records of the replica.
-func (r *replica) stagePage(request *stageRequest) error {
-	if request.Lower == "" {
-		// The wait makes every record that trackInstallLocked has not seen visible to the comparison.
-		err := r.update(func(*replicaBatch) error {
-			if r.install == nil || r.install.id != request.InstallID {
-				r.install = &stagedInstall{id: request.InstallID, through: request.Through, stored: map[catalog.Key]version.Version{}}
-				r.install.expiresAt = r.device.runtime.Now().Add(installTimeout)
-			}
-			return nil
-		})
+// copyPageLocked stores the records of a page that are newer than those of the replica, so that the
+// size of the switch does not grow with the partition. They are chosen, like those of storeCopies.
+// A record at or below the floor is stored only if the floor is above CompleteThrough: no read counts
+// it before the switch.
+func (r *replica) copyPageLocked(batch *replicaBatch, request *stageRequest) error {
+	if _, err := r.findPageInstallLocked(request); err != nil {
+		return err
+	}
+	batch.isStaging, batch.UsesReserve = true, r.isRecovering.Load()
+	r.sweptThrough, r.prunedThrough = version.Version{}, version.Version{}
+	floor := r.state.Markers.Floor
+	if r.state.Markers.CompleteThrough.Less(floor) {
+		floor = version.Version{}
+	}
+	for _, entry := range request.Entries {
+		held, err := r.readVersionLocked(entry.Key)
 		if err != nil {
 			return err
 		}
+		if version.Max(held, floor).Less(entry.Record.Version) {
+			r.putRecordLocked(batch, entry.Key, held, entry.Record)
+		}
+	}
+	return nil
+}
+
+// findPageInstallLocked returns the Install of which request is the next page.
+func (r *replica) findPageInstallLocked(request *stageRequest) (*stagedInstall, error) {
+	install, err := r.findInstallLocked(request.InstallID)
+	if err == nil && (install.isComplete || install.nextKey != request.Lower) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "page of install_id=%d starts at %v, expected %v", install.id, request.Lower, install.nextKey)
+	}
+	return install, err
+}
+
+// stagePage copies one page of an Install, and stages the differences that remain.
+func (r *replica) stagePage(request *stageRequest) error {
+	// The wait makes every record that trackInstallLocked has not seen visible to the comparison.
+	err := r.update(func(batch *replicaBatch) error {
+		if request.Lower == "" && (r.install == nil || r.install.id != request.InstallID) {
+			r.install = &stagedInstall{id: request.InstallID, through: request.Through, stored: map[catalog.Key]version.Version{}}
+			r.install.expiresAt = r.device.runtime.Now().Add(installTimeout)
+		}
+		return r.copyPageLocked(batch, request)
+	})
+	if err != nil {
+		return err
 	}
 	differences, err := r.compareRange(request)
 	if err != nil {
@@ -131,15 +166,12 @@ func (r *replica) stagePage(request *stageRequest) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	install, err := r.findInstallLocked(request.InstallID)
+	install, err := r.findPageInstallLocked(request)
 	if err != nil {
 		return err
 	}
-	if install.isComplete || install.nextKey != request.Lower {
-		return rpc.Errorf(rpc.CodeConflict, "page of install_id=%d starts at %v, expected %v", install.id, request.Lower, install.nextKey)
-	}
 	for _, d := range differences {
-		install.byteCount += d.Msgsize()
+		install.byteCount += d.Msgsize() + len(d.Key) + differenceOverheadBytes
 	}
 	if install.byteCount > maxInstallBytes {
 		r.install = nil

@@ -39,10 +39,6 @@ type readSharer struct {
 // whether its result holds for all callers with identity. No call is delayed by an earlier read for more
 // than maxDelay.
 func (s *readSharer) shareRead(runtime sched.Runtime, identity readIdentity, maxDelay time.Duration, read func() (ReadResult, bool)) ReadResult {
-	if experiment == "noshare" {
-		result, _ := read()
-		return result
-	}
 	s.mutex.Lock()
 	group, isInProgress := s.nextGroups[identity]
 	if group != nil {

@@ -113,13 +113,25 @@ func (l *leader) copyChanges(surveyed survey, through version.Version, targets r
 
 // synchronize installs the primaries among targets, and ensures that every record chosen under an
 // earlier ballot is superseded, held by a quorum, or held by all targets. promises come from a quorum.
-func (l *leader) synchronize(promises, targets votes[*statusReply]) error {
+//
+// A recovery skips the changes that all targets still hold, so it proposes again only what they have missed.
+func (l *leader) synchronize(promises, targets votes[*statusReply], isRecovery bool) error {
 	surveyed, err := makeSurvey(promises)
+	if isRecovery {
+		surveyed.addRecovering(targets)
+	}
+	isNeeded := func(c heldChange) bool {
+		if isRecovery && !slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !c.isHeldBy(target.device) }) {
+			return false
+		}
+		isCounted := func(device ring.DeviceID) bool { return promises.hasSucceeded(device) && c.isHeldBy(device) }
+		return slices.ContainsFunc(c.holders, isCounted) && !l.placement.HasQuorum(isCounted)
+	}
 	if err == nil {
 		err = l.installPrimaries(surveyed, targets)
 	}
 	if err == nil {
-		err = l.copyChanges(surveyed, version.Version{Ballot: l.ballot}, targets.listDevices(), func(c heldChange) bool { return !c.isOnQuorum(l.placement) })
+		err = l.copyChanges(surveyed, version.Version{Ballot: l.ballot}, targets.listDevices(), isNeeded)
 	}
 	if err != nil {
 		return err
@@ -154,6 +166,6 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		if err != nil {
 			return err
 		}
-		return l.synchronize(promises, targets)
+		return l.synchronize(promises, targets, false)
 	})
 }

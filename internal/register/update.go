@@ -44,7 +44,11 @@ func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond f
 }
 
 func (l *leader) checkUpdate(caller rpc.Peer, request *updateRequest) error {
-	if err := l.server.environment.Maps.Current().CheckKey(request.Route, request.Key, request.Access); err != nil {
+	m := l.server.environment.Maps.Current()
+	if err := checkRevision(m, request.BucketRevision); err != nil {
+		return err
+	}
+	if err := m.CheckKey(request.Route, request.Key, request.Access); err != nil {
 		return err
 	}
 	isClient, inline, origin := request.Access != catalog.Access{}, request.Inline, request.Origin
@@ -222,7 +226,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	}
 	d.record.History.addWrite(write, input.Map.Settings.OrphanAge)
 	// Collecting the blob of a dropped write raises the fence, which would fail streamed uploads in progress.
-	update.reply.NeedsAcknowledgment = experiment != "noack" && write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
+	update.reply.NeedsAcknowledgment = write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
 	return nil
 }
 

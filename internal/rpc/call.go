@@ -1,10 +1,6 @@
 package rpc
 
-import (
-	"fmt"
-
-	"ringstore/internal/sched"
-)
+import "fmt"
 
 var (
 	errDeadlineBeforeWrite = Errorf(CodeUnreachable, "deadline passed before the request was written")
@@ -87,7 +83,7 @@ func (t *callTable) failAll(e *Endpoint, peer Peer, cause error) {
 
 // failCall reports cause on another goroutine, so the caller may hold locks.
 func (e *Endpoint) failCall(peer Peer, outgoing call, cause error) {
-	e.executor.Submit(sched.JobFunc(func() {
+	e.executor.submit(jobFunc(func() {
 		failedCallCounter.countError(cause)
 		outgoing.done(nil, ToError(fmt.Errorf("call %s on %v: %w", outgoing.method.Name, peer, cause)))
 	}))

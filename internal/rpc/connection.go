@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"ringstore/internal/sched"
 )
 
 var errIdle = errors.New("connection was idle")
@@ -29,7 +27,7 @@ type connection struct {
 	// socket is nil until start, and constant afterwards.
 	socket      *socket
 	table       callTable
-	queue       sched.FIFO[outboundFrame]
+	queue       fifo[outboundFrame]
 	queuedBytes int
 	// isFlushing means that the connection is queued or running as a job. That job is the only writer.
 	isFlushing bool
@@ -108,7 +106,7 @@ func (c *connection) close(cause error) {
 		return
 	}
 	c.table.failAll(e, remote.peer, cause)
-	for c.queue.Len() > 0 {
+	for c.queue.length > 0 {
 		c.popFrameLocked().payload.Owner.Release()
 	}
 	e.monitor.unschedule(c)

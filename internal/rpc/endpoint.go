@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"ringstore/internal/sched"
 )
 
 // Credentials authenticates a process and its peers. *pki.Credentials implements it.
@@ -50,12 +48,6 @@ var defaultLimits = limits{
 const acceptRetryDelay = 100 * time.Millisecond
 
 var errClosed = errors.New("endpoint is closed")
-
-// executor is a *sched.Executor, except in tests that run the jobs themselves.
-type executor interface {
-	Submit(sched.Job)
-	Close()
-}
 
 // Endpoint is the production Transport. It is client-only until Serve is called.
 //
@@ -95,7 +87,7 @@ func NewEndpoint(credentials Credentials, resolve Resolver) *Endpoint {
 
 func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endpoint {
 	e := &Endpoint{
-		self: credentials.Peer(), credentials: credentials, resolve: resolve, limits: limits, executor: new(sched.Executor),
+		self: credentials.Peer(), credentials: credentials, resolve: resolve, limits: limits,
 		connections: map[*connection]struct{}{}, refusalLog: rate.Sometimes{Interval: time.Second},
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
@@ -171,7 +163,7 @@ func (e *Endpoint) Close() {
 	}
 	e.loopback.close()
 	e.goroutines.Wait()
-	e.executor.Close()
+	e.executor.close()
 }
 
 // startGoroutine runs task on a goroutine that Close waits for. It returns false after Close.

@@ -9,20 +9,13 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
-
-	"ringstore/internal/sched"
 )
 
 var frameMethod = NewMethod[Error, Empty](TransportMethods+1, "test.frame", RoleNode)
 
-type manualExecutor []sched.Job
-
-func (x *manualExecutor) Submit(job sched.Job) { *x = append(*x, job) }
-func (*manualExecutor) Close()                 {}
-
 // newManualConnection returns a connection without a socket, whose jobs stay in the executor's queue.
 func newManualConnection() *connection {
-	e := &Endpoint{limits: defaultLimits, executor: new(manualExecutor)}
+	e := &Endpoint{limits: defaultLimits, executor: executor{hasStandby: true}}
 	mux := NewMux()
 	frameMethod.Handle(mux, func(Peer, *Error) (*Empty, error) { return &Empty{}, nil })
 	e.mux.Store(mux)
@@ -35,10 +28,10 @@ func serveFrames(t *testing.T, source io.Reader) (requests []string, err error) 
 	err = reader.readFrames(source)
 	reader.abandonFrame()
 	e := reader.connection.endpoint
-	for _, job := range *e.executor.(*manualExecutor) {
-		request := job.(*inboundRequest)
+	for e.executor.queue.length > 0 {
+		request := e.executor.queue.pop().(*inboundRequest)
 		requests = append(requests, fmt.Sprintf("%d:%s", request.callID, request.payload.Data))
-		request.Run()
+		request.run()
 	}
 	if e.HasReservedCapacity() {
 		t.Fatalf("handler_count=%d request_bytes=%d, expected 0", e.handlerCount.Load(), e.requestBytes.Load())

@@ -11,6 +11,8 @@ const (
 	minHedgeDelay = 10 * time.Millisecond
 	maxHedgeDelay = 2 * time.Second
 
+	// A reply is late at lateFactor times the mean latency.
+	lateFactor = 4
 	// A device is slow from slowScore, so one that recovers needs several prompt replies.
 	slowScore, maxScore = 6, 12
 	scoreBitCount       = 8
@@ -22,6 +24,8 @@ const (
 type Hedge struct {
 	// mean and deviation are moving averages in nanoseconds. A lost concurrent update is harmless.
 	mean, deviation atomic.Int64
+	// replyMean covers single replies, whereas mean covers the last reply of each round.
+	replyMean atomic.Int64
 	// scores holds the ID of the latest late device of each slot, and then its late minus its prompt replies.
 	scores [scoreSlotCount]atomic.Uint64
 }
@@ -46,11 +50,13 @@ func (h *Hedge) getScore(device ring.DeviceID) uint64 {
 	return 0
 }
 
-// RecordReply notes whether device has answered within the delay, also if nobody waits for it anymore.
+// RecordReply compares a successful reply with those of all devices, also if nobody waits for it anymore.
 func (h *Hedge) RecordReply(device ring.DeviceID, latency time.Duration) {
-	score := h.getScore(device)
+	score, mean := h.getScore(device), time.Duration(h.replyMean.Load())
+	// The cap keeps a slow device from raising its own threshold.
+	h.replyMean.Add(int64(min(latency, max(2*mean, minHedgeDelay))-mean) / 64)
 	switch {
-	case latency > h.Delay():
+	case latency > max(lateFactor*mean, minHedgeDelay):
 		score = min(score+1, maxScore)
 	case score > 0:
 		score--

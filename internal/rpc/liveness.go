@@ -3,8 +3,6 @@ package rpc
 import (
 	"fmt"
 	"time"
-
-	"ringstore/internal/sched"
 )
 
 const (
@@ -121,8 +119,8 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 			c.liveness.recordCall(now)
 		}
 	}
-	if c.queue.Len() == 0 && c.queue.Cap() > maxIdleQueueCapacity {
-		c.queue = sched.FIFO[outboundFrame]{}
+	if c.queue.length == 0 && len(c.queue.items) > maxIdleQueueCapacity {
+		c.queue = fifo[outboundFrame]{}
 	}
 	action, nextDecision := c.liveness.decide(observation{
 		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: c.table.awaitsPromptReply(), wasStalled: wasStalled,

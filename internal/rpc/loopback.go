@@ -49,11 +49,11 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 	}
 	owner := getPayload(request).Owner
 	owner.Retain()
-	e.executor.Submit(&localRequest{loopback: l, id: id, handler: handler, message: request, owner: owner})
+	e.executor.submit(&localRequest{loopback: l, id: id, handler: handler, message: request, owner: owner})
 	return nil
 }
 
-func (r *localRequest) Run() {
+func (r *localRequest) run() {
 	l := r.loopback
 	if r.handler != nil {
 		r.handler.serve(l.endpoint.self, r.message, r.respond)
@@ -75,7 +75,7 @@ func (r *localRequest) respond(reply Message, err error) {
 	if err != nil {
 		r.message, r.err = nil, ToError(err)
 	}
-	r.loopback.endpoint.executor.Submit(r)
+	r.loopback.endpoint.executor.submit(r)
 }
 
 func (l *loopback) sweep(now instant, _ bool) {

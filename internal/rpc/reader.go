@@ -128,7 +128,7 @@ func (r *frameReader) dispatchFrame(now instant) {
 	switch r.header.kind {
 	case frameRequest:
 		if r.isAccepted {
-			c.endpoint.executor.Submit(&inboundRequest{
+			c.endpoint.executor.submit(&inboundRequest{
 				connection: c, handler: r.handler, callID: r.header.callID, message: r.message, payload: r.payload,
 			})
 		}

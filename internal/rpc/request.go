@@ -22,6 +22,9 @@ func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
 	if err := e.checkRevocation(caller, CodeForbidden); err != nil {
 		return nil, err
 	}
+	if err := e.checkRevocation(caller, CodeForbidden); err != nil {
+		return nil, err
+	}
 	return mux.FindHandler(caller, method)
 }
 
@@ -48,7 +51,7 @@ func (e *Endpoint) releaseRequest(size int) {
 	e.requestBytes.Add(-int64(size))
 }
 
-func (r *inboundRequest) Run() {
+func (r *inboundRequest) run() {
 	r.handler.requests.Inc()
 	request := r.handler.Method.NewRequest()
 	if err := decodeMessage(request, r.message, r.payload); err != nil {

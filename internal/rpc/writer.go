@@ -2,10 +2,8 @@ package rpc
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
-	"time"
 )
 
 const (
@@ -26,7 +24,6 @@ type writeBatch struct {
 	plaintext []byte
 }
 
-var xFlush, _ = time.ParseDuration(os.Getenv("X_FLUSH"))
 var writeBatchPool = sync.Pool{New: func() any { return new(writeBatch) }}
 
 // enqueueRequest is called under remotePeer.mutex while c takes new calls, so c is not closed.
@@ -104,27 +101,27 @@ func (c *connection) enqueueLocked(frame outboundFrame) {
 		frame.payload.Owner.Release()
 		return
 	}
-	c.queue.Push(frame)
+	c.queue.push(frame)
 	c.queuedBytes += frame.size + queuedFrameOverhead
 	c.scheduleFlushLocked()
 }
 
 func (c *connection) popFrameLocked() outboundFrame {
-	frame := c.queue.Pop()
+	frame := c.queue.pop()
 	c.queuedBytes -= frame.size + queuedFrameOverhead
 	return frame
 }
 
 func (c *connection) scheduleFlushLocked() {
-	if !c.isFlushing && c.socket != nil && c.queue.Len() > 0 {
+	if !c.isFlushing && c.socket != nil && c.queue.length > 0 {
 		c.isFlushing = true
-		c.endpoint.executor.Submit(c)
+		c.endpoint.executor.submit(c)
 	}
 }
 
 // dropExpiredFramesLocked frees the queued requests whose calls have failed.
 func (c *connection) dropExpiredFramesLocked() {
-	for range c.queue.Len() {
+	for range c.queue.length {
 		frame := c.popFrameLocked()
 		if _, isOutstanding := c.table.calls[frame.callID]; frame.kind == frameRequest && !isOutstanding {
 			frame.payload.Owner.Release()
@@ -134,14 +131,11 @@ func (c *connection) dropExpiredFramesLocked() {
 	}
 }
 
-// Run writes one batch, and queues the connection again if frames remain.
-func (c *connection) Run() {
+// run writes one batch, and queues the connection again if frames remain.
+func (c *connection) run() {
 	// Runnable goroutines add their frames first, so a busy process makes fewer and larger writes.
-	if xFlush > 0 {
-		time.Sleep(xFlush)
-	} else {
-		runtime.Gosched()
-	}
+	runtime.Gosched()
+if experiment == "yield3" {runtime.Gosched();runtime.Gosched()}
 	batch := writeBatchPool.Get().(*writeBatch)
 	c.fillBatch(batch)
 	err := batch.writeTo(c.socket)
@@ -167,7 +161,7 @@ func (c *connection) fillBatch(batch *writeBatch) {
 	now := getInstant()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for size := 0; c.queue.Len() > 0 && size < maxBatchBytes; {
+	for size := 0; c.queue.length > 0 && size < maxBatchBytes; {
 		frame := c.popFrameLocked()
 		if frame.kind == frameRequest {
 			outgoing, isOutstanding := c.table.calls[frame.callID]

@@ -45,6 +45,8 @@ func TestGateway(t *testing.T) {
 		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies, "oversized": testOversizedRequests,
 		"slow-clients": testSlowClients, "admission": testAdmission,
 		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy, "acls": testACLs,
+		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms, "condition-precedence": testConditionPrecedence,
+		"stored-headers": testStoredHeaders, "presigned-checksum": testPresignedChecksum,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions, "part-quotas": testQuotaCountsParts,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"ringstore/internal/s3/access"
@@ -9,7 +10,11 @@ import (
 
 func TestPolicyAcceptsActionOfEveryOperation(t *testing.T) {
 	for _, routed := range operations {
-		for _, action := range []access.Action{routed.action, routed.action.ForVersion("version")} {
+		actions := []access.Action{routed.action}
+		if slices.Contains(routed.parameters, "versionId") {
+			actions = append(actions, routed.action.ForVersion("version"))
+		}
+		for _, action := range actions {
 			text := fmt.Appendf(nil, `{"Statement":{"Effect":"Deny","Principal":"*","Resource":"*","Action":"s3:%s"}}`, action)
 			if _, err := access.ParsePolicy(text, "bucket", isConditionKey); err != nil {
 				t.Errorf("operation=%s: %v", routed.name, err)

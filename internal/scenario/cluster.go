@@ -113,10 +113,10 @@ func (r *run) getStepTimeout() time.Duration {
 }
 
 // waitUntil repeats check until it returns nil. It fails after a crash, a violation or the step timeout.
-func (r *run) waitUntil(condition string, interval time.Duration, check func() error) error {
+func (r *run) waitUntil(condition string, check func() error) error {
 	ctx, cancel := context.WithTimeout(r.ctx, r.getStepTimeout())
 	defer cancel()
-	err := admin.PollUntil(ctx, interval, func() (bool, error) {
+	err := admin.PollUntil(ctx, pollInterval, func() (bool, error) {
 		if err := errors.Join(r.cluster.CheckCrashes(), r.checkViolations()); err != nil {
 			return true, err
 		}
@@ -132,7 +132,7 @@ func (r *run) waitUntil(condition string, interval time.Duration, check func() e
 // waitForStatus waits until isExpected has held for stableDuration.
 func (r *run) waitForStatus(condition string, stableDuration time.Duration, isExpected func(*control.Status) bool) error {
 	failedAt := time.Now()
-	return r.waitUntil(condition, pollInterval, func() error {
+	return r.waitUntil(condition, func() error {
 		status, err := r.cluster.Admin.GetStatus()
 		if err == nil && !isExpected(status) {
 			err = fmt.Errorf("nodes_down=%d moving_partitions=%d joint_partitions=%d statistics=%+v", status.DownNodeCount, status.MovingPartitionCount, status.JointPartitionCount, status.Statistics)
@@ -173,7 +173,7 @@ func (r *run) waitForCheckpoints() error {
 	environment, closeEnvironment := r.openEnvironment(credentials)
 	defer closeEnvironment()
 	records, remaining := register.NewClient(environment, blob.NewClient(environment)), r.listHosts()
-	return r.waitUntil("every change has a checkpoint", pollInterval, func() (lastErr error) {
+	return r.waitUntil("every change has a checkpoint", func() (lastErr error) {
 		remaining = slices.DeleteFunc(remaining, func(h host) bool {
 			work, err := records.ListWork(h.id)
 			if err != nil || len(work) > 0 {

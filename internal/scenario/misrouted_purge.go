@@ -24,7 +24,7 @@ var MisroutedPurge = &Scenario{
 	Name: "misrouted-purge", Summary: "Send invalid names, misrouted purges and mistaken purge orders", DefaultNodeCount: FullNodeCount,
 	injectFaults: func(r *run) error {
 		p := &misroutedPurge{run: r, host: r.shuffleHosts()[0]}
-		return r.runSteps(p.sendMisroutedRequests, p.purgeRecreatedName, p.createVictim, p.orderMistakenPurge, p.addMistakenRule)
+		return r.runSteps(p.sendMisroutedRequests, p.purgeRecreatedName, p.makeMistakes)
 	},
 }
 
@@ -101,10 +101,11 @@ func deleteBucket(ctx context.Context, client *s3.Client, bucket *string) error 
 
 // getBreakerLimit is the default limit of a tenant at the full count.
 func (p *misroutedPurge) getBreakerLimit() int {
-	return int(catalog.DefaultSettings().TenantBreakerMinimum) * p.NodeCount / FullNodeCount
+	return int(catalog.DefaultSettings().TenantBreakerMinimum) * p.getObjectCount() / fullObjectCount
 }
 
-func (p *misroutedPurge) createVictim() error {
+// makeMistakes treats one policy at a time, because the first would otherwise use up the breaker's limit.
+func (p *misroutedPurge) makeMistakes() error {
 	key, err := p.cluster.Admin.CreateTenant(victimTenant)
 	if p.tenant = key.Tenant; err != nil {
 		return err
@@ -112,35 +113,37 @@ func (p *misroutedPurge) createVictim() error {
 	description := p.cluster.Describe()
 	gateways := history.NewGateways(description.Endpoints, description.Region, key.ID, key.Secret)
 	names, err := p.createBuckets(gateways, "footage")
-	if err != nil {
+	if err := errors.Join(err, p.changeSettings("purge-grace=0s", "lifecycle-day=100ms", fmt.Sprint("tenant-breaker-minimum=", p.getBreakerLimit()))); err != nil {
 		return err
 	}
-	if p.victim, err = p.writeFixture(gateways, names, "master/", p.getObjectCount(), 0); err != nil {
-		return err
+	for _, name := range names {
+		if p.victim, err = p.writeFixture(gateways, []string{name}, "master/", p.getObjectCount()/len(names), 0); err != nil {
+			return err
+		}
+		p.addCount("objects", len(p.victim.objects))
+		p.logEvent("%s has %d objects, and its tenant's breaker permits %d removals per hour", name, len(p.victim.objects), p.getBreakerLimit())
+		if err := p.runSteps(p.orderMistakenPurge, p.addMistakenRule); err != nil {
+			return err
+		}
 	}
-	p.addCount("objects", len(p.victim.objects))
-	p.logEvent("tenant %s has %d objects, and its breaker permits %d removals per hour", victimTenant, len(p.victim.objects), p.getBreakerLimit())
-	return p.changeSettings("purge-grace=0s", fmt.Sprint("tenant-breaker-minimum=", p.getBreakerLimit()))
+	return nil
 }
 
 func (p *misroutedPurge) orderMistakenPurge() error {
-	selector := &control.PurgeSelector{Tenant: p.tenant}
-	p.logEvent("an administrator orders the wrong tenant purged")
+	selector := &control.PurgeSelector{Bucket: p.victim.objects[0].key.Bucket()}
+	p.logEvent("an administrator orders it purged by mistake")
 	return p.undoMistake("purge",
 		func() error { return p.applyChange(control.AdminChange{OrderPurge: selector}) },
 		func() error { return p.applyChange(control.AdminChange{CancelPurge: selector}) })
 }
 
-// addMistakenRule shortens the lifecycle day last, so that the rules of both policies become due together.
 func (p *misroutedPurge) addMistakenRule() error {
-	p.logEvent("the tenant adds lifecycle rules that expire every object")
+	p.logEvent("the tenant adds a lifecycle rule that expires every object")
 	deleteRules := func(ctx context.Context, client *s3.Client, bucket *string) error {
 		_, err := client.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: bucket})
 		return err
 	}
-	return p.undoMistake("expiry",
-		func() error { return errors.Join(p.victim.addExpiryRules(), p.changeSettings("lifecycle-day=100ms")) },
-		func() error { return p.victim.changeBuckets(deleteRules) })
+	return p.undoMistake("expiry", p.victim.addExpiryRules, func() error { return p.victim.changeBuckets(deleteRules) })
 }
 
 func (p *misroutedPurge) undoMistake(name string, begin, cancel func() error) error {

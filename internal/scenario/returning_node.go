@@ -76,7 +76,7 @@ func (a *absence) writeObjects() (err error) {
 }
 
 func (a *absence) waitForHoldings(condition string, hosts []host, isExpected func(holdings) bool) error {
-	return a.waitUntil(condition, pollInterval, func() error {
+	return a.waitUntil(condition, func() error {
 		for ; len(hosts) > 0; hosts = hosts[1:] {
 			startedAt := time.Now()
 			if held, err := a.fixture.readHoldings(hosts[0]); err != nil || !isExpected(held) {

@@ -27,15 +27,16 @@ const (
 )
 
 const (
-	clientCount = 64
-	cacheBytes  = 8 << 20
+	minObjectCount = 400
+	clientCount    = 64
+	cacheBytes     = 8 << 20
 )
 
 // Options configures one run.
 type Options struct {
 	NodeCount int
-	// PartitionCount is 0 for a count that suits NodeCount.
-	PartitionCount int
+	// PartitionCount and ObjectCount are 0 for counts that suit NodeCount.
+	PartitionCount, ObjectCount int
 	// Seed determines the faults and the operations, but not their interleaving.
 	Seed uint64
 	// Rate limits the client operations per second.
@@ -88,6 +89,9 @@ func (r *run) executeScenario(s *Scenario) (err error) {
 	if minCount := ring.Cold.MinListLength(); r.NodeCount < minCount {
 		return fmt.Errorf("nodes=%d is below the %d that the cold policy needs", r.NodeCount, minCount)
 	}
+	if r.getObjectCount() < minObjectCount {
+		return fmt.Errorf("objects=%d is below %d", r.getObjectCount(), minObjectCount)
+	}
 	var historyPath string
 	if r.options.Directory == "" {
 		if r.options.Directory, err = os.MkdirTemp("", "ringstore-scenario-"); err != nil {
@@ -121,7 +125,9 @@ func (r *run) getCheckpointInterval() time.Duration {
 	return max(500*time.Millisecond, time.Duration(r.NodeCount)*25*time.Millisecond)
 }
 
-func (r *run) getObjectCount() int { return fullObjectCount * r.NodeCount / FullNodeCount }
+func (r *run) getObjectCount() int {
+	return cmp.Or(r.options.ObjectCount, fullObjectCount*r.NodeCount/FullNodeCount)
+}
 
 func (r *run) startCluster(s *Scenario) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, r.getStepTimeout())

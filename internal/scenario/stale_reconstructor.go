@@ -107,7 +107,7 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 
 // waitForPlan waits until the daemon of h has, or has no, plan to remove surplus copies.
 func (s *staleReconstructor) waitForPlan(h host, isExpected bool) (candidateCount int, err error) {
-	err = s.waitUntil(fmt.Sprintf("%s has planned=%v", h.daemon.Name, isExpected), pollInterval, func() error {
+	err = s.waitUntil(fmt.Sprintf("%s has planned=%v", h.daemon.Name, isExpected), func() error {
 		status, err := s.makeFenceClient(h).GetStatus()
 		if candidateCount = 0; err != nil {
 			return err
@@ -215,7 +215,7 @@ func (s *staleReconstructor) resumeAfterPlan(h host) error {
 	if err := errors.Join(err, h.daemon.Resume()); err != nil {
 		return err
 	}
-	return s.waitUntil(h.daemon.Name+" has sent its requests", pollInterval, func() error {
+	return s.waitUntil(h.daemon.Name+" has sent its requests", func() error {
 		status, err := s.makeFenceClient(h).GetStatus()
 		isHeld := func(job fence.JobStatus) bool { return job.PlannedCount > 0 && slices.Contains(held.Daemon.Jobs, job) }
 		if err == nil && slices.ContainsFunc(status.Daemon.Jobs, isHeld) {

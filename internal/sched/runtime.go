@@ -9,7 +9,6 @@ package sched
 
 import (
 	"math/rand/v2"
-	"sync"
 	"time"
 )
 
@@ -42,17 +41,8 @@ type System struct{}
 // Now implements Runtime.
 func (System) Now() time.Time { return time.Now() }
 
-// systemTasks reuses goroutines, because growing the stack of a new one costs more than a short task.
-var systemTasks Executor
-
 // Go implements Runtime.
-func (System) Go(task func()) {
-	if experiment == "noreuse" {
-		go task()
-		return
-	}
-	systemTasks.Submit(JobFunc(task))
-}
+func (System) Go(task func()) { go task() }
 
 // Sleep implements Runtime.
 func (System) Sleep(duration time.Duration) { time.Sleep(duration) }
@@ -62,9 +52,6 @@ func (System) NewSignal() Signal { return make(channelSignal, 1) }
 
 // Uint64 implements Runtime. The generator is ChaCha8 with a seed from the operating system.
 func (System) Uint64() uint64 { return rand.Uint64() }
-
-// timers holds stopped timers.
-var timers sync.Pool
 
 type channelSignal chan struct{}
 
@@ -80,15 +67,7 @@ func (s channelSignal) Wait(deadline time.Time) bool {
 		<-s
 		return true
 	}
-	timer, isReused := timers.Get().(*time.Timer)
-	if isReused {
-		timer.Reset(time.Until(deadline))
-	} else {
-		timer = time.NewTimer(time.Until(deadline))
-	}
-	if experiment != "noreuse" {
-		defer timers.Put(timer)
-	}
+	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	select {
 	case <-s:

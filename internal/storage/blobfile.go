@@ -75,8 +75,8 @@ func (d *Device) PrepareBlob(data []byte) (PreparedBlob, error) {
 	switch {
 	case d.options.ReadOnly:
 		return PreparedBlob{}, errReadOnly
-	case len(data) > maxBatchBytes:
-		return PreparedBlob{}, rpc.Errorf(rpc.CodeInvalid, "blob size=%d exceeds the limit of %d bytes", len(data), maxBatchBytes)
+	case len(data) > MaxBatchBytes:
+		return PreparedBlob{}, rpc.Errorf(rpc.CodeInvalid, "blob size=%d exceeds the limit of %d bytes", len(data), MaxBatchBytes)
 	case len(data) < d.options.tuning.fileThresholdBytes:
 		return PreparedBlob{Data: data}, nil
 	}

@@ -9,16 +9,16 @@ import (
 	"ringstore/internal/rpc"
 )
 
+// MaxBatchBytes is the limit of the encoded size of a Batch.
+const MaxBatchBytes = 64 << 20
+
 const (
-	maxBatchBytes       = 64 << 20
 	maxQueuedBytes      = 64 << 20
 	maxQueuedBatchCount = 1 << 16
 	// maxGroupBytes ends a group, which always takes at least one batch.
 	maxGroupBytes = 4 << 20
 )
 
-var xLast int
-var xAt time.Time
 var errReadOnly = rpc.Errorf(rpc.CodeForbidden, "device is open read-only")
 
 type queuedBatch struct {
@@ -43,6 +43,8 @@ type commitQueue struct {
 	queuedBytes int
 	isWriting   bool
 	sealTimer   *time.Timer
+	// window belongs to the worker that has set isWriting.
+	window commitWindow
 	// applyMutex is taken before isWriting is cleared, which keeps groups in log order.
 	applyMutex sync.Mutex
 }
@@ -67,9 +69,12 @@ func usesBlobFile(operation *Operation) bool {
 	return operation.Kind == OperationPutBlob && operation.Blob.FileID != 0
 }
 
+// Validate returns the error with which every Store refuses b, or nil.
+func (b *Batch) Validate() error { return validateBatch(new(measureBatch(b.Operations, nil))) }
+
 func validateBatch(batch *queuedBatch) error {
-	if batch.size > maxBatchBytes {
-		return rpc.Errorf(rpc.CodeInvalid, "batch size=%d exceeds the limit of %d bytes", batch.size, maxBatchBytes)
+	if batch.size > MaxBatchBytes {
+		return rpc.Errorf(rpc.CodeInvalid, "batch size=%d exceeds the limit of %d bytes", batch.size, MaxBatchBytes)
 	}
 	for i := range batch.operations {
 		operation := &batch.operations[i]
@@ -163,17 +168,14 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 		}
 		q.changed.Wait()
 	}
-	if experiment == "yield" || experiment == "pace" && xLast >= 3 {
-		q.isWriting = true
+	q.isWriting = true
+	if q.queuedBytes > 0 && q.queuedBytes < maxDelayedBytes {
 		q.mutex.Unlock()
-		if experiment == "yield" {
-			runtime.Gosched()
-		} else {
-			time.Sleep(2*time.Millisecond - time.Since(xAt))
-		}
+		if experiment != "nowindow" {q.window.waitForBatches()}
+		// Runnable goroutines add their batches first, so a busy process makes fewer and larger syncs.
+		runtime.Gosched()
 		q.mutex.Lock()
 	}
-	xAt, xLast = time.Now(), len(q.batches)
 	count, groupBytes := 0, 0
 	for count < len(q.batches) && groupBytes < maxGroupBytes {
 		groupBytes += q.batches[count].size
@@ -189,7 +191,6 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 	q.batches = append(q.batches, rest...)
 	clear(rest)
 	q.queuedBytes -= groupBytes
-	q.isWriting = true
 	return group
 }
 

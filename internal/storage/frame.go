@@ -15,7 +15,7 @@ import (
 const (
 	frameMagic       = "RSL\x01"
 	frameHeaderBytes = 48
-	maxFrameBytes    = maxBatchBytes + maxGroupBytes + frameHeaderBytes
+	maxFrameBytes    = MaxBatchBytes + maxGroupBytes + frameHeaderBytes
 
 	locationBytes = 17
 	stampBytes    = 8

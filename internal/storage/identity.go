@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	identityName = "identity.json"
 	// pendingIdentityName exists from the start of formatting until it is renamed to identityName.

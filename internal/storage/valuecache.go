@@ -99,7 +99,7 @@ func (d *Device) lookUpCached(key []byte) ([]byte, error) {
 	slot.mutex.Unlock()
 
 	value, err := d.index.readValue(key)
-	if err != nil || len(key)+len(value) > maxCacheEntryBytes || experiment == "oldcache" && len(key)+len(value) > 492 {
+	if err != nil || len(key)+len(value) > maxCacheEntryBytes {
 		return value, d.handleIndexError(err)
 	}
 	slot.mutex.Lock()

@@ -14,9 +14,7 @@ type requestBody struct {
 	// ReceivedBytes counts the bytes that Read has returned.
 	ReceivedBytes int64
 
-	reader        *bufio.Reader
-	foreignBody   io.Reader
-	foreignWriter io.Writer
+	reader *bufio.Reader
 	// chunks is nil unless the body is chunked.
 	chunks         io.Reader
 	awaitsContinue bool
@@ -37,12 +35,6 @@ func (e *Exchange) openBody(reader *bufio.Reader) {
 // empty body, after which botocore would otherwise misread the next response. A truncated body ends
 // with io.ErrUnexpectedEOF.
 func (e *Exchange) Read(destination []byte) (byteCount int, err error) {
-	if e.foreignWriter != nil {
-		if e.ContentLength == 0 {
-			return 0, io.EOF
-		}
-		return e.foreignBody.Read(destination)
-	}
 	if e.awaitsContinue && !e.hasStarted {
 		e.awaitsContinue = false
 		if _, err := io.WriteString(e.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {

@@ -173,9 +173,14 @@ func isValidField(field sigv4.Field) bool {
 
 func trimWhitespace(text string) string { return strings.Trim(text, " \t") }
 
+// equalsToken ignores ASCII case only: the length check excludes Unicode case folding.
+func equalsToken(text, token string) bool {
+	return len(text) == len(token) && strings.EqualFold(text, token)
+}
+
 func hasToken(list, token string) bool {
 	for element := range strings.SplitSeq(list, ",") {
-		if strings.EqualFold(trimWhitespace(element), token) {
+		if equalsToken(trimWhitespace(element), token) {
 			return true
 		}
 	}
@@ -201,8 +206,7 @@ func (e *Exchange) interpretHeaders(authority string) error {
 			}
 			e.ContentLength, framingCount = int64(length), framingCount+1
 		case "transfer-encoding":
-			// The length check excludes Unicode case folding.
-			if len(field.Value) != len("chunked") || !strings.EqualFold(field.Value, "chunked") || e.isHTTP10 {
+			if !equalsToken(field.Value, "chunked") || e.isHTTP10 {
 				return &protocolError{501, "the only supported Transfer-Encoding is chunked, with HTTP/1.1"}
 			}
 			e.ContentLength, framingCount = -1, framingCount+1
@@ -210,10 +214,8 @@ func (e *Exchange) interpretHeaders(authority string) error {
 			e.isLast = e.isLast || hasToken(field.Value, "close")
 			isKeptAlive = isKeptAlive || hasToken(field.Value, "keep-alive")
 		case "expect":
-			if field.Value != "" && !hasToken(field.Value, "100-continue") {
-				return &protocolError{417, "the only supported Expect is 100-continue"}
-			}
-			e.awaitsContinue = field.Value != "" && !e.isHTTP10
+			// RFC 9110 defines no other expectation, and does not require a refusal of one.
+			e.awaitsContinue = e.awaitsContinue || hasToken(field.Value, "100-continue") && !e.isHTTP10
 		}
 	}
 	switch e.isLast = e.isLast || !isKeptAlive; {

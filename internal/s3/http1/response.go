@@ -26,8 +26,7 @@ const (
 var errBodyTooLong = errors.New("response body exceeds its Content-Length")
 
 type response struct {
-	hasStarted   bool
-	foreignStart func(int, sigv4.Fields)
+	hasStarted bool
 	// unsentStatus and unsentHeaders are set from StartResponse until the first Write.
 	unsentStatus  int
 	unsentHeaders sigv4.Fields
@@ -40,10 +39,6 @@ type response struct {
 // then. It holds Content-Length, with that spelling, unless the status or the method rules out a body.
 // Fields that HTTP cannot carry are omitted.
 func (e *Exchange) StartResponse(status int, headers sigv4.Fields) {
-	if e.foreignStart != nil {
-		e.foreignStart(status, headers)
-		return
-	}
 	e.hasStarted, e.unsentStatus, e.unsentHeaders = true, status, headers
 	e.isLast = e.isLast || !e.canDiscardBody() || e.connection.server.isDraining.Load()
 	if e.Method != http.MethodHead && status != http.StatusNoContent && status != http.StatusNotModified {
@@ -53,9 +48,6 @@ func (e *Exchange) StartResponse(status int, headers sigv4.Fields) {
 
 // Write sends the head if it is unsent, and then data, without buffering.
 func (e *Exchange) Write(data []byte) (int, error) {
-	if e.foreignWriter != nil {
-		return e.foreignWriter.Write(data)
-	}
 	if e.unsentBytes -= int64(len(data)); e.writeErr == nil && e.unsentBytes < 0 {
 		e.writeErr = errBodyTooLong
 	}

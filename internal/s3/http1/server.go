@@ -51,12 +51,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
-	if experiment == "fasthttp" {
-		return s.serveFastHTTP(listener)
-	}
-	if experiment == "nethttp" {
-		return s.serveNetHTTP(listener)
-	}
 	for !s.isClosing.Load() {
 		accepted, err := listener.Accept()
 		if err == nil {

@@ -22,7 +22,7 @@ const (
 	attemptTimeout = 30 * time.Second
 	retryTimeout   = 2 * time.Minute
 	retryInterval  = 100 * time.Millisecond
-	concurrency    = 64
+	concurrency    = 256
 )
 
 // Gateways holds one S3 client for each endpoint. None of them retries a request.

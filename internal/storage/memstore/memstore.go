@@ -128,6 +128,9 @@ func (s *Store) PrepareBlob(data []byte) (storage.PreparedBlob, error) {
 
 // Commit implements storage.Store.
 func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
+	if err := batch.Validate(); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	if err := s.checkWritableLocked(batch.UsesReserve || len(batch.Operations) == 0); err != nil {
 		s.mutex.Unlock()

@@ -1,43 +1,39 @@
-package sched
+package rpc
 
 import "sync"
 
 // maxIdleWorkerCount bounds the goroutines, and thereby the grown stacks, that are kept for reuse.
-const maxIdleWorkerCount = 256
+const maxIdleWorkerCount = 128
 
-// Job is a task that needs no closure.
-type Job interface{ Run() }
+type job interface{ run() }
 
-// JobFunc adapts a function to Job.
-type JobFunc func()
+type jobFunc func()
 
-// Run implements Job.
-func (f JobFunc) Run() { f() }
+func (f jobFunc) run() { f() }
 
-// Executor runs jobs in FIFO order on reused goroutines. Any job may block.
+// executor runs jobs in FIFO order on reused goroutines. Any job may block.
 //
 // Invariant: while a job is queued, one worker has been woken and has not yet looked at the queue.
 // That standby takes over as soon as a running job blocks or a processor is idle. On a busy process
 // it is not scheduled until the running worker has drained the queue, so a batch of jobs costs one
 // wake-up, and a flush runs after the handlers that were queued before it.
-type Executor struct {
+type executor struct {
 	mutex      sync.Mutex
-	queue      FIFO[Job]
+	queue      fifo[job]
 	hasStandby bool
 	isClosed   bool
 	// idleWorkers is a stack, which keeps the most recently used goroutines hot.
 	idleWorkers []chan struct{}
 }
 
-// Submit never blocks.
-func (x *Executor) Submit(j Job) {
+func (x *executor) submit(j job) {
 	x.mutex.Lock()
-	x.queue.Push(j)
+	x.queue.push(j)
 	x.wakeStandbyAndUnlock()
 }
 
-func (x *Executor) wakeStandbyAndUnlock() {
-	if x.hasStandby || x.queue.Len() == 0 {
+func (x *executor) wakeStandbyAndUnlock() {
+	if x.hasStandby || x.queue.length == 0 {
 		x.mutex.Unlock()
 		return
 	}
@@ -54,15 +50,15 @@ func (x *Executor) wakeStandbyAndUnlock() {
 	wake <- struct{}{}
 }
 
-func (x *Executor) runWorker() {
+func (x *executor) runWorker() {
 	wake := make(chan struct{}, 1)
 	for isOpen := true; isOpen; _, isOpen = <-wake {
 		x.mutex.Lock()
 		x.hasStandby = false
-		for x.queue.Len() > 0 {
-			next := x.queue.Pop()
+		for x.queue.length > 0 {
+			next := x.queue.pop()
 			x.wakeStandbyAndUnlock()
-			next.Run()
+			next.run()
 			x.mutex.Lock()
 		}
 		if x.isClosed || len(x.idleWorkers) >= maxIdleWorkerCount {
@@ -74,8 +70,8 @@ func (x *Executor) runWorker() {
 	}
 }
 
-// Close ends the idle workers. Jobs that are submitted later still run.
-func (x *Executor) Close() {
+// close ends the idle workers. Jobs that are submitted later still run.
+func (x *executor) close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.isClosed = true

@@ -1,5 +1,0 @@
-package register
-
-import "os"
-
-var experiment = os.Getenv("X")

@@ -1,5 +1,0 @@
-package sched
-
-import "os"
-
-var experiment = os.Getenv("X")
