@@ -157,8 +157,7 @@ func (d *Device) retryWhileExhausted(write func() error) error {
 			d.recordOutOfSpace()
 			if !hasReleasedBallast {
 				hasReleasedBallast = true
-				d.space.hasBallast.Store(false)
-				if d.fs.Remove(d.getPath(ballastName)) == nil {
+				if d.releaseBallast() {
 					continue
 				}
 			}
@@ -171,6 +170,19 @@ func (d *Device) retryWhileExhausted(write func() error) error {
 			return write()
 		}
 	}
+}
+
+// releaseBallast reports whether it removed the ballast. It discards the sample, so that the next
+// write that uses the reserve, such as the incarnation of a starting node, finds the freed space.
+func (d *Device) releaseBallast() bool {
+	d.space.hasBallast.Store(false)
+	if d.fs.Remove(d.getPath(ballastName)) != nil {
+		return false
+	}
+	d.space.mutex.Lock()
+	defer d.space.mutex.Unlock()
+	d.space.sampleTime = time.Time{}
+	return true
 }
 
 // restoreBallast is best effort: without the ballast, writes into a full filesystem wait for space.

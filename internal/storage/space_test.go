@@ -128,6 +128,23 @@ func TestFullDiskRefusesWritesAndServesReads(t *testing.T) {
 	testutil.RequireNoError(t, device.Close())
 }
 
+func TestOpenOnFullFilesystemAdmitsReserveWrite(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildFaultOptions(filesystem)
+	device := openDevice(t, options)
+	testutil.RequireNoError(t, putBlob(device, "key", []byte("data")))
+	testutil.RequireNoError(t, waitUntil("the ballast exists", device.space.hasBallast.Load))
+	testutil.RequireNoError(t, device.Close())
+
+	filesystem.capacityBytes, options.tuning.maintenanceInterval = filesystem.countUsedBytes(), time.Hour
+	device = openDevice(t, options)
+	expectContents(t, device, contents{"data key": "data"})
+	batch := &Batch{UsesReserve: true}
+	batch.Set([]byte("incarnation"), []byte{2})
+	testutil.RequireNoError(t, CommitAndWait(sched.System{}, device, batch))
+	testutil.RequireNoError(t, device.Close())
+}
+
 func TestUncommittedBlobFileIsRemoved(t *testing.T) {
 	for _, timeout := range []time.Duration{time.Millisecond, time.Hour} {
 		options := buildFaultOptions(newFaultFS())
