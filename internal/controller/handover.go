@@ -8,9 +8,9 @@ import (
 	"ringstore/internal/sched"
 )
 
-// transferLeadership makes another voter the leader, which spares the cluster an election timeout. It
-// times out after about two election timeouts.
-func (c *controller) transferLeadership(ctx context.Context) {
+// transferLeadership makes another voter that satisfies isEligible the leader, which spares the cluster
+// an election timeout. It times out after about two election timeouts.
+func (c *controller) transferLeadership(ctx context.Context, isEligible func(id uint32) bool) {
 	l := c.leader.Load()
 	if l == nil {
 		return
@@ -18,7 +18,7 @@ func (c *controller) transferLeadership(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*c.options.ElectionTimeout)
 	defer cancel()
 	for _, candidate := range l.describeControllers() {
-		if candidate.ID == c.id || !candidate.IsReachable || !candidate.IsVoter || ctx.Err() != nil {
+		if candidate.ID == c.id || !candidate.IsReachable || !candidate.IsVoter || !isEligible(candidate.ID) || ctx.Err() != nil {
 			continue
 		}
 		id := formatServerID(candidate.ID)

@@ -36,4 +36,6 @@ type Options struct {
 	// Raft takes a snapshot at most every snapshotInterval, after snapshotThreshold entries.
 	snapshotInterval  time.Duration
 	snapshotThreshold uint64
+	// readWallClock, if set, replaces time.Now in probe replies.
+	readWallClock func() time.Time
 }

@@ -28,6 +28,10 @@ type peerEntry struct {
 	isReachable bool
 }
 
+func (e peerEntry) estimateWallClock() int64 {
+	return e.reply.WallClock + time.Since(e.receivedAt).Milliseconds()
+}
+
 // record notes a probe, whose reply is nil if it failed, and reports whether reachability changed.
 func (p *peerTable) record(id uint32, reply *probeReply) bool {
 	p.mutex.Lock()
@@ -51,7 +55,7 @@ func (c *controller) getMedianTime() int64 {
 	defer c.peers.mutex.Unlock()
 	wallClocks := make([]int64, 0, len(c.peers.entries))
 	for _, entry := range c.peers.entries {
-		wallClocks = append(wallClocks, entry.reply.WallClock+time.Since(entry.receivedAt).Milliseconds())
+		wallClocks = append(wallClocks, entry.estimateWallClock())
 	}
 	median, _ := monitor.GetMedianTime(wallClocks, c.controllerCount())
 	return median
@@ -86,7 +90,7 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 	callerIndex, indexErr := c.store.getCounter(makeAppliedIndexKey(caller.ID))
 	dataLoss, lossErr := c.store.getCounter(dataLossKey)
 	return &probeReply{
-		WallClock: time.Now().UnixMilli(), Term: getStatistic("term"), Log: log, AppliedIndex: getStatistic("applied_index"),
+		WallClock: c.readWallClock().UnixMilli(), Term: getStatistic("term"), Log: log, AppliedIndex: getStatistic("applied_index"),
 		CallerAppliedIndex: callerIndex, IsLeader: c.leader.Load() != nil, IsAdmitted: c.isAdmitted.Load(), HasLostData: dataLoss != 0,
 	}, cmp.Or(indexErr, lossErr)
 }

@@ -73,10 +73,11 @@ func Run(ctx context.Context, options Options) error {
 	c.logger.Info("controller started", "controller_id", c.id, "address", listener.Addr().String(), "last_index", c.raft.LastIndex())
 
 	defer context.AfterFunc(ctx, func() {
-		c.transferLeadership(lifetime)
+		c.transferLeadership(lifetime, func(uint32) bool { return true })
 		stop()
 	})()
 	tasks.Go(func() { c.watchLeadership(lifetime) })
+	tasks.Go(func() { c.watchClockSkew(lifetime) })
 	err = c.watchPeers(lifetime)
 	stop()
 	tasks.Wait()
