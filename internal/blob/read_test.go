@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/storage"
 )
 
 func TestReadToleratesFaultTolerance(t *testing.T) {
@@ -55,6 +56,45 @@ func TestReadNeverReturnsCorruptBytes(t *testing.T) {
 		})
 		if expected := []CorruptOwner{{c.placement.Partition, c.owner}}; !reflect.DeepEqual(owners, expected) {
 			t.Errorf("corrupt owners=%v, expected %v", owners, expected)
+		}
+	})
+}
+
+// observedWriter calls onFirstWrite before it stores the first bytes.
+type observedWriter struct {
+	written      []byte
+	onFirstWrite func()
+}
+
+func (w *observedWriter) Write(data []byte) (int, error) {
+	if len(w.written) == 0 {
+		w.onFirstWrite()
+	}
+	w.written = append(w.written, data...)
+	return len(data), nil
+}
+
+func TestReadOfBlobErasedDuringTransferEndsWithCorrectPrefix(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		// The erased extent lies beyond the read-ahead, and the extent after it stays readable.
+		const erasedExtent = readWindow + 1
+		extentSize := getMaxExtentSize(c.policy)
+		replaced, contents := c.uploadBlob((erasedExtent+1)*extentSize + 1)
+		c.uploadBlob(len(contents))
+		writer := &observedWriter{onFirstWrite: func() {
+			for position, device := range c.placement.Current[:c.policy.CopyCount()] {
+				var batch storage.Batch
+				batch.DeleteBlob(Address{c.placement.Partition, c.owner, CopyID{replaced.Ref.ID, erasedExtent, GetPositionFragment(c.policy, position)}}.StorageKey())
+				if err := storage.CommitAndWait(c.gateway, c.stores[device], &batch); err != nil {
+					t.Error(err)
+				}
+			}
+		}}
+		err := c.runTask(func() error {
+			return c.client.ReadRange(writer, c.owner, []Ref{replaced.Ref}, 0, replaced.Ref.Size, nil)
+		})
+		if expected := contents[:erasedExtent*extentSize]; rpc.GetCode(err) != rpc.CodeUnavailable || !bytes.Equal(writer.written, expected) {
+			t.Errorf("byte_count=%d error=%v, expected the first %d bytes and CodeUnavailable", len(writer.written), err, len(expected))
 		}
 	})
 }
