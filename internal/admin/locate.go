@@ -84,7 +84,7 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 	m := environment.Maps.Current()
 	location := &ObjectLocation{
 		Bucket: bucketName, Key: name, Policy: bucket.Policy.String(), Partition: placement.Partition.Index(), IsMoving: placement.IsJoint(),
-		Health: inspected.ComputeHealth(m), RecordNodes: listNodeNames(m, placement.Primaries()), SilentNodes: listNodeNames(m, listSilentDevices(&inspected)),
+		Health: inspected.ComputeHealth(m), RecordNodes: listNodeNames(m, placement.Primaries()), SilentNodes: listNodeNames(m, listSilentDevices(m, &inspected)),
 	}
 	location.addCopies(m, placement, inspected.Blobs)
 	return location, nil
@@ -131,9 +131,17 @@ func newStoredCopy(m *catalog.Map, placement ring.Placement, id blob.Receipt) *S
 	return stored
 }
 
-func listSilentDevices(inspected *redundancy.Object) (devices ring.List) {
+// listSilentDevices omits a removed device that has left the partition of a readable blob. A blob's Ref
+// names the devices of its upload forever, and one that was removed while down never reports a drain.
+func listSilentDevices(m *catalog.Map, inspected *redundancy.Object) (devices ring.List) {
 	for _, status := range inspected.Blobs {
-		devices = append(devices, status.SilentDevices...)
+		for _, id := range status.SilentDevices {
+			device := m.FindDevice(id)
+			hasLeft := device != nil && device.IsRemoved && !slices.Contains(status.Placement.Devices(), id)
+			if !hasLeft || status.ComputeMargin() < 0 {
+				devices = append(devices, id)
+			}
+		}
 	}
 	return devices
 }

@@ -130,7 +130,7 @@ func (v *verifier) addObject(inspected *redundancy.Object) {
 	if summary.Current != nil {
 		v.result.ObjectCount++
 	}
-	for _, device := range listSilentDevices(inspected) {
+	for _, device := range listSilentDevices(m, inspected) {
 		v.silentDevices[device] = struct{}{}
 	}
 	for _, status := range inspected.Blobs {
