@@ -134,5 +134,5 @@ func TestConnectRefusesCredentialsOfAnotherRole(t *testing.T) {
 	cluster := Cluster{CredentialsPath: filepath.Join(t.TempDir(), "daemon.pem")}
 	testutil.RequireNoError(t, credentials.Save(cluster.CredentialsPath))
 	_, err = cluster.Connect(t.Context(), rpc.RoleAdmin, "")
-	checkErrorText(t, err, "issued to daemon-1, expected role=admin")
+	checkErrorText(t, err, "issued to daemon(node_id=1), expected role=admin")
 }

@@ -20,8 +20,21 @@ func (r Role) String() string {
 	return strings.Join(names, "|")
 }
 
-// String returns a name such as "node-7".
+// String returns the name in certificates and revocations, such as "node-7".
 func (p Peer) String() string { return fmt.Sprintf("%v-%d", p.Role, p.ID) }
+
+// Format implements fmt.Formatter. It prints a node as "node(id=7)" and its daemon as "daemon(node_id=7)",
+// because an administrator may have given the name "node-7" to a node with another ID.
+func (p Peer) Format(state fmt.State, verb rune) {
+	text := p.String()
+	switch p.Role {
+	case RoleNode:
+		text = fmt.Sprintf("node(id=%d)", p.ID)
+	case RoleDaemon:
+		text = fmt.Sprintf("daemon(node_id=%d)", p.ID)
+	}
+	fmt.Fprintf(state, fmt.FormatString(state, verb), text)
+}
 
 // ParsePeer is the inverse of Peer.String for a peer with exactly one role.
 func ParsePeer(name string) (Peer, error) {
