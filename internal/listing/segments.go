@@ -164,10 +164,10 @@ func (t *segmentTable) findShownRange(v view, from string) (lower, upper string)
 	return endOfNames, endOfNames
 }
 
-// findMedian returns the start of the segment that holds the median live entry, and the number of
-// live entries of that segment below the median.
-func (t *segmentTable) findMedian() (lower string, offset int) {
-	offset = t.total.liveCount / 2
+// findSplitEntry selects the median live entry, or a later one if more than maxMovedCount would follow. It
+// returns the start of its segment, and the number of live entries of that segment below it.
+func (t *segmentTable) findSplitEntry(maxMovedCount int) (lower string, offset int) {
+	offset = max(t.total.liveCount/2, t.total.liveCount-maxMovedCount)
 	for _, candidate := range t.segments {
 		if lower = candidate.lower; offset < candidate.liveCount {
 			break

@@ -132,7 +132,8 @@ func (s *shard) chooseSplitName() (string, error) {
 		return "", err
 	}
 	s.mutex.Lock()
-	from, offset := s.segments.findMedian()
+	// The copy of half of an oversized shard would last until the captured changes reach their limit.
+	from, offset := s.segments.findSplitEntry(s.server.splitThreshold)
 	recentName := owned.Lower
 	if !owned.WasLeftFull {
 		recentName = max(s.split.recentName, owned.Lower)

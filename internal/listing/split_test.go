@@ -43,6 +43,20 @@ func TestAscendingNamesSplitWithFewCopies(t *testing.T) {
 	}
 }
 
+func TestSplitOfOversizedShardMovesBoundedCount(t *testing.T) {
+	var table segmentTable
+	for index := range 10 {
+		next := segment{lower: fmt.Sprint(index)}
+		next.liveCount = 100
+		table.segments, table.total.liveCount = append(table.segments, &next), table.total.liveCount+next.liveCount
+	}
+	for maxMovedCount, expected := range map[int]string{130: "8+70", 900: "5+0"} {
+		if lower, offset := table.findSplitEntry(maxMovedCount); fmt.Sprint(lower, "+", offset) != expected {
+			t.Errorf("max_moved_count=%d: lower=%q offset=%d, expected %s", maxMovedCount, lower, offset, expected)
+		}
+	}
+}
+
 // checkStableNames fails if a listing that succeeds lacks one of the objects that never change.
 func checkStableNames(t *testing.T, client *Client, stable map[string]int64) {
 	sizes, err := listSizes(client, 17)

@@ -74,9 +74,8 @@ func (s shardStore) eraseRange(lower, upper catalog.Key) error {
 		}
 		lower = keys[len(keys)-1].Next()
 		batches := slices.Collect(slices.Chunk(keys, register.MaxBatchSize))
-		errs := make([]error, len(batches))
-		sched.ForEach(s.runtime, len(batches), commitConcurrency, func(index int) { errs[index] = s.modifyKeys(batches[index], eraseLiveRecord) })
-		if err := cmp.Or(errs...); err != nil {
+		err = sched.TryEach(s.runtime, len(batches), commitConcurrency, func(index int) error { return s.modifyKeys(batches[index], eraseLiveRecord) })
+		if err != nil {
 			return err
 		}
 	}
