@@ -55,6 +55,10 @@ checkpoint appeared to be on a quorum. With 500 changes before the crash and 10 
 | Only end the recovery's ballot after the activation | 510 |
 | Both | at most 20 |
 
+That was not enough on real machines. With 2.4 million objects beyond the checkpoints, a restart still caused 3.1 million
+proposals and took 3 minutes. The probable cause, not confirmed: each new ballot republishes its changes to the listing feed, whose quorum
+reads resolve them while the restarted primary is still recovering.
+
 ## Reads waited for a destroyed machine
 
 When two of 240 machines were destroyed, a few hundred GETs at most took 3 to 9 s. They ended as the last moves committed,
@@ -72,3 +76,34 @@ request, and each retry started another on the same keys. One now runs at a time
 
 At 1,300 CreateBucket per second, followers fell over 1,024 revisions behind and fetched snapshots, which were evicted
 during their download. The delta history now holds 16,384 revisions, still within 4 MiB.
+100,000 buckets were then created without an error or a failed download.
+
+## Idle polls read every bucket
+
+With 100,000 buckets an idle node used 4.6% of a core, 80% of it in the daemon's poll. A poll that finds no scan due is now
+valid for 1 ms per bucket, or until the catalog changes. The gain was not measured.
+
+## The index was not compressed
+
+Two of five nodes used Pebble's fastest compression under the same load, up to 4.8 million replicas each.
+
+| | Compressed | Not compressed |
+|---|---|---|
+| Index | 1,739 and 1,775 MiB | 3,520 to 4,587 MiB |
+| CPU time of the whole load | 2,308 and 2,740 s | 2,420 to 2,975 s |
+| Disk reads per second under cold GETs | 11,000 and 11,600 | 12,000 to 15,400 |
+| The same at 1.5 million replicas | 3,000 and 3,500 | 6,200 to 7,000 |
+
+## An oversized shard could not split
+
+A shard that had missed splits during faults chose its median. The copy lasted until 262,144 captured changes ended it, and
+erasing the target took over 2 minutes, during which the shard grew further. A split now starts with at most 262,144 entries to move.
+This has only run in the simulation.
+
+## Not fixed
+
+- Checkpoints wait for the listing feed, and writes do not wait for checkpoints. So the work and memory of a catch-up have no bound.
+- Catch-up proposals share the commit queue with client writes, and can fill it.
+- A split waits for the erasure of the previous abandoned target.
+- At 240 machines an operation costs twice the CPU time that it does at 30, because messages share no packets.
+- Nothing paces TLS handshakes, and nodes that are marked down under overload start scans that add to it.

@@ -109,7 +109,7 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 		options.TargetFileSizes[level] = tableBytes
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// Compression halves the index and its disk reads. Cached blocks are not compressed.
+	// Compression halves the index at equal CPU time. Cached blocks are not compressed.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.FileCacheShards = 2
 	options.Experimental.ReadSamplingMultiplier = -1
