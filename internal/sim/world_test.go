@@ -59,6 +59,8 @@ func TestCallOutcomes(t *testing.T) {
 		client.Run(time.Minute, func() {
 			_, err = method.Call(client, transport, rpc.NodePeer(2), &rpc.Empty{}, client.Now().Add(time.Second))
 		})
+		// A simulated connection reset fails a call before its peer is suspected.
+		world.RunFor(time.Second)
 		if isSuspected := transport.IsSuspected(rpc.NodePeer(2)); rpc.GetCode(err) != step.expected || isSuspected != (err != nil) {
 			t.Errorf("%s: err=%v suspected=%v, expected code=%d", step.name, err, isSuspected, step.expected)
 		}
