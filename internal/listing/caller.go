@@ -62,13 +62,11 @@ func callPartition[Request, Reply rpc.Message](
 			if requestErr != nil {
 				return reply, requestErr
 			}
-			peer := m.DevicePeer(route.Device)
-			reply, err = method.Call(c.Runtime, c.Transport, peer, request, sched.Earliest(deadline, c.makeDeadline(attemptTimeout)))
+			reply, err = register.CallDevice(c.Environment, method, route, request, sched.Earliest(deadline, c.makeDeadline(attemptTimeout)))
 			switch rpc.GetCode(err) {
 			case 0, rpc.CodeInvalid, rpc.CodeForbidden, rpc.CodeNotFound, rpc.CodeCorrupt:
 				return reply, err
 			}
-			c.LearnFromError(peer, err)
 			if isCoordinatorFailure(err) {
 				failed = route
 			}

@@ -111,16 +111,18 @@ func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (
 func (l *leader) waitUntilFed() error {
 	feed, partition := l.server.feed, l.placement.Partition
 	isFed, hasDropped := feed.WaitUntilFed(partition, l.server.environment.Runtime.Now().Add(callTimeout))
-	if l.needsFeed = l.needsFeed || hasDropped; isFed && !l.needsFeed {
+	needsFeed := l.replica.needsFeed.Swap(false) || hasDropped
+	if isFed && !needsFeed {
 		return nil
 	}
-	for cursor := l.replica.visible.Load().markers.CompleteThrough; l.needsFeed; {
+	for cursor := l.replica.visible.Load().markers.CompleteThrough; needsFeed; {
 		page, err := l.replica.listChanges(cursor, version.Highest, maxChangeCount)
 		if err != nil {
+			l.replica.needsFeed.Store(true)
 			return err
 		}
 		feed.PublishKeys(partition, listKeys(page.Changes))
-		if l.needsFeed = page.HasMore; page.HasMore {
+		if needsFeed = page.HasMore; page.HasMore {
 			cursor = page.Changes[len(page.Changes)-1].Version
 		}
 	}
@@ -137,7 +139,7 @@ func (l *leader) takeCheckpoint(through version.Version) error {
 	if err := l.waitUntilFed(); err != nil {
 		return err
 	}
-	seals, err := callDevices(l, sealMethod, primaries, func(h header) *checkpointRequest { return &checkpointRequest{h, through} })
+	seals, err := CallDevices(l, sealMethod, primaries, func(h header) *checkpointRequest { return &checkpointRequest{h, through} })
 	if err != nil {
 		return err
 	}
@@ -152,7 +154,7 @@ func (l *leader) takeCheckpoint(through version.Version) error {
 	if err != nil {
 		return err
 	}
-	_, err = callDevices(l, commitMethod, primaries, func(h header) *checkpointRequest {
+	_, err = CallDevices(l, commitMethod, primaries, func(h header) *checkpointRequest {
 		h.Incarnation = seals.find(h.Route.Device).reply.Incarnation
 		return &checkpointRequest{h, through}
 	})

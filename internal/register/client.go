@@ -52,8 +52,8 @@ func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
 	}
 }
 
-// callDevice calls route.Device. It gives up early, with an unknown outcome, if the device is suspected.
-func callDevice[Request, Reply rpc.Message](environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time) (Reply, error) {
+// CallDevice calls route.Device. It gives up early, with an unknown outcome, if the device is suspected.
+func CallDevice[Request, Reply rpc.Message](environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time) (Reply, error) {
 	var result struct {
 		reply Reply
 		err   error
@@ -149,11 +149,11 @@ func (c *Client) observePrimaries(m *catalog.Map, placement ring.Placement, requ
 	}
 	for _, primary := range append(reachable, suspected...) {
 		request.Route = m.MakeRoute(placement, primary)
-		reply, callErr := callDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+		reply, callErr := CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		if callErr == nil && reply.Observed.Ballot.Device != primary && slices.Contains(suspected, reply.Observed.Ballot.Device) {
 			// Only this process has lost the coordinator, so a primary that it can reach takes over.
 			request.Above = reply.Observed.Ballot
-			reply, callErr = callDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+			reply, callErr = CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		}
 		if callErr == nil {
 			c.recordObservation(placement.Partition, reply)
@@ -246,7 +246,7 @@ func callCoordinator[Request, Reply rpc.Message](c *Client, method *rpc.Method[R
 			break
 		}
 		route := m.MakeRoute(placement, observed.Ballot.Device)
-		if reply, err = callDevice(c.environment, method, route, makeRequest(route), deadline); err != nil {
+		if reply, err = CallDevice(c.environment, method, route, makeRequest(route), deadline); err != nil {
 			c.forgetCoordinator(placement.Partition, route.Device)
 		}
 		if rpc.GetCode(err) != rpc.CodeNotLeader {

@@ -37,17 +37,15 @@ type leader struct {
 	isClosed, isEnded atomic.Bool
 	// mergeFinished is set when the merge has succeeded or the ballot has closed.
 	mergeFinished sched.Event
-	// isMaintaining excludes concurrent checkpoints and moves.
-	isMaintaining atomic.Bool
 	// changeCount is the number of proposals since the last attempt of a checkpoint.
 	changeCount atomic.Int64
-	// needsFeed means that the Feed may have dropped changes. isMaintaining guards it.
-	needsFeed bool
 
-	mutex    sync.Mutex
-	keys     map[catalog.Key]*keyState
-	rounds   []*round
-	isMerged bool
+	mutex  sync.Mutex
+	keys   map[catalog.Key]*keyState
+	rounds []*round
+	// failedRounds holds the rounds whose outcome is unknown.
+	failedRounds []*round
+	isMerged     bool
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
 	uncertain map[catalog.Key]version.Version
 }
@@ -222,8 +220,8 @@ func runRound[Reply any](l *leader, f *fanOut[Reply]) (votes[Reply], error) {
 	return replies, err
 }
 
-// callDevices runs newRound.
-func callDevices[Request, Reply rpc.Message](l *leader, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) (votes[Reply], error) {
+// CallDevices runs newRound.
+func CallDevices[Request, Reply rpc.Message](l *leader, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) (votes[Reply], error) {
 	return runRound(l, newRound(l, method, targets, makeRequest))
 }
 
@@ -231,6 +229,6 @@ func makeStatusRequest(h header) *header { return &h }
 
 // confirmBallot succeeds if no higher ballot had chosen a record when it was called.
 func (l *leader) confirmBallot() error {
-	_, err := callDevices(l, statusMethod, nil, makeStatusRequest)
+	_, err := CallDevices(l, statusMethod, nil, makeStatusRequest)
 	return err
 }

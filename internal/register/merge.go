@@ -1,6 +1,7 @@
 package register
 
 import (
+	"maps"
 	"slices"
 
 	"ringstore/internal/catalog"
@@ -56,10 +57,10 @@ type heldChange struct {
 
 func (c heldChange) isHeldBy(device ring.DeviceID) bool { return slices.Contains(c.holders, device) }
 
-// scanChanges visits, page by page, the changes in (surveyed.checkpoint, through] of all members.
-func (l *leader) scanChanges(surveyed survey, through version.Version, visit func([]heldChange) error) error {
-	for cursor := surveyed.checkpoint; surveyed.hasChanges && cursor.Less(through); {
-		replies, err := callDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest {
+// scanChanges visits, page by page, the changes in (after, through] of all members that are above their checkpoint.
+func (l *leader) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
+	for cursor := version.Max(after, surveyed.checkpoint); surveyed.hasChanges && cursor.Less(through); {
+		replies, err := CallDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest {
 			if target := surveyed.recovering.find(h.Route.Device); target != nil {
 				h.Incarnation = target.reply.Incarnation
 			}
@@ -107,7 +108,7 @@ func combineChanges(replies votes[*changesReply], through version.Version) (chan
 func (l *leader) startMerge(promises votes[*statusReply]) {
 	local := promises.find(l.ballot.Device)
 	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil && local.reply.Markers.CompleteThrough == surveyed.checkpoint {
-		l.isMerged = true
+		l.finishMerge(nil)
 		l.mergeFinished.Set()
 		return
 	}
@@ -139,8 +140,8 @@ func (l *leader) mergeChanges() error {
 	if err != nil {
 		return err
 	}
-	uncertain := map[catalog.Key]version.Version{}
-	err = l.scanChanges(surveyed, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
+	settledThrough, uncertain := l.replica.lastMerged.Load().exportMerge()
+	err = l.scanChanges(surveyed, settledThrough, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
 		keys := make([]catalog.Key, len(changes))
 		for index, c := range changes {
 			if keys[index] = c.Key; !l.placement.HasQuorum(c.isHeldBy) || !c.isHeldBy(self) {
@@ -154,8 +155,31 @@ func (l *leader) mergeChanges() error {
 	if err != nil {
 		return err
 	}
+	l.finishMerge(uncertain)
+	return nil
+}
+
+func (l *leader) finishMerge(uncertain map[catalog.Key]version.Version) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isMerged, l.uncertain = true, uncertain
-	return nil
+	l.replica.lastMerged.Store(l)
+}
+
+// exportMerge returns what a later ballot of the same replica need not find out again: this process
+// has fed every chosen change through settledThrough, and each such local record is chosen unless its
+// key is uncertain. l is merged, or nil.
+func (l *leader) exportMerge() (settledThrough version.Version, uncertain map[catalog.Key]version.Version) {
+	uncertain = map[catalog.Key]version.Version{}
+	if l == nil {
+		return version.Version{}, uncertain
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.Copy(uncertain, l.uncertain)
+	settledThrough = l.observeVersion()
+	for _, r := range slices.Concat(l.rounds, l.failedRounds) {
+		settledThrough.Sequence = min(settledThrough.Sequence, r.first-1)
+	}
+	return settledThrough, uncertain
 }

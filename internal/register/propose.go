@@ -49,6 +49,9 @@ func (l *leader) propose(request acceptRequest, onChosen func()) error {
 	}
 	if _, err := f.run(); err != nil {
 		l.end()
+		l.mutex.Lock()
+		l.failedRounds = append(l.failedRounds, r)
+		l.mutex.Unlock()
 		return rpc.Errorf(rpc.CodeUnavailable, "proposal under ballot=%v has an unknown outcome: %v", l.ballot, err)
 	}
 	l.mutex.Lock()

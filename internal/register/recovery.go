@@ -16,6 +16,8 @@ const (
 	backgroundConcurrency = 64
 	minRecoveryDelay      = 50 * time.Millisecond
 	maxRecoveryDelay      = time.Second
+	// recoveryTimeout bounds the delay from a lost request. A recovery that lasts longer continues.
+	recoveryTimeout = 30 * time.Second
 )
 
 func (s *Server) listRecovering() []*replica {
@@ -54,8 +56,9 @@ func (s *Server) requestRecovery(r *replica) {
 			continue
 		}
 		request := &header{Route: m.MakeRoute(placement, primary)}
-		_, err := callDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(maintenanceTimeout))
-		if code := rpc.GetCode(err); err == nil || code == rpc.CodeConflict || code == rpc.CodeStaleMap {
+		_, err := CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
+		// Without a reply, the recovery may be in progress, and the next primary would preempt it.
+		if code := rpc.GetCode(err); err == nil || code == rpc.CodeConflict || code == rpc.CodeStaleMap || code == rpc.CodeNoReply {
 			return
 		}
 	}
@@ -96,7 +99,7 @@ func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ri
 	statuses := make(votes[*statusReply], len(voters))
 	sched.ForEach(runtime, len(voters), len(voters), func(index int) {
 		if request := (&header{Route: m.MakeRoute(placement, voters[index])}); environment.IsReachable(m, voters[index]) {
-			if reply, err := callDevice(environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
+			if reply, err := CallDevice(environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
 				statuses[index] = vote[*statusReply]{voters[index], callSucceeded, reply}
 			}
 		}
@@ -119,11 +122,13 @@ func (s *Server) recoverVoters(d destination) error {
 		return nil
 	}
 	hasLoss := slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !target.reply.IsIntact })
-	wasLeading := d.findLeader(d.placement) != nil
+	previous := d.findLeader(d.placement)
+	wasLeading := previous != nil && previous == d.lastMerged.Load()
 	l, promises, err := s.prepareRecovery(d, statuses, announced)
 	if err != nil {
 		return err
 	}
+	// A new merge would use a quorum without the targets, and so propose every change again.
 	if !wasLeading {
 		defer l.retire()
 	}
@@ -132,16 +137,12 @@ func (s *Server) recoverVoters(d destination) error {
 	}
 	// synchronize has applied read rule 1.
 	surveyed, _ := makeSurvey(promises)
-	_, err = callDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
+	_, err = CallDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
 		return &prepareRequest{h, l.incarnations, surveyed.highest}
 	})
 	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)
-	}
-	// This ballot has merged with a quorum that lacks the targets, and would propose every change again.
-	if err == nil && surveyed.hasChanges && slices.ContainsFunc(d.placement.Primaries(), targets.hasSucceeded) {
-		l.retire()
 	}
 	s.counters.recoveries.Add(1)
 	return err
@@ -206,8 +207,8 @@ func (l *leader) adoptSurvivors(promises votes[*statusReply]) (votes[*statusRepl
 	if !slices.Contains(l.placement.Primaries(), surveyed.source) {
 		surveyed.source = l.ballot.Device
 	}
-	if _, err = callDevices(l, commitMethod, ring.List{surveyed.source}, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.floor} }); err != nil {
+	if _, err = CallDevices(l, commitMethod, ring.List{surveyed.source}, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.floor} }); err != nil {
 		return nil, err
 	}
-	return callDevices(l, statusMethod, nil, makeStatusRequest)
+	return CallDevices(l, statusMethod, nil, makeStatusRequest)
 }

@@ -30,6 +30,12 @@ type replica struct {
 	// and after reading records has one snapshot.
 	visible atomic.Pointer[visibleState]
 	leader  atomic.Pointer[leader]
+	// lastMerged is the ballot of this replica that has merged last.
+	lastMerged atomic.Pointer[leader]
+	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
+	isMaintaining atomic.Bool
+	// needsFeed means that the Feed may have dropped changes.
+	needsFeed atomic.Bool
 	// recovery is set before an activation lets the replica answer probes.
 	recovery atomic.Pointer[recoveryMark]
 

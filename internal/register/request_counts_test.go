@@ -36,6 +36,21 @@ func TestRecoveryProposesOnlyMissedChanges(t *testing.T) {
 	}
 }
 
+func TestNewBallotOfSameCoordinatorProposesNoSettledChange(t *testing.T) {
+	const keyCount = 100
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeKeys(0, keyCount)
+	c.Kill(3)
+	c.Restart(5)
+	c.requireActive()
+	for index := range keyCount {
+		c.requireValue(catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint(index)), 1)
+	}
+	if statistics := c.Node(1).Server.Statistics(); statistics.BallotCount < 2 || statistics.ReproposalCount != 0 {
+		t.Errorf("statistics=%+v, expected a second ballot without a re-proposal", statistics)
+	}
+}
+
 func TestGatewayLearnsAllBallotsOfCoordinatorAtOnce(t *testing.T) {
 	const nodeCount, keyCount = 5, 100
 	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{

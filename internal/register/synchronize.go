@@ -28,7 +28,7 @@ func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply
 		if err != nil {
 			return err
 		}
-		_, err = callDevices(l, stageMethod, targets, func(h header) *stageRequest {
+		_, err = CallDevices(l, stageMethod, targets, func(h header) *stageRequest {
 			return &stageRequest{h, installID, surveyed.checkpoint, lower, upper, entries}
 		})
 		if err != nil {
@@ -39,7 +39,7 @@ func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply
 		}
 	}
 	l.server.counters.installs.Add(1)
-	_, err := callDevices(l, switchMethod, targets, func(h header) *switchRequest { return &switchRequest{h, installID, reclaimedThrough} })
+	_, err := CallDevices(l, switchMethod, targets, func(h header) *switchRequest { return &switchRequest{h, installID, reclaimedThrough} })
 	return err
 }
 
@@ -49,7 +49,7 @@ func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply
 // The pages need not come from one snapshot. While the checkpoint of the source stays the same, a
 // record at or below it can only be reclaimed, or replaced by one above it, which is resolved here.
 func (l *leader) readInstallPage(surveyed survey, lower catalog.Key, reclaimedThrough *version.Version) (entries []Entry, upper catalog.Key, err error) {
-	replies, err := callDevices(l, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
+	replies, err := CallDevices(l, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
 		return &scanRequest{Header: h, Lower: lower, Limit: recordBatchSize, WithHistory: true}
 	})
 	if err != nil {
@@ -88,7 +88,7 @@ func (l *leader) readInstallPage(surveyed survey, lower catalog.Key, reclaimedTh
 // copyChanges scans the changes through the given version, and gives targets a chosen record at or
 // above each one for which isNeeded holds.
 func (l *leader) copyChanges(surveyed survey, through version.Version, targets ring.List, isNeeded func(heldChange) bool) error {
-	return l.scanChanges(surveyed, through, func(page []heldChange) error {
+	return l.scanChanges(surveyed, surveyed.checkpoint, through, func(page []heldChange) error {
 		var changes []change
 		for _, c := range page {
 			if isNeeded(c) {
@@ -105,7 +105,7 @@ func (l *leader) copyChanges(surveyed survey, through version.Version, targets r
 			for index, v := range views {
 				entries[index] = Entry{batch[index].Key, v.record}
 			}
-			_, err = callDevices(l, copyMethod, targets, func(h header) *copyRequest { return &copyRequest{h, entries} })
+			_, err = CallDevices(l, copyMethod, targets, func(h header) *copyRequest { return &copyRequest{h, entries} })
 			return err
 		})
 	})
@@ -142,10 +142,10 @@ func (l *leader) synchronize(promises, targets votes[*statusReply], isRecovery b
 
 // runMaintenance runs body unless a checkpoint or a move is in progress.
 func (l *leader) runMaintenance(body func() error) (*rpc.Empty, error) {
-	if l.isMaintaining.Swap(true) {
+	if l.replica.isMaintaining.Swap(true) {
 		return nil, rpc.Errorf(rpc.CodeConflict, "maintenance of partition=%v is in progress", l.placement.Partition)
 	}
-	defer l.isMaintaining.Store(false)
+	defer l.replica.isMaintaining.Store(false)
 	return &rpc.Empty{}, body()
 }
 
@@ -158,11 +158,11 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v is not moving", l.placement.Partition)
 	}
 	return l.runMaintenance(func() error {
-		targets, err := callDevices(l, statusMethod, l.placement.Next[:l.placement.Partition.Policy().QuorumSize()], makeStatusRequest)
+		targets, err := CallDevices(l, statusMethod, l.placement.Next[:l.placement.Partition.Policy().QuorumSize()], makeStatusRequest)
 		if err != nil {
 			return err
 		}
-		promises, err := callDevices(l, statusMethod, nil, makeStatusRequest)
+		promises, err := CallDevices(l, statusMethod, nil, makeStatusRequest)
 		if err != nil {
 			return err
 		}

@@ -63,6 +63,8 @@ var registerGroups = []mutationGroup{
 		{"reclaim-raises-marker", "register/removal.go", "if plan.Reason == ReasonTombstone {", "if false {"},
 		{"reclaim-needs-checkpoint", "register/removal.go", "ReasonTombstone, held.CompleteThrough", "ReasonTombstone, version.Highest"},
 		{"record-removal-epoch", "register/removal.go", "checkPlacement(s.environment.Maps.Current(), plan.Placement)", "error(nil)"},
+		{"inherited-failed-rounds", "register/merge.go", "slices.Concat(l.rounds, l.failedRounds)", "l.rounds"},
+		{"inherited-uncertain-keys", "register/merge.go", "maps.Copy(uncertain, l.uncertain)", "maps.Copy(uncertain, uncertain)"},
 		{"merge-marks-uncertain", "register/merge.go", "uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)", ""},
 		{"checkpoint-repairs", "register/checkpoint.go", "len(c.holders) < len(primaries)", "false"},
 		{"synchronize-copies", "register/synchronize.go", "version.Version{Ballot: l.ballot}", "version.Version{}"},
