@@ -27,7 +27,8 @@ type SurveyOptions struct {
 
 // Survey returns the Status of each of references, which belong to the partition of placement. It asks
 // the primaries of the target list, and only for incomplete blobs also the handoffs, the old list and
-// the devices of the upload. One request to a device covers MaxQueryLength blobs.
+// the devices of the upload. For unreadable blobs it then asks the draining devices. One request to a
+// device covers MaxQueryLength blobs.
 func (c *Client) Survey(placement ring.Placement, references []Reference, options SurveyOptions) []*Status {
 	policy := placement.Partition.Policy()
 	statuses, byName := make([]*Status, len(references)), make(map[Name]*Status, len(references))
@@ -60,11 +61,26 @@ func (c *Client) Survey(placement ring.Placement, references []Reference, option
 		slices.Sort(others)
 		others = slices.DeleteFunc(slices.Compact(others), func(device ring.DeviceID) bool { return slices.Contains(primaries, device) })
 		c.surveyDevices(placement, others, batch, byName, options)
+		if unreadable := slices.DeleteFunc(slices.Clone(batch), func(name Name) bool { return byName[name].ComputeMargin() >= 0 }); len(unreadable) > 0 {
+			c.surveyDevices(placement, c.listDrainingDevices(slices.Concat(primaries, others)), unreadable, byName, options)
+		}
 	}
 	for _, name := range names {
 		byName[name].checkBlobDigest()
 	}
 	return statuses
+}
+
+// listDrainingDevices returns the reachable ones, except for excluded. A move does not wait for a removed
+// device that is down, so one that returns may hold the last copy of a blob although it is on no list.
+func (c *Client) listDrainingDevices(excluded ring.List) (devices ring.List) {
+	m := c.environment.Maps.Current()
+	for device := range m.AllDevices() {
+		if device.IsDraining() && c.environment.IsReachable(m, device.ID) && !slices.Contains(excluded, device.ID) {
+			devices = append(devices, device.ID)
+		}
+	}
+	return devices
 }
 
 func (c *Client) surveyDevices(placement ring.Placement, devices ring.List, names []Name, byName map[Name]*Status, options SurveyOptions) {

@@ -64,6 +64,9 @@ type Device struct {
 // IsAssignable reports whether the rings should give the device partitions.
 func (d *Device) IsAssignable() bool { return d.Weight > 0 && !d.IsOut && !d.IsRemoved }
 
+// IsDraining reports whether the controller waits for a drain report of d.
+func (d *Device) IsDraining() bool { return !d.IsAssignable() && !d.IsDrained }
+
 // Tenant owns buckets and access keys.
 type Tenant struct {
 	ID   TenantID

@@ -54,6 +54,10 @@ func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, w
 			if health == redundancy.Lost {
 				r.options.Logger.Error("object has too few copies", "partition", placement.Partition, "key", inspected.Key)
 			}
+			// The survey covers the next list. After an abort, the current list may still lack the copy.
+			if health == redundancy.Complete && placement.IsJoint() && r.backlog.containsKey(placement.Partition, inspected.Key) {
+				health = redundancy.Misplaced
+			}
 			r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
 		}
 		waitForBudget(len(objects) * inspectionCost)

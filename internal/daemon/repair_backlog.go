@@ -173,6 +173,11 @@ func (b *backlog) makeAttempt(availability uint64) attempt {
 	return attempt{availability, b.clock}
 }
 
+func (b *backlog) containsKey(partition ring.PartitionID, key catalog.Key) (isKnown bool) {
+	b.editEntry(partition, func(entry *backlogEntry) { _, isKnown = entry.keys[key] })
+	return isKnown
+}
+
 // recordHealth notes the result of a repair. It keeps a key that another job has found incomplete since
 // the inspection began, because that job may have read a later record.
 func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, health redundancy.Health, began attempt) {

@@ -91,6 +91,9 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 			return err
 		}
 		placement, _ := j.environment.Maps.Current().FindPlacement(partition)
+		if placement.IsJoint() {
+			return nil
+		}
 		if err := j.inspector.InspectKeys(placement, page.Keys, redundancy.ReadIndexes, j.makeRepairer(placement, true, j.throttle.WaitForBudget)); err != nil {
 			return err
 		}

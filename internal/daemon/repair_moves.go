@@ -35,7 +35,7 @@ func (j *movesJob) runPass() (hasMore bool, err error) {
 	if isMoving {
 		hasMore, err = j.advanceMoves(m)
 	}
-	if !hasMore && slices.ContainsFunc(m.ListNodeDevices(j.options.Node), redundancy.IsDraining) {
+	if !hasMore && slices.ContainsFunc(m.ListNodeDevices(j.options.Node), (*catalog.Device).IsDraining) {
 		err = cmp.Or(err, j.node.FinishDrains())
 	}
 	return hasMore || isMoving && len(j.cursors) > 0 && j.waitForNextEpoch(m.Epoch), err

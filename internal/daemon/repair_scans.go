@@ -113,6 +113,10 @@ func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) error {
 	if cursor == "" {
 		return j.inspector.InspectKeys(placement, keys, redundancy.ReadIndexes, repair)
 	}
+	// The move scans the next list. This scan waits for the list that remains, which an abort may decide.
+	if placement.IsJoint() {
+		return nil
+	}
 	next, err := j.inspector.InspectPage(placement, cursor, redundancy.ReadIndexes, repair)
 	if err == nil {
 		j.backlog.advanceScan(placement.Partition, next)

@@ -128,6 +128,10 @@ func (p *markedPartitions) markChangedPositions(m *catalog.Map) {
 
 // isDue starts a pass over the due partitions, unless one is in progress.
 func (p *markedPartitions) isDue(m *catalog.Map) bool {
+	// m may be older than p.knownRing, and so predate the ring.
+	if !m.HasRing(p.policy) {
+		return false
+	}
 	if p.markChangedPositions(m); len(p.iterator.partitions) > 0 {
 		return true
 	}

@@ -12,8 +12,12 @@ import (
 	"ringstore/internal/version"
 )
 
-// commitConcurrency is the limit of concurrent Leader.Modify calls of one commit.
-const commitConcurrency = 4
+const (
+	// commitConcurrency is the limit of concurrent Leader.Modify calls of one commit.
+	commitConcurrency = 8
+	// commitBatchLength bounds the keys of one such call, which looks them up one after another.
+	commitBatchLength = 256
+)
 
 // countBatch returns how many of the first of count elements fit into one request or proposal.
 func countBatch(count int, getSize func(index int) int) int {
@@ -49,7 +53,10 @@ func keepLatest(updates []update) []update {
 
 // commitUpdates makes the updates of generation durable.
 func (s *shard) commitUpdates(updates []update, generation uint64) error {
-	batches := splitIntoBatches(keepLatest(updates))
+	var batches [][]update
+	for chunk := range slices.Chunk(keepLatest(updates), commitBatchLength) {
+		batches = append(batches, splitIntoBatches(chunk)...)
+	}
 	err := sched.TryEach(s.runtime, len(batches), commitConcurrency, func(index int) error { return s.commitBatch(batches[index]) })
 	if err != nil {
 		return err

@@ -1,11 +1,15 @@
 package listing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"ringstore/internal/catalog"
+	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 	"ringstore/internal/version"
@@ -54,8 +58,9 @@ type stream struct {
 
 	queue        []*change
 	acknowledged []acknowledgedBatch
-	// recovered holds the recovered changes that have been read. They enter queue at a limited rate.
-	recovered []*change
+	// recovered holds the recovered changes that have been read. They enter queue at a limited rate,
+	// and in the order of their names, so that the shard's lookups share index blocks.
+	recovered *btree.BTreeG[*change]
 	// isCongested is that of the last reply.
 	isCongested bool
 	// isBusy means that a request or a search for the coordinator is in progress.
@@ -81,9 +86,18 @@ func (s *stream) renewObservation(reply *feedReply, now time.Time) {
 // queueRecovered queues one batch of recovered changes, unless it would delay the writes of clients.
 func (s *stream) queueRecovered() {
 	if len(s.queue) < commitThreshold && (!s.isCongested || len(s.acknowledged) == 0) {
-		count := min(len(s.recovered), commitThreshold)
-		s.queue, s.recovered = append(s.queue, s.recovered[:count]...), s.recovered[count:]
+		for range min(s.recovered.Len(), register.MaxBatchSize) {
+			next, _ := s.recovered.PopMin()
+			s.queue = append(s.queue, next)
+		}
+	} else if s.recovered.Len() > 0 {
+		// Only a reply ends the congestion, so pollInterval would limit the rate of the catch-up.
+		s.pollAt = time.Time{}
 	}
+}
+
+func isOrderedBefore(a, b *change) bool {
+	return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.sequence, b.sequence)) < 0
 }
 
 func (f *Feeder) findShardKey(routed *change) shardKey {
@@ -100,7 +114,7 @@ func (f *Feeder) routeChangeLocked(routed *change) *stream {
 		if len(f.streams)-len(f.activeStreams) >= maxIdleStreamCount {
 			maps.DeleteFunc(f.streams, func(_ shardKey, s *stream) bool { return !s.isActive })
 		}
-		target = &stream{key: key}
+		target = &stream{key: key, recovered: btree.NewBTreeGOptions(isOrderedBefore, btree.Options{NoLocks: true})}
 		f.streams[key] = target
 	}
 	if !target.isActive {
@@ -110,7 +124,7 @@ func (f *Feeder) routeChangeLocked(routed *change) *stream {
 		f.releaseClientLocked(routed)
 	}
 	if routed.isRecovered && routed.value != nil {
-		target.recovered = append(target.recovered, routed)
+		target.recovered.Set(routed)
 	} else {
 		target.queue = append(target.queue, routed)
 	}
@@ -312,8 +326,8 @@ func (f *Feeder) runTimer() {
 		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
 			s.queueRecovered()
 			f.advanceStreamLocked(s, now)
-			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0; !s.isActive {
-				s.queue, s.acknowledged, s.recovered = nil, nil, nil
+			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+s.recovered.Len() > 0; !s.isActive {
+				s.queue, s.acknowledged = nil, nil
 			}
 			return !s.isActive
 		})

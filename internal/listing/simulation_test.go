@@ -132,3 +132,25 @@ func TestIndexConvergesOnRegisterUnderFaults(t *testing.T) {
 		}
 	})
 }
+
+func TestListingFailsOverFromPausedCoordinatorBeforeTimeout(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		c, expected := newRegisterCluster(t, seed), map[string]int64{"key": 1}
+		runTask(t, c.gateway.Process, func() error { return c.writeSummary("key", makeObjectSummary(1)) })
+		runTask(t, c.gateway.Process, func() error { return checkIndex(c.client, expected) })
+		var route catalog.Route
+		runTask(t, c.gateway.Process, func() error {
+			partition, err := c.client.locateShard(shardKey{testBucket, rootShard})
+			if err == nil {
+				route, err = c.gateway.Records.FindCoordinator(partition, catalog.Route{}, c.client.makeDeadline(callTimeout))
+			}
+			return err
+		})
+		c.Node(c.client.Maps.Current().FindDevice(route.Device).Node).Process.Pause()
+		pausedAt := c.World.Now()
+		runTask(t, c.gateway.Process, func() error { return checkIndex(c.client, expected) })
+		if elapsed := c.World.Now().Sub(pausedAt); elapsed >= attemptTimeout {
+			t.Errorf("simulated elapsed=%v, expected less than attempt_timeout=%v", elapsed, attemptTimeout)
+		}
+	})
+}

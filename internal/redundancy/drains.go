@@ -13,9 +13,6 @@ import (
 	"ringstore/internal/sched"
 )
 
-// IsDraining reports whether the controller waits for a drain report of device.
-func IsDraining(device *catalog.Device) bool { return !device.IsAssignable() && !device.IsDrained }
-
 type drainKey struct {
 	device    ring.DeviceID
 	partition ring.PartitionID
@@ -33,7 +30,7 @@ type drainState struct {
 func (s *Server) finishDrains(*rpc.Empty) (firstErr error) {
 	m := s.environment.Maps.Current()
 	for _, disk := range s.disks {
-		if IsDraining(m.FindDevice(disk.ID)) && !isOnAnyList(m, disk.ID) {
+		if m.FindDevice(disk.ID).IsDraining() && !isOnAnyList(m, disk.ID) {
 			firstErr = cmp.Or(firstErr, s.finishDrain(m, disk))
 		}
 	}

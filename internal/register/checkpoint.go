@@ -12,6 +12,9 @@ import (
 // urgentChangeCount bounds the changes that the next coordinator of a busy partition proposes again.
 const urgentChangeCount = 1 << 15
 
+// maxScansPerPage bounds the work of one ListChanges.
+const maxScansPerPage = 256
+
 // sparseChangeCount is the limit of Work.IsSparse.
 const sparseChangeCount = 128
 
@@ -82,15 +85,20 @@ func (s *Server) handleListChanges(caller rpc.Peer, request *changesRequest) (*C
 	if err != nil {
 		return nil, err
 	}
-	listed, err := l.replica.listChanges(version.Max(request.After, l.replica.visible.Load().markers.CompleteThrough), through, MaxBatchSize)
-	if err != nil {
-		return nil, err
-	}
-	if listed.HasMore {
-		through = listed.Changes[len(listed.Changes)-1].Version
+	// Index records reference no blobs. Pages of them would not keep up with the writes of a busy shard.
+	page := &ChangePage{Through: version.Max(request.After, l.replica.visible.Load().markers.CompleteThrough), HasMore: true}
+	for scanCount := 0; page.HasMore && len(page.Keys) < MaxBatchSize/2 && scanCount < maxScansPerPage; scanCount++ {
+		listed, err := l.replica.listChanges(page.Through, through, MaxBatchSize-len(page.Keys))
+		if err != nil {
+			return nil, err
+		}
+		page.Keys = append(page.Keys, slices.DeleteFunc(listKeys(listed.Changes), func(key catalog.Key) bool { return key.Kind() == catalog.KindIndex })...)
+		if page.Through, page.HasMore = through, listed.HasMore; listed.HasMore {
+			page.Through = listed.Changes[len(listed.Changes)-1].Version
+		}
 	}
 	// A key that a later proposal has hidden from this page is on a later page once that is chosen.
-	return &ChangePage{listKeys(listed.Changes), through, listed.HasMore}, l.waitForRounds()
+	return page, l.waitForRounds()
 }
 
 func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {

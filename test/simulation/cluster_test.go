@@ -160,6 +160,11 @@ func (c *cluster) observeDelta(previous *catalog.Map, delta *catalog.Delta) {
 		if before, _ := previous.FindPlacement(placement.Partition); before.Epoch != placement.Epoch {
 			c.Tracef("revision=%d placement=%+v", m.Revision, placement)
 			c.disks.observePlacement(before, placement)
+			for _, id := range placement.Devices() {
+				if device := m.FindDevice(id); device.IsDrained || before.Current == nil && !device.IsAssignable() {
+					c.reportViolation("placement=%+v lists device=%+v", placement, device)
+				}
+			}
 			if before.IsJoint() && slices.Equal(before.Next, placement.Current) {
 				c.Counts["ring.move"]++
 			} else if before.IsJoint() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/control"
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/testutil"
@@ -18,6 +19,8 @@ const (
 	listingTimeout  = time.Minute
 	progressTimeout = 2 * time.Minute
 	repairTimeout   = 5 * time.Minute
+	// clockSynchronizationDelay covers the poll that corrects the reference time after a clock has jumped.
+	clockSynchronizationDelay = control.MaxPollWait + time.Second
 	// skipInterval is the time between two skips to the next audit and the end of all backoffs.
 	skipInterval = 15 * time.Second
 	skipDuration = 72 * time.Hour
@@ -27,10 +30,18 @@ const (
 // checkConvergence runs after the faults have ended. It returns a gateway without faults.
 func (c *cluster) checkConvergence(checkRequestsReturned func() error) *gateway {
 	g := c.startGateway(func(*gateway) {})
+	synchronizedAt := c.world.Now().Add(clockSynchronizationDelay)
 	c.runUntil(listingTimeout, g.checkListings)
 	c.runUntil(progressTimeout, func() error { return cmp.Or(checkRequestsReturned(), c.checkNodesAreActive()) })
+	// Cluster time stands still after the controllers' clocks were ahead, and no dead node is moved out meanwhile.
+	if lead := time.UnixMilli(c.controllers.state.ClusterTime()).Sub(c.world.Now()); lead > time.Minute &&
+		slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isDestroyed && c.getMap().FindDevice(h.device).IsAssignable() }) {
+		c.Counts["convergence.wait_for_cluster_time"]++
+		c.world.SkipTime(lead)
+	}
 	c.runUntil(repairTimeout, func() error { return cmp.Or(c.checkRingsAreSettled(), c.disks.checkRedundancy(false)) })
 	g.waitForCollection()
+	c.world.RunFor(max(0, synchronizedAt.Sub(c.world.Now())))
 	return g
 }
 
@@ -88,11 +99,19 @@ func (c *cluster) checkRingsAreSettled() error {
 		}
 	}
 	for _, h := range c.hosts {
-		if device := c.getMap().FindDevice(h.device); h.isDestroyed && c.isListed(h.device) || device.IsRemoved && !h.isDestroyed {
+		if device := c.getMap().FindDevice(h.device); h.isDestroyed && c.isListed(h.device) || device.IsRemoved && !h.isDestroyed && !c.lacksColdSpare(h.device) {
 			return fmt.Errorf("unfinished drain: is_destroyed=%v device=%+v", h.isDestroyed, device)
 		}
 	}
 	return nil
+}
+
+// lacksColdSpare reports whether device is on a cold ring that added nodes have created in a hot run,
+// and too few nodes remain to replace it.
+func (c *cluster) lacksColdSpare(device ring.DeviceID) bool {
+	assignable := slices.DeleteFunc(slices.Collect(c.getMap().AllDevices()), func(other *catalog.Device) bool { return !other.IsAssignable() })
+	return c.options.policy == ring.Hot && len(assignable) < ring.Cold.MinListLength() &&
+		len(slices.Collect(c.getMap().Rings[ring.Cold].PlacementsWithDevices(device))) > 0
 }
 
 func (c *cluster) checkRemovalsAreFinished() error {

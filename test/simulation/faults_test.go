@@ -226,10 +226,8 @@ func (f *faultSet) corruptCopy() bool {
 	if !f.disks.toleratesLoss(b, makeDeviceSet(device)) {
 		return false
 	}
-	fragment.removeCopy(device, true)
-	fragment.corrupt |= makeDeviceSet(device)
-	f.Tracef("corrupt %v", b)
-	return f.hosts[device-1].store.CorruptBlob(fragment.storageKey, f.world.Random.IntN(len(fragment.data)))
+	f.Tracef("corrupt device=%d %v", device, b)
+	return f.hosts[device-1].corruptCopy(fragment)
 }
 
 func (f *faultSet) changeMembership(change control.MembershipChange) bool {

@@ -104,6 +104,12 @@ func (h *host) replaceDisk(image *memstore.Snapshot) {
 	h.disks.loadImage(h.device, h.store)
 }
 
+func (h *host) corruptCopy(fragment *storedFragment) bool {
+	fragment.removeCopy(h.device, true)
+	fragment.corrupt |= makeDeviceSet(h.device)
+	return h.store.CorruptBlob(fragment.storageKey, h.world.Random.IntN(len(fragment.data)))
+}
+
 func (h *host) collectStatistics() {
 	if h.services != nil {
 		statistics := h.services.Records.Statistics()

@@ -3,11 +3,16 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/controller/scheduler"
+	"ringstore/internal/controller/state"
+	"ringstore/internal/controller/state/statetest"
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -89,4 +94,96 @@ func TestReadDoesNotReturnVersionThatDeleteBucketMissed(t *testing.T) {
 		s.requireCode(s.getObject(s.key, "", 0), object.CodeSlowDown)
 		testutil.MustSucceed(s.setBucketState(s.key.Bucket(), marked.Revision, catalog.BucketDeleted))
 	})
+}
+
+func (s *scenario) changeMembership(change control.MembershipChange) {
+	if !s.applyChange(control.AdminChange{ChangeMembership: &change}) {
+		s.t.Fatalf("change=%+v was refused", change)
+	}
+}
+
+// waitForPlacement runs until isExpected holds for the placement of s.key.
+func (s *scenario) waitForPlacement(isExpected func(ring.Placement) bool) {
+	s.runUntil(time.Minute, func() error {
+		if placement := testutil.MustSucceed(s.getMap().Locate(s.key)); !isExpected(placement) {
+			return fmt.Errorf("unexpected placement=%+v", placement)
+		}
+		return nil
+	})
+}
+
+// putCheckpointedObject writes an inline object that no change index lists afterwards.
+func (s *scenario) putCheckpointedObject() (etag string, replicas *storedFragment) {
+	s.runTask(func() { etag = s.requireCode(s.putObject(s.key, 100, object.PutInput{}), "").added.etag })
+	s.world.RunFor(20 * time.Second)
+	return etag, &s.disks.blobList[0].extents[0].fragments[0]
+}
+
+func TestRepairContinuesAfterAbortedMove(t *testing.T) {
+	// The first method leaves the key in the backlog, and the second leaves the scan unfinished.
+	for _, dropped := range []string{"blob.put", "register.scan"} {
+		t.Run(dropped, func(t *testing.T) {
+			s := newScenario(t, ring.Hot)
+			s.putCheckpointedObject()
+			s.dropRequests(dropped, "redundancy.finish_moves")
+			emptied := s.findHost(2)
+			emptied.replaceDisk(nil)
+			emptied.startNode()
+			dropAll := s.network.Intercept
+			s.network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+				_, isDropped := dropAll(from, to, method, request)
+				return 0, isDropped && from.Role == rpc.RoleDaemon
+			}
+			s.world.RunFor(2 * time.Minute)
+			s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{emptied.makeSelector()}})
+			s.waitForPlacement(ring.Placement.IsJoint)
+			s.dropRequests("redundancy.finish_moves")
+			s.world.RunFor(2 * time.Minute)
+			s.applyChange(control.AdminChange{AbortMoves: &control.MoveAbort{IsAll: true}})
+			s.waitForPlacement(func(placement ring.Placement) bool {
+				return !placement.IsJoint() && placement.Current[2] == emptied.device
+			})
+			s.runUntil(time.Minute, func() error { return s.disks.checkRedundancy(true) })
+		})
+	}
+}
+
+// The move takes the blob for lost, because its only intact replica is on a removed node that is down.
+func TestRemovedNodeReturnsWithLastReplica(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	etag, replicas := s.putCheckpointedObject()
+	removed := s.findHost(2)
+	removed.cutPower()
+	s.findHost(0).corruptCopy(replicas)
+	s.findHost(1).corruptCopy(replicas)
+	s.runTask(func() { s.getObject(s.key, "", 0) })
+	s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{removed.makeSelector()}})
+	s.waitForPlacement(func(placement ring.Placement) bool { return !slices.Contains(placement.Devices(), removed.device) })
+	removed.restorePower()
+	s.runUntil(repairTimeout, func() error { return cmp.Or(s.checkRingsAreSettled(), s.disks.checkRedundancy(true)) })
+	s.requireETag(s.key, etag)
+}
+
+func TestNewRingOmitsNodeRemovedAfterItsPlan(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	for len(s.hosts) < ring.Cold.MinListLength() {
+		s.changeMembership(control.MembershipChange{AddNodes: []control.NodeSpec{statetest.MakeNodeSpec(len(s.hosts) + 1)}})
+	}
+	planned := testutil.MustSucceed(new(scheduler.Scheduler).SelectChanges(scheduler.Input{Map: s.getMap(), PartitionCount: s.options.partitionCount}))
+	s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{s.hosts[0].makeSelector()}})
+	if _, err := s.cluster.controllers.applyCommand(state.Command{Epoch: planned}); rpc.GetCode(err) != rpc.CodeConflict {
+		t.Errorf("error=%v, expected a conflict", err)
+	}
+	s.runUntil(time.Minute, s.checkRingsAreSettled)
+}
+
+func TestRecoveryRepeatsLostRequest(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	s.putCheckpointedObject()
+	s.dropRequests("register.recover")
+	s.findHost(2).killNode()
+	s.findHost(2).startNode()
+	s.world.RunFor(5 * time.Second)
+	s.network.Intercept = nil
+	s.runUntil(listingTimeout/2, s.checkNodesAreActive)
 }

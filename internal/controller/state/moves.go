@@ -69,6 +69,16 @@ func (t *transaction) changeEpoch(change *EpochChange) error {
 			}
 		}
 	}
+	// A device of a new ring may have no spare to move to, so it must not have been removed since.
+	for _, newRing := range change.NewRings {
+		for index := range newRing.PartitionCount() {
+			for _, id := range newRing.Placement(index).Current {
+				if device := t.current.FindDevice(id); device == nil || !device.IsAssignable() {
+					return rpc.Errorf(rpc.CodeConflict, "a new ring of epoch=%d lists device=%d, which is not assignable", change.Epoch, id)
+				}
+			}
+		}
+	}
 	delta := t.editCatalog()
 	delta.Epoch, delta.NewRings, delta.RingChanges = change.Epoch, change.NewRings, change.RingChanges
 	return nil
