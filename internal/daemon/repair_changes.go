@@ -11,7 +11,7 @@ import (
 	"ringstore/internal/version"
 )
 
-const changesConcurrency = 4
+const changesConcurrency = 12
 
 // checkpointsPerInterval is the number of changed partitions above which a role lengthens its interval.
 const checkpointsPerInterval = 96

@@ -10,7 +10,7 @@ import (
 )
 
 // urgentChangeCount bounds the changes that the next coordinator of a busy partition proposes again.
-const urgentChangeCount = 1 << 15
+const urgentChangeCount = 256
 
 // maxScansPerPage bounds the work of one ListChanges.
 const maxScansPerPage = 256

@@ -179,6 +179,10 @@ func (l *leader) dropUnauthorized(key catalog.Key, v view) view {
 		return v
 	}
 	m := l.server.environment.Maps.Current()
+	// A Map from before the proposal holds no later change, and may lack the bucket.
+	if m.Revision <= v.record.Revision {
+		return v
+	}
 	access := catalog.Access{Tenant: m.FindBucket(key.Bucket()).Tenant, Revision: v.record.Revision}
 	if checkAccess(m, m.MakeRoute(l.placement, l.ballot.Device), key, access) != nil && areAllReachable(l.server.environment, m, l.placement.Voters()) {
 		if earlier, err := l.readBelow(key, v.record.Version); err == nil {
