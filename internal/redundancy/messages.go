@@ -19,7 +19,7 @@ const (
 	maxListLength = 1024
 	// A handler starts no further page after workTimeout, and continues at the next request.
 	workTimeout = 10 * time.Second
-	callTimeout = time.Minute
+	callTimeout = 30 * time.Second
 	// countTimeout is short, because every step of a Pacer waits for the count.
 	countTimeout = 500 * time.Millisecond
 )

@@ -9,7 +9,7 @@ import (
 	"ringstore/internal/version"
 )
 
-// urgentChangeCount bounds the changes that the next coordinator of a busy partition proposes again.
+// urgentChangeCount bounds the changes that the next coordinator of a busy partition proposes and feeds again.
 const urgentChangeCount = 256
 
 // maxScansPerPage bounds the work of one ListChanges.

@@ -226,6 +226,9 @@ func (h *history) listEntries(key catalog.Key) (entries []porcupine.Operation) {
 			if o.returnedAt != 0 && o.returnedAt < o.chosenAt {
 				h.Counts["outcome.chosen_after_reply"]++
 			}
+		case isUnknown && o.calledAt < finishedAt && (o.kind == kindDelete || o.kind == kindDeleteVersion):
+			// DeleteBucket may rely on a tombstone that is not chosen. The delete then takes effect with it.
+			entry.Return = math.MaxInt64
 		case !isUnknown && o.code != "" && o.chosenAt != 0:
 			h.reportViolation("a refused write took effect: %v", o)
 		case isUnknown || slices.Contains(statelessCodes, o.code) || o.kind == kindCopy && o.code != "":

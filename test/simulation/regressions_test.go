@@ -187,3 +187,15 @@ func TestRecoveryRepeatsLostRequest(t *testing.T) {
 	s.network.Intercept = nil
 	s.runUntil(listingTimeout/2, s.checkNodesAreActive)
 }
+
+// Only the move gives an idle joint partition a coordinator, which feeds its changes to the listing.
+func TestMoveRepeatsLostRequest(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	s.putCheckpointedObject()
+	s.dropRequests("redundancy.finish_moves")
+	s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{s.findHost(2).makeSelector()}})
+	s.waitForPlacement(ring.Placement.IsJoint)
+	s.world.RunFor(5 * time.Second)
+	s.network.Intercept = nil
+	s.runUntil(listingTimeout*3/4, s.checkRingsAreSettled)
+}
