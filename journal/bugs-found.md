@@ -22,6 +22,34 @@ Alarms that were errors of the checker:
 - The copy of a multipart object has another ETag than its source.
 - Porcupine timed out on concurrent versions. It now first tries the order in which the disks chose the writes.
 
+## Long runs of that simulation
+
+760,000 seeds of `5385efb` had 46 failures. 400,000 new seeds of `5735f96` with their fixes had 12, which are those from 9,000,000 on.
+Each failed seed was replayed on its own source, and passes there with the changes below, except for the open one.
+
+| Effect | Cause | Fix | Seeds | Test |
+|---|---|---|---|---|
+| **An object stayed unreadable although an intact replica existed.** | Two replicas were lost or corrupt, and the third was on a node being removed. The move finished without it. An inline blob names no devices, so no survey asked that node again. Its drain stayed blocked, which kept the bytes. | A survey of an unreadable blob also asks the draining devices. | 4, such as 1312373 | `TestRemovedNodeReturnsWithLastReplica` |
+| **A new cold ring listed a removed device, even a drained one.** | The ring was planned before the removal and committed after it. Only moves were checked again. | The state machine refuses such a ring. | 16, such as 877337 | `TestNewRingOmitsNodeRemovedAfterItsPlan` |
+| **A primary lacked its copy after an aborted move.** | Repair found the object complete on the next list, and forgot it. | A key stays in the backlog, and a scan waits, while the partition is joint. | 13, such as 1464528 | `TestRepairContinuesAfterAbortedMove` |
+| **A coordinator panicked.** | `dropUnauthorized` looked up a record's bucket in a catalog from before its creation. | It ignores a catalog that is not newer than the record. | 7, such as 9083023 | None |
+| **A node panicked when the cold ring was created.** | A poll compared the ring with a catalog from before it. | Such a catalog starts no pass. | 1087892 | `TestMarksIgnoreMapFromBeforeTheirRing` |
+| A listing was stale after 60 s. | A lost recovery request was repeated after 60 s. | 30 s | 1278885 | `TestRecoveryRepeatsLostRequest` |
+| A listing was stale after 60 s. | Only the move job gives an idle joint partition a coordinator, and it waited 60 s for its killed node. | 30 s | 9357247 | `TestMoveRepeatsLostRequest` |
+
+**Open: a drain counts a silently corrupt copy** (seed 9117637). It reads indexes, not contents, so it released a device with
+an intact fragment whose replacement had flipped bits. That left 11 intact fragments. With `ReadContents` in `verifyLocalCopies` the
+seed passes, but a drain then reads all 3 or 12 copies of each blob. That cost has not been measured.
+
+Errors of the checker. The model that made these changes is the only one that has reviewed them.
+
+| Seeds | It expected | Now |
+|---|---|---|
+| 7, such as 1305419 | A drain from a cold ring for which fewer than 12 nodes remain | Such a device of a hot run is exempt. A new check of every placement keeps the 16 seeds above failing without their fix. |
+| 3, such as 1057609 | A dead node to be moved out while cluster time stood still, after the controllers' clocks had been hours ahead | The run skips to that time first. |
+| 947201 | A write to succeed 2.8 s after a clock jump, before the next poll | The final writes begin at least 4 s after the faults. |
+| 3, such as 9076420 | A delete that got 503 `ServiceUnavailable` and was never chosen to have no effect. DeleteBucket succeeded after it. | Such a delete may take effect with DeleteBucket, as its reply allows. |
+
 ## Code review ([design-review.md](design-review.md))
 
 | Effect | Cause | Fix | Test |

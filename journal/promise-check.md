@@ -61,6 +61,25 @@ cannot connect to. The limit of 60 s and the mix of requests did not change.
 Not checked here: misrouted internal requests, paused daemons, versioning, Object Lock, quotas and policies, objects above
 12 MiB, and an upgrade between versions. Copies were counted after repair had run, not at the instant of the acknowledgement.
 
+## Listings under a saturating load
+
+A second model measured P5 on 5 nodes and a client, each an 8-core AMD EPYC virtual machine, with 256 partitions and default
+settings. 1,024 connections wrote sequential 16-byte objects into one bucket for 70 s in a closed loop, which kept the nodes' CPUs 47% to 77% busy.
+One node was paused from 30 to 40 s. Two others were killed, from 45 to 55 s and from 60 to 70 s. The time runs from the last
+restart to the end of the first full listing that had every acknowledged key and no other, apart from writes with an unknown outcome.
+
+| Build, one run each | Objects | Time (s) |
+|---|---|---|
+| `c70811b` | 712,090 | **107** |
+| The same, with profiling | 764,458 | **131** |
+| `5735f96`, in which a ballot inherits the merge, and ListChanges skips index keys | 854,225 | **65** |
+| Also checkpoints from 256 changes instead of 32,768, and 12 at a time instead of 4 | 887,933 | 34 |
+| Also shard commits of 16 batches of 256 keys instead of 4 of 1,024 | 905,942 | 9 |
+
+The last three ran at the same time on different machines. No acknowledged key stayed missing. In the first two, only 1% to 2% of the keys were
+missing, but they waited behind up to 1.1 million republished changes, because few partitions had a checkpoint before the faults.
+`fc90259` has all three changes, with 8 batches instead of 16.
+
 ## Deployment and runbooks
 
 A script of `deployment.md` took 16 machines from the release archive to a tenant in 4 to 6 s, five times. The Debian package
