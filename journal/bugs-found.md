@@ -37,9 +37,9 @@ Each failed seed was replayed on its own source, and passes there with the chang
 | A listing was stale after 60 s. | A lost recovery request was repeated after 60 s. | 30 s | 1278885 | `TestRecoveryRepeatsLostRequest` |
 | A listing was stale after 60 s. | Only the move job gives an idle joint partition a coordinator, and it waited 60 s for its killed node. | 30 s | 9357247 | `TestMoveRepeatsLostRequest` |
 
-**Open: a drain counts a silently corrupt copy** (seed 9117637). It reads indexes, not contents, so it released a device with
-an intact fragment whose replacement had flipped bits. That left 11 intact fragments. With `ReadContents` in `verifyLocalCopies` the
-seed passes, but a drain then reads all 3 or 12 copies of each blob. That cost has not been measured.
+**A drain counted a silently corrupt copy** (seeds 9117637 and 20013869). It read indexes, not contents, so it released a device that had the only intact
+copy of a fragment, and left 11 of 12. It now reads every copy of the blobs that the device holds. That delays "safe to switch off" by an unmeasured time, and only the
+seeds cover it. It was the only failure in 1,000,000 seeds at `19e5352`; the two earlier runs had 46 in 760,000 and 12 in 400,000.
 
 Errors of the checker. The model that made these changes is the only one that has reviewed them.
 

@@ -105,4 +105,14 @@ command lines were run. Every runbook worked, all but the lost quorum under load
 were still recovering after nearly all others had finished. The logs did not show why. The guess was that its primaries preempted
 each other. A simulation without records recovered in 0.5 s, which seemed to refute that. With 20 changed keys and two
 empty disks a recovery is long enough to be preempted: 12 of 20 seeds took over 10 s, and at least 3 had not finished after
-5 minutes. With the fix, all 20 pass. The fix has not yet run on these machines.
+5 minutes. With the fix, all 20 pass.
+
+## Repetition at `19e5352`
+
+The same recorder and checker ran on three new clusters of 16 machines. The author of the register ran the scripts this time. Only the drain's reading of contents changed afterwards.
+
+Faults: power loss of two nodes and of all, two machines destroyed, a symmetric and a one-way partition, no controller quorum, a slow disk, six full disks, overload, and clocks ahead.
+No check failed in 305,650 recorded operations with 121,100 acknowledged writes. Listings were exact within 7.0 s, and 5.3 s after the full power loss. Without a controller quorum,
+the removal counters of all 16 nodes stood still and no request failed. Under the partitions and the overload, some requests took up to 29 s.
+
+Not repeated: the runbooks, clocks behind, power loss with full disks, and power loss during a move.

@@ -100,6 +100,7 @@ func (s *Server) verifyCheckpoint(state *drainState) error {
 
 // verifyLocalCopies checks, for one page of owners, that each referenced blob with a local copy is
 // fully redundant on its list. So a fragment of a lost blob keeps its device from being drained.
+// It reads the copies, because the local one may be the only intact replacement of a corrupt one.
 func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error {
 	var owners []catalog.Key
 	var next catalog.Key
@@ -119,7 +120,7 @@ func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error
 		return err
 	}
 	var blockingErr error
-	err = s.inspector.InspectKeys(state.placement, owners, ReadIndexes, func(objects []Object) {
+	err = s.inspector.InspectKeys(state.placement, owners, ReadContents, func(objects []Object) {
 		for index := range objects {
 			objects[index].Blobs = slices.DeleteFunc(objects[index].Blobs, func(status *blob.Status) bool { return !isLocal[status.Ref.ID] })
 		}
