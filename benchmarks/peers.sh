@@ -13,11 +13,14 @@ declare -A workloads=(
 	[mix-up-to-4m]="--workload mix --size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 10000"
 	[archive-large]="--size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 10000"
 	[put-large]="--workload put --size 8MiB --keys 128 --distribution uniform --duration 0 --warmup 0 --operations 192"
+	[multipart]="--workload multipart --size 32MiB --keys 128 --distribution uniform --duration 0 --warmup 0 --operations 64"
 	[get-large]="--workload get --size 8MiB --keys 128"
 	[range]="--workload range --size 8MiB --keys 128"
 )
 export AWS_ACCESS_KEY_ID=benchmark AWS_SECRET_ACCESS_KEY=$SRANDOM$SRANDOM AWS_EC2_METADATA_DISABLED=true
-endpoint=127.0.0.1:9100
+base_port=${BASE_PORT:-9000}
+endpoint=127.0.0.1:$base_port
+controller_address=127.0.0.1:$((base_port + 1))
 server_pids=()
 
 start_server() {
@@ -32,7 +35,7 @@ start_ceph() {
 	cat >"$CEPH_CONF" <<-END
 		[global]
 		fsid = $cluster_id
-		mon_host = [v2:127.0.0.1:9101]
+		mon_host = [v2:$controller_address]
 		public_addr = 127.0.0.1
 		cluster_addr = 127.0.0.1
 		auth_cluster_required = none
@@ -49,7 +52,7 @@ start_ceph() {
 		osd_crush_chooseleaf_type = 0
 		mon_max_pg_per_osd = 1000
 		bluestore_block_create = true
-		bluestore_block_size = 12G
+		bluestore_block_size = 20G
 		bluestore_debug_enforce_settings = ssd
 		osd_op_num_shards = 8
 		osd_op_num_threads_per_shard = 2
@@ -58,7 +61,7 @@ start_ceph() {
 		debug_rgw = 0
 		rgw_frontends = beast endpoint=$endpoint tcp_nodelay=1
 	END
-	monmaptool --create --fsid "$cluster_id" --addv a '[v2:127.0.0.1:9101]' "$case_directory/monitor-map"
+	monmaptool --create --fsid "$cluster_id" --addv a "[v2:$controller_address]" "$case_directory/monitor-map"
 	ceph-mon -i a --mkfs --monmap "$case_directory/monitor-map"
 	start_server ceph-mon -i a -f
 	for index in 0 1 2; do
@@ -73,16 +76,18 @@ start_ceph() {
 }
 
 start_seaweedfs() {
-	local address=(-ip=127.0.0.1 -ip.bind=127.0.0.1) master=127.0.0.1:9101 index
+	local address=(-ip=127.0.0.1 -ip.bind=127.0.0.1) index
+	# Concurrent PUTs of one key wait for seconds on a lock, which would reduce its rate by two thirds or more.
+	BENCH_FLAGS="--distribution uniform ${BENCH_FLAGS:-}"
 	jq --null-input '{identities: [{name: "benchmark", actions: ["Admin", "Read", "Write", "List"],
 		credentials: [{accessKey: env.AWS_ACCESS_KEY_ID, secretKey: env.AWS_SECRET_ACCESS_KEY}]}]}' >"$case_directory/s3.json"
-	start_server weed -logtostderr master "${address[@]}" -port=9101 -mdir="$case_directory" -peers=none -defaultReplication=002 -telemetry=false
+	start_server weed -logtostderr master "${address[@]}" -port=$((base_port + 1)) -mdir="$case_directory" -peers=none -defaultReplication=002 -telemetry=false
 	for index in 2 3 4; do
 		mkdir "$case_directory/volume$index"
-		start_server weed -logtostderr volume "${address[@]}" -port=910$index -dir="$case_directory/volume$index" -max=30 -master=$master
+		start_server weed -logtostderr volume "${address[@]}" -port=$((base_port + index)) -dir="$case_directory/volume$index" -max=30 -master="$controller_address"
 	done
-	start_server weed -logtostderr filer "${address[@]}" -port=9105 -master=$master -defaultStoreDir="$case_directory"
-	start_server weed -logtostderr s3 -ip.bind=127.0.0.1 -port=9100 -port.iceberg=0 -filer=127.0.0.1:9105 -config="$case_directory/s3.json"
+	start_server weed -logtostderr filer "${address[@]}" -port=$((base_port + 5)) -master="$controller_address" -defaultStoreDir="$case_directory"
+	start_server weed -logtostderr s3 -ip.bind=127.0.0.1 -port="$base_port" -port.iceberg=0 -filer=127.0.0.1:$((base_port + 5)) -config="$case_directory/s3.json"
 }
 
 [[ $# -gt 1 && $1 =~ ^(ceph|seaweedfs)$ ]] || fail "usage: $0 ceph|seaweedfs WORKLOAD...; the workloads are: ${!workloads[*]}"
@@ -96,9 +101,9 @@ ringstore=${RINGSTORE:-$case_directory/ringstore}
 "start_$peer" >>"$case_directory/servers.log" 2>&1
 wait_until 120 curl --silent --output /dev/null "http://$endpoint"
 for name in "$@"; do
-	read -ra flags <<<"${workloads[$name]}"
+	read -ra flags <<<"${BENCH_FLAGS:-} ${workloads[$name]}"
 	connection_counts=(32 64 256)
-	[[ $name != @(put|get)-large ]] || connection_counts=(16 32)
+	[[ $name != @(put-large|get-large|multipart) ]] || connection_counts=(16 32)
 	[[ -z ${CONNECTIONS:-} ]] || read -ra connection_counts <<<"$CONNECTIONS"
 	for connection_count in "${connection_counts[@]}"; do
 		"$ringstore" bench --endpoint "$endpoint" --pids "$(IFS=, && echo "${server_pids[*]}")" --json --state "$case_directory/$name.state" \

@@ -23,6 +23,7 @@ measure_load() {
 
 # measure_peak starts 14 nodes and writes the report "peak". Later loads with ${resumed[@]} use the same keys.
 measure_peak() {
+	[[ ! -f $case_directory/peak.json ]] || return 0
 	start_cluster 14
 	resumed=("${archive[@]}" --state "$case_directory/state")
 	# The warm-up lets checkpoints and garbage collection begin, because the later loads include them.
@@ -33,7 +34,7 @@ measure_peak() {
 measure_open_loop() {
 	measure_peak
 	open_loop=("${resumed[@]}" --connections 2048 --rate "$(query_report peak '.total.ops_per_s * 0.7')")
-	run_load healthy "${open_loop[@]}"
+	[[ -f $case_directory/healthy.json ]] || run_load healthy "${open_loop[@]}"
 }
 
 format_impairment() {
@@ -118,6 +119,7 @@ case_slow-disk() {
 	restart_node 3 strace --daemonize --follow-forks --seccomp-bpf --output /dev/null --signal none \
 		--trace fsync,fdatasync --inject fsync,fdatasync:delay_exit=100000
 	run_load impaired "${open_loop[@]}"
+	restart_node 3 env
 	format_impairment
 }
 
@@ -210,7 +212,8 @@ case_churn() {
 if (($# == 0)); then
 	fail "usage: $0 CASE...; the cases are: $(compgen -A function case_ | cut -d _ -f 2 | xargs)"
 fi
-for name in "$@"; do
+read -ra names <<<"${*//+/ }"
+for name in "${names[@]}"; do
 	declare -F "case_$name" >/dev/null || fail "unknown case=$name; run $0 without arguments for the list"
 done
 
@@ -219,12 +222,14 @@ trap 'rm -rf "$work_directory"' EXIT
 ulimit -n "$(ulimit -Hn)"
 ringstore=${RINGSTORE:-$work_directory/ringstore}
 [[ -n ${RINGSTORE:-} ]] || CGO_ENABLED=0 go build -o "$ringstore" ./cmd/ringstore
-for name in "$@"; do
+for sequence in "$@"; do
 	(
-		case_directory=$work_directory/$name
+		case_directory=$work_directory/case
 		mkdir "$case_directory"
 		trap clean_up EXIT
-		printf '%s: ' "$name"
-		"case_$name"
+		for name in ${sequence//+/ }; do
+			printf '%s: ' "$name"
+			"case_$name"
+		done
 	)
 done
