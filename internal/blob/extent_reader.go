@@ -77,7 +77,7 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 		}
 		// The replies to an earlier attempt index another list of sources.
 		r.results = &fanout[readResult]{}
-		r.results.initialize(environment.Runtime, &r.client.readHedges, r.getStoredSize(), r.fragments.count())
+		r.results.initialize(environment.Runtime, &r.client.readHedges, r.partition.Policy(), r.getStoredSize(), r.fragments.count())
 		r.clusterMap, r.mayRetry, r.isRouteStale = environment.Maps.Current(), false, false
 		r.placement, _ = r.clusterMap.FindPlacement(r.partition)
 		r.listSources()

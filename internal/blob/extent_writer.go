@@ -57,7 +57,7 @@ type extentWriter struct {
 // storeCopies returns when the write rule is met and every other put has ended or is late.
 func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 	policy, environment := w.partition.Policy(), w.client.environment
-	w.results.initialize(environment.Runtime, &w.client.putHedges, len(w.copies[0].Data), policy.CopyCount())
+	w.results.initialize(environment.Runtime, &w.client.putHedges, policy, len(w.copies[0].Data), policy.CopyCount())
 	w.attempts = slices.Grow(w.attempts, policy.CopyCount())
 	for {
 		w.clusterMap = environment.Maps.Current()

@@ -13,18 +13,24 @@ import (
 // before their rpc.Hedge has enough samples.
 const transferTimePerByte = 50 * time.Nanosecond
 
-// A transfer of minUnscoredSize marks no device as slow. Its mean latency has too few samples to follow the
-// load, and a needless duplicate is expensive.
-const minUnscoredSize = 256 << 10
+const (
+	// The mean latency of transfers from minLargeSize has too few samples to follow the load, and a needless
+	// duplicate is expensive. So they mark no device as slow, and are compared with the rest of their fanout.
+	minLargeSize = 256 << 10
+	// A large transfer is not late before peerLatencyFactor times the latency of the others in its fanout.
+	peerLatencyFactor = 4
+)
 
 // fanout collects the replies to parallel requests. While all succeed within the hedge delay, it
 // wakes its task once, for the last reply.
 type fanout[Reply any] struct {
-	runtime       sched.Runtime
-	signal        sched.Signal
-	hedge         *rpc.Hedge
-	transferSize  int
-	hedgeDeadline time.Time
+	runtime        sched.Runtime
+	signal         sched.Signal
+	hedge          *rpc.Hedge
+	transferSize   int
+	faultTolerance int
+	lastSentAt     time.Time
+	hedgeDeadline  time.Time
 
 	mutex   sync.Mutex
 	replies []Reply
@@ -33,6 +39,8 @@ type fanout[Reply any] struct {
 	hasTimedOut  bool
 	// lastLatency is that of the latest reply.
 	lastLatency time.Duration
+	// peerLatency is that of the latest large transfer that has succeeded.
+	peerLatency time.Duration
 }
 
 // ticket describes one request of a fanout.
@@ -43,9 +51,9 @@ type ticket struct {
 	isSlow bool
 }
 
-func (f *fanout[Reply]) initialize(runtime sched.Runtime, hedges *hedgeSet, transferSize, expectedCount int) {
+func (f *fanout[Reply]) initialize(runtime sched.Runtime, hedges *hedgeSet, policy ring.Policy, transferSize, expectedCount int) {
 	f.runtime, f.signal, f.hedge, f.transferSize = runtime, runtime.NewSignal(), hedges.selectHedge(transferSize), transferSize
-	f.replies = make([]Reply, 0, expectedCount)
+	f.faultTolerance, f.replies = policy.FaultTolerance(), make([]Reply, 0, expectedCount)
 }
 
 func (f *fanout[Reply]) getTransferTime() time.Duration {
@@ -59,7 +67,7 @@ func (f *fanout[Reply]) beginRequest(device ring.DeviceID, now time.Time) ticket
 		f.signal.Notify()
 		return ticket{device, now, true}
 	}
-	f.hedgeDeadline = now.Add(f.hedge.Delay() + f.getTransferTime())
+	f.lastSentAt, f.hedgeDeadline = now, now.Add(f.hedge.Delay()+f.getTransferTime())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.pendingCount++
@@ -74,9 +82,12 @@ func (f *fanout[Reply]) addReply(reply Reply, request ticket, isSuccess bool) {
 	if !request.isSlow {
 		f.pendingCount--
 	}
+	if isSuccess && f.transferSize >= minLargeSize {
+		f.peerLatency = latency
+	}
 	isLast, hasTimedOut := f.pendingCount == 0, f.hasTimedOut
 	f.mutex.Unlock()
-	if isSuccess && f.transferSize < minUnscoredSize {
+	if isSuccess && f.transferSize < minLargeSize {
 		f.hedge.RecordReply(request.device, latency-f.getTransferTime())
 	}
 	if isLast || hasTimedOut || !isSuccess {
@@ -97,14 +108,30 @@ func (f *fanout[Reply]) recordSuccess() {
 // waitForReplies requires a request whose reply it has not returned yet. areOthersLate means that
 // the hedge delay of all remaining requests has passed.
 func (f *fanout[Reply]) waitForReplies() (replies []Reply, areOthersLate bool) {
-	if areOthersLate = !f.signal.Wait(f.hedgeDeadline); areOthersLate {
-		f.hedgeDeadline = time.Time{}
+	for !areOthersLate && !f.signal.Wait(f.hedgeDeadline) {
+		f.hedgeDeadline = f.extendHedgeDeadline()
+		areOthersLate = f.hedgeDeadline.IsZero()
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.hasTimedOut = f.hasTimedOut || areOthersLate
 	replies, f.replies = f.replies, f.replies[len(f.replies):]
 	return replies, areOthersLate
+}
+
+// extendHedgeDeadline returns the successor of an expired hedgeDeadline, or zero if the pending requests are late.
+func (f *fanout[Reply]) extendHedgeDeadline() time.Time {
+	now := f.runtime.Now()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch peerDeadline := f.lastSentAt.Add(peerLatencyFactor * f.peerLatency); {
+	case peerDeadline.After(now):
+		return peerDeadline
+	case f.transferSize >= minLargeSize && f.peerLatency == 0 && f.pendingCount > f.faultTolerance:
+		// So many silent devices indicate congestion, which duplicates would increase.
+		return now.Add(f.getTransferTime())
+	}
+	return time.Time{}
 }
 
 // pipeline runs tasks concurrently and returns their results in the order of their starts.

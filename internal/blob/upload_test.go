@@ -232,3 +232,31 @@ func TestUploadsStopWaitingForSlowDevice(t *testing.T) {
 		}
 	})
 }
+
+func TestLargePutIsHedgedOnlyIfSlowerThanItsPeers(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		peerDelay, lastDelay   time.Duration
+		expectedDuplicateCount int
+	}{
+		"congested cluster":              {time.Second, 3 * time.Second, 0},
+		"slow device":                    {0, 3 * time.Second, 1},
+		"slow device, congested cluster": {time.Second, 10 * time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForPolicies(t, func(t *testing.T, c *testCluster) {
+				putCount := 0
+				c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+					if putCount++; request.(*putRequest).Route.Device == c.placement.Current[1] {
+						return testCase.lastDelay, false
+					}
+					return testCase.peerDelay, false
+				}
+				upload, _ := c.uploadBlob(ring.DataFragmentCount * minLargeSize)
+				c.checkWriteRuleOnDisks(upload.Ref)
+				if expected := c.policy.CopyCount() + testCase.expectedDuplicateCount; putCount != expected {
+					t.Errorf("put_count=%d, expected %d", putCount, expected)
+				}
+			})
+		})
+	}
+}
