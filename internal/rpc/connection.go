@@ -13,10 +13,13 @@ var errIdle = errors.New("connection was idle")
 // connection multiplexes calls in both directions over one socket. It queues frames while it dials.
 // Its only permanent goroutine is the reader; writes are jobs of the executor.
 type connection struct {
-	endpoint   *Endpoint
-	remote     *remotePeer
-	lane       lane
+	endpoint *Endpoint
+	remote   *remotePeer
+	lane     lane
+	// isOutbound is guarded by remotePeer.mutex.
 	isOutbound bool
+	// isDialQueued means that the connection waits for a dial permit. Whoever clears it provides the socket.
+	isDialQueued atomic.Bool
 
 	// lastInbound is the instant of the latest read, or of the creation.
 	lastInbound atomic.Int64
@@ -44,7 +47,14 @@ func newConnection(remote *remotePeer, selected lane, isOutbound bool) *connecti
 }
 
 func (c *connection) dial() {
-	s, err := c.endpoint.dial(c.endpoint.lifetime, c.remote.peer, c.lane)
+	e := c.endpoint
+	permit := e.firstDials.acquirePermit(e.lifetime, c.remote.peer)
+	if !c.isDialQueued.Swap(false) {
+		permit.releaseAfter(0)
+		return
+	}
+	s, err := e.dial(e.lifetime, c.remote.peer, c.lane)
+	permit.releaseAfter(0)
 	if err != nil {
 		c.close(err)
 		return

@@ -71,6 +71,10 @@ type Endpoint struct {
 	// peers maps Peer.getKey to *remotePeer. Entries are never removed.
 	peers sync.Map
 
+	// Redials have their own limiter, so that peers that are down do not delay first dials.
+	firstDials, redials dialLimiter
+	pings               pingBudget
+
 	handlerCount, requestBytes atomic.Int64
 	refusalLog                 rate.Sometimes
 
@@ -91,6 +95,7 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 	e := &Endpoint{
 		self: credentials.Peer(), credentials: credentials, resolve: resolve, limits: limits,
 		connections: map[*connection]struct{}{}, refusalLog: rate.Sometimes{Interval: time.Second},
+		firstDials: make(dialLimiter, maxDialCount), redials: make(dialLimiter, maxDialCount),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.loopback.endpoint = e

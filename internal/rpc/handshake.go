@@ -86,6 +86,7 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 	if !found {
 		return nil, errUnknownAddress
 	}
+	dialCounter.Inc()
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

@@ -32,6 +32,8 @@ type observation struct {
 	now, lastInbound               instant
 	hasCalls, wasStalled           bool
 	suspicionDelay, silenceTimeout time.Duration
+	// budgetDelay is the least silence before a ping that the pingBudget allows.
+	budgetDelay time.Duration
 }
 
 type livenessAction uint8
@@ -65,7 +67,7 @@ func (l *liveness) decide(o observation) (livenessAction, instant) {
 		l.pingAt = 0
 		return actionNone, never
 	}
-	if at := max(l.pingAt, o.lastInbound+l.pingDelay); o.now < at {
+	if at := max(l.pingAt+max(o.budgetDelay-minPingDelay, 0), o.lastInbound+max(l.pingDelay, o.budgetDelay)); o.now < at {
 		return actionNone, at
 	}
 	l.pingSentAt, l.waitingSince = o.now, o.now
@@ -122,11 +124,17 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 	if c.queue.length == 0 && len(c.queue.items) > maxIdleQueueCapacity {
 		c.queue = fifo[outboundFrame]{}
 	}
+	if c.isDialQueued.Load() {
+		// The peer has not been asked yet, so it is not silent.
+		c.lastInbound.Store(int64(now))
+	}
 	action, nextDecision := c.liveness.decide(observation{
 		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: c.table.awaitsPromptReply(), wasStalled: wasStalled,
-		suspicionDelay: remote.getSuspicionDelay(), silenceTimeout: e.limits.silenceTimeout,
+		suspicionDelay: remote.getSuspicionDelay(), silenceTimeout: e.limits.silenceTimeout, budgetDelay: e.pings.getDelay(now),
 	})
 	if action == actionPing {
+		e.pings.recordPing(now)
+		pingCounter.Inc()
 		c.enqueueLocked(outboundFrame{kind: framePing})
 	}
 	c.schedule = 0

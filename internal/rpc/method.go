@@ -64,7 +64,7 @@ func (p *Payload) PayloadField() *Payload { return p }
 type PayloadCarrier interface{ PayloadField() *Payload }
 
 // BulkCarrier is a request that selects its connection. IsBulk reports whether the request or its
-// reply is large enough to delay other calls.
+// reply may be large enough to delay other calls.
 type BulkCarrier interface{ IsBulk() bool }
 
 // MethodID is the wire number of a method. Its high byte names the package that defines it.

@@ -107,6 +107,9 @@ func (r *frameReader) startFrame() {
 	if !r.isAccepted {
 		return
 	}
+	if header.messageSize+header.payloadSize > largeRequestSize {
+		c.remote.hasSentLargeFrame.Store(true)
+	}
 	// Each message has its own allocation because its decoded form may alias it indefinitely.
 	r.message = make([]byte, header.messageSize)
 	if header.payloadSize > 0 {

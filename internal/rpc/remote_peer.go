@@ -26,6 +26,8 @@ type remotePeer struct {
 	lastUse, lastInbound atomic.Int64
 	// roundTrip is a decaying maximum of the ping round trips.
 	roundTrip atomic.Int64
+	// hasSentLargeFrame means that a frame above largeRequestSize has arrived from the peer.
+	hasSentLargeFrame atomic.Bool
 
 	mutex sync.Mutex
 	// lanes holds the connections that take new calls. They may still be dialing.
@@ -58,10 +60,7 @@ func (r *remotePeer) sendRequest(outgoing call, request Message, now instant) er
 	if err := checkFrameSize(frame.size); err != nil {
 		return Errorf(CodeInvalid, "%v", err)
 	}
-	selected := laneDefault
-	if carrier, isCarrier := request.(BulkCarrier); isCarrier && carrier.IsBulk() {
-		selected = laneBulk
-	}
+	selected := r.selectLane(request, frame.size)
 	r.lastUse.Store(int64(now))
 
 	r.mutex.Lock()
@@ -71,6 +70,7 @@ func (r *remotePeer) sendRequest(outgoing call, request Message, now instant) er
 			return r.failure
 		}
 		c := newConnection(r, selected, true)
+		c.isDialQueued.Store(true)
 		if !r.endpoint.addConnection(c) || !r.endpoint.startGoroutine(c.dial) {
 			return Errorf(CodeUnreachable, "%v", errClosed)
 		}
@@ -79,15 +79,25 @@ func (r *remotePeer) sendRequest(outgoing call, request Message, now instant) er
 	return r.lanes[selected].enqueueRequest(outgoing, frame, now)
 }
 
+// selectLane opens no second connection until a frame is large, because most scans have short replies.
+func (r *remotePeer) selectLane(request Message, size int) lane {
+	if carrier, isCarrier := request.(BulkCarrier); isCarrier && carrier.IsBulk() && (size > largeRequestSize || r.hasSentLargeFrame.Load()) {
+		return laneBulk
+	}
+	return laneDefault
+}
+
 // addInbound serves an accepted socket. Calls in both directions share it if the peer serves too, which
 // halves the connections and lets requests and replies share writes.
 func (r *remotePeer) addInbound(s *socket, received hello) {
 	c := newConnection(r, received.lane, false)
 	r.mutex.Lock()
-	// After simultaneous dials both sides settle on the connection that the lower identity opened.
-	current := r.lanes[c.lane]
-	if received.isServing && (current == nil || !current.isOutbound || r.isSuspected.Load() ||
-		r.peer.getKey() < r.endpoint.self.getKey()) {
+	switch current := r.lanes[c.lane]; {
+	case !received.isServing:
+	case current != nil && current.isDialQueued.Swap(false):
+		c, current.isOutbound = current, false
+	case current == nil || !current.isOutbound || r.isSuspected.Load() || r.peer.getKey() < r.endpoint.self.getKey():
+		// After simultaneous dials both sides settle on the connection that the lower identity opened.
 		r.lanes[c.lane] = c
 	}
 	r.mutex.Unlock()
@@ -129,8 +139,18 @@ func (r *remotePeer) markDownLocked(failed lane, cause error) {
 
 func (r *remotePeer) redial(failed lane) {
 	e := r.endpoint
-	for delay := minRedialDelay; r.continueRedial(); delay = min(2*delay, maxRedialDelay) {
+	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+		permit := e.redials.acquirePermit(e.lifetime, r.peer)
+		if !r.continueRedial() {
+			permit.releaseAfter(0)
+			return
+		}
 		s, err := e.dial(e.lifetime, r.peer, failed)
+		if err != nil {
+			permit.releaseAfter(failedRedialPermitDuration)
+		} else {
+			permit.releaseAfter(0)
+		}
 		r.finishRedialAttempt(failed, s, err)
 		if !sched.SleepContext(e.lifetime, sched.Jitter(sched.System{}, delay)) {
 			return

@@ -22,9 +22,6 @@ func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
 	if err := e.checkRevocation(caller, CodeForbidden); err != nil {
 		return nil, err
 	}
-	if err := e.checkRevocation(caller, CodeForbidden); err != nil {
-		return nil, err
-	}
 	return mux.FindHandler(caller, method)
 }
 
