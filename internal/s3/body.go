@@ -33,6 +33,8 @@ type bodyReader struct {
 	trailerAlgorithm checksum.Algorithm
 	trailerDigest    []byte
 	err              error
+	// scheduledCall, if not nil, acquires its slot at the end of the body.
+	scheduledCall *call
 }
 
 func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
@@ -44,7 +46,9 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 		r.payloadHash.Write(destination[:byteCount])
 	}
 	if err != nil {
-		r.err = r.finish(err)
+		if r.err = r.finish(err); r.scheduledCall != nil && errors.Is(r.err, io.EOF) && r.scheduledCall.exchange.ReceivedBytes <= maxScheduledSize {
+			r.scheduledCall.acquireSlot()
+		}
 	}
 	return byteCount, r.err
 }
@@ -81,6 +85,9 @@ func (r *bodyReader) getTrailerDigest() ([]byte, error) { return r.trailerDigest
 func (c *call) openPayload() (payload object.Payload, err error) {
 	reader := &bodyReader{source: c.exchange}
 	payload = object.Payload{Reader: reader, Size: c.contentLength}
+	if c.operation.streamsBody {
+		reader.scheduledCall = c
+	}
 	if c.form != nil {
 		reader.source, payload.Size = c.form, object.UnknownSize
 	}

@@ -22,6 +22,8 @@ const (
 	maxReservation = 24 << 20
 	// maxUnreservedSize is the size up to which the limit on requests also bounds their memory.
 	maxUnreservedSize = 16 << 10
+	// maxScheduledSize is the largest transfer that holds a slot. The duration of a larger one depends on its size.
+	maxScheduledSize = 1 << 20
 )
 
 // call is the state of one request. The HTTP server sets the first group of fields, with Method,
@@ -51,6 +53,9 @@ type call struct {
 	form          *form
 	requestTags   []object.Tag
 	reservedBytes int64
+	// slot is valid if hasSlot is set.
+	slot    slot
+	hasSlot bool
 
 	responseHeaders sigv4.Fields
 	// commonHeaderCount is the number of leading responseHeaders that an error response keeps.
@@ -144,6 +149,9 @@ func (c *call) reserveMemory(size int64) error {
 	if size <= maxUnreservedSize {
 		return nil
 	}
+	if size > maxScheduledSize {
+		c.releaseSlot(false)
+	}
 	if !c.handler.memory.acquire(c.tenant(), size) {
 		return errSlowDown
 	}
@@ -151,7 +159,22 @@ func (c *call) reserveMemory(size int64) error {
 	return nil
 }
 
+// acquireSlot follows the last read from the client.
+func (c *call) acquireSlot() {
+	c.slot, c.hasSlot = slot{tenant: c.tenant(), class: classifyOperation(c.operation.name)}, true
+	c.handler.scheduler.acquireSlot(&c.slot)
+}
+
+// releaseSlot precedes the first write to the client.
+func (c *call) releaseSlot(isSample bool) {
+	if c.hasSlot {
+		c.hasSlot = false
+		c.handler.scheduler.releaseSlot(&c.slot, isSample)
+	}
+}
+
 func (c *call) releaseCapacity() {
+	c.releaseSlot(false)
 	if c.reservedBytes > 0 {
 		c.handler.memory.release(c.tenant(), c.reservedBytes)
 	}
@@ -166,6 +189,7 @@ func (c *call) setHeader(name, value string) {
 }
 
 func (c *call) send(status int, body []byte) error {
+	c.releaseSlot(true)
 	c.hasResponded, c.status, c.sentBytes = true, status, int64(len(body))
 	c.exchange.StartResponse(status, c.responseHeaders)
 	_, err := c.exchange.Write(body)

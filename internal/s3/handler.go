@@ -47,8 +47,8 @@ type Dependencies struct {
 	Limits    Limits
 }
 
-// Limits configures admission control. One tenant can use three quarters of each limit. A zero
-// field selects the default.
+// Limits holds the fixed bounds of admission control, within which the scheduler adapts to the load. One
+// tenant can use three quarters of each. A zero field selects the default.
 type Limits struct {
 	// MaxRequests bounds the requests in progress. The default is 4,096.
 	MaxRequests int64
@@ -73,6 +73,7 @@ type Handler struct {
 
 	verifier         sigv4.Verifier
 	requests, memory *limiter
+	scheduler        scheduler
 	sharings         *otter.Cache[catalog.BucketID, *sharing]
 	usages           *otter.Cache[quotaScope, *usageEstimate]
 	failureLog       rate.Sometimes
@@ -144,7 +145,7 @@ func (c *call) run(rawQuery string) error {
 		}
 		return err
 	}
-	if !c.handler.requests.acquire(c.tenant(), 1) {
+	if !c.handler.scheduler.admitRequest(c.tenant(), c.startedAt) || !c.handler.requests.acquire(c.tenant(), 1) {
 		return errSlowDown
 	}
 	defer c.releaseCapacity()
@@ -155,8 +156,11 @@ func (c *call) run(rawQuery string) error {
 		if err := c.readDocument(); err != nil {
 			return err
 		}
+		c.acquireSlot()
 	}
-	return c.operation.handle(c)
+	err := c.operation.handle(c)
+	c.releaseSlot(object.GetCode(err) == object.CodeNoSuchKey)
+	return err
 }
 
 func (c *call) logFailure(err error) {

@@ -1,0 +1,61 @@
+package s3
+
+import (
+	"time"
+
+	"ringstore/internal/activity"
+)
+
+const (
+	// minConcurrency is the lowest limit, and the concurrency up to which a latency counts as unloaded.
+	minConcurrency = 16
+	// The target latency of a class is latencyFactor times its unloaded latency, and at least minTargetLatency.
+	latencyFactor    = 2
+	minTargetLatency = 15 * time.Millisecond
+	// maxSampleCount is the length of the moving average of an unloaded latency.
+	maxSampleCount = 64
+	updateInterval = 100 * time.Millisecond
+	// The limit is minConcurrency for the first probeDuration of each probePeriod of Unix time. All gateways
+	// therefore drain the queues of the nodes together, and none takes the load of another for the unloaded latency.
+	probePeriod   = 5 * time.Second
+	probeDuration = 250 * time.Millisecond
+)
+
+// concurrencyLimit estimates the concurrency at which requests have their target latency. By Little's law
+// that is the throughput times the target latency. While nothing queues, this is at least latencyFactor
+// times the actual concurrency, so the limit grows until the throughput stops following it.
+type concurrencyLimit struct {
+	unloaded [activity.ClassCount]struct {
+		latency     time.Duration
+		sampleCount int64
+	}
+	estimate  float64
+	updatedAt time.Time
+	// finishedCount and targetSum cover the requests that have finished since updatedAt.
+	finishedCount int
+	targetSum     time.Duration
+}
+
+func (l *concurrencyLimit) getLimit(now time.Time) int {
+	if now.UnixNano()%int64(probePeriod) < int64(probeDuration) {
+		return minConcurrency
+	}
+	return max(int(l.estimate), minConcurrency)
+}
+
+func (l *concurrencyLimit) recordUnloadedLatency(class int, latency time.Duration) {
+	unloaded := &l.unloaded[class]
+	unloaded.sampleCount = min(unloaded.sampleCount+1, maxSampleCount)
+	unloaded.latency += (latency - unloaded.latency) / time.Duration(unloaded.sampleCount)
+}
+
+func (l *concurrencyLimit) recordCompletion(class int, now time.Time) {
+	l.finishedCount++
+	l.targetSum += max(latencyFactor*l.unloaded[class].latency, minTargetLatency)
+	if elapsed := now.Sub(l.updatedAt); elapsed >= updateInterval && l.finishedCount >= minConcurrency {
+		sample := float64(l.targetSum) / float64(elapsed)
+		// The estimate falls gradually, so that it outlasts a short stall of the nodes.
+		l.estimate = max(sample, (3*l.estimate+sample)/4)
+		l.updatedAt, l.finishedCount, l.targetSum = now, 0, 0
+	}
+}
