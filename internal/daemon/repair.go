@@ -40,6 +40,11 @@ func (r *repairRole) listWork(isJoint bool) ([]register.Work, error) {
 
 // makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.
 func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, waitForBudget func(size int)) func([]redundancy.Object) {
+	return r.makeFilteringRepairer(placement, usesHandoffs, waitForBudget, func(redundancy.Health) bool { return true })
+}
+
+// makeFilteringRepairer is makeRepairer, but notes only the results for which isRecorded holds.
+func (r *repairRole) makeFilteringRepairer(placement ring.Placement, usesHandoffs bool, waitForBudget func(size int), isRecorded func(redundancy.Health) bool) func([]redundancy.Object) {
 	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
 	return func(objects []redundancy.Object) {
 		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, waitForBudget)
@@ -58,7 +63,9 @@ func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, w
 			if health == redundancy.Complete && placement.IsJoint() && r.backlog.containsKey(placement.Partition, inspected.Key) {
 				health = redundancy.Misplaced
 			}
-			r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
+			if isRecorded(health) {
+				r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
+			}
 		}
 		waitForBudget(len(objects) * inspectionCost)
 	}

@@ -34,6 +34,8 @@ type changedPartition struct {
 	cursor             version.Version
 	// inspectedLatest is the Work.Latest that cursor covers.
 	inspectedLatest version.Version
+	// hasUnrecorded means that cursor has passed misplaced objects that the backlog lacks.
+	hasUnrecorded bool
 }
 
 func (p *changedPartition) isDue(now time.Time) bool {
@@ -85,6 +87,16 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 
 func (j *changesJob) processChanges(state *changedPartition) error {
 	partition := state.work.Partition
+	if state.work.CanCheckpoint && state.hasUnrecorded {
+		state.cursor, state.hasUnrecorded = version.Version{}, false
+	}
+	// The change index keeps the keys that an absent primary has missed. They would overflow the backlog,
+	// which then scans all objects of the partition.
+	isRecorded := func(health redundancy.Health) bool {
+		isSkipped := health == redundancy.Misplaced && !state.work.CanCheckpoint && !state.work.IsSparse
+		state.hasUnrecorded = state.hasUnrecorded || isSkipped
+		return !isSkipped
+	}
 	for hasMore := true; hasMore; {
 		page, err := j.records.ListChanges(partition, state.cursor)
 		if err != nil {
@@ -94,7 +106,7 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 		if placement.IsJoint() {
 			return nil
 		}
-		if err := j.inspector.InspectKeys(placement, page.Keys, redundancy.ReadIndexes, j.makeRepairer(placement, true, j.throttle.WaitForBudget)); err != nil {
+		if err := j.inspector.InspectKeys(placement, page.Keys, redundancy.ReadIndexes, j.makeFilteringRepairer(placement, true, j.throttle.WaitForBudget, isRecorded)); err != nil {
 			return err
 		}
 		state.cursor, hasMore = page.Through, page.HasMore

@@ -29,7 +29,9 @@ func (s *Server) registerAcceptor(mux *rpc.Mux) {
 	changesMethod.Handle(mux, s.handleChanges)
 	copyMethod.Handle(mux, s.handleCopy)
 	sealMethod.Handle(mux, s.handleSeal)
-	commitMethod.Handle(mux, s.handleCommit)
+	repairedMethod.Handle(mux, s.makeCheckpointHandler((*replica).markRepaired))
+	commitMethod.Handle(mux, s.makeCheckpointHandler((*replica).commitCheckpoint))
+	adoptMethod.Handle(mux, s.makeCheckpointHandler((*replica).adoptCheckpoint))
 	stageMethod.Handle(mux, s.handleStage)
 	switchMethod.Handle(mux, s.handleSwitch)
 	activateMethod.Handle(mux, s.handleActivate)
@@ -184,7 +186,7 @@ func (s *Server) checkEntries(caller rpc.Peer, route catalog.Route, entries []En
 func (s *Server) handleCopy(caller rpc.Peer, request *copyRequest) (*rpc.Empty, error) {
 	d, err := s.checkEntries(caller, request.Header.Route, request.Entries)
 	if err == nil {
-		err = d.storeCopies(request.Entries, d.isPrimary())
+		err = d.device.runCopy(func() error { return d.storeCopies(request.Entries, d.isPrimary()) })
 	}
 	return &rpc.Empty{}, err
 }
@@ -197,18 +199,20 @@ func (s *Server) handleSeal(caller rpc.Peer, request *checkpointRequest) (*statu
 	return d.replyWithStatus(err)
 }
 
-func (s *Server) handleCommit(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {
-	d, err := s.checkPrimaryRoute(caller, request.Header.Route)
-	if err == nil {
-		err = d.commitCheckpoint(request)
+func (s *Server) makeCheckpointHandler(apply func(*replica, *checkpointRequest) error) func(rpc.Peer, *checkpointRequest) (*rpc.Empty, error) {
+	return func(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {
+		d, err := s.checkPrimaryRoute(caller, request.Header.Route)
+		if err == nil {
+			err = apply(d.replica, request)
+		}
+		return &rpc.Empty{}, err
 	}
-	return &rpc.Empty{}, err
 }
 
 func (s *Server) handleStage(caller rpc.Peer, request *stageRequest) (*rpc.Empty, error) {
 	d, err := s.checkEntries(caller, request.Header.Route, request.Entries)
 	if err == nil {
-		err = d.stagePage(request)
+		err = d.device.runCopy(func() error { return d.stagePage(request) })
 	}
 	return &rpc.Empty{}, err
 }

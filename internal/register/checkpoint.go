@@ -9,7 +9,7 @@ import (
 	"ringstore/internal/version"
 )
 
-// urgentChangeCount bounds the changes that the next coordinator of a busy partition proposes and feeds again.
+// urgentChangeCount bounds the changes that a merge or a recovery of a busy partition compares.
 const urgentChangeCount = 256
 
 // maxScansPerPage bounds the work of one ListChanges.
@@ -115,35 +115,10 @@ func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (
 	return l.runMaintenance(func() error { return l.takeCheckpoint(request.Through) })
 }
 
-// waitUntilFed succeeds if the listing index holds every chosen change. The caller has set isMaintaining.
-func (l *leader) waitUntilFed() error {
-	feed, partition := l.server.feed, l.placement.Partition
-	isFed, hasDropped := feed.WaitUntilFed(partition, l.server.environment.Runtime.Now().Add(callTimeout))
-	needsFeed := l.replica.needsFeed.Swap(false) || hasDropped
-	if isFed && !needsFeed {
-		return nil
-	}
-	for cursor := l.replica.visible.Load().markers.CompleteThrough; needsFeed; {
-		page, err := l.replica.listChanges(cursor, version.Highest, maxChangeCount)
-		if err != nil {
-			l.replica.needsFeed.Store(true)
-			return err
-		}
-		feed.PublishKeys(partition, listKeys(page.Changes))
-		if needsFeed = page.HasMore; page.HasMore {
-			cursor = page.Changes[len(page.Changes)-1].Version
-		}
-	}
-	return rpc.Errorf(rpc.CodeOverloaded, "the listing index lacks changes of partition=%v", partition)
-}
-
 // takeCheckpoint seals, repairs and commits all primaries.
 func (l *leader) takeCheckpoint(through version.Version) error {
 	s, primaries := l.server, l.placement.Primaries()
 	l.changeCount.Store(0)
-	if _, err := l.settleChanges(); err != nil {
-		return err
-	}
 	if err := l.waitUntilFed(); err != nil {
 		return err
 	}
@@ -162,10 +137,14 @@ func (l *leader) takeCheckpoint(through version.Version) error {
 	if err != nil {
 		return err
 	}
-	_, err = CallDevices(l, commitMethod, primaries, func(h header) *checkpointRequest {
+	makeRequest := func(h header) *checkpointRequest {
 		h.Incarnation = seals.find(h.Route.Device).reply.Incarnation
 		return &checkpointRequest{h, through}
-	})
+	}
+	// Without this round, a primary that crashed before its commit would need an Install of the whole partition.
+	if _, err = CallDevices(l, repairedMethod, primaries, makeRequest); err == nil {
+		_, err = CallDevices(l, commitMethod, primaries, makeRequest)
+	}
 	if l.replica.setNeedsCheckpoint(err != nil); err != nil {
 		return err
 	}

@@ -10,10 +10,14 @@ import (
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 	"ringstore/internal/storage"
 	"ringstore/internal/version"
 )
+
+// maxQueuedCopyCount is the capacity of device.copyPermits.
+const maxQueuedCopyCount = 4
 
 // Disk is a started device.
 type Disk struct {
@@ -30,6 +34,8 @@ type Disk struct {
 type device struct {
 	Disk
 	runtime sched.Runtime
+	// copyPermits limits the batches of copied records in the commit queue, which client writes share.
+	copyPermits *sched.Semaphore
 
 	mutex    sync.RWMutex
 	replicas map[ring.PartitionID]*replica
@@ -37,7 +43,7 @@ type device struct {
 
 // openDevice loads all replicas. m must be at least as new as the issue of disk.Incarnation.
 func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, error) {
-	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
+	d := &device{Disk: disk, runtime: runtime, copyPermits: sched.NewSemaphore(runtime, maxQueuedCopyCount), replicas: map[ring.PartitionID]*replica{}}
 	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
 		r := d.getReplica(parsePartition(key))
 		err := decodeState("partition state", value, &r.state)
@@ -118,7 +124,7 @@ func (d *device) getReplica(partition ring.PartitionID) *replica {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.replicas[partition] == nil {
-		r = &replica{device: d, partition: partition}
+		r = &replica{device: d, partition: partition, feedLock: sched.NewSemaphore(d.runtime, 1)}
 		r.visible.Store(&visibleState{})
 		d.replicas[partition] = r
 	}
@@ -133,6 +139,15 @@ func (d *device) listReplicas(isSelected func(*replica) bool) []*replica {
 	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !isSelected(r) })
 	slices.SortFunc(replicas, func(a, b *replica) int { return int(a.partition) - int(b.partition) })
 	return replicas
+}
+
+// runCopy runs store, which commits copied records, under one of copyPermits.
+func (d *device) runCopy(store func() error) error {
+	if !d.copyPermits.Acquire(1, d.runtime.Now().Add(callTimeout/2)) {
+		return rpc.Errorf(rpc.CodeOverloaded, "device=%d has too many queued copies of records", d.ID)
+	}
+	defer d.copyPermits.Release(1)
+	return store()
 }
 
 // drain waits until every batch that is queued on the device is visible.

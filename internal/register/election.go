@@ -201,6 +201,8 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants,
 		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{},
 	}
+	// The offset spreads the feed checks of partitions whose ballots start together.
+	l.uncheckedCount.Store(int64(s.environment.Runtime.Uint64() % feedCheckInterval))
 	d.mutex.Lock()
 	sent := mergeIncarnations(d.placement, d.state.Incarnations, announced)
 	d.mutex.Unlock()

@@ -39,6 +39,9 @@ type replicaState struct {
 	Incarnations  []deviceIncarnation
 	// ActiveIncarnation is the latest incarnation of the device that was activated in the partition.
 	ActiveIncarnation catalog.Incarnation
+	// RepairedThrough is a checkpoint that the replica was entitled to commit, or zero. A change of Floor or
+	// CompleteThrough clears it.
+	RepairedThrough version.Version
 }
 
 // deviceLoss lists the partitions in which a device was a voter when it last started with an old or empty disk.

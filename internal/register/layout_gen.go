@@ -91,8 +91,8 @@ func (z *deviceLoss) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Promise")
@@ -119,6 +119,11 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.ActiveIncarnation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ActiveIncarnation")
+		return
+	}
+	o, err = z.RepairedThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RepairedThrough")
 		return
 	}
 	return
@@ -186,6 +191,14 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RepairedThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepairedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -204,6 +217,6 @@ func (z *replicaState) Msgsize() (s int) {
 	for za0001 := range z.Incarnations {
 		s += z.Incarnations[za0001].Msgsize()
 	}
-	s += z.ActiveIncarnation.Msgsize()
+	s += z.ActiveIncarnation.Msgsize() + z.RepairedThrough.Msgsize()
 	return
 }

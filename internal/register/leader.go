@@ -39,6 +39,11 @@ type leader struct {
 	mergeFinished sched.Event
 	// changeCount is the number of proposals since the last attempt of a checkpoint.
 	changeCount atomic.Int64
+	// uncheckedCount is the number of proposals since scheduleFeedCheck last set isCheckingFeed.
+	uncheckedCount atomic.Int64
+	isCheckingFeed atomic.Bool
+	// fedSequence is the sequence number of progress.FedThrough if that is a version of this ballot, or 0.
+	fedSequence atomic.Uint64
 
 	mutex  sync.Mutex
 	keys   map[catalog.Key]*keyState
@@ -62,7 +67,9 @@ type keyState struct {
 // round is an Accept in progress. Its versions have the sequence numbers first to last.
 type round struct {
 	first, last uint64
-	finished    sched.Event
+	// chosenSequence is below every round of the ballot that was in progress when this one began.
+	chosenSequence uint64
+	finished       sched.Event
 }
 
 // end may be called under replica.mutex.

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,11 +12,14 @@ import (
 	"ringstore/internal/version"
 )
 
+// maxUncertainCount is the number of uncertain keys from which a merge resolves them before it continues.
+const maxUncertainCount = 1024
+
 // survey is the combined status of some replicas that have promised a ballot.
 type survey struct {
 	members ring.List
-	// recovering holds the members that addRecovering has added. They count towards no quorum.
-	recovering votes[*statusReply]
+	// added holds the members from addMembers. Only the incarnation in their status may answer.
+	added votes[*statusReply]
 	// checkpoint is the highest CompleteThrough, and source is a member that has it.
 	checkpoint version.Version
 	source     ring.DeviceID
@@ -40,11 +44,11 @@ func makeSurvey(statuses votes[*statusReply]) (survey, error) {
 	return result, checkFloor(markers{Floor: result.floor, CompleteThrough: result.checkpoint})
 }
 
-// addRecovering makes scanChanges list the changes of targets too, unless their floor is above the checkpoint.
-func (s *survey) addRecovering(targets votes[*statusReply]) {
-	for _, target := range targets {
-		if !slices.Contains(s.members, target.device) && !s.checkpoint.Less(target.reply.Markers.Floor) {
-			s.members, s.recovering = append(s.members, target.device), append(s.recovering, target)
+// addMembers makes scanChanges list the changes of further voters, unless their floor is above the checkpoint.
+func (s *survey) addMembers(statuses votes[*statusReply]) {
+	for _, status := range statuses {
+		if !slices.Contains(s.members, status.device) && !s.checkpoint.Less(status.reply.Markers.Floor) {
+			s.members, s.added = append(s.members, status.device), append(s.added, status)
 		}
 	}
 }
@@ -57,12 +61,26 @@ type heldChange struct {
 
 func (c heldChange) isHeldBy(device ring.DeviceID) bool { return slices.Contains(c.holders, device) }
 
+// keepLatestChanges sorts changes by key, and removes all but the highest version of each key.
+func keepLatestChanges(changes []heldChange) []heldChange {
+	slices.SortFunc(changes, func(a, b heldChange) int { return cmp.Or(cmp.Compare(a.Key, b.Key), b.Version.Compare(a.Version)) })
+	return slices.CompactFunc(changes, func(a, b heldChange) bool { return a.Key == b.Key })
+}
+
+func stripHolders(held []heldChange) []change {
+	changes := make([]change, len(held))
+	for index, c := range held {
+		changes[index] = c.change
+	}
+	return changes
+}
+
 // scanChanges visits, page by page, the changes in (after, through] of all members that are above their checkpoint.
 func (l *leader) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
 	for cursor := version.Max(after, surveyed.checkpoint); surveyed.hasChanges && cursor.Less(through); {
 		replies, err := CallDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest {
-			if target := surveyed.recovering.find(h.Route.Device); target != nil {
-				h.Incarnation = target.reply.Incarnation
+			if added := surveyed.added.find(h.Route.Device); added != nil {
+				h.Incarnation = added.reply.Incarnation
 			}
 			return &changesRequest{h, cursor, through}
 		})
@@ -122,7 +140,7 @@ func (l *leader) startMerge(promises votes[*statusReply]) {
 }
 
 // mergeChanges finds the keys for which a quorum may hold another record of an earlier ballot than
-// the local replica does. It also feeds all changes, because their coordinator may not have.
+// the local replica does. It also feeds the changes that their coordinator may not have fed.
 func (l *leader) mergeChanges() error {
 	self := l.ballot.Device
 	f := newRound(l, statusMethod, nil, makeStatusRequest)
@@ -141,22 +159,90 @@ func (l *leader) mergeChanges() error {
 		return err
 	}
 	settledThrough, uncertain := l.replica.lastMerged.Load().exportMerge()
+	known := l.replica.learnProgress(statuses)
 	err = l.scanChanges(surveyed, settledThrough, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
-		keys := make([]catalog.Key, len(changes))
-		for index, c := range changes {
-			if keys[index] = c.Key; !l.placement.HasQuorum(c.isHeldBy) || !c.isHeldBy(self) {
-				uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)
-			}
+		if !l.IsCurrent() {
+			return l.makeEndedError()
 		}
-		slices.Sort(keys)
-		l.server.feed.PublishKeys(l.placement.Partition, slices.Compact(keys))
-		return nil
+		return l.mergePage(changes, known, uncertain)
 	})
 	if err != nil {
 		return err
 	}
 	l.finishMerge(uncertain)
 	return nil
+}
+
+// mergePage adds to uncertain the keys of the changes that may not be chosen, or that the local replica
+// lacks and cannot copy.
+func (l *leader) mergePage(changes []heldChange, known progress, uncertain map[catalog.Key]version.Version) error {
+	var unfed []catalog.Key
+	var missing, unresolved []heldChange
+	for _, c := range changes {
+		if known.FedThrough.Less(c.Version) {
+			unfed = append(unfed, c.Key)
+		}
+		if !known.isChosen(c.Version) && !l.placement.HasQuorum(c.isHeldBy) {
+			unresolved = append(unresolved, c)
+		} else if !c.isHeldBy(l.ballot.Device) {
+			missing = append(missing, c)
+		}
+	}
+	for batch := range slices.Chunk(missing, recordBatchSize) {
+		unresolved = append(unresolved, l.fetchChosen(batch)...)
+	}
+	for _, c := range unresolved {
+		uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)
+	}
+	if len(uncertain) >= maxUncertainCount {
+		pending := makeChanges(slices.Sorted(maps.Keys(uncertain)))
+		for index := range pending {
+			pending[index].Version = uncertain[pending[index].Key]
+		}
+		if err := forEachBatch(l, pending, func(batch []change) error { _, err := l.resolve(batch); return err }); err != nil {
+			return err
+		}
+		clear(uncertain)
+	}
+	slices.Sort(unfed)
+	l.server.feed.PublishKeys(l.placement.Partition, slices.Compact(unfed))
+	return nil
+}
+
+// fetchChosen copies the records of chosen changes from their holders to the local replica. It returns the
+// changes that are still above the local record, for example after a failed request.
+func (l *leader) fetchChosen(changes []heldChange) (remaining []heldChange) {
+	bySource := map[ring.DeviceID][]heldChange{}
+	for _, c := range keepLatestChanges(changes) {
+		if local, _, err := l.replica.readLatest(c.Key); err != nil || local.GetVersion().Less(c.Version) {
+			bySource[c.holders[0]] = append(bySource[c.holders[0]], c)
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(bySource)) {
+		if l.fetchChosenFrom(source, bySource[source]) != nil {
+			remaining = append(remaining, bySource[source]...)
+		}
+	}
+	return remaining
+}
+
+// fetchChosenFrom takes changes with ascending keys.
+func (l *leader) fetchChosenFrom(source ring.DeviceID, changes []heldChange) error {
+	keys := listKeys(stripHolders(changes))
+	replies, err := CallDevices(l, fetchMethod, ring.List{source}, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
+	if err != nil {
+		return err
+	}
+	records, entries := replies[0].reply.Records, make([]Entry, len(changes))
+	for index, c := range changes {
+		// Any other record of the key may not be chosen.
+		if index >= len(records) || records[index].Record.GetVersion() != c.Version {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d no longer holds version=%v of key=%v", source, c.Version, c.Key)
+		}
+		entries[index] = Entry{c.Key, records[index].Record}
+	}
+	_, err = CallDevices(l, copyMethod, ring.List{l.ballot.Device}, func(h header) *copyRequest { return &copyRequest{h, entries} })
+	return err
 }
 
 func (l *leader) finishMerge(uncertain map[catalog.Key]version.Version) {

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:limit arrays:1048576 maps:64
-//msgp:vartuple header markers deviceIncarnation statusReply prepareRequest proposal acceptRequest
+//msgp:vartuple header markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
 //msgp:vartuple readRequest heldRecord readReply recoveryMark scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest
@@ -40,6 +40,8 @@ var (
 	stageMethod    = rpc.NewMethod[stageRequest, rpc.Empty](rpc.RegisterMethods+10, "register.stage", rpc.RoleNode)
 	switchMethod   = rpc.NewMethod[switchRequest, rpc.Empty](rpc.RegisterMethods+11, "register.switch", rpc.RoleNode)
 	activateMethod = rpc.NewMethod[prepareRequest, rpc.Empty](rpc.RegisterMethods+12, "register.activate", rpc.RoleNode)
+	repairedMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+13, "register.mark_repaired", rpc.RoleNode)
+	adoptMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+14, "register.adopt", rpc.RoleNode)
 )
 
 // Methods of a coordinator.
@@ -88,6 +90,16 @@ type deviceIncarnation struct {
 	Incarnation catalog.Incarnation
 }
 
+// progress is what a replica has learned from coordinators about the changes above its checkpoint. Each
+// fact stays true forever, and is only kept in memory: without it, a new coordinator does more work.
+type progress struct {
+	// ChosenThrough holds one version for each of some ballots, in order. Every proposal of that ballot at
+	// or below it is chosen.
+	ChosenThrough []version.Version
+	// FedThrough means that the listing index durably holds every key whose latest chosen record is at or below it.
+	FedThrough version.Version
+}
+
 type statusReply struct {
 	Markers markers
 	Promise version.Ballot
@@ -96,6 +108,9 @@ type statusReply struct {
 	Incarnation                    catalog.Incarnation
 	Incarnations                   []deviceIncarnation
 	IsRecovering, IsIntact, IsFull bool
+	Progress                       progress
+	// RepairedThrough is the checkpoint that the replica can adopt without an Install, or zero.
+	RepairedThrough version.Version
 }
 
 // prepareRequest also activates a device.
@@ -120,6 +135,8 @@ type acceptRequest struct {
 	Accesses []catalog.Access
 	// UsesReserve is set for a proposal that reads or the freeing of space depend on.
 	UsesReserve bool
+	// ChosenSequence and FedSequence are the progress under Header.Ballot, or 0.
+	ChosenSequence, FedSequence uint64
 }
 
 func (r *acceptRequest) IsBulk() bool { return len(r.Proposals) >= bulkEntryCount }

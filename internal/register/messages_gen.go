@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
+	"ringstore/internal/version"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -210,8 +211,8 @@ func (z *Work) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *acceptRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -246,6 +247,8 @@ func (z *acceptRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.UsesReserve)
+	o = msgp.AppendUint64(o, z.ChosenSequence)
+	o = msgp.AppendUint64(o, z.FedSequence)
 	return
 }
 
@@ -358,6 +361,22 @@ func (z *acceptRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChosenSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChosenSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FedSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FedSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -380,7 +399,7 @@ func (z *acceptRequest) Msgsize() (s int) {
 	for za0002 := range z.Accesses {
 		s += z.Accesses[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2087,6 +2106,91 @@ func (z *prepareRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *progress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ChosenThrough)))
+	for za0001 := range z.ChosenThrough {
+		o, err = z.ChosenThrough[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ChosenThrough", za0001)
+			return
+		}
+	}
+	o, err = z.FedThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FedThrough")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChosenThrough")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ChosenThrough) >= int(zb0002) {
+			z.ChosenThrough = (z.ChosenThrough)[:zb0002]
+		} else {
+			z.ChosenThrough = make([]version.Version, zb0002)
+		}
+		for za0001 := range z.ChosenThrough {
+			bts, err = z.ChosenThrough[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChosenThrough", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.FedThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *progress) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.ChosenThrough {
+		s += z.ChosenThrough[za0001].Msgsize()
+	}
+	s += z.FedThrough.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -3327,8 +3431,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -3379,6 +3483,26 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRecovering)
 	o = msgp.AppendBool(o, z.IsIntact)
 	o = msgp.AppendBool(o, z.IsFull)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Progress.ChosenThrough)))
+	for za0002 := range z.Progress.ChosenThrough {
+		o, err = z.Progress.ChosenThrough[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress", "ChosenThrough", za0002)
+			return
+		}
+	}
+	o, err = z.Progress.FedThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress", "FedThrough")
+		return
+	}
+	o, err = z.RepairedThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RepairedThrough")
+		return
+	}
 	return
 }
 
@@ -3532,6 +3656,65 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		for zb0005 > 0 {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "ChosenThrough")
+				return
+			}
+			if zb0006 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Progress.ChosenThrough) >= int(zb0006) {
+				z.Progress.ChosenThrough = (z.Progress.ChosenThrough)[:zb0006]
+			} else {
+				z.Progress.ChosenThrough = make([]version.Version, zb0006)
+			}
+			for za0002 := range z.Progress.ChosenThrough {
+				bts, err = z.Progress.ChosenThrough[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", "ChosenThrough", za0002)
+					return
+				}
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			bts, err = z.Progress.FedThrough.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "FedThrough")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.RepairedThrough.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepairedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3550,7 +3733,11 @@ func (z *statusReply) Msgsize() (s int) {
 	for za0001 := range z.Incarnations {
 		s += 1 + z.Incarnations[za0001].Device.Msgsize() + z.Incarnations[za0001].Incarnation.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.ArrayHeaderSize
+	for za0002 := range z.Progress.ChosenThrough {
+		s += z.Progress.ChosenThrough[za0002].Msgsize()
+	}
+	s += z.Progress.FedThrough.Msgsize() + z.RepairedThrough.Msgsize()
 	return
 }
 

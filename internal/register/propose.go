@@ -38,8 +38,11 @@ func (l *leader) propose(request acceptRequest, onChosen func()) error {
 	}
 	defer l.finishRound(r)
 
+	request.ChosenSequence, request.FedSequence = r.chosenSequence, l.fedSequence.Load()
 	f := newRound(l, acceptMethod, nil, func(h header) *acceptRequest {
-		return &acceptRequest{h, request.Proposals, request.Accesses, request.UsesReserve}
+		addressed := request
+		addressed.Header = h
+		return &addressed
 	})
 	f.hedge, f.onError = &s.writeHedge, s.recordRefusal
 	f.check = func(m *catalog.Map) error { return checkAccesses(m, m.MakeRoute(l.placement, self), &request) }
@@ -60,6 +63,9 @@ func (l *leader) propose(request acceptRequest, onChosen func()) error {
 	}
 	l.mutex.Unlock()
 	onChosen()
+	if l.participants == nil {
+		l.scheduleFeedCheck(len(request.Proposals))
+	}
 	return nil
 }
 
@@ -75,6 +81,7 @@ func (l *leader) beginRound(proposals []proposal) (*round, error) {
 		p.Record.Version = version.Version{Ballot: l.ballot, Sequence: r.first + uint64(index)}
 	}
 	l.rounds = append(l.rounds, r)
+	r.chosenSequence = l.rounds[0].first - 1
 	l.changeCount.Add(int64(len(proposals)))
 	return r, nil
 }

@@ -128,11 +128,14 @@ func (s *Server) recoverVoters(d destination) error {
 	if err != nil {
 		return err
 	}
-	// A new merge would use a quorum without the targets, and so propose every change again.
 	if !wasLeading {
+		// A new merge uses a quorum without the targets, so it may find more uncertain keys than a later one.
 		defer l.retire()
+	} else if l.participants == nil {
+		// An inherited merge takes two rounds, and saves synchronize a quorum read of each record that it copies.
+		l.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
 	}
-	if err := l.synchronize(promises, targets, true); err != nil {
+	if err := l.synchronize(promises, targets, statuses); err != nil {
 		return err
 	}
 	// synchronize has applied read rule 1.

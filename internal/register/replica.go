@@ -34,13 +34,15 @@ type replica struct {
 	lastMerged atomic.Pointer[leader]
 	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
 	isMaintaining atomic.Bool
-	// needsFeed means that the Feed may have dropped changes.
-	needsFeed atomic.Bool
+	// feedLock guards droppedThrough, which is at or above every change that the Feed has reported dropped.
+	feedLock       *sched.Semaphore
+	droppedThrough version.Version
 	// recovery is set before an activation lets the replica answer probes.
 	recovery atomic.Pointer[recoveryMark]
 
-	mutex sync.Mutex
-	state replicaState
+	mutex    sync.Mutex
+	state    replicaState
+	progress progress
 	// pending holds the latest queued write of each key. A nil Record is a removal.
 	pending map[catalog.Key]*Entry
 	// highest is at or above every entry of the change index.
@@ -157,6 +159,9 @@ func (r *replica) removeRecordLocked(batch *replicaBatch, key catalog.Key, held 
 // commitLocked queues batch. Unless it returns an error, done runs once batch is durable.
 func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	if batch.state != nil {
+		if next, held := batch.state.Markers, r.state.Markers; next.Floor != held.Floor || next.CompleteThrough != held.CompleteThrough {
+			batch.state.RepairedThrough = version.Version{}
+		}
 		batch.Set(makePartitionPrefix(storage.PrefixPartitionState, r.partition, 0), encodeState(batch.state))
 	}
 	// A probe must know of a removal before the store can show it.
@@ -185,6 +190,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	}
 	if batch.state != nil {
 		r.state = *batch.state
+		r.progress.dropThrough(r.state.Markers.Floor)
 		if l := r.leader.Load(); l != nil && l.ballot.Less(r.state.Promise) {
 			l.end()
 		}
@@ -286,6 +292,7 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 	if err := r.voteLocked(batch, request.Header); err != nil {
 		return err
 	}
+	r.progress.recordAccept(request)
 	for _, p := range request.Proposals {
 		held, err := r.readVersionLocked(p.Key)
 		if err != nil {
@@ -356,6 +363,7 @@ func (r *replica) getStatus() (*statusReply, error) {
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
 		IsIntact: !isRecovering || !r.hasLostData,
+		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough,
 	}, nil
 }
 

@@ -28,10 +28,35 @@ func (r *replica) seal(request *checkpointRequest) error {
 	})
 }
 
+// markRepaired records that the repair of a checkpoint has finished. Like commitCheckpoint, it requires the
+// promise and the incarnation of the seal. The store commits in order, so a disk with the mark holds the repair.
+func (r *replica) markRepaired(request *checkpointRequest) error {
+	return r.update(func(batch *replicaBatch) error {
+		r.editStateLocked(batch).RepairedThrough = request.Through
+		return r.voteLocked(batch, request.Header)
+	})
+}
+
 // commitCheckpoint requires the promise and the incarnation of the seal.
 func (r *replica) commitCheckpoint(request *checkpointRequest) error {
+	return r.completeCheckpoint(request, func() error { return r.checkVoteLocked(request.Header) })
+}
+
+// adoptCheckpoint replaces a commit that the replica has missed, under any promise and incarnation. Since
+// markRepaired, the seal has kept its records at or below the checkpoint as that commit would have.
+func (r *replica) adoptCheckpoint(request *checkpointRequest) error {
+	return r.completeCheckpoint(request, func() error {
+		if r.state.RepairedThrough != request.Through && r.state.Markers.CompleteThrough != request.Through {
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v has repaired_through=%v, not checkpoint=%v", r.partition, r.state.RepairedThrough, request.Through)
+		}
+		return nil
+	})
+}
+
+// completeCheckpoint sets the markers unless check, which runs under the mutex, fails.
+func (r *replica) completeCheckpoint(request *checkpointRequest, check func() error) error {
 	err := r.update(func(batch *replicaBatch) error {
-		if err := r.checkVoteLocked(request.Header); err != nil {
+		if err := check(); err != nil {
 			return err
 		}
 		next := &r.editStateLocked(batch).Markers

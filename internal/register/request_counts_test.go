@@ -27,11 +27,7 @@ func TestRecoveryProposesOnlyMissedChanges(t *testing.T) {
 	c.Restart(3)
 	c.requireActive()
 	c.requireNoError(c.takeCheckpoint())
-	var reproposalCount uint64
-	for _, node := range c.Nodes {
-		reproposalCount += node.Server.Statistics().ReproposalCount
-	}
-	if reproposalCount > 2*missedCount {
+	if reproposalCount := c.sumStatistics().ReproposalCount; reproposalCount > 2*missedCount {
 		t.Errorf("reproposal_count=%d after missed_count=%d", reproposalCount, missedCount)
 	}
 }

@@ -17,7 +17,7 @@ import (
 const (
 	// recordBatchSize is the number of records of maximum size that fit in one message.
 	recordBatchSize      = 256
-	batchConcurrency     = 8
+	batchConcurrency     = 4
 	blobFetchConcurrency = 8
 )
 
@@ -91,10 +91,12 @@ func (l *leader) loadRemoteViews(changes []change, indexes []int, views []view) 
 	if err != nil {
 		return err
 	}
+	known := l.replica.learnProgress(nil)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for position, index := range indexes {
 		local, remote := views[index], remoteViews[position]
+		remote.isChosen = remote.isChosen || known.isChosen(remote.record.GetVersion())
 		if local.record.GetVersion() != remote.record.GetVersion() {
 			changes[index].Version = version.Highest
 		} else if remote.isChosen && local.markers.CompleteThrough == remote.markers.CompleteThrough {
@@ -248,7 +250,7 @@ func (l *leader) resolve(changes []change) ([]view, error) {
 }
 
 // forEachBatch calls process concurrently for batches of changes, until one fails.
-func (l *leader) forEachBatch(changes []change, process func([]change) error) error {
+func forEachBatch[Change any](l *leader, changes []Change, process func([]Change) error) error {
 	var failure atomic.Pointer[error]
 	batches := slices.Collect(slices.Chunk(changes, recordBatchSize))
 	sched.ForEach(l.server.environment.Runtime, len(batches), batchConcurrency, func(index int) {
@@ -281,7 +283,7 @@ func (l *leader) resolveUncertain(deadline time.Time) error {
 		return makeTimeoutError()
 	}
 	slices.Sort(keys)
-	return l.forEachBatch(makeChanges(keys), func(batch []change) error {
+	return forEachBatch(l, makeChanges(keys), func(batch []change) error {
 		if runtime.Now().After(deadline) {
 			return makeTimeoutError()
 		}

@@ -29,8 +29,12 @@ type scriptedCluster struct {
 }
 
 func newScriptedCluster(t *testing.T, machine register.Machine) *scriptedCluster {
+	return newScriptedClusterWithFeed(t, machine, nil)
+}
+
+func newScriptedClusterWithFeed(t *testing.T, machine register.Machine, newFeed func(*registertest.Node) register.Feed) *scriptedCluster {
 	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
-		Seed: 1, Machine: machine,
+		Seed: 1, Machine: machine, NewFeed: newFeed,
 		Catalog: catalogtest.Options{SpareNodeCount: 5, PartitionCount: 1, Settings: []string{"tombstone-retention=0s"}},
 	})}
 	t.Cleanup(c.Close)

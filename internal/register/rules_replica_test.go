@@ -128,6 +128,15 @@ func TestCommitNeedsPromiseAndIncarnationOfSeal(t *testing.T) {
 	RequireCode(t, r.restartDevice().commitCheckpoint(request), rpc.CodeConflict)
 }
 
+func TestAdoptionNeedsMarkThatFloorClears(t *testing.T) {
+	r, request := newTestReplica(t), &checkpointRequest{makeBallotHeader(1), makeVersion(1, 5)}
+	RequireCode(t, r.seal(request), 0)
+	RequireCode(t, r.adoptCheckpoint(request), rpc.CodeConflict)
+	RequireCode(t, r.markRepaired(request), 0)
+	RequireCode(t, r.raiseFloor(request.Through), 0)
+	RequireCode(t, r.adoptCheckpoint(request), rpc.CodeConflict)
+}
+
 func TestOnlyActivatedIncarnationVotes(t *testing.T) {
 	r := newTestReplica(t).restartDevice().restartDevice()
 	RequireCode(t, r.activateIncarnation(2), rpc.CodeConflict)

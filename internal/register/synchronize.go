@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"ringstore/internal/catalog"
@@ -12,10 +13,19 @@ import (
 
 // installPrimaries makes the primaries among candidates complete through surveyed.checkpoint.
 func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply]) error {
-	var targets ring.List
+	var repaired, targets ring.List
 	for _, status := range candidates {
-		if slices.Contains(l.placement.Primaries(), status.device) && status.reply.Markers.CompleteThrough.Less(surveyed.checkpoint) {
+		switch {
+		case !slices.Contains(l.placement.Primaries(), status.device) || !status.reply.Markers.CompleteThrough.Less(surveyed.checkpoint):
+		case status.reply.RepairedThrough == surveyed.checkpoint:
+			repaired = append(repaired, status.device)
+		default:
 			targets = append(targets, status.device)
+		}
+	}
+	if repaired != nil {
+		if _, err := CallDevices(l, adoptMethod, repaired, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.checkpoint} }); err != nil {
+			return err
 		}
 	}
 	if targets == nil {
@@ -89,43 +99,48 @@ func (l *leader) readInstallPage(surveyed survey, lower catalog.Key, reclaimedTh
 // above each one for which isNeeded holds.
 func (l *leader) copyChanges(surveyed survey, through version.Version, targets ring.List, isNeeded func(heldChange) bool) error {
 	return l.scanChanges(surveyed, surveyed.checkpoint, through, func(page []heldChange) error {
-		var changes []change
-		for _, c := range page {
-			if isNeeded(c) {
-				changes = append(changes, c.change)
+		needed := keepLatestChanges(slices.DeleteFunc(page, func(c heldChange) bool { return !isNeeded(c) }))
+		return forEachBatch(l, needed, func(batch []heldChange) error { return l.copyBatch(batch, targets) })
+	})
+}
+
+// copyBatch resolves changes, and sends each target the chosen records that it is not known to hold.
+func (l *leader) copyBatch(changes []heldChange, targets ring.List) error {
+	views, err := l.resolve(stripHolders(changes))
+	if err != nil {
+		return err
+	}
+	entries := make(map[ring.DeviceID][]Entry, len(targets))
+	for index, c := range changes {
+		for _, target := range targets {
+			if record := views[index].record; record.GetVersion() != c.Version || !c.isHeldBy(target) {
+				entries[target] = append(entries[target], Entry{c.Key, record})
 			}
 		}
-		slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.Key, b.Key), b.Version.Compare(a.Version)) })
-		return l.forEachBatch(slices.CompactFunc(changes, func(a, b change) bool { return a.Key == b.Key }), func(batch []change) error {
-			views, err := l.resolve(batch)
-			if err != nil {
-				return err
-			}
-			entries := make([]Entry, len(batch))
-			for index, v := range views {
-				entries[index] = Entry{batch[index].Key, v.record}
-			}
-			_, err = CallDevices(l, copyMethod, targets, func(h header) *copyRequest { return &copyRequest{h, entries} })
-			return err
-		})
-	})
+	}
+	if len(entries) > 0 {
+		_, err = CallDevices(l, copyMethod, slices.Sorted(maps.Keys(entries)), func(h header) *copyRequest { return &copyRequest{h, entries[h.Route.Device]} })
+	}
+	return err
 }
 
 // synchronize installs the primaries among targets, and ensures that every record chosen under an
 // earlier ballot is superseded, held by a quorum, or held by all targets. promises come from a quorum.
 //
-// A recovery skips the changes that all targets still hold, so it proposes again only what they have missed.
-func (l *leader) synchronize(promises, targets votes[*statusReply], isRecovery bool) error {
+// A recovery passes the status of every voter that answers, and a move passes none. So a recovery skips the
+// changes that all targets still hold, and those that any quorum has accepted in their absence.
+func (l *leader) synchronize(promises, targets, voters votes[*statusReply]) error {
 	surveyed, err := makeSurvey(promises)
-	if isRecovery {
-		surveyed.addRecovering(targets)
-	}
+	voters, _ = countPromises(l.placement, l.incarnations, voters)
+	surveyed.addMembers(voters)
 	isNeeded := func(c heldChange) bool {
-		if isRecovery && !slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !c.isHeldBy(target.device) }) {
+		if voters != nil && !slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !c.isHeldBy(target.device) }) {
 			return false
 		}
-		isCounted := func(device ring.DeviceID) bool { return promises.hasSucceeded(device) && c.isHeldBy(device) }
-		return slices.ContainsFunc(c.holders, isCounted) && !l.placement.HasQuorum(isCounted)
+		isCounted := func(device ring.DeviceID) bool {
+			return c.isHeldBy(device) && (promises.hasSucceeded(device) || !targets.hasSucceeded(device))
+		}
+		return slices.ContainsFunc(c.holders, promises.hasSucceeded) && !l.placement.HasQuorum(isCounted)
 	}
 	if err == nil {
 		err = l.installPrimaries(surveyed, targets)
@@ -166,6 +181,6 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		if err != nil {
 			return err
 		}
-		return l.synchronize(promises, targets, false)
+		return l.synchronize(promises, targets, nil)
 	})
 }
