@@ -27,6 +27,7 @@ type Client struct {
 
 	environment           catalog.Environment
 	putHedges, readHedges hedgeSet
+	cache                 readCache
 }
 
 // NewClient returns a Client that starts no task while it is idle.

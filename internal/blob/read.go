@@ -110,7 +110,9 @@ func (c *Copy) isWholeCopyOf(policy ring.Policy, ref Ref) bool {
 type rangeReader struct {
 	extentReader
 	start, end int
-	err        error
+	// contents holds the bytes of each fragment of the span from its first block, without checksums.
+	contents stripe
+	err      error
 }
 
 // selectSpan selects the longest prefix of the blob's bytes [start, end) that needs the same blocks of
@@ -146,12 +148,53 @@ func (r *rangeReader) addProbedFragments(copies []Copy) {
 }
 
 func (r *rangeReader) fetchRange() *rangeReader {
+	requested := r.span
+	admitted := r.takeCachedChunks()
+	if admitted != 0 {
+		r.firstBlock -= r.firstBlock % chunkBlockCount
+		r.blockCount = chunkBlockCount
+	}
 	r.err = r.fetchBlocks(r.client.makeExtentDeadline())
+	for fetched := r.fragments; fetched != 0 && r.err == nil; fetched &= fetched - 1 {
+		fragment := fetched.findLowest()
+		contents := rpc.Payload{Data: removeChecksums(r.blocks[fragment].Data), Owner: r.blocks[fragment].Owner}
+		if admitted.contains(fragment) {
+			r.client.cache.addChunk(r.makeChunkID(fragment), contents)
+		}
+		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*blockSize:]
+		r.contents[fragment], r.blocks[fragment] = contents, rpc.Payload{}
+	}
+	r.blocks.release()
+	r.span = requested
 	return r
 }
 
+func (r *rangeReader) makeChunkID(fragment int) chunkID {
+	return chunkID{r.makeCopyID(uint8(fragment)), uint8(r.firstBlock / chunkBlockCount)}
+}
+
+// takeCachedChunks moves the cached fragments from r.fragments to r.contents, and returns the others
+// that the cache admits.
+func (r *rangeReader) takeCachedChunks() (admitted fragmentSet) {
+	if !r.client.cache.acceptsBlob(r.ref) {
+		return 0
+	}
+	for remaining := r.fragments; remaining != 0; remaining &= remaining - 1 {
+		fragment := remaining.findLowest()
+		switch contents, isAdmitted := r.client.cache.findChunk(r.makeChunkID(fragment)); {
+		case contents.Data != nil:
+			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*blockSize:]
+			r.contents[fragment] = contents
+			r.fragments &^= 1 << fragment
+		case isAdmitted:
+			admitted |= 1 << fragment
+		}
+	}
+	return admitted
+}
+
 func (r *rangeReader) writeRange(writer io.Writer) error {
-	defer r.blocks.release()
+	defer r.contents.release()
 	if r.err != nil {
 		return r.err
 	}
@@ -160,12 +203,12 @@ func (r *rangeReader) writeRange(writer io.Writer) error {
 		joined := buffer.Get(r.end - r.start)
 		defer joined.Release()
 		for offset := r.start; offset < r.end; {
-			offset += copy(joined.Data[offset-r.start:], r.sliceBlock(offset))
+			offset += copy(joined.Data[offset-r.start:], r.sliceFragment(offset))
 		}
 		return writeContents(writer, joined.Data)
 	}
 	for offset := r.start; offset < r.end; {
-		contents := r.sliceBlock(offset)
+		contents := r.sliceFragment(offset)
 		if err := writeContents(writer, contents); err != nil {
 			return err
 		}
@@ -174,13 +217,11 @@ func (r *rangeReader) writeRange(writer io.Writer) error {
 	return nil
 }
 
-// sliceBlock returns the bytes of the extent from offset to the end of their block or of the range.
-func (r *rangeReader) sliceBlock(offset int) []byte {
+// sliceFragment returns the bytes of the extent from offset to the end of their fragment or of the range.
+func (r *rangeReader) sliceFragment(offset int) []byte {
 	fragmentSize := makeLayout(r.partition.Policy(), r.ref.Size, r.extent).payloadSize()
-	fragmentOffset := offset % fragmentSize
-	payload, _ := splitBlock(r.blocks[offset/fragmentSize].Data, fragmentOffset/blockSize-r.firstBlock)
-	payload = payload[fragmentOffset%blockSize:]
-	return payload[:min(len(payload), r.end-offset)]
+	contents := r.contents[offset/fragmentSize].Data[offset%fragmentSize-r.firstBlock*blockSize:]
+	return contents[:min(len(contents), r.end-offset)]
 }
 
 func writeContents(writer io.Writer, contents []byte) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,13 +30,21 @@ type clients struct {
 	listings   *listing.Client
 }
 
-func newClients(connection *config.Connection) *clients {
+func newClients(connection *config.Connection, settings config.S3) *clients {
 	environment := connection.Environment
 	c := &clients{connection: connection, blobs: blob.NewClient(environment)}
+	c.blobs.EnableReadCache(cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes))
 	c.records = register.NewClient(environment, c.blobs)
 	c.objects = object.NewService(environment, c.records, c.blobs)
 	c.listings = listing.NewClient(environment, c.records, c.objects)
 	return c
+}
+
+func (c *clients) collectCacheMetrics(samples telemetry.Samples) {
+	statistics := c.blobs.CacheStatistics()
+	samples.AddCounter("read_cache_hits_total", "Chunks of large objects that were read from the cache.", uint64(statistics.HitCount))
+	samples.AddCounter("read_cache_misses_total", "Chunks of large objects that the cache lacked.", uint64(statistics.MissCount))
+	samples.AddGauge("read_cache_bytes", "Memory that the cached chunks occupy.", float64(statistics.Size))
 }
 
 // RunGateway serves S3 without any device until ctx ends.
@@ -48,7 +57,7 @@ func RunGateway(ctx context.Context, settings config.Gateway) error {
 	defer telemetry.RegisterSource(connection.CollectMetrics)()
 	telemetry.SetReadinessCheck(ctx, func() error { return nil })
 	go activity.ForwardTraffic(ctx, connection.Environment, s3.SumTraffic)
-	return newClients(connection).serveS3(ctx, settings.S3, func() bool { return true })
+	return newClients(connection, settings.S3).serveS3(ctx, settings.S3, func() bool { return true })
 }
 
 func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func() bool) error {
@@ -68,6 +77,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		Domains: settings.Domains, AccessLog: accessLog,
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()
+	defer telemetry.RegisterSource(c.collectCacheMetrics)()
 	server, err := s3.NewServer(handler, s3.ServerOptions{CertificateFile: settings.TLSCertificatePath, KeyFile: settings.TLSKeyPath})
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 		return err
 	}
 
-	c, mux := newClients(connection), rpc.NewMux()
+	c, mux := newClients(connection, settings.S3), rpc.NewMux()
 	c.blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
 	services, err := NewServices(fence.Dependencies{
 		Environment: connection.Environment, Controller: connection.Client, Blobs: c.blobs, Records: c.records, Objects: c.objects,

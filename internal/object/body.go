@@ -28,9 +28,12 @@ func (h *handle) makeSection(version *descriptor, offset, length int64) (section
 }
 
 func (h *handle) selectBytes(parts []part, offset, length int64) section {
-	refs := make([]blob.Ref, len(parts))
-	for index := range parts {
-		refs[index] = parts[index].Blob
+	for len(parts) > 0 && offset >= int64(parts[0].Blob.Size) {
+		parts, offset = parts[1:], offset-int64(parts[0].Blob.Size)
+	}
+	var refs []blob.Ref
+	for size := int64(0); len(parts) > 0 && size < offset+length; parts = parts[1:] {
+		refs, size = append(refs, parts[0].Blob), size+int64(parts[0].Blob.Size)
 	}
 	return section{h.blobs, h.key, refs, offset, length}
 }
