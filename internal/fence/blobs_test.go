@@ -1,7 +1,9 @@
 package fence_test
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"ringstore/internal/controller/state"
 	"ringstore/internal/fence"
 	"ringstore/internal/object"
+	"ringstore/internal/redundancy"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 )
@@ -244,11 +247,32 @@ func TestRandomFaultsLoseNothingAndLeaveNoGarbage(t *testing.T) {
 				c.checkContents(keyCount)
 			}
 			c.isControllerDown = false
+			c.copyMovedObjects()
 			c.startDaemons()
 			c.waitForInventory(c.makeInventory(len(c.contents), 0, len(c.contents)))
 			c.checkContents(keyCount)
 		})
 	}
+}
+
+// copyMovedObjects adds the copies without which a node would not have reported the last move. No daemon
+// looks for them after its commit.
+func (c *testCluster) copyMovedObjects() {
+	var keys []catalog.Key
+	for _, name := range slices.Sorted(maps.Keys(c.movedContents)) {
+		if slices.Equal(c.movedContents[name], c.contents[name]) {
+			keys = append(keys, catalog.MakeObjectKey(c.bucket, name))
+		}
+	}
+	inspector := redundancy.NewInspector(c.gateway.Environment, c.gateway.Records, c.gateway.Blobs, c.objects)
+	var errs []error
+	c.requireNoError(c.runTask(c.gateway.Process, func() error {
+		return inspector.InspectKeys(c.getPlacement(), keys, redundancy.ReadIndexes, func(objects []redundancy.Object) {
+			_, err := inspector.RepairObjects(objects, false, func(int) {})
+			errs = append(errs, err)
+		})
+	}))
+	c.requireNoError(errors.Join(errs...))
 }
 
 func (c *testCluster) runRandomStep(keyCount int) {
@@ -270,6 +294,7 @@ func (c *testCluster) runRandomStep(keyCount int) {
 	case 6:
 		// The move commits even if paused daemons have copied nothing.
 		c.movePartition(swapPositions(current, random.IntN(3), 3+random.IntN(len(current)-3)))
+		c.movedContents = maps.Clone(c.contents)
 	}
 	c.putObject(makeName(random.IntN(keyCount)))
 	if random.IntN(3) == 0 {

@@ -46,6 +46,8 @@ type testCluster struct {
 	removalDelay           time.Duration
 	contents               map[string][]byte
 	writeCount             int
+	// movedContents is contents at the last random move.
+	movedContents map[string][]byte
 
 	isControllerDown      bool
 	unreturnedPermitCount int

@@ -18,7 +18,7 @@ import (
 
 // After storage.PrefixFence, a device holds, with big-endian integers:
 //
-//	'h' log(1)                           format(1) next_sequence
+//	'h' log(1) slot(4)                   format(1) next_sequence
 //	'l' log(1) slot(4)                   format(1) Entry...
 //	'p' job                              format(1) progress
 //	'q' blob_storage_key                 format(1) quarantinedCopy

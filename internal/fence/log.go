@@ -56,12 +56,16 @@ func selectLog(entry *Entry) int {
 	return destructiveLog
 }
 
+// loadLog finds the highest sequence of any slot, because batches may commit out of the order of their slots.
 func (d *device) loadLog() error {
 	return d.iterateValues(makeKey(logHeadTag), makeKey(logHeadTag, logCount), func(key, value []byte) (bool, error) {
 		body, err := removeFormatVersion(value)
-		if err == nil {
-			d.log.nextSequences[key[len(key)-1]], _, err = msgp.ReadUint64Bytes(body)
+		if err != nil {
+			return false, err
 		}
+		next, _, err := msgp.ReadUint64Bytes(body)
+		log := key[len(makeKey(logHeadTag))]
+		d.log.nextSequences[log] = max(d.log.nextSequences[log], next)
 		return true, err
 	})
 }
@@ -70,6 +74,11 @@ func truncateText[Text ~string](text Text) Text { return text[:min(len(text), ma
 
 // appendLog adds entries to batch, so that they are durable exactly if their removals are. It never blocks.
 func (d *device) appendLog(batch *storage.Batch, entries []Entry) {
+	d.encodeSlots(entries, func(log int, contents []byte) { d.log.allocateSlot(log).setContents(batch, contents) })
+}
+
+// encodeSlots calls store with the contents of each slot that entries need.
+func (d *device) encodeSlots(entries []Entry, store func(log int, contents []byte)) {
 	var slots [logCount][]byte
 	now := d.Maps.ReferenceTime().UnixMilli()
 	for index, entry := range entries {
@@ -83,23 +92,43 @@ func (d *device) appendLog(batch *storage.Batch, entries []Entry) {
 		}
 		// Marshalling into memory cannot fail.
 		if slots[log], _ = entry.MarshalMsg(slots[log]); len(slots[log]) >= logSlotSize {
-			d.log.addSlot(batch, log, slots[log])
+			store(log, slots[log])
 			slots[log] = nil
 		}
 	}
 	for log, slot := range slots {
 		if slot != nil {
-			d.log.addSlot(batch, log, slot)
+			store(log, slot)
 		}
 	}
 }
 
-func (l *removalLog) addSlot(batch *storage.Batch, log int, slot []byte) {
+type logSlot struct {
+	log      int
+	sequence uint64
+}
+
+func (l *removalLog) allocateSlot(log int) logSlot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	batch.Set(binary.BigEndian.AppendUint32(makeKey(logTag, byte(log)), uint32(l.nextSequences[log]%logSlotCounts[log])), slot)
 	l.nextSequences[log]++
-	batch.Set(makeKey(logHeadTag, byte(log)), msgp.AppendUint64([]byte{formatVersion}, l.nextSequences[log]))
+	return logSlot{log, l.nextSequences[log] - 1}
+}
+
+// isOverwritten reports whether the log has wrapped around since slot was allocated.
+func (l *removalLog) isOverwritten(slot logSlot) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.nextSequences[slot.log]-slot.sequence > logSlotCounts[slot.log]
+}
+
+func (s logSlot) makeKey(tag byte) []byte {
+	return binary.BigEndian.AppendUint32(makeKey(tag, byte(s.log)), uint32(s.sequence%logSlotCounts[s.log]))
+}
+
+func (s logSlot) setContents(batch *storage.Batch, contents []byte) {
+	batch.Set(s.makeKey(logTag), contents)
+	batch.Set(s.makeKey(logHeadTag), msgp.AppendUint64([]byte{formatVersion}, s.sequence+1))
 }
 
 func (d *device) commitWithLog(batch *storage.Batch, entries []Entry) error {

@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/storage"
 )
 
 // recordCost is the number of bytes that the throttle charges for one local record.
@@ -24,6 +25,7 @@ func (d *device) planRecords(job Job, partition ring.PartitionID) (*register.Rec
 // removeRecords removes the records that a checkpoint covers and that their replica no longer needs.
 func (r *removal) removeRecords() error {
 	var plans []*register.RecordRemoval
+	var devices []*device
 	recordCount, objectCounts := 0, map[catalog.BucketID]uint32{}
 	for _, target := range r.request.Plan.Targets {
 		d, _, err := r.checkTarget(target)
@@ -32,7 +34,7 @@ func (r *removal) removeRecords() error {
 		}
 		// The planner selects a replica that fails here again.
 		if plan, err := d.planRecords(r.request.Plan.Job, target.Partition); err == nil && plan != nil {
-			plans = append(plans, plan)
+			plans, devices = append(plans, plan), append(devices, d)
 			for _, key := range plan.Keys() {
 				objectCounts[key.Bucket()]++
 				recordCount++
@@ -41,17 +43,27 @@ func (r *removal) removeRecords() error {
 	}
 	r.addToResult(0, recordCount*recordCost)
 	return r.withPermit(control.RemovalRedundant, objectCounts, func(permit control.Permit) error {
-		return r.commitEach(len(plans), func(index int) error {
-			plan := plans[index]
-			if _, err := r.Replicas.ExecuteRecordRemoval(plan, func() error { return r.checkCommit(permit) }); err != nil {
-				return err
-			}
-			for _, key := range plan.Keys() {
-				r.addEntry(Entry{Action: ActionRemoved, Reason: Reason(plan.Reason), Device: plan.Device, Partition: plan.Placement.Partition, Key: key, Version: plan.Checkpoint})
-			}
-			return nil
-		})
+		return r.commitEach(len(plans), func(index int) error { return r.commitRecordRemoval(devices[index], plans[index], permit) })
 	})
+}
+
+// commitRecordRemoval removes the records of plan and logs them, in one batch.
+func (r *removal) commitRecordRemoval(d *device, plan *register.RecordRemoval, permit control.Permit) error {
+	var entries []Entry
+	plan.AppendLog = func(batch *storage.Batch, keys []catalog.Key) {
+		entry := r.completeEntry(Entry{Action: ActionRemoved, Reason: Reason(plan.Reason), Device: plan.Device, Partition: plan.Placement.Partition, Version: plan.Checkpoint})
+		for _, key := range keys {
+			entry.Key = key
+			entries = append(entries, entry)
+		}
+		d.appendLog(batch, entries)
+	}
+	removedCount, err := r.Replicas.ExecuteRecordRemoval(plan, func() error { return r.checkCommit(permit) })
+	if err == nil {
+		r.countEntries(entries)
+		r.addToResult(removedCount, 0)
+	}
+	return err
 }
 
 // replicaQueue holds the replicas that a pass has still to visit.

@@ -62,8 +62,7 @@ func (r *removal) removeVersions() error {
 			continue
 		}
 		err := r.withPermit(batch.class, map[catalog.BucketID]uint32{batch.bucket: uint32(len(batch.removals))}, func(permit control.Permit) error {
-			r.executeBatch(batch, permit)
-			return nil
+			return r.executeLoggedBatch(batch, permit)
 		})
 		if err != nil {
 			r.failedBuckets[batch.bucket] = rpc.GetCode(err) == rpc.CodeConflict
@@ -87,6 +86,25 @@ func (r *removal) checkVersion(planned object.Removal) error {
 		r.failedBuckets[planned.Key.Bucket()] = false
 	}
 	return err
+}
+
+// executeLoggedBatch logs each removal as ActionUnknown before it starts, and then with its outcome.
+func (r *removal) executeLoggedBatch(batch versionBatch, permit control.Permit) error {
+	entries := make([]Entry, len(batch.removals))
+	for index, planned := range batch.removals {
+		entries[index] = r.completeEntry(r.makeVersionEntry(planned))
+		entries[index].Action = ActionUnknown
+	}
+	intent, err := r.writeIntent(entries)
+	if err != nil {
+		return err
+	}
+	firstIndex := len(r.entries)
+	// After a failure, handleRemove stores the outcomes on another device.
+	if r.executeBatch(batch, permit); intent.replaceEntries(r.entries[firstIndex:]) == nil {
+		r.entries = r.entries[:firstIndex]
+	}
+	return nil
 }
 
 // executeBatch applies the removals of one key in order, and those of different keys concurrently.
@@ -114,11 +132,9 @@ func (r *removal) executeBatch(batch versionBatch, permit control.Permit) {
 	}
 }
 
-func (r *removal) executeVersion(planned object.Removal, permit control.Permit, terms object.Permit) error {
-	entry := Entry{Action: ActionRemoved, Reason: Reason(planned.Kind.String()), Key: planned.Key, Detail: fmt.Sprintf("bucket_revision=%d", terms.Revision)}
-	if err := r.checkCommit(permit); err != nil {
-		return r.refuse(entry, err)
-	}
+func (r *removal) makeVersionEntry(planned object.Removal) Entry {
+	revision := r.m.FindBucket(planned.Key.Bucket()).Revision
+	entry := Entry{Action: ActionRemoved, Reason: Reason(planned.Kind.String()), Key: planned.Key, Detail: fmt.Sprintf("bucket_revision=%d", revision)}
 	switch planned.Kind {
 	case object.ExpireVersion, object.PurgeVersion:
 		entry.Action, entry.Detail = ActionTrashed, fmt.Sprintf("version_id=%s size=%d %s", planned.VersionID, planned.Size, entry.Detail)
@@ -127,6 +143,14 @@ func (r *removal) executeVersion(planned object.Removal, permit control.Permit, 
 	}
 	if planned.RuleID != "" {
 		entry.Detail += fmt.Sprintf(" rule_id=%q", planned.RuleID)
+	}
+	return entry
+}
+
+func (r *removal) executeVersion(planned object.Removal, permit control.Permit, terms object.Permit) error {
+	entry := r.makeVersionEntry(planned)
+	if err := r.checkCommit(permit); err != nil {
+		return r.refuse(entry, err)
 	}
 	err := r.Objects.ExecuteRemoval(planned, terms)
 	if code := object.GetCode(err); code != "" && code.HTTPStatus() < 500 {

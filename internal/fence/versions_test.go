@@ -84,6 +84,7 @@ func TestBreakerLimitFollowsReportedObjectCount(t *testing.T) {
 		c.requireStableInventory(c.makeInventory(objectCount, 0, objectCount))
 		c.requireRefusal("hourly_limit=270")
 		requireEqual(c, "purged_count", c.countTrashedVersions(object.PurgeVersion), batchSize)
+		requireEqual(c, "unknown_count", len(c.queryLog(fence.ActionUnknown, "")), 0)
 		c.applyAdminChange(control.AdminChange{CancelPurge: selector})
 		for index := range batchSize {
 			requireEqual(c, "result", c.restoreKey(makeName(index)), fence.RestoreResult{RestoredCount: 1})

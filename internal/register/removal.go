@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/storage"
 	"ringstore/internal/version"
 )
 
@@ -30,6 +31,8 @@ type RecordRemoval struct {
 	Placement ring.Placement
 	// Checkpoint is at or above the version of every record of the plan.
 	Checkpoint version.Version
+	// AppendLog, if set, adds to the batch that removes the records of keys. It must not block.
+	AppendLog func(batch *storage.Batch, keys []catalog.Key)
 
 	replica *replica
 	records []change
@@ -223,7 +226,11 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 				}
 			}
 		}
-		return checkPermit()
+		err := checkPermit()
+		if err == nil && plan.AppendLog != nil {
+			plan.AppendLog(&batch.Batch, listKeys(removed))
+		}
+		return err
 	})
 	if err != nil {
 		return 0, err

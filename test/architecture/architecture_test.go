@@ -29,7 +29,7 @@ var restrictedNames = map[string][]string{
 	"DeleteBlob":             {"fence/blob_removal.go:buildRemoval"},
 	"SetBlobHeader":          {"fence/blob_removal.go:setTrashedAt"},
 	"CommitRemoval":          {"fence/blob_removal.go:removeCandidates"},
-	"ExecuteRecordRemoval":   {"fence/records.go:removeRecords"},
+	"ExecuteRecordRemoval":   {"fence/records.go:commitRecordRemoval"},
 	"ExecuteRemoval":         {"fence/versions.go:executeVersion"},
 	"RaiseFence":             {"fence/blob_removal.go:raiseFences"},
 	"OperationDelete":        {"storage/"},
@@ -40,7 +40,7 @@ var restrictedNames = map[string][]string{
 	// Only removeRecordLocked deletes a record. The others delete entries of their own indexes.
 	"Delete": {
 		"register/replica.go:removeRecordLocked", "register/replica.go:putRecordLocked", "register/replica_checkpoint.go:pruneChanges",
-		"redundancy/progress_store.go", "fence/trash.go", "fence/audit.go", "storage/",
+		"redundancy/progress_store.go", "fence/trash.go", "fence/audit.go", "fence/log_intent.go", "storage/",
 	},
 }
 
