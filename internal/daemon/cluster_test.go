@@ -45,13 +45,17 @@ type testCluster struct {
 }
 
 func newTestCluster(t *testing.T, seed uint64, policy ring.Policy) *testCluster {
+	return newTestClusterWithNodes(t, seed, policy, testNodeCount)
+}
+
+func newTestClusterWithNodes(t *testing.T, seed uint64, policy ring.Policy, nodeCount int) *testCluster {
 	c := &testCluster{
 		t: t, policy: policy, partition: ring.MakePartitionID(policy, 0),
 		daemons: map[ring.NodeID]*sim.Process{}, servers: map[ring.NodeID]*redundancy.Server{}, contents: map[string][]byte{},
 	}
 	c.Cluster = registertest.NewCluster(registertest.Options{
 		Seed: seed, Machine: &object.Machine{}, OnStart: c.startServer,
-		Catalog: catalogtest.Options{NodeCount: testNodeCount, SpareNodeCount: 1, PartitionCount: 1, Settings: []string{"checkpoint-interval=5s", "repair-after=2m"}},
+		Catalog: catalogtest.Options{NodeCount: nodeCount, SpareNodeCount: 1, PartitionCount: 1, Settings: []string{"checkpoint-interval=5s", "repair-after=2m"}},
 	})
 	t.Cleanup(c.Close)
 	c.gateway = c.NewClient(rpc.RoleGateway)

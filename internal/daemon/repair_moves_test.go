@@ -162,3 +162,26 @@ func TestMoveIsNotReportedBeforeNewPrimaryIsInstalled(t *testing.T) {
 	c.dropRequests("")
 	c.waitUntil("move", c.isMoveReported)
 }
+
+// The removed device holds the only intact copy for its position, so it must outlast the repair.
+func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(1)
+		objects, err := c.inspectObjects()
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.removeDevice(0)
+		c.waitUntil("move", c.isMoveReported)
+		c.dropRequests("blob.put")
+		c.corruptCopy(objects[0], spareDevice, 0)
+		c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+		if c.World.RunFor(time.Minute); c.isDrainReported() {
+			t.Fatal("the drain was reported while the new primary's copy was corrupt")
+		}
+		c.dropRequests("")
+		c.World.RunFor(time.Minute)
+		c.waitUntil("drain", c.isDrainReported)
+		c.waitForHealth(redundancy.Complete)
+	})
+}

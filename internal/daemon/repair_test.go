@@ -82,16 +82,38 @@ func TestStatisticsCountDegradedWrites(t *testing.T) {
 	c.waitForHealth(redundancy.Complete)
 }
 
-func TestShortOutageIsCountedAndSecondOutageIsRepaired(t *testing.T) {
-	c := newTestCluster(t, 1, ring.Hot)
+// stopTwoPrimaries stops the second once the first page of objects counts as degraded, and long before repair-after.
+func (c *testCluster) stopTwoPrimaries() {
 	c.Publisher.Publish(catalogtest.ChangeSettings(c.Map(), "repair-after=1000h"))
-	c.putObjects(10)
+	c.putObjects(redundancy.PageLength + 10)
 	c.waitForCheckpoint()
 	c.stopNode(c.getNodeID(1))
-	c.waitForStatistics(control.Statistics{DegradedObjectCount: 10})
+	c.waitForStatistics(control.Statistics{DegradedObjectCount: redundancy.PageLength})
 	c.stopNode(c.getNodeID(2))
-	c.waitForHealth(redundancy.Misplaced)
-	c.waitForStatistics(control.Statistics{})
+}
+
+func TestShortOutageIsCountedAndSecondOutageIsRepaired(t *testing.T) {
+	for policy := range ring.Policy(ring.PolicyCount) {
+		t.Run(policy.String(), func(t *testing.T) {
+			// Two failed nodes must leave a distinct node for each fragment.
+			c := newTestClusterWithNodes(t, 1, policy, max(testNodeCount, policy.CopyCount()+2))
+			c.stopTwoPrimaries()
+			c.waitForHealth(redundancy.Misplaced)
+			c.waitForStatistics(control.Statistics{})
+		})
+	}
+}
+
+func TestSecondColdOutageIsRepairedOntoTheOnlyHandoff(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold)
+	c.stopTwoPrimaries()
+	c.waitUntil("every object has 11 fragments", func() bool {
+		objects, err := c.inspectObjects()
+		return err == nil && len(objects) == len(c.contents) && !slices.ContainsFunc(objects, func(inspected redundancy.Object) bool {
+			return inspected.Blobs[0].ComputeMargin() != 11-ring.DataFragmentCount
+		})
+	})
+	c.waitForStatistics(control.Statistics{DegradedObjectCount: int64(len(c.contents))})
 }
 
 func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
@@ -161,12 +183,18 @@ func (c *testCluster) corruptFirstObject(copyCount int) {
 		c.t.Fatal(err)
 	}
 	for position := range copyCount {
-		id := blob.CopyID{Blob: objects[0].Blobs[0].Ref.ID, Fragment: blob.GetPositionFragment(c.policy, position)}
-		node := c.Node(c.getNodeID(position))
-		node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
-		if !node.Store.CorruptBlob(blob.Address{Partition: c.partition, Owner: objects[0].Key, CopyID: id}.StorageKey(), 0) {
-			c.t.Fatalf("position=%d has no copy", position)
-		}
+		c.corruptCopy(objects[0], c.getNodeID(position), position)
+	}
+}
+
+// corruptCopy corrupts the copy for position that holder stores.
+func (c *testCluster) corruptCopy(inspected redundancy.Object, holder ring.NodeID, position int) {
+	c.t.Helper()
+	id := blob.CopyID{Blob: inspected.Blobs[0].Ref.ID, Fragment: blob.GetPositionFragment(c.policy, position)}
+	node := c.Node(holder)
+	node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
+	if !node.Store.CorruptBlob(blob.Address{Partition: c.partition, Owner: inspected.Key, CopyID: id}.StorageKey(), 0) {
+		c.t.Fatalf("position=%d has no copy", position)
 	}
 }
 

@@ -26,6 +26,9 @@ var removalGroups = []mutationGroup{
 		{"blob-commit-checks-permit", "fence/blob_removal.go", "i.checkCommit(permit)", "error(nil)"},
 		{"record-commit-checks-permit", "fence/records.go", "r.checkCommit(permit)", "nil"},
 		{"trash-fresh-evidence", "fence/blob_evidence.go", "if isBucketFinished(", "if c.isTrashed() || isBucketFinished("},
+		{"record-is-logged-in-its-batch", "fence/records.go", "d.appendLog(batch, entries)", "r.entries = append(r.entries, entries...)"},
+		{"version-is-logged-first", "fence/versions.go", "r.writeIntent(entries)", "r.writeIntent(nil)"},
+		{"log-head-is-highest-sequence", "fence/log.go", "s.makeKey(logHeadTag)", "makeKey(logHeadTag, byte(s.log))"},
 	}},
 	{[]string{"internal/object"}, []mutation{
 		{"garbage-needs-record", "object/references.go", "case r.record != nil && (isPart", "case r.record == nil || (isPart"},
@@ -46,5 +49,7 @@ var removalGroups = []mutationGroup{
 		{"drain-checkpoint-without-records", "redundancy/drains.go", "needsCheckpoint: true", "needsCheckpoint: slices.Contains(withRecords, partition)"},
 		{"report-needs-redundancy", "redundancy/moves.go", "health > Misplaced", "false"},
 		{"move-synchronizes-records", "redundancy/moves.go", "if !state.isSynchronized {", "if false {"},
+		{"drain-reads-contents", "redundancy/drains.go", "owners, ReadContents", "owners, ReadIndexes"},
+		{"second-outage-is-repaired", "daemon/repair_faults.go", "f.countDownPrimaries(placement) > 1 || ", ""},
 	}},
 }
