@@ -21,7 +21,7 @@ import (
 // runMarkerSuffix names a file that exists while a run may have writes that its state file lacks.
 const runMarkerSuffix = ".running"
 
-// NewCommand returns `bench` with its subcommands `verify` and `merge`.
+// NewCommand returns `bench` with its subcommands `verify`, `verify-listing` and `merge`.
 func NewCommand() *cobra.Command {
 	f := &commandFlags{options: DefaultOptions()}
 	command := &cobra.Command{
@@ -47,7 +47,7 @@ func NewCommand() *cobra.Command {
 	f.addWorkloadFlags(command.Flags())
 	command.PersistentFlags().BoolVar(&f.printsJSON, "json", false, "print one JSON document, also on failure")
 	command.PersistentFlags().BoolVar(&f.printsTimeline, "timeline", false, "also print one row per second")
-	command.AddCommand(verify, merge)
+	command.AddCommand(verify, f.newVerifyListingCommand(), merge)
 	return command
 }
 

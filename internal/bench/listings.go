@@ -6,26 +6,61 @@ import (
 	"strings"
 )
 
-// directoryRead is a read of every key of one directory. A listing is compared with the candidates
+// directoryRead is a read of consecutive keys, usually those of one directory. A listing is compared with the candidates
 // of each key, but does not constrain later reads, because stores may update listings asynchronously.
 type directoryRead struct {
 	first     key
 	histories []history
-	starts    [keysPerDirectory]tick
+	starts    []tick
+}
+
+func beginDirectoryRead(set *keySet, startIndex, endIndex int) directoryRead {
+	read := directoryRead{key{set, startIndex}, set.histories[startIndex:endIndex], make([]tick, endIndex-startIndex)}
+	for offset := range read.histories {
+		read.starts[offset] = read.histories[offset].beginRead()
+	}
+	return read
+}
+
+func (r *directoryRead) endRead() {
+	for offset := range r.histories {
+		r.histories[offset].endRead(r.starts[offset])
+	}
+}
+
+// findStaleName returns a key whose element of entries matches none of its candidates. It skips
+// the keys for which isExpected, unless it is nil, is false.
+func (r *directoryRead) findStaleName(entries []write, isExpected func(key) bool) string {
+	for offset, entry := range entries {
+		member := key{r.first.set, r.first.index + offset}
+		if (isExpected == nil || isExpected(member)) && !r.histories[offset].hasCandidate(r.starts[offset], func(value write) bool {
+			return value.Exists == entry.Exists && value.Size == entry.Size && value.acceptsETag(entry.ETagHash)
+		}) {
+			return member.String()
+		}
+	}
+	return ""
+}
+
+// parseListedObject parses a Contents element, whose key must have an index in [minIndex, endIndex) of set.
+func parseListedObject(element []byte, set *keySet, minIndex, endIndex int) (key, write, error) {
+	name := findElement(element, "Key")
+	listed, isValid := set.parseKey(name)
+	if !isValid || listed.index < minIndex || listed.index >= endIndex {
+		return listed, write{}, newWrongAnswer(wrongListing, "listed key=%q is unknown, outside the prefix, repeated or out of order", name)
+	}
+	size, err := strconv.ParseInt(string(findElement(element, "Size")), 10, 64)
+	if _, writeCount := listed.history().getLatest(); err != nil || writeCount == 0 {
+		return listed, write{}, newWrongAnswer(wrongListing, "listed key=%q was never written or has no size", name)
+	}
+	return listed, write{Exists: true, Size: size, ETagHash: hashETag(findElement(element, "ETag"))}, nil
 }
 
 // listObjects lists the directory of member, or with a delimiter the directories from that one on.
 func (w *worker) listObjects(kind operation, member key) error {
 	startIndex, endIndex := member.getDirectoryBounds()
-	read := directoryRead{first: key{member.set, startIndex}, histories: member.set.histories[startIndex:endIndex]}
-	for offset := range read.histories {
-		read.starts[offset] = read.histories[offset].beginRead()
-	}
-	defer func() {
-		for offset := range read.histories {
-			read.histories[offset].endRead(read.starts[offset])
-		}
-	}()
+	read := beginDirectoryRead(member.set, startIndex, endIndex)
+	defer read.endRead()
 
 	w.startBucketRequest(http.MethodGet, member)
 	w.addQuery("list-type", "2")
@@ -57,29 +92,17 @@ func (w *worker) checkKeys(read *directoryRead) (staleName string, err error) {
 	var entries [keysPerDirectory]write
 	coveredCount := 0
 	for element := range iterateElements(w.document, "Contents") {
-		name := findElement(element, "Key")
-		listed, isValid := read.first.set.parseKey(name)
-		offset := listed.index - read.first.index
-		if !isValid || offset < coveredCount || offset >= len(read.histories) {
-			return "", newWrongAnswer(wrongListing, "listed key=%q is unknown, outside the prefix, repeated or out of order", name)
+		listed, entry, err := parseListedObject(element, read.first.set, read.first.index+coveredCount, read.first.index+len(read.histories))
+		if err != nil {
+			return "", err
 		}
-		size, err := strconv.ParseInt(string(findElement(element, "Size")), 10, 64)
-		if _, writeCount := listed.history().getLatest(); err != nil || writeCount == 0 {
-			return "", newWrongAnswer(wrongListing, "listed key=%q was never written or has no size", name)
-		}
-		entries[offset], coveredCount = write{Exists: true, Size: size, ETagHash: hashETag(findElement(element, "ETag"))}, offset+1
+		coveredCount = listed.index - read.first.index + 1
+		entries[coveredCount-1] = entry
 	}
 	if !w.isListingTruncated() {
 		coveredCount = len(read.histories)
 	}
-	for offset, entry := range entries[:coveredCount] {
-		if !read.histories[offset].hasCandidate(read.starts[offset], func(value write) bool {
-			return value.Exists == entry.Exists && value.Size == entry.Size && value.acceptsETag(entry.ETagHash)
-		}) {
-			return key{read.first.set, read.first.index + offset}.String(), nil
-		}
-	}
-	return "", nil
+	return read.findStaleName(entries[:coveredCount], nil), nil
 }
 
 // checkCommonPrefixes checks the names and order of all prefixes, and the freshness of the first directory.

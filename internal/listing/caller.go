@@ -109,3 +109,20 @@ func (c caller) fetchBoundaries(bucket catalog.BucketID, deadline time.Time) ([]
 		}
 	}
 }
+
+// sendBoundary sends changed to the shard map of bucket.
+func (c caller) sendBoundary(method *rpc.Method[*boundaryRequest, *rpc.Empty], bucket catalog.BucketID, changed boundary) error {
+	_, err := callShard(c, method, shardKey{bucket, rootShard}, c.makeDeadline(callTimeout), func(_ *catalog.Map, address shardAddress) (*boundaryRequest, error) {
+		return &boundaryRequest{address, changed}, nil
+	})
+	return err
+}
+
+func makeShardRequest(_ *catalog.Map, address shardAddress) (*shardRequest, error) {
+	return &shardRequest{address}, nil
+}
+
+func (c caller) dropShard(shard shardKey) error {
+	_, err := callShard(c, dropMethod, shard, c.makeDeadline(callTimeout), makeShardRequest)
+	return err
+}

@@ -41,6 +41,8 @@ type traversal struct {
 	deadline time.Time
 	// missCount counts the boundaries that the cache lacked.
 	missCount int
+	// successor is the shard that the last reply has named.
+	successor uint64
 }
 
 func (c *Client) startTraversal(bucket catalog.BucketID) *traversal {
@@ -63,7 +65,7 @@ func (t *traversal) findShards(from, end string, count int) []boundary {
 // learnBoundary caches the successor that a shard has named. One miss is a recent split, and a
 // second suggests a cache that is far behind.
 func (t *traversal) learnBoundary(next boundary) {
-	if !t.getShardMap(t.bucket).lacks(next) {
+	if t.successor = next.Shard; !t.getShardMap(t.bucket).lacks(next) {
 		return
 	}
 	t.addBoundaries(t.bucket, next)
@@ -74,6 +76,16 @@ func (t *traversal) learnBoundary(next boundary) {
 	if boundaries, err := t.fetchBoundaries(t.bucket, sched.Earliest(t.deadline, t.makeDeadline(attemptTimeout))); err == nil {
 		t.addBoundaries(t.bucket, boundaries...)
 	}
+}
+
+// forgetDroppedShard reports whether the request that failed with err at shard is worth a retry
+// without its boundary. A shard that its predecessor names has not been dropped, and is corrupt.
+func (t *traversal) forgetDroppedShard(shard uint64, err error) bool {
+	if rpc.GetCode(err) != rpc.CodeCorrupt || shard == rootShard || shard == t.successor {
+		return false
+	}
+	t.forgetShard(shardKey{t.bucket, shard})
+	return true
 }
 
 // scanItems returns the first limit items of v, from the name from on. While the shards return too
@@ -91,7 +103,7 @@ func (t *traversal) scanItems(query Query, v view, from string, limit int) ([]it
 			}
 			replies[index], errs[index] = t.scanShard(query, v, shards[index], share)
 		})
-		if errs[0] != nil {
+		if errs[0] != nil && !t.forgetDroppedShard(shards[0].Shard, errs[0]) {
 			return nil, errs[0]
 		}
 		previousCount := len(items)
@@ -134,31 +146,28 @@ func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*
 func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
 	var total Usage
 	t := c.startTraversal(bucket)
-	for from := ""; from < endOfNames; {
-		shards := t.findShards(from, endOfNames, maxFanOut)
+	for start := rootOnlyMap[0]; start.Name < endOfNames; {
+		shards := t.findShards(start.Name, endOfNames, maxFanOut)
+		shards[0] = start
 		replies, errs := make([]*usageReply, len(shards)), make([]error, len(shards))
 		sched.ForEach(c.Runtime, len(shards), len(shards), func(index int) {
-			replies[index], errs[index] = c.fetchUsage(shardKey{bucket, shards[index].Shard}, t.deadline)
+			replies[index], errs[index] = callShard(c.caller, usageMethod, shardKey{bucket, shards[index].Shard}, t.deadline, makeShardRequest)
 		})
+		// A reply counts only if the last counted shard has named its shard as the successor.
 		for index, reply := range replies {
-			if errs[index] != nil {
+			switch {
+			case shards[index] != start:
+				t.forgetDroppedShard(shards[index].Shard, errs[index])
+			case errs[index] != nil:
 				return Usage{}, fmt.Errorf("get usage of bucket_id=%d: %w", bucket, errs[index])
-			}
-			t.learnBoundary(reply.Next)
-			// A reply counts only if its range starts where the counted ranges end.
-			if shards[index].Name == from && (from == "" || !t.getShardMap(bucket).lacks(boundary{Name: from})) {
+			default:
+				t.learnBoundary(reply.Next)
 				total.Add(reply.Usage, 1)
-				from = reply.Next.Name
+				start = reply.Next
 			}
 		}
 	}
 	return total, nil
-}
-
-func (c caller) fetchUsage(shard shardKey, deadline time.Time) (*usageReply, error) {
-	return callShard(c, usageMethod, shard, deadline, func(_ *catalog.Map, address shardAddress) (*shardRequest, error) {
-		return &shardRequest{address}, nil
-	})
 }
 
 func wrapCorruption(name string, err error) error {

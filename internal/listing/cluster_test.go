@@ -95,6 +95,7 @@ func checkIndex(client *Client, expected map[string]int64) error {
 type testNode struct {
 	process *sim.Process
 	feeder  *Feeder
+	server  *Server
 }
 
 // testCluster runs Feeders, Servers and a Client on model partitions.
@@ -112,9 +113,13 @@ type testCluster struct {
 	// sizes holds the size, which is never 0, of each current object.
 	sizes map[string]int64
 
-	modifyFailureCode                      rpc.Code
-	modifyFailureRate, confirmFailureRate  float64
-	readCount, visitCount, indexWriteCount int
+	modifyFailureCode                                      rpc.Code
+	modifyFailureRate, confirmFailureRate                  float64
+	readCount, visitCount, indexWriteCount, indexByteCount int
+	// isFull refuses the writes that may not use the reserve.
+	isFull bool
+	// writeDelay is added to each Modify that has keys.
+	writeDelay time.Duration
 }
 
 func newTestCluster(t testing.TB, seed uint64, splitThreshold int) *testCluster {
@@ -125,8 +130,9 @@ func newTestCluster(t testing.TB, seed uint64, splitThreshold int) *testCluster 
 		publisher: sim.NewPublisher(world, catalogtest.NewMap(catalogtest.Options{NodeCount: testNodeCount, PartitionCount: testPartitionCount})),
 	}
 	for index := range testPartitionCount {
-		c.partitions = append(c.partitions, &modelPartition{})
-		c.partitions[index].electDevice(ring.DeviceID(index%testNodeCount + 1))
+		c.partitions = append(c.partitions, &modelPartition{id: ring.MakePartitionID(ring.Hot, index)})
+		placement, _ := c.publisher.Latest().FindPlacement(c.partitions[index].id)
+		c.partitions[index].electDevice(placement.Primaries()[0])
 	}
 	for index := range testNodeCount {
 		c.startNode(ring.DeviceID(index + 1))
@@ -139,8 +145,7 @@ func newTestCluster(t testing.TB, seed uint64, splitThreshold int) *testCluster 
 func (c *testCluster) startNode(device ring.DeviceID) {
 	access, mux := modelAccess{cluster: c, process: c.world.NewProcess()}, rpc.NewMux()
 	environment, _ := sim.NewEnvironment(access.process, c.network, c.publisher, rpc.NodePeer(ring.NodeID(device)), mux)
-	NewServer(environment, access, access, mux, c.options)
-	c.nodes[device] = testNode{access.process, newTestFeeder(environment, access, access)}
+	c.nodes[device] = testNode{access.process, newTestFeeder(environment, access, access), NewServer(environment, access, access, mux, c.options)}
 }
 
 // electDevice publishes all keys, as a new coordinator does with those above the checkpoint.
@@ -219,6 +224,34 @@ func (c *testCluster) countLiveRecords(tag string) (count int) {
 				if _, suffix := key.Shard(); suffix[:len(tag)] == tag {
 					count++
 				}
+			}
+			return true
+		})
+	}
+	return count
+}
+
+func (c *testCluster) readHeader(shard uint64) header {
+	key, stored := shardKey{testBucket, shard}.makeHeaderKey(), header{Next: boundary{Name: endOfNames}}
+	_, partition, _ := c.locateKey(key)
+	if record, exists := partition.records.Get(key); exists {
+		if err := decodeState(&record.State, &stored); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	return stored
+}
+
+// countOrphanedRecords counts the live index records outside the shards that the root reaches.
+func (c *testCluster) countOrphanedRecords() (count int) {
+	isReachable := map[catalog.Key]bool{}
+	for start := rootOnlyMap[0]; start.Name != endOfNames; start = c.readHeader(start.Shard).Next {
+		isReachable[shardKey{testBucket, start.Shard}.makeHeaderKey().Owner()] = true
+	}
+	for _, partition := range c.partitions {
+		partition.records.Scan(func(key catalog.Key, record *register.Record) bool {
+			if key.Kind() == catalog.KindIndex && record.IsLive() && !isReachable[key.Owner()] {
+				count++
 			}
 			return true
 		})

@@ -1,23 +1,35 @@
 package listing
 
 import (
-	"cmp"
 	"slices"
 	"strings"
+	"time"
 
-	"ringstore/internal/catalog"
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
-	"ringstore/internal/sched"
-	"ringstore/internal/version"
 )
 
 const (
-	// commitConcurrency is the limit of concurrent Leader.Modify calls of one commit.
-	commitConcurrency = 8
-	// commitBatchLength bounds the keys of one such call, which looks them up one after another.
-	commitBatchLength = 256
+	// commitDelay is how long acknowledged updates wait for more, unless commitThreshold of them wait.
+	commitDelay     = 200 * time.Millisecond
+	commitThreshold = 512
 )
+
+// logState is guarded by the mutex of the shard. One commit task at a time writes the log.
+type logState struct {
+	records logRecords
+	// usedSlots has the slots of records and those that a compaction has yet to erase.
+	usedSlots slotSet
+	// uncommitted holds the updates that are in the memtable and not known to be in the log.
+	uncommitted []update
+	// generation is that of the next commit. isGenerationUsed means that a Feeder waits for it.
+	generation, committedGeneration uint64
+	isGenerationUsed, isCommitting  bool
+	// waiters run after the next commit.
+	waiters []func(error)
+	// maxEntryCount is the size above which the log may not use the reserve of full devices, or 0 while they have space.
+	maxEntryCount int
+}
 
 // countBatch returns how many of the first of count elements fit into one request or proposal.
 func countBatch(count int, getSize func(index int) int) int {
@@ -28,148 +40,99 @@ func countBatch(count int, getSize func(index int) int) int {
 	return batchLength
 }
 
-func splitIntoBatches(updates []update) [][]update {
-	var batches [][]update
-	for len(updates) > 0 {
-		count := countBatch(len(updates), func(index int) int { return len(updates[index].Value) })
-		batches, updates = append(batches, updates[:count]), updates[count:]
-	}
-	return batches
+func countUpdateBatch(updates []update) int {
+	return countBatch(len(updates), func(index int) int { return len(updates[index].Value) })
 }
 
-// keepLatest sorts updates by name, and keeps for each name the one that supersedes the others.
-func keepLatest(updates []update) []update {
-	slices.SortFunc(updates, func(a, b update) int { return strings.Compare(a.Name, b.Name) })
-	latest := updates[:0]
-	for _, change := range updates {
-		if last := len(latest) - 1; last < 0 || latest[last].Name != change.Name {
-			latest = append(latest, change)
-		} else if entry(change.Value).supersedes(latest[last].Value) {
-			latest[last] = change
-		}
+// checkCommitLocked reports whether the commit task has work, and whether it must not wait for more.
+func (s *shard) checkCommitLocked() (hasWork, isDue bool) {
+	if s.directory == nil {
+		isDue = s.failure != nil && len(s.log.waiters) > 0
+		return isDue, isDue
 	}
-	return latest
+	isDue = len(s.log.waiters) > 0 || len(s.log.uncommitted) >= commitThreshold || s.isCompactionDueLocked()
+	return isDue || s.log.isGenerationUsed || len(s.log.uncommitted) > 0, isDue
 }
 
-// commitUpdates makes the updates of generation durable.
-func (s *shard) commitUpdates(updates []update, generation uint64) error {
-	var batches [][]update
-	for chunk := range slices.Chunk(keepLatest(updates), commitBatchLength) {
-		batches = append(batches, splitIntoBatches(chunk)...)
-	}
-	err := sched.TryEach(s.runtime, len(batches), commitConcurrency, func(index int) error { return s.commitBatch(batches[index]) })
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.committedGeneration = generation
-	if len(batches) > 0 {
-		last := batches[len(batches)-1]
-		s.split.recentName = last[len(last)-1].Name
-	}
-	return nil
-}
-
-// mergeResult is the effect of one update of a batch.
-type mergeResult struct {
-	verdict          verdict
-	previous         entry
-	next             register.State
-	discardedThrough version.Version
-}
-
-func (s *shard) commitBatch(updates []update) error {
-	keys, results := make([]catalog.Key, len(updates)), make([]mergeResult, len(updates))
-	for index, change := range updates {
-		keys[index] = s.prefix + catalog.Key(change.Name)
-	}
-	var parseErr error
-	err := s.modifyKeys(keys, func(index int, current *register.Record) *register.State {
-		change, result := updates[index], &results[index]
-		previous, err := parseStoredEntry(&current.State)
-		if err != nil {
-			parseErr = wrapCorruption(change.Name, err)
-			return nil
-		}
-		*result = mergeResult{previous: previous, next: register.State{Value: change.Value, IsTombstone: entry(change.Value).isTombstone()}}
-		if previous == nil {
-			result.discardedThrough = current.History.DiscardedThrough
-		}
-		if result.verdict = mergeUpdate(change, previous, result.discardedThrough); result.verdict != verdictStore {
-			return nil
-		}
-		return &result.next
-	})
-	if rpc.GetCode(err) == rpc.CodeNoSpace {
-		s.discardUpdates(updates)
-		return nil
-	}
-	if err = cmp.Or(err, parseErr); err == nil {
-		s.applyResults(updates, results)
-	}
-	return err
-}
-
-// discardUpdates has the Feeders resend updates, of which any may be stored. The shard keeps
-// serving scans, which clients need in order to free space.
-func (s *shard) discardUpdates(updates []update) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sessionID++
-	for _, change := range updates {
-		s.segments.invalidateEntry(change.Name, change.Value)
-	}
-}
-
-func (s *shard) applyResults(updates []update, results []mergeResult) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index, change := range updates {
-		switch result := &results[index]; result.verdict {
-		case verdictStore:
-			s.segments.replaceEntry(change.Name, result.previous, change.Value)
-			s.split.captureChange(change.Name, change.Value)
-		case verdictIgnore:
-			// The stored entry may be a proposal of an earlier session that was chosen only now.
-			s.segments.revealEntry(change.Name, result.previous)
-			s.split.captureChange(change.Name, result.previous)
-		case verdictRefuse:
-			s.minObserved = version.Max(s.minObserved, result.discardedThrough)
-			s.sessionID++
-		}
-	}
-}
-
-// refreshSegments confirms the ballot, and recounts the stale segments from the local replica.
-// While that replica is catching up, the session continues, so that commits do.
-func (s *shard) refreshSegments() error {
-	err := s.confirmBallot()
-	if err == nil {
-		err = s.recountSegments()
-	}
-	if err != nil && rpc.GetCode(err) != rpc.CodeOverloaded {
-		s.closeWithError(err)
-	}
-	return err
-}
-
-func (s *shard) recountSegments() error {
-	end := s.getHeader().Next.Name
-	for _, stale := range s.segments.stale {
-		index := s.segments.findIndex(stale.lower)
-		builder := makeSegmentBuilder(stale.lower)
-		err := s.iterateEntries(stale.lower, min(s.segments.getUpper(index), end), func(name string, value entry) string {
-			builder.addEntry(name, value)
-			return ""
+func (s *shard) scheduleCommitLocked() {
+	switch hasWork, isDue := s.checkCommitLocked(); {
+	case hasWork && !s.log.isCommitting:
+		s.log.isCommitting = true
+		s.startTaskLocked(func() {
+			for s.waitForBatch() {
+				s.commitGeneration()
+			}
 		})
-		if err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		s.segments.replaceSegments(index, index+1, builder.segments)
-		s.mutex.Unlock()
+	case isDue:
+		s.wakeUp.Notify()
 	}
-	s.segments.stale = nil
-	return nil
+}
+
+// waitForBatch returns when a commit is due. If it returns false, the commit task must end.
+func (s *shard) waitForBatch() bool {
+	deadline := s.runtime.Now().Add(commitDelay)
+	for {
+		s.mutex.Lock()
+		hasWork, isDue := s.checkCommitLocked()
+		s.log.isCommitting = hasWork
+		s.mutex.Unlock()
+		if isDue || !hasWork || !s.wakeUp.Wait(deadline) {
+			return hasWork
+		}
+	}
+}
+
+// commitGeneration makes the uncommitted updates durable, and then starts a compaction if one is due.
+func (s *shard) commitGeneration() {
+	s.mutex.Lock()
+	updates, waiters, generation, records, err := slices.Clone(s.log.uncommitted), s.log.waiters, s.log.generation, s.log.records, s.failure
+	s.log.waiters, s.log.isGenerationUsed = nil, false
+	s.log.generation++
+	var compacted *snapshot
+	if err == nil && s.isCompactionDueLocked() {
+		compacted = s.takeSnapshotLocked()
+	}
+	// Deletes and overwrites must reach the index of a full cluster, because checkpoints wait for them.
+	mayUseReserve := err == nil && (s.log.maxEntryCount == 0 || s.directory.entryCount <= s.log.maxEntryCount)
+	s.mutex.Unlock()
+
+	var isFull bool
+	if err == nil && len(updates) > 0 {
+		// A stable sort keeps the last update of a name, which supersedes the others, last.
+		slices.SortStableFunc(updates, func(a, b update) int { return strings.Compare(a.Name, b.Name) })
+		records, isFull, err = s.appendLog(records, updates, mayUseReserve)
+	}
+	s.mutex.Lock()
+	switch code := rpc.GetCode(err); {
+	case s.failure != nil || code == rpc.CodeNoSpace || code == rpc.CodeOverloaded:
+	case err != nil:
+		s.closeLocked(err)
+	default:
+		s.log.usedSlots.markSlots(true, records.slots[len(s.log.records.slots):]...)
+		s.log.records, s.log.committedGeneration = records, generation
+		s.finishCommitLocked(updates, isFull)
+		if compacted != nil {
+			s.startCompactionLocked(compacted)
+		}
+	}
+	s.mutex.Unlock()
+	for _, waiter := range waiters {
+		waiter(err)
+	}
+	if err != nil {
+		s.ended.Wait(s.runtime, s.server.makeDeadline(commitDelay))
+	}
+}
+
+func (s *shard) finishCommitLocked(sorted []update, isFull bool) {
+	if len(sorted) == 0 {
+		return
+	}
+	s.log.uncommitted = append([]update(nil), s.log.uncommitted[len(sorted):]...)
+	s.split.recentName = sorted[len(sorted)/2].Name
+	if !isFull {
+		s.log.maxEntryCount = 0
+	} else if s.log.maxEntryCount == 0 {
+		s.log.maxEntryCount = s.directory.entryCount + s.memtable.items.Len() + commitThreshold
+	}
 }

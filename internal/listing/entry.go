@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"ringstore/internal/catalog"
 	"ringstore/internal/checksum"
 	"ringstore/internal/object"
 	"ringstore/internal/version"
@@ -22,7 +23,10 @@ const (
 )
 
 // formatVersion is the first byte of every index record.
-const formatVersion = 1
+const formatVersion = 2
+
+// maxEntrySize lets a record hold any one entry with its name.
+const maxEntrySize = maxPayloadSize - catalog.MaxNameLength - maxEntryOverhead
 
 // The offsets of the fields of an entry.
 const (
@@ -38,7 +42,7 @@ const (
 	hiddenUsageSize = 4 * 8
 )
 
-// entry is the value of the index record of one name:
+// entry is what the index holds for one name:
 //
 //	format(1) views(1) source_version(20) size(8) details [hidden_usage(32)]
 //
@@ -157,27 +161,4 @@ func decodeSummary(value []byte) (object.Summary, error) {
 		})
 	}
 	return summary, nil
-}
-
-// verdict is the effect of an update on the record of its name.
-type verdict uint8
-
-const (
-	verdictStore verdict = iota
-	// verdictIgnore means that the record is at least as new.
-	verdictIgnore
-	// verdictRefuse means that a newer tombstone may have been reclaimed since the source was read.
-	verdictRefuse
-)
-
-// mergeUpdate decides on change. stored is nil for an absent record, whose inherited bound of
-// reclaimed tombstones is discardedThrough.
-func mergeUpdate(change update, stored entry, discardedThrough version.Version) verdict {
-	switch {
-	case stored == nil && change.Observed.Less(discardedThrough):
-		return verdictRefuse
-	case stored == nil || entry(change.Value).supersedes(stored):
-		return verdictStore
-	}
-	return verdictIgnore
 }

@@ -1,30 +1,27 @@
 package listing
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"ringstore/internal/catalog"
-	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 	"ringstore/internal/version"
 )
 
 const (
-	// maxClientDelay bounds the time for which a write waits for the acknowledgement of its shard.
-	maxClientDelay = 500 * time.Millisecond
-	feedTimeout    = time.Second
+	// maxClientDelay is the wait of a write for its shard after which the shard counts as failed.
+	maxClientDelay = 5 * time.Second
+	// feedTimeout bounds a request. It doubles after a failure.
+	feedTimeout = 2 * time.Second
 	// pollInterval is the time without a request after which a stream asks for the commit progress.
 	pollInterval  = 2 * commitDelay
 	timerInterval = 25 * time.Millisecond
-	// observationAge is long enough for an observation to precede the reads of the queued changes,
-	// and short enough for it to stay above the reclaimed tombstones.
-	observationAge = time.Minute
+	// observationAge is long enough for an observation to precede the reads of the changes of clients,
+	// and short enough for it to follow the tombstones that a shard has forgotten.
+	observationAge = time.Second
 	// immediateRetryCount is the number of consecutive failures that are retried without a delay.
 	immediateRetryCount = 1
 	// maxIdleStreamCount bounds the streams that are kept only for their routes and observations.
@@ -42,6 +39,18 @@ type acknowledgedBatch struct {
 	changes             []*change
 }
 
+// observation is a version that a shard reported before a local time.
+type observation struct {
+	version version.Version
+	time    time.Time
+}
+
+// feedAttempt is a request in flight.
+type feedAttempt struct {
+	peer  rpc.Peer
+	batch []*change
+}
+
 // stream carries the changes of one Feeder to one shard. It has at most one request in flight, and
 // the changes that arrive meanwhile form the next.
 type stream struct {
@@ -49,55 +58,55 @@ type stream struct {
 	// route is valid if hasRoute is set. Otherwise it is the route that failed, or zero.
 	route    catalog.Route
 	hasRoute bool
-	// observed is a version that the shard reported before the local time observedAt, or zero.
-	observed   version.Version
-	observedAt time.Time
-	// candidate is the observation that replaces observed once it has the age observationAge.
-	candidate   version.Version
-	candidateAt time.Time
+	// observed is the oldest observation that the shard accepts, or zero. candidates holds its
+	// possible replacements, oldest first.
+	observed   observation
+	candidates [2]observation
 
 	queue        []*change
 	acknowledged []acknowledgedBatch
-	// recovered holds the recovered changes that have been read. They enter queue at a limited rate,
-	// and in the order of their names, so that the shard's lookups share index blocks.
-	recovered *btree.BTreeG[*change]
+	// recovered holds the recovered changes that have been read. They follow those of clients.
+	recovered []*change
+	// attempt is nil unless a request is in flight.
+	attempt *feedAttempt
 	// isCongested is that of the last reply.
 	isCongested bool
 	// isBusy means that a request or a search for the coordinator is in progress.
 	isBusy, isActive bool
-	// isSlow means that a client has waited for maxClientDelay since the last reply. No more wait.
-	isSlow          bool
+	// hasFailed means that the shard has been unavailable since its last reply. No client waits for it.
+	hasFailed       bool
 	failureCount    int
 	retryAt, pollAt time.Time
 }
 
 func (s *stream) renewObservation(reply *feedReply, now time.Time) {
-	switch {
-	case s.observed.IsZero() || s.observed.Less(reply.MinObserved):
-		s.observed, s.observedAt = reply.Observed, now
-	case now.Sub(s.candidateAt) >= observationAge:
-		s.observed, s.observedAt = s.candidate, s.candidateAt
-	default:
-		return
+	latest := observation{reply.Observed, now}
+	for _, candidate := range [...]observation{s.observed, s.candidates[0], s.candidates[1], latest} {
+		if s.observed = candidate; !candidate.version.IsZero() && !candidate.version.Less(reply.MinObserved) {
+			break
+		}
 	}
-	s.candidate, s.candidateAt = reply.Observed, now
+	if now.Sub(s.candidates[1].time) >= observationAge {
+		s.candidates = [...]observation{s.candidates[1], latest}
+	}
 }
 
 // queueRecovered queues one batch of recovered changes, unless it would delay the writes of clients.
 func (s *stream) queueRecovered() {
-	if len(s.queue) < commitThreshold && (!s.isCongested || len(s.acknowledged) == 0) {
-		for range min(s.recovered.Len(), register.MaxBatchSize) {
-			next, _ := s.recovered.PopMin()
-			s.queue = append(s.queue, next)
-		}
-	} else if s.recovered.Len() > 0 {
-		// Only a reply ends the congestion, so pollInterval would limit the rate of the catch-up.
-		s.pollAt = time.Time{}
+	if len(s.recovered) > 0 && len(s.queue) < commitThreshold && (!s.isCongested || len(s.acknowledged) == 0) {
+		count := min(len(s.recovered), commitThreshold)
+		s.queue, s.recovered = append(s.queue, s.recovered[:count]...), s.recovered[count:]
 	}
 }
 
-func isOrderedBefore(a, b *change) bool {
-	return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.sequence, b.sequence)) < 0
+// takeChanges removes all changes from s, which has no request in flight.
+func (s *stream) takeChanges() []*change {
+	changes := slices.Concat(s.queue, s.recovered)
+	for _, batch := range s.acknowledged {
+		changes = append(changes, batch.changes...)
+	}
+	s.queue, s.recovered, s.acknowledged = nil, nil, nil
+	return changes
 }
 
 func (f *Feeder) findShardKey(routed *change) shardKey {
@@ -114,17 +123,17 @@ func (f *Feeder) routeChangeLocked(routed *change) *stream {
 		if len(f.streams)-len(f.activeStreams) >= maxIdleStreamCount {
 			maps.DeleteFunc(f.streams, func(_ shardKey, s *stream) bool { return !s.isActive })
 		}
-		target = &stream{key: key, recovered: btree.NewBTreeGOptions(isOrderedBefore, btree.Options{NoLocks: true})}
+		target = &stream{key: key}
 		f.streams[key] = target
 	}
 	if !target.isActive {
 		target.isActive, f.activeStreams = true, append(f.activeStreams, target)
 	}
-	if target.isSlow {
+	if target.hasFailed {
 		f.releaseClientLocked(routed)
 	}
 	if routed.isRecovered && routed.value != nil {
-		target.recovered.Set(routed)
+		target.recovered = append(target.recovered, routed)
 	} else {
 		target.queue = append(target.queue, routed)
 	}
@@ -146,6 +155,7 @@ func (f *Feeder) advanceStreamLocked(s *stream, now time.Time) {
 	if s.isBusy || f.isClosed || now.Before(s.retryAt) {
 		return
 	}
+	s.queueRecovered()
 	isPollDue := len(s.acknowledged) > 0 && !now.Before(s.pollAt)
 	if len(s.queue) == 0 && !isPollDue {
 		return
@@ -167,22 +177,32 @@ func (f *Feeder) discardChangesLocked(s *stream) {
 	for _, discarded := range s.queue {
 		delete(f.unreadKeys, discarded.key)
 	}
-	f.finishChangesLocked(s.queue...)
-	for _, batch := range s.acknowledged {
-		f.finishChangesLocked(batch.changes...)
+	f.finishChangesLocked(s.takeChanges()...)
+}
+
+// markFailedLocked answers the clients that wait for s.
+func (f *Feeder) markFailedLocked(s *stream) {
+	if s.hasFailed {
+		return
 	}
-	s.queue, s.acknowledged = nil, nil
+	s.hasFailed = true
+	for _, client := range f.waitingClients {
+		if client.change.done != nil && f.findShardKey(client.change) == s.key {
+			f.releaseClientLocked(client.change)
+		}
+	}
 }
 
 func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
 	var route catalog.Route
 	partition, err := f.locateShard(s.key)
 	if err == nil {
-		route, err = f.router.FindCoordinator(partition, failed, f.makeDeadline(attemptTimeout))
+		route, err = f.router.FindCoordinator(partition, failed, f.makeDeadline(maxClientDelay))
 	}
 	f.mutex.Lock()
 	defer f.unlockAndNotify()
 	if s.isBusy, s.hasRoute, s.route = false, err == nil, route; err != nil {
+		f.markFailedLocked(s)
 		f.delayRetryLocked(s)
 		return
 	}
@@ -196,13 +216,13 @@ func (f *Feeder) delayRetryLocked(s *stream) {
 }
 
 // takeBatchLocked removes the changes of one request from the queue. It diverts those that were
-// not read after the observation, because the shard may have reclaimed a newer tombstone.
+// not read after the observation, because the shard may have dropped a newer tombstone.
 func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
 	for len(batch) == 0 && len(s.queue) > 0 {
 		count := countBatch(len(s.queue), func(index int) int { return len(s.queue[index].value) })
 		batch = s.queue[:0:count]
 		for _, queued := range s.queue[:count] {
-			if queued.value == nil || queued.since.Before(s.observedAt) {
+			if queued.value == nil || queued.since.Before(s.observed.time) {
 				f.scheduleReadLocked(queued)
 			} else {
 				batch = append(batch, queued)
@@ -216,7 +236,7 @@ func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
 // sendBatchLocked sends an empty request while s lacks an observation or its shard fails.
 func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 	var batch []*change
-	if !s.observed.IsZero() && s.failureCount <= immediateRetryCount {
+	if !s.observed.version.IsZero() && s.failureCount <= immediateRetryCount {
 		if batch = f.takeBatchLocked(s); len(batch) == 0 && (len(s.acknowledged) == 0 || now.Before(s.pollAt)) {
 			return
 		}
@@ -225,38 +245,53 @@ func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 	request := &feedRequest{Address: shardAddress{s.route, s.key.bucket, s.key.id}, Updates: make([]update, len(batch))}
 	request.Address.Route.Revision = m.Revision
 	for index, sent := range batch {
-		request.Updates[index] = update{sent.name, sent.value, s.observed}
+		request.Updates[index] = update{sent.name, sent.value, s.observed.version}
 	}
-	s.isBusy, s.pollAt = true, now.Add(pollInterval)
-	peer := m.DevicePeer(s.route.Device)
+	attempt, deadline := &feedAttempt{m.DevicePeer(s.route.Device), batch}, now.Add(feedTimeout<<min(s.failureCount, 1))
+	s.isBusy, s.attempt, s.pollAt = true, attempt, now.Add(pollInterval)
 	f.callbacks = append(f.callbacks, func() {
-		feedMethod.Send(f.Transport, peer, request, now.Add(feedTimeout), func(reply *feedReply, err error) {
-			f.finishRequest(s, peer, batch, reply, err)
+		feedMethod.Send(f.Transport, attempt.peer, request, deadline, func(reply *feedReply, err error) {
+			if err != nil {
+				f.LearnFromError(attempt.peer, err)
+			}
+			f.mutex.Lock()
+			defer f.unlockAndNotify()
+			if s.attempt == attempt {
+				f.finishAttemptLocked(s, reply, err)
+			}
 		})
 	})
 }
 
-func (f *Feeder) finishRequest(s *stream, peer rpc.Peer, batch []*change, reply *feedReply, err error) {
-	if err != nil {
-		f.LearnFromError(peer, err)
-	}
-	now := f.Runtime.Now()
-	f.mutex.Lock()
-	defer f.unlockAndNotify()
-	if s.isBusy = false; err != nil {
-		s.queue, s.hasRoute = append(s.queue, batch...), rpc.GetCode(err) == rpc.CodeOverloaded
-		if !s.hasRoute && !isCoordinatorFailure(err) {
-			s.route = catalog.Route{}
-		}
-		f.delayRetryLocked(s)
+func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
+	now, batch := f.Runtime.Now(), s.attempt.batch
+	if s.isBusy, s.attempt = false, nil; err != nil {
+		s.queue = append(s.queue, batch...)
+		f.applyErrorLocked(s, err)
 	} else {
 		f.applyReplyLocked(s, batch, reply, now)
 	}
 	f.advanceStreamLocked(s, now)
 }
 
+func (f *Feeder) applyErrorLocked(s *stream, err error) {
+	code := rpc.GetCode(err)
+	if s.hasRoute = code == rpc.CodeOverloaded; !s.hasRoute && !isCoordinatorFailure(err) {
+		s.route = catalog.Route{}
+	}
+	if f.delayRetryLocked(s); code != rpc.CodeCorrupt {
+		return
+	}
+	// Unless a rebuild has dropped the shard, its predecessor sends the changes back here.
+	if s.failureCount > immediateRetryCount {
+		f.markFailedLocked(s)
+	}
+	f.forgetShard(s.key)
+	f.dispatchChangesLocked(s.takeChanges())
+}
+
 func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, now time.Time) {
-	s.failureCount, s.isSlow, s.isCongested = 0, false, reply.IsCongested
+	s.failureCount, s.hasFailed, s.isCongested = 0, false, reply.IsCongested
 	var unsent []*change
 	for len(s.acknowledged) > 0 {
 		if oldest := s.acknowledged[0]; oldest.session != reply.Session {
@@ -271,7 +306,7 @@ func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, 
 	accepted := batch[:0]
 	f.callbacks = slices.Grow(f.callbacks, len(batch)+1)
 	for _, sent := range batch {
-		if reply.acknowledges(sent.name, s.observed) {
+		if reply.acknowledges(sent.name, s.observed.version) {
 			f.releaseClientLocked(sent)
 			accepted = append(accepted, sent)
 		} else {
@@ -283,8 +318,8 @@ func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, 
 	}
 	if f.getShardMap(s.key.bucket).lacks(reply.Next) {
 		f.addBoundaries(s.key.bucket, reply.Next)
-		unsent, s.queue = append(unsent, s.queue...), nil
-		if s.observed.IsZero() {
+		unsent, s.queue, s.recovered = slices.Concat(unsent, s.queue, s.recovered), nil, nil
+		if s.observed.version.IsZero() {
 			f.startMapFetchLocked(s.key.bucket)
 		}
 	}
@@ -308,26 +343,22 @@ func (f *Feeder) startMapFetchLocked(bucket catalog.BucketID) {
 	})
 }
 
-// runTimer enforces maxClientDelay, and starts retries and polls, while the Feeder holds changes.
+// runTimer enforces maxClientDelay, abandons requests to suspected devices, and starts retries and polls,
+// while the Feeder holds changes.
 func (f *Feeder) runTimer() {
 	for isRunning := true; isRunning; {
 		f.Runtime.Sleep(timerInterval)
 		now := f.Runtime.Now()
 		f.mutex.Lock()
-		f.waitingClients = slices.DeleteFunc(f.waitingClients, func(client waitingClient) bool {
-			if client.change.done != nil && !now.Before(client.deadline) {
-				f.releaseClientLocked(client.change)
-				if slow := f.streams[f.findShardKey(client.change)]; slow != nil && (slow.isBusy || slow.failureCount > 0) {
-					slow.isSlow = true
-				}
-			}
-			return client.change.done == nil
-		})
+		f.expireClientsLocked(now)
+		m := f.Maps.Current()
 		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
-			s.queueRecovered()
+			if s.attempt != nil && !f.IsReachable(m, s.route.Device) {
+				f.finishAttemptLocked(s, nil, rpc.Errorf(rpc.CodeNoReply, "device=%d has stopped answering", s.route.Device))
+			}
 			f.advanceStreamLocked(s, now)
-			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+s.recovered.Len() > 0; !s.isActive {
-				s.queue, s.acknowledged = nil, nil
+			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0; !s.isActive {
+				s.queue, s.acknowledged, s.recovered = nil, nil, nil
 			}
 			return !s.isActive
 		})
@@ -335,4 +366,19 @@ func (f *Feeder) runTimer() {
 		f.isTimerRunning = isRunning
 		f.unlockAndNotify()
 	}
+}
+
+func (f *Feeder) expireClientsLocked(now time.Time) {
+	for _, client := range f.waitingClients {
+		if now.Before(client.deadline) {
+			break
+		}
+		if client.change.done != nil {
+			f.releaseClientLocked(client.change)
+			if s := f.streams[f.findShardKey(client.change)]; s != nil && (s.isBusy || s.failureCount > 0) {
+				f.markFailedLocked(s)
+			}
+		}
+	}
+	f.waitingClients = slices.DeleteFunc(f.waitingClients, func(client waitingClient) bool { return client.change.done == nil })
 }

@@ -58,46 +58,95 @@ func TestWarmFeederReadsNoRecordAndBecomesIdle(t *testing.T) {
 	}
 }
 
-func TestDelayedUpdateDoesNotReviveReclaimedDelete(t *testing.T) {
-	c := newTestCluster(t, 1, 0)
-	name := c.findRemoteName()
+// restartRoot gives the root shard a new session on the same device.
+func (c *testCluster) restartRoot() {
 	root, _ := c.locateRoot()
-	c.runTask(func() error {
-		c.writeSummary(name, makeObjectSummary(1))
-		c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-			c.network.Intercept = nil
-			return time.Minute, false
-		}
-		c.writeSummary(name, makeObjectSummary(2))
-		c.writeSummary(name, object.Summary{})
-		return nil
-	})
-	c.world.RunFor(10 * time.Second)
-	if root.reclaimIndexTombstones(); root.reclaimedThrough.IsZero() {
-		t.Fatal("no tombstone was reclaimed")
-	}
-	c.world.RunFor(2 * time.Minute)
-	c.checkIndex()
-	c.writeSequence(50)
-	c.checkIndex()
+	root.electDevice(root.latest.Ballot.Device)
 }
 
-func TestReclaimBetweenAcknowledgementAndCommitLosesNothing(t *testing.T) {
+// dropTombstones writes enough tombstones for one compaction of an otherwise small root shard.
+func (c *testCluster) dropTombstones() {
+	c.writeConcurrently(minTombstoneCount, func(index int) { c.writeSummary(fmt.Sprint("deleted-", index), object.Summary{}) })
+	c.world.RunFor(time.Second)
+}
+
+func TestDelayedUpdateDoesNotReviveDroppedDelete(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		delay     time.Duration
+		afterDrop func(*testCluster)
+	}{
+		"session remembers the tombstone":     {droppedRetention / 2, func(*testCluster) {}},
+		"session has forgotten the tombstone": {2 * droppedRetention, func(*testCluster) {}},
+		"next session":                        {droppedRetention / 2, (*testCluster).restartRoot},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 0)
+			name := c.findRemoteName()
+			c.runTask(func() error {
+				c.writeSummary(name, makeObjectSummary(1))
+				c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+					c.network.Intercept = nil
+					return testCase.delay, false
+				}
+				c.writeSummary(name, makeObjectSummary(2))
+				c.writeSummary(name, object.Summary{})
+				return nil
+			})
+			if c.dropTombstones(); c.readHeader(rootShard).Checkpoint.MinObserved.IsZero() {
+				t.Fatal("no tombstone was dropped")
+			}
+			testCase.afterDrop(c)
+			c.world.RunFor(2 * time.Minute)
+			c.checkIndex()
+			c.writeSequence(50)
+			c.checkIndex()
+		})
+	}
+}
+
+func TestRefusedUpdateIsReadAgain(t *testing.T) {
 	c := newTestCluster(t, 1, 0)
-	root, _ := c.locateRoot()
 	c.writeSequence(100)
-	c.runTask(func() error {
-		c.writeSummary(formatName(0), object.Summary{})
-		c.gateway.Sleep(time.Second)
-		c.writeSummary("new", makeObjectSummary(1))
-		root.reclaimIndexTombstones()
-		return nil
-	})
+	key := catalog.MakeObjectKey(testBucket, formatName(0))
+	id, partition, node := c.locateKey(key)
+	stale, _ := partition.records.Get(key)
+	since := node.process.Now()
+	c.writeConcurrently(1, func(int) { c.writeSummary(formatName(0), object.Summary{}) })
+	c.dropTombstones()
+	c.restartRoot()
 	c.readCount = 0
+	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: stale}, since, nil)
 	c.world.RunFor(5 * time.Second)
 	if c.checkIndex(); c.readCount != 1 {
 		t.Errorf("read_count=%d, expected one read of the refused key", c.readCount)
 	}
+}
+
+func TestCompactionsOfDeletesCauseNoRead(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(100)
+	c.readCount = 0
+	for range 3 * maxDroppedSetCount {
+		c.dropTombstones()
+	}
+	if c.checkIndex(); c.readCount != 0 {
+		t.Errorf("read_count=%d, expected 0", c.readCount)
+	}
+}
+
+func TestWriteWaitsForSlowShard(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(50)
+	c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+		if _, isFeed := message.(*feedRequest); isFeed {
+			return feedTimeout * 3 / 4, false
+		}
+		return 0, false
+	}
+	c.runTask(func() error {
+		c.writeSummary(c.findRemoteName(), makeObjectSummary(99))
+		return checkIndex(c.client, c.sizes)
+	})
 }
 
 func TestPausedShardDelaysOneWriteAndBlocksCheckpoints(t *testing.T) {
@@ -202,3 +251,25 @@ func TestRepeatedUpdatesCauseNoWriteOrRecount(t *testing.T) {
 }
 
 func isComplete(isFed, hasDropped bool) bool { return isFed && !hasDropped }
+
+func TestFullShardUsesReserveOnlyWithoutGrowth(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(1000)
+	c.isFull = true
+	for range 5 {
+		c.writeSequence(1000)
+	}
+	c.dropTombstones()
+	if c.world.RunFor(5 * time.Second); c.sumBacklogs() != 0 {
+		t.Errorf("backlog=%d after overwrites and deletes, expected 0", c.sumBacklogs())
+	}
+	c.writeSequence(8000)
+	if c.world.RunFor(5 * time.Second); c.sumBacklogs() == 0 {
+		t.Error("backlog=0 after new names, expected that they wait for space")
+	}
+	c.checkIndex()
+	c.isFull = false
+	if c.world.RunFor(5 * time.Second); c.sumBacklogs() != 0 {
+		t.Errorf("backlog=%d with free space, expected 0", c.sumBacklogs())
+	}
+}

@@ -10,6 +10,7 @@ import (
 //msgp:limit arrays:4096 maps:16
 //msgp:vartuple shardAddress boundary header update feedRequest feedReply scanRequest scanReply item
 //msgp:vartuple createRequest createReply boundaryRequest boundaryReply Usage shardRequest usageReply
+//msgp:vartuple checkpoint blockReference handoverRequest handoverReply repairRequest shardList
 
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleDaemon
@@ -21,13 +22,17 @@ const (
 )
 
 var (
-	feedMethod          = rpc.NewMethod[feedRequest, feedReply](rpc.ListingMethods, "listing.feed", writerRoles)
-	scanMethod          = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+1, "listing.scan", readerRoles)
-	usageMethod         = rpc.NewMethod[shardRequest, usageReply](rpc.ListingMethods+2, "listing.usage", readerRoles)
-	createMethod        = rpc.NewMethod[createRequest, createReply](rpc.ListingMethods+3, "listing.create", writerRoles)
-	putBoundaryMethod   = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+4, "listing.put_boundary", rpc.RoleNode)
-	getBoundariesMethod = rpc.NewMethod[boundaryRequest, boundaryReply](rpc.ListingMethods+5, "listing.get_boundaries", readerRoles)
-	dropMethod          = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+6, "listing.drop", rpc.RoleNode)
+	feedMethod           = rpc.NewMethod[feedRequest, feedReply](rpc.ListingMethods, "listing.feed", writerRoles)
+	scanMethod           = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+1, "listing.scan", readerRoles)
+	usageMethod          = rpc.NewMethod[shardRequest, usageReply](rpc.ListingMethods+2, "listing.usage", readerRoles)
+	createMethod         = rpc.NewMethod[createRequest, createReply](rpc.ListingMethods+3, "listing.create", writerRoles)
+	putBoundaryMethod    = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+4, "listing.put_boundary", writerRoles)
+	getBoundariesMethod  = rpc.NewMethod[boundaryRequest, boundaryReply](rpc.ListingMethods+5, "listing.get_boundaries", readerRoles)
+	dropMethod           = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+6, "listing.drop", writerRoles)
+	handoverMethod       = rpc.NewMethod[handoverRequest, handoverReply](rpc.ListingMethods+7, "listing.handover", rpc.RoleNode)
+	repairMethod         = rpc.NewMethod[repairRequest, header](rpc.ListingMethods+8, "listing.repair", writerRoles)
+	listShardsMethod     = rpc.NewMethod[shardRequest, shardList](rpc.ListingMethods+9, "listing.list_shards", writerRoles)
+	removeBoundaryMethod = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+10, "listing.remove_boundary", writerRoles)
 )
 
 // shardAddress addresses a request to the coordinator of one shard.
@@ -37,7 +42,8 @@ type shardAddress struct {
 	Shard  uint64
 }
 
-// boundary states that the range of Shard starts at Name. Shards never merge, so it stays true.
+// boundary states that the range of Shard starts at Name. Shards never merge, so it stays true
+// unless a rebuild drops Shard.
 type boundary struct {
 	Name  string
 	Shard uint64
@@ -52,11 +58,36 @@ type header struct {
 	Target boundary
 	// IsTargetAbandoned means that Target will never be published, and that its records are garbage.
 	IsTargetAbandoned bool
-	// HasLeftovers means that Next was split off, and that its boundary may be missing from the
-	// shard map and its entries may remain in this shard.
-	HasLeftovers bool
+	// IsNextUnmapped means that the boundary Next may be missing from the shard map.
+	IsNextUnmapped bool
 	// WasLeftFull means that the last split kept most entries here. The next one is at the median.
 	WasLeftFull bool
+	Checkpoint  checkpoint
+	// Compactor is the last ballot that has started a compaction.
+	Compactor version.Ballot
+}
+
+// checkpoint is the result of the last compaction of a shard.
+type checkpoint struct {
+	// LogStart is the stamp of the directory, and the lowest stamp of a log record that the blocks lack.
+	LogStart version.Version
+	// MinObserved is above every observation that preceded the commit of a dropped tombstone.
+	MinObserved version.Version
+	// The directory is in every second slot from DirectorySlot, which alternates between 0 and 1.
+	DirectorySlot, DirectoryRecordCount int
+	// End is above the names in the blocks.
+	End string
+}
+
+// blockReference is the element of a directory for one block. A block holds no tombstone.
+type blockReference struct {
+	First string
+	Slot  int
+	Stamp version.Version
+	// Views has the bit of every view that shows an entry.
+	Views                 uint8
+	EntryCount, ByteCount int
+	Usage                 Usage
 }
 
 // update is the state of one name at one version of its source record.
@@ -137,15 +168,26 @@ type usageReply struct {
 	Next  boundary
 }
 
-// createRequest stores Header unless the shard has one.
+// createRequest stores Header unless the shard has or had one.
 type createRequest struct {
+	Address shardAddress
+	Header  header
+	// Observed is that of an earlier reply, or zero. It keeps a delayed request from creating a dropped shard again.
+	Observed version.Version
+}
+
+type createReply struct {
+	Observed  version.Version
+	HasHeader bool
+}
+
+// repairRequest holds the header for a shard that has lost its own.
+type repairRequest struct {
 	Address shardAddress
 	Header  header
 }
 
-type createReply struct{ Observed version.Version }
-
-// boundaryRequest stores Boundary in the shard map, or reads the boundaries above Boundary.Name.
+// boundaryRequest adds or removes Boundary in the shard map, or reads the boundaries above Boundary.Name.
 type boundaryRequest struct {
 	Address  shardAddress
 	Boundary boundary
@@ -153,3 +195,16 @@ type boundaryRequest struct {
 
 // boundaryReply has maxListLength boundaries unless it is the last page.
 type boundaryReply struct{ Boundaries []boundary }
+
+// handoverRequest asks for the uncommitted updates, from Offset on, of a session below Ballot.
+type handoverRequest struct {
+	Address shardAddress
+	Ballot  version.Ballot
+	Offset  int
+}
+
+// handoverReply is empty after the last page.
+type handoverReply struct{ Updates []update }
+
+// shardList has maxListLength IDs unless it is the last page.
+type shardList struct{ Shards []uint64 }

@@ -102,6 +102,112 @@ func (z *Usage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *blockReference) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendString(o, z.First)
+	o = msgp.AppendInt(o, z.Slot)
+	o, err = z.Stamp.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Views)
+	o = msgp.AppendInt(o, z.EntryCount)
+	o = msgp.AppendInt(o, z.ByteCount)
+	o, err = z.Usage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *blockReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Slot, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Stamp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Views, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Views")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EntryCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EntryCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ByteCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Usage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Usage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *blockReference) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.First) + msgp.IntSize + z.Stamp.Msgsize() + msgp.Uint8Size + msgp.IntSize + msgp.IntSize + z.Usage.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z boundary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -379,15 +485,104 @@ func (z *boundaryRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.LogStart.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LogStart")
+		return
+	}
+	o, err = z.MinObserved.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MinObserved")
+		return
+	}
+	o = msgp.AppendInt(o, z.DirectorySlot)
+	o = msgp.AppendInt(o, z.DirectoryRecordCount)
+	o = msgp.AppendString(o, z.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.LogStart.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.MinObserved.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinObserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DirectorySlot, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DirectorySlot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DirectoryRecordCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DirectoryRecordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *checkpoint) Msgsize() (s int) {
+	s = 1 + z.LogStart.Msgsize() + z.MinObserved.Msgsize() + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.End)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *createReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Observed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Observed")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasHeader)
 	return
 }
 
@@ -408,6 +603,14 @@ func (z *createReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasHeader, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasHeader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -422,15 +625,15 @@ func (z *createReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *createReply) Msgsize() (s int) {
-	s = 1 + z.Observed.Msgsize()
+	s = 1 + z.Observed.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *createRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Address.Route.MarshalMsg(o)
@@ -447,6 +650,11 @@ func (z *createRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
+		return
+	}
+	o, err = z.Observed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Observed")
 		return
 	}
 	return
@@ -511,6 +719,14 @@ func (z *createRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Observed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Observed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -525,7 +741,7 @@ func (z *createRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *createRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Address.Route.Msgsize() + z.Address.Bucket.Msgsize() + msgp.Uint64Size + z.Header.Msgsize()
+	s = 1 + 1 + z.Address.Route.Msgsize() + z.Address.Bucket.Msgsize() + msgp.Uint64Size + z.Header.Msgsize() + z.Observed.Msgsize()
 	return
 }
 
@@ -850,10 +1066,242 @@ func (z *feedRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *handoverReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+	for za0001 := range z.Updates {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Updates[za0001].Name)
+		o = msgp.AppendBytes(o, z.Updates[za0001].Value)
+		o, err = z.Updates[za0001].Observed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0001, "Observed")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *handoverReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Updates) >= int(zb0002) {
+			z.Updates = (z.Updates)[:zb0002]
+		} else {
+			z.Updates = make([]update, zb0002)
+		}
+		for za0001 := range z.Updates {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Updates[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0001, "Name")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0001, "Value")
+					return
+				}
+				if zb0004 > 1048576 {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				z.Updates[za0001].Value = bts[:zb0004]
+				bts = bts[zb0004:]
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Updates[za0001].Observed.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0001, "Observed")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *handoverReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Updates {
+		s += 1 + msgp.StringPrefixSize + len(z.Updates[za0001].Name) + msgp.BytesPrefixSize + len(z.Updates[za0001].Value) + z.Updates[za0001].Observed.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *handoverRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Address.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Route")
+		return
+	}
+	o, err = z.Address.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Bucket")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Address.Shard)
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	o = msgp.AppendInt(o, z.Offset)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *handoverRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Address.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Route")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Address.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Bucket")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Address.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Shard")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *handoverRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.Address.Route.Msgsize() + z.Address.Bucket.Msgsize() + msgp.Uint64Size + z.Ballot.Msgsize() + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Lower)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -864,8 +1312,18 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Target.Name)
 	o = msgp.AppendUint64(o, z.Target.Shard)
 	o = msgp.AppendBool(o, z.IsTargetAbandoned)
-	o = msgp.AppendBool(o, z.HasLeftovers)
+	o = msgp.AppendBool(o, z.IsNextUnmapped)
 	o = msgp.AppendBool(o, z.WasLeftFull)
+	o, err = z.Checkpoint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Checkpoint")
+		return
+	}
+	o, err = z.Compactor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Compactor")
+		return
+	}
 	return
 }
 
@@ -962,9 +1420,9 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasLeftovers, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsNextUnmapped, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasLeftovers")
+			err = msgp.WrapError(err, "IsNextUnmapped")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -973,6 +1431,22 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.WasLeftFull, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "WasLeftFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Checkpoint.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checkpoint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Compactor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Compactor")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -992,7 +1466,7 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *header) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Lower) + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Target.Name) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Lower) + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Target.Name) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Checkpoint.Msgsize() + z.Compactor.Msgsize()
 	return
 }
 
@@ -1057,6 +1531,109 @@ func (z *item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *item) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *repairRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Address.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Route")
+		return
+	}
+	o, err = z.Address.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Bucket")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Address.Shard)
+	o, err = z.Header.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *repairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Address.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Route")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Address.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Bucket")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Address.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Shard")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Header.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Header")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *repairRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.Address.Route.Msgsize() + z.Address.Bucket.Msgsize() + msgp.Uint64Size + z.Header.Msgsize()
 	return
 }
 
@@ -1430,6 +2007,70 @@ func (z *shardAddress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *shardAddress) Msgsize() (s int) {
 	s = 1 + z.Route.Msgsize() + z.Bucket.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *shardList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		o = msgp.AppendUint64(o, z.Shards[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *shardList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Shards) >= int(zb0002) {
+			z.Shards = (z.Shards)[:zb0002]
+		} else {
+			z.Shards = make([]uint64, zb0002)
+		}
+		for za0001 := range z.Shards {
+			z.Shards[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *shardList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint64Size))
 	return
 }
 

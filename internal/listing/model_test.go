@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -16,6 +17,7 @@ import (
 // modelPartition is a linearizable model of a partition. Unlike the real register, it lets a test
 // reclaim tombstones at any instant and count the records that a scan visits.
 type modelPartition struct {
+	id      ring.PartitionID
 	records btree.Map[catalog.Key, *register.Record]
 	// latest is the last assigned version. Its ballot names the coordinator.
 	latest, reclaimedThrough version.Version
@@ -106,18 +108,21 @@ func (l modelLeader) checkBallot() error {
 
 func (l modelLeader) Observe() (observed, reclaimedThrough version.Version) {
 	if !l.IsCurrent() {
-		return version.Version{Ballot: l.ballot}, l.partition.reclaimedThrough
+		return version.Version{Ballot: l.ballot, Sequence: math.MaxUint64}, l.partition.reclaimedThrough
 	}
 	return l.partition.latest, l.partition.reclaimedThrough
 }
 
 // Modify applies a random subset of the keys when it fails.
-func (l modelLeader) Modify(keys []catalog.Key, _ time.Time, modify func(int, *register.Record) *register.State) error {
+func (l modelLeader) Modify(keys []catalog.Key, mayUseReserve bool, _ time.Time, modify func(int, *register.Record) *register.State) error {
 	l.waitForQuorum()
 	if err := l.checkBallot(); err != nil {
 		return err
 	}
-	isFailing := l.cluster.world.DrawBool(l.cluster.modifyFailureRate)
+	if len(keys) > 0 && l.cluster.isFull && !mayUseReserve {
+		return rpc.Errorf(rpc.CodeNoSpace, "device is full")
+	}
+	isFailing := len(keys) > 0 && l.cluster.world.DrawBool(l.cluster.modifyFailureRate)
 	for index, key := range keys {
 		current, exists := l.partition.records.Get(key)
 		if !exists {
@@ -126,7 +131,11 @@ func (l modelLeader) Modify(keys []catalog.Key, _ time.Time, modify func(int, *r
 		if next := modify(index, current); next != nil && (!isFailing || l.cluster.world.DrawBool(0.5)) {
 			l.partition.storeState(key, *next)
 			l.cluster.indexWriteCount++
+			l.cluster.indexByteCount += len(next.Value)
 		}
+	}
+	if len(keys) > 0 && l.cluster.writeDelay > 0 {
+		l.process.Sleep(l.cluster.writeDelay)
 	}
 	if l.waitForQuorum(); isFailing {
 		return rpc.Errorf(l.cluster.modifyFailureCode, "injected failure")

@@ -23,9 +23,11 @@ const rootShard = 0
 
 // The first byte of the suffix of an index key.
 const (
-	entryTag    = "e"
-	headerTag   = "h"
-	boundaryTag = "m"
+	blockTag     = "b"
+	directoryTag = "d"
+	headerTag    = "h"
+	logTag       = "l"
+	boundaryTag  = "m"
 )
 
 // shardKey identifies a shard.
@@ -34,16 +36,11 @@ type shardKey struct {
 	id     uint64
 }
 
-func (k shardKey) makeHeaderKey() catalog.Key { return catalog.MakeIndexKey(k.bucket, k.id, headerTag) }
-
-// makeEntryPrefix returns the key that is followed by the name in the key of each entry.
-func (k shardKey) makeEntryPrefix() catalog.Key {
-	return catalog.MakeIndexKey(k.bucket, k.id, entryTag)
+func (k shardKey) makeKey(tag, id string) catalog.Key {
+	return catalog.MakeIndexKey(k.bucket, k.id, tag+id)
 }
 
-func (k shardKey) makeBoundaryKey(name string) catalog.Key {
-	return catalog.MakeIndexKey(k.bucket, k.id, boundaryTag+name)
-}
+func (k shardKey) makeHeaderKey() catalog.Key { return k.makeKey(headerTag, "") }
 
 func (k shardKey) String() string { return fmt.Sprintf("bucket_id=%d shard=%d", k.bucket, k.id) }
 

@@ -132,15 +132,15 @@ func TestPageVisitsFewRecords(t *testing.T) {
 		})
 	}
 	c.writeConcurrently(objectCount, func(index int) { c.writeSummary(getName(index), makeObjectSummary(1)) })
-	checkVisitCount(Query{Marker: getName(8000)}, MaxPageSize, MaxPageSize+1)
-	checkVisitCount(Query{Delimiter: "/"}, 10, 10)
+	checkVisitCount(Query{Marker: getName(8000)}, MaxPageSize, 8)
+	checkVisitCount(Query{Delimiter: "/"}, 10, 11)
 	order := c.world.Random.Perm(objectCount)
 	c.writeConcurrently(objectCount, func(index int) {
 		if order[index]%survivorInterval != 0 {
 			c.writeSummary(getName(order[index]), object.Summary{HasOtherVersions: index%2 == 0})
 		}
 	})
-	checkVisitCount(Query{}, objectCount/survivorInterval, objectCount/survivorInterval*3*minGapLength)
+	checkVisitCount(Query{}, objectCount/survivorInterval, 20)
 }
 
 func TestKeyWithManyUploads(t *testing.T) {

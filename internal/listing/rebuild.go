@@ -41,7 +41,7 @@ func (r rebuild) runSteps() error {
 	}
 	partitionCount := m.Rings[described.Policy].PartitionCount()
 	for _, step := range []func() error{
-		r.restoreHeaders,
+		r.restoreShards,
 		func() error { return r.verifyEntries(versionView) },
 		func() error { return r.verifyEntries(uploadView) },
 		func() error { return r.visitPartitions(described.Policy, partitionCount, r.feedPartition) },
@@ -67,30 +67,6 @@ func (r rebuild) visitPartitions(policy ring.Policy, partitionCount int, visit f
 		}
 		return err
 	})
-}
-
-// restoreHeaders follows the chain of shards, and gives one without a header its range in the shard map.
-func (r rebuild) restoreHeaders() error {
-	boundaries, err := r.fetchBoundaries(r.bucket, r.makeDeadline(callTimeout))
-	if err != nil {
-		return err
-	}
-	known := rootOnlyMap.merge(boundaries...)
-	for start := known[0]; start.Name != endOfNames; {
-		next := boundary{Name: endOfNames}
-		if index := known.findIndex(start.Name) + 1; index < len(known) {
-			next = known[index]
-		}
-		if _, err := r.createShard(r.bucket, start, next); err != nil {
-			return err
-		}
-		reply, err := r.fetchUsage(shardKey{r.bucket, start.Shard}, r.makeDeadline(callTimeout))
-		if err != nil {
-			return err
-		}
-		start = reply.Next
-	}
-	return nil
 }
 
 // verifyEntries publishes each entry of v without a read time, so that the Feeder reads its record.

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -42,4 +43,62 @@ func TestRebuildRepairsIndex(t *testing.T) {
 		return rebuild{c.client, testBucket, newTestFeeder(c.client.Environment, access, access)}.runSteps()
 	})
 	c.checkIndex()
+}
+
+func (c *testCluster) rebuildIndex() {
+	c.t.Helper()
+	c.runTask(func() error {
+		access := modelAccess{cluster: c, process: c.gateway}
+		return rebuild{NewClient(c.client.Environment, access, nil), testBucket, newTestFeeder(c.client.Environment, access, access)}.runSteps()
+	})
+}
+
+// deleteRecords deletes the index records that start with prefix, and starts a new ballot in their partition.
+func (c *testCluster) deleteRecords(prefix catalog.Key) {
+	_, partition, _ := c.locateKey(prefix)
+	for _, key := range partition.records.Keys() {
+		if strings.HasPrefix(string(key), string(prefix)) {
+			partition.records.Delete(key)
+		}
+	}
+	partition.electDevice(partition.latest.Ballot.Device)
+}
+
+func TestRebuildAfterLossOfRootNeedsNoRestart(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 40)
+		c.writeSequence(400)
+		c.world.RunFor(5 * time.Second)
+		c.checkIndex()
+		c.deleteRecords(shardKey{testBucket, rootShard}.makeHeaderKey().Owner())
+		// One Feeder has no cached boundaries, and makes the empty root split again.
+		c.restartNode(1)
+		c.writeSequence(500)
+		c.rebuildIndex()
+		c.checkIndex()
+		c.writeConcurrently(600, func(index int) { c.writeSummary(formatName(index), makeObjectSummary(7)) })
+		c.checkIndex()
+		c.client = NewClient(c.client.Environment, c.client.router, nil)
+		c.checkIndex()
+		if c.world.RunFor(5 * time.Second); c.countOrphanedRecords()+c.sumBacklogs() != 0 {
+			t.Errorf("orphaned_count=%d backlog=%d, expected 0 each", c.countOrphanedRecords(), c.sumBacklogs())
+		}
+	})
+}
+
+func TestRebuildRepairsLostBlocksAndDirectory(t *testing.T) {
+	for _, tag := range []string{blockTag, directoryTag} {
+		c := newTestCluster(t, 1, 400)
+		c.writeSequence(300)
+		c.world.RunFor(5 * time.Second)
+		c.deleteRecords(shardKey{testBucket, rootShard}.makeKey(tag, ""))
+		c.runTask(func() error {
+			if err := checkIndex(c.client, c.sizes); rpc.GetCode(err) != rpc.CodeCorrupt {
+				t.Errorf("tag=%q: error=%v, expected CodeCorrupt", tag, err)
+			}
+			return nil
+		})
+		c.rebuildIndex()
+		c.checkIndex()
+	}
 }

@@ -1,8 +1,10 @@
 package listing
 
 import (
+	"bytes"
 	"container/list"
 	"sync"
+	"sync/atomic"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/register"
@@ -11,8 +13,13 @@ import (
 
 const (
 	defaultSplitThreshold = 1 << 18
-	// maxOpenShardCount is the number of shards above which a Server closes the least recently used.
+	// Above maxOpenShardCount sessions or maxMemoryBytes, a Server closes the least recently used idle ones.
 	maxOpenShardCount = 1 << 14
+	maxMemoryBytes    = 192 << 20
+	// memoryPressureBytes is the memory of all sessions from which they compact their logs early.
+	memoryPressureBytes = 128 << 20
+	// maxEvictionCount bounds the sessions that one request examines for eviction.
+	maxEvictionCount = 8
 )
 
 // ServerOptions configures a Server. The zero value selects the defaults.
@@ -29,19 +36,24 @@ type Server struct {
 	caller
 	leaders        register.Leaders
 	splitThreshold int
-	// dropping holds the shardKey of each drop in progress.
-	dropping sync.Map
+	// memoryBytes is the estimated memory of all sessions.
+	memoryBytes atomic.Int64
 
 	mutex  sync.Mutex
 	shards map[shardKey]*list.Element
 	// recentShards holds each *shard of shards, the most recently used first.
 	recentShards list.List
+	// lockedShards holds the shards that are being dropped or repaired. They start no session.
+	lockedShards map[shardKey]bool
 	isClosed     bool
 }
 
 // NewServer returns a Server and registers its handlers with mux.
 func NewServer(environment catalog.Environment, leaders register.Leaders, router register.Router, mux *rpc.Mux, options ServerOptions) *Server {
-	s := &Server{caller: caller{environment, router}, leaders: leaders, splitThreshold: defaultSplitThreshold, shards: map[shardKey]*list.Element{}}
+	s := &Server{
+		caller: caller{environment, router}, leaders: leaders, splitThreshold: defaultSplitThreshold,
+		shards: map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
+	}
 	if options.SplitThreshold > 0 {
 		s.splitThreshold = max(options.SplitThreshold, 2)
 	}
@@ -52,6 +64,10 @@ func NewServer(environment catalog.Environment, leaders register.Leaders, router
 	dropMethod.Handle(mux, s.handleDrop)
 	putBoundaryMethod.Handle(mux, s.handlePutBoundary)
 	getBoundariesMethod.Handle(mux, s.handleGetBoundaries)
+	removeBoundaryMethod.Handle(mux, s.handleRemoveBoundary)
+	handoverMethod.Handle(mux, s.handleHandover)
+	repairMethod.Handle(mux, s.handleRepair)
+	listShardsMethod.Handle(mux, s.handleListShards)
 	return s
 }
 
@@ -61,28 +77,57 @@ func (s *Server) Close() {
 	defer s.mutex.Unlock()
 	s.isClosed = true
 	for s.recentShards.Len() > 0 {
-		s.closeShardLocked(s.recentShards.Back())
+		s.removeSessionLocked(s.recentShards.Back(), false)
 	}
 }
 
-func (s *Server) closeShardLocked(element *list.Element) {
-	closed := s.recentShards.Remove(element).(*shard)
-	delete(s.shards, closed.key)
-	closed.closeWithError(rpc.Errorf(rpc.CodeUnavailable, "%v was closed", closed.key))
+// removeSessionLocked forgets a session if shard.release succeeds, and returns the results of that.
+func (s *Server) removeSessionLocked(element *list.Element, requiresIdle bool) (unapplied []update, isRemoved bool) {
+	session := element.Value.(*shard)
+	if unapplied, isRemoved = session.release(requiresIdle); isRemoved {
+		s.recentShards.Remove(element)
+		delete(s.shards, session.key)
+	}
+	return unapplied, isRemoved
+}
+
+// evictSessionsLocked never examines the most recently used session.
+func (s *Server) evictSessionsLocked() {
+	for range min(maxEvictionCount, len(s.shards)-1) {
+		if len(s.shards) < maxOpenShardCount && s.memoryBytes.Load() <= maxMemoryBytes {
+			return
+		}
+		if _, isRemoved := s.removeSessionLocked(s.recentShards.Back(), true); !isRemoved {
+			s.recentShards.MoveToFront(s.recentShards.Back())
+		}
+	}
+}
+
+// findSession returns the latest session of a shard, which may have ended, or nil.
+func (s *Server) findSession(key shardKey) *shard {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if element := s.shards[key]; element != nil {
+		return element.Value.(*shard)
+	}
+	return nil
+}
+
+func makeBusyError(key shardKey) error {
+	return rpc.Errorf(rpc.CodeOverloaded, "%v is between two sessions", key)
 }
 
 // findStore validates a request to the shard at address.
 func (s *Server) findStore(peer rpc.Peer, address shardAddress, access catalog.Access) (shardStore, error) {
 	m, key := s.LearnFromRoute(peer, address.Route), address.shardKey()
-	prefix := key.makeEntryPrefix()
-	if err := m.CheckKey(address.Route, prefix, access); err != nil {
+	if err := m.CheckKey(address.Route, key.makeHeaderKey(), access); err != nil {
 		return shardStore{}, err
 	}
 	if isFinished(m.FindBucket(key.bucket)) {
 		return shardStore{}, rpc.Errorf(rpc.CodeNotFound, "bucket_id=%d has been deleted", key.bucket)
 	}
 	leader, err := s.leaders.FindLeader(peer, address.Route)
-	return shardStore{s.Runtime, leader, key, prefix}, err
+	return shardStore{s.Runtime, leader, key}, err
 }
 
 // openShard returns the session of the shard at address, and starts one if necessary.
@@ -91,23 +136,27 @@ func (s *Server) openShard(peer rpc.Peer, address shardAddress, access catalog.A
 	if err != nil {
 		return nil, err
 	}
-	observed, _ := store.leader.Observe()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "listing server is closed")
 	}
+	if s.lockedShards[store.key] {
+		return nil, makeBusyError(store.key)
+	}
+	defer s.evictSessionsLocked()
+	var unapplied []update
 	if element := s.shards[store.key]; element != nil {
-		if open := element.Value.(*shard); open.ballot == observed.Ballot && open.getFailure() == nil {
+		open, ballot, isRemoved := element.Value.(*shard), store.observeVersion().Ballot, false
+		if !open.ballot.Less(ballot) && open.getFailure() == nil {
 			s.recentShards.MoveToFront(element)
 			return open, nil
 		}
-		s.closeShardLocked(element)
+		if unapplied, isRemoved = s.removeSessionLocked(element, !open.ballot.Less(ballot)); !isRemoved {
+			return nil, makeBusyError(store.key)
+		}
 	}
-	if len(s.shards) >= maxOpenShardCount {
-		s.closeShardLocked(s.recentShards.Back())
-	}
-	opened := newShard(s, store, observed.Ballot)
+	opened := startShard(s, store, unapplied)
 	s.shards[store.key] = s.recentShards.PushFront(opened)
 	return opened, nil
 }
@@ -148,42 +197,18 @@ func (s *Server) handleCreate(peer rpc.Peer, request *createRequest) (*createRep
 	if err != nil {
 		return nil, err
 	}
-	observed, _ := store.leader.Observe()
-	return &createReply{observed}, store.putIfAbsent(store.key.makeHeaderKey(), &request.Header)
-}
-
-func (s *Server) handleDrop(peer rpc.Peer, request *shardRequest) (*rpc.Empty, error) {
-	store, err := s.findStore(peer, request.Address, catalog.Access{})
-	if err != nil {
-		return nil, err
-	}
-	if store.key.id == rootShard {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "%v is a root shard and cannot be dropped", store.key)
-	}
-	// A large drop outlasts its request. The retries would compete with it for the locks of the same keys.
-	if _, isRunning := s.dropping.LoadOrStore(store.key, nil); isRunning {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "%v is being dropped", store.key)
-	}
-	defer s.dropping.Delete(store.key)
-	// Without a header no session loads, so no commit follows the end of the current session.
-	headerKey := store.key.makeHeaderKey()
-	if err := store.eraseRange(headerKey, headerKey.Next()); err != nil {
-		return nil, err
-	}
-	dropped, err := s.openShard(peer, request.Address, catalog.Access{})
-	if err != nil {
-		return nil, err
-	}
-	// An error means that the session has already ended.
-	_ = dropped.runAfterCommit(func() error {
-		dropped.closeWithError(rpc.Errorf(rpc.CodeNotFound, "%v was dropped", store.key))
-		return nil
+	reply := &createReply{Observed: store.observeVersion()}
+	return reply, store.modifyKeys([]catalog.Key{store.key.makeHeaderKey()}, func(_ int, current *register.Record) *register.State {
+		isNew := current.Version.IsZero() && !request.Observed.Less(current.History.DiscardedThrough)
+		if reply.HasHeader = isNew || current.IsLive(); !isNew {
+			return nil
+		}
+		return encodeState(&request.Header)
 	})
-	owner := store.prefix.Owner()
-	return &rpc.Empty{}, store.eraseRange(owner, owner.PrefixEnd())
 }
 
-func (s *Server) handlePutBoundary(peer rpc.Peer, request *boundaryRequest) (*rpc.Empty, error) {
+// modifyBoundary applies modify to the record of the shard map that has the name of request.Boundary.
+func (s *Server) modifyBoundary(peer rpc.Peer, request *boundaryRequest, modify func(isStored bool) *register.State) (*rpc.Empty, error) {
 	store, err := s.findStore(peer, request.Address, catalog.Access{})
 	if err == nil {
 		err = validateName(request.Boundary.Name)
@@ -191,7 +216,27 @@ func (s *Server) handlePutBoundary(peer rpc.Peer, request *boundaryRequest) (*rp
 	if err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, store.putIfAbsent(store.key.makeBoundaryKey(request.Boundary.Name), &request.Boundary)
+	return &rpc.Empty{}, store.modifyKeys([]catalog.Key{store.key.makeKey(boundaryTag, request.Boundary.Name)}, func(_ int, current *register.Record) *register.State {
+		return modify(bytes.Equal(current.State.Value, encodeState(&request.Boundary).Value))
+	})
+}
+
+func (s *Server) handlePutBoundary(peer rpc.Peer, request *boundaryRequest) (*rpc.Empty, error) {
+	return s.modifyBoundary(peer, request, func(isStored bool) *register.State {
+		if isStored {
+			return nil
+		}
+		return encodeState(&request.Boundary)
+	})
+}
+
+func (s *Server) handleRemoveBoundary(peer rpc.Peer, request *boundaryRequest) (*rpc.Empty, error) {
+	return s.modifyBoundary(peer, request, func(isStored bool) *register.State {
+		if !isStored {
+			return nil
+		}
+		return &register.State{IsTombstone: true}
+	})
 }
 
 // handleGetBoundaries needs no Confirm: a boundary is proposed only after its shard is published,

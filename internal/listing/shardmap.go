@@ -25,18 +25,18 @@ func (m shardMap) findIndex(name string) int {
 
 // lacks reports whether b is the start of a shard that m does not know.
 func (m shardMap) lacks(b boundary) bool {
-	return b.Name != endOfNames && m[m.findIndex(b.Name)].Name != b.Name
+	return b.Name != endOfNames && m[m.findIndex(b.Name)] != b
 }
 
-// merge returns the union of m and boundaries.
+// merge returns the union of m and boundaries, which replace those of m with the same name.
 func (m shardMap) merge(boundaries ...boundary) shardMap {
 	missing := slices.DeleteFunc(slices.Clone(boundaries), func(b boundary) bool { return !m.lacks(b) })
 	if len(missing) == 0 {
 		return m
 	}
-	merged := slices.Concat(m, missing)
-	slices.SortFunc(merged, func(a, b boundary) int { return strings.Compare(a.Name, b.Name) })
-	return slices.Compact(merged)
+	merged := slices.Concat(missing, m)
+	slices.SortStableFunc(merged, func(a, b boundary) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(merged, func(a, b boundary) bool { return a.Name == b.Name })
 }
 
 // shardMapCache holds the shard maps of buckets that have split. The zero value is empty.
@@ -65,4 +65,14 @@ func (c *shardMapCache) addBoundaries(bucket catalog.BucketID, boundaries ...bou
 		c.shardMaps = map[catalog.BucketID]shardMap{}
 	}
 	c.shardMaps[bucket] = c.getShardMapLocked(bucket).merge(boundaries...)
+}
+
+// forgetShard removes the boundary of a shard that a rebuild may have dropped. If the shard still
+// exists, its predecessor names it again.
+func (c *shardMapCache) forgetShard(shard shardKey) {
+	c.cacheMutex.Lock()
+	defer c.cacheMutex.Unlock()
+	if cached := c.shardMaps[shard.bucket]; cached != nil && shard.id != rootShard {
+		c.shardMaps[shard.bucket] = slices.DeleteFunc(slices.Clone(cached), func(b boundary) bool { return b.Shard == shard.id })
+	}
 }

@@ -3,8 +3,6 @@ package listing
 import (
 	"bytes"
 	"fmt"
-	"log/slog"
-	"strings"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -15,12 +13,14 @@ import (
 )
 
 const (
-	// splitRetryDelay is the mean delay after a failed step of a split.
-	splitRetryDelay = 2 * time.Second
 	// maxCapturedCount bounds the changes that wait for their copy. A split that exceeds it is abandoned.
 	maxCapturedCount = 1 << 18
 	// maxCatchUpCount bounds the rounds that copy changes before the freeze.
-	maxCatchUpCount = 8
+	maxCatchUpCount = 4
+	// copyConcurrency is the limit of requests in flight to a target, which commits them together.
+	copyConcurrency = 16
+	// freezeTimeout bounds the copy of the last changes, during which writes wait.
+	freezeTimeout = 2 * time.Second
 )
 
 // splitState is guarded by the mutex of the shard.
@@ -28,162 +28,107 @@ type splitState struct {
 	isRunning bool
 	// isPublished means that a Feeder has reached the shard. An unpublished target must not split.
 	isPublished bool
-	// recentName is the highest name of the last commit.
+	// recentName is the median name of the last commit.
 	recentName string
 	// captureFrom is the first name of the target while a split copies, and otherwise "".
 	captureFrom string
-	// captured holds the committed changes from captureFrom on that the target may lack.
+	// captured holds the acknowledged updates from captureFrom on that the target may lack.
 	captured []update
 }
 
-func (s *splitState) captureChange(name string, value entry) {
-	if s.captureFrom != "" && name >= s.captureFrom && len(s.captured) < maxCapturedCount {
-		s.captured = append(s.captured, update{Name: name, Value: value})
+func (s *splitState) captureChange(change update) {
+	if s.captureFrom != "" && change.Name >= s.captureFrom && len(s.captured) < maxCapturedCount {
+		s.captured = append(s.captured, change)
 	}
 }
 
 // findSplitStepLocked returns the next step of the split task, or nil.
 func (s *shard) findSplitStepLocked() func() error {
 	switch {
-	case s.failure != nil:
+	case s.failure != nil || s.split.isRunning || !s.ready.IsSet():
 		return nil
-	case s.header.HasLeftovers:
-		return s.removeLeftovers
+	case s.header.IsNextUnmapped:
+		return s.mapSuccessor
 	case s.header.Target != boundary{}:
 		return s.dropTarget
-	case s.split.isPublished && s.segments.total.liveCount >= s.getSplitThresholdLocked():
+	case s.split.isPublished && !s.header.hasMovedEntries() && s.directory.entryCount >= s.getSplitThresholdLocked():
 		return s.splitRange
 	}
 	return nil
 }
 
-// getSplitThresholdLocked gives headroom to a shard that its last split left almost full, and to
-// one that is too congested for the extra writes.
+// getSplitThresholdLocked gives headroom to a shard that its last split left almost full.
 func (s *shard) getSplitThresholdLocked() int {
-	threshold := s.server.splitThreshold
 	if s.header.WasLeftFull {
-		threshold *= 2
+		return 2 * s.server.splitThreshold
 	}
-	if len(s.pending) >= congestionThreshold {
-		threshold *= 2
-	}
-	return threshold
+	return s.server.splitThreshold
 }
 
-// scheduleSplit starts the split task if it has work. After loadState, only that task changes the header.
-func (s *shard) scheduleSplit() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.split.isRunning {
-		return
-	}
+func (s *shard) scheduleSplitLocked() {
 	step := s.findSplitStepLocked()
 	if step == nil {
 		return
 	}
 	s.split.isRunning = true
-	s.runtime.Go(func() {
-		if err := step(); err != nil && !s.leader.IsCurrent() {
-			s.closeWithError(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of %v has ended", s.ballot, s.key))
-		} else if rpc.GetCode(err) == rpc.CodeNotFound {
-			s.closeWithError(err)
-		} else if err != nil {
-			slog.Warn("listing shard split failed", "bucket_id", s.key.bucket, "shard", s.key.id, "error", err)
-			s.runtime.Sleep(sched.Jitter(s.runtime, splitRetryDelay))
-		}
+	s.startTaskLocked(func() {
+		s.handleMaintenanceError("split", step())
 		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		s.split.isRunning = false
-		s.mutex.Unlock()
-		s.scheduleSplit()
 	})
 }
 
-// updateHeader applies change unless another session has written the header. A failure has an
-// unknown outcome, and so ends the session.
-func (s *shard) updateHeader(change func(next *header)) error {
-	expected := s.getHeader()
-	next := expected
-	change(&next)
-	result, err := s.modifyHeader(func(stored header) header {
-		if stored == expected {
-			return next
-		}
-		return stored
-	})
-	if err == nil && result != next {
-		err = rpc.Errorf(rpc.CodeConflict, "another session changed the header of %v", s.key)
-	}
-	if err != nil {
-		s.closeWithError(err)
-		return err
-	}
+// chooseSplitName returns the higher of the median and the latest writes, so that ascending names
+// move almost no entries.
+func (s *shard) chooseSplitName() (name string, isLeftFull bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.header = next
-	return nil
-}
-
-// chooseSplitName returns the first live name above both the median and the latest writes, or else
-// the last live name. Ascending names therefore move almost no entries.
-func (s *shard) chooseSplitName() (string, error) {
-	var chosen []byte
-	owned := s.getHeader()
-	if err := s.runAfterCommit(nil); err != nil {
-		return "", err
+	if s.failure != nil {
+		return "", false, s.failure
 	}
-	s.mutex.Lock()
-	// The copy of half of an oversized shard would last until the captured changes reach their limit.
-	from, offset := s.segments.findSplitEntry(s.server.splitThreshold)
-	recentName := owned.Lower
-	if !owned.WasLeftFull {
-		recentName = max(s.split.recentName, owned.Lower)
+	// The copy of half of an oversized shard could last until the captured changes reach their limit.
+	name = s.directory.findSplitName(s.server.splitThreshold)
+	if s.header.WasLeftFull {
+		return name, false, nil
 	}
-	if recent := s.segments.segments[s.segments.findIndex(recentName)]; recent.lower > from && recent.liveCount > 0 {
-		from, offset = recent.lower, 0
+	if s.split.recentName < s.header.Next.Name {
+		name = max(name, s.split.recentName)
 	}
-	s.mutex.Unlock()
-	err := s.iterateEntries(from, owned.Next.Name, func(name string, value entry) string {
-		if value.isTombstone() {
-			return ""
-		}
-		chosen = append(chosen[:0], name...)
-		if offset--; offset < 0 && name > recentName {
-			return endOfNames
-		}
-		return ""
-	})
-	if err == nil && string(chosen) <= owned.Lower {
-		err = fmt.Errorf("no live entry above lower=%q", owned.Lower)
-	}
-	return string(chosen), err
+	return name, s.directory.countEntriesBelow(name)*8 > s.directory.entryCount*7, nil
 }
 
 // splitRange moves the upper part of the range to a new shard. Nothing refers to that shard until
 // one write of the header publishes it.
 func (s *shard) splitRange() error {
-	name, err := s.chooseSplitName()
+	name, isLeftFull, err := s.chooseSplitName()
 	if err != nil {
 		return err
 	}
 	target, next := boundary{name, max(s.runtime.Uint64(), rootShard+1)}, s.getHeader().Next
-	if err := s.updateHeader(func(h *header) { h.Target = target }); err != nil {
+	if err := s.updateHeader(func(h *header) { h.Target = target }, nil); err != nil {
 		return err
 	}
-	created, err := s.server.createShard(s.key.bucket, target, next)
+	observed, err := s.createTarget(target, next)
 	if err != nil {
 		return err
 	}
 	s.setCapture(name)
 	defer s.setCapture("")
-	copier := splitCopier{s, target, created.Observed}
+	copier := splitCopier{s, target, observed}
 	if err := copier.copyRange(next.Name); err != nil {
 		return err
 	}
 	s.mutex.Lock()
-	s.isAccepting = false
+	s.feed.isAccepting = false
 	s.mutex.Unlock()
 	defer s.resumeAccepting()
-	return s.runAfterCommit(copier.publishTarget)
+	if _, err := copier.sendCaptured(freezeTimeout); err != nil {
+		return err
+	}
+	return s.updateHeader(func(h *header) {
+		*h = header{Lower: h.Lower, Next: target, IsNextUnmapped: true, WasLeftFull: isLeftFull, Checkpoint: h.Checkpoint}
+	}, nil)
 }
 
 func (s *shard) setCapture(from string) {
@@ -192,11 +137,26 @@ func (s *shard) setCapture(from string) {
 	s.split.captureFrom, s.split.captured = from, nil
 }
 
-// createShard stores the header of the shard that starts at start, unless it has one.
-func (c caller) createShard(bucket catalog.BucketID, start, next boundary) (*createReply, error) {
-	return callShard(c, createMethod, shardKey{bucket, start.Shard}, c.makeDeadline(callTimeout), func(_ *catalog.Map, address shardAddress) (*createRequest, error) {
-		return &createRequest{address, header{Lower: start.Name, Next: next}}, nil
-	})
+// createTarget stores the header of target, and returns an observation of its partition.
+func (s *shard) createTarget(target, next boundary) (observed version.Version, _ error) {
+	// The first request fails if the partition has ever reclaimed a tombstone.
+	for range 2 {
+		reply, err := callShard(s.server.caller, createMethod, shardKey{s.key.bucket, target.Shard}, s.server.makeDeadline(callTimeout),
+			func(_ *catalog.Map, address shardAddress) (*createRequest, error) {
+				return &createRequest{address, header{Lower: target.Name, Next: next}, observed}, s.getFailure()
+			})
+		if err != nil {
+			return observed, err
+		}
+		if observed = reply.Observed; reply.HasHeader {
+			return observed, nil
+		}
+		// The observation must precede the drop of target by a later session.
+		if err := s.confirmBallot(); err != nil {
+			return observed, err
+		}
+	}
+	return observed, fmt.Errorf("target shard=%d refused its header at observed=%v", target.Shard, observed)
 }
 
 // splitCopier fills the target of a split.
@@ -210,39 +170,46 @@ type splitCopier struct {
 // copyRange copies the live entries below end, then most of the changes since. Tombstones stay
 // behind: the target accepts from a Feeder only what was read after its publication.
 func (c splitCopier) copyRange(end string) error {
-	if err := c.runAfterCommit(nil); err != nil {
-		return err
-	}
 	for from := c.target.Name; from < end; {
-		var updates []update
-		lower, byteCount := from, 0
-		from = end
-		err := c.iterateEntries(lower, end, func(name string, value entry) string {
-			if len(updates) >= commitConcurrency*register.MaxBatchSize || byteCount >= maxBatchBytes {
-				from = strings.Clone(name)
-				return endOfNames
-			}
-			if !value.isTombstone() {
-				updates, byteCount = append(updates, update{Name: strings.Clone(name), Value: bytes.Clone(value)}), byteCount+len(value)
-			}
-			return ""
-		})
+		updates, next, err := c.readEntries(from, end)
+		if rpc.GetCode(err) == rpc.CodeConflict && c.getFailure() == nil && c.leader.IsCurrent() {
+			continue
+		}
 		if err == nil {
-			err = c.sendUpdates(updates)
+			err = c.sendUpdates(updates, callTimeout)
 		}
 		if err != nil {
 			return err
 		}
+		from = next
 	}
 	for range maxCatchUpCount {
-		if count, err := c.sendCaptured(); err != nil || count < register.MaxBatchSize {
+		if count, err := c.sendCaptured(callTimeout); err != nil || count < register.MaxBatchSize {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c splitCopier) sendCaptured() (int, error) {
+// readEntries returns the first live entries in [from, end), and the name at which the others start.
+func (c splitCopier) readEntries(from, end string) (updates []update, next string, err error) {
+	contents, err := c.takeSnapshot()
+	if err != nil {
+		return nil, "", err
+	}
+	next, byteCount := end, 0
+	err = contents.iterateEntries(from, end, allViews, func(name []byte, value entry) string {
+		if len(updates) >= copyConcurrency*register.MaxBatchSize || byteCount >= maxBatchBytes {
+			next = string(name)
+			return endOfNames
+		}
+		updates, byteCount = append(updates, update{Name: string(name), Value: bytes.Clone(value)}), byteCount+len(name)+len(value)
+		return ""
+	})
+	return updates, next, err
+}
+
+func (c splitCopier) sendCaptured(timeout time.Duration) (int, error) {
 	c.mutex.Lock()
 	captured := c.split.captured
 	c.split.captured = nil
@@ -250,16 +217,21 @@ func (c splitCopier) sendCaptured() (int, error) {
 	if len(captured) >= maxCapturedCount {
 		return 0, fmt.Errorf("captured_count=%d reached its limit during the copy", len(captured))
 	}
-	return len(captured), c.sendUpdates(captured)
+	return len(captured), c.sendUpdates(captured, timeout)
 }
 
 // sendUpdates returns once updates are durable in the target.
-func (c splitCopier) sendUpdates(updates []update) error {
+func (c splitCopier) sendUpdates(updates []update, timeout time.Duration) error {
 	for index := range updates {
 		updates[index].Observed = c.observed
 	}
-	batches, deadline := splitIntoBatches(updates), c.server.makeDeadline(callTimeout)
-	return sched.TryEach(c.runtime, len(batches), commitConcurrency, func(index int) error {
+	var batches [][]update
+	for len(updates) > 0 {
+		count := countUpdateBatch(updates)
+		batches, updates = append(batches, updates[:count]), updates[count:]
+	}
+	deadline := c.server.makeDeadline(timeout)
+	return sched.TryEach(c.runtime, len(batches), copyConcurrency, func(index int) error {
 		reply, err := callShard(c.server.caller, feedMethod, shardKey{c.key.bucket, c.target.Shard}, deadline, func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
 			return &feedRequest{Address: address, Updates: batches[index], IsSplitCopy: true}, c.getFailure()
 		})
@@ -270,55 +242,21 @@ func (c splitCopier) sendUpdates(updates []update) error {
 	})
 }
 
-// publishTarget runs on the commit task, while no update is pending or accepted.
-func (c splitCopier) publishTarget() error {
-	if _, err := c.sendCaptured(); err != nil {
+// mapSuccessor adds the published shard to the shard map.
+func (s *shard) mapSuccessor() error {
+	if err := s.server.sendBoundary(putBoundaryMethod, s.key.bucket, s.getHeader().Next); err != nil {
 		return err
 	}
-	isLeftFull := c.segments.countLiveBelow(c.target.Name)*8 > c.segments.total.liveCount*7 && !c.getHeader().WasLeftFull
-	if err := c.updateHeader(func(h *header) {
-		*h = header{Lower: h.Lower, Next: c.target, HasLeftovers: true, WasLeftFull: isLeftFull}
-	}); err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	c.segments.truncateAt(c.target.Name)
-	c.split.recentName = ""
-	c.mutex.Unlock()
-	err := c.recountSegments()
-	if err != nil {
-		c.closeWithError(err)
-	}
-	return err
-}
-
-// removeLeftovers adds the published shard to the shard map, and erases the entries that it took over.
-func (s *shard) removeLeftovers() error {
-	next := s.getHeader().Next
-	_, err := callShard(s.server.caller, putBoundaryMethod, shardKey{s.key.bucket, rootShard}, s.server.makeDeadline(callTimeout),
-		func(_ *catalog.Map, address shardAddress) (*boundaryRequest, error) {
-			return &boundaryRequest{address, next}, s.getFailure()
-		})
-	if err != nil {
-		return err
-	}
-	if err := s.eraseRange(s.prefix+catalog.Key(next.Name), s.prefix+endOfNames); err != nil {
-		return err
-	}
-	return s.updateHeader(func(h *header) { h.HasLeftovers = false })
+	return s.updateHeader(func(h *header) { h.IsNextUnmapped = false }, nil)
 }
 
 // dropTarget erases the target of a failed split, after a chosen header excludes its publication.
 func (s *shard) dropTarget() error {
-	if err := s.updateHeader(func(h *header) { h.IsTargetAbandoned = true }); err != nil {
+	if err := s.updateHeader(func(h *header) { h.IsTargetAbandoned = true }, nil); err != nil {
 		return err
 	}
-	_, err := callShard(s.server.caller, dropMethod, shardKey{s.key.bucket, s.getHeader().Target.Shard}, s.server.makeDeadline(callTimeout),
-		func(_ *catalog.Map, address shardAddress) (*shardRequest, error) {
-			return &shardRequest{address}, s.getFailure()
-		})
-	if err != nil {
+	if err := s.server.dropShard(shardKey{s.key.bucket, s.getHeader().Target.Shard}); err != nil {
 		return err
 	}
-	return s.updateHeader(func(h *header) { h.Target, h.IsTargetAbandoned = boundary{}, false })
+	return s.updateHeader(func(h *header) { h.Target, h.IsTargetAbandoned = boundary{}, false }, nil)
 }

@@ -38,21 +38,22 @@ func TestAscendingNamesSplitWithFewCopies(t *testing.T) {
 	c.network.MaxDelay = 5 * time.Millisecond
 	c.writeSequence(objectCount)
 	c.checkIndex()
-	if shardCount := c.countLiveRecords(headerTag); shardCount < 4 || c.indexWriteCount > objectCount*5/4 {
-		t.Errorf("shard_count=%d index_write_count=%d, expected at least 4 and at most %d", shardCount, c.indexWriteCount, objectCount*5/4)
+	// Each entry is written to the log and to a block.
+	maxByteCount := objectCount * len(encodeTestState(makeObjectSummary(1)).Value) * 2 * 5 / 4
+	if shardCount := c.countLiveRecords(headerTag); shardCount < 4 || c.indexByteCount > maxByteCount || c.indexWriteCount > objectCount/20 {
+		t.Errorf("shard_count=%d index_byte_count=%d index_write_count=%d, expected at least 4, at most %d and at most %d",
+			shardCount, c.indexByteCount, c.indexWriteCount, maxByteCount, objectCount/20)
 	}
 }
 
 func TestSplitOfOversizedShardMovesBoundedCount(t *testing.T) {
-	var table segmentTable
+	var blocks []blockReference
 	for index := range 10 {
-		next := segment{lower: fmt.Sprint(index)}
-		next.liveCount = 100
-		table.segments, table.total.liveCount = append(table.segments, &next), table.total.liveCount+next.liveCount
+		blocks = append(blocks, blockReference{First: fmt.Sprint(index), EntryCount: 100})
 	}
-	for maxMovedCount, expected := range map[int]string{130: "8+70", 900: "5+0"} {
-		if lower, offset := table.findSplitEntry(maxMovedCount); fmt.Sprint(lower, "+", offset) != expected {
-			t.Errorf("max_moved_count=%d: lower=%q offset=%d, expected %s", maxMovedCount, lower, offset, expected)
+	for maxMovedCount, expected := range map[int]string{230: "8", 900: "5"} {
+		if name := newDirectory(blocks).findSplitName(maxMovedCount); name != expected {
+			t.Errorf("max_moved_count=%d: name=%q, expected %q", maxMovedCount, name, expected)
 		}
 	}
 }
@@ -110,8 +111,8 @@ func TestSplitsUnderFaults(t *testing.T) {
 			t.Errorf("backlog=%d boundary_count=%d, expected 0 and at least 8", c.sumBacklogs(), boundaryCount)
 		}
 		c.world.RunFor(10 * time.Second)
-		if entryCount := c.countLiveRecords(entryTag); entryCount != len(c.sizes) {
-			t.Errorf("entry_count=%d, expected %d: splits have left garbage", entryCount, len(c.sizes))
+		if orphanedCount := c.countOrphanedRecords(); orphanedCount != 0 {
+			t.Errorf("orphaned_count=%d, expected 0: splits have left garbage", orphanedCount)
 		}
 	})
 }

@@ -9,18 +9,14 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
+	"ringstore/internal/version"
 )
-
-// catchUpTimeout bounds one wait for a new coordinator to catch up, during which nothing commits.
-const catchUpTimeout = commitDelay
 
 // shardStore reads and writes the records of a shard under one ballot.
 type shardStore struct {
 	runtime sched.Runtime
 	leader  register.Leader
 	key     shardKey
-	// prefix is key.makeEntryPrefix().
-	prefix catalog.Key
 }
 
 func encodeState(message rpc.Message) *register.State {
@@ -31,7 +27,7 @@ func encodeState(message rpc.Message) *register.State {
 
 func decodeState(state *register.State, message rpc.Message) error {
 	if len(state.Value) == 0 || state.Value[0] != formatVersion {
-		return rpc.Errorf(rpc.CodeCorrupt, "index record %.32x is not of format_version=%d", state.Value, formatVersion)
+		return makeFormatError(state.Value)
 	}
 	if _, err := message.UnmarshalMsg(state.Value[1:]); err != nil {
 		return rpc.Errorf(rpc.CodeCorrupt, "decode index record %.32x: %v", state.Value, err)
@@ -39,12 +35,41 @@ func decodeState(state *register.State, message rpc.Message) error {
 	return nil
 }
 
-func (s shardStore) modifyKeys(keys []catalog.Key, modify func(index int, current *register.Record) *register.State) error {
-	return s.leader.Modify(keys, s.runtime.Now().Add(attemptTimeout), modify)
+func makeMissingRecordError(key catalog.Key) error {
+	return rpc.Errorf(rpc.CodeCorrupt, "key=%v is missing: the index of the bucket needs a rebuild", key)
 }
 
-func (s shardStore) confirmBallot() error {
-	return s.leader.Confirm(s.runtime.Now().Add(catchUpTimeout))
+// observeVersion returns a version at or above that of every earlier proposal, and below all later ones.
+func (s shardStore) observeVersion() version.Version {
+	observed, _ := s.leader.Observe()
+	return observed
+}
+
+func (s shardStore) modifyKeys(keys []catalog.Key, modify func(index int, current *register.Record) *register.State) error {
+	return s.leader.Modify(keys, true, s.runtime.Now().Add(attemptTimeout), modify)
+}
+
+// putValues first tries without the reserve, because a full coordinator then yields to one with space.
+// isFull reports whether that attempt lacked space.
+func (s shardStore) putValues(keys []catalog.Key, values [][]byte, mayUseReserve bool) (isFull bool, err error) {
+	put := func(index int, _ *register.Record) *register.State { return &register.State{Value: values[index]} }
+	err = s.leader.Modify(keys, false, s.runtime.Now().Add(attemptTimeout), put)
+	if isFull = rpc.GetCode(err) == rpc.CodeNoSpace; isFull && mayUseReserve {
+		err = s.modifyKeys(keys, put)
+	}
+	return isFull, err
+}
+
+// confirmBallot asks a quorum, and waits for no disk.
+func (s shardStore) confirmBallot() error { return s.modifyKeys(nil, nil) }
+
+// waitForReplica returns once the local replica holds every chosen record, or the ballot has ended.
+func (s shardStore) waitForReplica() error {
+	for ; ; s.runtime.Sleep(timerInterval) {
+		if err := s.leader.Confirm(s.runtime.Now().Add(attemptTimeout)); rpc.GetCode(err) != rpc.CodeOverloaded || !s.leader.IsCurrent() {
+			return err
+		}
+	}
 }
 
 func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) error {
@@ -56,29 +81,33 @@ func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) error {
 	})
 }
 
-// eraseRange turns the live records in [lower, upper) into tombstones without a value.
-func (s shardStore) eraseRange(lower, upper catalog.Key) error {
-	if err := s.confirmBallot(); err != nil {
+// listLiveKeys returns the keys of the live local records in [lower, upper).
+func (s shardStore) listLiveKeys(lower, upper catalog.Key) (keys []catalog.Key, err error) {
+	err = s.leader.Iterate(lower, upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
+		if !state.IsTombstone {
+			keys = append(keys, catalog.Key(strings.Clone(string(key))))
+		}
+		return "", true
+	})
+	return keys, err
+}
+
+// eraseKeys turns the records of keys into tombstones without a value.
+func (s shardStore) eraseKeys(keys ...catalog.Key) error {
+	for batch := range slices.Chunk(keys, register.MaxBatchSize) {
+		if err := s.modifyKeys(batch, eraseLiveRecord); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s shardStore) erasePrefix(prefix catalog.Key) error {
+	keys, err := s.listLiveKeys(prefix, prefix.PrefixEnd())
+	if err != nil {
 		return err
 	}
-	for {
-		var keys []catalog.Key
-		err := s.leader.Iterate(lower, upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
-			if !state.IsTombstone {
-				keys = append(keys, catalog.Key(strings.Clone(string(key))))
-			}
-			return "", len(keys) < commitConcurrency*register.MaxBatchSize
-		})
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		lower = keys[len(keys)-1].Next()
-		batches := slices.Collect(slices.Chunk(keys, register.MaxBatchSize))
-		err = sched.TryEach(s.runtime, len(batches), commitConcurrency, func(index int) error { return s.modifyKeys(batches[index], eraseLiveRecord) })
-		if err != nil {
-			return err
-		}
-	}
+	return s.eraseKeys(keys...)
 }
 
 func eraseLiveRecord(_ int, current *register.Record) *register.State {
@@ -97,7 +126,7 @@ func (s shardStore) modifyHeader(change func(stored header) header) (header, err
 		if decodeErr = nil; current.IsLive() {
 			decodeErr = decodeState(&current.State, &stored)
 		} else if s.key.id != rootShard {
-			decodeErr = rpc.Errorf(rpc.CodeCorrupt, "%v has no header: the index of the bucket needs a rebuild", s.key)
+			decodeErr = makeMissingRecordError(s.key.makeHeaderKey())
 		}
 		if next = change(stored); decodeErr != nil || next == stored {
 			return nil
@@ -107,43 +136,11 @@ func (s shardStore) modifyHeader(change func(stored header) header) (header, err
 	return next, cmp.Or(err, decodeErr)
 }
 
-// iterateEntries visits the local entries with names in [from, end). value is nil for an erased
-// record, and both arguments are valid only during the call. visit returns "" for the next entry,
-// or a higher name to skip to; endOfNames ends the iteration.
-func (s shardStore) iterateEntries(from, end string, visit func(name string, value entry) (skipTo string)) error {
-	if from >= end {
-		return nil
-	}
-	var parseErr error
-	err := s.leader.Iterate(s.prefix+catalog.Key(from), s.prefix+catalog.Key(end), func(key catalog.Key, state *register.State) (catalog.Key, bool) {
-		name := string(key[len(s.prefix):])
-		value, err := parseStoredEntry(state)
-		if err != nil {
-			parseErr = wrapCorruption(name, err)
-			return "", false
-		}
-		skipTo := visit(name, value)
-		if skipTo == "" || skipTo >= end {
-			return "", skipTo == ""
-		}
-		return s.prefix + catalog.Key(skipTo), true
-	})
-	return cmp.Or(err, parseErr)
-}
-
-// parseStoredEntry returns nil for an absent or erased record.
-func parseStoredEntry(state *register.State) (entry, error) {
-	if len(state.Value) == 0 {
-		return nil, nil
-	}
-	return parseEntry(state.Value)
-}
-
 // readBoundaries returns at most maxListLength boundaries above the name after.
 func (s shardStore) readBoundaries(after string) ([]boundary, error) {
 	var boundaries []boundary
 	var decodeErr error
-	err := s.leader.Iterate(s.key.makeBoundaryKey(after).Next(), s.key.makeBoundaryKey(endOfNames), func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
+	err := s.leader.Iterate(s.key.makeKey(boundaryTag, after).Next(), s.key.makeKey(boundaryTag, endOfNames), func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
 		if !state.IsTombstone {
 			var stored boundary
 			decodeErr = decodeState(state, &stored)

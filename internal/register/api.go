@@ -143,8 +143,9 @@ type Leader interface {
 	// Modify updates at most MaxBatchSize distinct keys with one round of proposals, each key on
 	// its own. modify receives the latest chosen record of keys[index], where an absent key is a
 	// tombstone with the zero Version and inherited History bounds, and returns the next state or
-	// nil. On success every result is chosen and the ballot is confirmed.
-	Modify(keys []catalog.Key, deadline time.Time, modify func(index int, current *Record) *State) error
+	// nil. On success every result is chosen and the ballot is confirmed, also without keys.
+	// mayUseReserve lets new records use the reserve of a full device, as all other changes do.
+	Modify(keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State) error
 	// Confirm waits until the local replica holds every record chosen so far, and confirms the
 	// ballot with a quorum. An Iterate that follows misses no update that completed before Confirm.
 	Confirm(deadline time.Time) error

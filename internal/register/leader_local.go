@@ -16,7 +16,7 @@ func (l *leader) Observe() (observed, reclaimedThrough version.Version) {
 }
 
 // Modify implements Leader.
-func (l *leader) Modify(keys []catalog.Key, deadline time.Time, modify func(index int, current *Record) *State) error {
+func (l *leader) Modify(keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State) error {
 	maps := l.server.environment.Maps
 	m := maps.Current()
 	for _, key := range keys {
@@ -39,7 +39,7 @@ func (l *leader) Modify(keys []catalog.Key, deadline time.Time, modify func(inde
 			if len(next.Value) > MaxValueSize {
 				return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d exceeds %d bytes", keys[index], len(next.Value), MaxValueSize)
 			}
-			usesReserve = usesReserve && (next.IsTombstone || current.IsLive())
+			usesReserve = usesReserve && (mayUseReserve || next.IsTombstone || current.IsLive())
 			proposals = append(proposals, proposal{Key: keys[index], Record: &Record{State: *next, WrittenAt: now, History: current.History}})
 		}
 		if len(proposals) == 0 {

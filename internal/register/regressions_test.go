@@ -98,7 +98,7 @@ func (c *scriptedCluster) storeState(keys []catalog.Key, state register.State) {
 	c.requireNoError(err)
 	for batch := range slices.Chunk(keys, register.MaxBatchSize) {
 		c.requireNoError(c.runTask(&c.Node(1).Client, func() error {
-			return leader.Modify(batch, time.Time{}, func(int, *register.Record) *register.State { return &state })
+			return leader.Modify(batch, false, time.Time{}, func(int, *register.Record) *register.State { return &state })
 		}))
 	}
 	c.requireNoError(c.takeCheckpoint())

@@ -20,6 +20,8 @@ const (
 	// maxQueuedUpdates bounds the queue of one key, and maxSharedUpdates the updates of one proposal.
 	maxQueuedUpdates = 4096
 	maxSharedUpdates = 128
+	// maxFeedDelay bounds the time from the evaluation of a write until the Feed lets it be answered.
+	maxFeedDelay = 2 * callTimeout
 )
 
 type queuedUpdate struct {
@@ -141,7 +143,7 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	switch {
 	case len(evaluated) == 0:
 	case !d.isRequired:
-		l.answerUpdates(evaluated, toRefusal(l.confirmBallot()))
+		l.answerWithoutChange(Entry{key, views[0].record}, evaluated)
 	default:
 		for _, inline := range d.blobs {
 			d.record.Attached = append(d.record.Attached, inline.Header.ID)
@@ -158,6 +160,19 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 			l.answerUpdates(evaluated, err)
 		}
 	}
+}
+
+// answerWithoutChange answers updates that leave current as it is. The Feed may not have delivered a recent
+// record yet, and a listing must reflect a repeated DELETE even while the first is unanswered.
+func (l *leader) answerWithoutChange(current Entry, updates []*queuedUpdate) {
+	environment := l.server.environment
+	since := environment.Runtime.Now()
+	err := toRefusal(l.confirmBallot())
+	if err != nil || current.Record == nil || current.Record.WrittenAt < environment.Maps.ReferenceTime().Add(-maxFeedDelay).UnixMilli() {
+		l.answerUpdates(updates, err)
+		return
+	}
+	l.server.feed.PublishRecord(l.placement.Partition, current, since, func() { l.answerUpdates(updates, nil) })
 }
 
 func (l *leader) answerUpdates(updates []*queuedUpdate, err error) {

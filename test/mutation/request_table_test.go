@@ -31,8 +31,11 @@ var requestGroups = []mutationGroup{
 		{"caller-role", "rpc/mux.go", "handler.Method.Callers&caller.Role == 0", "false"},
 	}},
 	{[]string{"internal/listing"}, []mutation{
-		{"listing-reclaimed-at-commit", "listing/entry.go", "change.Observed.Less(discardedThrough)", "false"},
-		{"listing-reads-after-observation", "listing/feeder_stream.go", " || queued.since.Before(s.observedAt)", ""},
+		{"listing-refuses-old-observation", "listing/shard_feed.go", " && !observed.Less(r.MinObserved)", ""},
+		{"listing-remembers-dropped-tombstones", "listing/shard_feed.go", "case !s.isDeletedLocked(change):", "default:"},
+		{"listing-bounds-forgotten-tombstones", "listing/shard_feed.go", "s.feed.minObserved = s.feed.dropped[0].minObserved", ""},
+		{"listing-collects-handovers", "listing/shard.go", "s.collectHandovers,", ""},
+		{"listing-reads-after-observation", "listing/feeder_stream.go", " || queued.since.Before(s.observed.time)", ""},
 		{"listing-keeps-highest-version", "listing/entry.go", "return order > 0", "return true"},
 	}},
 }
