@@ -54,8 +54,15 @@ func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory stri
 		connection.Close()
 		return nil, err
 	}
+	follower.Subscribe(logEpochChange)
 	connection.Client = follower.Client()
 	return connection, nil
+}
+
+func logEpochChange(previous, current *catalog.Map) {
+	if current.Epoch != previous.Epoch {
+		slog.Info("ring epoch applied", "epoch", current.Epoch)
+	}
 }
 
 // Close stops following the catalog and closes the endpoint.

@@ -93,6 +93,14 @@ func callLeader[Request, Reply rpc.Message](c *Client, method *rpc.Method[Reques
 	}
 }
 
+// broadcastHeartbeat sends heartbeat to every controller and ignores the replies. A node that is too busy
+// to read a reply in time looks for another leader, and the real one must still hear from it.
+func (c *Client) broadcastHeartbeat(heartbeat *Heartbeat) {
+	for index := range c.controllerCount {
+		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout), func(*rpc.Empty, error) {})
+	}
+}
+
 func wrapUnavailable(err error) error {
 	return rpc.Errorf(rpc.CodeUnavailable, "no controller leader answered: %v", err)
 }

@@ -178,11 +178,15 @@ func (f *Follower) WaitUntil(ctx context.Context, isReady func(*catalog.Map) boo
 
 // RunHeartbeat sends the result of collect to the leader at once and then every second, until Close.
 func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
-	for {
+	for isAnswered := true; ; {
 		deadline := time.Now().Add(HeartbeatInterval)
 		heartbeat := collect()
 		heartbeat.Revision = f.Current().Revision
-		if _, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval); err != nil && rpc.GetCode(err) != rpc.CodeUnavailable {
+		if !isAnswered {
+			f.client.broadcastHeartbeat(&heartbeat)
+		}
+		_, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval)
+		if isAnswered = rpc.GetCode(err) != rpc.CodeUnavailable; err != nil && isAnswered {
 			f.config.Logger.Warn("the controller refused a heartbeat", "error", err)
 		}
 		if !sched.SleepContext(f.lifetime, time.Until(deadline)) {

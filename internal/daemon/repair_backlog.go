@@ -51,6 +51,8 @@ type backlogEntry struct {
 	keys   map[catalog.Key]recordedHealth
 	// beforeScan holds the counts from before the current scan, which stay valid until it ends.
 	beforeScan redundancy.Counts
+	// isCancelable means that only faults require the current scan: it replaces no count or other scan.
+	isCancelable bool
 
 	// availability is the digest at the last attempt, or 0 if an attempt is due at once.
 	availability uint64
@@ -226,14 +228,25 @@ func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health r
 func (b *backlog) requireScan(partition ring.PartitionID, faultDigest uint64) {
 	b.editEntry(partition, func(entry *backlogEntry) {
 		if entry.FaultDigest != faultDigest {
+			isCancelable := (entry.Cursor == "" || entry.isCancelable) && entry.Incomplete == (redundancy.Counts{})
 			entry.FaultDigest, entry.availability = faultDigest, 0
 			b.startScanLocked(entry)
+			entry.isCancelable = isCancelable
+		}
+	})
+}
+
+// cancelScan ends a scan whose faults have all ended. The incomplete objects that it has found remain.
+func (b *backlog) cancelScan(partition ring.PartitionID) {
+	b.editEntry(partition, func(entry *backlogEntry) {
+		if entry.isCancelable && entry.Cursor != "" {
+			entry.Cursor, entry.FaultDigest = "", 0
 		}
 	})
 }
 
 func (b *backlog) startScanLocked(entry *backlogEntry) {
-	entry.beforeScan = entry.makeProgress().Incomplete
+	entry.beforeScan, entry.isCancelable = entry.makeProgress().Incomplete, false
 	for key := range entry.keys {
 		b.keysSize -= len(key) + keyOverheadSize
 	}

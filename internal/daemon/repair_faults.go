@@ -28,9 +28,10 @@ func findFaults(m *catalog.Map, clusterTime time.Time) faultSet {
 		if device.IsOffline {
 			downSince = device.OfflineSince
 		}
-		if m.IsDeviceDown(device.ID) {
-			found.isDown, found.downSince = true, downSince
-			found.isOverdue = clusterTime.Sub(time.UnixMilli(downSince)) >= m.Settings.RepairAfter
+		// No object is older than the absence of a device that never started.
+		isOverdue := clusterTime.Sub(time.UnixMilli(downSince)) >= m.Settings.RepairAfter
+		if m.IsDeviceDown(device.ID) && (device.Incarnation > 0 || isOverdue) {
+			found.isDown, found.isOverdue, found.downSince = true, isOverdue, downSince
 		}
 		if found != (fault{}) {
 			faults[device.ID] = found

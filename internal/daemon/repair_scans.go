@@ -40,6 +40,7 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		return false, err
 	}
 	j.startScans(m)
+	j.cancelScans(m)
 	j.samplePartitions()
 	if err := cmp.Or(j.collectCorruption(), j.backlog.save()); err != nil {
 		return false, err
@@ -58,8 +59,11 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 // startScans covers the partitions in which the node has the first record primary that is up.
 func (j *scansJob) startScans(m *catalog.Map) {
 	faults := findFaults(m, j.environment.Maps.ClusterTime())
-	hasNewFaults := !maps.Equal(faults, j.faults)
-	isUnchanged := m.Revision == j.revision && !hasNewFaults
+	previousFaults := j.faults
+	isNewlyDown := func(device ring.DeviceID) bool {
+		return faults[device].isDown && faults[device] != previousFaults[device]
+	}
+	isUnchanged := m.Revision == j.revision && maps.Equal(faults, previousFaults)
 	if j.revision, j.faults = m.Revision, faults; isUnchanged || len(faults) == 0 {
 		return
 	}
@@ -76,8 +80,17 @@ func (j *scansJob) startScans(m *catalog.Map) {
 		if digest := faults.computeDigest(placement); digest != 0 {
 			j.backlog.requireScan(placement.Partition, digest)
 		}
-		if hasNewFaults && faults.countDownPrimaries(placement) > 0 && !faults.needsHandoffs(placement) {
+		if slices.ContainsFunc(placement.BlobPrimaries(), isNewlyDown) && !faults.needsHandoffs(placement) {
 			j.unsampled = append(j.unsampled, placement)
+		}
+	}
+}
+
+// cancelScans covers the partitions whose primaries are all back with their disks.
+func (j *scansJob) cancelScans(m *catalog.Map) {
+	for _, partition := range j.backlog.listUnfinished() {
+		if placement, _ := m.FindPlacement(partition); !placement.IsJoint() && j.faults.computeDigest(placement) == 0 {
+			j.backlog.cancelScan(partition)
 		}
 	}
 }
@@ -85,6 +98,9 @@ func (j *scansJob) startScans(m *catalog.Map) {
 func (j *scansJob) samplePartitions() {
 	// A failure only lowers the count, until the scan after repair-after.
 	_, _ = processEach(j.Daemon, j.unsampled, changesConcurrency, func(placement ring.Placement) error {
+		if countImpairedPrimaries(j.environment.Maps.Current(), placement, false) == 0 {
+			return nil
+		}
 		_, err := j.inspector.InspectPage(placement, redundancy.FirstCursor, redundancy.ReadIndexes, j.makeRepairer(placement, false, j.throttle.WaitForBudget))
 		return err
 	})

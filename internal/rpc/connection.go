@@ -48,7 +48,7 @@ func newConnection(remote *remotePeer, selected lane, isOutbound bool) *connecti
 
 func (c *connection) dial() {
 	e := c.endpoint
-	permit := e.firstDials.acquirePermit(e.lifetime, c.remote.peer)
+	permit := e.firstDials.acquirePermit(e, c.remote.peer)
 	if !c.isDialQueued.Swap(false) {
 		permit.releaseAfter(0)
 		return

@@ -74,6 +74,7 @@ type Endpoint struct {
 	// Redials have their own limiter, so that peers that are down do not delay first dials.
 	firstDials, redials dialLimiter
 	pings               pingBudget
+	roundTrip           sharedRoundTrip
 
 	handlerCount, requestBytes atomic.Int64
 	refusalLog                 rate.Sometimes

@@ -87,6 +87,7 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 		return nil, errUnknownAddress
 	}
 	dialCounter.Inc()
+	startedAt := getInstant()
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -98,8 +99,13 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 		if err := writeHello(s.secure, hello{lane: requested, isServing: e.mux.Load() != nil}); err != nil {
 			return err
 		}
-		_, err := readHello(s.secure)
-		return err
+		if _, err := readHello(s.secure); err != nil {
+			return err
+		}
+		// TCP, TLS and the hello take one round trip each.
+		now := getInstant()
+		e.roundTrip.addSample((now-startedAt)/3, now)
+		return nil
 	})
 }
 

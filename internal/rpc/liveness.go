@@ -99,6 +99,7 @@ func (c *connection) recordPong(now instant) {
 	c.liveness.pingSentAt = 0
 	c.mutex.Unlock()
 	if sentAt != 0 {
+		c.endpoint.roundTrip.addSample(now-sentAt, now)
 		// The cap keeps one long pause of the peer from delaying the detection of the next.
 		sample := min(now-sentAt, c.remote.getSuspicionDelay())
 		c.remote.roundTrip.Store(max(int64(sample), c.remote.roundTrip.Load()*3/4))
@@ -130,7 +131,8 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 	}
 	action, nextDecision := c.liveness.decide(observation{
 		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: c.table.awaitsPromptReply(), wasStalled: wasStalled,
-		suspicionDelay: remote.getSuspicionDelay(), silenceTimeout: e.limits.silenceTimeout, budgetDelay: e.pings.getDelay(now),
+		suspicionDelay: max(remote.getSuspicionDelay(), e.roundTrip.getSuspicionDelay(now)),
+		silenceTimeout: e.limits.silenceTimeout, budgetDelay: e.pings.getDelay(now),
 	})
 	if action == actionPing {
 		e.pings.recordPing(now)

@@ -21,6 +21,8 @@ type Monitor struct {
 	Permits Permits
 
 	nodes map[ring.NodeID]observation
+	// lateAt holds the latest time at which each node was up and had missed heartbeats.
+	lateAt map[ring.NodeID]time.Time
 	// renewals holds the time of the latest renewal of each lease, by token.
 	renewals      map[uint64]time.Time
 	finishedMoves map[ring.PartitionID]ring.Epoch
@@ -41,6 +43,7 @@ func New(now time.Time) *Monitor {
 	return &Monitor{
 		Permits:        newPermits(now),
 		nodes:          map[ring.NodeID]observation{},
+		lateAt:         map[ring.NodeID]time.Time{},
 		renewals:       map[uint64]time.Time{},
 		finishedMoves:  map[ring.PartitionID]ring.Epoch{},
 		listeningSince: now, plannedAt: now, tickedAt: now,

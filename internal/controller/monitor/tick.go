@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/controller/state"
 )
@@ -19,6 +20,13 @@ const (
 	stallThreshold = 2 * time.Second
 	// slewDivisor lets cluster time that is behind run a tenth faster than the monotonic clock.
 	slewDivisor = 10
+
+	// If more than minMassSilenceCount nodes, and more than 1/massSilenceDivisor of all, have missed
+	// heartbeats recently, overload is a likely cause. Marking them down would add scans and catalog
+	// revisions to it, so node-down-after is then massSilenceFactor times as long.
+	minMassSilenceCount = 16
+	massSilenceDivisor  = 20
+	massSilenceFactor   = 6
 )
 
 // GetMedianTime returns the lower median of the wall clocks, or false unless they are those of a majority.
@@ -57,10 +65,29 @@ func (m *Monitor) isSilent(seenAt, now time.Time, timeout time.Duration) bool {
 	return now.Sub(seenAt) >= timeout && now.Sub(m.listeningSince) >= timeout
 }
 
+// computeDownTimeout returns the silence after which a node is marked down.
+func (m *Monitor) computeDownTimeout(current *catalog.Map, now time.Time) time.Duration {
+	timeout := current.Settings.NodeDownAfter
+	var nodeCount, lateCount int
+	for node := range current.AllNodes() {
+		if nodeCount++; !node.IsDown && m.isSilent(m.nodes[node.ID].seenAt, now, (timeout+control.HeartbeatInterval)/2) {
+			m.lateAt[node.ID] = now
+		}
+		if now.Sub(m.lateAt[node.ID]) < massSilenceFactor*timeout {
+			lateCount++
+		}
+	}
+	if lateCount > max(minMassSilenceCount, nodeCount/massSilenceDivisor) {
+		return massSilenceFactor * timeout
+	}
+	return timeout
+}
+
 func (m *Monitor) addLivenessChanges(tick *state.Tick, s *state.State, now time.Time) {
 	current := s.Map()
+	timeout := m.computeDownTimeout(current, now)
 	for node := range current.AllNodes() {
-		switch seenAt, timeout := m.nodes[node.ID].seenAt, current.Settings.NodeDownAfter; {
+		switch seenAt := m.nodes[node.ID].seenAt; {
 		case !node.IsDown && m.isSilent(seenAt, now, timeout):
 			tick.DownNodes = append(tick.DownNodes, node.ID)
 		case node.IsDown && now.Sub(seenAt) < min(timeout, 2*control.HeartbeatInterval):
