@@ -42,6 +42,7 @@ type S3 struct {
 	ShutdownTimeout    string   `toml:"shutdown_timeout,omitempty" help:"further time for the requests in progress (default 1m)"`
 	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
 	AccessLogPath      string   `toml:"access_log,omitempty" path:"" help:"file that gets one JSON line for each S3 request (default none)"`
+	MaxBufferedBytes   int      `toml:"max_buffered_bytes,omitempty" help:"memory for the object bytes of the S3 requests in progress (default 2147483648)"`
 	ReadCacheBytes     int      `toml:"read_cache_bytes,omitempty" help:"memory for the contents of popular large objects; negative for none (default 268435456)"`
 }
 

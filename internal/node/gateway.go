@@ -74,7 +74,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		IsReady: func() bool {
 			return ctx.Err() == nil && !c.connection.Follower.Current().IsRevoked(c.connection.Credentials.Peer()) && isReady()
 		},
-		Domains: settings.Domains, AccessLog: accessLog,
+		Domains: settings.Domains, AccessLog: accessLog, Limits: s3.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()
 	defer telemetry.RegisterSource(c.collectCacheMetrics)()

@@ -110,6 +110,14 @@ type GetInput struct {
 	Range *Range
 	// PartNumber selects the bytes of the PartNumber-th part, unless it is 0.
 	PartNumber int
+	// Memory is optional.
+	Memory MemoryReserver
+}
+
+// MemoryReserver bounds the memory of concurrent reads.
+type MemoryReserver interface {
+	// ReserveMemory precedes the reading of a Body of size bytes. Get returns its error.
+	ReserveMemory(size int64) error
 }
 
 // GetOutput is the output of Get and Head.

@@ -26,6 +26,11 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 	if err != nil || output.IsNotModified {
 		return output, err
 	}
+	if input.Memory != nil {
+		if err := input.Memory.ReserveMemory(output.Length); err != nil {
+			return GetOutput{}, err
+		}
+	}
 	if version.isSmall() {
 		data, err := h.readSmallBlob(version.Blob, cached, copies)
 		if err != nil {

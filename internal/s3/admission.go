@@ -14,7 +14,7 @@ const (
 	// leaves a quarter of the capacity free, and n of them leave 1/(3n+1).
 	shareFactor = 3
 
-	maxWaitersPerTenant = 256
+	maxWaitersPerTenant = overloadRequestCount
 	maxWaiters          = 4096
 )
 
@@ -34,6 +34,7 @@ type limiter struct {
 
 type waiter struct {
 	amount   int64
+	queuedAt time.Time
 	admitted chan struct{}
 }
 
@@ -41,21 +42,36 @@ func newLimiter(capacity int64, maxWait time.Duration) *limiter {
 	return &limiter{maxWait: maxWait, free: capacity, used: map[catalog.TenantID]int64{}, queues: map[catalog.TenantID][]*waiter{}}
 }
 
+// tryAcquire is acquire without the wait.
+func (l *limiter) tryAcquire(tenant catalog.TenantID, amount int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tryAcquireLocked(tenant, amount)
+}
+
+func (l *limiter) tryAcquireLocked(tenant catalog.TenantID, amount int64) bool {
+	isAcquired := len(l.queues[tenant]) == 0 && l.fitsLocked(tenant, amount)
+	if isAcquired {
+		l.addUsageLocked(tenant, amount)
+	}
+	return isAcquired
+}
+
 // acquire reports whether tenant obtained amount within maxWait. The caller must then release it.
+// It fails at once if the delay of the tenant's queue makes a timeout likely.
 func (l *limiter) acquire(tenant catalog.TenantID, amount int64) bool {
 	l.mutex.Lock()
-	queue := l.queues[tenant]
-	if len(queue) == 0 && l.fitsLocked(tenant, amount) {
-		l.addUsageLocked(tenant, amount)
+	if l.tryAcquireLocked(tenant, amount) {
 		l.mutex.Unlock()
 		return true
 	}
-	if len(queue) == maxWaitersPerTenant || l.waiterCount == maxWaiters {
+	queue, now := l.queues[tenant], time.Now()
+	if len(queue) == maxWaitersPerTenant || l.waiterCount == maxWaiters || len(queue) > 0 && now.Sub(queue[0].queuedAt) > l.maxWait/2 {
 		l.mutex.Unlock()
 		l.refusalCount.Add(1)
 		return false
 	}
-	entry := &waiter{amount, make(chan struct{})}
+	entry := &waiter{amount, now, make(chan struct{})}
 	l.queues[tenant] = append(queue, entry)
 	l.waiterCount++
 	l.mutex.Unlock()

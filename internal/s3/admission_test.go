@@ -53,6 +53,19 @@ func TestFullQueueRefusesWithoutWaiting(t *testing.T) {
 	})
 }
 
+func TestDelayedQueueRefusesWithoutWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLimiter(1, time.Second)
+		l.acquire(1, 1)
+		go func() { checkEqual(t, "is the first waiter admitted", l.acquire(1, 1), true) }()
+		time.Sleep(600 * time.Millisecond)
+		startedAt := time.Now()
+		checkEqual(t, "is admitted", l.acquire(1, 1), false)
+		checkEqual(t, "wait time", time.Since(startedAt), 0)
+		l.release(1, 1)
+	})
+}
+
 func TestUnknownOutcomeIsNotSlowDown(t *testing.T) {
 	for cause, expected := range map[rpc.Code]object.Code{
 		rpc.CodeUnavailable: object.CodeServiceUnavailable, rpc.CodeNoReply: object.CodeServiceUnavailable,

@@ -149,7 +149,7 @@ func (c *call) admitPayload() (object.Payload, error) {
 	if payload.Size == object.UnknownSize {
 		payload.Reader = &quotaReader{call: c, source: payload.Reader}
 	}
-	return payload, c.reserveMemory(payload.Size)
+	return payload, c.ReserveMemory(payload.Size)
 }
 
 // readDocument sets c.document to the verified body.
@@ -166,7 +166,7 @@ func (c *call) readDocument() error {
 		if payload.Size != object.UnknownSize {
 			limit = payload.Size
 		}
-		if err := c.reserveMemory(limit); err != nil {
+		if err := c.ReserveMemory(limit); err != nil {
 			return err
 		}
 		if c.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {

@@ -141,22 +141,30 @@ func (c *call) header(name string) string { return c.request.Headers.Get(name) }
 
 func (c *call) parameter(name string) string { return c.request.Query.Get(name) }
 
-// reserveMemory admits a transfer of size bytes, which is negative if it is unknown. A call reserves at most once.
-func (c *call) reserveMemory(size int64) error {
+// ReserveMemory admits a transfer of size bytes, which is negative if it is unknown. It replaces an earlier reservation.
+func (c *call) ReserveMemory(size int64) error {
+	c.releaseMemory()
 	if size < 0 || size > maxReservation {
 		size = maxReservation
 	}
 	if size <= maxUnreservedSize {
 		return nil
 	}
-	if size > maxScheduledSize {
+	if size > maxScheduledSize || !c.handler.memory.tryAcquire(c.tenant(), size) {
 		c.releaseSlot(false)
-	}
-	if !c.handler.memory.acquire(c.tenant(), size) {
-		return errSlowDown
+		if !c.handler.memory.acquire(c.tenant(), size) {
+			return errSlowDown
+		}
 	}
 	c.reservedBytes = size
 	return nil
+}
+
+func (c *call) releaseMemory() {
+	if c.reservedBytes > 0 {
+		c.handler.memory.release(c.tenant(), c.reservedBytes)
+		c.reservedBytes = 0
+	}
 }
 
 // acquireSlot follows the last read from the client.
@@ -175,9 +183,7 @@ func (c *call) releaseSlot(isSample bool) {
 
 func (c *call) releaseCapacity() {
 	c.releaseSlot(false)
-	if c.reservedBytes > 0 {
-		c.handler.memory.release(c.tenant(), c.reservedBytes)
-	}
+	c.releaseMemory()
 	c.handler.requests.release(c.tenant(), 1)
 }
 

@@ -55,7 +55,7 @@ type Limits struct {
 	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is 2 GiB, and
 	// the minimum is the reservation of one large transfer.
 	MaxBufferedBytes int64
-	// MaxWait is how long a request waits for capacity before it gets SlowDown. The default is 500 ms.
+	// MaxWait is how long a request waits for capacity before it gets SlowDown. The default is 20 s.
 	MaxWait time.Duration
 }
 
@@ -82,7 +82,7 @@ type Handler struct {
 // NewHandler returns a Handler. It needs no shutdown.
 func NewHandler(dependencies Dependencies) *Handler {
 	limits := dependencies.Limits
-	maxWait := cmp.Or(limits.MaxWait, 500*time.Millisecond)
+	maxWait := cmp.Or(limits.MaxWait, 20*time.Second)
 	var domains []string
 	for _, domain := range dependencies.Domains {
 		domains = append(domains, strings.ToLower(domain))

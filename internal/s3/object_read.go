@@ -59,9 +59,6 @@ func (c *call) getObject() error {
 	if output.Body == nil {
 		return c.send(status, nil)
 	}
-	if err := c.reserveMemory(output.Length); err != nil {
-		return err
-	}
 	if data, isInMemory := output.Body.Bytes(); isInMemory {
 		return c.send(status, data)
 	}
@@ -72,6 +69,7 @@ func (c *call) readObject(input object.GetInput) (object.GetOutput, error) {
 	if c.request.Method == "HEAD" {
 		return c.handler.objects.Head(input)
 	}
+	input.Memory = c
 	return c.handler.objects.Get(input)
 }
 

@@ -89,7 +89,7 @@ func (c *call) admitCopySource(byteRange *object.Range) (source object.CopySourc
 	if err := c.checkQuotas(size); err != nil {
 		return source, err
 	}
-	return source, c.reserveMemory(size)
+	return source, c.ReserveMemory(size)
 }
 
 // parseDirective reports whether the header name says REPLACE.

@@ -158,6 +158,7 @@ func testAdmission(f *fixture) {
 	other := f.withNewTenant("other").withBucket("admission-other")
 	other.send("PUT", "", "").expect("200")
 	for _, limits := range []Limits{{MaxRequests: 4}, {MaxBufferedBytes: 4 * maxReservation}} {
+		limits.MaxWait = 500 * time.Millisecond
 		f.dependencies.Limits = limits
 		f.startServer(ServerOptions{})
 		var uploads []*rawExchange
