@@ -13,7 +13,7 @@ import (
 //msgp:vartuple header markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
 //msgp:vartuple readRequest heldRecord readReply recoveryMark scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
-//msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest
+//msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest rewriteRequest
 //msgp:vartuple Work workReply ChangePage bucketRequest bucketReply devicePartitions
 
 const (
@@ -54,6 +54,7 @@ var (
 	listChangesMethod = rpc.NewMethod[changesRequest, ChangePage](rpc.RegisterMethods+37, "register.list_changes", maintenanceRoles)
 	checkpointMethod  = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
 	moveMethod        = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+39, "register.synchronize_move", maintenanceRoles)
+	rewriteMethod     = rpc.NewMethod[rewriteRequest, rpc.Empty](rpc.RegisterMethods+40, "register.rewrite", maintenanceRoles)
 )
 
 // Methods of a node.
@@ -326,6 +327,11 @@ type fenceRequest struct {
 	Route  catalog.Route
 	Key    catalog.Key
 	Origin blob.Origin
+}
+
+type rewriteRequest struct {
+	Route catalog.Route
+	Keys  []catalog.Key
 }
 
 // Work is a partition that needs a checkpoint or, if it is joint, the completion of its move.

@@ -62,12 +62,11 @@ func (l *leader) loadChosen(changes []change) ([]view, error) {
 			return nil, err
 		}
 	}
+	if err := l.checkNotSuperseded(views); err != nil {
+		return nil, err
+	}
 	var staleIndexes []int
 	for index, v := range views {
-		if l.ballot.Less(v.record.GetVersion().Ballot) {
-			l.end()
-			return nil, l.makeEndedError()
-		}
 		if !v.isChosen || v.record.GetVersion().Less(changes[index].Version) {
 			staleIndexes = append(staleIndexes, index)
 		}
@@ -80,6 +79,15 @@ func (l *leader) loadChosen(changes []change) ([]view, error) {
 	return views, nil
 }
 
+// checkNotSuperseded ends the ballot if one of views has a record of a higher one.
+func (l *leader) checkNotSuperseded(views []view) error {
+	if slices.ContainsFunc(views, func(v view) bool { return l.ballot.Less(v.record.GetVersion().Ballot) }) {
+		l.end()
+		return l.makeEndedError()
+	}
+	return nil
+}
+
 // loadRemoteViews replaces the local views at indexes with those of a quorum. If the two differ, it
 // raises the version of the change, so that a re-proposal brings the local replica up to date.
 func (l *leader) loadRemoteViews(changes []change, indexes []int, views []view) error {
@@ -87,7 +95,7 @@ func (l *leader) loadRemoteViews(changes []change, indexes []int, views []view) 
 	for position, index := range indexes {
 		keys[position] = changes[index].Key
 	}
-	remoteViews, err := l.readQuorum(keys, func(*readReply) bool { return true })
+	remoteViews, err := l.readQuorum(keys, nil, func(*readReply) bool { return true })
 	if err != nil {
 		return err
 	}
@@ -108,8 +116,9 @@ func (l *leader) loadRemoteViews(changes []change, indexes []int, views []view) 
 }
 
 // readQuorum evaluates the replies of a quorum that has promised the ballot and satisfies isCounted.
-func (l *leader) readQuorum(keys []catalog.Key, isCounted func(*readReply) bool) ([]view, error) {
-	f := newRound(l, fetchMethod, nil, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
+// The quorum consists of targets, unless that is nil.
+func (l *leader) readQuorum(keys []catalog.Key, targets ring.List, isCounted func(*readReply) bool) ([]view, error) {
+	f := newRound(l, fetchMethod, targets, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
 	f.isDone = func(replies votes[*readReply]) bool {
 		isMissing := func(device ring.DeviceID) bool { return !replies.hasSucceeded(device) }
 		return !slices.ContainsFunc(f.targets, isMissing) && l.placement.HasQuorum(func(device ring.DeviceID) bool {
@@ -165,7 +174,7 @@ func (l *leader) makeReproposal(key catalog.Key, v view) (proposal, error) {
 
 // readBelow reads key from a quorum that holds only versions below bound.
 func (l *leader) readBelow(key catalog.Key, bound version.Version) (view, error) {
-	views, err := l.readQuorum([]catalog.Key{key}, func(reply *readReply) bool {
+	views, err := l.readQuorum([]catalog.Key{key}, nil, func(reply *readReply) bool {
 		return len(reply.Records) == 1 && reply.Records[0].Record.GetVersion().Less(bound)
 	})
 	if err != nil {

@@ -66,6 +66,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	listChangesMethod.Handle(mux, s.handleListChanges)
 	checkpointMethod.Handle(mux, s.handleCheckpoint)
 	moveMethod.Handle(mux, s.handleMove)
+	rewriteMethod.Handle(mux, s.handleRewrite)
 	workMethod.Handle(mux, s.handleListWork)
 	bucketMethod.Handle(mux, s.handleFindBucket)
 }
