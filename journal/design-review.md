@@ -25,13 +25,12 @@ Two more were fixed after the review:
 | A write that started after a restricting change had returned could take effect under the old catalog, if gateway and coordinator both lacked the change. Voters refused it, but the next ballot completed the coordinator's own copy. | The record stores its revision. A stale proposal is superseded when a quorum without it proves that it was not chosen. |
 | The switch of an Install dropped all void records in one batch, which failed above about 200,000. | A large switch first raises the floor and clears `complete_through`, and then proceeds in batches. A small one stays atomic, because a raised floor makes reads depend on a replica that has the checkpoint. |
 
-These remain open:
+The first fix left the write in effect if a voter was unreachable, and a failed precondition unchecked. [catalog-lease.md](catalog-lease.md) closes both.
+
+This remains open:
 
 | Finding | Condition | Possible fix |
 |---|---|---|
-| Such a stale write is still completed if a voter is unreachable, because it may have been chosen. Its client got 503 with an unknown outcome, or a retry authorized it again. | Gateway and coordinator both lack a change that has returned, and a voter is down. | A lease on the catalog, which would stop writes while the controllers are down. |
-| In the same state, a failed precondition is answered without a voter checking the revision. It changes nothing. | The same. | Send the revision with the confirmation of the ballot. |
-| The switch of an Install still drops all void records in one batch. | A returning disk has about 200,000 in one partition. Emptying the disk recovers it. | Clear `complete_through`, then drop them in several batches. |
 | A key cannot be written if a new coordinator must propose its record again and every copy of its inline blob is lost. | Three lost copies, which is beyond the fault model. | An administrator's order. |
 
 ## Accepted departures

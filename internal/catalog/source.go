@@ -16,6 +16,9 @@ type Source interface {
 	// RequestRevision starts to fetch revision, from the controllers or else from holder, unless it
 	// is already known. It never blocks.
 	RequestRevision(revision Revision, holder rpc.Peer)
+	// HoldsCatalogLease reports whether Current is known to contain every restricting change that
+	// returned before the call. Only nodes hold the lease.
+	HoldsCatalogLease() bool
 	// ClusterTime returns a lower bound of cluster time. Ages and expiry use it.
 	ClusterTime() time.Time
 	// ReferenceTime returns the controllers' median wall clock, extrapolated with the local monotonic

@@ -97,7 +97,7 @@ func callLeader[Request, Reply rpc.Message](c *Client, method *rpc.Method[Reques
 // to read a reply in time looks for another leader, and the real one must still hear from it.
 func (c *Client) broadcastHeartbeat(heartbeat *Heartbeat) {
 	for index := range c.controllerCount {
-		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout), func(*rpc.Empty, error) {})
+		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout), func(*HeartbeatReply, error) {})
 	}
 }
 

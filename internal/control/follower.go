@@ -30,6 +30,7 @@ type Follower struct {
 	config  FollowerConfig
 	client  *Client
 	history History
+	lease   CatalogLease
 
 	published atomic.Pointer[publication]
 	clock     atomic.Pointer[clockSample]
@@ -123,6 +124,9 @@ func (f *Follower) IsConnected() bool { return f.isConnected.Load() }
 // Current implements catalog.Source.
 func (f *Follower) Current() *catalog.Map { return f.published.Load().current }
 
+// HoldsCatalogLease implements catalog.Source. RunHeartbeat renews the lease.
+func (f *Follower) HoldsCatalogLease() bool { return f.lease.IsLive(f.Current().Revision, time.Now()) }
+
 // ClusterTime implements catalog.Source. It is the latest committed value, a few seconds old at most
 // while the controllers are up.
 func (f *Follower) ClusterTime() time.Time { return f.clock.Load().clusterTime }
@@ -179,17 +183,20 @@ func (f *Follower) WaitUntil(ctx context.Context, isReady func(*catalog.Map) boo
 // RunHeartbeat sends the result of collect to the leader at once and then every second, until Close.
 func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
 	for isAnswered := true; ; {
-		deadline := time.Now().Add(HeartbeatInterval)
+		startedAt := time.Now()
 		heartbeat := collect()
 		heartbeat.Revision = f.Current().Revision
 		if !isAnswered {
 			f.client.broadcastHeartbeat(&heartbeat)
 		}
-		_, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval)
+		reply, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval)
+		if err == nil {
+			f.lease.Renew(reply, startedAt, f.Current().Revision)
+		}
 		if isAnswered = rpc.GetCode(err) != rpc.CodeUnavailable; err != nil && isAnswered {
 			f.config.Logger.Warn("the controller refused a heartbeat", "error", err)
 		}
-		if !sched.SleepContext(f.lifetime, time.Until(deadline)) {
+		if !sched.SleepContext(f.lifetime, HeartbeatInterval-time.Since(startedAt)) {
 			return
 		}
 	}

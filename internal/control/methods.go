@@ -21,7 +21,7 @@ var (
 	ChangeBucketMethod    = rpc.NewMethod[BucketChange, ChangeReply](rpc.ControllerMethods+5, "control.change_bucket", rpc.RoleNode|rpc.RoleGateway|rpc.RoleAdmin)
 	StartDevicesMethod    = rpc.NewMethod[StartRequest, StartReply](rpc.ControllerMethods+6, "control.start_devices", rpc.RoleNode)
 	ConfirmDevicesMethod  = rpc.NewMethod[ConfirmRequest, rpc.Empty](rpc.ControllerMethods+7, "control.confirm_devices", rpc.RoleNode)
-	HeartbeatMethod       = rpc.NewMethod[Heartbeat, rpc.Empty](rpc.ControllerMethods+8, "control.heartbeat", rpc.RoleNode)
+	HeartbeatMethod       = rpc.NewMethod[Heartbeat, HeartbeatReply](rpc.ControllerMethods+8, "control.heartbeat", rpc.RoleNode)
 	ReportMethod          = rpc.NewMethod[Report, ChangeReply](rpc.ControllerMethods+9, "control.report", rpc.RoleNode)
 	AcquireLeaseMethod    = rpc.NewMethod[LeaseRequest, Lease](rpc.ControllerMethods+10, "control.acquire_lease", rpc.RoleDaemon)
 	RenewLeaseMethod      = rpc.NewMethod[Lease, rpc.Empty](rpc.ControllerMethods+11, "control.renew_lease", rpc.RoleDaemon)

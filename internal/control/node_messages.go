@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
@@ -9,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file node_messages.go -io=false -tests=false
 //msgp:limit arrays:1048576 maps:64
-//msgp:vartuple Position DevicePosition DeviceHeartbeat Heartbeat PartitionEpoch BucketObjectCount
+//msgp:vartuple Position DevicePosition DeviceHeartbeat Heartbeat HeartbeatReply PartitionEpoch BucketObjectCount
 
 // Position is how far a device's log is durable. It is zero for an empty disk.
 type Position struct {
@@ -90,6 +91,13 @@ type Heartbeat struct {
 	Revision   catalog.Revision
 	Devices    []DeviceHeartbeat
 	Statistics Statistics
+}
+
+// HeartbeatReply grants a CatalogLease, which counts once the node has Revision.
+type HeartbeatReply struct {
+	Revision catalog.Revision
+	// CatalogLeaseDuration runs from before the Heartbeat was sent.
+	CatalogLeaseDuration time.Duration
 }
 
 // PartitionEpoch names one placement of a partition.

@@ -8,19 +8,16 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
+	"ringstore/internal/controller/monitor"
 	"ringstore/internal/controller/scheduler"
 	"ringstore/internal/controller/state"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
 
-const (
-	// propagationTimeout bounds the wait for all nodes that are up. It spares a client that goes on
-	// to another gateway a catalog fetch, and is not needed for safety.
-	propagationTimeout = 250 * time.Millisecond
-	// enforcementTimeout bounds the further wait of a restricting change for a device in every quorum.
-	enforcementTimeout = 3 * time.Second
-)
+// propagationTimeout bounds the wait for all nodes that are up. It spares a client that goes on
+// to another gateway a catalog fetch, and is not needed for safety.
+const propagationTimeout = 250 * time.Millisecond
 
 func (l *leader) changeBucket(_ rpc.Peer, change *control.BucketChange) (*control.ChangeReply, error) {
 	result, err := l.propose(state.Command{ID: change.ID, ChangeBucket: change})
@@ -54,19 +51,26 @@ func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.C
 }
 
 func (l *leader) waitForNodes(result state.Result) (*control.ChangeReply, error) {
+	committedAt := time.Now()
 	l.waitUntil(propagationTimeout, func() bool {
 		return accessState(l, func(s *state.State) bool { return l.monitor.HasReachedUpNodes(s.Map(), result.Revision) })
 	})
-	isPending := result.IsRestricting && !l.waitUntil(enforcementTimeout, func() bool { return l.isInForce(result.Revision) })
+	isPending := result.IsRestricting && !l.waitUntil(monitor.EnforcementTimeout, func() bool { return l.isInForce(result.Revision, committedAt) })
 	if isPending && l.lifetime.Err() != nil {
 		return nil, l.makeRedirect()
 	}
 	return &control.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, nil
 }
 
-// isInForce reports whether every quorum of every partition has a device that has persisted revision.
-func (l *leader) isInForce(revision catalog.Revision) bool {
+// isInForce reports whether every quorum of every partition has a device that has persisted revision,
+// and no node without revision holds a catalog lease.
+func (l *leader) isInForce(revision catalog.Revision, committedAt time.Time) bool {
 	staleDevices := accessState(l, func(s *state.State) []ring.DeviceID { return l.monitor.ListStaleDevices(s.Map(), revision) })
+	if !accessState(l, func(s *state.State) bool {
+		return l.monitor.HaveCatalogLeasesLapsed(s.Map(), staleDevices, committedAt, time.Now())
+	}) {
+		return false
+	}
 	current := l.machine.getMap()
 	l.quorumMutex.Lock()
 	defer l.quorumMutex.Unlock()

@@ -25,10 +25,11 @@ func (l *leader) confirmDevices(caller rpc.Peer, request *control.ConfirmRequest
 	return &rpc.Empty{}, err
 }
 
-func (l *leader) recordHeartbeat(caller rpc.Peer, heartbeat *control.Heartbeat) (*rpc.Empty, error) {
-	return &rpc.Empty{}, accessState(l, func(s *state.State) error {
-		return l.monitor.RecordHeartbeat(s, ring.NodeID(caller.ID), heartbeat, time.Now())
+func (l *leader) recordHeartbeat(caller rpc.Peer, heartbeat *control.Heartbeat) (reply *control.HeartbeatReply, err error) {
+	l.updateMonitor(func(s *state.State) {
+		reply, err = l.monitor.RecordHeartbeat(s, ring.NodeID(caller.ID), heartbeat, time.Now())
 	})
+	return reply, err
 }
 
 func (l *leader) recordReport(caller rpc.Peer, report *control.Report) (*control.ChangeReply, error) {

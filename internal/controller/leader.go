@@ -150,7 +150,9 @@ func (l *leader) runTicks() {
 		timeLimit := l.getMedianTime()
 		if tick := accessState(l, func(s *state.State) *state.Tick { return l.monitor.PlanTick(s, time.Now(), timeLimit) }); tick != nil {
 			// A tick fails only at the end of the term.
-			_, _ = l.propose(state.Command{Tick: tick})
+			if _, err := l.propose(state.Command{Tick: tick}); err == nil {
+				l.updateMonitor(func(*state.State) { l.monitor.ConfirmTick() })
+			}
 		}
 		l.downloads.removeIdle()
 	}

@@ -83,9 +83,13 @@ func TestRestrictingChangeWaitsForEveryQuorum(t *testing.T) {
 	accessKey := c.initialize(5, 16)
 	nodes := c.startNodes(5)
 	bucket := c.createBucket("photos")
+	testutil.WaitUntil(t, testTimeout, "a node holds the catalog lease", nodes[1].HoldsCatalogLease)
 	nodes[1].Close()
 	nodes[2].Close()
 	c.administer(control.AdminChange{RevokeAccessKey: accessKey.ID})
+	if nodes[1].HoldsCatalogLease() {
+		t.Error("the revocation returned while a node without it held the catalog lease")
+	}
 	for _, node := range nodes[3:] {
 		if node.Current().FindAccessKey(accessKey.ID) != nil {
 			t.Error("the revocation returned before a node of the only quorum had it")

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/register"
+	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/storage"
 )
@@ -45,17 +46,69 @@ func TestPartitionLargerThanOneBatchIsInstalled(t *testing.T) {
 	c.requireValue(firstKey, 1)
 }
 
-func TestWriteAuthorizedBeforeRestrictingChangeIsNotCompleted(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
-	c.writeValue(firstKey, 1)
+// commitRevokedWrite publishes a restricting change to nodes 2 to 5, kills failedNodes, and then writes
+// through the gateway and the coordinator, which both lack the change.
+func (c *scriptedCluster) commitRevokedWrite(command operation, failedNodes ...ring.NodeID) error {
 	write, authorizer := c.beginWrite(firstKey), revokedAuthorizer(c.Map().Revision+1)
 	restricted := catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {})
 	c.publishMapTo(restricted, &c.Node(2).Client, &c.Node(3).Client, &c.Node(4).Client, &c.Node(5).Client)
-	c.requireCode(c.runTask(c.gateway, func() error {
-		_, err := c.gateway.Records.Commit(write, register.Change{Command: operation{value: 2}.encode(), Authorizer: authorizer})
+	for _, id := range failedNodes {
+		c.Kill(id)
+	}
+	return c.runTask(c.gateway, func() error {
+		_, err := c.gateway.Records.Commit(write, register.Change{Command: command.encode(), Authorizer: authorizer})
 		return err
-	}), rpc.CodeUnavailable)
+	})
+}
+
+func TestWriteAuthorizedBeforeRestrictingChangeIsNotCompleted(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.Node(1).Source.KeepsCatalogLease = true
+	c.requireCode(c.commitRevokedWrite(operation{value: 2}), rpc.CodeUnavailable)
 	c.requireValue(firstKey, 1)
+}
+
+// With a voter down, no quorum could prove that a proposal of the coordinator was not chosen.
+func TestWriteAfterRestrictingChangeIsRefusedWhileVoterIsDown(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	err := c.commitRevokedWrite(operation{value: 2}, 5)
+	c.requireValue(firstKey, 1)
+	c.requireCode(err, rpc.CodeForbidden)
+}
+
+func TestCommandWithoutEffectIsRefusedAfterRestrictingChange(t *testing.T) {
+	c := newScriptedCluster(t, machineFunc(func(register.Input) (register.Outcome, error) { return register.Outcome{}, nil }))
+	c.requireCode(c.commitRevokedWrite(operation{value: 1}), rpc.CodeForbidden)
+}
+
+func TestCoordinatorFindsProposalOfBucketThatItLacks(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	bucket := *c.Map().FindBucket(catalogtest.HotBucket)
+	bucket.ID, bucket.Name, bucket.Revision = 9, "created-later", c.Map().Revision+1
+	key := catalog.MakeObjectKey(bucket.ID, "first")
+	created := catalogtest.Apply(c.Map(), catalog.Delta{Buckets: []*catalog.Bucket{&bucket}})
+	c.publishMapTo(created, c.gateway, &c.Node(1).Client, &c.Node(3).Client, &c.Node(4).Client, &c.Node(5).Client)
+	c.dropRequests("register.accept", 2)
+	c.writeValue(key, 2)
+	c.Kill(1)
+	// The daemon lacks the bucket too, so node 2 takes over without a request that names its revision.
+	var route catalog.Route
+	c.requireNoError(c.runTask(c.daemon, func() (err error) {
+		route, err = c.daemon.Records.FindCoordinator(hotPartition, catalog.Route{}, c.World.Now().Add(time.Minute))
+		return err
+	}))
+	leader, err := c.Node(2).Server.FindLeader(rpc.NodePeer(2), route)
+	c.requireNoError(err)
+	if c.Node(2).Source.Current().FindBucket(bucket.ID) != nil {
+		t.Fatal("the coordinator already has the bucket")
+	}
+	if c.runTask(&c.Node(2).Client, func() error { return leader.Confirm(c.World.Now().Add(time.Minute)) }) == nil {
+		t.Error("the coordinator resolved a key of a bucket that it lacks")
+	}
+	c.requireValue(key, 2)
 }
 
 func TestInstallDropsMoreVoidRecordsThanOneBatchHolds(t *testing.T) {

@@ -117,6 +117,7 @@ func TestVotersEnforceChangeThatGatewayAndCoordinatorLack(t *testing.T) {
 		c := newScriptedCluster(t, swapMachine{})
 		write := c.beginWrite(firstKey)
 		c.publishMapTo(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}), &c.Node(3).Client, &c.Node(4).Client, &c.Node(5).Client)
+		c.Node(1).Source.KeepsCatalogLease = true
 		authorizer := revokedAuthorizer(c.Map().Revision)
 		if c.runTask(c.gateway, func() (err error) {
 			if isWrite {

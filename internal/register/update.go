@@ -124,6 +124,8 @@ type draft struct {
 // applyUpdates evaluates updates in order, with at most one proposal, and answers them.
 func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	s := l.server
+	// The lease is checked after the updates have arrived, and before the Map that evaluates them is read.
+	holdsLease := s.environment.Maps.HoldsCatalogLease()
 	views, err := l.loadChosen([]change{{Key: key}})
 	if err != nil {
 		l.answerUpdates(updates, toRefusal(err))
@@ -140,8 +142,13 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		}
 		return err != nil
 	})
+	if !holdsLease {
+		err = l.confirmAccesses(key, d.accesses)
+	}
 	switch {
 	case len(evaluated) == 0:
+	case err != nil:
+		l.answerUpdates(evaluated, toRefusal(err))
 	case !d.isRequired:
 		l.answerWithoutChange(Entry{key, views[0].record}, evaluated)
 	default:
@@ -173,6 +180,21 @@ func (l *leader) answerWithoutChange(current Entry, updates []*queuedUpdate) {
 		return
 	}
 	l.server.feed.PublishRecord(l.placement.Partition, current, since, func() { l.answerUpdates(updates, nil) })
+}
+
+// confirmAccesses fails if a restricting change that returned before the call voids one of accesses. The
+// check of an Accept is too late for that, because a proposal on a minority may have to be completed.
+func (l *leader) confirmAccesses(key catalog.Key, accesses []catalog.Access) error {
+	for _, access := range accesses {
+		f := newRound(l, fetchMethod, nil, func(h header) *readRequest { return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access} })
+		f.check = func(m *catalog.Map) error {
+			return checkAccess(m, m.MakeRoute(l.placement, l.ballot.Device), key, access)
+		}
+		if _, err := runRound(l, f); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *leader) answerUpdates(updates []*queuedUpdate, err error) {

@@ -40,6 +40,8 @@ type Source struct {
 	OnChange func(previous, next *catalog.Map)
 	// ReferenceOffset is the error of ReferenceTime.
 	ReferenceOffset time.Duration
+	// KeepsCatalogLease means that the changes which the Source lacks have not returned yet.
+	KeepsCatalogLease bool
 
 	publisher *Publisher
 	process   *Process
@@ -71,6 +73,11 @@ func (s *Source) scheduleUpdate(next *catalog.Map, delay time.Duration) {
 			}
 		}
 	})
+}
+
+// HoldsCatalogLease implements catalog.Source.
+func (s *Source) HoldsCatalogLease() bool {
+	return s.KeepsCatalogLease || s.current.Revision == s.publisher.latest.Revision
 }
 
 // ClusterTime implements catalog.Source.

@@ -21,16 +21,21 @@ var controllerGroups = []mutationGroup{
 		{"permits-of-earlier-leader", "controller/monitor/permits.go", " && !now.Before(p.inheritedLapseAt)", ""},
 		{"permits-stop", "controller/monitor/permits.go", "p.stopCount > 0", "false"},
 		{"cluster-time-limit", "controller/monitor/tick.go", "min(timeLimit, ", "min("},
+		{"catalog-lease-from-confirmed-term", "controller/monitor/monitor.go", "m.confirmedAt.Add(", "now.Add("},
+		{"catalog-lease-outlasts-commit", "controller/monitor/propagation.go", "now.Sub(committedAt) >= catalogLeaseLapseDuration", "true"},
 	}},
 	{[]string{"internal/controller"}, []mutation{
 		{"epoch-awaits-permits", "controller/rebalancer.go", "l.proposeWithoutPermits(", "l.propose("},
 		{"restriction-awaits-quorums", "controller/handlers_admin.go", "result.IsRestricting &&", "false &&"},
 		{"sync-raft-log", "controller/raft_store.go", "Path: path,", "Path: path, NoSync: true,"},
+		{"restriction-awaits-catalog-leases", "controller/handlers_admin.go", "l.monitor.HaveCatalogLeasesLapsed(", "true || l.monitor.HaveCatalogLeasesLapsed("},
 	}},
 	{[]string{"internal/control"}, []mutation{
 		{"sync-catalog-file", "control/catalog_file.go", "syncFile(f.file)", "nil"},
 		{"sync-catalog-directory", "control/catalog_file.go", "syncFile(directory)", "nil"},
 		{"catalog-persists-before-use", "control/follower.go", "f.file.save(m, deltas); err != nil", "f.file.save(m, deltas); false"},
+		{"catalog-lease-revision", "control/catalog_lease.go", "grant.revision <= known && ", ""},
+		{"catalog-lease-expiry", "control/catalog_lease.go", " && now.Before(grant.expiresAt)", ""},
 	}},
 	{[]string{"internal/pki"}, []mutation{
 		{"sync-secret-file", "pki/file.go", "syncFile(file)", "nil"},

@@ -24,6 +24,11 @@ var requestGroups = []mutationGroup{
 		{"access-tenant-revision", "catalog/route.go", "required = max(required, tenant.Revision)", ""},
 		{"bucket-name-characters", "catalog/bucket_name.go", "!bucketNamePattern.MatchString(name)", "false"},
 	}},
+	{[]string{"internal/register"}, []mutation{
+		{"lapsed-lease-asks-quorum", "register/update.go", "if !holdsLease {", "if false && !holdsLease {"},
+		{"unauthorized-proposal-is-dropped", "register/resolve.go", "v.isChosen || v.record.Revision == 0", "true"},
+		{"older-map-may-lack-bucket", "register/resolve.go", "m.Revision <= v.record.Revision", "false"},
+	}},
 	{[]string{"internal/s3"}, []mutation{
 		{"gateway-validates-bucket-name", "s3/auth.go", "catalog.ValidateBucketName(name)", "error(nil)"},
 	}},

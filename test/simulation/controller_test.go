@@ -23,6 +23,8 @@ type controllers struct {
 	state *state.State
 	// revisions holds every Map by revision, so that followers need not decode deltas.
 	revisions []*catalog.Map
+	// enforcedRevision is that of the latest restricting change that has returned.
+	enforcedRevision catalog.Revision
 	// leader is nil during an election.
 	leader *leader
 	// wallClockError is that of the median of the controllers' clocks.
@@ -74,8 +76,8 @@ func (c *controllers) startLeader(id uint32) {
 		_, err := l.propose(state.Command{Node: node, Confirm: request})
 		return &rpc.Empty{}, err
 	})
-	handleNode(mux, control.HeartbeatMethod, func(node ring.NodeID, heartbeat *control.Heartbeat) (*rpc.Empty, error) {
-		return &rpc.Empty{}, l.monitor.RecordHeartbeat(l.state, node, heartbeat, process.Now())
+	handleNode(mux, control.HeartbeatMethod, func(node ring.NodeID, heartbeat *control.Heartbeat) (*control.HeartbeatReply, error) {
+		return l.monitor.RecordHeartbeat(l.state, node, heartbeat, process.Now())
 	})
 	handleNode(mux, control.AcquireLeaseMethod, func(node ring.NodeID, request *control.LeaseRequest) (*control.Lease, error) {
 		result, err := l.propose(state.Command{ID: request.ID, Node: node, AcquireLease: request})
@@ -146,7 +148,9 @@ func (l *leader) runTicks() {
 		l.process.Sleep(monitor.PlanInterval)
 		if tick := l.monitor.PlanTick(l.state, l.process.Now(), l.controllers.getReferenceTime()); tick != nil {
 			// A tick fails only at the end of the term.
-			_, _ = l.propose(state.Command{Tick: tick})
+			if _, err := l.propose(state.Command{Tick: tick}); err == nil {
+				l.monitor.ConfirmTick()
+			}
 		}
 	}
 }
@@ -190,9 +194,15 @@ func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.C
 }
 
 func (l *leader) waitForNodes(result state.Result, err error) (*control.ChangeReply, error) {
-	isPending := err == nil && result.IsRestricting && !waitUntil(l.process, 3*time.Second, func() bool {
-		return !new(monitor.QuorumFinder).ContainsQuorum(l.state.Map(), l.monitor.ListStaleDevices(l.state.Map(), result.Revision))
+	committedAt, isRestricting := l.process.Now(), err == nil && result.IsRestricting
+	isPending := isRestricting && !waitUntil(l.process, monitor.EnforcementTimeout, func() bool {
+		m := l.state.Map()
+		staleDevices := l.monitor.ListStaleDevices(m, result.Revision)
+		return l.monitor.HaveCatalogLeasesLapsed(m, staleDevices, committedAt, l.process.Now()) && !new(monitor.QuorumFinder).ContainsQuorum(m, staleDevices)
 	})
+	if isRestricting && !isPending {
+		l.controllers.enforcedRevision = max(l.controllers.enforcedRevision, result.Revision)
+	}
 	return &control.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, err
 }
 

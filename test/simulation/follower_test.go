@@ -22,6 +22,7 @@ type follower struct {
 	referenceOffset time.Duration
 	leaderID        uint32
 	isFetching      bool
+	lease           control.CatalogLease
 }
 
 // startFollower starts a process, which calls run once it has the current catalog.
@@ -91,6 +92,19 @@ func (f *follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
 		}
 		f.isFetching = false
 	})
+}
+
+func (f *follower) HoldsCatalogLease() bool {
+	isLive := f.lease.IsLive(f.current.Revision, f.Now())
+	if enforced := f.controllers.enforcedRevision; isLive && f.current.Revision < enforced {
+		f.controllers.reportViolation("a catalog lease is live at revision=%d, below enforced_revision=%d", f.current.Revision, enforced)
+	}
+	if isLive {
+		f.controllers.Counts["catalog_lease.live"]++
+	} else {
+		f.controllers.Counts["catalog_lease.lapsed"]++
+	}
+	return isLive
 }
 
 func (f *follower) Current() *catalog.Map    { return f.current }

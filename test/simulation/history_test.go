@@ -78,6 +78,7 @@ func (o *operation) Authorize(m *catalog.Map) (catalog.Access, error) {
 }
 
 func (h *history) beginOperation(o *operation) object.Target {
+	o.enforcedRevision = h.controllers.enforcedRevision
 	o.calledAt, h.operations[o.key] = h.advanceClock(), append(h.operations[o.key], o)
 	h.Tracef("call %d %s key=%v", o.calledAt, o.kind, o.key)
 	return object.Target{Bucket: o.key.Bucket(), Name: o.key.Name(), Authorizer: o}
@@ -167,13 +168,14 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 	}
 }
 
-// checkVersioning requires that a write follows a versioning state no older than the one that its gateway knew.
+// checkVersioning requires that a write follows a versioning state no older than the one that its gateway knew,
+// or than a change that returned before its call.
 func (h *history) checkVersioning(o *operation) {
-	if !slices.ContainsFunc(h.controllers.revisions[o.revision:], func(m *catalog.Map) bool {
+	if !slices.ContainsFunc(h.controllers.revisions[max(o.revision, o.enforcedRevision):], func(m *catalog.Map) bool {
 		isEnabled := testutil.MustSucceed(object.DecodeConfiguration(m.FindBucket(o.key.Bucket()))).Versioning == object.VersioningEnabled
 		return isEnabled == (o.added.id != object.NullVersion)
 	}) {
-		h.reportViolation("stale versioning state below revision=%d: %v", o.revision, o)
+		h.reportViolation("stale versioning state below revision=%d: %v", max(o.revision, o.enforcedRevision), o)
 	}
 }
 
@@ -227,8 +229,8 @@ func (h *history) listEntries(key catalog.Key) (entries []porcupine.Operation) {
 				h.Counts["outcome.chosen_after_reply"]++
 			}
 		case isUnknown && o.calledAt < finishedAt && (o.kind == kindDelete || o.kind == kindDeleteVersion):
-			// DeleteBucket may rely on a tombstone that is not chosen. The delete then takes effect with it.
-			entry.Return = math.MaxInt64
+			// DeleteBucket may rely on a tombstone that is not chosen. The delete then takes effect with it, and no earlier.
+			entry.Call, entry.Return = finishedAt, math.MaxInt64
 		case !isUnknown && o.code != "" && o.chosenAt != 0:
 			h.reportViolation("a refused write took effect: %v", o)
 		case isUnknown || slices.Contains(statelessCodes, o.code) || o.kind == kindCopy && o.code != "":

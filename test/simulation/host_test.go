@@ -179,6 +179,11 @@ func (h *host) runNode(f *follower) {
 	for ; ; f.Sleep(control.HeartbeatInterval) {
 		device := control.DeviceHeartbeat{Device: h.device, Position: readPosition(h.store), IsOffline: h.store.Status().IsOffline}
 		heartbeat := &control.Heartbeat{Revision: f.current.Revision, Devices: []control.DeviceHeartbeat{device}, Statistics: h.services.Statistics()}
-		control.HeartbeatMethod.Send(f.endpoint, control.ControllerPeer(f.leaderID), heartbeat, f.Now().Add(control.HeartbeatInterval), func(*rpc.Empty, error) {})
+		sentAt := f.Now()
+		control.HeartbeatMethod.Send(f.endpoint, control.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(control.HeartbeatInterval), func(reply *control.HeartbeatReply, err error) {
+			if err == nil {
+				f.lease.Renew(reply, sentAt, f.current.Revision)
+			}
+		})
 	}
 }

@@ -62,6 +62,8 @@ type operation struct {
 	isHeld     bool
 	// revision is that of the catalog under which the request was first authorized.
 	revision catalog.Revision
+	// enforcedRevision is that of the controllers at calledAt.
+	enforcedRevision catalog.Revision
 
 	// calledAt, returnedAt and chosenAt are logical times, or 0.
 	calledAt, returnedAt, chosenAt int64

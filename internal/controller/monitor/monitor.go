@@ -29,6 +29,8 @@ type Monitor struct {
 	// listeningSince is the start of the period in which the leader could receive requests.
 	listeningSince      time.Time
 	plannedAt, tickedAt time.Time
+	// confirmedAt precedes the proposal of the latest Tick that was committed in this term.
+	confirmedAt time.Time
 }
 
 type observation struct {
@@ -57,23 +59,25 @@ func (m *Monitor) RecordRevision(node ring.NodeID, revision catalog.Revision) {
 	m.nodes[node] = observed
 }
 
-// RecordHeartbeat refuses the heartbeat of a process whose incarnations are superseded.
-func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *control.Heartbeat, now time.Time) error {
+// RecordHeartbeat grants a catalog lease. It refuses the heartbeat of a process whose incarnations are superseded.
+func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *control.Heartbeat, now time.Time) (*control.HeartbeatReply, error) {
 	if err := s.CheckNode(node); err != nil {
-		return err
+		return nil, err
 	}
 	for _, entry := range heartbeat.Devices {
 		device := s.FindOwnedDevice(node, entry.Device)
 		if device == nil {
-			return rpc.Errorf(rpc.CodeForbidden, "heartbeat of node_id=%d lists foreign device=%d", node, entry.Device)
+			return nil, rpc.Errorf(rpc.CodeForbidden, "heartbeat of node_id=%d lists foreign device=%d", node, entry.Device)
 		}
 		if !entry.IsOffline && entry.Position.Incarnation < device.Incarnation {
-			return rpc.Errorf(rpc.CodeConflict, "heartbeat of device=%d has incarnation=%d, but current_incarnation=%d", device.ID, entry.Position.Incarnation, device.Incarnation)
+			return nil, rpc.Errorf(rpc.CodeConflict, "heartbeat of device=%d has incarnation=%d, but current_incarnation=%d", device.ID, entry.Position.Incarnation, device.Incarnation)
 		}
 	}
 	m.nodes[node] = observation{now, m.nodes[node].revision, heartbeat}
 	m.RecordRevision(node, min(heartbeat.Revision, s.Map().Revision))
-	return nil
+	// The lease runs from a time before the start of any later term, whose leader waits for it to lapse.
+	leaseDuration := max(0, m.confirmedAt.Add(control.CatalogLeaseDuration).Sub(now))
+	return &control.HeartbeatReply{Revision: s.Map().Revision, CatalogLeaseDuration: leaseDuration}, nil
 }
 
 // RecordStart notes that node has received new incarnations.

@@ -35,7 +35,7 @@ func (l *testLeader) runFor(duration time.Duration) {
 
 func (l *testLeader) sendHeartbeat(t *testing.T, expected rpc.Code, devices ...control.DeviceHeartbeat) {
 	t.Helper()
-	if err := l.monitor.RecordHeartbeat(l.State, 1, &control.Heartbeat{Devices: devices}, l.now); rpc.GetCode(err) != expected {
+	if _, err := l.monitor.RecordHeartbeat(l.State, 1, &control.Heartbeat{Devices: devices}, l.now); rpc.GetCode(err) != expected {
 		t.Fatalf("RecordHeartbeat = %v, expected code=%d", err, expected)
 	}
 	l.runFor(time.Second)
@@ -159,4 +159,37 @@ func TestFinishedMoveIsValidOnlyForItsPlacement(t *testing.T) {
 	l.Administer(control.AdminChange{ResumeMoves: true}, 0)
 	l.AdvanceRings(false)
 	reportAll(0, 2, 0)
+}
+
+func TestCatalogLeaseEndsBeforeAnyLeaderCountsItAsLapsed(t *testing.T) {
+	l := newTestLeader(t)
+	var lease control.CatalogLease
+	renewLease := func() {
+		reply, err := l.monitor.RecordHeartbeat(l.State, 1, &control.Heartbeat{}, l.now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lease.Renew(reply, l.now, reply.Revision)
+	}
+	requireState := func(m *Monitor, committedAt time.Time, expectedLive bool) {
+		t.Helper()
+		isLive, hasLapsed := lease.IsLive(l.Map().Revision, l.now), m.HaveCatalogLeasesLapsed(l.Map(), []ring.DeviceID{1}, committedAt, l.now)
+		if isLive != expectedLive || hasLapsed == expectedLive {
+			t.Fatalf("is_live=%t has_lapsed=%t, expected is_live=%t", isLive, hasLapsed, expectedLive)
+		}
+	}
+	l.runFor(4 * time.Second)
+	requireState(l.monitor, l.now, false)
+	l.monitor.ConfirmTick()
+	renewLease()
+	successor := New(l.now)
+	requireState(l.monitor, l.now, true)
+	requireState(successor, l.now, true)
+
+	// The deposed leader still answers heartbeats, but commits no tick.
+	deposedAt := l.now
+	l.runFor(catalogLeaseLapseDuration + PlanInterval)
+	renewLease()
+	requireState(successor, l.now, false)
+	requireState(l.monitor, deposedAt, false)
 }

@@ -2,9 +2,19 @@ package monitor
 
 import (
 	"slices"
+	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/control"
 	"ringstore/internal/ring"
+)
+
+const (
+	// catalogLeaseLapseDuration exceeds the life of a catalog lease even if the leader's monotonic clock
+	// runs 10% faster than the node's.
+	catalogLeaseLapseDuration = control.CatalogLeaseDuration + control.CatalogLeaseDuration/10
+	// EnforcementTimeout bounds the wait of a restricting change for quorums and catalog leases.
+	EnforcementTimeout = catalogLeaseLapseDuration + 100*time.Millisecond
 )
 
 // HasReachedUpNodes reports whether every node that is not marked down has persisted revision.
@@ -27,6 +37,17 @@ func (m *Monitor) ListStaleDevices(current *catalog.Map, revision catalog.Revisi
 		}
 	}
 	return devices
+}
+
+// ConfirmTick notes that the latest Tick of PlanTick has been committed, which extends later catalog leases.
+func (m *Monitor) ConfirmTick() { m.confirmedAt = m.tickedAt }
+
+// HaveCatalogLeasesLapsed reports whether no node of staleDevices, which lack a change that was committed
+// before committedAt, can use a catalog lease without that change.
+func (m *Monitor) HaveCatalogLeasesLapsed(current *catalog.Map, staleDevices []ring.DeviceID, committedAt, now time.Time) bool {
+	return now.Sub(committedAt) >= catalogLeaseLapseDuration || !slices.ContainsFunc(staleDevices, func(device ring.DeviceID) bool {
+		return !m.isSilent(m.nodes[current.FindDevice(device).Node].seenAt, now, catalogLeaseLapseDuration)
+	})
 }
 
 // QuorumFinder searches the rings for a quorum within a set of devices. It keeps its last answer,

@@ -34,6 +34,9 @@ func (s FixedSource) Current() *catalog.Map { return s.Map }
 // RequestRevision implements catalog.Source.
 func (FixedSource) RequestRevision(catalog.Revision, rpc.Peer) {}
 
+// HoldsCatalogLease implements catalog.Source.
+func (FixedSource) HoldsCatalogLease() bool { return false }
+
 // ClusterTime implements catalog.Source.
 func (FixedSource) ClusterTime() time.Time { return time.Now() }
 
