@@ -52,10 +52,14 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 			})
 		}
 	}
+	isLocal := func(id ring.DeviceID) bool {
+		return slices.ContainsFunc(s.devices, func(d *device) bool { return d.ID == id })
+	}
 	for _, policyRing := range m.Rings {
 		for placement := range policyRing.JointPlacements() {
-			first := findFirstReachable(s.environment, m, placement.Primaries())
-			if slices.ContainsFunc(s.devices, func(d *device) bool { return d.ID == first }) {
+			// The first test is cheap, and excludes nearly all moves of a large cluster.
+			if (slices.ContainsFunc(placement.Current, isLocal) || slices.ContainsFunc(placement.Next, isLocal)) &&
+				isLocal(findFirstReachable(s.environment, m, placement.Primaries())) {
 				reply.Work = append(reply.Work, Work{Partition: placement.Partition, IsJoint: true})
 			}
 		}
