@@ -71,6 +71,8 @@ type Endpoint struct {
 	mux     *rpc.Mux
 	// silentSince holds, for each peer, the send time of the first request after its last reply.
 	silentSince map[rpc.Peer]time.Time
+	// pendingCounts holds the number of outstanding calls to each peer.
+	pendingCounts map[rpc.Peer]int
 	// incoming holds at least the unfinished calls to this Endpoint.
 	incoming []*call
 }
@@ -120,7 +122,7 @@ func (e *Endpoint) addIncoming(c *call) {
 
 // NewEndpoint attaches process as peer, in place of any earlier process. mux is nil for a client.
 func (n *Network) NewEndpoint(process *Process, peer rpc.Peer, mux *rpc.Mux) *Endpoint {
-	endpoint := &Endpoint{n, process, peer, mux, map[rpc.Peer]time.Time{}, nil}
+	endpoint := &Endpoint{n, process, peer, mux, map[rpc.Peer]time.Time{}, map[rpc.Peer]int{}, nil}
 	n.endpoints[peer] = endpoint
 	return endpoint
 }
@@ -157,6 +159,11 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 	if _, isSilent := e.silentSince[peer]; !isSilent {
 		e.silentSince[peer] = world.Now()
 	}
+	e.pendingCounts[peer]++
+	c.done = func(reply rpc.Message, err error) {
+		e.pendingCounts[peer]--
+		done(reply, err)
+	}
 	var extraDelay time.Duration
 	if n.Intercept != nil {
 		var drop bool
@@ -173,8 +180,11 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 			}
 		}
 		n.transmit(c, target, e, 0, func() {
-			delete(e.silentSince, peer)
-			c.finish(reply, err)
+			// The silence of the calls that stay outstanding starts again.
+			e.silentSince[peer] = world.Now()
+			if c.finish(reply, err); e.pendingCounts[peer] == 0 {
+				delete(e.silentSince, peer)
+			}
 		})
 	}
 	deliveryCount := 1

@@ -56,14 +56,9 @@ func TestCallOutcomes(t *testing.T) {
 	for _, step := range steps {
 		step.inject()
 		var err error
-		deadline := client.Now().Add(time.Second)
 		client.Run(time.Minute, func() {
-			_, err = method.Call(client, transport, rpc.NodePeer(2), &rpc.Empty{}, deadline)
+			_, err = method.Call(client, transport, rpc.NodePeer(2), &rpc.Empty{}, client.Now().Add(time.Second))
 		})
-		// A simulated connection reset fails a call before its deadline, and so before its peer is suspected.
-		if rpc.GetCode(err) == rpc.CodeNoReply {
-			world.RunFor(max(0, deadline.Sub(client.Now())))
-		}
 		if isSuspected := transport.IsSuspected(rpc.NodePeer(2)); rpc.GetCode(err) != step.expected || isSuspected != (err != nil) {
 			t.Errorf("%s: err=%v suspected=%v, expected code=%d", step.name, err, isSuspected, step.expected)
 		}
