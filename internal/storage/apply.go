@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -14,8 +15,7 @@ type applier struct {
 	stamps     stampFilter
 	// iterator is opened on demand and reads the state before the current frame.
 	iterator *pebble.Iterator
-	// blobEntries holds the entries that the current frame has changed, nil for a deleted one. An
-	// entry is an encoded location followed by the blob's header.
+	// blobEntries holds the entries that the current frame has changed, nil for a deleted one.
 	blobEntries      map[string][]byte
 	liveByteDeltas   map[uint64]int64
 	deletedBlobFiles []uint64
@@ -30,7 +30,7 @@ func getLiveBytes(key []byte, address location) int64 {
 }
 
 // applyFrame makes a durable frame visible. The caller holds applyMutex.
-func (d *Device) applyFrame(header *frameHeader, operations []byte) error {
+func (d *Device) applyFrame(header *frameHeader, frame []byte) error {
 	// After a failure the index may lack an earlier frame, so its checkpoint must not advance.
 	if err := d.getFailure(); err != nil {
 		return err
@@ -46,7 +46,9 @@ func (d *Device) applyFrame(header *frameHeader, operations []byte) error {
 		a.batch = d.index.database.NewBatch()
 		defer a.batch.Close()
 	}
-	if err := errors.Join(decodeOperations(operations, d.applyOperation), a.closeIterator()); err != nil {
+	data, operations := splitFrame(frame, header)
+	err := decodeOperations(operations, func(operation loggedOperation) error { return d.applyOperation(operation, data) })
+	if err := errors.Join(err, a.closeIterator()); err != nil {
 		return err
 	}
 	if err := d.writeCheckpoint(header); err != nil {
@@ -82,19 +84,29 @@ func (d *Device) writeCheckpoint(header *frameHeader) error {
 		}
 	}
 	a.checkpoint.position, a.checkpoint.checksum = header.position, header.checksum
+	a.checkpoint.flushedID = d.segments.flushedID.Load()
 	a.key, a.value = append(a.key[:0], checkpointKey...), appendCheckpoint(a.value[:0], &a.checkpoint)
 	return a.batch.Set(a.key, a.value, nil)
 }
 
-func (d *Device) applyOperation(operation loggedOperation) error {
+func (d *Device) applyOperation(operation loggedOperation, frameData []byte) error {
 	a := &d.index.applier
 	switch operation.kind {
 	case OperationSet:
+		if isRecordKey(operation.key) {
+			d.index.records.addKeyLocked(operation.key)
+		}
 		d.index.cache.stageValue(operation.key, operation.value)
 		return a.batch.Set(operation.key, operation.value, nil)
 	case OperationDelete:
 		d.index.cache.stageValue(operation.key, nil)
 		return a.batch.Delete(operation.key, nil)
+	}
+	if address := operation.location; address.isInline {
+		if int64(address.offset)+int64(address.size) > int64(len(frameData)) {
+			return fmt.Errorf("%w: inline blob with offset=%d size=%d is outside its frame", ErrCorrupt, address.offset, address.size)
+		}
+		operation.inlineData, operation.location.offset = frameData[address.offset:][:address.size], 0
 	}
 	previous, isChanged := a.blobEntries[string(operation.key)]
 	a.checkpoint.maxStamp = max(a.checkpoint.maxStamp, operation.stamp)
@@ -157,22 +169,32 @@ func (a *applier) closeIterator() error {
 	return iterator.Close()
 }
 
+// splitBlobEntry parses an index entry: a location, the bytes of an inline blob, and the header.
+func splitBlobEntry(entry []byte) (address location, inlineData, header []byte) {
+	address, header = decodeLocation(entry), entry[locationBytes:]
+	if address.isInline {
+		return address, header[:address.size], header[address.size:]
+	}
+	return address, nil, header
+}
+
 // computeBlobEntry returns the entry of a blob after operation. nil stands for no blob.
 func computeBlobEntry(previous []byte, operation loggedOperation) []byte {
-	address, header := operation.location, operation.value
+	address, inlineData, header := operation.location, operation.inlineData, operation.value
 	switch {
 	case operation.kind == OperationPutBlob:
 	case operation.kind == OperationDeleteBlob || previous == nil:
 		return nil
 	case operation.kind == OperationSetBlobHeader:
-		address = decodeLocation(previous)
+		address, inlineData, _ = splitBlobEntry(previous)
 	case bytes.HasPrefix(previous, operation.value):
-		header = previous[locationBytes:]
+		_, _, header = splitBlobEntry(previous)
 	default:
 		// The blob was replaced after compaction read it. Locations are never reused.
 		return previous
 	}
-	return append(appendLocation(make([]byte, 0, locationBytes+len(header)), address), header...)
+	entry := appendLocation(make([]byte, 0, locationBytes+len(inlineData)+len(header)), address)
+	return append(append(entry, inlineData...), header...)
 }
 
 // countBlob adds (sign 1) or removes (sign -1) the space of an entry.
@@ -181,7 +203,10 @@ func (a *applier) countBlob(key, entry []byte, sign int64) error {
 		return nil
 	}
 	address := decodeLocation(entry)
-	if !address.isBlobFile {
+	if address.isInline {
+		return nil
+	}
+	if address.isInSegment() {
 		a.liveByteDeltas[address.id] += sign * getLiveBytes(key, address)
 		return nil
 	}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"flag"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -16,8 +15,6 @@ import (
 	"ringstore/internal/sched"
 	"ringstore/internal/testutil"
 )
-
-var densityObjectCount = flag.Int("density-objects", 1_500_000, "objects that BenchmarkDensity stores")
 
 func openDevice(t testing.TB, options Options) *Device {
 	t.Helper()
@@ -75,9 +72,6 @@ func storeObjects(b *testing.B, device *Device, objectCount, blobBytes, depth in
 		if err := device.Commit(&batch, done); err != nil {
 			b.Fatal(err)
 		}
-		if (index+1)%1_500_000 == 0 {
-			b.Logf("object_count=%d peak_rss_mib=%d used_bytes=%d", index+1, getResourceUsage().Maxrss/1024, device.Status().UsedBytes)
-		}
 		if index%depth == 0 {
 			pending.Wait()
 		}
@@ -123,27 +117,6 @@ func BenchmarkCachedReads(b *testing.B) {
 	device := openTemporaryDevice(b)
 	storeObjects(b, device, 10_000, 4096, 1024)
 	reportReads(b, device, 10_000, 500_000)
-}
-
-func BenchmarkDensity(b *testing.B) {
-	device, objectCount := openTemporaryDevice(b), *densityObjectCount
-	reportCPU(b, "cpu-µs/Commit", objectCount, func() { storeObjects(b, device, objectCount, 64, 8192) })
-	usedBytes := device.Status().UsedBytes
-	// Close does not flush the index, so Open replays as much as after a crash.
-	testutil.RequireNoError(b, device.Close())
-	start := time.Now()
-	device = openDevice(b, device.options)
-	openDuration := time.Since(start)
-	testutil.RequireNoError(b, device.Close())
-	// A read-only device has no compaction whose CPU time would count towards the reads.
-	options := device.options
-	options.ReadOnly = true
-	device = openDevice(b, options)
-	reportReads(b, device, objectCount, 50_000)
-	b.ReportMetric(openDuration.Seconds(), "s/Open")
-	b.ReportMetric(float64(usedBytes)/float64(objectCount), "disk-B/object")
-	b.ReportMetric(float64(getResourceUsage().Maxrss)/1024, "peak-RSS-MiB")
-	testutil.RequireNoError(b, device.Close())
 }
 
 // BenchmarkLargeBlob compares the device with plain files that are written and synced.

@@ -193,7 +193,7 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 
 func (d *Device) commitGroup(group []queuedBatch) {
 	var header frameHeader
-	var operations []byte
+	var encoded []byte
 	groupBytes, blobFileBytes := 0, 0
 	for i := range group {
 		blobFileBytes += group[i].blobFileBytes
@@ -206,9 +206,9 @@ func (d *Device) commitGroup(group []queuedBatch) {
 		frame := buffer.Get(frameHeaderBytes + groupBytes)
 		defer frame.Release()
 		startedAt := time.Now()
-		operations, err = d.writeGroup(group, frame.Data, &header)
+		encoded, err = d.writeGroup(group, frame.Data, &header)
 		if observe := d.options.ObserveCommit; observe != nil && err == nil {
-			observe(time.Since(startedAt), int(header.dataBytes)+len(operations)+blobFileBytes)
+			observe(time.Since(startedAt), len(encoded)-frameHeaderBytes+blobFileBytes)
 		}
 	}
 	if err != nil {
@@ -227,7 +227,7 @@ func (d *Device) commitGroup(group []queuedBatch) {
 	q.mutex.Unlock()
 
 	if err = d.getFailure(); err == nil && needsFrame {
-		err = d.applyFrame(&header, operations)
+		err = d.applyFrame(&header, encoded)
 	}
 	d.space.reservedBytes.Add(-int64(groupBytes + blobFileBytes))
 	if err != nil {
@@ -240,7 +240,7 @@ func (d *Device) commitGroup(group []queuedBatch) {
 	}
 }
 
-// writeGroup encodes group into frame, makes it durable and returns its encoded operations.
+// writeGroup encodes group into frame, makes it durable and returns the part of frame that it has used.
 func (d *Device) writeGroup(group []queuedBatch, frame []byte, header *frameHeader) ([]byte, error) {
 	if err := d.rotateSegmentIfFull(); err != nil {
 		return nil, err
@@ -259,13 +259,19 @@ func (d *Device) writeGroup(group []queuedBatch, frame []byte, header *frameHead
 				address.fileName = fileName{isBlobFile: true, id: operation.Blob.FileID}
 				address.size = uint32(operation.Blob.FileSize)
 			} else if hasLocation(operation.Kind) {
-				address.id = d.log.position.segmentID
-				address.offset = uint32(d.log.position.offset) + uint32(dataOffset)
-				address.size = uint32(len(operation.Blob.Data))
+				address = d.locateLoggedBlob(dataOffset, len(operation.Blob.Data))
 				dataOffset += copy(frame[dataOffset:], operation.Blob.Data)
 			}
 			frame = appendOperation(frame, operation, address)
 		}
 	}
-	return frame[dataOffset:], d.writeFrame(frame, header)
+	return frame, d.writeFrame(frame, header)
+}
+
+// locateLoggedBlob returns the location of size bytes at frameOffset in the next frame.
+func (d *Device) locateLoggedBlob(frameOffset, size int) location {
+	if size <= d.options.tuning.maxInlineBytes {
+		return location{isInline: true, offset: uint32(frameOffset - frameHeaderBytes), size: uint32(size)}
+	}
+	return location{fileName: fileName{id: d.log.position.segmentID}, offset: uint32(d.log.position.offset) + uint32(frameOffset), size: uint32(size)}
 }

@@ -8,32 +8,27 @@ import (
 )
 
 const (
-	// maxUnflushedBytes, plus the active segment, bounds the log that recovery replays.
-	maxUnflushedBytes    = 128 << 20
 	relocationBatchBytes = 512 << 10
 	// Compaction runs while garbage exceeds one part in garbageDivisor of the flushed segments.
 	garbageDivisor              = 3
 	garbageDivisorUnderPressure = 32
 )
 
-// compactor flushes the index and reclaims segments. One goroutine owns it.
+// compactor reclaims segments. One goroutine owns it.
 type compactor struct {
 	*Device
-	// flushedID is a segment that the durable checkpoint has reached.
-	flushedID uint64
-
 	relocations     []Operation
 	relocationBytes int
 	isThrottled     bool
 	workStart       time.Time
 }
 
-func (d *Device) runCompaction() {
-	c := compactor{Device: d}
+// runMaintenance repeats step while it has work, and then whenever changed is signalled.
+func (d *Device) runMaintenance(name string, changed <-chan struct{}, step func() (hasWorked bool, err error)) {
 	for {
-		hasWorked, err := c.runStep()
+		hasWorked, err := step()
 		if err != nil && !errors.Is(err, ErrOffline) && !errors.Is(err, ErrOverloaded) {
-			_ = d.fail(fmt.Errorf("compact log: %w", err))
+			_ = d.fail(fmt.Errorf("%s: %w", name, err))
 		}
 		if d.isStopped() {
 			return
@@ -46,7 +41,7 @@ func (d *Device) runCompaction() {
 		}
 		if err == nil {
 			select {
-			case <-d.segments.changed:
+			case <-changed:
 			case <-d.stopped:
 				return
 			}
@@ -55,12 +50,7 @@ func (d *Device) runCompaction() {
 }
 
 func (c *compactor) runStep() (hasWorked bool, err error) {
-	c.space.indexBytes.Store(int64(c.index.database.Metrics().DiskSpaceUsage()))
-	space := c.measureSpace()
-	c.restoreBallast(space)
-	survey := c.segments.surveySegments(c.flushedID)
-	targetBytes := c.getSegmentTargetBytes()
-	minUnflushedBytes := min(c.options.tuning.minUnflushedBytes, space.totalBytes/16)
+	space, survey := c.measureSpace(), c.segments.surveySegments()
 	divisor := int64(garbageDivisor)
 	if space.isUnderPressure() {
 		divisor = garbageDivisorUnderPressure
@@ -68,26 +58,12 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 	switch {
 	case len(survey.emptyIDs) > 0:
 		return true, c.removeSegments(survey.emptyIDs)
-	case survey.unflushedBytes >= min(max(4*targetBytes, minUnflushedBytes), maxUnflushedBytes),
-		survey.unflushedBytes > 0 && (survey.isIdle || space.isUnderPressure()):
-		return true, c.flushIndex(survey.appliedID)
-	case survey.garbageBytes > max(survey.fileBytes/divisor, targetBytes/4) && survey.sparsest.liveBytes < space.availableBytes:
+	case survey.garbageBytes > max(survey.fileBytes/divisor, c.getSegmentTargetBytes()/4) &&
+		survey.sparsest.liveBytes < c.getWritableBytes(space, false):
 		c.isThrottled = !space.isUnderPressure() && survey.garbageBytes < survey.fileBytes*2/3
 		return true, c.compactSegment(survey.sparsestID)
 	}
 	return false, nil
-}
-
-func (c *compactor) flushIndex(appliedID uint64) error {
-	if err := c.index.database.Flush(); err != nil {
-		return err
-	}
-	// indexFS hides write errors from Pebble, so Flush succeeds even if nothing was written.
-	if c.getFailure() != nil {
-		return ErrOffline
-	}
-	c.flushedID = appliedID
-	return nil
 }
 
 // removeSegments needs no sync: a segment that reappears after a crash is still empty.
@@ -134,7 +110,7 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 			return nil
 		}
 		err = decodeOperations(operations, func(operation loggedOperation) error {
-			if !hasLocation(operation.kind) || operation.location.isBlobFile {
+			if !hasLocation(operation.kind) || !operation.location.isInSegment() {
 				return nil
 			}
 			entry, err := c.index.readValue(appendBlobKey(nil, operation.key))
@@ -192,6 +168,10 @@ func (c *compactor) commitRelocations() error {
 	result := make(chan error, 1)
 	batch := measureBatch(c.relocations, func(err error) { result <- err })
 	c.relocations, c.relocationBytes = nil, 0
+	// A frame that waited for space would block the batches that free it.
+	if int64(batch.size) > c.getWritableBytes(c.measureSpace(), false) {
+		return ErrOverloaded
+	}
 	c.space.reservedBytes.Add(int64(batch.size))
 	if err := c.enqueueBatch(batch); err != nil {
 		c.space.reservedBytes.Add(-int64(batch.size))

@@ -214,7 +214,7 @@ func TestIndexFlushDoesNotCountAfterRecordedFailure(t *testing.T) {
 	device := openDevice(t, buildFaultOptions(newFaultFS()))
 	defer device.Close()
 	device.failure.Store(new(error(syscall.EIO)))
-	if (&compactor{Device: device}).flushIndex(firstSegmentID) == nil {
+	if device.flushIndex(firstSegmentID) == nil {
 		t.Error("flushIndex() = nil, expected an error")
 	}
 }

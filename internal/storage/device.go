@@ -46,7 +46,7 @@ type Options struct {
 	// CapacityBytes limits the disk space of the device. Zero leaves only the filesystem's limit.
 	CapacityBytes uint64
 	// CacheBytes bounds each of the index's block cache and value cache, which grow with use. The
-	// default is 32 MiB.
+	// default is 32 MiB. A large index adds up to 10 times as much for its filters and index blocks.
 	CacheBytes int64
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
@@ -62,6 +62,7 @@ type Options struct {
 type tuning struct {
 	minSegmentBytes     int64
 	minUnflushedBytes   int64
+	maxInlineBytes      int
 	fileThresholdBytes  int
 	sealDelay           time.Duration
 	maintenanceInterval time.Duration
@@ -71,6 +72,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	minSegmentBytes:     4 << 20,
 	minUnflushedBytes:   64 << 20,
+	maxInlineBytes:      256,
 	fileThresholdBytes:  512 << 10,
 	sealDelay:           time.Second,
 	maintenanceInterval: 100 * time.Millisecond,
@@ -123,7 +125,7 @@ func Open(options Options) (*Device, error) {
 		released: make(chan struct{}),
 	}
 	d.queue.changed.L = &d.queue.mutex
-	d.segments.changed = make(chan struct{}, 1)
+	d.segments.compactionSignal, d.segments.flushSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	d.files.changed = make(chan struct{}, 1)
 	d.index.cache.resetSlots(minCacheSlotCount, d.options.CacheBytes)
 	err := d.load()
@@ -144,7 +146,8 @@ func Open(options Options) (*Device, error) {
 	})
 	if !options.ReadOnly {
 		d.startCommitWorkers()
-		d.workers.Go(d.runCompaction)
+		d.workers.Go(func() { d.runMaintenance("flush index", d.segments.flushSignal, d.runFlushStep) })
+		d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, (&compactor{Device: d}).runStep) })
 		d.workers.Go(d.runFileCollection)
 	}
 	go func() {

@@ -85,7 +85,7 @@ func (n *inode) clone(clones map[*inode]*inode) *inode {
 	}
 	clones[n] = &inode{
 		data: bytes.Clone(n.data), durableData: bytes.Clone(n.durableData), dirtySectors: slices.Clone(n.dirtySectors),
-		entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
+		preallocatedBytes: n.preallocatedBytes, entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
 	}
 	for _, change := range n.unsyncedChanges {
 		clones[n].unsyncedChanges = append(clones[n].unsyncedChanges, cloneEntries(change))
@@ -277,7 +277,7 @@ func (f *faultFile) ReadAt(data []byte, offset int64) (readBytes int, err error)
 func (f *faultFile) WriteAt(data []byte, offset int64) (writtenBytes int, err error) {
 	write := func() error {
 		end := int(offset) + len(data)
-		if growth := end - len(f.node.data); growth > 0 && f.fs.countUsedBytes()+growth > f.fs.capacityBytes {
+		if !f.canGrowTo(end) {
 			return syscall.ENOSPC
 		}
 		f.node.data = extendBytes(f.node.data, end)
@@ -308,12 +308,43 @@ func (f *faultFile) Sync() error {
 	return err
 }
 
-func (f *faultFile) Preallocate(offset, length int64) error {
-	return f.fs.runChange("preallocate", f.name, func() error { f.node.preallocatedBytes = int(offset + length); return nil })
+func (f *faultFile) canGrowTo(end int) bool {
+	growth := end - max(len(f.node.data), f.node.preallocatedBytes)
+	return growth <= 0 || f.fs.countUsedBytes()+growth <= f.fs.capacityBytes
 }
 
-func (f *faultFile) Stat() (info vfs.FileInfo, err error) {
-	f.fs.runLocked(func() { info, err = vfs.NewMemFile(f.node.data).Stat() })
+func (f *faultFile) Preallocate(offset, length int64) error {
+	return f.fs.runChange("preallocate", f.name, func() error {
+		if !f.canGrowTo(int(offset + length)) {
+			return syscall.ENOSPC
+		}
+		f.node.preallocatedBytes = int(offset + length)
+		return nil
+	})
+}
+
+// Truncate is durable at once, which is the worst case for a size that is too small.
+func (f *faultFile) Truncate(size int64) error {
+	return f.fs.runChange("truncate", f.name, func() error {
+		n := f.node
+		n.data, n.durableData, n.preallocatedBytes = extendBytes(n.data, int(size))[:size], n.durableData[:min(int(size), len(n.durableData))], 0
+		return nil
+	})
+}
+
+type faultFileInfo struct {
+	vfs.FileInfo
+	allocatedBytes int
+}
+
+func (i faultFileInfo) Sys() any { return &syscall.Stat_t{Blocks: int64(i.allocatedBytes / 512)} }
+
+func (f *faultFile) Stat() (_ vfs.FileInfo, err error) {
+	var info faultFileInfo
+	f.fs.runLocked(func() {
+		info.allocatedBytes = max(len(f.node.data), f.node.preallocatedBytes)
+		info.FileInfo, err = vfs.NewMemFile(f.node.data).Stat()
+	})
 	return info, err
 }
 

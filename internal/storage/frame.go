@@ -57,13 +57,26 @@ type fileName struct {
 // location is the address of the bytes of a blob.
 type location struct {
 	fileName
+	// isInline means that the index entry holds the bytes. The location then names no file, and its
+	// offset is relative to the blob bytes of the frame in a logged operation, and zero in an entry.
+	isInline     bool
 	offset, size uint32
 }
 
+const (
+	locationKindSegment byte = iota
+	locationKindBlobFile
+	locationKindInline
+)
+
+func (l location) isInSegment() bool { return !l.isBlobFile && !l.isInline }
+
 func appendLocation(encoded []byte, address location) []byte {
-	var kind byte
+	kind := locationKindSegment
 	if address.isBlobFile {
-		kind = 1
+		kind = locationKindBlobFile
+	} else if address.isInline {
+		kind = locationKindInline
 	}
 	encoded = byteOrder.AppendUint64(append(encoded, kind), address.id)
 	return byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, address.offset), address.size)
@@ -72,7 +85,8 @@ func appendLocation(encoded []byte, address location) []byte {
 // decodeLocation requires len(encoded) >= locationBytes.
 func decodeLocation(encoded []byte) location {
 	return location{
-		fileName: fileName{isBlobFile: encoded[0] == 1, id: byteOrder.Uint64(encoded[1:])},
+		fileName: fileName{isBlobFile: encoded[0] == locationKindBlobFile, id: byteOrder.Uint64(encoded[1:])},
+		isInline: encoded[0] == locationKindInline,
 		offset:   byteOrder.Uint32(encoded[9:]),
 		size:     byteOrder.Uint32(encoded[13:]),
 	}
@@ -193,6 +207,8 @@ type loggedOperation struct {
 	key, value []byte
 	location   location
 	stamp      uint64
+	// inlineData is set by the applier if location.isInline.
+	inlineData []byte
 }
 
 func hasLocation(kind OperationKind) bool {

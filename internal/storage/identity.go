@@ -12,14 +12,13 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 
 	identityName = "identity.json"
 	// pendingIdentityName exists from the start of formatting until it is renamed to identityName.
 	// It proves that the other entries of the directory hold no data.
 	pendingIdentityName = "identity.pending"
 	lockName            = "lock"
-	ballastName         = "ballast"
 	logDirectoryName    = "log"
 	blobDirectoryName   = "blobs"
 	indexDirectoryName  = "index"

@@ -22,7 +22,7 @@ const (
 	segmentKeyLimit   = "\x00t"
 	checkpointKey     = "\x00z"
 
-	checkpointBytes = 48
+	checkpointBytes = 56
 )
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] != 0 }
@@ -46,10 +46,12 @@ type checkpoint struct {
 	maxBlobFileID uint64
 	// maxStamp is the highest PreparedBlob.Stamp ever committed.
 	maxStamp uint64
+	// flushedID is segmentTable.flushedID. It holds even if this checkpoint is only in the page cache.
+	flushedID uint64
 }
 
 func appendCheckpoint(encoded []byte, c *checkpoint) []byte {
-	for _, field := range [...]uint64{c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes), c.maxBlobFileID, c.maxStamp} {
+	for _, field := range [...]uint64{c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes), c.maxBlobFileID, c.maxStamp, c.flushedID} {
 		encoded = byteOrder.AppendUint64(encoded, field)
 	}
 	return encoded
@@ -62,6 +64,7 @@ func decodeCheckpoint(encoded []byte) checkpoint {
 		blobFileBytes: int64(byteOrder.Uint64(encoded[24:])),
 		maxBlobFileID: byteOrder.Uint64(encoded[32:]),
 		maxStamp:      byteOrder.Uint64(encoded[40:]),
+		flushedID:     byteOrder.Uint64(encoded[48:]),
 	}
 }
 
@@ -73,23 +76,26 @@ type index struct {
 	reader   pebble.Reader
 	sequence atomic.Uint64
 	cache    valueCache
+	blocks   blockCache
+	records  recordFilter
+	deferred deferredWrites
 	// applier is guarded by commitQueue.applyMutex.
 	applier applier
 }
 
 func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
-	notifyCompaction := func() { notify(d.segments.changed) }
 	options := &pebble.Options{
-		FS:                 indexFS{FS: d.fs, device: d},
-		Logger:             indexLogger{d},
-		ReadOnly:           d.options.ReadOnly,
-		ErrorIfNotExists:   !isNew,
-		DisableWAL:         true,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		// Pebble charges the active and the recycled memtable to the cache.
-		CacheSize:                   d.options.CacheBytes + 2*memtableBytes,
+		FS:                          indexFS{FS: d.fs, device: d},
+		Logger:                      indexLogger{d},
+		ReadOnly:                    d.options.ReadOnly,
+		ErrorIfNotExists:            !isNew,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
+		// Pebble counts each flush twice, so four flushes share one rewrite of the base level.
+		L0CompactionThreshold: 8,
+		LBaseMaxBytes:         48 << 20,
 		// A write that waited for a compaction would wait forever after index corruption.
 		L0StopWritesThreshold:      1 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
@@ -98,10 +104,15 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = d.handleIndexError(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.handleIndexError(info.Details) },
-			FlushEnd:        func(pebble.FlushInfo) { notifyCompaction() },
-			TableDeleted:    func(pebble.TableDeleteInfo) { notifyCompaction() },
+			FlushEnd:        func(pebble.FlushInfo) { d.segments.notifyChange() },
+			TableDeleted:    func(pebble.TableDeleteInfo) { d.segments.notifyChange() },
 		},
 	}
+	options.Experimental.LevelMultiplier = 5
+	options.Experimental.L0CompactionConcurrency = 5
+	options.Experimental.CompactionDebtConcurrency = 512 << 20
+	// A compressed block takes about one page.
+	options.Levels[0].BlockSize = 8 << 10
 	// One index block per table saves a cache lookup in each level.
 	options.Levels[0].IndexBlockSize = 256 << 10
 	// Equal table sizes keep filter and index blocks small enough to cache.
@@ -119,7 +130,13 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 }
 
 func (d *Device) openIndex(isNew bool) error {
-	database, err := pebble.Open(d.getIndexPath(), d.buildPebbleOptions(isNew))
+	d.index.blocks = newBlockCache(d.options.CacheBytes)
+	defer d.index.blocks.cache.Unref()
+	options := d.buildPebbleOptions(isNew)
+	options.Cache = d.index.blocks.cache
+	d.index.deferred.isAllowed.Store(!isNew)
+	database, err := pebble.Open(d.getIndexPath(), options)
+	d.index.deferred.isAllowed.Store(false)
 	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -131,7 +148,14 @@ func (d *Device) openIndex(isNew bool) error {
 		d.index.overlay = database.NewIndexedBatch()
 		d.index.reader = d.index.overlay
 	}
+	d.measureIndex()
 	return nil
+}
+
+func (d *Device) measureIndex() {
+	metrics := d.index.database.Metrics()
+	d.space.indexBytes.Store(int64(metrics.DiskSpaceUsage()))
+	d.index.blocks.fitToIndex(metrics.Total().TablesSize)
 }
 
 func (i *index) close() error {
@@ -154,6 +178,7 @@ func (d *Device) loadIndexState() error {
 	}
 	d.index.applier.checkpoint = decodeCheckpoint(encoded)
 	d.index.applier.stamps.floor = d.index.applier.checkpoint.maxStamp
+	d.segments.flushedID.Store(d.index.applier.checkpoint.flushedID)
 	d.space.blobFileBytes.Store(d.index.applier.checkpoint.blobFileBytes)
 	return d.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
 		d.segments.addLiveBytes(byteOrder.Uint64(key[len(segmentKeyPrefix):]), int64(byteOrder.Uint64(value)))

@@ -24,7 +24,9 @@ type logWriter struct {
 	file      vfs.File
 	position  logPosition
 	fileBytes int64
-	sequence  uint64
+	// allocatedBytes is the end of the headroom.
+	allocatedBytes int64
+	sequence       uint64
 	// paddingBytes doubles with each use, so that a device with few writes stays small.
 	paddingBytes int64
 }
@@ -64,11 +66,16 @@ func (d *Device) rotateSegmentIfFull() error {
 	if d.log.position.offset < d.getSegmentTargetBytes() {
 		return nil
 	}
+	// On a full filesystem the log stays in the segment that owns the headroom.
+	if d.space.headroomBytes.Load() > 0 && d.measureSpace().availableBytes <= 0 {
+		return nil
+	}
 	file, err := d.createSegment(d.log.position.segmentID + 1)
 	if err != nil {
 		return err
 	}
 	if err = d.appendEmptyFrame(frameKindSegmentEnd); err == nil {
+		d.log.allocatedBytes = d.moveHeadroom(file)
 		err = d.log.closeSegment()
 	}
 	if err != nil {
@@ -81,13 +88,13 @@ func (d *Device) rotateSegmentIfFull() error {
 
 // appendEmptyFrame writes and applies a frame without operations.
 func (d *Device) appendEmptyFrame(kind frameKind) error {
-	header := frameHeader{kind: kind}
-	if err := d.writeFrame(make([]byte, frameHeaderBytes), &header); err != nil {
+	header, frame := frameHeader{kind: kind}, make([]byte, frameHeaderBytes)
+	if err := d.writeFrame(frame, &header); err != nil {
 		return err
 	}
 	d.queue.applyMutex.Lock()
 	defer d.queue.applyMutex.Unlock()
-	return d.applyFrame(&header, nil)
+	return d.applyFrame(&header, frame)
 }
 
 // writeFrame completes header and makes frame durable at the end of the log.
@@ -106,11 +113,15 @@ func (d *Device) writeFrame(frame []byte, header *frameHeader) error {
 			}
 		}
 		d.segments.setFileBytes(w.position.segmentID, w.fileBytes)
+		d.extendHeadroom()
 	}
 	if err := w.file.SyncData(); err != nil {
 		return wrapSyncError(err, d.getFilePath(fileName{id: w.position.segmentID}))
 	}
 	w.position = header.getNextPosition()
+	if header.kind == frameKindGroup {
+		d.publishHeadroom()
+	}
 	return nil
 }
 

@@ -23,6 +23,9 @@ func (d *Device) Get(key []byte) ([]byte, error) {
 	if !isClientKey(key) {
 		return nil, nil
 	}
+	if isRecordKey(key) {
+		return d.lookUpRecord(key)
+	}
 	return d.lookUpCached(key)
 }
 
@@ -104,7 +107,11 @@ func visitBlobs(iterator *pebble.Iterator, ranges []KeyRange, visit func(key, he
 			if keys.Upper != nil && string(key) >= string(keys.Upper) {
 				break
 			}
-			if entry, err := iterator.ValueAndErr(); err != nil || !visit(key, entry[locationBytes:], int(decodeLocation(entry).size)) {
+			entry, err := iterator.ValueAndErr()
+			if err != nil {
+				return
+			}
+			if address, _, header := splitBlobEntry(entry); !visit(key, header, int(address.size)) {
 				return
 			}
 		}
@@ -137,9 +144,14 @@ func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte
 		if entry == nil {
 			return nil, 0, ErrBlobNotFound
 		}
-		address := decodeLocation(entry)
-		if allocate != nil {
-			handle, err := d.acquireHandle(address.fileName)
+		address, inlineData, header := splitBlobEntry(entry)
+		size := int(address.size)
+		if allocate == nil {
+			return header, size, nil
+		}
+		var handle *fileHandle
+		if !address.isInline {
+			handle, err = d.acquireHandle(address.fileName)
 			if errors.Is(err, fs.ErrNotExist) && address != missing {
 				// The blob may have been relocated, replaced or deleted since the lookup.
 				missing = address
@@ -149,22 +161,20 @@ func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte
 				return nil, 0, wrapBlobReadError(key, err)
 			}
 			defer handle.release()
-			if err := readBlobBytes(handle, key, address, offset, allocate(int(address.size))); err != nil {
-				return nil, 0, err
+		}
+		switch data := allocate(size); {
+		case len(data) == 0:
+		case offset < 0 || offset > size-len(data):
+			return nil, 0, fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), size)
+		case address.isInline:
+			copy(data, inlineData[offset:])
+		default:
+			if err := handle.readAt(data, int64(address.offset)+int64(offset)); err != nil {
+				return nil, 0, wrapBlobReadError(key, err)
 			}
 		}
-		return entry[locationBytes:], int(address.size), nil
+		return header, size, nil
 	}
-}
-
-func readBlobBytes(handle *fileHandle, key []byte, address location, offset int, data []byte) error {
-	if len(data) > 0 && (offset < 0 || offset > int(address.size)-len(data)) {
-		return fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), address.size)
-	}
-	if err := handle.readAt(data, int64(address.offset)+int64(offset)); err != nil {
-		return wrapBlobReadError(key, err)
-	}
-	return nil
 }
 
 func wrapBlobReadError(key []byte, err error) error {

@@ -114,8 +114,7 @@ func (d *Device) replayFrame(frame *recoveredFrame, isLast bool) error {
 			return err
 		}
 	}
-	_, operations := splitFrame(frame.encoded, &frame.header)
-	return d.applyFrame(&frame.header, operations)
+	return d.applyFrame(&frame.header, frame.encoded)
 }
 
 func (d *Device) openSegmentForWriting(segmentID uint64) (vfs.File, error) {
@@ -145,6 +144,7 @@ func (d *Device) resumeLog(position logPosition) error {
 	fileBytes := d.segments.getSegment(position.segmentID).fileBytes
 	d.log.startSegment(file, position, fileBytes)
 	d.log.sequence = d.index.sequence.Load()
+	d.loadHeadroom()
 	for offset := position.offset; offset < fileBytes; offset += int64(len(zeros)) {
 		if err := d.writeAt(file, zeros[:min(int64(len(zeros)), fileBytes-offset)], offset); err != nil {
 			return err

@@ -30,8 +30,14 @@ type segmentTable struct {
 	// isIdle is set while the last applied frame is a seal.
 	isIdle    bool
 	fileBytes atomic.Int64
-	// changed wakes compaction.
-	changed chan struct{}
+	// flushedID is a segment that the durable checkpoint has reached. No replay needs an earlier one.
+	flushedID                     atomic.Uint64
+	compactionSignal, flushSignal chan struct{}
+}
+
+func (t *segmentTable) notifyChange() {
+	notify(t.compactionSignal)
+	notify(t.flushSignal)
 }
 
 func (d *Device) getFilePath(name fileName) string {
@@ -124,7 +130,7 @@ func (t *segmentTable) recordFrame(header *frameHeader, liveByteDeltas map[uint6
 	defer t.mutex.Unlock()
 	t.isIdle = header.kind == frameKindGroup && header.operationBytes == 0
 	if hasNewGarbage || t.isIdle || t.appliedID != header.position.segmentID {
-		notify(t.changed)
+		t.notifyChange()
 	}
 	t.appliedID = header.position.segmentID
 }
@@ -153,10 +159,10 @@ type segmentSurvey struct {
 	sparsest                segment
 }
 
-// surveySegments treats the segments before flushedID as no longer needed for replay.
-func (t *segmentTable) surveySegments(flushedID uint64) segmentSurvey {
+func (t *segmentTable) surveySegments() segmentSurvey {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	flushedID := t.flushedID.Load()
 	survey := segmentSurvey{appliedID: t.appliedID, isIdle: t.isIdle}
 	for id, entry := range t.segments {
 		switch {

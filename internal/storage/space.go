@@ -13,8 +13,8 @@ import (
 
 const (
 	maxReserveBytes = 512 << 20
-	// ballastBytes is allocated in advance and released when another program fills the filesystem.
-	ballastBytes = 2 << 20
+	// maxOpenAttemptCount lets a replay finish while a background flush waits for space.
+	maxOpenAttemptCount = 200
 )
 
 // spaceAccount estimates the free space without a system call per batch.
@@ -24,7 +24,9 @@ type spaceAccount struct {
 	blobFileBytes   atomic.Int64
 	indexBytes      atomic.Int64
 	isUnderPressure atomic.Bool
-	hasBallast      atomic.Bool
+	headroomBytes   atomic.Int64
+	// openedSequence is the sequence at the end of Open.
+	openedSequence uint64
 
 	mutex sync.Mutex
 	// The filesystem had totalBytes and availableBytes at sampleTime, when the device had written sampleBytes.
@@ -70,8 +72,8 @@ func (d *Device) measureSpace() spaceEstimate {
 	}
 	if isNewSample {
 		s.isUnderPressure.Store(estimate.isUnderPressure())
-		if estimate.isUnderPressure() || !s.hasBallast.Load() {
-			notify(d.segments.changed)
+		if estimate.isUnderPressure() {
+			d.segments.notifyChange()
 		}
 	}
 	return estimate
@@ -104,10 +106,8 @@ func (d *Device) reserveSpace(size int64, usesReserve bool) error {
 	estimate := d.measureSpace()
 	hasSpace := estimate.getFreeBytes() > max(size-getReserveBytes(estimate.totalBytes)/2, 0)
 	if usesReserve {
-		if d.space.hasBallast.Load() {
-			estimate.availableBytes += ballastBytes
-		}
-		hasSpace = size <= min(estimate.availableBytes, estimate.quotaBytes)
+		isFirstBatch := d.index.sequence.Load() == d.space.openedSequence
+		hasSpace = size <= min(d.getWritableBytes(estimate, isFirstBatch), estimate.quotaBytes)
 	}
 	if !hasSpace {
 		return ErrNoSpace
@@ -148,51 +148,20 @@ func (d *Device) recordOutOfSpace() {
 // retryWhileExhausted repeats a write that cannot be refused anymore until it has the resources,
 // fails otherwise, or the device stops.
 func (d *Device) retryWhileExhausted(write func() error) error {
-	for hasReleasedBallast := false; ; {
+	for attempt := 0; ; attempt++ {
 		err := write()
 		if !isResourceExhausted(err) {
 			return err
 		}
 		if isOutOfSpace(err) {
 			d.recordOutOfSpace()
-			if !hasReleasedBallast {
-				hasReleasedBallast = true
-				if d.releaseBallast() {
-					continue
-				}
-			}
 		}
 		// Nothing can stop a device that is still opening, so Open reports the error instead.
-		if !d.isOpen.Load() {
+		if !d.isOpen.Load() && attempt >= maxOpenAttemptCount {
 			return err
 		}
 		if !d.sleep(d.options.tuning.maintenanceInterval) {
 			return write()
 		}
 	}
-}
-
-// releaseBallast reports whether it removed the ballast. It discards the sample, so that the next
-// write that uses the reserve, such as the incarnation of a starting node, finds the freed space.
-func (d *Device) releaseBallast() bool {
-	d.space.hasBallast.Store(false)
-	if d.fs.Remove(d.getPath(ballastName)) != nil {
-		return false
-	}
-	d.space.mutex.Lock()
-	defer d.space.mutex.Unlock()
-	d.space.sampleTime = time.Time{}
-	return true
-}
-
-// restoreBallast is best effort: without the ballast, writes into a full filesystem wait for space.
-func (d *Device) restoreBallast(estimate spaceEstimate) {
-	if d.space.hasBallast.Load() || estimate.availableBytes <= getReserveBytes(estimate.totalBytes) {
-		return
-	}
-	file, err := d.fs.OpenReadWrite(d.getPath(ballastName), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(file.Preallocate(0, ballastBytes), file.Close())
-	}
-	d.space.hasBallast.Store(err == nil || errors.Is(err, errors.ErrUnsupported))
 }

@@ -36,7 +36,7 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 	for name, limits := range map[string]struct{ filesystemBytes, capacityBytes, fileThresholdBytes int }{
 		"large disk":       {1 << 40, 0, 1 << 20},
 		"blob files":       {1 << 40, 0, blobBytes},
-		"nearly full disk": {(liveBytes*11/10 + ballastBytes) * 8 / 7, 0, 1 << 20},
+		"nearly full disk": {(liveBytes*11/10 + minHeadroomBytes) * 8 / 7, 0, 1 << 20},
 		"nearly at quota":  {1 << 40, liveBytes * 11 / 10 * 8 / 7, 1 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,7 +73,7 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 			}
 			testutil.RequireNoError(t, waitUntil("used bytes are below twice the live bytes", func() bool {
 				usage, _ := filesystem.GetDiskUsage("")
-				return usage.UsedBytes < 2*liveBytes+ballastBytes
+				return usage.UsedBytes < 2*liveBytes+minHeadroomBytes
 			}))
 			isFinished.Store(true)
 			testutil.RequireNoError(t, errors.Join(reader.Wait(), device.Close()))
@@ -114,7 +114,7 @@ func TestFullDiskRefusesWritesAndServesReads(t *testing.T) {
 	expectContents(t, device, expected)
 	testutil.RequireNoError(t, device.Close())
 
-	// Another program takes the reserve, so that only the ballast is left for the restart.
+	// Another program takes the reserve, so that only the headroom is left for the restart.
 	filesystem.capacityBytes = filesystem.countUsedBytes()
 	device = openDevice(t, buildFaultOptions(filesystem))
 	filesystem.runLocked(func() { filesystem.capacityBytes = 1 })
@@ -125,23 +125,6 @@ func TestFullDiskRefusesWritesAndServesReads(t *testing.T) {
 	expectContents(t, device, expected)
 	filesystem.runLocked(func() { filesystem.capacityBytes = 1 << 30 })
 	testutil.RequireNoError(t, waitUntil("writes resume", func() bool { return putBlob(device, "accepted", []byte("data")) == nil }))
-	testutil.RequireNoError(t, device.Close())
-}
-
-func TestOpenOnFullFilesystemAdmitsReserveWrite(t *testing.T) {
-	filesystem := newFaultFS()
-	options := buildFaultOptions(filesystem)
-	device := openDevice(t, options)
-	testutil.RequireNoError(t, putBlob(device, "key", []byte("data")))
-	testutil.RequireNoError(t, waitUntil("the ballast exists", device.space.hasBallast.Load))
-	testutil.RequireNoError(t, device.Close())
-
-	filesystem.capacityBytes, options.tuning.maintenanceInterval = filesystem.countUsedBytes(), time.Hour
-	device = openDevice(t, options)
-	expectContents(t, device, contents{"data key": "data"})
-	batch := &Batch{UsesReserve: true}
-	batch.Set([]byte("incarnation"), []byte{2})
-	testutil.RequireNoError(t, CommitAndWait(sched.System{}, device, batch))
 	testutil.RequireNoError(t, device.Close())
 }
 

@@ -22,7 +22,7 @@ func buildFaultOptions(filesystem *faultFS) Options {
 		Directory: testDirectory, IndexDirectory: "/flash", ClusterID: "cluster", DeviceID: 1, AllowEmpty: true,
 		FS: filesystem, Logger: slog.New(slog.DiscardHandler),
 		tuning: tuning{
-			minSegmentBytes: 4 << 10, fileThresholdBytes: 2000,
+			minSegmentBytes: 4 << 10, maxInlineBytes: 3, fileThresholdBytes: 2000,
 			sealDelay: 20 * time.Millisecond, maintenanceInterval: time.Millisecond, preparedFileTimeout: time.Minute,
 		},
 	}
@@ -55,6 +55,11 @@ func generateWorkload(batchCount int) (batches []Batch, states []contents) {
 		putBlob(key, 800+i%5*300)
 		// These blobs stay live, so a segment is removed only after relocation.
 		putBlob(fmt.Sprint("permanent", i), 40)
+		// This blob alternates between the index and the log.
+		putBlob("inline", 2+i%3)
+		if i%2 == 0 {
+			batch.SetBlobHeader([]byte("inline"), generateValue("header inline", 5))
+		}
 		if i%3 == 0 {
 			batch.Delete([]byte(otherKey))
 			batch.DeleteBlob([]byte(otherKey))

@@ -1,0 +1,138 @@
+package storage
+
+import (
+	"bytes"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// A full filter has 2% false positives, and a new one, which is half full, 0.2%.
+	keysPerFilterWord = 6
+	bitsPerFilterKey  = 5
+	minFilterKeyCount = 1 << 15
+	// minRecordTableBytes is the size of a small record in a table. It estimates their number before a scan.
+	minRecordTableBytes = 128
+	// filterTriggerCount is the number of lookups of absent records that justifies a scan.
+	filterTriggerCount = 1024
+	// filterScanKeyCount bounds the time for which a scan pins memtables and obsolete tables.
+	filterScanKeyCount = 1 << 14
+)
+
+// bloomFilter keeps all bits of a key in one word, so a lookup touches one cache line.
+type bloomFilter struct {
+	words []atomic.Uint64
+	// freeCount is the number of new keys after which the filter should be rebuilt.
+	freeCount atomic.Int64
+}
+
+func (f *bloomFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
+	hash := xxh3.Hash(key)
+	for i := range bitsPerFilterKey {
+		mask |= 1 << (hash >> (6 * i) & 63)
+	}
+	wordIndex, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[wordIndex], mask
+}
+
+func (f *bloomFilter) addKey(key []byte) {
+	if word, mask := f.locateKey(key); word.Load()&mask != mask {
+		word.Or(mask)
+		f.freeCount.Add(-1)
+	}
+}
+
+// mayContain returns true for a nil filter.
+func (f *bloomFilter) mayContain(key []byte) bool {
+	if f == nil {
+		return true
+	}
+	word, mask := f.locateKey(key)
+	return word.Load()&mask == mask
+}
+
+// recordFilter proves in memory that a record is absent, as that of every new object is. Pebble would
+// open a table in each level and read a data block of the last (journal/storage-density.md).
+//
+// Invariant: current holds every key with PrefixRecord that the index has, or that it is applying.
+type recordFilter struct {
+	// current and next are replaced under commitQueue.applyMutex. next is the filter that is being built.
+	current atomic.Pointer[bloomFilter]
+	next    *bloomFilter
+	// absentCount starts one rebuild when it reaches filterTriggerCount, and is reset after it.
+	absentCount atomic.Int64
+	// scannedCount is the number of records that the last rebuild found.
+	scannedCount int64
+}
+
+func isRecordKey(key []byte) bool { return key[0] == PrefixRecord }
+
+// addKeyLocked is called before the index applies a value for key.
+func (r *recordFilter) addKeyLocked(key []byte) {
+	for _, filter := range [...]*bloomFilter{r.current.Load(), r.next} {
+		if filter != nil {
+			filter.addKey(key)
+		}
+	}
+}
+
+// lookUpRecord is lookUpCached for a key with PrefixRecord. It starts a rebuild of a missing or full filter.
+func (d *Device) lookUpRecord(key []byte) ([]byte, error) {
+	r := &d.index.records
+	filter := r.current.Load()
+	var value []byte
+	var err error
+	if filter.mayContain(key) {
+		value, err = d.lookUpCached(key)
+	}
+	needsRebuild := value == nil && !d.options.ReadOnly && (filter == nil || filter.freeCount.Load() < 0)
+	if needsRebuild && r.absentCount.Add(1) == filterTriggerCount && d.beginUse() {
+		go func() {
+			defer d.endUse()
+			// The previous filter stays valid, and later lookups start the next attempt.
+			_ = d.handleIndexError(d.rebuildRecordFilter())
+			r.absentCount.Store(0)
+		}()
+	}
+	return value, err
+}
+
+// rebuildRecordFilter builds a filter for twice the stored records, within twice Options.CacheBytes.
+// The applier adds the keys of later frames, and the scan those of all earlier ones.
+func (d *Device) rebuildRecordFilter() error {
+	r := &d.index.records
+	lower, upper := []byte{PrefixRecord}, []byte{PrefixRecord + 1}
+	recordBytes, err := d.index.database.EstimateDiskUsage(lower, upper)
+	if err != nil {
+		return err
+	}
+	capacity := 2 * max(int64(recordBytes/minRecordTableBytes), r.scannedCount, minFilterKeyCount)
+	filter := &bloomFilter{words: make([]atomic.Uint64, 1+min(capacity/keysPerFilterWord, d.options.CacheBytes/4))}
+	d.queue.applyMutex.Lock()
+	r.next = filter
+	d.queue.applyMutex.Unlock()
+
+	var scannedCount int64
+	for lower != nil && err == nil && !d.isStopped() {
+		start := lower
+		lower = nil
+		err = d.index.scan(start, upper, func(key, _ []byte) bool {
+			filter.addKey(key)
+			if scannedCount++; scannedCount%filterScanKeyCount == 0 {
+				lower = bytes.Clone(key)
+			}
+			return lower == nil
+		})
+	}
+	filter.freeCount.Add(capacity)
+
+	d.queue.applyMutex.Lock()
+	defer d.queue.applyMutex.Unlock()
+	if r.next = nil; lower == nil && err == nil {
+		r.current.Store(filter)
+		r.scannedCount = scannedCount
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringstore/internal/sched"
+	"ringstore/internal/testutil"
+)
+
+func storeRecords(device *Device, first, count int) error {
+	var batch Batch
+	for index := range count {
+		batch.Set(makeObjectKey(PrefixRecord, first+index), []byte{1})
+	}
+	return CommitAndWait(sched.System{}, device, &batch)
+}
+
+func countFilterHits(device *Device, first, count int) (hitCount int) {
+	for index := range count {
+		if device.index.records.current.Load().mayContain(makeObjectKey(PrefixRecord, first+index)) {
+			hitCount++
+		}
+	}
+	return hitCount
+}
+
+func TestRecordFilterHoldsRecordsStoredBeforeDuringAndAfterRebuild(t *testing.T) {
+	const batchKeyCount = 50
+	device := openDevice(t, buildFaultOptions(newFaultFS()))
+	defer device.Close()
+	storedCount := 2*filterScanKeyCount + 1
+	testutil.RequireNoError(t, storeRecords(device, 0, storedCount))
+	for round := range 3 {
+		var rebuild errgroup.Group
+		rebuild.Go(device.rebuildRecordFilter)
+		for batchIndex := range 40 {
+			if batchIndex == 39 {
+				testutil.RequireNoError(t, rebuild.Wait())
+			}
+			testutil.RequireNoError(t, storeRecords(device, storedCount, batchKeyCount))
+			storedCount += batchKeyCount
+		}
+		if hitCount := countFilterHits(device, 0, storedCount); hitCount != storedCount {
+			t.Fatalf("round=%d: the filter holds %d of %d records", round, hitCount, storedCount)
+		}
+	}
+}
+
+func TestLookupsBuildAndEnlargeRecordFilter(t *testing.T) {
+	const probeCount = 2 * filterTriggerCount
+	device := openDevice(t, buildFaultOptions(newFaultFS()))
+	defer device.Close()
+	for _, storedCount := range []int{1, 4 * minFilterKeyCount} {
+		testutil.RequireNoError(t, storeRecords(device, 0, storedCount))
+		testutil.RequireNoError(t, waitUntil("the filter rejects 98% of absent records", func() bool {
+			for index := -probeCount; index <= 0; index++ {
+				if value, err := device.Get(makeObjectKey(PrefixRecord, index)); err != nil || (value != nil) != (index == 0) {
+					t.Fatalf("Get(index=%d) = %x, %v", index, value, err)
+				}
+			}
+			return countFilterHits(device, -probeCount, probeCount) < probeCount/50
+		}))
+	}
+}
+
+func TestBlockCacheFollowsIndexSize(t *testing.T) {
+	blocks := newBlockCache(defaultCacheBytes)
+	defer blocks.cache.Unref()
+	for _, testCase := range []struct{ tableMiB, expectedGrowthMiB int }{{100, 0}, {4800, 100}, {1 << 20, 256}, {960, 20}} {
+		blocks.fitToIndex(int64(testCase.tableMiB) << 20)
+		growthBytes := int(blocks.cache.MaxSize()) - len(blocks.releaseSteps)*cacheStepBytes - defaultCacheBytes - 2*memtableBytes
+		if growthBytes != testCase.expectedGrowthMiB<<20 {
+			t.Errorf("%+v: growth_bytes=%d", testCase, growthBytes)
+		}
+	}
+}
