@@ -8,6 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ringstore/internal/catalog"
 )
@@ -17,6 +20,8 @@ const (
 	catalogFileVersion = 1
 	frameHeaderSize    = 8
 	minRewriteSize     = 1 << 20
+	// headroomSize is allocated behind the file, so that a node can follow the catalog on a full filesystem.
+	headroomSize = 512 << 10
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -32,6 +37,8 @@ type catalogFile struct {
 	file *os.File
 	// appendBudget is the number of bytes that may be appended before the file is rewritten.
 	appendBudget int
+	// intactSize is the end of the frame of the published revision, or 0 if that is unknown.
+	intactSize int
 }
 
 func appendFrame(buffer, body []byte) []byte {
@@ -54,6 +61,7 @@ func (f *catalogFile) load() (*catalog.Map, error) {
 	if data[0] != catalogFileVersion {
 		return nil, fmt.Errorf("load path=%s: unsupported version=%d", path, data[0])
 	}
+	fileSize := len(data)
 	for data = data[1:]; len(data) > frameHeaderSize; {
 		end := frameHeaderSize + int(binary.LittleEndian.Uint32(data))
 		if end == frameHeaderSize || end > len(data) || crc32.Checksum(data[frameHeaderSize:end], castagnoliTable) != binary.LittleEndian.Uint32(data[4:]) {
@@ -68,6 +76,7 @@ func (f *catalogFile) load() (*catalog.Map, error) {
 			return nil, fmt.Errorf("load path=%s: %w", path, err)
 		}
 		data = data[end:]
+		f.intactSize = fileSize - len(data)
 	}
 	return m, nil
 }
@@ -81,14 +90,57 @@ func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
 	var err error
 	if f.appendBudget -= len(frames); f.file == nil || len(frames) == 0 || f.appendBudget < 0 {
 		err = f.rewrite(m)
+		if isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); isFull && len(frames) > 0 && f.intactSize > 0 {
+			err = f.resumeFile(frames)
+		}
 	} else {
-		err = f.writeDurably(frames)
+		err = f.appendFrames(frames)
 	}
 	if err != nil {
 		f.close()
 		return fmt.Errorf("persist catalog revision=%d: %w", m.Revision, err)
 	}
 	return nil
+}
+
+func (f *catalogFile) appendFrames(frames []byte) error {
+	if err := f.writeDurably(frames); err != nil {
+		return err
+	}
+	f.setIntactSize(f.intactSize + len(frames))
+	return nil
+}
+
+// setIntactSize also extends the headroom. Without that, appends fail only while the filesystem is full.
+func (f *catalogFile) setIntactSize(size int) {
+	const stepSize = headroomSize / 8
+	if f.intactSize == 0 || size/stepSize != f.intactSize/stepSize {
+		if file, err := vfs.Default.OpenReadWrite(filepath.Join(f.directory, catalogFileName), vfs.WriteCategoryUnspecified); err == nil {
+			_ = errors.Join(file.Preallocate(int64(size), headroomSize), file.Close())
+		}
+	}
+	f.intactSize = size
+}
+
+// resumeFile appends frames to the existing file. It writes the intact part again, because a failed
+// sync leaves pages readable that are not durable.
+func (f *catalogFile) resumeFile(frames []byte) (err error) {
+	f.close()
+	if f.file, err = os.OpenFile(filepath.Join(f.directory, catalogFileName), os.O_RDWR, 0); err != nil {
+		return err
+	}
+	data := make([]byte, f.intactSize)
+	if _, err := f.file.ReadAt(data, 0); err != nil {
+		return err
+	}
+	if _, err := f.file.Write(data); err != nil {
+		return err
+	}
+	if err := f.syncDirectory(); err != nil {
+		return err
+	}
+	f.appendBudget = headroomSize
+	return f.appendFrames(frames)
 }
 
 func (f *catalogFile) writeDurably(data []byte) error {
@@ -110,12 +162,20 @@ func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
 	}
 	data := appendFrame([]byte{catalogFileVersion}, m.Snapshot().Encode())
 	if err := f.writeDurably(data); err != nil {
-		return err
+		return errors.Join(err, os.Remove(path+".tmp"))
 	}
 	if err := os.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	f.appendBudget = max(minRewriteSize, len(data))
+	f.intactSize, f.appendBudget = 0, max(minRewriteSize, len(data))
+	if err := f.syncDirectory(); err != nil {
+		return err
+	}
+	f.setIntactSize(len(data))
+	return nil
+}
+
+func (f *catalogFile) syncDirectory() error {
 	directory, err := os.Open(f.directory)
 	if err != nil {
 		return err

@@ -2,6 +2,8 @@ package control
 
 import (
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"ringstore/internal/catalog"
@@ -33,5 +35,35 @@ func TestSavedRevisionIsSynced(t *testing.T) {
 			t.Fatalf("revision=%d would not survive a power loss: error=%v", m.Revision, err)
 		}
 		m = catalogtest.Apply(m, catalog.Delta{})
+	}
+}
+
+func TestRestartsOnFullFilesystemAppendToCatalog(t *testing.T) {
+	stored, m := catalogFile{directory: t.TempDir()}, catalogtest.NewMap(catalogtest.Options{})
+	if err := stored.save(m, nil); err != nil {
+		t.Fatal(err)
+	}
+	syncFile = func(file *os.File) error {
+		if strings.HasSuffix(file.Name(), ".tmp") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	defer func() { syncFile = (*os.File).Sync; stored.close() }()
+	for range 3 {
+		if _, err := stored.file.WriteString(strings.Repeat("torn", 100)); err != nil {
+			t.Fatal(err)
+		}
+		stored.close()
+		stored = catalogFile{directory: stored.directory}
+		if loaded, err := stored.load(); err != nil || loaded.Revision != m.Revision {
+			t.Fatalf("load() did not return revision=%d: error=%v", m.Revision, err)
+		}
+		for range 2 {
+			m = catalogtest.Apply(m, catalog.Delta{})
+			if err := stored.save(m, [][]byte{(&catalog.Delta{Revision: m.Revision}).Encode()}); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }
