@@ -3,6 +3,7 @@ package bench
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -95,7 +96,7 @@ func (c *client) ensureConnection(now time.Time) error {
 			c.reader.Reset(c.connection.Conn)
 			return nil
 		}
-		if selected.checkLiveness() == nil {
+		if !errors.Is(err, context.Canceled) && selected.checkLiveness() == nil {
 			failure := newTransportError(err, false)
 			failure.isRejected = true
 			return failure

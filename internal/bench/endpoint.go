@@ -28,6 +28,8 @@ type endpoint struct {
 	isDead, hasResponded atomic.Bool
 	// connections has the open *connection values as keys.
 	connections sync.Map
+	// dials has the *context.CancelFunc of each connection that is being opened as keys.
+	dials sync.Map
 
 	probeMutex sync.Mutex
 	probeStart time.Time
@@ -57,16 +59,20 @@ func parseEndpoint(text string, options *Options) (*endpoint, error) {
 	return e, nil
 }
 
-func (e *endpoint) dialSocket(timeout time.Duration) (net.Conn, error) {
+func (e *endpoint) dialSocket(ctx context.Context, timeout time.Duration) (net.Conn, error) {
 	dialer := &net.Dialer{Timeout: timeout}
 	if e.tlsConfig != nil {
-		return tls.DialWithDialer(dialer, "tcp", e.address, e.tlsConfig)
+		return (&tls.Dialer{NetDialer: dialer, Config: e.tlsConfig}).DialContext(ctx, "tcp", e.address)
 	}
-	return dialer.Dial("tcp", e.address)
+	return dialer.DialContext(ctx, "tcp", e.address)
 }
 
 func (e *endpoint) openConnection(timeout time.Duration) (*connection, error) {
-	socket, err := e.dialSocket(timeout)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	e.dials.Store(&cancel, nil)
+	defer e.dials.Delete(&cancel)
+	socket, err := e.dialSocket(ctx, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +87,7 @@ func (c *connection) Close() error {
 }
 
 // checkLiveness returns the result of a probe that began after the call. If the probe fails, it
-// aborts the requests in progress, so that a paused server does not hold them until their timeout.
+// aborts the dials and requests in progress, so that a paused server does not hold them until their timeout.
 func (e *endpoint) checkLiveness() error {
 	callTime := time.Now()
 	e.probeMutex.Lock()
@@ -93,6 +99,9 @@ func (e *endpoint) checkLiveness() error {
 	e.probeErr = e.sendProbe()
 	e.isDead.Store(e.probeErr != nil)
 	if e.probeErr != nil {
+		for cancel := range e.dials.Range {
+			(*cancel.(*context.CancelFunc))()
+		}
 		for element := range e.connections.Range {
 			c := element.(*connection)
 			c.isAborted.Store(true)
@@ -103,7 +112,7 @@ func (e *endpoint) checkLiveness() error {
 }
 
 func (e *endpoint) sendProbe() error {
-	socket, err := e.dialSocket(e.probeTimeout)
+	socket, err := e.dialSocket(context.Background(), e.probeTimeout)
 	if err != nil {
 		return err
 	}

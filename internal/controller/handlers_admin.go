@@ -82,7 +82,9 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
 	if err := cmp.Or(l.confirmations.Run(), l.waitForPlan(min(1, l.machine.getMap().Revision))); err != nil {
 		return nil, err
 	}
-	return l.describeCluster(), nil
+	status := l.describeCluster()
+	l.verifyVoters(status.Controllers)
+	return status, nil
 }
 
 func (l *leader) describeCluster() *control.Status {

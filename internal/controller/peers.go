@@ -65,6 +65,18 @@ func (c *controller) getReferenceTime() int64 {
 	return cmp.Or(c.getMedianTime(), time.Now().UnixMilli())
 }
 
+// verifyVoters probes the voters of controllers again, so that a status does not report the vote of a
+// process that has ended. One that is merely slow stays a voter.
+func (c *controller) verifyVoters(controllers []control.ControllerStatus) {
+	deadline := time.Now().Add(probeTimeout / 4)
+	sched.ForEach(sched.System{}, len(controllers), len(controllers), func(index int) {
+		if status := &controllers[index]; status.ID != c.id && status.IsVoter {
+			reply, err := probeMethod.Call(sched.System{}, c.endpoint, control.ControllerPeer(status.ID), &rpc.Empty{}, deadline)
+			status.IsVoter = err == nil && reply.IsAdmitted || !time.Now().Before(deadline)
+		}
+	})
+}
+
 func (c *controller) describeControllers() (controllers []control.ControllerStatus) {
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()

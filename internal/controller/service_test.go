@@ -217,3 +217,15 @@ func TestAuditLogOmitsSecrets(t *testing.T) {
 		t.Errorf("log = %q, expected the key ID without the secret", text)
 	}
 }
+
+func TestStatusShowsNoVoteOfStoppedController(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, useShortTimeouts)
+	follower := c.listByRole()[1]
+	testutil.WaitUntil(t, testTimeout, "the follower votes", func() bool { return c.getStatus().Controllers[follower-1].IsVoter })
+	c.stopControllers(follower)
+	// A probe that times out, on a stalled machine, decides nothing.
+	if start := time.Now(); c.getStatus().Controllers[follower-1].IsVoter && time.Since(start) < probeTimeout/4 {
+		t.Errorf("controller_id=%d is stopped, but counts as a voter", follower)
+	}
+}

@@ -23,6 +23,7 @@ var controllerGroups = []mutationGroup{
 		{"cluster-time-limit", "controller/monitor/tick.go", "min(timeLimit, ", "min("},
 		{"catalog-lease-from-confirmed-term", "controller/monitor/monitor.go", "m.confirmedAt.Add(", "now.Add("},
 		{"catalog-lease-outlasts-commit", "controller/monitor/propagation.go", "now.Sub(committedAt) >= catalogLeaseLapseDuration", "true"},
+		{"move-out-by-monotonic-clock", "controller/state/tick.go", " || slices.Contains(tick.OverdueDevices, device.ID)", ""},
 	}},
 	{[]string{"internal/controller"}, []mutation{
 		{"epoch-awaits-permits", "controller/rebalancer.go", "l.proposeWithoutPermits(", "l.propose("},

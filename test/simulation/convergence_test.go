@@ -33,12 +33,6 @@ func (c *cluster) checkConvergence(checkRequestsReturned func() error) *gateway 
 	synchronizedAt := c.world.Now().Add(clockSynchronizationDelay)
 	c.runUntil(listingTimeout, g.checkListings)
 	c.runUntil(progressTimeout, func() error { return cmp.Or(checkRequestsReturned(), c.checkNodesAreActive()) })
-	// Cluster time stands still after the controllers' clocks were ahead, and no dead node is moved out meanwhile.
-	if lead := time.UnixMilli(c.controllers.state.ClusterTime()).Sub(c.world.Now()); lead > time.Minute &&
-		slices.ContainsFunc(c.hosts, func(h *host) bool { return h.isDestroyed && c.getMap().FindDevice(h.device).IsAssignable() }) {
-		c.Counts["convergence.wait_for_cluster_time"]++
-		c.world.SkipTime(lead)
-	}
 	c.runUntil(repairTimeout, func() error { return cmp.Or(c.checkRingsAreSettled(), c.disks.checkRedundancy(false)) })
 	g.waitForCollection()
 	c.world.RunFor(max(0, synchronizedAt.Sub(c.world.Now())))

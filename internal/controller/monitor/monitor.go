@@ -23,6 +23,8 @@ type Monitor struct {
 	nodes map[ring.NodeID]observation
 	// lateAt holds the latest time at which each node was up and had missed heartbeats.
 	lateAt map[ring.NodeID]time.Time
+	// downAt holds the time since which this leader has seen each device down.
+	downAt map[ring.DeviceID]time.Time
 	// renewals holds the time of the latest renewal of each lease, by token.
 	renewals      map[uint64]time.Time
 	finishedMoves map[ring.PartitionID]ring.Epoch
@@ -46,6 +48,7 @@ func New(now time.Time) *Monitor {
 		Permits:        newPermits(now),
 		nodes:          map[ring.NodeID]observation{},
 		lateAt:         map[ring.NodeID]time.Time{},
+		downAt:         map[ring.DeviceID]time.Time{},
 		renewals:       map[uint64]time.Time{},
 		finishedMoves:  map[ring.PartitionID]ring.Epoch{},
 		listeningSince: now, plannedAt: now, tickedAt: now,

@@ -193,3 +193,15 @@ func TestCatalogLeaseEndsBeforeAnyLeaderCountsItAsLapsed(t *testing.T) {
 	requireState(successor, l.now, false)
 	requireState(l.monitor, deposedAt, false)
 }
+
+func TestDeadNodeIsMovedOutWhileClusterTimeStandsStill(t *testing.T) {
+	l := newTestLeader(t)
+	l.Execute(state.Command{Administer: &control.AdminChange{ChangeSettings: []string{"node-out-after=1m", "max-out-percent=100"}}}, 0)
+	l.wallOffset = -24 * time.Hour
+	if l.runFor(time.Minute); l.Map().Devices[1].IsOut {
+		t.Fatal("the device is out before node-out-after")
+	}
+	if l.runFor(10 * time.Second); !l.Map().Devices[1].IsOut {
+		t.Error("the device is not out after node-out-after")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/controller/state"
+	"ringstore/internal/ring"
 )
 
 const (
@@ -53,7 +54,7 @@ func (m *Monitor) PlanTick(s *state.State, now time.Time, timeLimit int64) *stat
 	if elapsed < tickInterval && len(tick.DownNodes)+len(tick.UpNodes)+len(tick.OfflineDevices)+len(tick.OnlineDevices)+len(tick.ExpiredLeases) == 0 {
 		return nil
 	}
-	m.tickedAt = now
+	m.tickedAt, tick.OverdueDevices = now, m.listOverdueDevices(s.Map(), now)
 	tick.ClusterTime = min(timeLimit, s.ClusterTime()+(elapsed+elapsed/slewDivisor).Milliseconds())
 	for node := range s.Map().AllNodes() {
 		tick.Positions = append(tick.Positions, m.ListNewPositions(s, node.ID)...)
@@ -103,6 +104,21 @@ func (m *Monitor) addLivenessChanges(tick *state.Tick, s *state.State, now time.
 			tick.OfflineDevices = append(tick.OfflineDevices, device.ID)
 		}
 	}
+}
+
+// listOverdueDevices counts from the first tick of this term that finds a device down.
+func (m *Monitor) listOverdueDevices(current *catalog.Map, now time.Time) (overdue []ring.DeviceID) {
+	for device := range current.AllDevices() {
+		switch downAt, wasDown := m.downAt[device.ID]; {
+		case !current.IsDeviceDown(device.ID) || !device.IsAssignable() || device.Incarnation == 0:
+			delete(m.downAt, device.ID)
+		case !wasDown:
+			m.downAt[device.ID] = now
+		case m.isSilent(downAt, now, current.Settings.NodeOutAfter):
+			overdue = append(overdue, device.ID)
+		}
+	}
+	return overdue
 }
 
 // listExpiredLeases treats the first sight of a lease as a renewal.

@@ -84,6 +84,9 @@ type Tick struct {
 	OfflineDevices []ring.DeviceID          `msg:",omitempty"`
 	OnlineDevices  []ring.DeviceID          `msg:",omitempty"`
 	ExpiredLeases  []control.Lease          `msg:",omitempty"`
+	// OverdueDevices have been down for node-out-after by the leader's monotonic clock, which also runs
+	// while wrong wall clocks stop cluster time.
+	OverdueDevices []ring.DeviceID `msg:",omitempty"`
 }
 
 // EpochChange is one batch of ring changes.

@@ -1214,8 +1214,8 @@ func (z *TenantObjectCount) Msgsize() (s int) {
 func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Positions == nil {
 		zb0001Len--
@@ -1240,6 +1240,10 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ExpiredLeases == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.OverdueDevices == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1317,6 +1321,18 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.ExpiredLeases[za0006].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "ExpiredLeases", za0006)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "OverdueDevices"
+			o = append(o, 0xae, 0x4f, 0x76, 0x65, 0x72, 0x64, 0x75, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.OverdueDevices)))
+			for za0007 := range z.OverdueDevices {
+				o, err = z.OverdueDevices[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "OverdueDevices", za0007)
 					return
 				}
 			}
@@ -1463,6 +1479,25 @@ func (z *Tick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OverdueDevices":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverdueDevices")
+				return
+			}
+			if cap(z.OverdueDevices) >= int(zb0008) {
+				z.OverdueDevices = (z.OverdueDevices)[:zb0008]
+			} else {
+				z.OverdueDevices = make([]ring.DeviceID, zb0008)
+			}
+			for za0007 := range z.OverdueDevices {
+				bts, err = z.OverdueDevices[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OverdueDevices", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1500,6 +1535,10 @@ func (z *Tick) Msgsize() (s int) {
 	s += 14 + msgp.ArrayHeaderSize
 	for za0006 := range z.ExpiredLeases {
 		s += z.ExpiredLeases[za0006].Msgsize()
+	}
+	s += 15 + msgp.ArrayHeaderSize
+	for za0007 := range z.OverdueDevices {
+		s += z.OverdueDevices[za0007].Msgsize()
 	}
 	return
 }

@@ -30,8 +30,8 @@ func (t *transaction) applyTick(tick *Tick) {
 	e.markDevices(tick.OnlineDevices, false)
 	mayMoveOut := e.mayMoveOut()
 	for device := range e.AllDevices() {
-		updated := *device
-		updated.IsOut = e.IsDeviceDown(device.ID) && (device.IsOut || mayMoveOut && isInService(device) && e.isOverdue(device))
+		updated, isOverdue := *device, e.isOverdue(device) || slices.Contains(tick.OverdueDevices, device.ID)
+		updated.IsOut = e.IsDeviceDown(device.ID) && (device.IsOut || mayMoveOut && isInService(device) && isOverdue)
 		// A device that never started holds nothing and cannot report so.
 		updated.IsDrained = !updated.IsAssignable() && t.placementCounts[device.ID] == 0 && (device.IsDrained || device.Incarnation == 0)
 		if updated != *device {
