@@ -48,3 +48,16 @@ func BenchmarkEcho(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkHandshake opens a connection and makes one call. cpu-ns/op covers client, server and kernel.
+func BenchmarkHandshake(b *testing.B) {
+	f := newFixture(b)
+	f.startServer(serverPeer, rpc.TestLimits{})
+	credentials, startCPU := f.issueCredentials(clientPeer), getCPUNanoseconds(b)
+	for b.Loop() {
+		client := rpc.NewEndpoint(credentials, f.resolveAddress)
+		testutil.RequireNoError(b, pingServer(client))
+		client.Close()
+	}
+	b.ReportMetric(float64(getCPUNanoseconds(b)-startCPU)/float64(b.N), "cpu-ns/op")
+}

@@ -48,8 +48,9 @@ func newConnection(remote *remotePeer, selected lane, isOutbound bool) *connecti
 
 func (c *connection) dial() {
 	e := c.endpoint
-	permit := e.firstDials.acquirePermit(e, c.remote.peer)
-	if !c.isDialQueued.Swap(false) {
+	// An error means that Endpoint.Close closes c.
+	permit, err := e.acquirePermit(e.lifetime, e.firstDials, c.remote.peer)
+	if err != nil || !c.isDialQueued.Swap(false) {
 		permit.releaseAfter(0)
 		return
 	}

@@ -72,9 +72,9 @@ type Endpoint struct {
 	peers sync.Map
 
 	// Redials have their own limiter, so that peers that are down do not delay first dials.
-	firstDials, redials dialLimiter
-	pings               pingBudget
-	roundTrip           sharedRoundTrip
+	firstDials, redials, accepts handshakeLimiter
+	pings                        pingBudget
+	roundTrip                    sharedRoundTrip
 
 	handlerCount, requestBytes atomic.Int64
 	refusalLog                 rate.Sometimes
@@ -96,7 +96,8 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 	e := &Endpoint{
 		self: credentials.Peer(), credentials: credentials, resolve: resolve, limits: limits,
 		connections: map[*connection]struct{}{}, refusalLog: rate.Sometimes{Interval: time.Second},
-		firstDials: make(dialLimiter, maxDialCount), redials: make(dialLimiter, maxDialCount),
+		firstDials: make(handshakeLimiter, maxDialCount), redials: make(handshakeLimiter, maxDialCount),
+		accepts: make(handshakeLimiter, maxAcceptCount),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.loopback.endpoint = e

@@ -110,6 +110,13 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 }
 
 func (e *Endpoint) acceptConnection(conn net.Conn) {
+	ctx, cancel := context.WithTimeout(e.lifetime, acceptQueueTimeout)
+	permit, err := e.acquirePermit(ctx, e.accepts, e.self)
+	if cancel(); err != nil {
+		e.logRefusal(fmt.Errorf("wait for one of handshake_count=%d to end: %w", maxAcceptCount, err))
+		_ = conn.Close()
+		return
+	}
 	s := &socket{Conn: conn}
 	s.secure = tls.Server(s, e.credentials.ServerConfig())
 	var (
@@ -117,7 +124,7 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		received hello
 		isJoin   bool
 	)
-	err := runHandshake(e.lifetime, s, func() (err error) {
+	err = runHandshake(e.lifetime, s, func() (err error) {
 		if err := s.secure.Handshake(); err != nil {
 			return err
 		}
@@ -138,11 +145,10 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		}
 		return writeHello(s.secure, hello{lane: received.lane, isServing: true})
 	})
+	permit.releaseAfter(0)
 	switch {
 	case err != nil:
-		if !errors.Is(err, io.EOF) && e.lifetime.Err() == nil {
-			e.refusalLog.Do(func() { slog.Warn("rpc: refused a connection", "error", err) })
-		}
+		e.logRefusal(err)
 	case isJoin:
 		defer context.AfterFunc(e.lifetime, func() { _ = s.Close() })()
 		e.serveJoin(s.secure)
@@ -155,5 +161,11 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 			_ = tcp.SetKeepAlive(false)
 		}
 		e.getRemotePeer(peer).addInbound(s, received)
+	}
+}
+
+func (e *Endpoint) logRefusal(err error) {
+	if !errors.Is(err, io.EOF) && e.lifetime.Err() == nil {
+		e.refusalLog.Do(func() { slog.Warn("rpc: refused a connection", "error", err) })
 	}
 }

@@ -132,7 +132,7 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 	action, nextDecision := c.liveness.decide(observation{
 		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: c.table.awaitsPromptReply(), wasStalled: wasStalled,
 		suspicionDelay: max(remote.getSuspicionDelay(), e.roundTrip.getSuspicionDelay(now)),
-		silenceTimeout: e.limits.silenceTimeout, budgetDelay: e.pings.getDelay(now),
+		silenceTimeout: e.limits.silenceTimeout, budgetDelay: max(e.pings.getDelay(now), 2*e.roundTrip.getMean(now)),
 	})
 	if action == actionPing {
 		e.pings.recordPing(now)

@@ -140,8 +140,8 @@ func (r *remotePeer) markDownLocked(failed lane, cause error) {
 func (r *remotePeer) redial(failed lane) {
 	e := r.endpoint
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		permit := e.redials.acquirePermit(e, r.peer)
-		if !r.continueRedial() {
+		permit, err := e.acquirePermit(e.lifetime, e.redials, r.peer)
+		if err != nil || !r.continueRedial() {
 			permit.releaseAfter(0)
 			return
 		}
