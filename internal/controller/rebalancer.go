@@ -13,6 +13,9 @@ const (
 	rebalancePollInterval = 50 * time.Millisecond
 	// minEpochInterval batches moves, and leaves time for removal permits between two epochs.
 	minEpochInterval = 500 * time.Millisecond
+	// epochIntervalPerNode bounds the rate at which the leader sends deltas. It also lengthens that time
+	// for permits, which are refused while an epoch spreads.
+	epochIntervalPerNode = 3 * time.Millisecond
 	// planTimeout covers the construction of the largest rings.
 	planTimeout = 5 * time.Minute
 )
@@ -37,7 +40,7 @@ func (l *leader) runRebalancer() {
 			l.logger.Error("could not change the rings", "revision", input.Map.Revision, "error", err)
 			fallthrough
 		case hasChanged:
-			delay = minEpochInterval
+			delay = max(minEpochInterval, time.Duration(len(input.Map.Nodes))*epochIntervalPerNode)
 		default:
 			// Unrelated revisions may keep the scheduler busy for at most half of the time.
 			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))

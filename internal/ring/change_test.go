@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -60,7 +61,7 @@ func TestDeltasAndEncodingMatchAModel(t *testing.T) {
 		}
 		for range 3 {
 			previous, previousEncoding, changes := r, encodeRing(t, r), drawChanges(t, r)
-			r = applyChanges(t, r, transmitChanges(t, changes))
+			r = applyChanges(t, r, transmitChanges(t, r.CompactChanges(changes)))
 			if !slices.Equal(previousEncoding, encodeRing(t, previous)) {
 				t.Fatal("Apply modified its receiver")
 			}
@@ -140,6 +141,28 @@ func TestJointPlacementRequiresBothQuorums(t *testing.T) {
 	for members, expected := range map[[4]DeviceID]bool{{1, 3, 4}: true, {1, 2, 3, 6}: true, {1, 2, 3, 5}: false, {1, 3, 6, 7}: false} {
 		if actual := placement.HasQuorum(func(device DeviceID) bool { return slices.Contains(members[:], device) }); actual != expected {
 			t.Errorf("HasQuorum(%v) = %v, expected %v", members, actual, expected)
+		}
+	}
+}
+
+// BenchmarkApplyEpoch starts and then commits the moves of 1 in 16 partitions, as every process does.
+func BenchmarkApplyEpoch(b *testing.B) {
+	const partitionCount = 1 << 16
+	r := buildRing(b, Cold, partitionCount, createMembers(1000, 1, 1))
+	var starts, commits []Change
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(partitionCount)[:partitionCount/16] {
+		next := r.Placement((index + 1) % partitionCount).Current
+		starts = append(starts, Change{Index: index, Current: r.Placement(index).Current, Next: next})
+		commits = append(commits, Change{Index: index, Current: next})
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		joint, err := r.Apply(r.Epoch()+1, starts)
+		if err == nil {
+			_, err = joint.Apply(r.Epoch()+2, commits)
+		}
+		if err != nil {
+			b.Fatal(err)
 		}
 	}
 }

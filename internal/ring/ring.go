@@ -6,9 +6,6 @@ import (
 	"slices"
 )
 
-// chunkLength is the number of partitions in a chunk, the unit that Apply copies.
-const chunkLength = 128
-
 // Ring is the immutable assignment of all partitions of one policy.
 type Ring struct {
 	policy         Policy
@@ -17,46 +14,6 @@ type Ring struct {
 	jointCount     int
 	// chunks are shared between a Ring and the Rings that Apply derives from it.
 	chunks []*chunk
-}
-
-type chunk struct {
-	epochs     [chunkLength]Epoch
-	current    listTable
-	next       listTable
-	jointCount int
-}
-
-// listTable holds one list per partition of a chunk, at a stride of Policy.MaxListLength.
-type listTable struct {
-	lengths [chunkLength]uint8
-	// devices is nil while every list is empty.
-	devices []DeviceID
-}
-
-func (t *listTable) getList(offset, stride int) List {
-	if t.lengths[offset] == 0 {
-		return nil
-	}
-	end := offset*stride + int(t.lengths[offset])
-	return t.devices[offset*stride : end : end]
-}
-
-func (t *listTable) setList(offset, stride int, list List) {
-	t.lengths[offset] = uint8(len(list))
-	if len(list) == 0 {
-		return
-	}
-	if t.devices == nil {
-		t.devices = make([]DeviceID, chunkLength*stride)
-	}
-	copy(t.devices[offset*stride:], list)
-}
-
-func (c *chunk) clone() *chunk {
-	cloned := *c
-	cloned.current.devices = slices.Clone(c.current.devices)
-	cloned.next.devices = slices.Clone(c.next.devices)
-	return &cloned
 }
 
 func checkShape(policy Policy, partitionCount int) error {
@@ -73,23 +30,19 @@ func checkShape(policy Policy, partitionCount int) error {
 func newRing(policy Policy, partitionCount int) *Ring {
 	chunks := make([]*chunk, (partitionCount+chunkLength-1)/chunkLength)
 	for index := range chunks {
-		chunks[index] = new(chunk)
+		chunks[index] = &chunk{devices: make([]DeviceID, chunkLength*policy.MaxListLength())}
 	}
 	return &Ring{policy: policy, partitionCount: partitionCount, chunks: chunks}
 }
 
 // setPlacement requires that no other Ring shares the chunk of change.Index.
 func (r *Ring) setPlacement(epoch Epoch, change Change) {
-	c, offset, stride := r.chunks[change.Index/chunkLength], change.Index%chunkLength, r.policy.MaxListLength()
-	jointDelta := min(1, len(change.Next)) - min(1, int(c.next.lengths[offset]))
+	c, offset := r.chunks[change.Index/chunkLength], change.Index%chunkLength
+	r.jointCount -= len(c.nextLists)
 	c.epochs[offset] = epoch
-	c.current.setList(offset, stride, change.Current)
-	c.next.setList(offset, stride, change.Next)
-	c.jointCount += jointDelta
-	if c.jointCount == 0 {
-		c.next.devices = nil
-	}
-	r.jointCount += jointDelta
+	c.setCurrent(offset, change.Current)
+	c.setNext(offset, change.Next)
+	r.jointCount += len(c.nextLists)
 	r.epoch = max(r.epoch, epoch)
 }
 
@@ -110,12 +63,12 @@ func (r *Ring) Placement(index int) Placement {
 	if index >= r.partitionCount {
 		panic(fmt.Sprintf("ring: index=%d exceeds partition_count=%d", index, r.partitionCount))
 	}
-	c, offset, stride := r.chunks[index/chunkLength], index%chunkLength, r.policy.MaxListLength()
+	c, offset := r.chunks[index/chunkLength], index%chunkLength
 	return Placement{
 		Partition: MakePartitionID(r.policy, index),
 		Epoch:     c.epochs[offset],
-		Current:   c.current.getList(offset, stride),
-		Next:      c.next.getList(offset, stride),
+		Current:   c.getCurrent(offset),
+		Next:      c.getNext(offset),
 	}
 }
 
@@ -127,7 +80,7 @@ func (r *Ring) Placements() iter.Seq[Placement] {
 
 // JointPlacements yields the placements that are moving.
 func (r *Ring) JointPlacements() iter.Seq[Placement] {
-	return r.filterPlacements(func(chunkIndex int) bool { return r.chunks[chunkIndex].jointCount > 0 }, Placement.IsJoint)
+	return r.filterPlacements(func(chunkIndex int) bool { return r.chunks[chunkIndex].jointMask != 0 }, Placement.IsJoint)
 }
 
 // PlacementsChangedSince yields the placements of r that differ from those of previous, without
@@ -161,7 +114,10 @@ func (r *Ring) PlacementsWithDevices(devices ...DeviceID) iter.Seq[Placement] {
 		}
 		return false
 	}
-	return r.filterPlacements(includeAll[int], func(placement Placement) bool {
+	mayContainAny := func(chunkIndex int) bool {
+		return containsAny(r.chunks[chunkIndex].devices) || slices.ContainsFunc(r.chunks[chunkIndex].nextLists, containsAny)
+	}
+	return r.filterPlacements(mayContainAny, func(placement Placement) bool {
 		return containsAny(placement.Current) || containsAny(placement.Next)
 	})
 }

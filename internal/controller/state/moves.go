@@ -80,7 +80,13 @@ func (t *transaction) changeEpoch(change *EpochChange) error {
 		}
 	}
 	delta := t.editCatalog()
-	delta.Epoch, delta.NewRings, delta.RingChanges = change.Epoch, change.NewRings, change.RingChanges
+	delta.Epoch, delta.NewRings = change.Epoch, change.NewRings
+	for _, update := range change.RingChanges {
+		if t.current.HasRing(update.Policy) {
+			update.Changes = t.current.Rings[update.Policy].CompactChanges(update.Changes)
+		}
+		delta.RingChanges = append(delta.RingChanges, update)
+	}
 	return nil
 }
 
