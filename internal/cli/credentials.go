@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,7 @@ import (
 func newCredentialsCommand() *cobra.Command {
 	return newGroupCommand("credentials", "Write new credentials and a configuration file for a process, or revoke credentials",
 		addDryRunFlag(newAdminCommand("revoke IDENTITY", "Permanently refuse the gateway-ID or admin-ID that join printed", revokeIdentity)),
+		newReplaceAuthorityCommand(),
 		newIssueCommand("gateway", "Write the files of a stand-alone gateway", func(_ *invocation, issuer *admin.Issuer) ([]string, error) {
 			path, err := issuer.WriteGatewayFiles()
 			return []string{path}, err
@@ -53,6 +55,23 @@ func newIssueCommand(use, summary string, writeFiles func(*invocation, *admin.Is
 		}
 		return printMessage(in.Command, map[string]any{"files": paths}, describeFiles(paths))
 	}))
+}
+
+func newReplaceAuthorityCommand() *cobra.Command {
+	command := newCommand("replace-authority NEW_AUTHORITY CREDENTIALS...", "Write the three stages that move each credentials file to a new certificate authority")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		var paths []string
+		for _, credentialsPath := range arguments[1:] {
+			stagePaths, err := admin.WriteReplacementStages(arguments[0], credentialsPath)
+			if err != nil {
+				return err
+			}
+			paths = append(paths, stagePaths...)
+		}
+		message := "Wrote these files. Restart every process with its stage 1 before any gets stage 2, and so on:\n  " + strings.Join(paths, "\n  ")
+		return printMessage(command, map[string]any{"files": paths}, message)
+	}
+	return command
 }
 
 func revokeIdentity(in *invocation) error {

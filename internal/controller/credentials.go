@@ -18,10 +18,16 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 	server := &enrollment.Server{Authority: authority, Controllers: c.options.ControllerAddresses, AdmitNode: leaderClient.AdmitNode, Logger: c.logger}
 	c.endpoint.HandleJoins(server.ServeJoin)
 	control.RenewCertificateMethod.Handle(mux, func(caller rpc.Peer, request *control.RenewalRequest) (*control.RenewalReply, error) {
+		if err := c.checkMayIssue(); err != nil {
+			return nil, err
+		}
 		certificate, err := authority.Sign(caller, request.PublicKey)
 		return &control.RenewalReply{Certificate: certificate}, err
 	})
 	control.CreateTokenMethod.Handle(mux, func(_ rpc.Peer, spec *control.TokenSpec) (*control.CreatedToken, error) {
+		if err := c.checkMayIssue(); err != nil {
+			return nil, err
+		}
 		created, err := server.Tokens.CreateToken(*spec, time.Now())
 		if err == nil {
 			created.ControllerID = c.id
@@ -35,6 +41,14 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 	control.RevokeTokenMethod.Handle(mux, func(_ rpc.Peer, request *control.TokenRevocation) (*control.TokenList, error) {
 		return &control.TokenList{Tokens: server.Tokens.RevokeToken(request.ID)}, nil
 	})
+}
+
+// checkMayIssue keeps a holder of a replaced authority's key from obtaining a certificate of the new one.
+func (c *controller) checkMayIssue() error {
+	if c.options.Credentials.IsReplacingAuthority() {
+		return rpc.Errorf(rpc.CodeConflict, "controller_id=%d trusts two certificate authorities: finish their replacement first", c.id)
+	}
+	return nil
 }
 
 func (c *controller) renewOwnCertificate(ctx context.Context) {

@@ -89,7 +89,7 @@ func (a *Authority) Issue(peer rpc.Peer) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate for peer=%v: %w", peer, err)
 	}
-	return newCredentials(keyPair, a.keyPair.Leaf)
+	return newCredentials(keyPair, a.keyPair.Leaf, nil)
 }
 
 // MakeSigner binds Sign to peer.

@@ -19,7 +19,9 @@ type Credentials struct {
 	peer      rpc.Peer
 	keyPair   atomic.Pointer[tls.Certificate]
 	authority *x509.Certificate
-	config    *tls.Config
+	// otherAuthority is nil except during a replacement, when it is trusted too.
+	otherAuthority *x509.Certificate
+	config         *tls.Config
 	// path is empty unless the credentials were loaded from a file.
 	path string
 }
@@ -28,13 +30,15 @@ func formatName(clusterID string, peer rpc.Peer) string {
 	return peer.String() + "." + clusterID + nameSuffix
 }
 
-func newCredentials(keyPair tls.Certificate, authority *x509.Certificate) (*Credentials, error) {
+func newCredentials(keyPair tls.Certificate, authority, otherAuthority *x509.Certificate) (*Credentials, error) {
 	if err := keyPair.Leaf.CheckSignatureFrom(authority); err != nil {
 		return nil, fmt.Errorf("certificate is not signed by its authority: %w", err)
 	}
 	roots := x509.NewCertPool()
-	roots.AddCert(authority)
-	c := &Credentials{authority: authority, config: &tls.Config{
+	if roots.AddCert(authority); otherAuthority != nil {
+		roots.AddCert(otherAuthority)
+	}
+	c := &Credentials{authority: authority, otherAuthority: otherAuthority, config: &tls.Config{
 		RootCAs:    roots,
 		ClientCAs:  roots,
 		ClientAuth: tls.RequireAndVerifyClientCert,
@@ -67,15 +71,17 @@ func LoadCredentials(path string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(keyPair.Certificate) != 2 {
-		return nil, fmt.Errorf("load credentials: path=%q has certificate_count=%d, expected 2", path, len(keyPair.Certificate))
+	if count := len(keyPair.Certificate); count != 2 && count != 3 {
+		return nil, fmt.Errorf("load credentials: path=%q has certificate_count=%d, expected 2 or 3", path, count)
 	}
-	authority, err := x509.ParseCertificate(keyPair.Certificate[1])
-	if err != nil {
-		return nil, fmt.Errorf("load credentials: path=%q: %w", path, err)
+	var authorities [2]*x509.Certificate
+	for index, encoded := range keyPair.Certificate[1:] {
+		if authorities[index], err = x509.ParseCertificate(encoded); err != nil {
+			return nil, fmt.Errorf("load credentials: path=%q: %w", path, err)
+		}
 	}
 	keyPair.Certificate = keyPair.Certificate[:1]
-	credentials, err := newCredentials(keyPair, authority)
+	credentials, err := newCredentials(keyPair, authorities[0], authorities[1])
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: path=%q: %w", path, err)
 	}
@@ -83,13 +89,16 @@ func LoadCredentials(path string) (*Credentials, error) {
 	return credentials, nil
 }
 
-// Save durably writes the private key, the certificate and the authority's certificate to one PEM file
+// Save durably writes the private key, the certificate and the trusted authorities' certificates to one PEM file
 // with mode 0600.
 func (c *Credentials) Save(path string) error { return saveKeyPair(path, c.getChain()) }
 
 func (c *Credentials) getChain() tls.Certificate {
 	chain := *c.keyPair.Load()
 	chain.Certificate = [][]byte{chain.Leaf.Raw, c.authority.Raw}
+	if c.IsReplacingAuthority() {
+		chain.Certificate = append(chain.Certificate, c.otherAuthority.Raw)
+	}
 	return chain
 }
 

@@ -43,7 +43,7 @@ func ImportCredentials(privateKey ed25519.PrivateKey, certificate, authorityCert
 	if err != nil {
 		return nil, err
 	}
-	return newCredentials(keyPair, authority)
+	return newCredentials(keyPair, authority, nil)
 }
 
 // selectJoinConfig asks for no client certificate if the client offers rpc.JoinProtocol. That protocol is

@@ -46,7 +46,7 @@ func (c *Credentials) Renew(sign Signer) error {
 	if err != nil {
 		return fmt.Errorf("renew the certificate of peer=%v: %w", c.peer, err)
 	}
-	renewed, err := newCredentials(keyPair, c.authority)
+	renewed, err := newCredentials(keyPair, c.authority, nil)
 	if err != nil {
 		return err
 	}
