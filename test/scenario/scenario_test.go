@@ -14,6 +14,7 @@ import (
 
 func runScenario(t *testing.T, executable, removedGuard string, arguments ...string) (report *scenario.Report, exitCode int) {
 	t.Parallel()
+	devclustertest.ReserveProcessors(t)
 	command := exec.CommandContext(t.Context(), executable, append(append([]string{"scenario"}, arguments...), "--nodes=14", "--partitions=64", "--objects=600", "--rate=50", "--seed=1", "--json")...)
 	command.Env = append(os.Environ(), "REMOVED_GUARD="+removedGuard, "TMPDIR="+t.TempDir())
 	command.Stderr, command.SysProcAttr = t.Output(), devcluster.MakeChildAttributes()

@@ -18,12 +18,13 @@ const startTimeout = 3 * time.Minute
 // BuildExecutable builds cmd/ringstore with buildTags and returns its path, which is valid until t ends.
 func BuildExecutable(t testing.TB, buildTags ...string) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "ringstore")
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags="+strings.Join(buildTags, ","), "-o", path, "ringstore/cmd/ringstore")
+	directory := t.TempDir()
+	// Unlike `go build`, `go run` caches the linked executable. With -exec it copies it instead of running it.
+	command := exec.Command("go", "run", "-buildvcs=false", "-tags="+strings.Join(buildTags, ","), "-exec=cp -t '"+directory+"'", "ringstore/cmd/ringstore")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %v\n%s", command, err, output)
 	}
-	return path
+	return filepath.Join(directory, "ringstore")
 }
 
 // Start returns a ready cluster that stops when t ends, and fails t if a process has crashed by then. It
@@ -36,6 +37,7 @@ func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
+	ReserveProcessors(t)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	cluster, err := devcluster.Start(ctx, options)

@@ -1,0 +1,50 @@
+package devclustertest
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// processorsPerCluster keeps a loaded cluster from missing the timeouts of production.
+const processorsPerCluster = 4
+
+// reservations holds the names of the tests of this process that have processors.
+var reservations sync.Map
+
+// ReserveProcessors waits until the machine has processors for another cluster, and holds them until t ends.
+// `go test` runs packages in parallel, so the reservations of all its child processes count. Start calls it.
+func ReserveProcessors(t testing.TB) {
+	t.Helper()
+	if _, isReserved := reservations.LoadOrStore(t.Name(), true); isReserved {
+		return
+	}
+	t.Cleanup(func() { reservations.Delete(t.Name()) })
+	// The holder of this lock is served next, so a package with many tests cannot starve the others.
+	queueLock := acquireAnyLock(t, "queue", 1)
+	defer queueLock.Close()
+	lock := acquireAnyLock(t, "processors", max(1, runtime.GOMAXPROCS(0)/processorsPerCluster))
+	t.Cleanup(func() { lock.Close() })
+}
+
+// acquireAnyLock binds one of lockCount abstract socket addresses, which leave no file and end with the process.
+func acquireAnyLock(t testing.TB, name string, lockCount int) net.Listener {
+	t.Helper()
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		for index := range lockCount {
+			listener, err := net.Listen("unix", fmt.Sprintf("@ringstore-test-%d-%s-%d", os.Getppid(), name, index))
+			if err == nil {
+				return listener
+			}
+			if !errors.Is(err, syscall.EADDRINUSE) {
+				t.Fatal(err)
+			}
+		}
+	}
+}
