@@ -41,8 +41,8 @@ type traversal struct {
 	deadline time.Time
 	// missCount counts the boundaries that the cache lacked.
 	missCount int
-	// successor is the shard that the last reply has named.
-	successor uint64
+	// successor is the shard that the last reply has named, and missingSuccessor the last such shard that has failed.
+	successor, missingSuccessor uint64
 }
 
 func (c *Client) startTraversal(bucket catalog.BucketID) *traversal {
@@ -79,10 +79,13 @@ func (t *traversal) learnBoundary(next boundary) {
 }
 
 // forgetDroppedShard reports whether the request that failed with err at shard is worth a retry
-// without its boundary. A shard that its predecessor names has not been dropped, and is corrupt.
+// without its boundary. A shard that its predecessor names again has not been dropped, and is corrupt.
 func (t *traversal) forgetDroppedShard(shard uint64, err error) bool {
-	if rpc.GetCode(err) != rpc.CodeCorrupt || shard == rootShard || shard == t.successor {
+	if rpc.GetCode(err) != rpc.CodeCorrupt || shard == rootShard || shard == t.missingSuccessor && shard == t.successor {
 		return false
+	}
+	if shard == t.successor {
+		t.successor, t.missingSuccessor = rootShard, shard
 	}
 	t.forgetShard(shardKey{t.bucket, shard})
 	return true
@@ -105,6 +108,11 @@ func (t *traversal) scanItems(query Query, v view, from string, limit int) ([]it
 		})
 		if errs[0] != nil && !t.forgetDroppedShard(shards[0].Shard, errs[0]) {
 			return nil, errs[0]
+		}
+		for index := 1; index < len(shards); index++ {
+			if rpc.GetCode(errs[index]) == rpc.CodeCorrupt {
+				t.forgetShard(shardKey{t.bucket, shards[index].Shard})
+			}
 		}
 		previousCount := len(items)
 		for index, reply := range replies {
@@ -155,9 +163,12 @@ func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
 		})
 		// A reply counts only if the last counted shard has named its shard as the successor.
 		for index, reply := range replies {
+			isDropped := t.forgetDroppedShard(shards[index].Shard, errs[index])
 			switch {
 			case shards[index] != start:
-				t.forgetDroppedShard(shards[index].Shard, errs[index])
+			case isDropped:
+				// A counted shard has absorbed this one.
+				total, start = Usage{}, rootOnlyMap[0]
 			case errs[index] != nil:
 				return Usage{}, fmt.Errorf("get usage of bucket_id=%d: %w", bucket, errs[index])
 			default:

@@ -34,7 +34,7 @@ type compactionState struct {
 	logSlots []int
 }
 
-// hasMovedEntries reports whether the blocks may hold names that a split has moved.
+// hasMovedEntries reports whether the blocks or the log may hold names that a split has moved.
 func (h *header) hasMovedEntries() bool { return h.Checkpoint.End > h.Next.Name }
 
 func (s *shard) isCompactionDueLocked() bool {
@@ -45,7 +45,16 @@ func (s *shard) isCompactionDueLocked() bool {
 	return !s.compaction.isRunning && (s.log.records.byteCount >= logLimit || s.header.hasMovedEntries() ||
 		s.memtable.byteCount >= 3*logLimit ||
 		s.memtable.items.Len() > s.server.splitThreshold/compactionsPerSplit ||
-		s.memtable.tombstoneCount >= max(s.directory.entryCount/8, minTombstoneCount))
+		s.memtable.tombstoneCount >= s.getTombstoneLimitLocked())
+}
+
+// getTombstoneLimitLocked is low enough for the last deletes to empty a shard that can be merged.
+func (s *shard) getTombstoneLimitLocked() int {
+	limit := max(s.directory.entryCount/8, minTombstoneCount)
+	if s.key.id != rootShard && s.memtable.tombstoneCount == s.memtable.items.Len() {
+		return min(limit, max(s.directory.entryCount, 1))
+	}
+	return limit
 }
 
 // compaction merges a memtable into the blocks. It writes new blocks for the ranges that change and a
@@ -101,7 +110,7 @@ func (c *compaction) writeCheckpoint() error {
 	}
 	values := encodeDirectory(c.blocks)
 	next := checkpoint{
-		LogStart: c.logStart, MinObserved: previous.MinObserved, End: c.header.Next.Name,
+		LogStart: c.logStart, End: c.header.Next.Name,
 		DirectorySlot: 1 - previous.DirectorySlot, DirectoryRecordCount: len(values),
 	}
 	for index, key := range s.key.makeDirectoryKeys(next) {
@@ -118,14 +127,19 @@ func (c *compaction) writeCheckpoint() error {
 	if len(tombstones) > 0 {
 		next.MinObserved = c.logStart
 	}
-	return s.updateHeader(func(h *header) { h.Checkpoint = next }, func() {
+	return s.updateHeader(func(h *header) {
+		// A split or a merge may have finished since the snapshot.
+		if next.MinObserved = version.Max(next.MinObserved, h.Checkpoint.MinObserved); h.Next != c.header.Next {
+			next.End = endOfNames
+		}
+		h.Checkpoint = next
+	}, func() {
 		s.directory = blocks
 		s.memtable.removeThrough(c.sequence)
 		if len(tombstones) > 0 {
 			s.feed.dropped = append(s.feed.dropped, droppedTombstones{tombstones, next.MinObserved, s.server.makeDeadline(droppedRetention)})
 		}
 		s.forgetTombstonesLocked()
-		s.scheduleTasksLocked()
 	})
 }
 

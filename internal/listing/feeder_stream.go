@@ -74,7 +74,9 @@ type stream struct {
 	// isBusy means that a request or a search for the coordinator is in progress.
 	isBusy, isActive bool
 	// hasFailed means that the shard has been unavailable since its last reply. No client waits for it.
-	hasFailed       bool
+	hasFailed bool
+	// wasMissing means that the shard has reported a missing record since its last reply.
+	wasMissing      bool
 	failureCount    int
 	retryAt, pollAt time.Time
 }
@@ -282,16 +284,17 @@ func (f *Feeder) applyErrorLocked(s *stream, err error) {
 	if f.delayRetryLocked(s); code != rpc.CodeCorrupt {
 		return
 	}
-	// Unless a rebuild has dropped the shard, its predecessor sends the changes back here.
-	if s.failureCount > immediateRetryCount {
+	// Unless a merge or a rebuild has dropped the shard, its predecessor sends the changes back here.
+	if s.wasMissing {
 		f.markFailedLocked(s)
 	}
+	s.wasMissing = true
 	f.forgetShard(s.key)
 	f.dispatchChangesLocked(s.takeChanges())
 }
 
 func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, now time.Time) {
-	s.failureCount, s.hasFailed, s.isCongested = 0, false, reply.IsCongested
+	s.failureCount, s.hasFailed, s.wasMissing, s.isCongested = 0, false, false, reply.IsCongested
 	var unsent []*change
 	for len(s.acknowledged) > 0 {
 		if oldest := s.acknowledged[0]; oldest.session != reply.Session {

@@ -10,7 +10,7 @@ import (
 //msgp:limit arrays:4096 maps:16
 //msgp:vartuple shardAddress boundary header update feedRequest feedReply scanRequest scanReply item
 //msgp:vartuple createRequest createReply boundaryRequest boundaryReply Usage shardRequest usageReply
-//msgp:vartuple checkpoint blockReference handoverRequest handoverReply repairRequest shardList
+//msgp:vartuple checkpoint blockReference handoverRequest handoverReply repairRequest repairReply shardList absorbRequest absorbReply
 
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleDaemon
@@ -30,9 +30,10 @@ var (
 	getBoundariesMethod  = rpc.NewMethod[boundaryRequest, boundaryReply](rpc.ListingMethods+5, "listing.get_boundaries", readerRoles)
 	dropMethod           = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+6, "listing.drop", writerRoles)
 	handoverMethod       = rpc.NewMethod[handoverRequest, handoverReply](rpc.ListingMethods+7, "listing.handover", rpc.RoleNode)
-	repairMethod         = rpc.NewMethod[repairRequest, header](rpc.ListingMethods+8, "listing.repair", writerRoles)
+	repairMethod         = rpc.NewMethod[repairRequest, repairReply](rpc.ListingMethods+8, "listing.repair", writerRoles)
 	listShardsMethod     = rpc.NewMethod[shardRequest, shardList](rpc.ListingMethods+9, "listing.list_shards", writerRoles)
 	removeBoundaryMethod = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+10, "listing.remove_boundary", writerRoles)
+	absorbMethod         = rpc.NewMethod[absorbRequest, absorbReply](rpc.ListingMethods+11, "listing.absorb", rpc.RoleNode)
 )
 
 // shardAddress addresses a request to the coordinator of one shard.
@@ -42,8 +43,7 @@ type shardAddress struct {
 	Shard  uint64
 }
 
-// boundary states that the range of Shard starts at Name. Shards never merge, so it stays true
-// unless a rebuild drops Shard.
+// boundary states that the range of Shard starts at Name. It stays true until Shard is dropped.
 type boundary struct {
 	Name  string
 	Shard uint64
@@ -65,6 +65,10 @@ type header struct {
 	Checkpoint  checkpoint
 	// Compactor is the last ballot that has started a compaction.
 	Compactor version.Ballot
+	// IsRetired means that the shard is empty and will never accept an update again. IsRetiring precedes it.
+	IsRetiring, IsRetired bool
+	// Absorbed is a retired former successor whose boundary and records may remain, or zero.
+	Absorbed boundary
 }
 
 // checkpoint is the result of the last compaction of a shard.
@@ -75,7 +79,7 @@ type checkpoint struct {
 	MinObserved version.Version
 	// The directory is in every second slot from DirectorySlot, which alternates between 0 and 1.
 	DirectorySlot, DirectoryRecordCount int
-	// End is above the names in the blocks.
+	// End is above header.Next.Name while the blocks or the log may hold names that a split has moved.
 	End string
 }
 
@@ -208,3 +212,21 @@ type handoverReply struct{ Updates []update }
 
 // shardList has maxListLength IDs unless it is the last page.
 type shardList struct{ Shards []uint64 }
+
+type repairReply struct {
+	Header     header
+	WasMissing bool
+}
+
+// absorbRequest has the predecessor of Successor extend its range to Next. Without IsRetired it changes nothing.
+type absorbRequest struct {
+	Address         shardAddress
+	Successor, Next boundary
+	IsRetired       bool
+}
+
+// absorbReply describes the shard after the request.
+type absorbReply struct {
+	Next      boundary
+	IsSettled bool
+}

@@ -102,6 +102,263 @@ func (z *Usage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *absorbReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Next.Name)
+	o = msgp.AppendUint64(o, z.Next.Shard)
+	o = msgp.AppendBool(o, z.IsSettled)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *absorbReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		for zb0002 > 0 {
+			z.Next.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", "Name")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Next.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", "Shard")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSettled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSettled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *absorbReply) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *absorbRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Address.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Route")
+		return
+	}
+	o, err = z.Address.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Bucket")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Address.Shard)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Successor.Name)
+	o = msgp.AppendUint64(o, z.Successor.Shard)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Next.Name)
+	o = msgp.AppendUint64(o, z.Next.Shard)
+	o = msgp.AppendBool(o, z.IsRetired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *absorbRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Address.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Route")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Address.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Bucket")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Address.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Shard")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+		for zb0003 > 0 {
+			z.Successor.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor", "Name")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Successor.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor", "Shard")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		for zb0004 > 0 {
+			z.Next.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", "Name")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Next.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", "Shard")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRetired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRetired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *absorbRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.Address.Route.Msgsize() + z.Address.Bucket.Msgsize() + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Successor.Name) + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *blockReference) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -1300,8 +1557,8 @@ func (z *handoverRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Lower)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1324,6 +1581,12 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Compactor")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsRetiring)
+	o = msgp.AppendBool(o, z.IsRetired)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Absorbed.Name)
+	o = msgp.AppendUint64(o, z.Absorbed.Shard)
 	return
 }
 
@@ -1452,6 +1715,56 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRetiring, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRetiring")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRetired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRetired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Absorbed")
+			return
+		}
+		for zb0004 > 0 {
+			z.Absorbed.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absorbed", "Name")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Absorbed.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absorbed", "Shard")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1466,7 +1779,7 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *header) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Lower) + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Target.Name) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Checkpoint.Msgsize() + z.Compactor.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Lower) + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Target.Name) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Checkpoint.Msgsize() + z.Compactor.Msgsize() + msgp.BoolSize + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Absorbed.Name) + msgp.Uint64Size
 	return
 }
 
@@ -1531,6 +1844,63 @@ func (z *item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *item) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *repairReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Header.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header")
+		return
+	}
+	o = msgp.AppendBool(o, z.WasMissing)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *repairReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Header.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Header")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WasMissing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasMissing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *repairReply) Msgsize() (s int) {
+	s = 1 + z.Header.Msgsize() + msgp.BoolSize
 	return
 }
 

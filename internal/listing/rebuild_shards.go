@@ -18,7 +18,11 @@ const maxRestorePassCount = 16
 func (r rebuild) restoreShards() error {
 	// An unreachable shard can split until it is dropped.
 	for range maxRestorePassCount {
-		unreachable, err := r.repairShards()
+		unreachable, hasRestored, err := r.repairShards()
+		if err == nil && hasRestored {
+			// A merge may have dropped that shard during the walk. The next pass then finds it unreachable.
+			continue
+		}
 		if err != nil || len(unreachable) == 0 {
 			return err
 		}
@@ -33,22 +37,22 @@ func (r rebuild) restoreShards() error {
 
 // repairShards repairs the chain of shards and the shard map, and returns the shards outside the chain.
 // It lists the shards first: each of them that a split can still publish is then a successor or a target.
-func (r rebuild) repairShards() (unreachable []uint64, err error) {
+func (r rebuild) repairShards() (unreachable []uint64, hasRestored bool, err error) {
 	existing, err := r.listShards()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	boundaries, err := r.fetchBoundaries(r.bucket, r.makeDeadline(callTimeout))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	isReachable, err := r.repairChain(rootOnlyMap.merge(boundaries...))
+	isReachable, hasRestored, err := r.repairChain(rootOnlyMap.merge(boundaries...))
 	for index := 0; err == nil && index < len(boundaries); index++ {
 		if !isReachable[boundaries[index].Shard] {
 			err = r.sendBoundary(removeBoundaryMethod, r.bucket, boundaries[index])
 		}
 	}
-	return slices.DeleteFunc(existing, func(id uint64) bool { return isReachable[id] }), err
+	return slices.DeleteFunc(existing, func(id uint64) bool { return isReachable[id] }), hasRestored, err
 }
 
 // listShards returns the ID of every shard but the root that has a record.
@@ -73,7 +77,7 @@ func (r rebuild) listShards() ([]uint64, error) {
 
 // repairChain follows the successors from the root. A shard without a header gets its range in known,
 // and the shard map gets the boundaries that it lacks.
-func (r rebuild) repairChain(known shardMap) (isReachable map[uint64]bool, err error) {
+func (r rebuild) repairChain(known shardMap) (isReachable map[uint64]bool, hasRestored bool, err error) {
 	isReachable = map[uint64]bool{}
 	for start := known[0]; start.Name != endOfNames; {
 		next := boundary{Name: endOfNames}
@@ -87,9 +91,10 @@ func (r rebuild) repairChain(known shardMap) (isReachable map[uint64]bool, err e
 			err = r.sendBoundary(putBoundaryMethod, r.bucket, start)
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		isReachable[start.Shard], isReachable[repaired.Target.Shard], start = true, true, repaired.Next
+		isReachable[start.Shard], isReachable[repaired.Header.Target.Shard] = true, true
+		start, hasRestored = repaired.Header.Next, hasRestored || repaired.WasMissing && start.Shard != rootShard
 	}
-	return isReachable, nil
+	return isReachable, hasRestored, nil
 }

@@ -34,7 +34,9 @@ type ServerOptions struct {
 // Lock order: Server.mutex, then shard.mutex.
 type Server struct {
 	caller
-	leaders        register.Leaders
+	leaders register.Leaders
+	// client finds the predecessors of shards.
+	client         *Client
 	splitThreshold int
 	// memoryBytes is the estimated memory of all sessions.
 	memoryBytes atomic.Int64
@@ -51,7 +53,7 @@ type Server struct {
 // NewServer returns a Server and registers its handlers with mux.
 func NewServer(environment catalog.Environment, leaders register.Leaders, router register.Router, mux *rpc.Mux, options ServerOptions) *Server {
 	s := &Server{
-		caller: caller{environment, router}, leaders: leaders, splitThreshold: defaultSplitThreshold,
+		caller: caller{environment, router}, leaders: leaders, client: NewClient(environment, router, nil), splitThreshold: defaultSplitThreshold,
 		shards: map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
 	}
 	if options.SplitThreshold > 0 {
@@ -66,6 +68,7 @@ func NewServer(environment catalog.Environment, leaders register.Leaders, router
 	getBoundariesMethod.Handle(mux, s.handleGetBoundaries)
 	removeBoundaryMethod.Handle(mux, s.handleRemoveBoundary)
 	handoverMethod.Handle(mux, s.handleHandover)
+	absorbMethod.Handle(mux, s.handleAbsorb)
 	repairMethod.Handle(mux, s.handleRepair)
 	listShardsMethod.Handle(mux, s.handleListShards)
 	return s

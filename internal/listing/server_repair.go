@@ -51,21 +51,21 @@ func (s *Server) handleDrop(peer rpc.Peer, request *shardRequest) (*rpc.Empty, e
 
 // handleRepair gives a shard the header of the request if it has none, and discards its entries if
 // one of its records is unreadable.
-func (s *Server) handleRepair(peer rpc.Peer, request *repairRequest) (*header, error) {
+func (s *Server) handleRepair(peer rpc.Peer, request *repairRequest) (*repairReply, error) {
 	store, err := s.findStore(peer, request.Address, catalog.Access{})
 	if err != nil {
 		return nil, err
 	}
-	repaired := request.Header
-	return &repaired, s.runExclusively(store, func() (err error) {
-		if err := store.putIfAbsent(store.key.makeHeaderKey(), &repaired); err != nil {
+	reply := &repairReply{}
+	return reply, s.runExclusively(store, func() (err error) {
+		if reply.WasMissing, err = store.putIfAbsent(store.key.makeHeaderKey(), &request.Header); err != nil {
 			return err
 		}
-		if repaired, err = store.modifyHeader(func(stored header) header { return stored }); err != nil {
+		if reply.Header, err = store.modifyHeader(func(stored header) header { return stored }); err != nil {
 			return err
 		}
-		if err = store.verifyRecords(repaired.Checkpoint); rpc.GetCode(err) == rpc.CodeCorrupt {
-			repaired, err = store.discardEntries()
+		if err = store.verifyRecords(reply.Header.Checkpoint); rpc.GetCode(err) == rpc.CodeCorrupt {
+			reply.Header, err = store.discardEntries()
 		}
 		return err
 	})

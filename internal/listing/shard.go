@@ -142,10 +142,11 @@ func (s *shard) release(requiresIdle bool) (unapplied []update, isReleased bool)
 
 // loadSession accepts updates as soon as it has the header, so that no write waits for a coordinator
 // that is catching up. It abandons the split of an earlier session, whose list of uncopied changes
-// is lost. That write also supersedes an unchosen publication.
+// is lost. That write also supersedes an unchosen publication or retirement.
 func (s *shard) loadSession() error {
 	loaded, err := s.modifyHeader(func(stored header) header {
 		stored.IsTargetAbandoned = stored.Target != boundary{}
+		stored.IsRetiring = false
 		return stored
 	})
 	if err != nil {
@@ -219,6 +220,7 @@ func (s *shard) updateHeader(change func(next *header), applyLocked func()) erro
 	} else if s.header = next; applyLocked != nil && s.failure == nil {
 		applyLocked()
 	}
+	s.scheduleTasksLocked()
 	return s.failure
 }
 

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ type feedCall struct {
 // feedState is guarded by the mutex of the shard.
 type feedState struct {
 	sessionID uint64
-	// isAccepting is false until the header is loaded and while a split publishes. Calls then wait in deferred.
+	// isAccepting is false until the header is loaded and while the range changes. Calls then wait in deferred.
 	isAccepting bool
 	deferred    []feedCall
 	// unapplied holds the acknowledged updates that are in no memtable, because the session has not
@@ -67,7 +68,7 @@ func (s *shard) acceptUpdates(call feedCall) {
 
 // acceptUpdatesLocked returns neither a reply nor an error if it has queued call.
 func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
-	if err := s.checkCapacityLocked(); err != nil {
+	if err := cmp.Or(s.checkCapacityLocked(), s.checkRetiredLocked()); err != nil {
 		return nil, err
 	}
 	if !s.feed.isAccepting {
@@ -79,7 +80,9 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "name=%q is below lower=%q of %v", updates[index].Name, s.header.Lower, s.key)
 	}
 	s.forgetTombstonesLocked()
-	s.split.isPublished = s.split.isPublished || !call.request.IsSplitCopy
+	if !s.split.isPublished && !call.request.IsSplitCopy {
+		s.split.isPublished, s.split.hasNoPredecessor = true, false
+	}
 	s.log.isGenerationUsed = s.log.isGenerationUsed || len(updates) > 0
 	reply := &feedReply{
 		Next: s.header.Next, MinObserved: s.feed.minObserved, Observed: s.observeVersion(),
@@ -130,7 +133,7 @@ func (s *shard) isDeletedLocked(change update) bool {
 
 func (s *shard) forgetTombstonesLocked() {
 	for len(s.feed.dropped) > maxDroppedSetCount || len(s.feed.dropped) > 0 && s.runtime.Now().After(s.feed.dropped[0].expiresAt) {
-		s.feed.minObserved = s.feed.dropped[0].minObserved
+		s.feed.minObserved = version.Max(s.feed.minObserved, s.feed.dropped[0].minObserved)
 		s.feed.dropped = slices.Delete(s.feed.dropped, 0, 1)
 	}
 }

@@ -67,7 +67,7 @@ func (c *shardMapCache) addBoundaries(bucket catalog.BucketID, boundaries ...bou
 	c.shardMaps[bucket] = c.getShardMapLocked(bucket).merge(boundaries...)
 }
 
-// forgetShard removes the boundary of a shard that a rebuild may have dropped. If the shard still
+// forgetShard removes the boundary of a shard that a merge or a rebuild may have dropped. If the shard still
 // exists, its predecessor names it again.
 func (c *shardMapCache) forgetShard(shard shardKey) {
 	c.cacheMutex.Lock()

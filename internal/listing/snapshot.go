@@ -38,7 +38,7 @@ func (s *shard) takeSnapshot() (*snapshot, error) {
 	if s.failure != nil {
 		return nil, s.failure
 	}
-	return s.takeSnapshotLocked(), nil
+	return s.takeSnapshotLocked(), s.checkRetiredLocked()
 }
 
 // readBlock returns the payload of block, in buffer if it is large enough.

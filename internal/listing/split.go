@@ -28,6 +28,8 @@ type splitState struct {
 	isRunning bool
 	// isPublished means that a Feeder has reached the shard. An unpublished target must not split.
 	isPublished bool
+	// hasNoPredecessor means that no shard names this one as its successor.
+	hasNoPredecessor bool
 	// recentName is the median name of the last commit.
 	recentName string
 	// captureFrom is the first name of the target while a split copies, and otherwise "".
@@ -42,7 +44,7 @@ func (s *splitState) captureChange(change update) {
 	}
 }
 
-// findSplitStepLocked returns the next step of the split task, or nil.
+// findSplitStepLocked returns the next step of a split or a merge, or nil.
 func (s *shard) findSplitStepLocked() func() error {
 	switch {
 	case s.failure != nil || s.split.isRunning || !s.ready.IsSet():
@@ -51,6 +53,10 @@ func (s *shard) findSplitStepLocked() func() error {
 		return s.mapSuccessor
 	case s.header.Target != boundary{}:
 		return s.dropTarget
+	case s.header.Absorbed != boundary{}:
+		return s.dropAbsorbed
+	case !s.split.hasNoPredecessor && (s.header.IsRetired || s.header.isSettled() && s.isEmptiedLocked()):
+		return s.mergeRange
 	case s.split.isPublished && !s.header.hasMovedEntries() && s.directory.entryCount >= s.getSplitThresholdLocked():
 		return s.splitRange
 	}
@@ -72,7 +78,7 @@ func (s *shard) scheduleSplitLocked() {
 	}
 	s.split.isRunning = true
 	s.startTaskLocked(func() {
-		s.handleMaintenanceError("split", step())
+		s.handleMaintenanceError("split or merge", step())
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.split.isRunning = false
@@ -105,10 +111,12 @@ func (s *shard) splitRange() error {
 	if err != nil {
 		return err
 	}
-	target, next := boundary{name, max(s.runtime.Uint64(), rootShard+1)}, s.getHeader().Next
+	target := boundary{name, max(s.runtime.Uint64(), rootShard+1)}
 	if err := s.updateHeader(func(h *header) { h.Target = target }, nil); err != nil {
 		return err
 	}
+	// No merge changes the successor of a shard that has a target.
+	next := s.getHeader().Next
 	observed, err := s.createTarget(target, next)
 	if err != nil {
 		return err
@@ -127,7 +135,7 @@ func (s *shard) splitRange() error {
 		return err
 	}
 	return s.updateHeader(func(h *header) {
-		*h = header{Lower: h.Lower, Next: target, IsNextUnmapped: true, WasLeftFull: isLeftFull, Checkpoint: h.Checkpoint}
+		h.Next, h.Target, h.IsNextUnmapped, h.WasLeftFull, h.Checkpoint.End = target, boundary{}, true, isLeftFull, endOfNames
 	}, nil)
 }
 

@@ -72,13 +72,14 @@ func (s shardStore) waitForReplica() error {
 	}
 }
 
-func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) error {
-	return s.modifyKeys([]catalog.Key{key}, func(_ int, current *register.Record) *register.State {
-		if current.IsLive() {
+func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) (wasAbsent bool, err error) {
+	err = s.modifyKeys([]catalog.Key{key}, func(_ int, current *register.Record) *register.State {
+		if wasAbsent = !current.IsLive(); !wasAbsent {
 			return nil
 		}
 		return encodeState(message)
 	})
+	return wasAbsent, err
 }
 
 // listLiveKeys returns the keys of the live local records in [lower, upper).

@@ -38,7 +38,10 @@ var requestGroups = []mutationGroup{
 	{[]string{"internal/listing"}, []mutation{
 		{"listing-refuses-old-observation", "listing/shard_feed.go", " && !observed.Less(r.MinObserved)", ""},
 		{"listing-remembers-dropped-tombstones", "listing/shard_feed.go", "case !s.isDeletedLocked(change):", "default:"},
-		{"listing-bounds-forgotten-tombstones", "listing/shard_feed.go", "s.feed.minObserved = s.feed.dropped[0].minObserved", ""},
+		{"listing-bounds-forgotten-tombstones", "listing/shard_feed.go", "s.feed.minObserved = version.Max(s.feed.minObserved, s.feed.dropped[0].minObserved)", ""},
+		{"listing-merge-refuses-old-observation", "listing/merge.go", "s.observeVersion().Next()", "h.Checkpoint.MinObserved"},
+		{"listing-retires-only-when-empty", "listing/merge.go", "h.IsRetiring && isEmptied", "h.IsRetiring && (isEmptied || true)"},
+		{"listing-retired-shard-refuses", "listing/merge.go", "case !s.header.IsRetired:", "case true:"},
 		{"listing-collects-handovers", "listing/shard.go", "s.collectHandovers,", ""},
 		{"listing-reads-after-observation", "listing/feeder_stream.go", " || queued.since.Before(s.observed.time)", ""},
 		{"listing-keeps-highest-version", "listing/entry.go", "return order > 0", "return true"},

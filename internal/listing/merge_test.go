@@ -1,0 +1,110 @@
+package listing
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/object"
+	"ringstore/internal/register"
+	"ringstore/internal/rpc"
+)
+
+// deleteSequence deletes the names of writeSequence(count) from the name from on.
+func (c *testCluster) deleteSequence(from string, count int) {
+	c.writeConcurrently(count, func(index int) {
+		if name := formatName(index); name >= from {
+			c.writeSummary(name, object.Summary{})
+		}
+	})
+}
+
+func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 16)
+		for count := 10; count <= 200; count += 10 {
+			c.writeSequence(count)
+			c.world.RunFor(time.Second)
+		}
+		// The Feeders have an observation of the root from before this record.
+		key := catalog.MakeObjectKey(testBucket, formatName(199))
+		id, partition, node := c.locateKey(key)
+		stale, _ := partition.records.Get(key)
+		since := node.process.Now()
+		c.world.RunFor(5 * time.Second)
+		c.checkIndex()
+		shardCount := c.countLiveRecords(headerTag)
+		c.deleteSequence(c.readHeader(rootShard).Next.Name, 200)
+		c.world.RunFor(20 * time.Second)
+		if remaining := c.countLiveRecords(headerTag) + c.countLiveRecords(boundaryTag) + c.countOrphanedRecords(); shardCount < 4 || remaining != 1 {
+			t.Errorf("shard_count=%d remaining_record_count=%d, expected at least 4, and only the header of the root", shardCount, remaining)
+		}
+		node.feeder.PublishRecord(id, register.Entry{Key: key, Record: stale}, since, nil)
+		c.world.RunFor(5 * time.Second)
+		c.checkIndex()
+		c.writeSequence(200)
+		c.checkIndex()
+	})
+}
+
+// writeWindow adds one name to a window of windowLength names that cycles through 120, and deletes its oldest.
+func writeWindow(step int, write func(string, object.Summary)) {
+	const nameCount, windowLength = 120, 40
+	write(formatName((step+windowLength)%nameCount), makeObjectSummary(int64(step+1)))
+	write(formatName(step%nameCount), object.Summary{})
+}
+
+func TestMergesHideNoWrite(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 4)
+		c.runTask(func() error {
+			for step := range 400 {
+				writeWindow(step, func(name string, summary object.Summary) { c.writeSummary(name, summary) })
+				if step%7 == 0 {
+					// This name is in the range that is being merged.
+					c.writeSummary(formatName((step+118)%120), makeObjectSummary(1))
+				}
+				if err := checkIndex(c.client, c.sizes); err != nil {
+					return fmt.Errorf("after step %d: %w", step, err)
+				}
+				c.writeSummary(formatName((step+118)%120), object.Summary{})
+			}
+			return nil
+		})
+	})
+}
+
+func TestMergesUnderFaults(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		c, isRunning := newTestCluster(t, seed, 4), true
+		c.modifyFailureRate, c.modifyFailureCode, c.confirmFailureRate = 0.03, rpc.CodeUnavailable, 0.02
+		c.network.LossRate, c.network.StallRate, c.network.MaxStall = 0.001, 0.001, 5*time.Second
+		c.network.DuplicationRate, c.network.IsIdempotent = 0.05, func(*rpc.Descriptor) bool { return true }
+		step := 0
+		for range 4 {
+			c.gateway.Go(func() {
+				for ; isRunning; c.gateway.Sleep(50 * time.Millisecond) {
+					step++
+					writeWindow(step, func(name string, summary object.Summary) { c.writeSummary(name, summary) })
+				}
+			})
+		}
+		for range 100 {
+			c.world.RunFor(c.world.DrawDuration(400 * time.Millisecond))
+			c.injectFault()
+		}
+		c.modifyFailureRate, c.network.LossRate, c.network.StallRate, c.confirmFailureRate = 0, 0, 0, 0
+		if seed%3 == 0 {
+			c.rebuildIndex()
+		}
+		isRunning = false
+		c.world.RunFor(30 * time.Second)
+		c.checkIndex()
+		c.deleteSequence("", 120)
+		c.world.RunFor(time.Minute)
+		if c.checkIndex(); c.countLiveRecords(headerTag) != 1 || c.sumBacklogs() != 0 {
+			t.Errorf("shard_count=%d backlog=%d, expected 1 and 0", c.countLiveRecords(headerTag), c.sumBacklogs())
+		}
+	})
+}
