@@ -26,6 +26,7 @@ type scansJob struct {
 	revision         catalog.Revision
 	faults           faultSet
 	corruptionPollAt time.Time
+	placements       ring.PlacementCache
 	// unsampled holds the partitions that wait for a primary to return. Their first page shows that
 	// they have degraded objects, at a cost that does not grow with the stored objects.
 	unsampled []ring.Placement
@@ -71,7 +72,7 @@ func (j *scansJob) startScans(m *catalog.Map) {
 	for _, device := range m.ListNodeDevices(j.options.Node) {
 		local = append(local, device.ID)
 	}
-	for placement := range m.Rings[j.policy].PlacementsWithDevices(local...) {
+	for _, placement := range j.placements.ListPlacements(m.Rings[j.policy], local...) {
 		primaries := placement.Primaries()
 		first := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
 		if first < 0 || !slices.Contains(local, primaries[first]) || placement.IsJoint() {

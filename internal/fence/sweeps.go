@@ -77,8 +77,9 @@ type markedPartitions struct {
 	*device
 	policy ring.Policy
 	// knownRing is the ring whose changes of position are marked.
-	knownRing *ring.Ring
-	iterator  copyIterator
+	knownRing  *ring.Ring
+	placements ring.PlacementCache
+	iterator   copyIterator
 	// attemptCounts holds the number of passes over each partition since it was last settled.
 	attemptCounts map[ring.PartitionID]int
 
@@ -117,7 +118,7 @@ func (p *markedPartitions) markChangedPositions(m *catalog.Map) {
 	if p.knownRing == m.Rings[p.policy] {
 		return
 	}
-	for previous := range p.knownRing.PlacementsWithDevices(p.id) {
+	for _, previous := range p.placements.ListPlacements(p.knownRing, p.id) {
 		current, _ := m.FindPlacement(previous.Partition)
 		if fragment := findOwnFragment(previous, p.id); fragment >= 0 && fragment != findOwnFragment(current, p.id) {
 			p.markPartition(previous.Partition)
@@ -185,7 +186,12 @@ func getSweepInterval(m *catalog.Map, itemCount int) time.Duration {
 
 func (p *sweepPlanner) isDue(m *catalog.Map) bool {
 	idleTime := p.Maps.ClusterTime().Sub(p.finishedAt)
-	return len(p.iterator.partitions) > 0 || p.needsPass && idleTime >= getRetryDelay(m) || idleTime >= getSweepInterval(m, p.blobCount)
+	// After a power loss, the reads of a pass would fail and delay the recovery that they need.
+	restartDelay := getRetryDelay(m)
+	if p.needsPass && p.Replicas.Statistics().RecoveringCount > 0 {
+		restartDelay <<= maxBackoffShift
+	}
+	return len(p.iterator.partitions) > 0 || p.needsPass && idleTime >= restartDelay || idleTime >= getSweepInterval(m, p.blobCount)
 }
 
 func (p *sweepPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {

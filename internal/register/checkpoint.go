@@ -52,14 +52,13 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 			})
 		}
 	}
-	isLocal := func(id ring.DeviceID) bool {
-		return slices.ContainsFunc(s.devices, func(d *device) bool { return d.ID == id })
+	local := make(ring.List, len(s.devices))
+	for index, d := range s.devices {
+		local[index] = d.ID
 	}
-	for _, policyRing := range m.Rings {
-		for placement := range policyRing.JointPlacements() {
-			// The first test is cheap, and excludes nearly all moves of a large cluster.
-			if (slices.ContainsFunc(placement.Current, isLocal) || slices.ContainsFunc(placement.Next, isLocal)) &&
-				isLocal(findFirstReachable(s.environment, m, placement.Primaries())) {
+	for policy, policyRing := range m.Rings {
+		for _, placement := range s.localPlacements[policy].ListPlacements(policyRing, local...) {
+			if placement.IsJoint() && slices.Contains(local, findFirstReachable(s.environment, m, placement.Primaries())) {
 				reply.Work = append(reply.Work, Work{Partition: placement.Partition, IsJoint: true})
 			}
 		}

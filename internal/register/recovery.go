@@ -30,6 +30,7 @@ func (s *Server) listRecovering() []*replica {
 // runRecovery asks primaries to activate the local replicas until none is recovering.
 func (s *Server) runRecovery() {
 	runtime := s.environment.Runtime
+	window := newRecoveryWindow(runtime)
 	for delay := minRecoveryDelay; !s.isResigned.Load(); delay = min(2*delay, maxRecoveryDelay) {
 		replicas := s.listRecovering()
 		if len(replicas) == 0 {
@@ -38,7 +39,14 @@ func (s *Server) runRecovery() {
 		}
 		// Nodes that start together begin at different partitions.
 		offset := int(runtime.Uint64() % uint64(len(replicas)))
-		sched.ForEach(runtime, len(replicas), backgroundConcurrency, func(index int) { s.requestRecovery(replicas[(offset+index)%len(replicas)]) })
+		sched.ForEach(runtime, len(replicas), backgroundConcurrency, func(index int) {
+			if r := replicas[(offset+index)%len(replicas)]; r.isRecovering.Load() {
+				window.runRequest(func() bool {
+					s.requestRecovery(r)
+					return !r.isRecovering.Load()
+				})
+			}
+		})
 		runtime.Sleep(sched.Jitter(runtime, delay))
 	}
 }

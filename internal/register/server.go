@@ -31,6 +31,7 @@ type Server struct {
 	fullDevices             fullDeviceSet
 	isRecovered, isResigned atomic.Bool
 	counters                counters
+	localPlacements         [ring.PolicyCount]ring.PlacementCache
 }
 
 type counters struct{ ballots, reproposals, checkpoints, installs, recoveries, clientRequests atomic.Uint64 }

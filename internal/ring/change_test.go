@@ -59,6 +59,7 @@ func TestDeltasAndEncodingMatchAModel(t *testing.T) {
 				t.Fatalf("%s = %v, expected %v", name, slices.Collect(actual), expected)
 			}
 		}
+		var cache PlacementCache
 		for range 3 {
 			previous, previousEncoding, changes := r, encodeRing(t, r), drawChanges(t, r)
 			r = applyChanges(t, r, transmitChanges(t, r.CompactChanges(changes)))
@@ -68,6 +69,7 @@ func TestDeltasAndEncodingMatchAModel(t *testing.T) {
 			for _, change := range changes {
 				model[change.Index] = Placement{MakePartitionID(r.Policy(), change.Index), previous.Epoch() + 1, change.Current, change.Next}
 			}
+			checkPlacements("ListPlacements", slices.Values(cache.ListPlacements(r, 1)), func(placement Placement) bool { return slices.Contains(placement.Devices(), 1) })
 			decoded := new(Ring)
 			remainder, err := decoded.UnmarshalMsg(append(encodeRing(t, r), 7))
 			jointCount := len(slices.Collect(r.JointPlacements()))

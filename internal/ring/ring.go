@@ -98,8 +98,12 @@ func (r *Ring) PlacementsChangedSince(previous *Ring) iter.Seq[Placement] {
 }
 
 // PlacementsWithDevices yields the placements that have any of devices in either list. It scans
-// the whole ring, so callers keep the result and update it with PlacementsChangedSince.
+// the whole ring, so a caller that needs them at every epoch uses a PlacementCache.
 func (r *Ring) PlacementsWithDevices(devices ...DeviceID) iter.Seq[Placement] {
+	return r.filterByDevices(includeAll[int], devices)
+}
+
+func (r *Ring) filterByDevices(includeChunk func(chunkIndex int) bool, devices List) iter.Seq[Placement] {
 	// The bitmap is a filter on the low bits of an ID, so its size does not depend on the IDs.
 	const filterBitCount = 1 << 12
 	var filter [filterBitCount / 64]uint64
@@ -115,7 +119,8 @@ func (r *Ring) PlacementsWithDevices(devices ...DeviceID) iter.Seq[Placement] {
 		return false
 	}
 	mayContainAny := func(chunkIndex int) bool {
-		return containsAny(r.chunks[chunkIndex].devices) || slices.ContainsFunc(r.chunks[chunkIndex].nextLists, containsAny)
+		c := r.chunks[chunkIndex]
+		return includeChunk(chunkIndex) && (containsAny(c.devices) || slices.ContainsFunc(c.nextLists, containsAny))
 	}
 	return r.filterPlacements(mayContainAny, func(placement Placement) bool {
 		return containsAny(placement.Current) || containsAny(placement.Next)
