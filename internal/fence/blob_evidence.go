@@ -83,6 +83,9 @@ func (i *inspection) collectEvidence(names []blob.Name) {
 			c.finding, c.reason, c.detail = findingRemove, ReasonFinishedBucket, "the catalog lists the bucket as "+i.m.FindBucket(c.Owner.Bucket()).State.String()
 		}
 	}
+	if i.request.Plan.Job == JobGarbage {
+		i.findExcludedBlobs(i.selectCandidates(findingUnknown))
+	}
 	i.classifyCandidates(i.selectCandidates(findingUnknown))
 	i.confirmSurplus(i.selectCandidates(findingNeedsConfirmation))
 }
@@ -122,6 +125,29 @@ func (i *inspection) addCopy(info *blob.CopyInfo) {
 		}
 	}
 	i.candidates = append(i.candidates, &candidate{Name: name, headers: []blob.Header{info.Header}})
+}
+
+// findExcludedBlobs settles most retired blobs with one request instead of a quorum. Any chosen record
+// that excludes a blob is evidence, because no later one can reference it. That does not hold for a part,
+// whose upload an old record may predate. candidates are ordered by owner.
+func (i *inspection) findExcludedBlobs(candidates []*candidate) {
+	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.headers[0].Origin.Upload != nil })
+	keys := make([]catalog.Key, len(candidates))
+	for index, c := range candidates {
+		keys[index] = c.Owner
+	}
+	records := i.Records.ProbeChosen(i.placement, slices.Compact(keys))
+	i.addToResult(0, len(candidates)*evidenceCost)
+	var references object.References
+	for index, c := range candidates {
+		if index == 0 || candidates[index-1].Owner != c.Owner {
+			// After an error, as without a record, references classifies no blob as garbage.
+			references, _ = i.Objects.ListReferences(c.Owner, records[c.Owner])
+		}
+		if isGarbage(references.Classify(c.ID, c.headers[0].Origin, i.Maps.ClusterTime(), i.m.Settings.OrphanAge)) {
+			c.finding, c.reason, c.recordVersion = findingRemove, ReasonGarbage, records[c.Owner].GetVersion()
+		}
+	}
 }
 
 // classifyCandidates judges candidates, which are ordered by owner, by the latest chosen records.

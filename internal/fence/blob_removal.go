@@ -13,8 +13,13 @@ import (
 	"ringstore/internal/storage"
 )
 
-// commitBatchSize bounds the candidates of one commit, which delays all puts of the device.
-const commitBatchSize = 64
+const (
+	// commitBatchSize bounds the candidates of one commit, which delays all puts of the device.
+	commitBatchSize = 64
+	// maxCommittingCount bounds those of all commits in progress. Each costs an index lookup, for which
+	// the client writes of the same group wait.
+	maxCommittingCount = 256
+)
 
 // removeBlobs moves blobs to the trash or, for JobTrash, out of it.
 func (r *removal) removeBlobs() error {
@@ -45,7 +50,8 @@ func (r *removal) removeBlobs() error {
 		}
 	}
 	return r.withPermit(control.RemovalRedundant, objectCounts, func(permit control.Permit) error {
-		return r.commitEach(len(inspections), func(index int) error { return inspections[index].removeCandidates(permit) })
+		committing := sched.NewSemaphore(r.Runtime, maxCommittingCount)
+		return r.commitEach(len(inspections), func(index int) error { return inspections[index].removeCandidates(permit, committing) })
 	})
 }
 
@@ -138,28 +144,37 @@ func (i *inspection) restoreCandidates() {
 	}
 }
 
-func (i *inspection) removeCandidates(permit control.Permit) error {
+func (i *inspection) removeCandidates(permit control.Permit, committing *sched.Semaphore) error {
 	for candidates := range slices.Chunk(i.selectCandidates(findingRemove), commitBatchSize) {
-		var entries []Entry
-		var commitErr error
-		committed := i.Runtime.NewSignal()
-		err := i.device.copies.CommitRemoval(func(batch *storage.Batch) error {
-			entries = i.buildRemoval(batch, candidates)
-			if err := i.checkCommit(permit); err != nil {
-				return err
-			}
-			i.device.appendLog(batch, entries)
-			return nil
-		}, func(err error) { commitErr = err; committed.Notify() })
-		if err != nil {
+		committing.Acquire(int64(len(candidates)), time.Time{})
+		err := i.commitRemoval(permit, candidates)
+		if committing.Release(int64(len(candidates))); err != nil {
 			return err
 		}
-		if committed.Wait(time.Time{}); commitErr != nil {
-			return commitErr
-		}
-		i.countEntries(entries)
-		i.addToResult(len(entries), 0)
 	}
+	return nil
+}
+
+func (i *inspection) commitRemoval(permit control.Permit, candidates []*candidate) error {
+	var entries []Entry
+	var commitErr error
+	committed := i.Runtime.NewSignal()
+	err := i.device.copies.CommitRemoval(func(batch *storage.Batch) error {
+		entries = i.buildRemoval(batch, candidates)
+		if err := i.checkCommit(permit); err != nil {
+			return err
+		}
+		i.device.appendLog(batch, entries)
+		return nil
+	}, func(err error) { commitErr = err; committed.Notify() })
+	if err != nil {
+		return err
+	}
+	if committed.Wait(time.Time{}); commitErr != nil {
+		return commitErr
+	}
+	i.countEntries(entries)
+	i.addToResult(len(entries), 0)
 	return nil
 }
 

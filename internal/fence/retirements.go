@@ -22,6 +22,9 @@ const (
 	maxForwardSize = 2 << 20
 	// garbageBatchesPerInterval is the number of batches above which a device lets them accumulate for longer.
 	garbageBatchesPerInterval = 1024
+	// A paced Plan takes 1/pacedPlanCount of the batches, and at least minPacedBatchCount.
+	pacedPlanCount     = 16
+	minPacedBatchCount = 32
 	// pressureBatchDelay is the longest time for which retirements accumulate under disk pressure.
 	pressureBatchDelay = 500 * time.Millisecond
 )
@@ -205,24 +208,35 @@ func (s *Server) handleRetirements(_ rpc.Peer, list *retirementList) (*rpc.Empty
 	return &rpc.Empty{}, nil
 }
 
-// garbagePlanner plans the blobs that coordinators have named, so its cost follows the changes.
-type garbagePlanner struct{ *device }
+// garbagePlanner plans the blobs that coordinators have named, so its cost follows the changes. Batches
+// that began together are due together, on all devices, so it spreads them over a second batch delay.
+type garbagePlanner struct {
+	*device
+	nextPlanAt time.Time
+}
 
-func newGarbagePlanner(d *device) planner { return garbagePlanner{d} }
+func newGarbagePlanner(d *device) planner { return &garbagePlanner{device: d} }
 
-func (p garbagePlanner) getBatchDelay(m *catalog.Map) time.Duration {
+func (p *garbagePlanner) getBatchDelay(m *catalog.Map) time.Duration {
 	return m.Settings.ScaleCheckpointInterval(p.garbage.countBatches(), garbageBatchesPerInterval)
 }
 
-func (p garbagePlanner) isDue(m *catalog.Map) bool {
-	return p.garbage.isDue(p.makeBatchCutoff(p.getBatchDelay(m)))
+// isOverdue lifts the pacing, also under disk pressure and when the queue is a quarter full.
+func (p *garbagePlanner) isOverdue(m *catalog.Map) bool {
+	return p.garbage.isDue(p.makeBatchCutoff(2 * p.getBatchDelay(m)))
 }
 
-func (p garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+func (p *garbagePlanner) isDue(m *catalog.Map) bool {
+	return p.isOverdue(m) || !p.Runtime.Now().Before(p.nextPlanAt) && p.garbage.isDue(p.makeBatchCutoff(p.getBatchDelay(m)))
+}
+
+func (p *garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 	plan.retired, plan.finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
 	// Taking younger batches too keeps the permits few.
 	cutoff := p.makeBatchCutoff(p.getBatchDelay(m) * 3 / 4)
-	for nameCount := 0; nameCount < planSize && len(plan.Targets) < planTargetCount; {
+	pacedCount := max(p.garbage.countBatches()/pacedPlanCount, minPacedBatchCount)
+	p.nextPlanAt = p.Runtime.Now().Add(p.getBatchDelay(m) / (2 * pacedPlanCount))
+	for nameCount := 0; nameCount < planSize && len(plan.Targets) < planTargetCount && (len(plan.Targets) < pacedCount || p.isOverdue(m)); {
 		batch := p.garbage.popBatch(cutoff)
 		if batch == nil {
 			break
@@ -240,7 +254,7 @@ func (p garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 }
 
 // expandNames replaces each zero ID by the blobs of its owner outside the trash, and adds the other IDs to retired.
-func (p garbagePlanner) expandNames(batch *nameBatch, retired map[blob.ID]struct{}) (names []blob.Name, isComplete bool) {
+func (p *garbagePlanner) expandNames(batch *nameBatch, retired map[blob.ID]struct{}) (names []blob.Name, isComplete bool) {
 	slices.SortFunc(batch.names, blob.CompareNames)
 	for _, name := range slices.Compact(batch.names) {
 		if name.ID != (blob.ID{}) {

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"ringstore/internal/blob"
@@ -12,6 +13,9 @@ import (
 
 // maintenanceTimeout bounds a request that may transfer a whole partition.
 const maintenanceTimeout = time.Minute
+
+// singleProbeTimeout is short because a quorum can answer in place of one slow replica.
+const singleProbeTimeout = 250 * time.Millisecond
 
 // The methods in this file make one attempt. All are idempotent, and their callers repeat them.
 
@@ -88,6 +92,31 @@ func (c *Client) RequestCheckpoint(partition ring.PartitionID) error {
 		_, err = c.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: true}, c.environment.Runtime.Now().Add(callTimeout))
 	}
 	return err
+}
+
+// ProbeChosen asks only the probable coordinator, and returns those of its records of keys that it proves
+// to be chosen by read rule 3, with their History. They need not be the latest. A failure omits keys.
+func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[catalog.Key]*Record {
+	m, records := c.environment.Maps.Current(), make(map[catalog.Key]*Record, len(keys))
+	primary := findFirstReachable(c.environment, m, placement.Primaries())
+	if primary == 0 {
+		return records
+	}
+	for batch := range slices.Chunk(keys, recordBatchSize) {
+		request := &readRequest{Header: header{Route: m.MakeRoute(placement, primary)}, Keys: batch, WithHistory: true}
+		reply, err := CallDevice(c.environment, probeMethod, request.Header.Route, request, c.environment.Runtime.Now().Add(singleProbeTimeout))
+		if err != nil {
+			break
+		}
+		// After an error there is no view.
+		views, _ := evaluateKeys(placement, votes[*readReply]{{primary, callSucceeded, reply}}, len(batch))
+		for index, v := range views {
+			if v.record != nil && v.isChosen {
+				records[batch[index]] = v.record
+			}
+		}
+	}
+	return records
 }
 
 // RaiseFence updates the record of key so that it excludes every blob with the class of origin and
