@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringstore/internal/config"
+	"ringstore/internal/cpuload"
 	"ringstore/internal/devcluster"
 	"ringstore/internal/telemetry"
 )
@@ -67,6 +68,7 @@ func configureRuntime(process *config.Process) error {
 	if process.MaxThreads > 0 {
 		runtime.GOMAXPROCS(process.MaxThreads)
 	}
+	cpuload.SetTimerSlack()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(process.LogLevel)); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/cpuload"
 	"ringstore/internal/sched"
 )
 
@@ -63,11 +64,12 @@ type Endpoint struct {
 	serveJoin func(net.Conn)
 	isRevoked func(Peer) bool
 
-	executor executor
-	monitor  monitor
-	loopback loopback
-	mux      atomic.Pointer[Mux]
-	streams  atomic.Pointer[streamListener]
+	executor    executor
+	monitor     monitor
+	loopback    loopback
+	flushWindow flushWindow
+	mux         atomic.Pointer[Mux]
+	streams     atomic.Pointer[streamListener]
 	// peers maps Peer.getKey to *remotePeer. Entries are never removed.
 	peers sync.Map
 
@@ -100,7 +102,7 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 		accepts: make(handshakeLimiter, maxAcceptCount),
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
-	e.loopback.endpoint = e
+	e.loopback.endpoint, e.flushWindow.getUtilization = e, cpuload.GetUtilization
 	e.startGoroutine(e.closeIdleConnections)
 	return e
 }

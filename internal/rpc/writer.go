@@ -112,10 +112,18 @@ func (c *connection) popFrameLocked() outboundFrame {
 	return frame
 }
 
+func (c *connection) needsFlushLocked() bool {
+	return !c.isFlushing && c.socket != nil && c.queue.length > 0
+}
+
+func (c *connection) startFlushLocked() {
+	c.isFlushing = true
+	c.endpoint.executor.submit(c)
+}
+
 func (c *connection) scheduleFlushLocked() {
-	if !c.isFlushing && c.socket != nil && c.queue.length > 0 {
-		c.isFlushing = true
-		c.endpoint.executor.submit(c)
+	if c.needsFlushLocked() && !c.delayFlushLocked() {
+		c.startFlushLocked()
 	}
 }
 
@@ -174,6 +182,7 @@ func (c *connection) fillBatch(batch *writeBatch) {
 		size += frameHeaderSize + frame.size
 		batch.frames = append(batch.frames, frame)
 	}
+	c.window.RecordBatch(len(batch.frames))
 }
 
 func (b *writeBatch) writeTo(s *socket) (err error) {

@@ -182,6 +182,7 @@ func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
 			break
 		}
 	}
+	q.window.machineWindow.RecordBatch(count)
 	group := q.batches[:count]
 	rest := q.batches[count:]
 	q.batches = spare[:0]

@@ -8,8 +8,9 @@ const (
 	firstSegmentID = 1
 	// A sync that only overwrites blocks needs no inode update and takes about 60% of the time of
 	// one that appends (journal/storage-log.md). A small frame that extends its segment therefore
-	// also writes zeros behind itself. For a large frame the doubled bytes would cost more.
+	// also writes zeros behind itself. For large frames the doubled bytes would cost more.
 	maxPaddedFrameBytes = 64 << 10
+	maxPaddedMeanBytes  = 32 << 10
 	minPaddingBytes     = 16 << 10
 	maxPaddingBytes     = 512 << 10
 )
@@ -29,6 +30,8 @@ type logWriter struct {
 	sequence       uint64
 	// paddingBytes doubles with each use, so that a device with few writes stays small.
 	paddingBytes int64
+	// meanFrameBytes predicts the size of the frames that would overwrite the padding.
+	meanFrameBytes int
 }
 
 func (w *logWriter) startSegment(file vfs.File, position logPosition, fileBytes int64) {
@@ -105,9 +108,10 @@ func (d *Device) writeFrame(frame []byte, header *frameHeader) error {
 	if err := d.writeAt(w.file, frame, w.position.offset); err != nil {
 		return err
 	}
+	w.meanFrameBytes += (len(frame) - w.meanFrameBytes) / 16
 	if end := w.position.offset + int64(len(frame)); end > w.fileBytes {
 		w.fileBytes = end
-		if header.operationBytes > 0 && len(frame) <= maxPaddedFrameBytes {
+		if header.operationBytes > 0 && len(frame) <= maxPaddedFrameBytes && w.meanFrameBytes <= maxPaddedMeanBytes {
 			if err := d.padSegment(); err != nil {
 				return err
 			}

@@ -3,6 +3,8 @@ package storage
 import (
 	"runtime"
 	"time"
+
+	"ringstore/internal/cpuload"
 )
 
 const (
@@ -14,17 +16,19 @@ const (
 	maxDelayedBytes = 512 << 10
 )
 
-// commitWindow spaces the syncs of a process that is short of CPU. Larger groups save syncs, and their
-// replies share system calls. While processors are idle, the window is shorter than a sync and delays nothing.
+// commitWindow spaces the syncs of a process or machine that is short of CPU. Larger groups save syncs, and
+// their replies share system calls. While processors are idle, the window is shorter than a sync and delays nothing.
 type commitWindow struct {
 	meanSchedulingDelay time.Duration
 	lastStart           time.Time
+	machineWindow       cpuload.Window
 }
 
 // computeDelay returns the time from now until the next group may start.
 func (w *commitWindow) computeDelay(now time.Time, schedulingDelay time.Duration) time.Duration {
 	w.meanSchedulingDelay += (min(schedulingDelay, maxWindow) - w.meanSchedulingDelay) / 32
-	return min(windowFactor*w.meanSchedulingDelay, maxWindow) - now.Sub(w.lastStart)
+	length := max(min(windowFactor*w.meanSchedulingDelay, maxWindow), w.machineWindow.ComputeLength(maxWindow, cpuload.GetUtilization))
+	return length - now.Sub(w.lastStart)
 }
 
 func (w *commitWindow) waitForBatches() {

@@ -17,7 +17,7 @@ const sourceDirectory = "../../internal"
 
 // layers lists the top-level packages from the lowest layer up. A package imports none of a higher layer.
 var layers = []string{
-	"guard sched buffer rawio version ring catalog control config storage rpc pki sigv4 checksum telemetry accesslog activity enrollment sim testutil",
+	"guard sched buffer rawio cpuload version ring catalog control config storage rpc pki sigv4 checksum telemetry accesslog activity enrollment sim testutil",
 	"blob register",
 	"object listing redundancy fence",
 	"s3 daemon node controller admin",
@@ -28,7 +28,7 @@ var layers = []string{
 var restrictedNames = map[string][]string{
 	"DeleteBlob":             {"fence/blob_removal.go:buildRemoval"},
 	"SetBlobHeader":          {"fence/blob_removal.go:setTrashedAt"},
-	"CommitRemoval":          {"fence/blob_removal.go:removeCandidates"},
+	"CommitRemoval":          {"fence/blob_removal.go:commitRemoval"},
 	"ExecuteRecordRemoval":   {"fence/records.go:commitRecordRemoval"},
 	"ExecuteRemoval":         {"fence/versions.go:executeVersion"},
 	"RaiseFence":             {"fence/blob_removal.go:raiseFences"},
