@@ -32,23 +32,23 @@ Each failed seed was replayed on its own source, and passes there with the chang
 | **An object stayed unreadable although an intact replica existed.** | Two replicas were lost or corrupt, and the third was on a node being removed. The move finished without it. An inline blob names no devices, so no survey asked that node again. Its drain stayed blocked, which kept the bytes. | A survey of an unreadable blob also asks the draining devices. | 4, such as 1312373 | `TestRemovedNodeReturnsWithLastReplica` |
 | **A new cold ring listed a removed device, even a drained one.** | The ring was planned before the removal and committed after it. Only moves were checked again. | The state machine refuses such a ring. | 16, such as 877337 | `TestNewRingOmitsNodeRemovedAfterItsPlan` |
 | **A primary lacked its copy after an aborted move.** | Repair found the object complete on the next list, and forgot it. | A key stays in the backlog, and a scan waits, while the partition is joint. | 13, such as 1464528 | `TestRepairContinuesAfterAbortedMove` |
-| **A coordinator panicked.** | `dropUnauthorized` looked up a record's bucket in a catalog from before its creation. | It ignores a catalog that is not newer than the record. | 7, such as 9083023 | None |
+| **A coordinator panicked.** | `dropUnauthorized` looked up a record's bucket in a catalog from before its creation. | It ignores a catalog that is not newer than the record. | 7, such as 9083023 | `TestCoordinatorFindsProposalOfBucketThatItLacks` |
 | **A node panicked when the cold ring was created.** | A poll compared the ring with a catalog from before it. | Such a catalog starts no pass. | 1087892 | `TestMarksIgnoreMapFromBeforeTheirRing` |
 | A listing was stale after 60 s. | A lost recovery request was repeated after 60 s. | 30 s | 1278885 | `TestRecoveryRepeatsLostRequest` |
 | A listing was stale after 60 s. | Only the move job gives an idle joint partition a coordinator, and it waited 60 s for its killed node. | 30 s | 9357247 | `TestMoveRepeatsLostRequest` |
 
 **A drain counted a silently corrupt copy** (seeds 9117637 and 20013869). It read indexes, not contents, so it released a device that had the only intact
-copy of a fragment, and left 11 of 12. It now reads every copy of the blobs that the device holds. That delays "safe to switch off" by an unmeasured time, and only the
-seeds cover it. It was the only failure in 1,000,000 seeds at `19e5352`; the two earlier runs had 46 in 760,000 and 12 in 400,000.
+copy of a fragment, and left 11 of 12. It now reads every copy of the blobs that the device holds. That delays "safe to switch off" by an unmeasured time.
+`TestDrainDoesNotCountCorruptCopy` repeats it. It was the only failure in 1,000,000 seeds at `19e5352`; the two earlier runs had 46 in 760,000 and 12 in 400,000.
 
-Errors of the checker. The model that made these changes is the only one that has reviewed them.
+Four more failures were first treated as errors of the checker. A second model reviewed those changes, and replayed the named seed on its own source where it changed one.
 
-| Seeds | It expected | Now |
-|---|---|---|
-| 7, such as 1305419 | A drain from a cold ring for which fewer than 12 nodes remain | Such a device of a hot run is exempt. A new check of every placement keeps the 16 seeds above failing without their fix. |
-| 3, such as 1057609 | A dead node to be moved out while cluster time stood still, after the controllers' clocks had been hours ahead | The run skips to that time first. |
-| 947201 | A write to succeed 2.8 s after a clock jump, before the next poll | The final writes begin at least 4 s after the faults. |
-| 3, such as 9076420 | A delete that got 503 `ServiceUnavailable` and was never chosen to have no effect. DeleteBucket succeeded after it. | Such a delete may take effect with DeleteBucket, as its reply allows. |
+| Seeds | It expected | First change | Review |
+|---|---|---|---|
+| 7, such as 1305419 | A drain from a cold ring for which fewer than 12 nodes remain | Such a device of a hot run is exempt. A new check of every placement keeps the 16 seeds above failing without their fix. | Kept. |
+| 3, such as 1057609 | A dead node to be moved out while cluster time stood still, after the controllers' clocks had been hours ahead | The run skipped to that time first. | **The checker was right**: redundancy stayed low for as long as the clocks had been wrong. The leader's monotonic clock now counts too, and the skip is gone. `TestDeadNodeIsMovedOutWhileClusterTimeStandsStill`. |
+| 947201 | A write to succeed 2.8 s after a clock jump, before the next poll | The final writes begin at least 4 s after the faults. | Kept. The write was refused without effect, and no promise bounds that time. |
+| 3, such as 9076420 | A delete that got 503 `ServiceUnavailable` and was never chosen to have no effect. DeleteBucket succeeded after it. | Such a delete could take effect at any time after its call. | Too weak: it would have excused a read that saw the unchosen delete. It may now take effect only at the instant of DeleteBucket. |
 
 ## Code review ([design-review.md](design-review.md))
 
@@ -57,6 +57,25 @@ Errors of the checker. The model that made these changes is the only one that ha
 | **A PUT could replace a version although versioning had been enabled, or omit a default retention.** | Voters checked the gateway's catalog revision, but the coordinator applied the command under its own, which could be older. | The coordinator refuses a write until it has the bucket's revision. | `TestStaleCoordinatorLearnsBucketChangeBeforeItApplies` |
 | **A primary of a partition with more than 64 MiB of records never recovered from an empty disk, and no move to a new primary finished.** | An Install staged up to 512 MiB for one batch, and a device refuses more than 64 MiB. The simulated disk had no limit. | Pages are stored as they arrive. Both stores validate batches alike. | `TestPartitionLargerThanOneBatchIsInstalled` |
 | A drained device could hold fragments of a version that was chosen later. | A drain waited for a checkpoint only in partitions in which the device held records. | It waits in those with copies too. | `TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint` |
+
+## Review of the known gaps
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| **A revoked key could delete an object, and a PUT could replace a version after versioning had been enabled.** | Gateway and coordinator lacked the change, and a voter was down. | The [catalog lease](catalog-lease.md). | `TestWriteAfterRestrictingChangeIsRefusedWhileVoterIsDown` |
+| A crash lost the log entries of removed records and versions. | They were written after the whole request. | A record's entry is in its batch. A version's is written first, as `unknown`, which costs one more sync for 256 versions. | `TestRemovedRecordsAreLoggedDespiteCrash`, `TestPurgedVersionIsLoggedDespiteCrash` |
+| After a restart, new log entries could overwrite the newest ones. | Concurrent batches committed the log's head out of order. | Each slot stores its own sequence. | `TestRestartReusesNoSlotThatWasCommittedOutOfOrder` |
+| `status` showed a stopped controller as voting for 2 s, so a rolling restart could stop a second one. | It used the last periodic probe. | It probes the voters again. | `TestStatusShowsNoVoteOfStoppedController` |
+
+Tests that had been changed after a failure, or that passed by chance:
+
+| Test | Finding |
+|---|---|
+| `TestShortOutageIsCountedAndSecondOutageIsRepaired` | Its cold case had been dropped. It failed because 13 nodes leave 11 for 12 fragments, and passes with 14. The hot case passed even without the rule that it tests, because its 10 objects fit in the sampled page. Both now have 266. |
+| `TestCallOutcomes` | A wait of 1 s blamed connection resets. The cause was a bug of the simulated network: a late reply ended the silence of a peer that had another call outstanding. That is fixed, and the wait is gone. |
+| `TestRandomFaultsLoseNothingAndLeaveNoGarbage` | It commits moves without the copies that a node's report requires, and then expected every copy on its primary. It now adds those copies, only for objects that predate the last move. 200 seeds pass. |
+| `TestCompleteRacesCompleteAbortAndPart` | 40 random rounds sometimes lacked one of the required outcomes. It now continues until it has all. |
+| Two tests of `test/cluster`, on two cores | Clusters of several packages ran at once, and one got 0.7 cores. A DELETE passed its 20 s deadline. Clusters now wait for processors; no limit or workload changed. |
 
 ## Independent check on real machines ([promise-check.md](promise-check.md))
 

@@ -160,10 +160,12 @@ func TestRebuildLosesItsSources(t *testing.T) {
 
 func TestCompleteRacesCompleteAbortAndPart(t *testing.T) {
 	runForPolicies(t, func(s *scenario) {
-		const roundCount = 40
-		keys, etags, winners := make([]catalog.Key, roundCount), make([]string, roundCount), map[operationKind]bool{}
-		for round := range roundCount {
-			keys[round] = catalog.MakeObjectKey(s.key.Bucket(), fmt.Sprint("key-", round))
+		const minRoundCount, maxRoundCount = 40, 400
+		var keys []catalog.Key
+		etags, winners := make([]string, maxRoundCount), map[operationKind]bool{}
+		hasAllOutcomes := func() bool { return winners[kindComplete] && winners[kindAbort] && s.Counts["outcome.InvalidPart"] > 0 }
+		for round := 0; round < minRoundCount || round < maxRoundCount && !hasAllOutcomes(); round++ {
+			keys = append(keys, catalog.MakeObjectKey(s.key.Bucket(), fmt.Sprint("key-", round)))
 			winner := kindUploadPart
 			for _, o := range s.raceOnUpload(keys[round]) {
 				if s.requireCode(o, "", object.CodeNoSuchUpload, object.CodeInvalidPart).code != "" || o.kind == kindUploadPart {
@@ -176,7 +178,7 @@ func TestCompleteRacesCompleteAbortAndPart(t *testing.T) {
 			}
 			winners[winner] = true
 		}
-		if !winners[kindComplete] || !winners[kindAbort] || s.Counts["outcome.InvalidPart"] == 0 {
+		if !hasAllOutcomes() {
 			s.t.Errorf("the rounds lack an outcome: winners=%v counts=%v", winners, s.Counts)
 		}
 		s.waitForCollection()
