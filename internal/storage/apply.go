@@ -19,6 +19,7 @@ type applier struct {
 	blobEntries      map[string][]byte
 	liveByteDeltas   map[uint64]int64
 	deletedBlobFiles []uint64
+	deadLocations    []location
 	// key and value are scratch space.
 	key, value []byte
 }
@@ -41,7 +42,7 @@ func (d *Device) applyFrame(header *frameHeader, frame []byte) error {
 	}
 	clear(a.blobEntries)
 	clear(a.liveByteDeltas)
-	a.deletedBlobFiles = a.deletedBlobFiles[:0]
+	a.deletedBlobFiles, a.deadLocations = a.deletedBlobFiles[:0], a.deadLocations[:0]
 	if a.batch = d.index.overlay; a.batch == nil {
 		a.batch = d.index.database.NewBatch()
 		defer a.batch.Close()
@@ -63,7 +64,7 @@ func (d *Device) applyFrame(header *frameHeader, frame []byte) error {
 	// Files become removable only now that no new lookup can return them.
 	d.index.sequence.Store(header.sequence)
 	d.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
-	d.segments.recordFrame(header, a.liveByteDeltas)
+	d.segments.recordFrame(header, a.liveByteDeltas, a.deadLocations)
 	d.files.queueRemovals(a.deletedBlobFiles)
 	return nil
 }
@@ -126,6 +127,10 @@ func (d *Device) applyOperation(operation loggedOperation, frameData []byte) err
 	}
 	next := computeBlobEntry(previous, operation)
 	if bytes.Equal(previous, next) {
+		if operation.kind == operationRelocateBlob {
+			// The blob died after compaction had read it, so its copy is never live.
+			a.deadLocations = append(a.deadLocations, operation.location)
+		}
 		return nil
 	}
 	if operation.kind != OperationSetBlobHeader {
@@ -208,6 +213,9 @@ func (a *applier) countBlob(key, entry []byte, sign int64) error {
 	}
 	if address.isInSegment() {
 		a.liveByteDeltas[address.id] += sign * getLiveBytes(key, address)
+		if sign < 0 {
+			a.deadLocations = append(a.deadLocations, address)
+		}
 		return nil
 	}
 	a.checkpoint.blobFileBytes += sign * int64(address.size)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -99,6 +100,8 @@ func (c *compactor) compactSegment(segmentID uint64) error {
 
 // relocateLoggedBlobs finds blobs through the frames of the segment, up to the first damaged one.
 func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
+	entry := c.segments.getSegment(segmentID)
+	deadOffsets := slices.Sorted(slices.Values(entry.deadOffsets))
 	for position := (logPosition{segmentID: segmentID}); position.segmentID == segmentID; {
 		var operations []byte
 		header, err := c.readFrameHeader(position)
@@ -113,9 +116,14 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 			if !hasLocation(operation.kind) || !operation.location.isInSegment() {
 				return nil
 			}
-			entry, err := c.index.readValue(appendBlobKey(nil, operation.key))
-			if entry == nil || decodeLocation(entry) != operation.location {
-				return c.handleIndexError(err)
+			if _, isDead := slices.BinarySearch(deadOffsets, operation.location.offset); isDead {
+				return nil
+			}
+			if !entry.isTracked {
+				indexed, err := c.index.readValue(appendBlobKey(nil, operation.key))
+				if indexed == nil || decodeLocation(indexed) != operation.location {
+					return c.handleIndexError(err)
+				}
 			}
 			return c.relocateBlob(operation.key, operation.location)
 		})

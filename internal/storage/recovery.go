@@ -28,7 +28,7 @@ func (d *Device) replayLog() error {
 		return err
 	}
 	d.index.sequence.Store(header.sequence)
-	d.segments.recordFrame(&header, nil)
+	d.segments.recordFrame(&header, nil, nil)
 
 	// Each frame is applied only after the next was read: the last one may not be durable yet.
 	position := header.getNextPosition()

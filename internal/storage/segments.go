@@ -13,12 +13,18 @@ const (
 	maxSegmentBytes = 64 << 20
 	// minSegmentCount is the number of segments into which a limited capacity is divided at least.
 	minSegmentCount = 64
+	// trackedSegmentCount is the number of recent segments that list their dead blobs.
+	trackedSegmentCount = 64
 )
 
 type segment struct {
 	fileBytes, liveBytes int64
 	// unreadableBytes is the value of liveBytes when compaction last failed to empty the segment.
 	unreadableBytes int64
+	// If isTracked, deadOffsets lists every blob of the segment that the index no longer names, which
+	// saves compaction a lookup for each blob.
+	isTracked   bool
+	deadOffsets []uint32
 }
 
 // segmentTable tracks how much of each segment is live.
@@ -120,7 +126,7 @@ func (t *segmentTable) removeSegment(segmentID uint64) {
 }
 
 // recordFrame accounts for a frame that the index has applied.
-func (t *segmentTable) recordFrame(header *frameHeader, liveByteDeltas map[uint64]int64) {
+func (t *segmentTable) recordFrame(header *frameHeader, liveByteDeltas map[uint64]int64, deadLocations []location) {
 	hasNewGarbage := false
 	for segmentID, delta := range liveByteDeltas {
 		t.addLiveBytes(segmentID, delta)
@@ -128,11 +134,31 @@ func (t *segmentTable) recordFrame(header *frameHeader, liveByteDeltas map[uint6
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.trackDeadBlobsLocked(header.position, deadLocations)
 	t.isIdle = header.kind == frameKindGroup && header.operationBytes == 0
 	if hasNewGarbage || t.isIdle || t.appliedID != header.position.segmentID {
 		t.notifyChange()
 	}
 	t.appliedID = header.position.segmentID
+}
+
+func (t *segmentTable) trackDeadBlobsLocked(frame logPosition, deadLocations []location) {
+	// The first frame that recovery records is the checkpoint's, whose dead blobs are unknown.
+	if frame.offset == 0 && t.appliedID != 0 {
+		entry := t.segments[frame.segmentID]
+		entry.isTracked = true
+		t.segments[frame.segmentID] = entry
+		if expired, exists := t.segments[frame.segmentID-trackedSegmentCount]; exists {
+			expired.isTracked, expired.deadOffsets = false, nil
+			t.segments[frame.segmentID-trackedSegmentCount] = expired
+		}
+	}
+	for _, address := range deadLocations {
+		if entry := t.segments[address.id]; entry.isTracked {
+			entry.deadOffsets = append(entry.deadOffsets, address.offset)
+			t.segments[address.id] = entry
+		}
+	}
 }
 
 func (t *segmentTable) hasBytesAfter(segmentID uint64) bool {

@@ -88,6 +88,33 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 	}
 }
 
+func TestCompactionSelectsOnlyLiveBlobs(t *testing.T) {
+	const segmentID = firstSegmentID + 1
+	options := buildFaultOptions(newFaultFS())
+	options.tuning.maintenanceInterval, options.tuning.minUnflushedBytes, options.tuning.sealDelay = time.Hour, 1<<30, time.Hour
+	device := openDevice(t, options)
+	defer device.Close()
+	testutil.RequireNoError(t, setValueWithReserve(device, "filler", make([]byte, options.tuning.minSegmentBytes)))
+	for _, key := range []string{"replaced", "deleted", "kept", "replaced"} {
+		testutil.RequireNoError(t, putBlob(device, key, []byte("data")))
+	}
+	outdated := compactor{Device: device}
+	testutil.RequireNoError(t, errors.Join(putBlob(device, "inline", []byte{1}),
+		outdated.relocateLoggedBlobs(segmentID), deleteBlobWithReserve(device, "deleted"), outdated.commitRelocations()))
+	for _, isTracked := range []bool{true, false} {
+		c := compactor{Device: device}
+		testutil.RequireNoError(t, c.relocateLoggedBlobs(segmentID))
+		var keys []string
+		for _, relocation := range c.relocations {
+			keys = append(keys, string(relocation.Key))
+		}
+		if device.segments.getSegment(segmentID).isTracked != isTracked || fmt.Sprint(keys) != "[kept replaced]" {
+			t.Errorf("is_tracked=%t: relocated keys=%q", isTracked, keys)
+		}
+		device.segments.updateSegment(segmentID, func(entry *segment) { entry.isTracked, entry.deadOffsets = false, nil })
+	}
+}
+
 func TestRelocationIgnoresReplacedAndDeletedBlobs(t *testing.T) {
 	encodeEntry := func(offset uint32) []byte { return append(appendLocation(nil, location{offset: offset}), "header"...) }
 	relocation := loggedOperation{kind: operationRelocateBlob, value: encodeEntry(1)[:locationBytes], location: location{offset: 3}}
