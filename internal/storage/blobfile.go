@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,17 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"ringstore/internal/buffer"
 	"ringstore/internal/rpc"
 )
 
-const (
-	// Consecutive IDs share a directory, so that concurrent writers share its syncs.
-	filesPerDirectory = 4096
-	directIOAlignment = 4096
-	// directIOChunkBytes takes a fragment of 1 MiB with its block checksums in one write.
-	directIOChunkBytes = 1<<20 + 16<<10
-)
+// Consecutive IDs share a directory, so that concurrent writers share its syncs.
+const filesPerDirectory = 4096
 
 // blobDirectory lets one sync cover all files that were created before it began.
 type blobDirectory struct {
@@ -43,6 +36,7 @@ type blobFiles struct {
 	// firstDirectoryID is the first directory of this process. Files in earlier directories can
 	// never be committed anymore, so those that the index does not name are garbage.
 	firstDirectoryID uint64
+	writer           directWriter
 
 	mutex     sync.Mutex
 	nextID    uint64
@@ -62,6 +56,7 @@ func (d *Device) loadBlobFiles() error {
 	d.files.firstDirectoryID = slices.Max(append(directoryIDs, d.index.applier.checkpoint.maxBlobFileID/filesPerDirectory)) + 1
 	d.files.nextID = d.files.firstDirectoryID * filesPerDirectory
 	d.files.prepared = map[uint64]preparedFile{}
+	d.files.writer = newDirectWriter()
 	return err
 }
 
@@ -149,38 +144,13 @@ func (d *Device) writeBlobFile(fileID uint64, directory *blobDirectory, data []b
 		return err
 	}
 	createdCount := directory.createdCount.Add(1)
-	if err = writeDirect(file, data); err == nil {
+	if err = d.files.writer.writeFile(file, data); err == nil {
 		err = wrapSyncError(file.Sync(), path)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	return d.syncBlobDirectory(directory, createdCount)
-}
-
-// writeDirect bypasses the page cache, which costs several times more CPU (journal/storage-log.md). It
-// copies only the bytes that are not in whole, aligned blocks, and pads the file with zeros to a whole block.
-func writeDirect(file vfs.File, data []byte) error {
-	enableDirectIO(file)
-	alignedBytes := 0
-	if reflect.ValueOf(data).Pointer()%directIOAlignment == 0 && len(data) > directIOChunkBytes {
-		alignedBytes = len(data) &^ (directIOAlignment - 1)
-		if _, err := file.WriteAt(data[:alignedBytes], 0); err != nil {
-			return err
-		}
-	}
-	// The Go allocator aligns an allocation of this size to a page.
-	chunk := buffer.Get(directIOChunkBytes)
-	defer chunk.Release()
-	for offset := alignedBytes; offset < len(data); offset += directIOChunkBytes {
-		length := copy(chunk.Data, data[offset:])
-		paddedLength := (length + directIOAlignment - 1) &^ (directIOAlignment - 1)
-		clear(chunk.Data[length:paddedLength])
-		if _, err := file.WriteAt(chunk.Data[:paddedLength], int64(offset)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (d *Device) createBlobDirectory(directory *blobDirectory) error {

@@ -1,13 +1,31 @@
 package storage
 
 import (
+	"reflect"
+	"runtime"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
+
+const hugePageBytes = 2 << 20
 
 // enableDirectIO is a hint. A filesystem that refuses it takes the same writes through its cache.
 func enableDirectIO(file vfs.File) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}
+}
+
+// mapHugePages reports whether it has set b.data. A kernel without transparent huge pages supplies ordinary ones.
+func (b *stagingBuffer) mapHugePages() bool {
+	mapping, err := unix.Mmap(-1, 0, stagingBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return false
+	}
+	// Munmap fails only for an unknown mapping.
+	runtime.AddCleanup(b, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	b.data = mapping[-reflect.ValueOf(mapping).Pointer()%hugePageBytes:][:stagingBytes]
+	_ = unix.Madvise(b.data, unix.MADV_HUGEPAGE)
+	return true
 }

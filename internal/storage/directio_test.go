@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestDirectWriterPadsWithZeros(t *testing.T) {
+	writer, directory := newDirectWriter(), t.TempDir()
+	var group sync.WaitGroup
+	for index, size := range []int{2*stagingBytes + 1, stagingBytes, stagingBytes - 1, 1<<20 + 128, directIOAlignment + 1, directIOAlignment, 1} {
+		group.Go(func() {
+			expected := make([]byte, (size+directIOAlignment-1)/directIOAlignment*directIOAlignment)
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(expected[:size])
+			path := filepath.Join(directory, strconv.Itoa(size))
+			file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+			if err == nil {
+				err = errors.Join(writer.writeFile(file, expected[:size]), file.Close())
+			}
+			if actual, readErr := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+				t.Errorf("size=%d: the file with file_size=%d differs, error=%v", size, len(actual), errors.Join(err, readErr))
+			}
+		})
+	}
+	group.Wait()
+}
