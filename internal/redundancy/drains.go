@@ -13,6 +13,9 @@ import (
 	"ringstore/internal/sched"
 )
 
+// maxDrainPageSize ends a page of owners by the size of their local copies, so that the Pacer spreads the reads.
+const maxDrainPageSize = 32 << 20
+
 type drainKey struct {
 	device    ring.DeviceID
 	partition ring.PartitionID
@@ -104,21 +107,24 @@ func (s *Server) verifyCheckpoint(state *drainState) error {
 func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error {
 	var owners []catalog.Key
 	var next catalog.Key
-	isLocal := map[blob.ID]bool{}
+	isLocal, localSize := map[blob.ID]bool{}, 0
 	err := device.ScanCopies(state.placement.Partition, state.cursor, "", func(info blob.CopyInfo) bool {
 		if len(owners) == 0 || owners[len(owners)-1] != info.Owner {
-			if len(owners) == PageLength {
+			if len(owners) == PageLength || localSize >= maxDrainPageSize {
 				next = info.Owner
 				return false
 			}
 			owners = append(owners, info.Owner)
 		}
 		isLocal[info.Header.ID] = true
+		localSize += int(info.StoredSize)
 		return true
 	})
 	if err != nil {
 		return err
 	}
+	// Each device with a copy reads about localSize bytes.
+	s.pacer.WaitForBudget(localSize)
 	var blockingErr error
 	err = s.inspector.InspectKeys(state.placement, owners, ReadContents, func(objects []Object) {
 		for index := range objects {

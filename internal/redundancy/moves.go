@@ -14,8 +14,8 @@ import (
 	"ringstore/internal/sched"
 )
 
-// moveRetryDelay separates two attempts on one move, and two reports of it.
-const moveRetryDelay = 2 * time.Second
+// The delay between two attempts on one move, and between two reports of it, doubles within these bounds.
+const minMoveRetryDelay, maxMoveRetryDelay = 250 * time.Millisecond, 2 * time.Second
 
 // moveState is the verification of one joint placement.
 type moveState struct {
@@ -23,8 +23,9 @@ type moveState struct {
 	scope          evidenceScope
 	isSynchronized bool
 	// cursor is empty once every object is verified.
-	cursor  catalog.Key
-	retryAt time.Time
+	cursor     catalog.Key
+	retryAt    time.Time
+	retryDelay time.Duration
 }
 
 // makeMovesHandler returns a handler that serves one request of each policy at a time.
@@ -58,7 +59,8 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 			states[move.Partition] = &moveState{placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor}
 		}
 		if state := states[move.Partition]; !now.Before(state.retryAt) {
-			state.retryAt, due = now.Add(moveRetryDelay), append(due, state)
+			state.retryDelay = min(max(2*state.retryDelay, minMoveRetryDelay), maxMoveRetryDelay)
+			state.retryAt, due = now.Add(state.retryDelay), append(due, state)
 		}
 	}
 	errs := make([]error, len(due))
