@@ -191,7 +191,7 @@ func (r *extentReader) selectDirectSources(selected []int, missing fragmentSet) 
 }
 
 // selectAnySources appends enough sources for a reconstruction. A device may hold two fragments, so
-// one that has answered is asked again, after the others and before the suspected ones.
+// one that has answered, or whose fragment came with a probe, is asked after the others and before the suspected ones.
 func (r *extentReader) selectAnySources(selected []int, absent fragmentSet) []int {
 	requiredCount := CountDataFragments(r.partition.Policy()) - r.blocks.collectFragments().count()
 	for _, candidate := range r.sources {
@@ -204,7 +204,8 @@ func (r *extentReader) selectAnySources(selected []int, absent fragmentSet) []in
 			if len(selected) >= requiredCount {
 				return selected
 			}
-			if !candidate.isPending && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) && (pass.allowsAsked || !candidate.wasAsked) &&
+			wasAsked := candidate.wasAsked || candidate.expectedFragment != unknownFragment && !absent.contains(int(candidate.expectedFragment))
+			if !candidate.isPending && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) && (pass.allowsAsked || !wasAsked) &&
 				(pass.allowsSuspected || r.client.environment.IsReachable(r.clusterMap, candidate.device)) {
 				selected = append(selected, index)
 			}

@@ -136,6 +136,23 @@ func TestReadVerifiesAndUsesProbedCopies(t *testing.T) {
 	})
 }
 
+func TestDegradedReadSkipsProbedDevices(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold, 14)
+	upload, contents := c.uploadBlob(4096)
+	var probed []Copy
+	for _, device := range c.placement.Current[:ring.Cold.QuorumSize()] {
+		found, _ := c.devices[device].ReadSmallCopy(c.placement.Partition, c.owner, upload.Ref.ID)
+		probed = append(probed, *found)
+	}
+	c.publisher.Publish(catalogtest.SetNodeDown(c.publisher.Latest(), ring.NodeID(c.placement.Current[len(probed)]), true))
+	c.world.RunFor(2 * c.publisher.MaxDelay)
+	reads := c.recordReads()
+	c.checkRange(upload.Ref, contents, 0, len(contents), probed...)
+	if expectedCount := CountDataFragments(ring.Cold) - len(probed); len(*reads) != expectedCount {
+		t.Errorf("read_count=%d, expected %d", len(*reads), expectedCount)
+	}
+}
+
 func TestFetchInline(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Hot, 5)
 	upload, _ := c.uploadBlob(MaxInlineSize)
