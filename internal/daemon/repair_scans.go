@@ -42,7 +42,6 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 	}
 	j.startScans(m)
 	j.cancelScans(m)
-	j.samplePartitions()
 	if err := cmp.Or(j.collectCorruption(), j.backlog.save()); err != nil {
 		return false, err
 	}
@@ -54,7 +53,8 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 	}
 	sortByMargin(m, due)
 	successCount, err := j.advancePartitions(m, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error { return j.repairPage(m, placement) })
-	return successCount > 0, cmp.Or(err, j.backlog.save())
+	j.samplePartitions()
+	return successCount > 0 || len(j.unsampled) > 0, cmp.Or(err, j.backlog.save())
 }
 
 // startScans covers the partitions in which the node has the first record primary that is up.
@@ -96,16 +96,20 @@ func (j *scansJob) cancelScans(m *catalog.Map) {
 	}
 }
 
+// samplePartitions handles few partitions in each pass, so that it hardly delays an urgent scan.
 func (j *scansJob) samplePartitions() {
+	batch := j.unsampled[:min(len(j.unsampled), redundancy.StepConcurrency)]
+	j.unsampled = j.unsampled[len(batch):]
 	// A failure only lowers the count, until the scan after repair-after.
-	_, _ = processEach(j.Daemon, j.unsampled, changesConcurrency, func(placement ring.Placement) error {
+	_, _ = processEach(j.Daemon, batch, len(batch), func(placement ring.Placement) error {
 		if countImpairedPrimaries(j.environment.Maps.Current(), placement, false) == 0 {
 			return nil
 		}
-		_, err := j.inspector.InspectPage(placement, redundancy.FirstCursor, redundancy.ReadIndexes, j.makeRepairer(placement, false, j.throttle.WaitForBudget))
-		return err
+		return j.pacer.RunStep(func() error {
+			_, err := j.inspector.InspectPage(placement, redundancy.FirstCursor, redundancy.ReadIndexes, j.makeRepairer(placement, false, j.throttle.WaitForBudget))
+			return err
+		})
 	})
-	j.unsampled = nil
 }
 
 func (j *scansJob) collectCorruption() error {
