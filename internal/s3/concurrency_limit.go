@@ -13,8 +13,9 @@ const (
 	latencyFactor    = 2
 	minTargetLatency = 15 * time.Millisecond
 	// maxSampleCount is the length of the moving average of an unloaded latency.
-	maxSampleCount = 64
-	updateInterval = 100 * time.Millisecond
+	maxSampleCount     = 64
+	decayIntervalCount = 512
+	updateInterval     = 100 * time.Millisecond
 	// The limit is minConcurrency for the first probeDuration of each probePeriod of Unix time. All gateways
 	// therefore drain the queues of the nodes together, and none takes the load of another for the unloaded latency.
 	probePeriod   = 5 * time.Second
@@ -47,6 +48,14 @@ func (l *concurrencyLimit) recordUnloadedLatency(class int, latency time.Duratio
 	unloaded := &l.unloaded[class]
 	unloaded.sampleCount = min(unloaded.sampleCount+1, maxSampleCount)
 	unloaded.latency += (latency - unloaded.latency) / time.Duration(unloaded.sampleCount)
+}
+
+// decayUnloadedLatencies runs every updateInterval while requests wait. It corrects latencies that are so
+// high that a probe cannot drain the queues that they permit.
+func (l *concurrencyLimit) decayUnloadedLatencies() {
+	for class := range l.unloaded {
+		l.unloaded[class].latency -= l.unloaded[class].latency / decayIntervalCount
+	}
 }
 
 func (l *concurrencyLimit) recordCompletion(class int, now time.Time) {

@@ -36,6 +36,8 @@ type scheduler struct {
 	// sharedCount counts the running requests beyond the reservedSlotCount of their tenants.
 	sharedCount, waitingCount int
 	refusalCount              uint64
+	// loadedStartCount counts the starts that left sharedCount above minConcurrency.
+	loadedStartCount uint64
 
 	lastTenant catalog.TenantID
 	// contendedAt is the time of the last change of tenant or overload.
@@ -54,8 +56,10 @@ type slot struct {
 	started   chan struct{}
 	startedAt time.Time
 	// index is the position in scheduler.running while isRunning.
-	index                 int
-	isRunning, isUnloaded bool
+	index     int
+	isRunning bool
+	// loadedStartCount is that of the scheduler before the start of this request.
+	loadedStartCount uint64
 }
 
 // admitRequest reports whether a new request of tenant may proceed. It never waits.
@@ -122,12 +126,15 @@ func (s *scheduler) startLocked(entry *slot, now time.Time) {
 	if s.runningCounts[entry.tenant]++; s.runningCounts[entry.tenant] > reservedSlotCount {
 		s.sharedCount++
 	}
-	entry.startedAt, entry.index, entry.isRunning, entry.isUnloaded = now, len(s.running), true, s.sharedCount <= minConcurrency
+	entry.startedAt, entry.index, entry.isRunning, entry.loadedStartCount = now, len(s.running), true, s.loadedStartCount
+	if s.sharedCount > minConcurrency {
+		s.loadedStartCount++
+	}
 	s.running = append(s.running, entry)
 }
 
 func (s *scheduler) finishLocked(entry *slot, isSample bool, now time.Time) {
-	if isSample && entry.isUnloaded && s.sharedCount <= minConcurrency {
+	if isSample && entry.loadedStartCount == s.loadedStartCount {
 		s.limit.recordUnloadedLatency(entry.class, now.Sub(entry.startedAt))
 	}
 	s.limit.recordCompletion(entry.class, now)
@@ -181,6 +188,7 @@ func (s *scheduler) runTimer() {
 			s.finishLocked(entry, true, now)
 		}
 	}
+	s.limit.decayUnloadedLatencies()
 	s.isTimerPending = false
 	s.startWaitersLocked(now)
 }
