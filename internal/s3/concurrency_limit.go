@@ -9,6 +9,8 @@ import (
 const (
 	// minConcurrency is the lowest limit, and the concurrency up to which a latency counts as unloaded.
 	minConcurrency = 16
+	// The limit stays at minConcurrency below minEstimate, so the unloaded latency can catch up with slower nodes.
+	minEstimate = 1.75 * minConcurrency
 	// The target latency of a class is latencyFactor times its unloaded latency, and at least minTargetLatency.
 	latencyFactor    = 2
 	minTargetLatency = 15 * time.Millisecond
@@ -26,28 +28,42 @@ const (
 // that is the throughput times the target latency. While nothing queues, this is at least latencyFactor
 // times the actual concurrency, so the limit grows until the throughput stops following it.
 type concurrencyLimit struct {
-	unloaded [activity.ClassCount]struct {
-		latency     time.Duration
-		sampleCount int64
-	}
-	estimate  float64
-	updatedAt time.Time
+	// observed averages the latencies of an unloaded gateway. unloaded follows a rise of it one round trip
+	// later, and so ignores the requests that waited behind a burst of another gateway.
+	observed, unloaded [activity.ClassCount]movingAverage
+	estimate           float64
+	updatedAt          time.Time
 	// finishedCount and targetSum cover the requests that have finished since updatedAt.
 	finishedCount int
 	targetSum     time.Duration
 }
 
-func (l *concurrencyLimit) getLimit(now time.Time) int {
-	if now.UnixNano()%int64(probePeriod) < int64(probeDuration) {
-		return minConcurrency
-	}
-	return max(int(l.estimate), minConcurrency)
+type movingAverage struct {
+	latency     time.Duration
+	sampleCount int64
 }
 
-func (l *concurrencyLimit) recordUnloadedLatency(class int, latency time.Duration) {
-	unloaded := &l.unloaded[class]
-	unloaded.sampleCount = min(unloaded.sampleCount+1, maxSampleCount)
-	unloaded.latency += (latency - unloaded.latency) / time.Duration(unloaded.sampleCount)
+func (a *movingAverage) addSample(latency time.Duration) {
+	a.sampleCount = min(a.sampleCount+1, maxSampleCount)
+	a.latency += (latency - a.latency) / time.Duration(a.sampleCount)
+}
+
+func (l *concurrencyLimit) getLimit(now time.Time) int {
+	if l.estimate < minEstimate || now.UnixNano()%int64(probePeriod) < int64(probeDuration) {
+		return minConcurrency
+	}
+	return int(l.estimate)
+}
+
+// getSampleBound returns the bound of the unloaded latency of a request that starts now, or 0 before the first.
+func (l *concurrencyLimit) getSampleBound(class int) time.Duration {
+	return latencyFactor * l.observed[class].latency
+}
+
+func (l *concurrencyLimit) recordUnloadedLatency(class int, latency, sampleBound time.Duration) {
+	if l.observed[class].addSample(latency); sampleBound > 0 {
+		l.unloaded[class].addSample(min(latency, sampleBound))
+	}
 }
 
 // decayUnloadedLatencies runs every updateInterval while requests wait. It corrects latencies that are so

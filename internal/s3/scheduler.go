@@ -10,8 +10,8 @@ import (
 const (
 	// reservedSlotCount requests of each tenant never wait, and do not count toward the limit.
 	reservedSlotCount = 2
-	// A request is refused if the scheduler has overloadRequestCount others, and one of the same tenant
-	// has waited for maxQueueDelay.
+	// A request is refused if the scheduler has overloadRequestCount others, and the queue of its tenant
+	// has at least the mean length and a delay of maxQueueDelay.
 	overloadRequestCount = 1024
 	maxQueueDelay        = 100 * time.Millisecond
 	// burstDuration is how long the demand must exceed the limit before any request waits.
@@ -20,6 +20,8 @@ const (
 	contentionTimeout = 10 * time.Second
 	// slotTimeout frees the slot of a request that is still running, such as one that waits for a failed node.
 	slotTimeout = time.Second
+	// maxUnloadedExpiredCount is the number of such requests up to which the gateway counts as unloaded.
+	maxUnloadedExpiredCount = 4 * minConcurrency
 )
 
 // scheduler moves the queue of an overload from the nodes, where it delays every tenant, to the gateway,
@@ -36,7 +38,9 @@ type scheduler struct {
 	// sharedCount counts the running requests beyond the reservedSlotCount of their tenants.
 	sharedCount, waitingCount int
 	refusalCount              uint64
-	// loadedStartCount counts the starts that left sharedCount above minConcurrency.
+	// expiredCount counts the unfinished requests that have lost their slots.
+	expiredCount int
+	// loadedStartCount counts the starts after which the gateway was not unloaded.
 	loadedStartCount uint64
 
 	lastTenant catalog.TenantID
@@ -60,6 +64,7 @@ type slot struct {
 	isRunning bool
 	// loadedStartCount is that of the scheduler before the start of this request.
 	loadedStartCount uint64
+	sampleBound      time.Duration
 }
 
 // admitRequest reports whether a new request of tenant may proceed. It never waits.
@@ -73,7 +78,8 @@ func (s *scheduler) admitRequest(tenant catalog.TenantID, now time.Time) bool {
 	if isOverloaded || tenant != s.lastTenant {
 		s.lastTenant, s.contendedAt = tenant, now
 	}
-	if queue := s.queues[tenant]; isOverloaded && len(queue) > 0 && now.Sub(queue[0].startedAt) >= maxQueueDelay {
+	queue := s.queues[tenant]
+	if isOverloaded && len(queue) > 0 && len(queue) >= s.waitingCount/len(s.queues) && now.Sub(queue[0].startedAt) >= maxQueueDelay {
 		s.refusalCount++
 		return false
 	}
@@ -102,10 +108,16 @@ func (s *scheduler) releaseSlot(entry *slot, isSample bool) {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry.isRunning {
-		s.finishLocked(entry, isSample, now)
-		s.startWaitersLocked(now)
+	if isSample && entry.loadedStartCount == s.loadedStartCount {
+		s.limit.recordUnloadedLatency(entry.class, now.Sub(entry.startedAt), entry.sampleBound)
 	}
+	s.limit.recordCompletion(entry.class, now)
+	if entry.isRunning {
+		s.freeSlotLocked(entry)
+	} else {
+		s.expiredCount--
+	}
+	s.startWaitersLocked(now)
 }
 
 func (s *scheduler) recordDemandLocked(now time.Time) {
@@ -127,18 +139,14 @@ func (s *scheduler) startLocked(entry *slot, now time.Time) {
 		s.sharedCount++
 	}
 	entry.startedAt, entry.index, entry.isRunning, entry.loadedStartCount = now, len(s.running), true, s.loadedStartCount
-	if s.sharedCount > minConcurrency {
+	entry.sampleBound = s.limit.getSampleBound(entry.class)
+	if s.sharedCount > minConcurrency || s.expiredCount > maxUnloadedExpiredCount {
 		s.loadedStartCount++
 	}
 	s.running = append(s.running, entry)
 }
 
-func (s *scheduler) finishLocked(entry *slot, isSample bool, now time.Time) {
-	if isSample && entry.loadedStartCount == s.loadedStartCount {
-		s.limit.recordUnloadedLatency(entry.class, now.Sub(entry.startedAt))
-	}
-	s.limit.recordCompletion(entry.class, now)
-
+func (s *scheduler) freeSlotLocked(entry *slot) {
 	lastIndex := len(s.running) - 1
 	last := s.running[lastIndex]
 	s.running[entry.index], last.index = last, entry.index
@@ -185,7 +193,8 @@ func (s *scheduler) runTimer() {
 	defer s.mutex.Unlock()
 	for index := len(s.running) - 1; index >= 0; index-- {
 		if entry := s.running[index]; now.Sub(entry.startedAt) >= slotTimeout {
-			s.finishLocked(entry, true, now)
+			s.freeSlotLocked(entry)
+			s.expiredCount++
 		}
 	}
 	s.limit.decayUnloadedLatencies()

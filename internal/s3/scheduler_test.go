@@ -119,6 +119,19 @@ func TestClosedLoopKeepsItsThroughput(t *testing.T) {
 	}
 }
 
+func TestLimitFollowsSlowerNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fast := newModelCluster(1, 300, 5*time.Millisecond, 0)
+		fast.startClosedLoop(busyTenant, 1)
+		fast.clients.Wait()
+		c := newModelCluster(1, 300, 400*time.Millisecond, 2*probePeriod)
+		c.gateways = fast.gateways
+		busy, _ := c.startClosedLoop(busyTenant, 299), c.startClosedLoop(quietTenant, 1)
+		c.clients.Wait()
+		c.checkUtilization(t, busy, 300)
+	})
+}
+
 func TestSoleTenantNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newModelCluster(1, overloadRequestCount, 200*time.Millisecond, 0)
