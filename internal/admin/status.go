@@ -161,12 +161,16 @@ func (r *Report) assessNodes() {
 }
 
 func (r *Report) assessControllers() {
-	var absent []string
+	var absent, skewed []string
 	for _, controller := range r.Controllers {
 		if !controller.IsReachable || !controller.IsVoter {
 			absent = append(absent, controller.Address)
 		}
+		if controller.HasClockSkew {
+			skewed = append(skewed, controller.Address)
+		}
 	}
+	r.addNames(HealthAttention, "controller_clock_skew", "controllers whose clock is over 1 h from the median", skewed, "correct the clocks of their hosts: they may refuse connections, and they do not lead")
 	r.addNames(HealthAttention, "controllers_down", "controllers that are down or catching up", absent, "restart them: without a majority, node starts, catalog changes and removals wait")
 }
 

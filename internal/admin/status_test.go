@@ -33,6 +33,9 @@ func TestAssess(t *testing.T) {
 		{"breakers", 0, func(s *control.Status) {
 			s.IsClusterBreakerTripped, s.TrippedTenants = true, append(s.TrippedTenants, catalogtest.Tenant)
 		}, "attention cluster_breaker tenant_breakers"},
+		{"controller with clock skew", 0, func(s *control.Status) {
+			s.Controllers = []control.ControllerStatus{{IsReachable: true, IsVoter: true, HasClockSkew: true}}
+		}, "attention controller_clock_skew"},
 		{"controller down", 0, func(s *control.Status) { s.Controllers = []control.ControllerStatus{{Address: "a:1"}} }, "attention controllers_down"},
 		{"time lag", 0, func(s *control.Status) { s.ReferenceTime = 3_600_000 }, "attention time_lag"},
 		{"moves", 0, func(s *control.Status) { s.MovingPartitionCount = 9 }, "ok moving"},

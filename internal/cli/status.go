@@ -70,16 +70,19 @@ func writeReport(writer io.Writer, report *admin.Report) {
 }
 
 func describeControllers(status *control.Status) string {
-	voterCount, leaderAddress := 0, "unknown"
+	voterCount, skewedCount, leaderAddress := 0, 0, "unknown"
 	for _, controller := range status.Controllers {
-		if controller.IsReachable && controller.IsVoter {
+		if controller.HasClockSkew {
+			skewedCount++
+		} else if controller.IsReachable && controller.IsVoter {
 			voterCount++
 		}
 		if controller.ID == status.LeaderID {
 			leaderAddress = controller.Address
 		}
 	}
-	return fmt.Sprintf("%d of %d voting, leader %s", voterCount, len(status.Controllers), leaderAddress)
+	skewText := selectText(skewedCount > 0, fmt.Sprintf(", %d with clock skew", skewedCount), "")
+	return fmt.Sprintf("%d of %d voting%s, leader %s", voterCount, len(status.Controllers), skewText, leaderAddress)
 }
 
 func sumDevices(devices []control.DeviceStatus) (total control.DeviceStatus) {

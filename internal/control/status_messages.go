@@ -46,6 +46,9 @@ type ControllerStatus struct {
 	IsReachable bool   `json:"reachable"`
 	// IsVoter means that the controller has caught up since it started.
 	IsVoter bool `json:"voter"`
+	// HasClockSkew means that its wall clock is over an hour from the controllers' median, so it may
+	// refuse valid certificates, and it gives up leadership.
+	HasClockSkew bool `json:"clock_skew"`
 }
 
 // NodeStatus is the state of one node.

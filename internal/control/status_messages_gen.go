@@ -17,9 +17,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ControllerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, z.ID)
 	// string "Address"
 	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
@@ -30,6 +30,9 @@ func (z *ControllerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsVoter"
 	o = append(o, 0xa7, 0x49, 0x73, 0x56, 0x6f, 0x74, 0x65, 0x72)
 	o = msgp.AppendBool(o, z.IsVoter)
+	// string "HasClockSkew"
+	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x53, 0x6b, 0x65, 0x77)
+	o = msgp.AppendBool(o, z.HasClockSkew)
 	return
 }
 
@@ -79,6 +82,12 @@ func (z *ControllerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsVoter")
 				return
 			}
+		case "HasClockSkew":
+			z.HasClockSkew, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasClockSkew")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -93,7 +102,7 @@ func (z *ControllerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ControllerStatus) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Address) + 12 + msgp.BoolSize + 8 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Address) + 12 + msgp.BoolSize + 8 + msgp.BoolSize + 13 + msgp.BoolSize
 	return
 }
 

@@ -18,13 +18,18 @@ func (c *controller) readWallClock() time.Time {
 	return time.Now()
 }
 
+func (e peerEntry) isSynchronized(median int64) bool {
+	skew := e.estimateWallClock() - median
+	return max(skew, -skew) <= maxLeaderClockSkew.Milliseconds()
+}
+
 // listSynchronizedControllers returns the IDs of the controllers within maxLeaderClockSkew of the median.
 func (c *controller) listSynchronizedControllers() (ids []uint32) {
 	median := c.getMedianTime()
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
 	for id, entry := range c.peers.entries {
-		if skew := entry.estimateWallClock() - median; max(skew, -skew) <= maxLeaderClockSkew.Milliseconds() {
+		if entry.isSynchronized(median) {
 			ids = append(ids, id)
 		}
 	}

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"ringstore/internal/control"
 	"ringstore/internal/testutil"
 )
 
@@ -22,6 +24,9 @@ func TestLeaderWithSkewedClockTransfersLeadership(t *testing.T) {
 		skewedID := c.listByRole()[0]
 		clockOffsets[skewedID].Store(int64(offset))
 		testutil.WaitUntil(t, testTimeout, "another controller was the leader", func() bool { return c.getStatus().LeaderID != skewedID })
+		testutil.WaitUntil(t, testTimeout, "the status named only the skewed controller", func() bool {
+			return !slices.ContainsFunc(c.getStatus().Controllers, func(status control.ControllerStatus) bool { return status.HasClockSkew != (status.ID == skewedID) })
+		})
 		clockOffsets[skewedID].Store(0)
 	}
 }

@@ -78,12 +78,16 @@ func (c *controller) verifyVoters(controllers []control.ControllerStatus) {
 }
 
 func (c *controller) describeControllers() (controllers []control.ControllerStatus) {
+	median := c.getMedianTime()
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
 	for index, address := range c.options.ControllerAddresses {
 		id := uint32(index + 1)
 		entry := c.peers.entries[id]
-		controllers = append(controllers, control.ControllerStatus{ID: id, Address: address, IsReachable: entry.isReachable, IsVoter: entry.isReachable && entry.reply.IsAdmitted})
+		controllers = append(controllers, control.ControllerStatus{
+			ID: id, Address: address, IsReachable: entry.isReachable, IsVoter: entry.isReachable && entry.reply.IsAdmitted,
+			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median),
+		})
 	}
 	return controllers
 }
