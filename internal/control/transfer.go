@@ -10,8 +10,9 @@ import (
 //go:generate go tool msgp -file transfer.go -io=false -tests=false
 
 const (
-	// ChunkSize is the largest part of a snapshot or backup in one message.
-	ChunkSize    = 1 << 20
+	// ChunkSize is the largest part of a snapshot or backup in one message. One chunk for each process
+	// of a large cluster must fit in the TCP memory of the leader's kernel.
+	ChunkSize    = 128 << 10
 	chunkTimeout = 20 * time.Second
 )
 
