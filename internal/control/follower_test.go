@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -160,4 +161,32 @@ func TestHistoryIsBoundedAndConsecutive(t *testing.T) {
 	if history.ListDeltas(last, last+2, rpc.RoleNode) != nil {
 		t.Error("ListDeltas spans a gap")
 	}
+}
+
+// timeoutTransport delivers each request and then lets its call time out.
+type timeoutTransport struct{ recordRequest func(rpc.Peer) }
+
+func (timeoutTransport) IsSuspected(rpc.Peer) bool { return false }
+
+func (t timeoutTransport) Send(peer rpc.Peer, _ *rpc.Descriptor, _ rpc.Message, deadline time.Time, done func(rpc.Message, error)) {
+	t.recordRequest(peer)
+	time.AfterFunc(time.Until(deadline), func() { done(nil, rpc.Errorf(rpc.CodeNoReply, "timeout")) })
+}
+
+func TestLeaderReceivesEveryHeartbeatWhenRepliesAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const intervalCount = 9
+		var heartbeatCount atomic.Int64
+		follower := openFollower(t, "")
+		follower.client = NewClient(sched.System{}, timeoutTransport{func(peer rpc.Peer) {
+			if peer == ControllerPeer(1) {
+				heartbeatCount.Add(1)
+			}
+		}}, 3)
+		time.AfterFunc(intervalCount*HeartbeatInterval, follower.Close)
+		follower.RunHeartbeat(func() Heartbeat { return Heartbeat{} })
+		if count := heartbeatCount.Load(); count < intervalCount {
+			t.Errorf("heartbeat_count=%d, expected at least %d", count, intervalCount)
+		}
+	})
 }

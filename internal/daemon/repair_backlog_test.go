@@ -20,3 +20,31 @@ func TestEarlierInspectionDoesNotClearLaterResult(t *testing.T) {
 		t.Error("a later inspection did not clear the key")
 	}
 }
+
+func TestScanIsCanceledOnlyIfItReplacedNothing(t *testing.T) {
+	key := catalog.MakeObjectKey(1, "key")
+	requireScan := func(b *backlog) { b.requireScan(0, 1) }
+	recordKey := func(b *backlog) { b.recordHealth(0, key, redundancy.Degraded, b.makeAttempt(1)) }
+	loadCursor := func(b *backlog) { b.editEntry(0, func(entry *backlogEntry) { entry.Cursor = key }) }
+	testCases := []struct {
+		name             string
+		steps            []func(*backlog)
+		expectedCursor   catalog.Key
+		expectedKeyCount int
+	}{
+		{"only a fault", []func(*backlog){requireScan}, "", 0},
+		{"key found by the scan", []func(*backlog){requireScan, recordKey}, "", 1},
+		{"key replaced by the scan", []func(*backlog){recordKey, requireScan}, redundancy.FirstCursor, 0},
+		{"scan from before a restart", []func(*backlog){loadCursor, requireScan}, redundancy.FirstCursor, 0},
+	}
+	for _, testCase := range testCases {
+		b := newBacklog(redundancy.Client{Environment: catalog.Environment{Runtime: sched.System{}}}, ring.Hot)
+		for _, step := range testCase.steps {
+			step(b)
+		}
+		b.cancelScan(0)
+		if cursor, keys := b.beginAttempt(0, 1); cursor != testCase.expectedCursor || len(keys) != testCase.expectedKeyCount {
+			t.Errorf("%s: cursor=%q keys=%q, expected cursor=%q key_count=%d", testCase.name, cursor, keys, testCase.expectedCursor, testCase.expectedKeyCount)
+		}
+	}
+}

@@ -168,3 +168,29 @@ func BenchmarkApplyEpoch(b *testing.B) {
 		}
 	}
 }
+
+func TestCompactChangesStartCommitAndAbortAMove(t *testing.T) {
+	stable := buildRing(t, Cold, 4, createMembers(17, 1, 1))
+	current := stable.Placement(1).Current
+	next := slices.Replace(slices.Clone(current), 2, 3, 1000)
+	start := Change{1, current, next}
+	joint := applyChanges(t, stable, []Change{start})
+	testCases := []struct {
+		previous         *Ring
+		change, expected Change
+	}{
+		{stable, start, Change{1, nil, slices.Replace(make(List, len(current)), 2, 3, 1000)}},
+		{joint, Change{1, next, nil}, Change{Index: 1}},
+		{joint, Change{1, current, nil}, Change{1, current, nil}},
+	}
+	for _, testCase := range testCases {
+		compacted := testCase.previous.CompactChanges([]Change{testCase.change})
+		placement := applyChanges(t, testCase.previous, compacted).Placement(1)
+		if !reflect.DeepEqual(compacted[0], testCase.expected) || !reflect.DeepEqual(Change{1, placement.Current, placement.Next}, testCase.change) {
+			t.Errorf("change=%v gave placement=%+v through compacted=%v, expected %v", testCase.change, placement, compacted[0], testCase.expected)
+		}
+	}
+	if _, err := stable.Apply(stable.Epoch()+1, []Change{{Index: 1}}); err == nil {
+		t.Error("the commit of a partition that is not joint was accepted")
+	}
+}

@@ -23,6 +23,14 @@ func NewLimitedEndpoint(credentials Credentials, resolve Resolver, overrides Tes
 	})
 }
 
+// BlockFirstDials takes every permit, until the result is called.
+func (e *Endpoint) BlockFirstDials() (releasePermit func()) {
+	for range maxDialCount {
+		e.firstDials <- struct{}{}
+	}
+	return func() { <-e.firstDials }
+}
+
 func (e *Endpoint) ConnectionCount() int { return len(e.listConnections()) }
 
 func (e *Endpoint) HasReservedCapacity() bool {

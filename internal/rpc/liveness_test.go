@@ -49,3 +49,38 @@ func TestHedgeFollowsLatencyAndIgnoresOutlier(t *testing.T) {
 		t.Fatalf("delay=%v, expected 1 to 3 times latency=%v", delay, latency)
 	}
 }
+
+func TestPingDelayGrowsOnlyAboveTheBudget(t *testing.T) {
+	for spacing, expected := range map[time.Duration]time.Duration{pingSpacing: minPingDelay, pingSpacing / 2: minPingDelay << maxPingDoublingCount} {
+		var budget pingBudget
+		for now := instant(0); now < time.Minute; now += spacing {
+			budget.recordPing(now)
+		}
+		if delay, laterDelay := budget.getDelay(time.Minute), budget.getDelay(time.Minute+6*time.Second); delay != expected || laterDelay != minPingDelay {
+			t.Errorf("spacing=%v: delay=%v later_delay=%v, expected %v and %v", spacing, delay, laterDelay, expected, minPingDelay)
+		}
+		var l liveness
+		l.recordCall(time.Second)
+		if _, pingAt := l.decide(observation{now: time.Second, hasCalls: true, budgetDelay: expected}); pingAt != time.Second+expected {
+			t.Errorf("budget_delay=%v: ping_at=%v, expected %v", expected, pingAt, time.Second+expected)
+		}
+	}
+}
+
+func TestSharedSuspicionDelayFollowsOverloadAndIgnoresOnePause(t *testing.T) {
+	const sample = 2 * time.Second
+	var roundTrip sharedRoundTrip
+	requireDelay := func(now instant, minDelay, maxDelay time.Duration) {
+		t.Helper()
+		if delay := roundTrip.getSuspicionDelay(now); delay < minDelay || delay > maxDelay {
+			t.Fatalf("delay=%v, expected %v to %v", delay, minDelay, maxDelay)
+		}
+	}
+	roundTrip.addSample(time.Hour, 0)
+	requireDelay(0, minSuspicionDelay, 2*minSuspicionDelay)
+	for range 16 {
+		roundTrip.addSample(sample, 0)
+	}
+	requireDelay(0, 2*sample, maxSharedSuspicionDelay)
+	requireDelay(time.Hour, minSuspicionDelay, minSuspicionDelay)
+}

@@ -54,5 +54,6 @@ var removalGroups = []mutationGroup{
 		{"move-synchronizes-records", "redundancy/moves.go", "if !state.isSynchronized {", "if false {"},
 		{"drain-reads-contents", "redundancy/drains.go", "owners, ReadContents", "owners, ReadIndexes"},
 		{"second-outage-is-repaired", "daemon/repair_faults.go", "f.countDownPrimaries(placement) > 1 || ", ""},
+		{"canceled-scan-replaced-nothing", "daemon/repair_backlog.go", "entry.isCancelable = isCancelable", "entry.isCancelable = isCancelable || true"},
 	}},
 }

@@ -205,3 +205,21 @@ func TestDeadNodeIsMovedOutWhileClusterTimeStandsStill(t *testing.T) {
 		t.Error("the device is not out after node-out-after")
 	}
 }
+
+func TestMassSilenceDelaysMarkDowns(t *testing.T) {
+	const nodeCount = 40
+	for silentCount, factor := range map[int]time.Duration{minMassSilenceCount: 1, minMassSilenceCount + 1: massSilenceFactor} {
+		l := newTestLeader(t)
+		l.Driver = statetest.NewDriver(t, nodeCount, 8)
+		startedAt, expected := l.now, factor*l.Map().Settings.NodeDownAfter
+		for !l.Map().Nodes[1].IsDown && l.now.Sub(startedAt) <= expected {
+			for id := silentCount + 1; id <= nodeCount; id++ {
+				l.monitor.RecordStart(ring.NodeID(id), l.now)
+			}
+			l.runFor(PlanInterval)
+		}
+		if elapsed := l.now.Sub(startedAt); elapsed != expected {
+			t.Errorf("silent_count=%d: marked down after elapsed=%v, expected %v", silentCount, elapsed, expected)
+		}
+	}
+}
