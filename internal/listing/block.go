@@ -30,15 +30,19 @@ func (w *blockWriter) appendEntry(name []byte, value entry) {
 	if len(w.encoded) == 0 {
 		w.lastName = w.lastName[:0]
 	}
-	sharedLength := 0
-	for sharedLength < min(len(name), len(w.lastName)) && name[sharedLength] == w.lastName[sharedLength] {
-		sharedLength++
-	}
+	sharedLength := countSharedBytes(name, w.lastName)
 	for _, length := range [...]int{sharedLength, len(name) - sharedLength, len(value)} {
 		w.encoded = binary.AppendUvarint(w.encoded, uint64(length))
 	}
 	w.encoded = append(append(w.encoded, name[sharedLength:]...), value...)
 	w.lastName = append(w.lastName[:sharedLength], name[sharedLength:]...)
+}
+
+func countSharedBytes(a, b []byte) (count int) {
+	for count < min(len(a), len(b)) && a[count] == b[count] {
+		count++
+	}
+	return count
 }
 
 // blockReader decodes a block. The zero value has no entries.

@@ -81,10 +81,11 @@ func (t *traversal) learnBoundary(next boundary) {
 // forgetDroppedShard reports whether the request that failed with err at shard is worth a retry
 // without its boundary. A shard that its predecessor names again has not been dropped, and is corrupt.
 func (t *traversal) forgetDroppedShard(shard uint64, err error) bool {
-	if rpc.GetCode(err) != rpc.CodeCorrupt || shard == rootShard || shard == t.missingSuccessor && shard == t.successor {
+	isSuccessor := shard == t.successor
+	if rpc.GetCode(err) != rpc.CodeCorrupt || shard == rootShard || isSuccessor && shard == t.missingSuccessor {
 		return false
 	}
-	if shard == t.successor {
+	if isSuccessor {
 		t.successor, t.missingSuccessor = rootShard, shard
 	}
 	t.forgetShard(shardKey{t.bucket, shard})

@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 )
 
 const (
@@ -25,6 +26,8 @@ type logState struct {
 	// generation is that of the next commit. isGenerationUsed means that a Feeder waits for it.
 	generation, committedGeneration uint64
 	isGenerationUsed, isCommitting  bool
+	// committedSequence is at or above the sequences of the committed items, and below those of all others.
+	committedSequence uint64
 	// waiters run after the next commit.
 	waiters []func(error)
 	// maxEntryCount is the size above which the log may not use the reserve of full devices, or 0 while they have space.
@@ -88,6 +91,7 @@ func (s *shard) commitGeneration() {
 	updates, waiters, generation, records, err := slices.Clone(s.log.uncommitted), s.log.waiters, s.log.generation, s.log.records, s.failure
 	s.log.waiters, s.log.isGenerationUsed = nil, false
 	s.log.generation++
+	sequence := s.memtable.sequence
 	var compacted *snapshot
 	if err == nil && s.isCompactionDueLocked() {
 		compacted = s.takeSnapshotLocked()
@@ -109,7 +113,7 @@ func (s *shard) commitGeneration() {
 		s.closeLocked(err)
 	default:
 		s.log.usedSlots.markSlots(true, records.slots[len(s.log.records.slots):]...)
-		s.log.records, s.log.committedGeneration = records, generation
+		s.log.records, s.log.committedGeneration, s.log.committedSequence = records, generation, sequence
 		s.finishCommitLocked(updates, isFull)
 		if compacted != nil {
 			s.startCompactionLocked(compacted)
@@ -135,4 +139,30 @@ func (s *shard) finishCommitLocked(sorted []update, isFull bool) {
 	} else if s.log.maxEntryCount == 0 {
 		s.log.maxEntryCount = s.directory.entryCount + s.memtable.items.Len() + commitThreshold
 	}
+}
+
+// waitForCommit returns once the memtable items through sequence are durable, or the devices are full.
+// Clients need listings in order to free space.
+func (s *shard) waitForCommit(sequence uint64) (err error) {
+	var finished sched.Event
+	s.mutex.Lock()
+	switch {
+	case sequence <= s.log.committedSequence:
+		finished.Set()
+	case len(s.log.waiters) >= maxQueuedCount:
+		err = rpc.Errorf(rpc.CodeOverloaded, "%v has waiter_count=%d", s.key, len(s.log.waiters))
+		finished.Set()
+	default:
+		s.log.waiters = append(s.log.waiters, func(commitErr error) {
+			if rpc.GetCode(commitErr) != rpc.CodeNoSpace {
+				err = commitErr
+			}
+			finished.Set()
+		})
+		s.scheduleCommitLocked()
+	}
+	s.mutex.Unlock()
+	// Every step of the commit task has a deadline.
+	finished.Wait(s.runtime, time.Time{})
+	return err
 }

@@ -32,6 +32,8 @@ type compactionState struct {
 	isClean bool
 	// logSlots holds the slots of the log records below the start of the last compaction.
 	logSlots []int
+	// skippedCount counts the tombstones that have delayed scans since the last compaction.
+	skippedCount int
 }
 
 // hasMovedEntries reports whether the blocks or the log may hold names that a split has moved.
@@ -43,7 +45,7 @@ func (s *shard) isCompactionDueLocked() bool {
 		logLimit /= pressureDivisor
 	}
 	return !s.compaction.isRunning && (s.log.records.byteCount >= logLimit || s.header.hasMovedEntries() ||
-		s.memtable.byteCount >= 3*logLimit ||
+		s.memtable.byteCount >= 3*logLimit || s.compaction.skippedCount > s.directory.entryCount/4 ||
 		s.memtable.items.Len() > s.server.splitThreshold/compactionsPerSplit ||
 		s.memtable.tombstoneCount >= s.getTombstoneLimitLocked())
 }
@@ -223,6 +225,7 @@ func (c *compaction) closeBlock() {
 	}
 	c.open.Slot, c.open.Stamp, c.open.ByteCount = c.usedSlots.findFreeSlot(0), c.logStart, len(c.writer.encoded)
 	c.usedSlots.markSlots(true, c.open.Slot)
+	c.open.Prefixes = summarizePrefixes(c.writer.encoded, c.writer.lastName, c.open.Views)
 	c.blocks = append(c.blocks, c.open)
 	c.queueRecord(c.shard.key.makeSlotKey(blockTag, c.open.Slot), c.writer.encoded)
 	c.open, c.writer.encoded = blockReference{}, c.writer.encoded[:0]

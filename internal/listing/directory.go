@@ -14,7 +14,9 @@ type directory struct {
 	// blocks has one element without entries if the shard has no block.
 	blocks                []blockReference
 	entryCount, byteCount int
-	usageCache            []atomic.Pointer[cachedUsage]
+	// memoryBytes is the estimated memory of the directory.
+	memoryBytes int
+	usageCache  []atomic.Pointer[cachedUsage]
 }
 
 func newDirectory(blocks []blockReference) *directory {
@@ -24,6 +26,7 @@ func newDirectory(blocks []blockReference) *directory {
 	d := &directory{blocks: blocks, usageCache: make([]atomic.Pointer[cachedUsage], len(blocks))}
 	for index := range blocks {
 		d.entryCount, d.byteCount = d.entryCount+blocks[index].EntryCount, d.byteCount+blocks[index].ByteCount
+		d.memoryBytes += 2*itemOverhead + len(blocks[index].First)*(1+len(blocks[index].Prefixes))
 	}
 	return d
 }

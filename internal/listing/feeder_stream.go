@@ -47,8 +47,9 @@ type observation struct {
 
 // feedAttempt is a request in flight.
 type feedAttempt struct {
-	peer  rpc.Peer
-	batch []*change
+	peer   rpc.Peer
+	batch  []*change
+	sentAt time.Time
 }
 
 // stream carries the changes of one Feeder to one shard. It has at most one request in flight, and
@@ -75,8 +76,10 @@ type stream struct {
 	isBusy, isActive bool
 	// hasFailed means that the shard has been unavailable since its last reply. No client waits for it.
 	hasFailed bool
-	// wasMissing means that the shard has reported a missing record since its last reply.
-	wasMissing      bool
+	// missingAt is the time at which the shard first reported a missing record since its last reply, or zero.
+	// isCorrupt means that its predecessor has named it after that, so it has not been dropped.
+	missingAt       time.Time
+	isCorrupt       bool
 	failureCount    int
 	retryAt, pollAt time.Time
 }
@@ -182,19 +185,6 @@ func (f *Feeder) discardChangesLocked(s *stream) {
 	f.finishChangesLocked(s.takeChanges()...)
 }
 
-// markFailedLocked answers the clients that wait for s.
-func (f *Feeder) markFailedLocked(s *stream) {
-	if s.hasFailed {
-		return
-	}
-	s.hasFailed = true
-	for _, client := range f.waitingClients {
-		if client.change.done != nil && f.findShardKey(client.change) == s.key {
-			f.releaseClientLocked(client.change)
-		}
-	}
-}
-
 func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
 	var route catalog.Route
 	partition, err := f.locateShard(s.key)
@@ -249,7 +239,7 @@ func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 	for index, sent := range batch {
 		request.Updates[index] = update{sent.name, sent.value, s.observed.version}
 	}
-	attempt, deadline := &feedAttempt{m.DevicePeer(s.route.Device), batch}, now.Add(feedTimeout<<min(s.failureCount, 1))
+	attempt, deadline := &feedAttempt{m.DevicePeer(s.route.Device), batch, now}, now.Add(feedTimeout<<min(s.failureCount, 1))
 	s.isBusy, s.attempt, s.pollAt = true, attempt, now.Add(pollInterval)
 	f.callbacks = append(f.callbacks, func() {
 		feedMethod.Send(f.Transport, attempt.peer, request, deadline, func(reply *feedReply, err error) {
@@ -266,12 +256,15 @@ func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 }
 
 func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
-	now, batch := f.Runtime.Now(), s.attempt.batch
+	now, attempt := f.Runtime.Now(), s.attempt
 	if s.isBusy, s.attempt = false, nil; err != nil {
-		s.queue = append(s.queue, batch...)
+		s.queue = append(s.queue, attempt.batch...)
 		f.applyErrorLocked(s, err)
 	} else {
-		f.applyReplyLocked(s, batch, reply, now)
+		if next := f.streams[shardKey{s.key.bucket, reply.Next.Shard}]; next != nil && !next.missingAt.IsZero() {
+			next.isCorrupt = next.isCorrupt || !attempt.sentAt.Before(next.missingAt)
+		}
+		f.applyReplyLocked(s, attempt.batch, reply, now)
 	}
 	f.advanceStreamLocked(s, now)
 }
@@ -285,16 +278,18 @@ func (f *Feeder) applyErrorLocked(s *stream, err error) {
 		return
 	}
 	// Unless a merge or a rebuild has dropped the shard, its predecessor sends the changes back here.
-	if s.wasMissing {
+	if s.isCorrupt || s.key.id == rootShard {
 		f.markFailedLocked(s)
 	}
-	s.wasMissing = true
+	if s.missingAt.IsZero() {
+		s.missingAt = f.Runtime.Now()
+	}
 	f.forgetShard(s.key)
 	f.dispatchChangesLocked(s.takeChanges())
 }
 
 func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, now time.Time) {
-	s.failureCount, s.hasFailed, s.wasMissing, s.isCongested = 0, false, false, reply.IsCongested
+	s.failureCount, s.hasFailed, s.missingAt, s.isCorrupt, s.isCongested = 0, false, time.Time{}, false, reply.IsCongested
 	var unsent []*change
 	for len(s.acknowledged) > 0 {
 		if oldest := s.acknowledged[0]; oldest.session != reply.Session {
@@ -344,44 +339,4 @@ func (f *Feeder) startMapFetchLocked(bucket catalog.BucketID) {
 		defer f.mutex.Unlock()
 		f.isFetchingMap = false
 	})
-}
-
-// runTimer enforces maxClientDelay, abandons requests to suspected devices, and starts retries and polls,
-// while the Feeder holds changes.
-func (f *Feeder) runTimer() {
-	for isRunning := true; isRunning; {
-		f.Runtime.Sleep(timerInterval)
-		now := f.Runtime.Now()
-		f.mutex.Lock()
-		f.expireClientsLocked(now)
-		m := f.Maps.Current()
-		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
-			if s.attempt != nil && !f.IsReachable(m, s.route.Device) {
-				f.finishAttemptLocked(s, nil, rpc.Errorf(rpc.CodeNoReply, "device=%d has stopped answering", s.route.Device))
-			}
-			f.advanceStreamLocked(s, now)
-			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0; !s.isActive {
-				s.queue, s.acknowledged, s.recovered = nil, nil, nil
-			}
-			return !s.isActive
-		})
-		isRunning = !f.isClosed && (f.Backlog() > 0 || len(f.activeStreams) > 0)
-		f.isTimerRunning = isRunning
-		f.unlockAndNotify()
-	}
-}
-
-func (f *Feeder) expireClientsLocked(now time.Time) {
-	for _, client := range f.waitingClients {
-		if now.Before(client.deadline) {
-			break
-		}
-		if client.change.done != nil {
-			f.releaseClientLocked(client.change)
-			if s := f.streams[f.findShardKey(client.change)]; s != nil && (s.isBusy || s.failureCount > 0) {
-				f.markFailedLocked(s)
-			}
-		}
-	}
-	f.waitingClients = slices.DeleteFunc(f.waitingClients, func(client waitingClient) bool { return client.change.done == nil })
 }

@@ -134,15 +134,17 @@ func TestCompactionsOfDeletesCauseNoRead(t *testing.T) {
 	}
 }
 
+func delayFeedRequests(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+	if _, isFeed := message.(*feedRequest); isFeed {
+		return feedTimeout * 3 / 4, false
+	}
+	return 0, false
+}
+
 func TestWriteWaitsForSlowShard(t *testing.T) {
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(50)
-	c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
-		if _, isFeed := message.(*feedRequest); isFeed {
-			return feedTimeout * 3 / 4, false
-		}
-		return 0, false
-	}
+	c.network.Intercept = delayFeedRequests
 	c.runTask(func() error {
 		c.writeSummary(c.findRemoteName(), makeObjectSummary(99))
 		return checkIndex(c.client, c.sizes)

@@ -13,8 +13,10 @@ import (
 // hold acknowledged updates that are not in the log. The next session collects them before it serves a scan.
 
 const (
-	// handoverTimeout is the time after which a primary that stays suspected counts as failed.
-	handoverTimeout = time.Second
+	// A primary counts as failed once it has stayed suspected during maxSilentAttemptCount attempts, each
+	// followed by roundsPerAttempt round trips to a quorum. So the wait grows with the latency of the cluster.
+	maxSilentAttemptCount = 4
+	roundsPerAttempt      = 16
 	// handoverRetention is long enough for the Feeders to send the updates of an ended session again.
 	handoverRetention = time.Minute
 )
@@ -45,10 +47,16 @@ func (s *shard) collectHandovers() error {
 
 // fetchHandover returns no updates if device has failed. The Feeders then send them again.
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int) []update {
-	var failsAt time.Time
-	for deadline := s.server.makeDeadline(callTimeout); s.getFailure() == nil && s.runtime.Now().Before(deadline); s.runtime.Sleep(minBackoff) {
+	silentCount := 0
+	for deadline := s.server.makeDeadline(callTimeout); silentCount <= maxSilentAttemptCount && s.runtime.Now().Before(deadline); s.runtime.Sleep(minBackoff) {
+		for range min(silentCount, 1) * roundsPerAttempt {
+			if err := s.confirmBallot(); err != nil {
+				s.closeWithError(err)
+				return nil
+			}
+		}
 		m := s.server.Maps.Current()
-		if m.IsDeviceDown(device) {
+		if m.IsDeviceDown(device) || s.getFailure() != nil {
 			break
 		}
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
@@ -59,11 +67,9 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 		case rpc.GetCode(err) == rpc.CodeUnreachable:
 			return nil
 		case s.server.IsReachable(m, device):
-			failsAt = time.Time{}
-		case failsAt.IsZero():
-			failsAt = s.server.makeDeadline(handoverTimeout)
-		case s.runtime.Now().After(failsAt):
-			return nil
+			silentCount = 0
+		default:
+			silentCount++
 		}
 	}
 	return nil

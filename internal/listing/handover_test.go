@@ -29,13 +29,22 @@ func TestChangeOfCoordinatorHidesNoWrite(t *testing.T) {
 	})
 }
 
-func TestListingWaitsForNoWrite(t *testing.T) {
+func TestPageWaitsOnlyForCommitOfItsOwnNames(t *testing.T) {
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(10)
+	c.checkIndex()
 	c.writeDelay = time.Second
-	start := c.world.Now()
-	c.writeSequence(2 * commitThreshold)
-	if c.checkIndex(); c.world.Now().Sub(start) >= c.writeDelay {
-		t.Errorf("simulated elapsed=%v, expected less than write_delay=%v", c.world.Now().Sub(start), c.writeDelay)
-	}
+	c.runTask(func() error {
+		c.writeSummary("uncommitted", makeObjectSummary(1))
+		for _, prefix := range []string{"key", "uncommitted"} {
+			start := c.world.Now()
+			if err := c.checkPages(Query{Bucket: testBucket, Prefix: prefix, MaxKeys: MaxPageSize}); err != nil {
+				return err
+			}
+			if elapsed := c.world.Now().Sub(start); (elapsed >= c.writeDelay) != (prefix == "uncommitted") {
+				return fmt.Errorf("prefix=%q: simulated elapsed=%v with write_delay=%v", prefix, elapsed, c.writeDelay)
+			}
+		}
+		return nil
+	})
 }

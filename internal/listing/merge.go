@@ -8,9 +8,9 @@ import (
 
 // A shard that deletes have emptied retires, and its predecessor then absorbs its range and drops it.
 
-// isEmptiedLocked reports whether the shard has had deletes and has no live entry.
+// isEmptiedLocked reports whether the shard is published and has no live entry.
 func (s *shard) isEmptiedLocked() bool {
-	return s.failure == nil && s.key.id != rootShard && !s.header.Checkpoint.MinObserved.IsZero() &&
+	return s.failure == nil && s.key.id != rootShard && s.split.isPublished &&
 		s.directory.entryCount == 0 && s.memtable.tombstoneCount == s.memtable.items.Len()
 }
 

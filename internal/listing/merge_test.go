@@ -36,6 +36,9 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 		c.checkIndex()
 		shardCount := c.countLiveRecords(headerTag)
 		c.deleteSequence(c.readHeader(rootShard).Next.Name, 200)
+		// A shard that a split has created empty merges at its first request.
+		c.world.RunFor(5 * time.Second)
+		c.checkIndex()
 		c.world.RunFor(20 * time.Second)
 		if remaining := c.countLiveRecords(headerTag) + c.countLiveRecords(boundaryTag) + c.countOrphanedRecords(); shardCount < 4 || remaining != 1 {
 			t.Errorf("shard_count=%d remaining_record_count=%d, expected at least 4, and only the header of the root", shardCount, remaining)

@@ -92,6 +92,8 @@ type blockReference struct {
 	Views                 uint8
 	EntryCount, ByteCount int
 	Usage                 Usage
+	// Prefixes is the result of summarizePrefixes.
+	Prefixes []string
 }
 
 // update is the state of one name at one version of its source record.

@@ -361,8 +361,8 @@ func (z *absorbRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *blockReference) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.First)
 	o = msgp.AppendInt(o, z.Slot)
 	o, err = z.Stamp.MarshalMsg(o)
@@ -377,6 +377,10 @@ func (z *blockReference) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Usage")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
+	for za0001 := range z.Prefixes {
+		o = msgp.AppendString(o, z.Prefixes[za0001])
 	}
 	return
 }
@@ -446,6 +450,31 @@ func (z *blockReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefixes")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Prefixes) >= int(zb0002) {
+			z.Prefixes = (z.Prefixes)[:zb0002]
+		} else {
+			z.Prefixes = make([]string, zb0002)
+		}
+		for za0001 := range z.Prefixes {
+			z.Prefixes[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prefixes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -460,7 +489,10 @@ func (z *blockReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blockReference) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.First) + msgp.IntSize + z.Stamp.Msgsize() + msgp.Uint8Size + msgp.IntSize + msgp.IntSize + z.Usage.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.First) + msgp.IntSize + z.Stamp.Msgsize() + msgp.Uint8Size + msgp.IntSize + msgp.IntSize + z.Usage.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Prefixes {
+		s += msgp.StringPrefixSize + len(z.Prefixes[za0001])
+	}
 	return
 }
 

@@ -25,6 +25,27 @@ func computeExpectedNames(names []string, query Query) (expected []string) {
 	return slices.Compact(expected)
 }
 
+// checkPages compares all pages of query with computeExpectedNames.
+func (c *testCluster) checkPages(query Query) error {
+	expected := computeExpectedNames(slices.Sorted(maps.Keys(c.sizes)), query)
+	for isTruncated := true; isTruncated; {
+		page, err := c.client.ListObjects(query)
+		if err != nil {
+			return err
+		}
+		names := page.CommonPrefixes
+		for _, listed := range page.Objects {
+			names = append(names, listed.Name)
+		}
+		slices.Sort(names)
+		if !slices.Equal(names, expected[:min(query.MaxKeys, len(expected))]) || page.IsTruncated != (len(expected) > query.MaxKeys) {
+			return fmt.Errorf("query=%#v: names=%q is_truncated=%t, expected a page of %q", query, names, page.IsTruncated, expected)
+		}
+		expected, query.Marker, isTruncated = expected[len(names):], page.NextMarker, page.IsTruncated
+	}
+	return nil
+}
+
 func TestListObjectsMatchesReference(t *testing.T) {
 	c := newTestCluster(t, 1, 10)
 	drawName := func(minLength, maxLength int) (name string) {
@@ -39,21 +60,8 @@ func TestListObjectsMatchesReference(t *testing.T) {
 			c.writeSummary(drawName(1, 5), makeObjectSummary(1))
 			c.writeSummary(drawName(1, 5), object.Summary{})
 			query := Query{Bucket: testBucket, Prefix: drawName(0, 1), Delimiter: drawName(0, 2), Marker: drawName(0, 3), MaxKeys: 1 + c.world.Random.IntN(30)}
-			expected := computeExpectedNames(slices.Sorted(maps.Keys(c.sizes)), query)
-			for isTruncated := true; isTruncated; {
-				page, err := c.client.ListObjects(query)
-				if err != nil {
-					return err
-				}
-				names := page.CommonPrefixes
-				for _, listed := range page.Objects {
-					names = append(names, listed.Name)
-				}
-				slices.Sort(names)
-				if !slices.Equal(names, expected[:min(query.MaxKeys, len(expected))]) || page.IsTruncated != (len(expected) > query.MaxKeys) {
-					return fmt.Errorf("query=%#v: names=%q is_truncated=%t, expected a page of %q", query, names, page.IsTruncated, expected)
-				}
-				expected, query.Marker, isTruncated = expected[len(names):], page.NextMarker, page.IsTruncated
+			if err := c.checkPages(query); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -157,4 +165,37 @@ func TestKeyWithManyUploads(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestPrefixesFromDirectoryMatchReference(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 20<<(seed%3))
+		drawName := func() string {
+			return fmt.Sprintf("%d/%d/%d%s", c.world.Random.IntN(12), c.world.Random.IntN(4), c.world.Random.IntN(4), []string{"", "/", "/a"}[c.world.Random.IntN(3)])
+		}
+		c.writeConcurrently(500, func(int) { c.writeSummary(drawName(), makeObjectSummary(1)) })
+		c.runTask(func() (err error) {
+			for index := 0; index < 300 && err == nil; index++ {
+				c.writeSummary(drawName(), object.Summary{HasOtherVersions: index%2 == 0})
+				err = c.checkPages(Query{
+					Bucket: testBucket, Prefix: drawName()[:c.world.Random.IntN(5)], Delimiter: "/", Marker: drawName()[:c.world.Random.IntN(6)], MaxKeys: 1 + c.world.Random.IntN(8),
+				})
+			}
+			return err
+		})
+	})
+}
+
+func TestLargePrefixesNeedFewBlocks(t *testing.T) {
+	const objectCount = 12000
+	c := newTestCluster(t, 1, 4000)
+	c.writeConcurrently(objectCount, func(index int) {
+		c.writeSummary(fmt.Sprintf("%03d/%d/%d", index/97, index/3, index), makeObjectSummary(1))
+	})
+	c.world.RunFor(5 * time.Second)
+	c.visitCount = 0
+	c.runTask(func() error { return c.checkPages(Query{Bucket: testBucket, Delimiter: "/", MaxKeys: MaxPageSize}) })
+	if blockCount := c.countLiveRecords(blockTag); c.visitCount > blockCount/4 {
+		t.Errorf("visit_count=%d, expected at most a quarter of block_count=%d", c.visitCount, blockCount)
+	}
 }

@@ -24,6 +24,9 @@ func (s *shard) takeConfirmedSnapshot() (*snapshot, error) {
 	if err := s.confirmBallot(); err != nil {
 		return nil, err
 	}
+	s.mutex.Lock()
+	s.markPublishedLocked()
+	s.mutex.Unlock()
 	return s.takeSnapshot()
 }
 
@@ -38,7 +41,17 @@ func (s *shard) scanView(request *scanRequest) (*scanReply, error) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "from=%q is below lower=%q of %v", from, owned.Lower, s.key)
 	}
 	scan := scanner{request: request, reply: scanReply{Resume: end, Next: owned.Next}}
-	return &scan.reply, contents.iterateEntries(from, end, 1<<request.View, scan.visitEntry)
+	if err := contents.iterateEntries(from, end, 1<<request.View, scan.visitEntry, scan.visitPrefixes); err != nil {
+		return nil, err
+	}
+	if contents.skippedCount >= minTombstoneCount {
+		s.mutex.Lock()
+		s.compaction.skippedCount += contents.skippedCount
+		s.scheduleTasksLocked()
+		s.mutex.Unlock()
+	}
+	// No failure may hide a change that a page has shown.
+	return &scan.reply, s.waitForCommit(contents.visitedSequence)
 }
 
 func (c *scanner) visitEntry(nameBytes []byte, value entry) (skipTo string) {

@@ -82,7 +82,7 @@ func (s *shard) scheduleTasksLocked() {
 		memoryBytes += 2 * itemOverhead * len(dropped.entries)
 	}
 	if s.directory != nil {
-		memoryBytes += 2 * itemOverhead * len(s.directory.blocks)
+		memoryBytes += s.directory.memoryBytes
 	}
 	s.server.memoryBytes.Add(int64(memoryBytes - s.memoryBytes))
 	if s.memoryBytes = memoryBytes; s.failure != nil && s.taskCount == 0 {
@@ -186,6 +186,7 @@ func (s *shard) loadEntries() error {
 	if s.failure == nil {
 		unapplied := s.feed.unapplied
 		s.directory, s.memtable, s.log.records, s.feed.unapplied = blocks, replayed, records, nil
+		s.log.committedSequence = replayed.sequence
 		s.log.usedSlots.markSlots(true, records.slots...)
 		s.applyUpdatesLocked(unapplied)
 	}

@@ -16,7 +16,7 @@ const (
 	maxMemtableBytes = 64 << 20
 	// congestionDivisor gives the fraction of these limits from which recovered changes are postponed.
 	congestionDivisor = 4
-	// maxQueuedCount bounds the feed calls that wait in a shard.
+	// maxQueuedCount bounds the calls that wait in a shard.
 	maxQueuedCount = 4096
 )
 
@@ -80,8 +80,8 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "name=%q is below lower=%q of %v", updates[index].Name, s.header.Lower, s.key)
 	}
 	s.forgetTombstonesLocked()
-	if !s.split.isPublished && !call.request.IsSplitCopy {
-		s.split.isPublished, s.split.hasNoPredecessor = true, false
+	if !call.request.IsSplitCopy {
+		s.markPublishedLocked()
 	}
 	s.log.isGenerationUsed = s.log.isGenerationUsed || len(updates) > 0
 	reply := &feedReply{

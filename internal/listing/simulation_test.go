@@ -14,10 +14,13 @@ import (
 	"ringstore/internal/rpc"
 )
 
-// overwriteMachine stores each command, which is an entry, as the state of its key.
+// overwriteMachine stores each command, which is an entry, as the state of its key. A repeated delete changes nothing.
 type overwriteMachine struct{}
 
 func (overwriteMachine) Apply(input register.Input) (register.Outcome, error) {
+	if input.Current.IsTombstone && entry(input.Command).isTombstone() {
+		return register.Outcome{}, nil
+	}
 	return register.Outcome{Next: &register.State{Value: input.Command, IsTombstone: entry(input.Command).isTombstone()}}, nil
 }
 
@@ -152,5 +155,25 @@ func TestListingFailsOverFromPausedCoordinatorBeforeTimeout(t *testing.T) {
 		if elapsed := c.World.Now().Sub(pausedAt); elapsed >= attemptTimeout {
 			t.Errorf("simulated elapsed=%v, expected less than attempt_timeout=%v", elapsed, attemptTimeout)
 		}
+	})
+}
+
+func TestRepeatedDeleteWaitsForFeedOfFirst(t *testing.T) {
+	c := newRegisterCluster(t, 1)
+	runTask(t, c.gateway.Process, func() error {
+		if err := c.writeSummary("key", makeObjectSummary(1)); err != nil {
+			return err
+		}
+		c.Network.Intercept = delayFeedRequests
+		c.gateway.Process.Go(func() {
+			if err := c.writeSummary("key", object.Summary{}); err != nil {
+				t.Errorf("first delete: %v", err)
+			}
+		})
+		c.gateway.Process.Sleep(feedTimeout / 4)
+		if err := c.writeSummary("key", object.Summary{}); err != nil {
+			return err
+		}
+		return checkIndex(c.client, nil)
 	})
 }

@@ -21,11 +21,18 @@ type snapshot struct {
 	openedBlock *blockReference
 	reader      blockReader
 	name        []byte
+	// skippedCount counts the tombstones that iterations have passed.
+	skippedCount int
+	// visitedSequence is the highest sequence of an item that they have examined.
+	visitedSequence uint64
 }
 
 // entryVisitor receives arguments that are valid only during the call. It returns "" for the next
 // entry, or a higher name to skip to; endOfNames ends the iteration.
 type entryVisitor func(name []byte, value entry) (skipTo string)
+
+// blockVisitor may account for the entries of block from the name from on without their being read.
+type blockVisitor func(block *blockReference, from string) (skipTo string, isVisited bool)
 
 func (s *shard) takeSnapshotLocked() *snapshot {
 	return &snapshot{shard: s, header: s.header, directory: s.directory, memtable: s.memtable.items.Copy(), sequence: s.memtable.sequence}
@@ -69,16 +76,20 @@ func (v *snapshot) visitItems(from, end string, visit func(item memtableItem) bo
 }
 
 // iterateEntries visits the entries in [from, end) that one of views shows. It reads only the
-// blocks whose ranges may have such an entry.
-func (v *snapshot) iterateEntries(from, end string, views byte, visit entryVisitor) (err error) {
+// blocks whose ranges may have such an entry. visitBlock, unless it is nil, is offered each unchanged block first.
+func (v *snapshot) iterateEntries(from, end string, views byte, visit entryVisitor, visitBlock blockVisitor) (err error) {
 	for from < end && err == nil {
 		index := v.directory.findIndex(from)
-		upper, isShown := min(v.directory.getUpper(index), end), v.directory.blocks[index].Views&views != 0
-		if !isShown {
-			v.visitItems(from, upper, func(item memtableItem) bool {
-				isShown = item.value.getViews()&views != 0
-				return !isShown
-			})
+		block, upper := &v.directory.blocks[index], min(v.directory.getUpper(index), end)
+		isShown, isChanged := block.Views&views != 0, v.isTruncatedAt(upper)
+		v.visitItems(from, upper, func(item memtableItem) bool {
+			isShown, isChanged = isShown || item.value.getViews()&views != 0, true
+			v.visitedSequence = max(v.visitedSequence, item.sequence)
+			return !isShown
+		})
+		if isShown && !isChanged && visitBlock != nil {
+			skipTo, isVisited := visitBlock(block, from)
+			upper, isShown = max(upper, skipTo), !isVisited
 		}
 		if isShown {
 			upper, err = v.mergeBlock(index, from, upper, views, visit)
@@ -108,7 +119,9 @@ func (v *snapshot) mergeBlock(index int, from, upper string, views byte, visit e
 				v.name = append(v.name[:0], item.name...)
 				name, value = v.name, item.value
 			}
-			hasItem = items.Next()
+			if hasItem = items.Next(); item.name < upper {
+				v.visitedSequence = max(v.visitedSequence, item.sequence)
+			}
 		}
 		if value == nil || string(name) >= upper {
 			break
@@ -118,6 +131,8 @@ func (v *snapshot) mergeBlock(index int, from, upper string, views byte, visit e
 				return from, nil
 			}
 			isSeeking = from != ""
+		} else if value.isTombstone() {
+			v.skippedCount++
 		}
 		if isStored {
 			err = stored.advance()

@@ -26,7 +26,7 @@ const (
 // splitState is guarded by the mutex of the shard.
 type splitState struct {
 	isRunning bool
-	// isPublished means that a Feeder has reached the shard. An unpublished target must not split.
+	// isPublished means that a Feeder or a reader has reached the shard. An unpublished target must not split or merge.
 	isPublished bool
 	// hasNoPredecessor means that no shard names this one as its successor.
 	hasNoPredecessor bool
@@ -41,6 +41,13 @@ type splitState struct {
 func (s *splitState) captureChange(change update) {
 	if s.captureFrom != "" && change.Name >= s.captureFrom && len(s.captured) < maxCapturedCount {
 		s.captured = append(s.captured, change)
+	}
+}
+
+func (s *shard) markPublishedLocked() {
+	if !s.split.isPublished {
+		s.split.isPublished = true
+		s.scheduleTasksLocked()
 	}
 }
 
@@ -213,7 +220,7 @@ func (c splitCopier) readEntries(from, end string) (updates []update, next strin
 		}
 		updates, byteCount = append(updates, update{Name: string(name), Value: bytes.Clone(value)}), byteCount+len(name)+len(value)
 		return ""
-	})
+	}, nil)
 	return updates, next, err
 }
 

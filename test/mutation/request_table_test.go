@@ -42,6 +42,7 @@ var requestGroups = []mutationGroup{
 		{"listing-merge-refuses-old-observation", "listing/merge.go", "s.observeVersion().Next()", "h.Checkpoint.MinObserved"},
 		{"listing-retires-only-when-empty", "listing/merge.go", "h.IsRetiring && isEmptied", "h.IsRetiring && (isEmptied || true)"},
 		{"listing-retired-shard-refuses", "listing/merge.go", "case !s.header.IsRetired:", "case true:"},
+		{"listing-feeds-repeated-delete", "register/update.go", "current.Record == nil ||", "true ||"},
 		{"listing-collects-handovers", "listing/shard.go", "s.collectHandovers,", ""},
 		{"listing-reads-after-observation", "listing/feeder_stream.go", " || queued.since.Before(s.observed.time)", ""},
 		{"listing-keeps-highest-version", "listing/entry.go", "return order > 0", "return true"},
