@@ -66,6 +66,20 @@ func TestDelayedQueueRefusesWithoutWaiting(t *testing.T) {
 	})
 }
 
+func TestRefusalsBeyondBudgetAreDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget refusalBudget
+		for _, immediateCount := range []int{maxRefusalBurst, refusalsPerRequest} {
+			startedAt := time.Now()
+			for range immediateCount + 1 {
+				budget.waitBeforeRefusal()
+			}
+			checkEqual(t, "wait time", time.Since(startedAt), refusalDelay)
+			budget.recordCompletion()
+		}
+	})
+}
+
 func TestUnknownOutcomeIsNotSlowDown(t *testing.T) {
 	for cause, expected := range map[rpc.Code]object.Code{
 		rpc.CodeUnavailable: object.CodeServiceUnavailable, rpc.CodeNoReply: object.CodeServiceUnavailable,

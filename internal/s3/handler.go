@@ -4,6 +4,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -74,6 +75,7 @@ type Handler struct {
 	verifier         sigv4.Verifier
 	requests, memory *limiter
 	scheduler        scheduler
+	refusals         refusalBudget
 	sharings         *otter.Cache[catalog.BucketID, *sharing]
 	usages           *otter.Cache[quotaScope, *usageEstimate]
 	failureLog       rate.Sometimes
@@ -116,10 +118,14 @@ func (h *Handler) serve(c *call, rawQuery string) {
 	}
 	switch err := c.run(rawQuery); {
 	case err == nil:
+		h.refusals.recordCompletion()
 		c.recordResult(resultOK)
 	case c.hasResponded:
 		c.recordResult(resultAborted)
 	default:
+		if errors.Is(err, errSlowDown) {
+			h.refusals.waitBeforeRefusal()
+		}
 		_ = c.sendError(err)
 		c.recordResult(string(convertError(err).Code))
 	}
