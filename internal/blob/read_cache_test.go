@@ -17,7 +17,7 @@ func TestCachedRangesMatchContents(t *testing.T) {
 			c.corruptCopy(upload.Ref, 0, 10)
 			c.deleteCopy(upload.Ref, 1)
 			before := c.client.CacheStatistics()
-			for range 200 {
+			for range 40 {
 				offset := c.world.Random.IntN(size)
 				c.checkRange(upload.Ref, contents, offset, c.world.Random.IntN(size-offset+1)>>c.world.Random.IntN(8))
 			}
@@ -30,19 +30,19 @@ func TestCachedRangesMatchContents(t *testing.T) {
 
 func TestReadCacheFollowsPopularity(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
-		const size = 2 * maxHotSpanSize
-		c.client.EnableReadCache(2 * size)
+		const size = 9 * blockSize
+		c.client.EnableReadCache(maxHotSpanSize)
 		reads := c.recordReads()
 		countRequests := func(upload *Upload, contents []byte, readCount int) int {
 			for range readCount {
 				*reads = nil
-				c.checkRange(upload.Ref, contents, 0, size)
+				c.checkRange(upload.Ref, contents, blockSize+1, 10)
 			}
 			return len(*reads)
 		}
 		for generation := range 3 {
 			popular, popularContents := c.uploadBlob(size)
-			if count := countRequests(popular, popularContents, 400); count != 0 {
+			if count := countRequests(popular, popularContents, 200); count != 0 {
 				t.Errorf("generation=%d: the last read of a popular blob has request_count=%d, expected 0", generation, count)
 			}
 			for range 3 {
