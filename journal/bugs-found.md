@@ -66,6 +66,7 @@ Four more failures were first treated as errors of the checker. A second model r
 | A crash lost the log entries of removed records and versions. | They were written after the whole request. | A record's entry is in its batch. A version's is written first, as `unknown`, which costs one more sync for 256 versions. | `TestRemovedRecordsAreLoggedDespiteCrash`, `TestPurgedVersionIsLoggedDespiteCrash` |
 | After a restart, new log entries could overwrite the newest ones. | Concurrent batches committed the log's head out of order. | Each slot stores its own sequence. | `TestRestartReusesNoSlotThatWasCommittedOutOfOrder` |
 | `status` showed a stopped controller as voting for 2 s, so a rolling restart could stop a second one. | It used the last periodic probe. | It probes the voters again. | `TestStatusShowsNoVoteOfStoppedController` |
+| A restore of the controllers failed with "try again" if their leader changed. | Only the first leader had the upload. | The client uploads again. | `TestRestoreUploadsAgainToNewLeader` |
 
 Tests that had been changed after a failure, or that passed by chance:
 
@@ -75,6 +76,7 @@ Tests that had been changed after a failure, or that passed by chance:
 | `TestCallOutcomes` | A wait of 1 s blamed connection resets. The cause was a bug of the simulated network: a late reply ended the silence of a peer that had another call outstanding. That is fixed, and the wait is gone. |
 | `TestRandomFaultsLoseNothingAndLeaveNoGarbage` | It commits moves without the copies that a node's report requires, and then expected every copy on its primary. It now adds those copies, only for objects that predate the last move. 200 seeds pass. |
 | `TestCompleteRacesCompleteAbortAndPart` | 40 random rounds sometimes lacked one of the required outcomes. It now continues until it has all. |
+| `TestFollowersReceiveTheCatalog` | It required `Sync` to succeed during a spurious election, when it is specified to fail. It now checks the first `Sync` that reaches a leader. |
 | Two tests of `test/cluster`, on two cores | Clusters of several packages ran at once, and one got 0.7 cores. A DELETE passed its 20 s deadline. Clusters now wait for processors; no limit or workload changed. |
 
 ## Independent check on real machines ([promise-check.md](promise-check.md))

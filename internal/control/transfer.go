@@ -62,8 +62,15 @@ func (c *Client) Backup() ([]byte, error) { return c.download(FetchBackupMethod)
 // removals paused. It gives rpc.CodeConflict if the cluster is initialized or, unless isForced, if a
 // node that the catalog lists as up has not contacted the controllers.
 func (c *Client) Restore(backup []byte, isForced bool) (*ChangeReply, error) {
-	if err := c.upload(backup); err != nil {
-		return nil, fmt.Errorf("upload the backup: %w", err)
+	request := &RestoreRequest{c.makeRequestID(), isForced}
+	for deadline := c.runtime.Now().Add(c.timeout); ; {
+		if err := c.upload(backup); err != nil {
+			return nil, fmt.Errorf("upload the backup: %w", err)
+		}
+		// A leader that was elected after the upload answers rpc.CodeNotFound.
+		reply, err := callLeader(c, RestoreMethod, request, c.timeout)
+		if rpc.GetCode(err) != rpc.CodeNotFound || c.runtime.Now().After(deadline) {
+			return reply, err
+		}
 	}
-	return callLeader(c, RestoreMethod, &RestoreRequest{c.makeRequestID(), isForced}, c.timeout)
 }

@@ -171,6 +171,17 @@ func (c *testCluster) startFollower(peer rpc.Peer) *control.Follower {
 	return follower
 }
 
+// syncFollower returns after the first Sync that reaches a leader. During an election, Sync fails at once.
+func (c *testCluster) syncFollower(follower *control.Follower) {
+	c.t.Helper()
+	var err error
+	testutil.WaitUntil(c.t, testTimeout, "a leader answered", func() bool {
+		err = follower.Sync()
+		return rpc.GetCode(err) != rpc.CodeUnavailable
+	})
+	testutil.RequireNoError(c.t, err)
+}
+
 // testNode has the single device with its own ID.
 type testNode struct {
 	*control.Follower

@@ -151,7 +151,7 @@ func (r *restoration) encodeState() ([]byte, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.backup == nil {
-		return nil, rpc.Errorf(rpc.CodeConflict, "this leader has not received the backup; try again")
+		return nil, rpc.Errorf(rpc.CodeNotFound, "this leader has not received the backup; try again")
 	}
 	backup, err := state.Decode(r.backup)
 	if err != nil {
@@ -169,6 +169,9 @@ func (l *leader) restoreBackup(_ rpc.Peer, request *control.RestoreRequest) (*co
 		isUploading, incompleteErr = l.restoration.checkComplete()
 		return !isUploading && time.Since(startedAt) >= offerTimeout
 	})
+	if l.lifetime.Err() != nil {
+		return nil, l.makeRedirect()
+	}
 	if incompleteErr != nil && !request.IsForced {
 		return nil, incompleteErr
 	}

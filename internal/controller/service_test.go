@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 	"ringstore/internal/testutil"
 )
 
@@ -33,7 +35,8 @@ func TestFollowersReceiveTheCatalog(t *testing.T) {
 	secondKey, err := c.admin.CreateTenant("second")
 	testutil.RequireNoError(t, err)
 	createLargeBucket("photos")
-	testutil.RequireNoError(t, errors.Join(node.Sync(), daemon.Sync()))
+	c.syncFollower(node.Follower)
+	c.syncFollower(daemon)
 	for _, accessKey := range []catalog.AccessKey{firstKey, secondKey} {
 		if node.Current().FindAccessKey(accessKey.ID) == nil || daemon.Current().FindAccessKey(accessKey.ID) != nil {
 			t.Errorf("expected the node, and not the daemon, to have the key of tenant_id=%d", accessKey.Tenant)
@@ -178,7 +181,7 @@ func TestRestoreAdoptsNewestCatalog(t *testing.T) {
 	backup, err := c.admin.Backup()
 	testutil.RequireNoError(t, err)
 	nodes, lastBucket := c.startNodes(5), c.createBucket("after-backup")
-	testutil.RequireNoError(t, nodes[2].Sync())
+	c.syncFollower(nodes[2].Follower)
 	_, err = c.admin.Restore(backup, false)
 	requireCode(t, err, rpc.CodeConflict)
 
@@ -206,6 +209,37 @@ func TestRestoreAdoptsNewestCatalog(t *testing.T) {
 	if started := c.startNode(5, control.Position{}).started; !started.HasLostData || started.Incarnation <= 2 {
 		t.Errorf("an empty disk started as %+v, expected a loss and a raised incarnation", started)
 	}
+}
+
+// restoreInterceptor calls beforeRestore before it sends each request to commit a restore.
+type restoreInterceptor struct {
+	rpc.Transport
+	beforeRestore func()
+}
+
+func (r restoreInterceptor) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error)) {
+	if method.Name == control.RestoreMethod.Name {
+		r.beforeRestore()
+	}
+	r.Transport.Send(peer, method, request, deadline, done)
+}
+
+func TestRestoreUploadsAgainToNewLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16)
+	c.createBucket("first")
+	backup, err := c.admin.Backup()
+	testutil.RequireNoError(t, err)
+	c.eraseControllers(1)
+	c.startControllers(1)
+	transport := restoreInterceptor{c.newEndpoint(rpc.Peer{Role: rpc.RoleAdmin}), sync.OnceFunc(func() {
+		c.stopControllers(1)
+		c.startControllers(1)
+	})}
+	_, err = control.NewClient(sched.System{}, transport, 1).WithTimeout(testTimeout).Restore(backup, false)
+	testutil.RequireNoError(t, err)
+	c.requireBucket("first")
 }
 
 func TestAuditLogOmitsSecrets(t *testing.T) {
