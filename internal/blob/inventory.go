@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/storage"
@@ -23,9 +24,9 @@ func (c *Client) ListCopies(placement ring.Placement, device ring.DeviceID, quer
 	for retryCount := 0; ; retryCount++ {
 		m := c.environment.Maps.Current()
 		request := &inventoryRequest{Route: m.MakeRoute(placement, device), Query: query, Cursor: cursor, IsUnlisted: !isListed(placement, device)}
-		page, err := inventoryMethod.Call(c.environment.Runtime, c.environment.Transport, m.DevicePeer(device), request, deadline)
-		c.environment.LearnFromError(m.DevicePeer(device), err)
-		if current, _ := m.FindPlacement(placement.Partition); !isRetryable(err) || current.Epoch != placement.Epoch || !c.waitBeforeRetry(retryCount, deadline) {
+		page, err := catalog.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
+		current, _ := m.FindPlacement(placement.Partition)
+		if !isRetryable(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) || !c.waitBeforeRetry(retryCount, deadline) {
 			return page, err
 		}
 	}

@@ -25,6 +25,18 @@ func (c *testCluster) repairBlob(ref Ref, usesHandoffs bool, expectedCopyCount i
 	return c.surveyBlob(ref)
 }
 
+func TestSurveyDoesNotWaitForPausedDevice(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		upload, _ := c.uploadBlob(4096)
+		c.getProcess(0).Pause()
+		startedAt := c.gateway.Now()
+		status := c.surveyBlob(upload.Ref)
+		if delay := c.gateway.Now().Sub(startedAt); delay > 500*time.Millisecond || len(status.SilentDevices) != 1 {
+			t.Errorf("the survey took delay=%v of simulated time, with silent_devices=%v", delay, status.SilentDevices)
+		}
+	})
+}
+
 func TestRepairRestoresMissingAndCorruptCopies(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		for _, size := range []int{5, 1 << 20} {

@@ -62,7 +62,7 @@ func callPartition[Request, Reply rpc.Message](
 			if requestErr != nil {
 				return reply, requestErr
 			}
-			reply, err = register.CallDevice(c.Environment, method, route, request, sched.Earliest(deadline, c.makeDeadline(attemptTimeout)))
+			reply, err = catalog.CallDevice(c.Environment, method, route, request, sched.Earliest(deadline, c.makeDeadline(attemptTimeout)))
 			switch rpc.GetCode(err) {
 			case 0, rpc.CodeInvalid, rpc.CodeForbidden, rpc.CodeNotFound, rpc.CodeCorrupt:
 				return reply, err

@@ -3,7 +3,7 @@ package listing
 import (
 	"time"
 
-	"ringstore/internal/register"
+	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
@@ -60,7 +60,7 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 			break
 		}
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
-		reply, err := register.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request, s.server.makeDeadline(attemptTimeout))
+		reply, err := catalog.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request, s.server.makeDeadline(attemptTimeout))
 		switch {
 		case err == nil:
 			return reply.Updates

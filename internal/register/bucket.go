@@ -78,7 +78,7 @@ func (c *Client) queryNodes(m *catalog.Map, request *bucketRequest) (answers []*
 	}
 	sched.ForEach(c.environment.Runtime, len(routes), backgroundConcurrency, func(index int) {
 		for retry := c.makeRetryState(callTimeout); routes[index].Device != 0; {
-			reply, err := CallDevice(c.environment, bucketMethod, routes[index], request, retry.deadline)
+			reply, err := catalog.CallDevice(c.environment, bucketMethod, routes[index], request, retry.deadline)
 			if replies[index] = reply; rpc.GetCode(err) != rpc.CodeStaleMap || !retry.waitBeforeRetry(err) {
 				return
 			}

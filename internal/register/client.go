@@ -52,27 +52,6 @@ func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
 	}
 }
 
-// CallDevice calls route.Device. It gives up early, with an unknown outcome, if the device is suspected.
-func CallDevice[Request, Reply rpc.Message](environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time) (Reply, error) {
-	var result struct {
-		reply Reply
-		err   error
-	}
-	signal, peer := environment.Runtime.NewSignal(), environment.Maps.Current().DevicePeer(route.Device)
-	method.Send(environment.Transport, peer, request, deadline, func(reply Reply, err error) {
-		result.reply, result.err = reply, err
-		signal.Notify()
-	})
-	for !signal.Wait(environment.Runtime.Now().Add(checkInterval)) {
-		if !environment.IsReachable(environment.Maps.Current(), route.Device) {
-			var none Reply
-			return none, rpc.Errorf(rpc.CodeNoReply, "%s: device=%d has stopped answering", method.Name, route.Device)
-		}
-	}
-	environment.LearnFromError(peer, result.err)
-	return result.reply, result.err
-}
-
 func (c *Client) findPlacement(partition ring.PartitionID) (*catalog.Map, ring.Placement, error) {
 	m := c.environment.Maps.Current()
 	placement, found := m.FindPlacement(partition)
@@ -149,11 +128,11 @@ func (c *Client) observePrimaries(m *catalog.Map, placement ring.Placement, requ
 	}
 	for _, primary := range append(reachable, suspected...) {
 		request.Route = m.MakeRoute(placement, primary)
-		reply, callErr := CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+		reply, callErr := catalog.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		if callErr == nil && reply.Observed.Ballot.Device != primary && slices.Contains(suspected, reply.Observed.Ballot.Device) {
 			// Only this process has lost the coordinator, so a primary that it can reach takes over.
 			request.Above = reply.Observed.Ballot
-			reply, callErr = CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+			reply, callErr = catalog.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		}
 		if callErr == nil {
 			c.recordObservation(placement.Partition, reply)
@@ -246,7 +225,7 @@ func callCoordinator[Request, Reply rpc.Message](c *Client, method *rpc.Method[R
 			break
 		}
 		route := m.MakeRoute(placement, observed.Ballot.Device)
-		if reply, err = CallDevice(c.environment, method, route, makeRequest(route), deadline); err != nil {
+		if reply, err = catalog.CallDevice(c.environment, method, route, makeRequest(route), deadline); err != nil {
 			c.forgetCoordinator(placement.Partition, route.Device)
 		}
 		if rpc.GetCode(err) != rpc.CodeNotLeader {

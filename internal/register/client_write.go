@@ -134,7 +134,7 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	request.Route, request.Access, request.Observed = m.MakeRoute(placement, observed.Ballot.Device), w.access, observed
 	request.BucketRevision = m.FindBucket(request.Key.Bucket()).Revision
 	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
-	reply, err := CallDevice(c.environment, updateMethod, request.Route, &request, deadline)
+	reply, err := catalog.CallDevice(c.environment, updateMethod, request.Route, &request, deadline)
 	if err == nil {
 		if reply.NeedsAcknowledgment {
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)

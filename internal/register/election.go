@@ -121,7 +121,7 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 	if highest.Epoch == d.placement.Epoch && request.Above.Less(highest) && highest.Device != d.device.ID && s.environment.IsReachable(d.m, highest.Device) {
 		relayed := *request
 		relayed.Route, relayed.IsRelayed = d.m.MakeRoute(d.placement, highest.Device), true
-		if reply, err := CallDevice(s.environment, observeMethod, relayed.Route, &relayed, s.environment.Runtime.Now().Add(relayTimeout)); err == nil {
+		if reply, err := catalog.CallDevice(s.environment, observeMethod, relayed.Route, &relayed, s.environment.Runtime.Now().Add(relayTimeout)); err == nil {
 			return reply, nil
 		}
 	}

@@ -104,7 +104,7 @@ func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[c
 	}
 	for batch := range slices.Chunk(keys, recordBatchSize) {
 		request := &readRequest{Header: header{Route: m.MakeRoute(placement, primary)}, Keys: batch, WithHistory: true}
-		reply, err := CallDevice(c.environment, probeMethod, request.Header.Route, request, c.environment.Runtime.Now().Add(singleProbeTimeout))
+		reply, err := catalog.CallDevice(c.environment, probeMethod, request.Header.Route, request, c.environment.Runtime.Now().Add(singleProbeTimeout))
 		if err != nil {
 			break
 		}

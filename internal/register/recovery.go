@@ -64,7 +64,7 @@ func (s *Server) requestRecovery(r *replica) {
 			continue
 		}
 		request := &header{Route: m.MakeRoute(placement, primary)}
-		_, err := CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
+		_, err := catalog.CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
 		// Without a reply, the recovery may be in progress, and the next primary would preempt it.
 		if code := rpc.GetCode(err); err == nil || code == rpc.CodeConflict || code == rpc.CodeStaleMap || code == rpc.CodeNoReply {
 			return
@@ -107,7 +107,7 @@ func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ri
 	statuses := make(votes[*statusReply], len(voters))
 	sched.ForEach(runtime, len(voters), len(voters), func(index int) {
 		if request := (&header{Route: m.MakeRoute(placement, voters[index])}); environment.IsReachable(m, voters[index]) {
-			if reply, err := CallDevice(environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
+			if reply, err := catalog.CallDevice(environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
 				statuses[index] = vote[*statusReply]{voters[index], callSucceeded, reply}
 			}
 		}
