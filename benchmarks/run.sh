@@ -10,8 +10,8 @@ source benchmarks/listing.sh
 small=(--connections "${CONNECTIONS:-1024}" --keys "${KEYS:-100000}")
 archive=(--connections "${CONNECTIONS:-512}" --keys "${KEYS:-100000}" --cold-share 0.3 --size 4KiB-64KiB)
 large=(--connections "${CONNECTIONS:-32}" --keys 128 --size 8MiB)
-# These fill the disk at its full bandwidth, so they are short.
-large_writes=("${large[@]}" --connections "${CONNECTIONS:-64}" --distribution uniform --warmup 4s --duration "${WRITE_DURATION:-8}s")
+# These fill the disk at its full bandwidth, so they are short. A warm-up would credit the run with bytes that were written before it.
+large_writes=("${large[@]}" --connections "${CONNECTIONS:-64}" --distribution uniform --warmup 0 --duration "${WRITE_DURATION:-12}s")
 multipart=("${large_writes[@]}" --workload multipart --size 32MiB)
 
 # measure_load NODES BENCH_FLAG...
@@ -60,11 +60,12 @@ measure_repair() {
 		"$(jq --null-input --raw-output "\"\($mebibytes / $seconds | round) MiB/s \($copy_count / $seconds | round) copies/s\""); put $(format_report put)"
 }
 
+# Huge pages make the buffers contiguous, which can double the rate of O_DIRECT.
 case_disk() {
 	local start index
 	start=$(get_time)
 	for index in 1 2 3 4; do
-		dd if=/dev/zero of="$case_directory/$index" bs=4M count=512 oflag=direct conv=fsync status=none &
+		GLIBC_TUNABLES=glibc.malloc.hugetlb=1 dd if=/dev/zero of="$case_directory/$index" bs=4M count=512 oflag=direct conv=fsync status=none &
 	done
 	wait
 	echo "$(jq --null-input "8192 / $(get_elapsed_seconds "$start") | round") MiB/s written with O_DIRECT"
