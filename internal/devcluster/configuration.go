@@ -47,12 +47,10 @@ func (c *Cluster) openAdministration() error {
 }
 
 // getNodeThreadCount divides the cores among the nodes. With a thread per core in every process,
-// idle threads would spin and each garbage collection would occupy the whole machine. With only two, an
-// index compaction or a sync halves a node's capacity, so small shares are doubled.
+// idle threads would spin and each garbage collection would occupy the whole machine.
 func (c *Cluster) getNodeThreadCount() int {
 	coreCount := runtime.GOMAXPROCS(0)
-	share := coreCount / c.layout.InitialNodeCount
-	return cmp.Or(c.options.MaxThreads, min(max(share, min(2*share, 4), 2), coreCount))
+	return cmp.Or(c.options.MaxThreads, min(max(coreCount/c.layout.InitialNodeCount, 2), coreCount))
 }
 
 func (c *Cluster) newProcess(role rpc.Role, index int) *Process {

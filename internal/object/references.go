@@ -111,9 +111,9 @@ func (r *References) FindBlob(id blob.ID) (blob.Ref, bool) {
 	return blob.Ref{}, false
 }
 
-// Classify returns the verdict on a stored blob of the key. The record must come from a linearizable
-// read, with its History, that began after the copy was seen: an earlier one may precede the
-// creation of the upload to which the blob belongs.
+// Classify returns the verdict on a stored blob of the key. The record must be chosen, and have its
+// History. For a part, it must come from a linearizable read that began after the copy was seen: an
+// earlier one may precede the creation of the upload.
 func (r *References) Classify(id blob.ID, origin blob.Origin, clusterTime time.Time, orphanAge time.Duration) Verdict {
 	if _, found := r.FindBlob(id); found {
 		return Referenced

@@ -6,21 +6,20 @@ import (
 )
 
 const (
-	maxFlushWindow = 2 * time.Millisecond
+	flushInterval = 500 * time.Microsecond
 	// A queue that reaches either limit already makes the cost of its write negligible.
 	maxDelayedFrameCount = 16
 	maxDelayedBytes      = 128 << 10
 )
 
-// flushWindow spaces the writes of an Endpoint while the machine is short of CPU. All connections share
-// one timer, so their writes also share a wake-up.
+// flushWindow spaces the writes of an Endpoint while the machine is short of CPU. Its timer fires at multiples of
+// flushInterval of the wall clock, so the processes of a machine write together and each receiver wakes once.
 type flushWindow struct {
 	getUtilization func() float64
 
 	mutex sync.Mutex
 	// delayed holds the connections whose isDelayed is set. A timer is pending unless it is empty.
-	delayed   []*connection
-	lastFlush instant
+	delayed []*connection
 }
 
 // delayFlushLocked reports whether the flushWindow will write the queue of c.
@@ -28,27 +27,25 @@ func (c *connection) delayFlushLocked() bool {
 	if c.lane != laneDefault || c.queue.length >= maxDelayedFrameCount || c.queuedBytes >= maxDelayedBytes {
 		return false
 	}
-	if w := &c.endpoint.flushWindow; !c.isDelayed {
-		if length := c.window.ComputeLength(maxFlushWindow, w.getUtilization); length > 0 {
-			c.isDelayed = true
-			w.addConnection(c, length)
-		}
+	if w := &c.endpoint.flushWindow; !c.isDelayed && c.window.ComputeLength(flushInterval, w.getUtilization) > 0 {
+		c.isDelayed = true
+		w.addConnection(c)
 	}
 	return c.isDelayed
 }
 
-func (w *flushWindow) addConnection(c *connection, length time.Duration) {
+func (w *flushWindow) addConnection(c *connection) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.delayed = append(w.delayed, c); len(w.delayed) == 1 {
-		time.AfterFunc(w.lastFlush+length-getInstant(), w.flushConnections)
+		time.AfterFunc(flushInterval-time.Duration(time.Now().Nanosecond())%flushInterval, w.flushConnections)
 	}
 }
 
 func (w *flushWindow) flushConnections() {
 	w.mutex.Lock()
 	connections := w.delayed
-	w.delayed, w.lastFlush = make([]*connection, 0, len(connections)), getInstant()
+	w.delayed = make([]*connection, 0, len(connections))
 	w.mutex.Unlock()
 	for _, c := range connections {
 		c.mutex.Lock()
