@@ -43,7 +43,7 @@ This remains open:
 | A resolved read does not confirm the ballot. | It returns a chosen record at or above the highest that the reader's own quorum showed. |
 | An Install reads several snapshots. | Each page checks that the source's checkpoint is unchanged. |
 | Recovery copies only what no quorum holds. | Only together with read rule 4. |
-| No quarantine of records, and no digest tree. | A corrupt index takes the device offline, which is stricter. |
+| No quarantine of records, and no digest tree. | A corrupt index takes the device offline, which is stricter. A weekly pass compares the records ([repair.md](../docs/repair.md)). |
 | Only the controller detects an old disk. | An undetected rollback still recovers from a quorum without that device, unless all voters restart together. |
 
 ## Two replaced tests
