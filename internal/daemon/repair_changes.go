@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"ringstore/internal/redundancy"
@@ -34,8 +35,9 @@ type changedPartition struct {
 	cursor             version.Version
 	// inspectedLatest is the Work.Latest that cursor covers.
 	inspectedLatest version.Version
-	// hasUnrecorded means that cursor has passed misplaced objects that the backlog lacks.
-	hasUnrecorded bool
+	// skippedAvailability is 0 unless cursor has passed misplaced objects that the backlog lacks. It is then the
+	// digest of the availability at their inspection.
+	skippedAvailability uint64
 }
 
 func (p *changedPartition) isDue(now time.Time) bool {
@@ -71,7 +73,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			state = &changedPartition{dueAt: now.Add(sched.Jitter(runtime, interval*2/3)), sparseDueAt: now.Add(sched.Jitter(runtime, sparseInterval*2/3))}
 		}
 		state.work, j.partitions[w.Partition] = w, state
-		if state.isDue(now) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) {
+		if state.isDue(now) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) || j.hasStaleSkips(state) {
 			due = append(due, state)
 		}
 	}
@@ -85,18 +87,37 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	return false, err
 }
 
+// hasStaleSkips reports whether a device has returned, restarted or failed since misplaced objects were skipped.
+func (j *changesJob) hasStaleSkips(state *changedPartition) bool {
+	m := j.environment.Maps.Current()
+	placement, _ := m.FindPlacement(state.work.Partition)
+	return state.skippedAvailability != 0 && state.skippedAvailability != j.digestAvailability(m, placement)
+}
+
+// makeBacklogFilter skips misplaced objects while a record primary is unreachable, because the change index
+// keeps their keys. In the backlog, an overflow or a restart would cause a scan of all objects of the partition.
+func (j *changesJob) makeBacklogFilter(state *changedPartition) func(redundancy.Health) bool {
+	m := j.environment.Maps.Current()
+	placement, _ := m.FindPlacement(state.work.Partition)
+	availability := j.digestAvailability(m, placement)
+	isUnreachable := func(device ring.DeviceID) bool {
+		return !j.environment.IsReachable(j.environment.Maps.Current(), device)
+	}
+	return func(health redundancy.Health) (isRecorded bool) {
+		if health != redundancy.Misplaced || !slices.ContainsFunc(placement.Primaries(), isUnreachable) {
+			return true
+		}
+		state.skippedAvailability = availability
+		return false
+	}
+}
+
 func (j *changesJob) processChanges(state *changedPartition) error {
 	partition := state.work.Partition
-	if state.work.CanCheckpoint && state.hasUnrecorded {
-		state.cursor, state.hasUnrecorded = version.Version{}, false
+	if state.skippedAvailability != 0 && state.work.CanCheckpoint || j.hasStaleSkips(state) {
+		state.cursor, state.inspectedLatest, state.skippedAvailability = version.Version{}, version.Version{}, 0
 	}
-	// The change index keeps the keys that an absent primary has missed. They would overflow the backlog,
-	// which then scans all objects of the partition.
-	isRecorded := func(health redundancy.Health) bool {
-		isSkipped := health == redundancy.Misplaced && !state.work.CanCheckpoint && !state.work.IsSparse
-		state.hasUnrecorded = state.hasUnrecorded || isSkipped
-		return !isSkipped
-	}
+	isRecorded := j.makeBacklogFilter(state)
 	for hasMore := true; hasMore; {
 		page, err := j.records.ListChanges(partition, state.cursor)
 		if err != nil {
@@ -114,7 +135,7 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 	if err := j.backlog.save(); err != nil {
 		return err
 	}
-	if state.inspectedLatest = state.work.Latest; !state.work.CanCheckpoint {
+	if state.inspectedLatest = state.work.Latest; !state.work.CanCheckpoint || state.skippedAvailability != 0 {
 		return nil
 	}
 	return j.records.Checkpoint(partition, state.cursor)

@@ -6,32 +6,35 @@ import (
 
 	"ringstore/internal/redundancy"
 	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
 )
 
-func TestChangeIndexHoldsKeysThatAbsentPrimaryMissed(t *testing.T) {
-	const objectCount, maxBacklogCount = 600, 300
-	c := newTestCluster(t, 1, ring.Hot)
-	id := c.getNodeID(2)
-	c.Kill(id)
-	c.putObjects(objectCount)
+func newClusterWithMissedWrites(t *testing.T) (c *testCluster, absent ring.NodeID) {
+	c = newTestCluster(t, 1, ring.Hot)
+	absent = c.getNodeID(2)
+	c.Kill(absent)
+	c.putObjects(20)
 	c.World.RunFor(20 * time.Second)
-	coordinator := c.getNodeID(0)
-	c.killDaemons()
-	peer := c.NewPeer(rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(coordinator)}, nil)
-	err := c.runTask(peer.Process, func() error {
-		stored, _, err := redundancy.Client{Environment: peer.Environment, Node: coordinator}.LoadProgress(ring.Hot)
-		if len(stored) > 0 && stored[0].Incomplete.Misplaced > maxBacklogCount {
-			t.Errorf("progress=%+v, expected at most %d misplaced objects", stored[0], maxBacklogCount)
-		}
-		return err
-	})
-	if peer.Process.Kill(); err != nil {
-		t.Fatal(err)
-	}
+	return c, absent
+}
+
+func TestMissedWritesNeedNoScanAfterDaemonRestarts(t *testing.T) {
+	c, absent := newClusterWithMissedWrites(t)
+	counts := c.countDaemonRequests()
 	c.restartDaemons()
 	c.World.RunFor(20 * time.Second)
-	c.Restart(id)
+	c.Restart(absent)
 	c.waitForCheckpoint()
-	c.waitForHealth(redundancy.Complete)
+	if c.waitForHealth(redundancy.Complete); counts["register.scan"] != 0 {
+		t.Errorf("requests=%v, expected no scan", counts)
+	}
+}
+
+func TestMissedWritesSurviveFailureOfTheirHandoff(t *testing.T) {
+	c, _ := newClusterWithMissedWrites(t)
+	c.Kill(c.getNodeID(3))
+	c.waitForHealth(redundancy.Misplaced)
+	c.RestartWithLoss(c.getNodeID(3), nil)
+	c.WaitUntilActive(time.Minute)
+	c.RestartWithLoss(c.getNodeID(4), nil)
+	c.waitForHealth(redundancy.Misplaced)
 }
