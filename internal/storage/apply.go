@@ -114,11 +114,7 @@ func (d *Device) applyOperation(operation loggedOperation, frameData []byte) err
 	if isNew := a.stamps.addKey(operation.key, operation.stamp); !isNew && !isChanged {
 		a.key = appendBlobKey(a.key[:0], operation.key)
 		err := d.retryWhileExhausted(func() (err error) {
-			if operation.kind == OperationPutBlob {
-				previous, err = d.index.lookUpProbablyAbsent(a.key)
-			} else {
-				previous, err = d.index.readValue(a.key)
-			}
+			previous, err = d.index.lookUpPrevious(a.key, operation.kind)
 			return err
 		})
 		if err != nil {
@@ -147,16 +143,24 @@ func (d *Device) applyOperation(operation loggedOperation, frameData []byte) err
 	return a.batch.Set(a.key, next, nil)
 }
 
-// lookUpProbablyAbsent uses the Bloom filters of the last level, which Pebble's Get skips, so that
-// storing a new blob reads no data block.
-func (i *index) lookUpProbablyAbsent(key []byte) (value []byte, err error) {
+// lookUpPrevious returns the entry that an operation of kind changes. A put uses the Bloom filters of the
+// last level, which Pebble's Get skips, so that storing a new blob reads no data block. The keys of a removal
+// ascend, so each seek continues from the previous one. Those of relocations have no order.
+func (i *index) lookUpPrevious(key []byte, kind OperationKind) (value []byte, err error) {
+	if kind == operationRelocateBlob {
+		return i.readValue(key)
+	}
 	a := &i.applier
 	if a.iterator == nil {
 		if a.iterator, err = i.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
 			return nil, err
 		}
 	}
-	if a.iterator.SeekPrefixGE(key) {
+	seek := a.iterator.SeekGE
+	if kind == OperationPutBlob {
+		seek = a.iterator.SeekPrefixGE
+	}
+	if seek(key) && bytes.Equal(a.iterator.Key(), key) {
 		value = bytes.Clone(a.iterator.Value())
 	}
 	if err := a.iterator.Error(); err != nil {

@@ -13,6 +13,8 @@ const (
 	// Compaction runs while garbage exceeds one part in garbageDivisor of the flushed segments.
 	garbageDivisor              = 3
 	garbageDivisorUnderPressure = 32
+	// garbageDivisorWithSpace applies while the free space exceeds the log. Sparser segments cost fewer copies.
+	garbageDivisorWithSpace = 2
 )
 
 // compactor reclaims segments. One goroutine owns it.
@@ -55,6 +57,8 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 	divisor := int64(garbageDivisor)
 	if space.isUnderPressure() {
 		divisor = garbageDivisorUnderPressure
+	} else if space.getFreeBytes() > survey.fileBytes {
+		divisor = garbageDivisorWithSpace
 	}
 	switch {
 	case len(survey.emptyIDs) > 0:

@@ -10,7 +10,7 @@ import (
 
 const (
 	// meanCacheSlotBytes relates the number of slots to Options.CacheBytes.
-	meanCacheSlotBytes = 512
+	meanCacheSlotBytes = 256
 	minCacheSlotCount  = 128
 	maxCacheEntryBytes = 32 << 10
 )
