@@ -16,7 +16,7 @@ const (
 	maxQueueDelay        = 100 * time.Millisecond
 	// burstDuration is how long the demand must exceed the limit before any request waits.
 	burstDuration = 300 * time.Millisecond
-	// contentionTimeout is how long the limit applies after a change of tenant or an overload.
+	// contentionTimeout is how long the limit outlasts its conditions, so that a dip in the demand does not lift it.
 	contentionTimeout = 10 * time.Second
 	// slotTimeout frees the slot of a request that is still running, such as one that waits for a failed node.
 	slotTimeout = time.Second
@@ -46,8 +46,8 @@ type scheduler struct {
 	lastTenant catalog.TenantID
 	// contendedAt is the time of the last change of tenant or overload.
 	contendedAt time.Time
-	// exceededSince is zero while the demand is within the limit.
-	exceededSince time.Time
+	// exceededSince is zero while the demand is within the limit. congestedAt is the last time at which it was burstDuration old.
+	exceededSince, congestedAt time.Time
 	// isTimerPending means that runTimer will be called.
 	isTimerPending bool
 }
@@ -126,12 +126,13 @@ func (s *scheduler) recordDemandLocked(now time.Time) {
 		s.exceededSince = time.Time{}
 	} else if s.exceededSince.IsZero() {
 		s.exceededSince = now
+	} else if now.Sub(s.exceededSince) >= burstDuration {
+		s.congestedAt = now
 	}
 }
 
 func (s *scheduler) hasFreeSlotLocked(now time.Time) bool {
-	return s.exceededSince.IsZero() || now.Sub(s.exceededSince) < burstDuration || now.Sub(s.contendedAt) > contentionTimeout ||
-		s.sharedCount < s.limit.getLimit(now)
+	return now.Sub(s.congestedAt) > contentionTimeout || now.Sub(s.contendedAt) > contentionTimeout || s.sharedCount < s.limit.getLimit(now)
 }
 
 func (s *scheduler) startLocked(entry *slot, now time.Time) {
