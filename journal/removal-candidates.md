@@ -40,6 +40,6 @@ with a load average near 70, and reached 2,900 operations a second, so only the 
 | Planning, permits and building commits | 1.9% |
 | Compaction of segments | 3.2% |
 
-The shares omit the transport and the writes to the index. Each holder reads a quorum, twice. A primary could use its own
-record if a checkpoint covers it, which would save two thirds of the hot reads. We have not built that, because the protocol
-model covers only evidence from a quorum.
+The shares omit the transport and the writes to the index. In that run each holder read a quorum, twice. The first
+removal now [asks one replica](sustained-load.md#the-background). The protocol model covers only evidence from a quorum, so the
+simulation and three mutants check that rule.

@@ -12,7 +12,7 @@ Roofline: a 4,700-byte `pwrite` and `fdatasync` in a loop on ext4, two runs of 8
 | Preallocated with `fallocate` | 174, 203 | 570, 987 |
 | Already written | 77, 88 | 314, 362 |
 
-Choice: a frame of up to 64 KiB that extends its segment also writes up to 512 KiB of zeros, so the following syncs only overwrite. The padding starts at 16 KiB, so an idle device stays small.
+Choice: a frame of up to 64 KiB that extends its segment also writes up to 512 KiB of zeros, so the following syncs only overwrite, unless recent frames [average over 32 KiB](sustained-load.md). The padding starts at 16 KiB, so an idle device stays small.
 Recycled segments were not built: a growing store has none to recycle, and a reader that holds a removed segment open would see new bytes.
 
 A batch costs 320 µs alone and 57 µs in a group of 64. Two workers overlap one frame's sync with the previous frame's index update; that overlap was not measured separately.
