@@ -130,12 +130,13 @@ func (t *traversal) scanItems(query Query, v view, from string, limit int) ([]it
 	return items[:min(limit, len(items))], nil
 }
 
-// appendItems omits a common prefix that an earlier shard has returned too.
+// appendItems keeps the names ascending. An earlier shard may have returned the same common prefix, or
+// may have absorbed the range of following since that was scanned.
 func appendItems(items, following []item) []item {
 	if len(items) == 0 {
 		return following[:len(following):len(following)]
 	}
-	if len(following) > 0 && following[0].Name == items[len(items)-1].Name {
+	for len(following) > 0 && following[0].Name <= items[len(items)-1].Name {
 		following = following[1:]
 	}
 	return append(items, following...)

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -49,6 +50,39 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 		c.writeSequence(200)
 		c.checkIndex()
 	})
+}
+
+func TestPageAcrossMergeIsOrdered(t *testing.T) {
+	c := newTestCluster(t, 1, 16)
+	for count := 10; count <= 100; count += 10 {
+		c.writeSequence(count)
+		c.world.RunFor(time.Second)
+	}
+	c.checkIndex()
+	predecessor := c.readHeader(rootShard).Next.Shard
+	absorbed := c.readHeader(predecessor).Next
+	end := c.readHeader(absorbed.Shard).Next
+	// One fan-out scans the absorbed shard before the merge, and its predecessor after it.
+	c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+		request, isScan := message.(*scanRequest)
+		return 0, isScan && request.Address.Shard == predecessor
+	}
+	err := errors.New("the listing did not return")
+	c.gateway.Go(func() { _, err = listSizes(c.client, MaxPageSize) })
+	c.world.RunFor(time.Second)
+	c.writeConcurrently(100, func(index int) {
+		if name := formatName(index); name >= absorbed.Name && name < end.Name {
+			c.writeSummary(name, object.Summary{})
+		}
+	})
+	if c.world.RunFor(3 * time.Second); c.readHeader(predecessor).Next != end {
+		t.Fatalf("next=%v, expected %v", c.readHeader(predecessor).Next, end)
+	}
+	c.writeConcurrently(1, func(int) { c.writeSummary(absorbed.Name+"-new", makeObjectSummary(1)) })
+	c.network.Intercept = nil
+	if c.world.RunFor(callTimeout); err != nil {
+		t.Error(err)
+	}
 }
 
 // writeWindow adds one name to a window of windowLength names that cycles through 120, and deletes its oldest.

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -114,7 +115,36 @@ func TestSplitsUnderFaults(t *testing.T) {
 		if orphanedCount := c.countOrphanedRecords(); orphanedCount != 0 {
 			t.Errorf("orphaned_count=%d, expected 0: splits have left garbage", orphanedCount)
 		}
+		c.runTask(c.checkMovedEntriesAreErased)
 	})
+}
+
+// checkMovedEntriesAreErased reads the log and the blocks of each shard.
+func (c *testCluster) checkMovedEntriesAreErased() error {
+	for start := rootOnlyMap[0]; start.Name != endOfNames; start = c.readHeader(start.Shard).Next {
+		key, stored := shardKey{testBucket, start.Shard}, c.readHeader(start.Shard)
+		_, partition, _ := c.locateKey(key.makeHeaderKey())
+		store := shardStore{c.gateway, modelLeader{modelAccess{cluster: c, process: c.gateway}, partition, partition.latest.Ballot}, key}
+		entries, _, err := store.replayLog(stored.Checkpoint.LogStart)
+		listed, directoryErr := store.readDirectory(stored.Checkpoint)
+		if err = errors.Join(err, directoryErr); err != nil {
+			return err
+		}
+		for index := 0; listed.entryCount > 0 && index < len(listed.blocks); index++ {
+			var reader blockReader
+			block, readErr := store.readBlock(nil, &listed.blocks[index])
+			for err = reader.reset(block); reader.value != nil; err = reader.advance() {
+				entries.insertEntry(string(reader.name), reader.value)
+			}
+			if err = errors.Join(readErr, err); err != nil {
+				return err
+			}
+		}
+		if last, _ := entries.items.Max(); last.name >= stored.Next.Name {
+			return fmt.Errorf("%v holds name=%q, expected only names below %q", key, last.name, stored.Next.Name)
+		}
+	}
+	return nil
 }
 
 // drawWrite returns a PUT or a DELETE of one of 400 names that lie between those of writeSequence(40).
