@@ -43,6 +43,9 @@ func (c *Client) OpenIssuer(directory string) (*Issuer, error) {
 		return nil, errors.New(`issuing credentials requires the key "authority" in the configuration file`)
 	}
 	authority, err := pki.LoadAuthority(c.configuration.AuthorityPath)
+	if err == nil {
+		err = c.credentials.CheckIssuer(authority)
+	}
 	if err != nil {
 		return nil, err
 	}

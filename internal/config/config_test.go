@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -135,4 +136,24 @@ func TestConnectRefusesCredentialsOfAnotherRole(t *testing.T) {
 	testutil.RequireNoError(t, credentials.Save(cluster.CredentialsPath))
 	_, err = cluster.Connect(t.Context(), rpc.RoleAdmin, "")
 	checkErrorText(t, err, "issued to daemon(node_id=1), expected role=admin")
+}
+
+func TestControllerRefusesAuthorityOfAnotherStage(t *testing.T) {
+	directory := t.TempDir()
+	controller := Controller{AuthorityPath: filepath.Join(directory, "authority.pem")}
+	controller.CredentialsPath = filepath.Join(directory, "controller.pem")
+	previous, next := testutil.MustSucceed(pki.NewAuthority("test")), testutil.MustSucceed(pki.NewAuthority("test"))
+	credentials := testutil.MustSucceed(previous.Issue(rpc.Peer{Role: rpc.RoleController, ID: 1}))
+	for index, stage := range testutil.MustSucceed(credentials.PlanReplacement(next)) {
+		issuer, other := next, previous
+		if index == 0 {
+			issuer, other = previous, next
+		}
+		testutil.RequireNoError(t, errors.Join(stage.Save(controller.CredentialsPath), issuer.Save(controller.AuthorityPath)))
+		_, _, err := controller.LoadIdentity()
+		testutil.RequireNoError(t, errors.Join(err, os.Remove(controller.AuthorityPath), other.Save(controller.AuthorityPath)))
+		_, _, err = controller.LoadIdentity()
+		checkErrorText(t, err, "did not issue")
+		testutil.RequireNoError(t, os.Remove(controller.AuthorityPath))
+	}
 }

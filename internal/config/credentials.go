@@ -49,8 +49,8 @@ func (c *Controller) LoadIdentity() (*pki.Credentials, *pki.Authority, error) {
 	}
 	authority.Lifetime = c.GetCertificateLifetime()
 	credentials, err := c.loadCredentials(rpc.RoleController, func() (*pki.Authority, error) { return authority, nil })
-	if err == nil && credentials.ClusterID() != authority.ClusterID() {
-		err = fmt.Errorf("authority=%q belongs to cluster_id=%q, expected %q", c.AuthorityPath, authority.ClusterID(), credentials.ClusterID())
+	if err == nil {
+		err = credentials.CheckIssuer(authority)
 	}
 	return credentials, authority, err
 }

@@ -12,6 +12,15 @@ const ReplacementStageCount = 3
 // IsReplacingAuthority reports whether c trusts a second authority.
 func (c *Credentials) IsReplacingAuthority() bool { return c.otherAuthority != nil }
 
+// CheckIssuer fails unless authority has issued c. The peers of c may not trust any other authority.
+func (c *Credentials) CheckIssuer(authority *Authority) error {
+	if !c.authority.Equal(authority.keyPair.Leaf) {
+		return fmt.Errorf("the configured authority (cluster_id=%q) did not issue credentials=%q (cluster_id=%q); a replacement changes both files in stage 2",
+			authority.ClusterID(), c.path, c.ClusterID())
+	}
+	return nil
+}
+
 // PlanReplacement returns the stages that move the holder of c to next: it trusts both authorities, then
 // presents a certificate of next, then trusts only next. Processes at most one stage apart accept each other.
 func (c *Credentials) PlanReplacement(next *Authority) (stages [ReplacementStageCount]*Credentials, err error) {
