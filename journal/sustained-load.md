@@ -61,6 +61,9 @@ in percent, with one standard error. **Few effects exceed two errors.**
 Side by side, profile-guided optimization changed `archive` from 765 to 762 µs and `hot-mix` from 232 to 225. `GOGC=200` changed `archive` from
 884 to 838 µs in an 8 s run, when the heap is still small, and allows half as much memory again. Neither was kept.
 
+The timer slack does not delay a single client: side by side, its median GET was 2% to 8% faster in three pairs. It can delay the hand-over of a
+processor whose thread waits for the disk, and uncached reads were not measured with it.
+
 Both windows follow the CPU use of the machine. The queue of the process is no signal: it is short on every node but the bottleneck. Concurrency
 and round-trip time are none either, because 64 writers on an idle machine show the same values.
 
