@@ -94,7 +94,7 @@ func (c *readCache) findChunk(id chunkID) (contents rpc.Payload, isAdmitted bool
 		return contents, false
 	}
 	c.statistics.MissCount++
-	return contents, readCount >= minAdmissionCount && c.hasRoomLocked(readCount)
+	return contents, readCount >= minAdmissionCount && c.canAdmitLocked(readCount)
 }
 
 func (c *readCache) countReadLocked(id chunkID) int {
@@ -108,8 +108,8 @@ func (c *readCache) countReadLocked(id chunkID) int {
 	return int(*counter)
 }
 
-// hasRoomLocked reports whether a chunk with readCount fits, or may displace the oldest entry.
-func (c *readCache) hasRoomLocked(readCount int) bool {
+// canAdmitLocked reports whether a chunk with readCount fits, or may displace the oldest entry.
+func (c *readCache) canAdmitLocked(readCount int) bool {
 	oldest, _, found := c.entries.GetOldest()
 	if !found || c.statistics.Size+2*maxHotSpanSize <= c.capacity ||
 		readCount >= admissionFactor*(int(*c.selectCounterLocked(oldest.(chunkID)))+minAdmissionCount) {

@@ -106,11 +106,11 @@ func (l modelLeader) checkBallot() error {
 	return nil
 }
 
-func (l modelLeader) Observe() (observed, reclaimedThrough version.Version) {
+func (l modelLeader) Observe() version.Version {
 	if !l.IsCurrent() {
-		return version.Version{Ballot: l.ballot, Sequence: math.MaxUint64}, l.partition.reclaimedThrough
+		return version.Version{Ballot: l.ballot, Sequence: math.MaxUint64}
 	}
-	return l.partition.latest, l.partition.reclaimedThrough
+	return l.partition.latest
 }
 
 // Modify applies a random subset of the keys when it fails.

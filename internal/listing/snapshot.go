@@ -70,6 +70,11 @@ func (v *snapshot) openBlock(index int) (err error) {
 	return v.reader.reset(v.block)
 }
 
+// isTruncatedAt reports whether the block that ends at upper may hold names that a split has moved.
+func (v *snapshot) isTruncatedAt(upper string) bool {
+	return upper == v.header.Next.Name && v.header.hasMovedEntries()
+}
+
 // visitItems visits the items of the memtable in [from, end) until visit returns false.
 func (v *snapshot) visitItems(from, end string, visit func(item memtableItem) bool) {
 	v.memtable.Ascend(memtableItem{name: from}, func(item memtableItem) bool { return item.name < end && visit(item) })

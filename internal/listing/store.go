@@ -40,10 +40,7 @@ func makeMissingRecordError(key catalog.Key) error {
 }
 
 // observeVersion returns a version at or above that of every earlier proposal, and below all later ones.
-func (s shardStore) observeVersion() version.Version {
-	observed, _ := s.leader.Observe()
-	return observed
-}
+func (s shardStore) observeVersion() version.Version { return s.leader.Observe() }
 
 func (s shardStore) modifyKeys(keys []catalog.Key, modify func(index int, current *register.Record) *register.State) error {
 	return s.leader.Modify(keys, true, s.runtime.Now().Add(attemptTimeout), modify)

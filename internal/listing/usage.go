@@ -48,8 +48,3 @@ func (v *snapshot) computeBlockUsage(index int, from, upper string) (Usage, erro
 	}
 	return computed.usage, err
 }
-
-// isTruncatedAt reports whether the block that ends at upper may hold names that a split has moved.
-func (v *snapshot) isTruncatedAt(upper string) bool {
-	return upper == v.header.Next.Name && v.header.hasMovedEntries()
-}

@@ -135,9 +135,8 @@ const MaxBatchSize = 1024
 // Leader is a partition that the local node coordinates under one ballot. Its methods fail with
 // rpc.CodeNotLeader once the ballot has ended.
 type Leader interface {
-	// Observe returns a version below all that this or any later ballot will assign, and the
-	// highest tombstone version that the local replica has reclaimed. It never blocks.
-	Observe() (observed, reclaimedThrough version.Version)
+	// Observe returns a version below all that this or any later ballot will assign. It never blocks.
+	Observe() version.Version
 	// IsCurrent reports whether the ballot is not known to have ended. It never blocks.
 	IsCurrent() bool
 	// Modify updates at most MaxBatchSize distinct keys with one round of proposals, each key on

@@ -11,9 +11,7 @@ import (
 // This file implements Leader, for services that run in the process of the coordinator.
 
 // Observe implements Leader.
-func (l *leader) Observe() (observed, reclaimedThrough version.Version) {
-	return l.observeVersion(), l.replica.visible.Load().markers.ReclaimedThrough
-}
+func (l *leader) Observe() version.Version { return l.observeVersion() }
 
 // Modify implements Leader.
 func (l *leader) Modify(keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State) error {
