@@ -79,7 +79,7 @@ func (r *repairRole) advancePartitions(m *catalog.Map, placements []ring.Placeme
 		if countImpairedPrimaries(m, placement, false) >= r.policy.FaultTolerance() {
 			err = step(placement)
 		} else {
-			err = r.pacer.RunStep(func() error { return step(placement) })
+			err = r.pacer.RunPartitionStep(m, placement, func() error { return step(placement) })
 		}
 		if err != nil {
 			return fmt.Errorf("partition=%v: %w", placement.Partition, err)

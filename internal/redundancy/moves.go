@@ -81,7 +81,7 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 
 func (s *Server) verifyMove(state *moveState, deadline time.Time) (err error) {
 	for err == nil && state.cursor != "" && s.environment.Runtime.Now().Before(deadline) {
-		err = s.pacer.RunStep(func() error { return s.verifyPage(state) })
+		err = s.pacer.RunPartitionStep(s.environment.Maps.Current(), state.placement, func() error { return s.verifyPage(state) })
 	}
 	return err
 }

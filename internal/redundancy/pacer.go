@@ -2,9 +2,12 @@ package redundancy
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
 	"ringstore/internal/sched"
 )
 
@@ -14,6 +17,8 @@ const (
 	// The mean number of running steps is StepConcurrency / (1 + client_rate/halvingRate).
 	halvingRate    = 250
 	minConcurrency = 0.25
+	// rebalanceRateFactor multiplies client_rate for the moves of partitions whose primaries are all up.
+	rebalanceRateFactor = 4
 	// idleRate is the number of client requests per second below which the default byte limit is lifted.
 	idleRate           = 1
 	loadSampleInterval = 250 * time.Millisecond
@@ -89,11 +94,21 @@ func computeConcurrency(clientRate float64) float64 {
 }
 
 // RunStep runs step, which handles about one page of objects, when its turn has come.
-func (p *Pacer) RunStep(step func() error) error {
+func (p *Pacer) RunStep(step func() error) error { return p.runStep(1, step) }
+
+// RunPartitionStep is RunStep, but yields more to clients in a move that restores no redundancy.
+func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step func() error) error {
+	if placement.IsJoint() && !slices.ContainsFunc(placement.Current[:placement.Partition.Policy().CopyCount()], m.IsDeviceDown) {
+		return p.runStep(rebalanceRateFactor, step)
+	}
+	return p.RunStep(step)
+}
+
+func (p *Pacer) runStep(rateFactor float64, step func() error) error {
 	runtime := p.throttle.runtime
 	p.startLock.Acquire(1, time.Time{})
 	if clientRate := p.measureClientRate(); clientRate >= idleRate {
-		spacing := time.Duration(float64(p.meanStepDuration.Load()) / computeConcurrency(clientRate))
+		spacing := time.Duration(float64(p.meanStepDuration.Load()) / computeConcurrency(rateFactor*clientRate))
 		if delay := spacing - runtime.Now().Sub(p.lastStart); delay > 0 {
 			runtime.Sleep(delay)
 		}

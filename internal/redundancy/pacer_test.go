@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/catalog/catalogtest"
+	"ringstore/internal/ring"
 	"ringstore/internal/sched"
 )
 
@@ -73,5 +75,21 @@ func TestOnlyDefaultByteLimitIsLiftedWhileIdle(t *testing.T) {
 			pacer.WaitForBudget(DefaultBytesPerSecond / 10)
 		}
 		expectDuration(t, c.name, runtime.elapsed, c.expected)
+	}
+}
+
+func TestRebalanceYieldsMoreThanRepair(t *testing.T) {
+	m, partition := catalogtest.NewMap(catalogtest.Options{NodeCount: 6}), ring.MakePartitionID(ring.Hot, 0)
+	placement := catalogtest.GetPlacement(m, partition)
+	placement.Next = placement.Current
+	for isDown, expected := range map[bool]time.Duration{false: 40 * time.Second, true: 20 * time.Second} {
+		m := catalogtest.SetNodeDown(m, m.FindDevice(placement.Current[0]).Node, isDown)
+		pacer, runtime := newTestPacer((2*StepConcurrency-1)*halvingRate, nil)
+		for range 100 {
+			if err := pacer.RunPartitionStep(m, placement, func() error { runtime.Sleep(100 * time.Millisecond); return nil }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectDuration(t, "move", runtime.elapsed, expected)
 	}
 }
