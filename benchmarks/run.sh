@@ -18,8 +18,22 @@ multipart=("${large_writes[@]}" --workload multipart --size 32MiB)
 measure_load() {
 	start_cluster "${NODES:-$1}"
 	shift
-	run_load result "$@"
-	format_report result
+	if [[ -n ${SWEEP:-} ]]; then
+		sweep_connections "$@" --state "$case_directory/state"
+	else
+		run_load result "$@"
+		format_report result
+	fi
+}
+
+# sweep_connections BENCH_FLAG... measures the sustained load at each connection count in SWEEP.
+sweep_connections() {
+	local connection_count warmup_seconds=${PEAK_WARMUP:-45}
+	for connection_count in $SWEEP; do
+		run_load result "$@" --connections "$connection_count" --warmup "${warmup_seconds}s"
+		echo "$connection_count: $(format_report result)"
+		warmup_seconds=1
+	done
 }
 
 # measure_peak starts 14 nodes and writes the report "peak". Later loads with ${resumed[@]} use the same keys.
@@ -69,6 +83,20 @@ case_disk() {
 	done
 	wait
 	echo "$(jq --null-input "8192 / $(get_elapsed_seconds "$start") | round") MiB/s written with O_DIRECT"
+}
+
+# A virtual machine maps memory and disk blocks at their first use, which slows the first loads.
+case_prepare-machine() {
+	local directory index
+	memory_directory=$(mktemp --directory --tmpdir=/dev/shm)
+	trap 'clean_up; rm -rf "$memory_directory"' EXIT
+	for directory in "$memory_directory" "$case_directory"; do
+		for index in $(seq 32); do
+			dd if=/dev/zero of="$directory/$index" bs=4M count=$((${PREPARE_GIB:-40} * 8)) conv=fsync status=none &
+		done
+	done
+	wait
+	echo "wrote ${PREPARE_GIB:-40} GiB each to memory and disk"
 }
 
 case_hot-mix() { measure_load 5 "${small[@]}" --workload mix; }
@@ -140,15 +168,18 @@ case_rebalance() {
 }
 
 case_overload() {
-	local quiet=(--tenants-file "$case_directory/tenant" --bucket quiet --workload mix --keys 1000 --rate 200 --pids 0) quiet_pid
+	local quiet=(--tenants-file "$case_directory/tenant" --bucket quiet --workload mix --keys 1000 --pids 0 --state "$case_directory/quiet-state") quiet_pid
 	measure_peak
 	run_admin tenant create quiet >"$case_directory/tenant"
-	start_load quiet "${quiet[@]}"
+	run_load quiet "${quiet[@]}" --warmup 0 --operations 1
+	start_load quiet "${quiet[@]}" --rate 200
 	quiet_pid=$load_pid
-	run_load impaired "${resumed[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --rate "$(query_report peak '.total.ops_per_s * 3')"
+	# The generator's default thread count cannot send this rate.
+	run_load impaired "${resumed[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --threads $(($(nproc) * 3 / 8 + 1)) \
+		--rate "$(query_report peak '.total.ops_per_s * 3')"
 	wait_for_load "$quiet_pid"
 	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x of $(query_report peak '.total.ops_per_s | round') ops/s," \
-		"$(query_report impaired '"\(.total.live_errors) refusals with p99 \(.total.live_error_latency.p99_ms // 0 | tenths) ms"'), largest peak RSS" \
+		"$(query_report impaired '"\(.total.live_errors) refusals with p99 \(.total.live_error_latency.p99_ms // 0 | tenths) ms, \(.unsent // 0) unsent"'), largest peak RSS" \
 		"$(query_cluster '.processes[] | "/proc/\(.pid)/status"' | xargs cat | awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }') MiB;" \
 		"quiet tenant $(format_report quiet)"
 }
