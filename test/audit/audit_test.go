@@ -62,6 +62,10 @@ func TestEachCheckReportsItsViolation(t *testing.T) {
 	internalError.ErrorCode = "500 InternalError"
 	lateListing.EndTime = int64(61 * time.Second)
 	extraKeyListing.ListedETags["other"] = "a"
+	unversionedPut, failedRevocation := putB, buildOperation(kindChange, absentDigest, outcomeUnknown)
+	unversionedPut.Variant, failedRevocation.Variant = variantVersioning, variantRevocation
+	versionedPut := unversionedPut
+	versionedPut.VersionID = "1"
 
 	for name, test := range map[string]struct {
 		expectedCheck string
@@ -89,6 +93,12 @@ func TestEachCheckReportsItsViolation(t *testing.T) {
 		"late listing":               {checkListing, buildHistory(finalGetA, lateListing)},
 		"refused write is visible":   {checkRefusedWrite, buildConvergedHistory("b", buildOperation(kindPut, "b", outcomeRefused))},
 		"internal error":             {checkErrorStatus, buildConvergedHistory("a", internalError)},
+		"revoked key is refused":     {"", buildConvergedHistory("a", buildOperation(kindRevoked, "b", outcomeRefused))},
+		"revoked key succeeds":       {checkRevocation, buildConvergedHistory("a", buildSuccess(kindRevoked, absentDigest))},
+		"revoked write is visible":   {checkRevocation, buildConvergedHistory("b", buildOperation(kindRevoked, "b", outcomeUnknown))},
+		"versioning is followed":     {"", buildConvergedHistory("b", versionedPut)},
+		"versioning is ignored":      {checkVersioning, buildConvergedHistory("b", unversionedPut)},
+		"no revocation succeeded":    {checkInconclusive, buildConvergedHistory("a", failedRevocation)},
 		"no listing":                 {checkInconclusive, buildHistory(finalGetA)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -177,7 +187,9 @@ func TestRecordingDetectsAServerThatDiscardsWrites(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	recorded, err := recordHistory(ctx, options{endpoints: []string{server.URL}, bucketSpecifications: []string{"bucket"}, workerCount: 4, maxObjectSize: 64})
+	recorded, err := recordHistory(ctx, options{
+		endpoints: []string{server.URL}, bucketSpecifications: []string{"bucket"}, workerCount: 4, maxObjectSize: 64,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -185,6 +197,30 @@ func TestRecordingDetectsAServerThatDiscardsWrites(t *testing.T) {
 	for _, check := range []string{checkDurability, checkLinearizability, checkMalformed, checkListing} {
 		if len(result.violations[check]) == 0 {
 			t.Errorf("expected a violation of %q, got %s", check, result)
+		}
+	}
+}
+
+func TestProbesDetectAServerThatIgnoresConfigurationChanges(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) }))
+	defer server.Close()
+	load := workload{
+		options: options{maxObjectSize: 64, createKeyCommand: `echo {"access_key":"a","secret_key":"s"}`, revokeKeyCommand: "true"},
+		clients: []*client{newClient(server.URL, testCredentials)}, buckets: []string{"bucket"}, history: &history{},
+	}
+	for expectedCheck, prepareChange := range map[string]func(context.Context) (configurationChange, error){
+		checkVersioning: load.prepareVersioning, checkRevocation: load.prepareRevocation,
+	} {
+		ctx, stopChanges := context.WithCancel(t.Context())
+		load.changeConfiguration(ctx, expectedCheck, func(ctx context.Context) (configurationChange, error) {
+			change, err := prepareChange(ctx)
+			return configurationChange{change.apply, func(ctx context.Context, target *client) {
+				change.probe(ctx, target)
+				stopChanges()
+			}}, err
+		})
+		if result := checkHistory(load.history, time.Hour); len(result.violations[expectedCheck]) == 0 {
+			t.Errorf("expected a violation of %q, got %s", expectedCheck, result)
 		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	checkListing         = "P5 listing"
 	checkRefusedWrite    = "P6 refused write"
 	checkErrorStatus     = "P6 error status"
+	checkRevocation      = "key revocation"
+	checkVersioning      = "versioning change"
 	checkInconclusive    = "inconclusive"
 
 	searchTimeout = time.Minute
@@ -54,6 +56,11 @@ func checkHistory(recorded *history, listingTimeout time.Duration) *report {
 	if result.acknowledgedWriteCount == 0 {
 		result.addViolation(checkInconclusive, objectName{}, "no write succeeded")
 	}
+	for _, variant := range []string{variantVersioning, variantRevocation} {
+		if counts := result.outcomeCounts[variant]; counts != nil && counts[outcomeSuccess] == 0 {
+			result.addViolation(checkInconclusive, objectName{}, "no change of variant=%s succeeded", variant)
+		}
+	}
 	return result
 }
 
@@ -62,6 +69,10 @@ func (r *report) checkResponses(operations []operation) {
 		switch {
 		case recorded.Kind == kindMalformed && recorded.Outcome == outcomeSuccess:
 			r.addViolation(checkMalformed, recorded.objectName, "variant=%s succeeded", recorded.Variant)
+		case recorded.Kind == kindRevoked && recorded.Outcome == outcomeSuccess:
+			r.addViolation(checkRevocation, recorded.objectName, "variant=%s succeeded at endpoint=%s", recorded.Variant, recorded.Endpoint)
+		case recorded.Variant == variantVersioning && recorded.Outcome == outcomeSuccess && (recorded.VersionID == "" || recorded.VersionID == "null"):
+			r.addViolation(checkVersioning, recorded.objectName, "endpoint=%s returned version_id=%q", recorded.Endpoint, recorded.VersionID)
 		case recorded.ErrorCode == "404 NoSuchBucket":
 			r.addViolation(checkLinearizability, recorded.objectName, "endpoint=%s returned NoSuchBucket", recorded.Endpoint)
 		case strings.HasPrefix(recorded.ErrorCode, "500"):
@@ -87,6 +98,8 @@ func (r *report) checkReadSources(operations []operation) (isValid bool) {
 			r.addViolation(checkWholeBytes, read.objectName, "no write has digest=%s", read.Digest)
 		case write.Kind == kindMalformed:
 			r.addViolation(checkMalformed, read.objectName, "variant=%s digest=%s is visible", write.Variant, read.Digest)
+		case write.Kind == kindRevoked:
+			r.addViolation(checkRevocation, read.objectName, "digest=%s is visible", read.Digest)
 		case write.Outcome == outcomeRefused || write.Outcome == outcomeConditionFailed:
 			r.addViolation(checkRefusedWrite, read.objectName, "digest=%s is visible after outcome=%s %s", read.Digest, write.Outcome, write.ErrorCode)
 		default:
@@ -117,7 +130,7 @@ func (r *report) checkOrder(name objectName, operations []operation) {
 func searchLinearization(operations []operation) porcupine.CheckResult {
 	var steps []porcupine.Operation
 	for _, recorded := range operations {
-		if recorded.Kind == kindMalformed || recorded.Outcome == outcomeRefused || recorded.isRead() && recorded.Outcome != outcomeSuccess {
+		if recorded.isInvalid() || recorded.Outcome == outcomeRefused || recorded.isRead() && recorded.Outcome != outcomeSuccess {
 			continue
 		}
 		step := porcupine.Operation{Input: &recorded, Call: recorded.StartTime, Return: recorded.EndTime}

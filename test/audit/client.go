@@ -146,7 +146,7 @@ func (c *client) putObject(ctx context.Context, name objectName, body []byte, re
 	input.IfMatch, input.IfNoneMatch = required.getHeaders()
 	output, err := c.s3.PutObject(ctx, input)
 	if err == nil {
-		started.ETag = aws.ToString(output.ETag)
+		started.ETag, started.VersionID = aws.ToString(output.ETag), aws.ToString(output.VersionId)
 	}
 	return finishOperation(started, err)
 }

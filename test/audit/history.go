@@ -18,10 +18,20 @@ const (
 	kindDelete    operationKind = "delete"
 	kindGet       operationKind = "get"
 	kindMalformed operationKind = "malformed"
+	// kindChange is an attempt to enable versioning or to revoke a key.
+	kindChange operationKind = "change"
+	// kindRevoked is a PUT or GET that starts after the revocation of its key has returned.
+	kindRevoked operationKind = "revoked"
 	// kindFinalGet is a GET after the last write of its history.
 	kindFinalGet operationKind = "final-get"
 	// kindListing starts when the faults heal, and ends with the last listing that the client took.
 	kindListing operationKind = "listing"
+)
+
+// variantVersioning also marks a PUT that starts after versioning was enabled on its bucket.
+const (
+	variantVersioning = "versioning"
+	variantRevocation = "revocation"
 )
 
 type outcome string
@@ -47,8 +57,9 @@ type operation struct {
 	StartTime int64 `json:"start_time"`
 	EndTime   int64 `json:"end_time"`
 	// Digest is the SHA-256 of the bytes that were sent or received.
-	Digest string `json:"digest,omitempty"`
-	ETag   string `json:"etag,omitempty"`
+	Digest    string `json:"digest,omitempty"`
+	ETag      string `json:"etag,omitempty"`
+	VersionID string `json:"version_id,omitempty"`
 	// RequiredDigest is the value that a conditional write requires the key to have.
 	RequiredDigest *string           `json:"required_digest,omitempty"`
 	ListedETags    map[string]string `json:"listed_etags,omitempty"`
@@ -63,6 +74,9 @@ type objectName struct {
 }
 
 func (o *operation) isRead() bool { return o.Kind == kindGet || o.Kind == kindFinalGet }
+
+// isInvalid reports whether the request must never succeed or take effect.
+func (o *operation) isInvalid() bool { return o.Kind == kindMalformed || o.Kind == kindRevoked }
 
 var processStart = time.Now()
 
@@ -83,7 +97,7 @@ func (h *history) addOperation(completed operation) {
 func (h *history) groupByObject() map[objectName][]operation {
 	groups := map[objectName][]operation{}
 	for _, recorded := range h.operations {
-		if recorded.Kind != kindListing {
+		if recorded.Kind != kindListing && recorded.Kind != kindChange {
 			groups[recorded.objectName] = append(groups[recorded.objectName], recorded)
 		}
 	}

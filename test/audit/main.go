@@ -18,10 +18,11 @@ import (
 )
 
 type options struct {
-	endpoints, bucketSpecifications                        []string
-	readinessPath                                          string
-	workerCount, maxObjectSize                             int
-	duration, requestInterval, readTimeout, listingTimeout time.Duration
+	endpoints, bucketSpecifications                   []string
+	readinessPath, createKeyCommand, revokeKeyCommand string
+	workerCount, maxObjectSize                        int
+	requestInterval, changeInterval                   time.Duration
+	duration, readTimeout, listingTimeout             time.Duration
 }
 
 func (o options) createClients() (clients []*client, err error) {
@@ -40,7 +41,7 @@ func (o options) createClients() (clients []*client, err error) {
 
 // recordHistory sends load until ctx ends, which it takes as the time at which the faults healed.
 func recordHistory(ctx context.Context, settings options) (*history, error) {
-	if settings.workerCount < 1 || settings.maxObjectSize < 16 || len(settings.bucketSpecifications) == 0 {
+	if settings.workerCount < 1 || settings.maxObjectSize < minObjectSize || len(settings.bucketSpecifications) == 0 {
 		return nil, fmt.Errorf("--workers=%d must be positive, --max-size=%d at least 16, and --bucket=%v not empty",
 			settings.workerCount, settings.maxObjectSize, settings.bucketSpecifications)
 	}
@@ -111,6 +112,10 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&settings.maxObjectSize, "max-size", 12<<20, "largest object in bytes")
 	flags.DurationVar(&settings.duration, "duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it earlier")
 	flags.DurationVar(&settings.requestInterval, "request-interval", 20*time.Millisecond, "delay between the requests of one worker")
+	flags.DurationVar(&settings.changeInterval, "change-interval", 0, "delay between configuration changes; 0 for none, because each leaves a bucket behind")
+	flags.StringVar(&settings.createKeyCommand, "create-key-command", "", "command that prints a new key as JSON with access_key and secret_key")
+	flags.StringVar(&settings.revokeKeyCommand, "revoke-key-command", "", "command that revokes the access key in its last argument")
+	root.MarkFlagsRequiredTogether("create-key-command", "revoke-key-command")
 	flags.DurationVar(&settings.readTimeout, "read-timeout", 3*time.Minute, "time during which the final GETs are retried")
 	flags.DurationVar(&settings.listingTimeout, "listing-timeout", time.Minute, "time after the load within which listings must converge")
 	addCommand := func(name, description string, getHistory func(context.Context, options, string) (*history, error)) {

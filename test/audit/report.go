@@ -37,6 +37,9 @@ func summarizeHistory(recorded *history) *report {
 		if current.RequiredDigest != nil {
 			label = "conditional-" + label
 		}
+		if current.Kind == kindChange {
+			label = current.Variant
+		}
 		if result.outcomeCounts[label] == nil {
 			result.outcomeCounts[label] = map[outcome]int{}
 		}
@@ -44,7 +47,7 @@ func summarizeHistory(recorded *history) *report {
 		if current.Outcome == outcomeSuccess && slices.Contains([]operationKind{kindPut, kindMultipart, kindDelete}, current.Kind) {
 			result.acknowledgedWriteCount++
 		}
-		if current.ErrorCode != "" && current.Kind != kindMalformed {
+		if current.ErrorCode != "" && !current.isInvalid() && current.Kind != kindChange {
 			summary := result.errors[current.ErrorCode]
 			if summary.count++; summary.count == 1 {
 				summary.firstTime = current.EndTime

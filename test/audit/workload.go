@@ -18,11 +18,19 @@ const (
 	maxConcurrencyPerKey   = 6
 	retryDelay             = 200 * time.Millisecond
 	readinessInterval      = time.Second
+
+	minObjectSize = 16
+	// Objects of about these sizes are stored in the index, and enter the read cache of large objects.
+	inlineSizeLimit = 256
+	cachedSizeLimit = 256 << 10
+	// cacheHitReadCount GETs through one gateway admit an object to its cache and then read it from there.
+	cacheHitReadCount = 3
 )
 
 // sharedKey is a key that several workers read and write at once. workload.mutex guards it.
 type sharedKey struct {
 	name                                           objectName
+	hasLargeObjects                                bool
 	lastSeen                                       condition
 	operationCount, unknownWriteCount, activeCount int
 }
@@ -46,6 +54,12 @@ func (w *workload) runWorkers(ctx context.Context) {
 	if w.readinessPath != "" {
 		for index, target := range w.clients {
 			workers.Go(func() { pollReadiness(ctx, target.endpoint+w.readinessPath, &isUnready[index]) })
+		}
+	}
+	if w.changeInterval > 0 {
+		workers.Go(func() { w.changeConfiguration(ctx, variantVersioning, w.prepareVersioning) })
+		if w.createKeyCommand != "" {
+			workers.Go(func() { w.changeConfiguration(ctx, variantRevocation, w.prepareRevocation) })
 		}
 	}
 	for workerIndex := range w.workerCount {
@@ -84,14 +98,14 @@ func (w *workload) runStep(ctx context.Context, target *client) {
 	var result operation
 	if rand.IntN(10) == 0 {
 		name := w.createName()
-		result = w.writeObject(ctx, target, name, nil)
+		result = writeObject(ctx, target, name, w.createBody(), nil)
 		if rand.IntN(3) == 0 {
 			w.history.addOperation(result)
 			result = target.deleteObject(ctx, name)
 		}
 	} else {
 		key, lastSeen := w.acquireKey()
-		result = w.sendRandomRequest(ctx, target, key.name, lastSeen)
+		result = w.sendRandomRequest(ctx, target, key, lastSeen)
 		w.releaseKey(key, result)
 	}
 	w.history.addOperation(result)
@@ -100,31 +114,36 @@ func (w *workload) runStep(ctx context.Context, target *client) {
 	}
 }
 
-func (w *workload) sendRandomRequest(ctx context.Context, target *client, name objectName, lastSeen condition) operation {
+func (w *workload) sendRandomRequest(ctx context.Context, target *client, key *sharedKey, lastSeen condition) operation {
+	name, createBody, readCount := key.name, w.createBody, 1
+	if key.hasLargeObjects {
+		createBody, readCount = w.createLargeBody, cacheHitReadCount
+	}
 	switch percentile := rand.IntN(100); {
 	case percentile < 52:
+		for range readCount - 1 {
+			w.history.addOperation(target.getObject(ctx, kindGet, name))
+		}
 		return target.getObject(ctx, kindGet, name)
 	case percentile < 70:
-		return w.writeObject(ctx, target, name, nil)
+		return writeObject(ctx, target, name, createBody(), nil)
 	case percentile < 83:
-		return w.writeObject(ctx, target, name, &lastSeen)
+		return writeObject(ctx, target, name, createBody(), &lastSeen)
 	case percentile < 88:
-		return w.writeObject(ctx, target, name, &condition{})
+		return writeObject(ctx, target, name, createBody(), &condition{})
 	case percentile < 96:
 		return target.deleteObject(ctx, name)
 	}
 	return target.sendMalformed(ctx, name, w.createBody(), malformations[rand.IntN(len(malformations))])
 }
 
-func (w *workload) writeObject(ctx context.Context, target *client, name objectName, required *condition) operation {
-	body := w.createBody()
+func writeObject(ctx context.Context, target *client, name objectName, body []byte, required *condition) operation {
 	if rand.IntN(10) == 0 || len(body) > partSize && rand.IntN(2) == 0 {
 		return target.putMultipart(ctx, name, body, required)
 	}
 	return target.putObject(ctx, name, body, required)
 }
 
-// createBody returns at least 16 random bytes, so a digest identifies one write.
 func (w *workload) createBody() []byte {
 	sizeLimit := 8 << 10
 	switch permille := rand.IntN(1000); {
@@ -132,8 +151,22 @@ func (w *workload) createBody() []byte {
 		sizeLimit = w.maxObjectSize
 	case permille < 100:
 		sizeLimit = 400 << 10
+	case permille < 150:
+		// Within one byte of a power of two, from 128 bytes to 1 MiB.
+		return w.createBodyOfSize(128<<rand.IntN(14) - 1 + rand.IntN(3))
+	case permille < 450:
+		sizeLimit = inlineSizeLimit
 	}
-	body := make([]byte, max(16, rand.IntN(min(sizeLimit, w.maxObjectSize))))
+	return w.createBodyOfSize(rand.IntN(min(sizeLimit, w.maxObjectSize)))
+}
+
+func (w *workload) createLargeBody() []byte {
+	return w.createBodyOfSize(cachedSizeLimit + rand.IntN(1<<20))
+}
+
+// createBodyOfSize returns at least minObjectSize random bytes, so a digest identifies one write.
+func (w *workload) createBodyOfSize(size int) []byte {
+	body := make([]byte, max(minObjectSize, min(size, w.maxObjectSize)))
 	_, _ = cryptorand.Read(body)
 	return body
 }
@@ -145,7 +178,7 @@ func (w *workload) acquireKey() (*sharedKey, condition) {
 	index := rand.IntN(1 + rand.IntN(1+rand.IntN(len(w.sharedKeys))))
 	key := w.sharedKeys[index]
 	if key == nil || key.operationCount >= maxOperationsPerKey || key.unknownWriteCount >= maxUnknownWritesPerKey || key.activeCount >= maxConcurrencyPerKey {
-		key = &sharedKey{name: w.createName()}
+		key = &sharedKey{name: w.createName(), hasLargeObjects: rand.IntN(25) == 0}
 		w.sharedKeys[index] = key
 	}
 	key.operationCount++
