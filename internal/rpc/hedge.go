@@ -53,8 +53,9 @@ func (h *Hedge) getScore(device ring.DeviceID) uint64 {
 // RecordReply compares a successful reply with those of all devices, also if nobody waits for it anymore.
 func (h *Hedge) RecordReply(device ring.DeviceID, latency time.Duration) {
 	score, mean := h.getScore(device), time.Duration(h.replyMean.Load())
-	// The cap keeps a slow device from raising its own threshold.
-	h.replyMean.Add(int64(min(latency, max(2*mean, minHedgeDelay))-mean) / 64)
+	// The bound keeps a slow device from raising its own threshold, even if a third of the replies are its own.
+	bound := max(mean, minHedgeDelay) / 4
+	h.replyMean.Add(int64(min(max(latency-mean, -bound), bound)) / 16)
 	switch {
 	case latency > max(lateFactor*mean, minHedgeDelay):
 		score = min(score+1, maxScore)
