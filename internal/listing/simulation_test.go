@@ -99,7 +99,12 @@ func (c registerCluster) injectFault() {
 	c.World.RunFor(duration)
 }
 
-func TestIndexConvergesOnRegisterUnderFaults(t *testing.T) {
+func TestIndexConvergesOnRegisterUnderFaults(t *testing.T) { testConvergenceOnRegister(t, false) }
+
+func TestMergesConvergeOnRegisterUnderFaults(t *testing.T) { testConvergenceOnRegister(t, true) }
+
+// testConvergenceOnRegister writes random names or, if emptiesShards is set, a moving window between two stable ones.
+func testConvergenceOnRegister(t *testing.T, emptiesShards bool) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		c, stable, isRunning := newRegisterCluster(t, seed), map[string]int64{}, true
 		runTask(t, c.gateway.Process, func() (err error) {
@@ -114,7 +119,14 @@ func TestIndexConvergesOnRegisterUnderFaults(t *testing.T) {
 		c.World.RunFor(2 * time.Second)
 		c.Network.LossRate, c.Network.StallRate, c.Network.MaxStall = 0.003, 0.003, 3*time.Second
 		// The records decide the outcome of a write that fails.
-		startLoad(t, c.gateway.Process, c.client, stable, &isRunning, func(name string, summary object.Summary) { _ = c.writeSummary(name, summary) })
+		step := 0
+		startLoad(t, c.gateway.Process, c.client, stable, &isRunning, func(name string, summary object.Summary) {
+			if step++; emptiesShards {
+				writeWindow(step, func(name string, summary object.Summary) { _ = c.writeSummary(formatName(20)+"/"+name, summary) })
+			} else {
+				_ = c.writeSummary(name, summary)
+			}
+		})
 		daemon := c.NewClient(rpc.RoleDaemon)
 		daemon.Process.Go(func() {
 			for index := 0; isRunning; index++ {
@@ -132,6 +144,9 @@ func TestIndexConvergesOnRegisterUnderFaults(t *testing.T) {
 		runTask(t, c.gateway.Process, c.checkAgainstRecords)
 		if shardCount := len(c.client.getShardMap(testBucket)); shardCount < 4 {
 			t.Errorf("shard_count=%d, expected at least 4", shardCount)
+		}
+		if emptiesShards && c.Network.RequestCounts[&removeBoundaryMethod.Descriptor] == 0 {
+			t.Error("no shard was merged")
 		}
 	})
 }
