@@ -95,7 +95,7 @@ command lines were run. Every runbook worked, all but the lost quorum under load
 | `status` and `device add` advised `--allow-empty`, which covers every disk and does not fit a unit. | They name the file `allow-empty`. |
 | The machines had no `sudo`. | `runuser` |
 | A node does not start on a filesystem that another program has filled. | Partly fixed: the space of a released ballast was not counted for 100 ms, so the incarnation was refused. A runbook names the remaining cases. |
-| A leading controller with a clock 2 years ahead keeps leading, and refuses every new connection. | GET and PUT continued. It now transfers leadership; tested on a local cluster with skewed probe and TLS clocks, not on the machines. `status` still counts it as voting. |
+| A leading controller with a clock 2 years ahead keeps leading, and refuses every new connection. | GET and PUT continued. It now transfers leadership; tested on a local cluster with skewed probe and TLS clocks, not on the machines. `status` names it. |
 | `status` shows a replaced controller as voting for up to 2 s. | It now probes the voters. |
 | `verify` lists removed nodes as silent. `bench verify` waited 31 s for a destroyed endpoint. | `verify` omits a removed node that has left the partition, unless the blob is unreadable. `bench` abandons a dial once its probe fails. |
 

@@ -106,4 +106,4 @@ This has only run in the simulation.
 - Catch-up proposals share the commit queue with client writes, and can fill it.
 - A split waits for the erasure of the previous abandoned target.
 - At 240 machines an operation costs twice the CPU time that it does at 30, because messages share no packets.
-- Nothing paces TLS handshakes, and nodes that are marked down under overload start scans that add to it.
+  [overload-recovery.md](overload-recovery.md) removes most pings, which were a part of that.
