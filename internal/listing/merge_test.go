@@ -8,7 +8,6 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
-	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 )
 
@@ -28,11 +27,11 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 			c.writeSequence(count)
 			c.world.RunFor(time.Second)
 		}
-		// The Feeders have an observation of the root from before this record.
 		key := catalog.MakeObjectKey(testBucket, formatName(199))
-		id, partition, node := c.locateKey(key)
-		stale, _ := partition.records.Get(key)
-		since := node.process.Now()
+		_, partition, _ := c.locateKey(key)
+		record, _ := partition.records.Get(key)
+		root, _ := c.locateRoot()
+		delayed := update{key.Name(), makeEntry(record.Version, makeObjectSummary(200)), root.latest}
 		c.world.RunFor(5 * time.Second)
 		c.checkIndex()
 		shardCount := c.countLiveRecords(headerTag)
@@ -44,7 +43,13 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 		if remaining := c.countLiveRecords(headerTag) + c.countLiveRecords(boundaryTag) + c.countOrphanedRecords(); shardCount < 4 || remaining != 1 {
 			t.Errorf("shard_count=%d remaining_record_count=%d, expected at least 4, and only the header of the root", shardCount, remaining)
 		}
-		node.feeder.PublishRecord(id, register.Entry{Key: key, Record: stale}, since, nil)
+		c.runTask(func() error {
+			_, err := callShard(c.client.caller, feedMethod, shardKey{testBucket, rootShard}, c.client.makeDeadline(callTimeout),
+				func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
+					return &feedRequest{Address: address, Updates: []update{delayed}}, nil
+				})
+			return err
+		})
 		c.world.RunFor(5 * time.Second)
 		c.checkIndex()
 		c.writeSequence(200)
