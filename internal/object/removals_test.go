@@ -161,6 +161,13 @@ func TestBlobOfRefusedWriteNeedsFence(t *testing.T) {
 		f.putObject([]byte("replaced"))
 		f.putObject([]byte("current"))
 		checkEqual(t, "verdicts", f.classifyBlobs(), verdictCounts{Referenced: 1, Garbage: 2})
+
+		// A record that exists does not exclude a later blob either.
+		payload = makePayload(f.makeData(maxBufferedSize + 1))
+		payload.MD5 = []byte("wrong")
+		_, err = f.gateway.Put(PutInput{Target: f.target, Payload: payload})
+		checkCode(t, err, CodeBadDigest)
+		checkEqual(t, "verdicts", f.classifyBlobs(), verdictCounts{Referenced: 1, Garbage: 2, Keep: 1})
 	})
 }
 
