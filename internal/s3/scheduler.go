@@ -18,6 +18,8 @@ const (
 	burstDuration = 300 * time.Millisecond
 	// contentionTimeout is how long the limit outlasts its conditions, so that a dip in the demand does not lift it.
 	contentionTimeout = 10 * time.Second
+	// maxSlotWait is the wait after which a request starts in excess of the limit, so no write is applied much later than it was sent.
+	maxSlotWait = 5 * time.Second
 	// slotTimeout frees the slot of a request that is still running, such as one that waits for a failed node.
 	slotTimeout = time.Second
 	// maxUnloadedExpiredCount is the number of such requests up to which the gateway counts as unloaded.
@@ -62,6 +64,8 @@ type slot struct {
 	// index is the position in scheduler.running while isRunning.
 	index     int
 	isRunning bool
+	// isOverdue means that the request has waited for maxSlotWait. It counts as unloaded, which raises the limit.
+	isOverdue bool
 	// loadedStartCount is that of the scheduler before the start of this request.
 	loadedStartCount uint64
 	sampleBound      time.Duration
@@ -108,7 +112,7 @@ func (s *scheduler) releaseSlot(entry *slot, isSample bool) {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isSample && entry.loadedStartCount == s.loadedStartCount {
+	if isSample && (entry.isOverdue || entry.loadedStartCount == s.loadedStartCount) {
 		s.limit.recordUnloadedLatency(entry.class, now.Sub(entry.startedAt), entry.sampleBound)
 	}
 	s.limit.recordCompletion(entry.class, now)
@@ -173,18 +177,22 @@ func (s *scheduler) startWaitersLocked(now time.Time) {
 		if leastCount >= reservedSlotCount && !s.hasFreeSlotLocked(now) {
 			break
 		}
-		queue := s.queues[next.tenant]
-		if queue[0], s.queues[next.tenant] = nil, queue[1:]; len(queue) == 1 {
-			delete(s.queues, next.tenant)
-		}
-		s.waitingCount--
-		s.startLocked(next, now)
-		close(next.started)
+		s.startFirstWaiterLocked(next.tenant, now)
 	}
 	if s.waitingCount > 0 && !s.isTimerPending {
 		s.isTimerPending = true
 		time.AfterFunc(updateInterval, s.runTimer)
 	}
+}
+
+func (s *scheduler) startFirstWaiterLocked(tenant catalog.TenantID, now time.Time) {
+	queue := s.queues[tenant]
+	s.startLocked(queue[0], now)
+	close(queue[0].started)
+	if queue[0], s.queues[tenant] = nil, queue[1:]; len(queue) == 1 {
+		delete(s.queues, tenant)
+	}
+	s.waitingCount--
 }
 
 // runTimer lets the waiters advance although no request finishes.
@@ -196,6 +204,12 @@ func (s *scheduler) runTimer() {
 		if entry := s.running[index]; now.Sub(entry.startedAt) >= slotTimeout {
 			s.freeSlotLocked(entry)
 			s.expiredCount++
+		}
+	}
+	for tenant := range s.queues {
+		for len(s.queues[tenant]) > 0 && now.Sub(s.queues[tenant][0].startedAt) >= maxSlotWait {
+			s.queues[tenant][0].isOverdue = true
+			s.startFirstWaiterLocked(tenant, now)
 		}
 	}
 	s.limit.decayUnloadedLatencies()

@@ -132,6 +132,25 @@ func TestLimitFollowsSlowerNodes(t *testing.T) {
 	})
 }
 
+func TestWaitForStalledNodesIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s scheduler
+		for range 2 * overloadRequestCount {
+			if s.admitRequest(busyTenant, time.Now()) {
+				go s.acquireSlot(&slot{tenant: busyTenant})
+			}
+			s.admitRequest(quietTenant, time.Now())
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(maxSlotWait / 2)
+		synctest.Wait()
+		checkEqual(t, "has waiters", s.waitingCount > 0, true)
+		time.Sleep(maxSlotWait/2 + updateInterval)
+		synctest.Wait()
+		checkEqual(t, "remaining waiters", s.waitingCount+len(s.queues), 0)
+	})
+}
+
 func TestSoleTenantNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newModelCluster(1, overloadRequestCount, 200*time.Millisecond, 0)
