@@ -61,10 +61,23 @@ type recordFilter struct {
 	// current and next are replaced under commitQueue.applyMutex. next is the filter that is being built.
 	current atomic.Pointer[bloomFilter]
 	next    *bloomFilter
+	// partial is set while a filter is built, which takes a minute at 15 million records.
+	partial atomic.Pointer[partialFilter]
 	// absentCount starts one rebuild when it reaches filterTriggerCount, and is reset after it.
 	absentCount atomic.Int64
 	// scannedCount is the number of records that the last rebuild found.
 	scannedCount int64
+}
+
+// partialFilter holds every record below upper.
+type partialFilter struct {
+	filter *bloomFilter
+	upper  []byte
+}
+
+// mayContain returns true for a nil filter.
+func (p *partialFilter) mayContain(key []byte) bool {
+	return p == nil || bytes.Compare(key, p.upper) >= 0 || p.filter.mayContain(key)
 }
 
 func isRecordKey(key []byte) bool { return key[0] == PrefixRecord }
@@ -84,7 +97,7 @@ func (d *Device) lookUpRecord(key []byte) ([]byte, error) {
 	filter := r.current.Load()
 	var value []byte
 	var err error
-	if filter.mayContain(key) {
+	if filter.mayContain(key) && r.partial.Load().mayContain(key) {
 		value, err = d.lookUpCached(key)
 	}
 	needsRebuild := value == nil && !d.options.ReadOnly && (filter == nil || filter.freeCount.Load() < 0)
@@ -114,6 +127,7 @@ func (d *Device) rebuildRecordFilter() error {
 	r.next = filter
 	d.queue.applyMutex.Unlock()
 
+	defer r.partial.Store(nil)
 	var scannedCount int64
 	for lower != nil && err == nil && !d.isStopped() {
 		start := lower
@@ -125,6 +139,9 @@ func (d *Device) rebuildRecordFilter() error {
 			}
 			return lower == nil
 		})
+		if err == nil && lower != nil {
+			r.partial.Store(&partialFilter{filter, lower})
+		}
 	}
 	filter.freeCount.Add(capacity)
 

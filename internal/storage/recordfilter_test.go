@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -74,5 +75,26 @@ func TestBlockCacheFollowsIndexSize(t *testing.T) {
 		if growthBytes != testCase.expectedGrowthMiB<<20 {
 			t.Errorf("%+v: growth_bytes=%d", testCase, growthBytes)
 		}
+	}
+}
+
+func TestRecordsAreFoundWhileFilterIsPartial(t *testing.T) {
+	const storedCount, stride = 8 * filterScanKeyCount, 7919
+	device := openDevice(t, buildFaultOptions(newFaultFS()))
+	defer device.Close()
+	testutil.RequireNoError(t, storeRecords(device, 0, storedCount))
+	var rebuild errgroup.Group
+	rebuild.Go(device.rebuildRecordFilter)
+	for count := 0; count < storedCount && device.index.records.current.Load() == nil; count++ {
+		index := count * stride % storedCount
+		if value, err := device.Get(makeObjectKey(PrefixRecord, index)); value == nil {
+			t.Fatalf("Get(index=%d) = nil, %v", index, err)
+		}
+	}
+	testutil.RequireNoError(t, rebuild.Wait())
+	upper := makeObjectKey(PrefixRecord, 0)
+	empty := &partialFilter{&bloomFilter{words: make([]atomic.Uint64, 1)}, upper}
+	if !empty.mayContain(upper) || empty.mayContain(upper[:1]) {
+		t.Errorf("an empty partial filter must reject exactly the keys below upper=%x", upper)
 	}
 }

@@ -21,6 +21,7 @@ var storageGroups = []mutationGroup{
 		{"compaction-checks-failure", "storage/flush.go", "if d.getFailure() != nil {", "if false {"},
 		{"deferred-index-writes-keep-order", "storage/indexfs.go", "if len(w.writes) == 0 {", "if true {"},
 		{"record-filter-adds-applied-keys", "storage/apply.go", "if isRecordKey(operation.key) {", "if false {"},
+		{"partial-filter-bound", "storage/recordfilter.go", "bytes.Compare(key, p.upper) >= 0 || ", ""},
 		{"record-filter-adds-keys-during-scan", "storage/recordfilter.go", "r.next = filter", "r.next = nil"},
 		{"segment-is-empty", "storage/segments.go", "case entry.liveBytes == 0:", "case entry.liveBytes < 1000:"},
 		{"blob-file-is-unreferenced", "storage/collection.go", " && !isLive[fileID]", ""},
