@@ -68,6 +68,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	defer resign()
 	defer context.AfterFunc(ctx, resign)()
 	go reportFinishedRebuilds(ctx, connection)
+	go limitHeapGrowth(ctx)
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
 		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: services.Statistics()}
 	})
