@@ -186,7 +186,7 @@ func (s *Server) checkEntries(caller rpc.Peer, route catalog.Route, entries []En
 func (s *Server) handleCopy(caller rpc.Peer, request *copyRequest) (*rpc.Empty, error) {
 	d, err := s.checkEntries(caller, request.Header.Route, request.Entries)
 	if err == nil {
-		err = d.device.runCopy(func() error { return d.storeCopies(request.Entries, d.isPrimary()) })
+		err = d.device.runCopy(d.device.copyPermits, func() error { return d.storeCopies(request.Entries, d.isPrimary()) })
 	}
 	return &rpc.Empty{}, err
 }
@@ -212,7 +212,7 @@ func (s *Server) makeCheckpointHandler(apply func(*replica, *checkpointRequest) 
 func (s *Server) handleStage(caller rpc.Peer, request *stageRequest) (*rpc.Empty, error) {
 	d, err := s.checkEntries(caller, request.Header.Route, request.Entries)
 	if err == nil {
-		err = d.device.runCopy(func() error { return d.stagePage(request) })
+		err = d.device.runCopy(d.device.copyPermits, func() error { return d.stagePage(request) })
 	}
 	return &rpc.Empty{}, err
 }

@@ -125,6 +125,19 @@ func TestRecoveryCopiesNothingThatAnyQuorumHolds(t *testing.T) {
 	c.requireActive()
 }
 
+func TestPrimaryThatIsBehindLeavesRecoveryToCoordinator(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.Kill(1)
+	c.writeKeys(0, 10)
+	for _, id := range []ring.NodeID{1, 3} {
+		c.Restart(id)
+		c.requireActive()
+	}
+	if count := c.Node(1).Server.Statistics().BallotCount; count != 0 {
+		t.Errorf("the first primary has ballot_count=%d, expected 0", count)
+	}
+}
+
 func TestPrimaryThatMissedOnlyTheCommitNeedsNoInstall(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)

@@ -16,7 +16,7 @@ import (
 	"ringstore/internal/version"
 )
 
-// maxQueuedCopyCount is the capacity of device.copyPermits.
+// maxQueuedCopyCount is the capacity of device.copyPermits and of device.mergePermits.
 const maxQueuedCopyCount = 4
 
 // Disk is a started device.
@@ -35,7 +35,8 @@ type device struct {
 	Disk
 	runtime sched.Runtime
 	// copyPermits limits the batches of copied records in the commit queue, which client writes share.
-	copyPermits *sched.Semaphore
+	// mergePermits does so for merges, which must not queue behind the copies of checkpoints.
+	copyPermits, mergePermits *sched.Semaphore
 
 	mutex    sync.RWMutex
 	replicas map[ring.PartitionID]*replica
@@ -43,7 +44,8 @@ type device struct {
 
 // openDevice loads all replicas. m must be at least as new as the issue of disk.Incarnation.
 func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, error) {
-	d := &device{Disk: disk, runtime: runtime, copyPermits: sched.NewSemaphore(runtime, maxQueuedCopyCount), replicas: map[ring.PartitionID]*replica{}}
+	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
+	d.copyPermits, d.mergePermits = sched.NewSemaphore(runtime, maxQueuedCopyCount), sched.NewSemaphore(runtime, maxQueuedCopyCount)
 	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
 		r := d.getReplica(parsePartition(key))
 		err := decodeState("partition state", value, &r.state)
@@ -141,12 +143,12 @@ func (d *device) listReplicas(isSelected func(*replica) bool) []*replica {
 	return replicas
 }
 
-// runCopy runs store, which commits copied records, under one of copyPermits.
-func (d *device) runCopy(store func() error) error {
-	if !d.copyPermits.Acquire(1, d.runtime.Now().Add(callTimeout/2)) {
+// runCopy runs store, which commits copied records, under one of permits.
+func (d *device) runCopy(permits *sched.Semaphore, store func() error) error {
+	if !permits.Acquire(1, d.runtime.Now().Add(callTimeout/2)) {
 		return rpc.Errorf(rpc.CodeOverloaded, "device=%d has too many queued copies of records", d.ID)
 	}
-	defer d.copyPermits.Release(1)
+	defer permits.Release(1)
 	return store()
 }
 

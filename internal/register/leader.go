@@ -202,8 +202,9 @@ func (l *leader) makeHeader(m *catalog.Map, device ring.DeviceID) header {
 	return h
 }
 
-// newRound returns a fan-out under the ballot of l: to all targets or, if there are none, to a quorum.
-func newRound[Request, Reply rpc.Message](l *leader, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) *fanOut[Reply] {
+// newBallotFanOut returns a fan-out under the ballot of l: to all targets or, if there are none, to a quorum.
+// The caller sets its send function.
+func newBallotFanOut[Reply any](l *leader, targets ring.List) *fanOut[Reply] {
 	environment := l.server.environment
 	f := &fanOut[Reply]{environment: environment, placement: l.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets}
 	if targets == nil {
@@ -212,6 +213,12 @@ func newRound[Request, Reply rpc.Message](l *leader, method *rpc.Method[Request,
 	if f.targets == nil {
 		f.first, f.hedge = l.replica.device.ID, &l.server.readHedge
 	}
+	return f
+}
+
+// newRound is newBallotFanOut for the requests of one method.
+func newRound[Request, Reply rpc.Message](l *leader, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) *fanOut[Reply] {
+	f, environment := newBallotFanOut[Reply](l, targets), l.server.environment
 	f.send = func(m *catalog.Map, device ring.DeviceID, done func(Reply, error)) {
 		method.Send(environment.Transport, m.DevicePeer(device), makeRequest(l.makeHeader(m, device)), f.deadline, done)
 	}

@@ -189,7 +189,11 @@ func (l *leader) mergePage(changes []heldChange, known progress, uncertain map[c
 		}
 	}
 	for batch := range slices.Chunk(missing, recordBatchSize) {
-		unresolved = append(unresolved, l.fetchChosen(batch)...)
+		remaining, err := l.fetchChosen(batch)
+		if err != nil {
+			return err
+		}
+		unresolved = append(unresolved, remaining...)
 	}
 	for _, c := range unresolved {
 		uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)
@@ -210,39 +214,44 @@ func (l *leader) mergePage(changes []heldChange, known progress, uncertain map[c
 }
 
 // fetchChosen copies the records of chosen changes from their holders to the local replica. It returns the
-// changes that are still above the local record, for example after a failed request.
-func (l *leader) fetchChosen(changes []heldChange) (remaining []heldChange) {
+// changes that need a re-proposal instead.
+func (l *leader) fetchChosen(changes []heldChange) (remaining []heldChange, err error) {
+	var entries []Entry
+	var absent []heldChange
 	bySource := map[ring.DeviceID][]heldChange{}
 	for _, c := range keepLatestChanges(changes) {
 		if local, _, err := l.replica.readLatest(c.Key); err != nil || local.GetVersion().Less(c.Version) {
-			bySource[c.holders[0]] = append(bySource[c.holders[0]], c)
+			absent, bySource[c.holders[0]] = append(absent, c), append(bySource[c.holders[0]], c)
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(bySource)) {
-		if l.fetchChosenFrom(source, bySource[source]) != nil {
-			remaining = append(remaining, bySource[source]...)
+		keys := listKeys(stripHolders(bySource[source]))
+		replies, err := CallDevices(l, fetchMethod, ring.List{source}, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
+		if err != nil {
+			return nil, err
+		}
+		for index, c := range bySource[source] {
+			// Any other record of the key may not be chosen.
+			if records := replies[0].reply.Records; index < len(records) && records[index].Record.GetVersion() == c.Version {
+				entries = append(entries, Entry{c.Key, records[index].Record})
+			} else {
+				remaining = append(remaining, c)
+			}
 		}
 	}
-	return remaining
-}
-
-// fetchChosenFrom takes changes with ascending keys.
-func (l *leader) fetchChosenFrom(source ring.DeviceID, changes []heldChange) error {
-	keys := listKeys(stripHolders(changes))
-	replies, err := CallDevices(l, fetchMethod, ring.List{source}, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
-	if err != nil {
-		return err
-	}
-	records, entries := replies[0].reply.Records, make([]Entry, len(changes))
-	for index, c := range changes {
-		// Any other record of the key may not be chosen.
-		if index >= len(records) || records[index].Record.GetVersion() != c.Version {
-			return rpc.Errorf(rpc.CodeConflict, "device=%d no longer holds version=%v of key=%v", source, c.Version, c.Key)
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+	if len(entries) > 0 {
+		m := l.server.environment.Maps.Current()
+		var d destination
+		if d, err = l.server.checkEntries(m.DevicePeer(l.ballot.Device), m.MakeRoute(l.placement, l.ballot.Device), entries); err == nil {
+			err = d.device.runCopy(d.device.mergePermits, func() error { return d.storeCopies(entries, true) })
 		}
-		entries[index] = Entry{c.Key, records[index].Record}
 	}
-	_, err = CallDevices(l, copyMethod, ring.List{l.ballot.Device}, func(h header) *copyRequest { return &copyRequest{h, entries} })
-	return err
+	// Unlike a copy, a re-proposal may use the reserve of a full device.
+	if rpc.GetCode(err) == rpc.CodeNoSpace {
+		return absent, nil
+	}
+	return remaining, err
 }
 
 func (l *leader) finishMerge(uncertain map[catalog.Key]version.Version) {

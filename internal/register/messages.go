@@ -112,6 +112,7 @@ type statusReply struct {
 	Progress                       progress
 	// RepairedThrough is the checkpoint that the replica can adopt without an Install, or zero.
 	RepairedThrough version.Version
+	IsCoordinating  bool
 }
 
 // prepareRequest also activates a device.
@@ -120,6 +121,8 @@ type prepareRequest struct {
 	Incarnations []deviceIncarnation
 	// RecoveredThrough is set in an activation. It becomes recoveryMark.Through.
 	RecoveredThrough version.Version
+	// Progress is set in an activation, so that it survives a rolling restart.
+	Progress progress
 }
 
 type proposal struct {

@@ -1931,8 +1931,8 @@ func (z *partitionBallot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -1968,6 +1968,21 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.RecoveredThrough.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "RecoveredThrough")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Progress.ChosenThrough)))
+	for za0002 := range z.Progress.ChosenThrough {
+		o, err = z.Progress.ChosenThrough[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress", "ChosenThrough", za0002)
+			return
+		}
+	}
+	o, err = z.Progress.FedThrough.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress", "FedThrough")
 		return
 	}
 	return
@@ -2083,6 +2098,57 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		for zb0005 > 0 {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "ChosenThrough")
+				return
+			}
+			if zb0006 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Progress.ChosenThrough) >= int(zb0006) {
+				z.Progress.ChosenThrough = (z.Progress.ChosenThrough)[:zb0006]
+			} else {
+				z.Progress.ChosenThrough = make([]version.Version, zb0006)
+			}
+			for za0002 := range z.Progress.ChosenThrough {
+				bts, err = z.Progress.ChosenThrough[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", "ChosenThrough", za0002)
+					return
+				}
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			bts, err = z.Progress.FedThrough.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "FedThrough")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2101,7 +2167,11 @@ func (z *prepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Incarnations {
 		s += 1 + z.Incarnations[za0001].Device.Msgsize() + z.Incarnations[za0001].Incarnation.Msgsize()
 	}
-	s += z.RecoveredThrough.Msgsize()
+	s += z.RecoveredThrough.Msgsize() + 1 + msgp.ArrayHeaderSize
+	for za0002 := range z.Progress.ChosenThrough {
+		s += z.Progress.ChosenThrough[za0002].Msgsize()
+	}
+	s += z.Progress.FedThrough.Msgsize()
 	return
 }
 
@@ -3515,8 +3585,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -3587,6 +3657,7 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RepairedThrough")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsCoordinating)
 	return
 }
 
@@ -3799,6 +3870,14 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCoordinating, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCoordinating")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3821,7 +3900,7 @@ func (z *statusReply) Msgsize() (s int) {
 	for za0002 := range z.Progress.ChosenThrough {
 		s += z.Progress.ChosenThrough[za0002].Msgsize()
 	}
-	s += z.Progress.FedThrough.Msgsize() + z.RepairedThrough.Msgsize()
+	s += z.Progress.FedThrough.Msgsize() + z.RepairedThrough.Msgsize() + msgp.BoolSize
 	return
 }
 

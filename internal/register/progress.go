@@ -28,6 +28,13 @@ func (p *progress) raiseChosen(through version.Version) {
 	}
 }
 
+func (p *progress) addProgress(other progress) {
+	for _, through := range other.ChosenThrough {
+		p.raiseChosen(through)
+	}
+	p.FedThrough = version.Max(p.FedThrough, other.FedThrough)
+}
+
 // recordAccept adds the progress that the coordinator has attached to request.
 func (p *progress) recordAccept(request *acceptRequest) {
 	p.raiseChosen(version.Version{Ballot: request.Header.Ballot, Sequence: request.ChosenSequence})
@@ -48,10 +55,7 @@ func (r *replica) learnProgress(statuses votes[*statusReply]) progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, status := range statuses {
-		for _, through := range status.reply.Progress.ChosenThrough {
-			r.progress.raiseChosen(through)
-		}
-		r.progress.FedThrough = version.Max(r.progress.FedThrough, status.reply.Progress.FedThrough)
+		r.progress.addProgress(status.reply.Progress)
 	}
 	return r.progress.clone()
 }

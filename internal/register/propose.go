@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/version"
 )
@@ -39,11 +40,12 @@ func (l *leader) propose(request acceptRequest, onChosen func()) error {
 	defer l.finishRound(r)
 
 	request.ChosenSequence, request.FedSequence = r.chosenSequence, l.fedSequence.Load()
-	f := newRound(l, acceptMethod, nil, func(h header) *acceptRequest {
+	f := newBallotFanOut[*rpc.Empty](l, nil)
+	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*rpc.Empty, error)) {
 		addressed := request
-		addressed.Header = h
-		return &addressed
-	})
+		addressed.Header = l.makeHeader(m, device)
+		s.sendAccept(m, device, &addressed, f.deadline.Add(-callTimeout), done)
+	}
 	f.hedge, f.onError = &s.writeHedge, s.recordRefusal
 	f.check = func(m *catalog.Map) error { return checkAccesses(m, m.MakeRoute(l.placement, self), &request) }
 	request.Header = l.makeHeader(m, self)

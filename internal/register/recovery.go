@@ -63,13 +63,22 @@ func (s *Server) requestRecovery(r *replica) {
 		if !r.isRecovering.Load() || !s.environment.IsReachable(m, primary) {
 			continue
 		}
-		request := &header{Route: m.MakeRoute(placement, primary)}
-		_, err := catalog.CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
-		// Without a reply, the recovery may be in progress, and the next primary would preempt it.
-		if code := rpc.GetCode(err); err == nil || code == rpc.CodeConflict || code == rpc.CodeStaleMap || code == rpc.CodeNoReply {
+		if err := s.callRecovery(m, placement, primary); err == nil || mayBeRecovering(err) {
 			return
 		}
 	}
+}
+
+func (s *Server) callRecovery(m *catalog.Map, placement ring.Placement, primary ring.DeviceID) error {
+	request := &header{Route: m.MakeRoute(placement, primary)}
+	_, err := catalog.CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
+	return err
+}
+
+// mayBeRecovering reports whether a recovery may be in progress after err, so that another primary would preempt it.
+func mayBeRecovering(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeConflict || code == rpc.CodeStaleMap || code == rpc.CodeNoReply
 }
 
 func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, error) {
@@ -115,9 +124,27 @@ func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ri
 	return slices.DeleteFunc(statuses, func(status vote[*statusReply]) bool { return status.state != callSucceeded })
 }
 
+// findOtherCoordinator returns 0 unless another device than that of d coordinates the partition.
+func findOtherCoordinator(d destination, statuses votes[*statusReply]) ring.DeviceID {
+	for _, status := range statuses {
+		if status.reply.IsCoordinating && status.device != d.device.ID && d.findLeader(d.placement) == nil {
+			return status.device
+		}
+	}
+	return 0
+}
+
 // recoverVoters activates every recovering voter of a partition that answers.
 func (s *Server) recoverVoters(d destination) error {
 	statuses := s.collectStatuses(d)
+	// This primary may lack many changes, which it would have to copy if it took over.
+	if coordinator := findOtherCoordinator(d, statuses); coordinator != 0 {
+		if err := s.callRecovery(d.m, d.placement, coordinator); mayBeRecovering(err) {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d recovers partition=%v: %v", coordinator, d.partition, err)
+		}
+		// The coordinator may not reach every recovering voter.
+		statuses = s.collectStatuses(d)
+	}
 	s.recordStatuses(d, statuses)
 	var targets votes[*statusReply]
 	var announced []deviceIncarnation
@@ -131,15 +158,15 @@ func (s *Server) recoverVoters(d destination) error {
 	}
 	hasLoss := slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !target.reply.IsIntact })
 	previous := d.findLeader(d.placement)
-	wasLeading := previous != nil && previous == d.lastMerged.Load()
+	wasMerged := previous != nil && previous == d.lastMerged.Load()
 	l, promises, err := s.prepareRecovery(d, statuses, announced)
 	if err != nil {
 		return err
 	}
-	if !wasLeading {
+	if previous == nil {
 		// A new merge uses a quorum without the targets, so it may find more uncertain keys than a later one.
 		defer l.retire()
-	} else if l.participants == nil {
+	} else if wasMerged && l.participants == nil {
 		// An inherited merge takes two rounds, and saves synchronize a quorum read of each record that it copies.
 		l.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
 	}
@@ -150,7 +177,7 @@ func (s *Server) recoverVoters(d destination) error {
 	surveyed, _ := makeSurvey(promises)
 	_, err = CallDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
-		return &prepareRequest{h, l.incarnations, surveyed.highest}
+		return &prepareRequest{h, l.incarnations, surveyed.highest, d.learnProgress(statuses)}
 	})
 	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)

@@ -341,6 +341,7 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 		}
 		state.Incarnations = mergeIncarnations(placement, state.Incarnations, request.Incarnations)
 		state.ActiveIncarnation = r.device.Incarnation
+		r.progress.addProgress(request.Progress)
 		return nil
 	})
 	if err == nil {
@@ -357,13 +358,13 @@ func (r *replica) getStatus() (*statusReply, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isRecovering := r.isRecovering.Load()
+	isRecovering, l := r.isRecovering.Load(), r.leader.Load()
 	return &statusReply{
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
 		IsIntact: !isRecovering || !r.hasLostData,
-		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough,
+		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: l != nil && l.IsCurrent(),
 	}, nil
 }
 

@@ -27,6 +27,7 @@ type Server struct {
 	// sequence is the last sequence number that any ballot of this node has assigned.
 	sequence                atomic.Uint64
 	writeHedge, readHedge   rpc.Hedge
+	slowAccepts             slowAcceptCounts
 	acknowledgments         acknowledgmentSet
 	fullDevices             fullDeviceSet
 	isRecovered, isResigned atomic.Bool
