@@ -8,7 +8,7 @@ import (
 
 const (
 	// minConcurrency is the lowest limit, and the concurrency up to which a latency counts as unloaded.
-	minConcurrency = 12
+	minConcurrency = 16
 	// The limit stays at minConcurrency below minEstimate, so the unloaded latency can catch up with slower nodes.
 	minEstimate = 1.75 * minConcurrency
 	// The target latency of a class is latencyFactor times its unloaded latency, and at least minTargetLatency.

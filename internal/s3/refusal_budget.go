@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	refusalsPerRequest = 4
+	refusalsPerRequest = 8
 	maxRefusalBurst    = 4096
 	refusalDelay       = 500 * time.Millisecond
 )
