@@ -127,7 +127,6 @@ func (d *Device) rebuildRecordFilter() error {
 	r.next = filter
 	d.queue.applyMutex.Unlock()
 
-	defer r.partial.Store(nil)
 	var scannedCount int64
 	for lower != nil && err == nil && !d.isStopped() {
 		start := lower
@@ -147,6 +146,8 @@ func (d *Device) rebuildRecordFilter() error {
 
 	d.queue.applyMutex.Lock()
 	defer d.queue.applyMutex.Unlock()
+	// After a failed scan, the applier no longer adds keys to filter.
+	r.partial.Store(nil)
 	if r.next = nil; lower == nil && err == nil {
 		r.current.Store(filter)
 		r.scannedCount = scannedCount
