@@ -11,7 +11,7 @@ const (
 	minHedgeDelay = 10 * time.Millisecond
 	maxHedgeDelay = 2 * time.Second
 
-	// A reply is late at lateFactor times the mean latency.
+	// A reply is late at lateFactor times the mean latency, or at half of that if its device is already slow.
 	lateFactor = 4
 	// A device is slow from slowScore, so one that recovers needs several prompt replies.
 	slowScore, maxScore = 6, 12
@@ -56,8 +56,12 @@ func (h *Hedge) RecordReply(device ring.DeviceID, latency time.Duration) {
 	// The bound keeps a slow device from raising its own threshold, even if a third of the replies are its own.
 	bound := max(mean, minHedgeDelay) / 4
 	h.replyMean.Add(int64(min(max(latency-mean, -bound), bound)) / 16)
+	threshold := lateFactor * mean
+	if score >= slowScore {
+		threshold /= 2
+	}
 	switch {
-	case latency > max(lateFactor*mean, minHedgeDelay):
+	case latency > max(threshold, minHedgeDelay):
 		score = min(score+1, maxScore)
 	case score > 0:
 		score--
