@@ -44,5 +44,17 @@ The guess was that a page waited for the coordinator's own disk in `Confirm`. It
 node, the p99 of hot LIST rose from 46 to 365 ms, and that of hot PUT from 50 to 162 ms, while cold PUT went from 78 to only 88 ms.
 
 A coordinator's disk gives a third of its hot replies. That doubled the mean latency that a slow device is compared with, so at write latencies of 20 ms
-the disk did not count as slow, and no handoff replaced it. `TestHedgeDetectsSlowDeviceWithThirdOfReplies` reproduces that. The mean now moves by bounded
-steps in both directions.
+the disk did not count as slow, and no handoff replaced it. `TestHedgeDetectsSlowDeviceWithThirdOfReplies` reproduces that.
+
+The fixes were measured on 8 cores of a busy machine: 5 nodes, 12 ms added to every sync, and 100 ms more on the shard's node. Without the slow disk, the p99 was 58 ms for PUT and 69 ms for LIST.
+
+| Three runs of 8 s | p99 of PUT, ms | p99 of LIST, ms |
+|---|---|---|
+| Before | 182; 197; 424 | 469; 348; 635 |
+| The mean moves by bounded steps in both directions | 106; 117; 115 | 397; 167; 167 |
+| Also, a slow device stays so down to half the threshold | 68; 73; 90 | 123; 112; 140 |
+
+## Common prefixes that span shards
+
+On separate machines, a delimiter over 18 prefixes with 32 million keys took 50 ms, because it asked every shard in four rounds. The boundaries show which
+shards lie within one prefix, so the client now asks only the others, in one round. The time was not measured by itself.

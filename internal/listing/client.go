@@ -2,6 +2,7 @@ package listing
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -13,6 +14,9 @@ import (
 
 // maxFanOut is the limit of shards that one request asks at a time.
 const maxFanOut = 64
+
+// fanOutFactor is the growth of the fan-out after a round that returned few items.
+const fanOutFactor = 8
 
 // VersionLister reads the versions of one key from its record. object.Service implements it.
 type VersionLister interface {
@@ -49,17 +53,21 @@ func (c *Client) startTraversal(bucket catalog.BucketID) *traversal {
 	return &traversal{Client: c, bucket: bucket, deadline: c.makeDeadline(callTimeout)}
 }
 
-// findShards returns at most count known shards that intersect [from, end). The Name of the first is from.
-func (t *traversal) findShards(from, end string, count int) []boundary {
+// findShards returns at most count known shards that intersect the range of query from the name from on. The
+// Name of the first is from. After the first, it omits the shards that lie within one common prefix of query.
+func (t *traversal) findShards(query Query, from string, count int) (shards []boundary, hasOmitted bool) {
 	known := t.getShardMap(t.bucket)
 	known = known[known.findIndex(from):]
-	shards := []boundary{{from, known[0].Shard}}
-	for _, next := range known[1:min(count, len(known))] {
-		if next.Name < end {
-			shards = append(shards, next)
+	shards = []boundary{{from, known[0].Shard}}
+	for index := 1; index < len(known) && len(shards) < count && strings.HasPrefix(known[index].Name, query.Prefix); index++ {
+		commonPrefix, found := findCommonPrefix(known[index].Name, query.Prefix, query.Delimiter)
+		if found && index+1 < len(known) && strings.HasPrefix(known[index+1].Name, commonPrefix) {
+			hasOmitted = true
+		} else {
+			shards = append(shards, known[index])
 		}
 	}
-	return shards
+	return shards, hasOmitted
 }
 
 // learnBoundary caches the successor that a shard has named. One miss is a recent split, and a
@@ -97,8 +105,13 @@ func (t *traversal) forgetDroppedShard(shard uint64, err error) bool {
 func (t *traversal) scanItems(query Query, v view, from string, limit int) ([]item, error) {
 	var items []item
 	end := query.Prefix + endOfNames
-	for fanOut := 1; len(items) < limit && from < end; {
-		shards := t.findShards(from, end, fanOut)
+	plan, fanOut := query, 1
+	// Common prefixes that span whole shards leave few items in each.
+	if _, hasOmitted := t.findShards(plan, from, fanOutFactor); hasOmitted {
+		fanOut = maxFanOut
+	}
+	for len(items) < limit && from < end {
+		shards, _ := t.findShards(plan, from, fanOut)
 		replies, errs := make([]*scanReply, len(shards)), make([]error, len(shards))
 		sched.ForEach(t.Runtime, len(shards), len(shards), func(index int) {
 			share := limit - len(items)
@@ -118,13 +131,15 @@ func (t *traversal) scanItems(query Query, v view, from string, limit int) ([]it
 		previousCount := len(items)
 		for index, reply := range replies {
 			if errs[index] != nil || shards[index].Name > from {
+				// An omitted shard is needed if those before it show nothing of its common prefix.
+				plan.Delimiter = ""
 				break
 			}
 			t.learnBoundary(reply.Next)
 			items, from = appendItems(items, reply.Items), max(from, reply.Resume)
 		}
 		if (len(items)-previousCount)*4 < limit {
-			fanOut = min(fanOut*8, maxFanOut)
+			fanOut = min(fanOut*fanOutFactor, maxFanOut)
 		}
 	}
 	return items[:min(limit, len(items))], nil
@@ -157,7 +172,7 @@ func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
 	var total Usage
 	t := c.startTraversal(bucket)
 	for start := rootOnlyMap[0]; start.Name < endOfNames; {
-		shards := t.findShards(start.Name, endOfNames, maxFanOut)
+		shards, _ := t.findShards(Query{}, start.Name, maxFanOut)
 		shards[0] = start
 		replies, errs := make([]*usageReply, len(shards)), make([]error, len(shards))
 		sched.ForEach(c.Runtime, len(shards), len(shards), func(index int) {

@@ -27,11 +27,6 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 			c.writeSequence(count)
 			c.world.RunFor(time.Second)
 		}
-		key := catalog.MakeObjectKey(testBucket, formatName(199))
-		_, partition, _ := c.locateKey(key)
-		record, _ := partition.records.Get(key)
-		root, _ := c.locateRoot()
-		delayed := update{key.Name(), makeEntry(record.Version, makeObjectSummary(200)), root.latest}
 		c.world.RunFor(5 * time.Second)
 		c.checkIndex()
 		shardCount := c.countLiveRecords(headerTag)
@@ -43,15 +38,6 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 		if remaining := c.countLiveRecords(headerTag) + c.countLiveRecords(boundaryTag) + c.countOrphanedRecords(); shardCount < 4 || remaining != 1 {
 			t.Errorf("shard_count=%d remaining_record_count=%d, expected at least 4, and only the header of the root", shardCount, remaining)
 		}
-		c.runTask(func() error {
-			_, err := callShard(c.client.caller, feedMethod, shardKey{testBucket, rootShard}, c.client.makeDeadline(callTimeout),
-				func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
-					return &feedRequest{Address: address, Updates: []update{delayed}}, nil
-				})
-			return err
-		})
-		c.world.RunFor(5 * time.Second)
-		c.checkIndex()
 		c.writeSequence(200)
 		c.checkIndex()
 	})
@@ -88,6 +74,35 @@ func TestPageAcrossMergeIsOrdered(t *testing.T) {
 	if c.world.RunFor(callTimeout); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestDelayedUpdateDoesNotReviveKeyOfMergedShard(t *testing.T) {
+	const objectCount = 24
+	c := newTestCluster(t, 1, 16)
+	c.writeSequence(objectCount)
+	c.world.RunFor(5 * time.Second)
+	moved := c.readHeader(rootShard).Next.Name
+	if moved == endOfNames {
+		t.Fatal("the root has not split")
+	}
+	root, _ := c.locateRoot()
+	delayed := update{moved, encodeTestState(makeObjectSummary(1)).Value, root.latest}
+	// The last name delays the merge until no Feeder would resend the tombstone of moved.
+	c.writeSequence(objectCount + 1)
+	c.deleteSequence(moved, objectCount)
+	c.world.RunFor(5 * time.Second)
+	c.deleteSequence(formatName(objectCount), objectCount+1)
+	if c.world.RunFor(5 * time.Second); c.readHeader(rootShard).Next.Name != endOfNames {
+		t.Fatal("the root has not absorbed its successor")
+	}
+	c.runTask(func() error {
+		_, err := callShard(c.client.caller, feedMethod, shardKey{testBucket, rootShard}, c.client.makeDeadline(callTimeout),
+			func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
+				return &feedRequest{Address: address, Updates: []update{delayed}}, nil
+			})
+		return err
+	})
+	c.checkIndex()
 }
 
 // writeWindow adds one name to a window of windowLength names that cycles through 120, and deletes its oldest.

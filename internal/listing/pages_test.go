@@ -199,3 +199,26 @@ func TestLargePrefixesNeedFewBlocks(t *testing.T) {
 		t.Errorf("visit_count=%d, expected at most a quarter of block_count=%d", c.visitCount, blockCount)
 	}
 }
+
+func TestDelimiterOmitsShardsWithinOnePrefix(t *testing.T) {
+	const prefixCount, prefixLength = 4, 200
+	c := newTestCluster(t, 1, 16)
+	getName := func(index int) string { return fmt.Sprintf("%d/%s", index/prefixLength, formatName(index)) }
+	for first := 0; first < prefixCount*prefixLength; first += 10 {
+		c.writeConcurrently(10, func(index int) { c.writeSummary(getName(first+index), makeObjectSummary(1)) })
+		c.world.RunFor(time.Second)
+	}
+	c.checkIndex()
+	checkPages := func() error { return c.checkPages(Query{Bucket: testBucket, Delimiter: "/", MaxKeys: MaxPageSize}) }
+	clear(c.network.RequestCounts)
+	if c.runTask(checkPages); c.network.RequestCounts[&scanMethod.Descriptor] > prefixCount+1 {
+		t.Errorf("scan_count=%d, expected at most %d", c.network.RequestCounts[&scanMethod.Descriptor], prefixCount+1)
+	}
+	// Only an omitted shard still shows the second prefix, and none shows the third.
+	c.writeConcurrently(2*prefixLength, func(index int) {
+		if index != prefixLength/2 {
+			c.writeSummary(getName(prefixLength+index), object.Summary{HasOtherVersions: true})
+		}
+	})
+	c.runTask(checkPages)
+}
