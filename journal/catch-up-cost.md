@@ -35,13 +35,36 @@ They were timed only together. Each one's own gain is a count from a scripted te
 | A returned primary that took over proposed again all that it had missed. | It copies those records, which are known to be chosen. | At most 1 re-proposal for 300 |
 | A primary killed between two primaries' commits was behind the checkpoint, and so needed an Install. | A further round marks the primaries as repaired, and a marked one adopts the checkpoint. The seal is no such proof: an old disk can have the seal without the repair. | No Install; 3 or 5 more requests per checkpoint |
 | A recovery's quorum may have the other handoff than the missed writes did, and then copied all of them first. | It counts every active voter. | No copy before the activation |
-| Missed keys overflowed the daemon's 16 MiB, and it then scanned all objects. | It reads them from the change index again. | Under 300 of 600 keys in memory; the bound does not grow with the outage |
+| Missed keys overflowed the daemon's 16 MiB, and it then scanned all objects. | It reads them from the change index again. | No scan, also after the daemon restarts |
 
 Three bounds have no measured gain: a merge resolves its uncertain keys whenever it has 1,024; changes that the feed dropped are
-published again one page at a time, since all at once could be dropped forever; and a device queues at most 4 batches of copies.
+published again one page at a time, since all at once could be dropped forever; and a device queues at most 8 batches of copies.
 
 **Wrong guess.** The plan was to bound the changes since a checkpoint. The first trial showed that they already were small, about 9,000 per
 node, and that the recovery still took 17 s, for one partition.
+
+The first version of the last change forgot a misplaced object until its primary returned, so it missed the failure of the handoff. A read of
+the code found that, not the simulation. Any change of a device's availability now repeats the inspection.
+
+## At 15 million replicas
+
+5 machines of 8 cores under saturating PUTs. One node is paused for 10 s, and then three are killed for 10 s each, 25 s apart, so that
+their catch-ups overlap. Each row is one run on the same cluster, which grew.
+
+| Cumulative change | Replicas per node | Seconds until each node votes | Highest memory | Records that the first node proposed again |
+|---|---|---|---|---|
+| The changes above | 15 million | 8.8, 29.1, 11.6 | 1,239 MiB | 82,000 |
+| The coordinator recovers other nodes, a failed copy is repeated and not proposed, an activation carries the watermarks, and `GOGC` falls to 50 | 19 million | 10.2, 22.8, 39.6 | 1,103 MiB | 3,000 |
+| At most 128 unanswered accepts at a slow voter, and lookups use a partly rebuilt record filter | 22 million | 12.2, 13.4, 14.2 | 882 MiB | 8,000 |
+
+**Wrong guess.** The second row removed the re-proposals and gained no time. The first node was simply short of CPU: until its record
+filter is rebuilt, each new key costs an index lookup (23% of its profile, and 6% for the scan). Handoffs hid that from the clients, so
+they did not slow down, and its accepts queued until the transport refused requests. The other nodes' recoveries waited in that queue.
+
+Pebble's cache is on the Go heap, so the default `GOGC` doubled it. Under steady writes at 16 to 17 million replicas, the lower value took nodes from
+730 to 790 MiB down to 650 to 720 MiB. They were also restarted in between, and its cost in CPU time was not measured.
+
+**Not built.** A record filter that survives a crash, which would save a scan of all records after each start.
 
 ## Comparing all records
 

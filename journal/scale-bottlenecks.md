@@ -59,6 +59,8 @@ That was not enough on real machines. With 2.4 million objects beyond the checkp
 proposals and took 3 minutes. The probable cause, not confirmed: each new ballot republishes its changes to the listing feed, whose quorum
 reads resolve them while the restarted primary is still recovering.
 
+[catch-up-cost.md](catch-up-cost.md) has the causes and their fixes.
+
 ## Reads waited for a destroyed machine
 
 When two of 240 machines were destroyed, a few hundred GETs at most took 3 to 9 s. They ended as the last moves committed,
@@ -102,8 +104,6 @@ This has only run in the simulation.
 
 ## Not fixed
 
-- Checkpoints wait for the listing feed, and writes do not wait for checkpoints. So the work and memory of a catch-up have no bound.
-- Catch-up proposals share the commit queue with client writes, and can fill it.
 - A split waits for the erasure of the previous abandoned target.
 - At 240 machines an operation costs twice the CPU time that it does at 30, because messages share no packets.
   [overload-recovery.md](overload-recovery.md) removes most pings, which were a part of that.
