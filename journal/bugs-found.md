@@ -57,6 +57,10 @@ Four more failures were first treated as errors of the checker. A second model r
 | **A PUT could replace a version although versioning had been enabled, or omit a default retention.** | Voters checked the gateway's catalog revision, but the coordinator applied the command under its own, which could be older. | The coordinator refuses a write until it has the bucket's revision. | `TestStaleCoordinatorLearnsBucketChangeBeforeItApplies` |
 | **A primary of a partition with more than 64 MiB of records never recovered from an empty disk, and no move to a new primary finished.** | An Install staged up to 512 MiB for one batch, and a device refuses more than 64 MiB. The simulated disk had no limit. | Pages are stored as they arrive. Both stores validate batches alike. | `TestPartitionLargerThanOneBatchIsInstalled` |
 | A drained device could hold fragments of a version that was chosen later. | A drain waited for a checkpoint only in partitions in which the device held records. | It waits in those with copies too. | `TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint` |
+| **A listing page could repeat names or return them out of order.** | One fan-out scanned a shard before it merged, and its predecessor afterwards. | A page drops names at or below its last. | `TestPageAcrossMergeIsOrdered` |
+| **With stalled nodes, a PUT could start minutes after it was sent.** | The wait for a scheduler slot had no bound, and preceded the write's deadline. | A request starts after at most 5 s. | `TestWaitForStalledNodesIsBounded` |
+| After a replacement of the authority, a controller could sign certificates that no process accepts. | It compared only the cluster ID of `authority.pem`, so it started with the old file. | Controllers and `credentials` require the authority that issued their own certificate. | `TestControllerRefusesAuthorityOfAnotherStage` |
+| **A device could briefly report a stored record as absent.** | After a failed scan, the partial record filter stayed in use for an instant after the applier had stopped updating it. | Both change under one lock. | None: it needs a preemption between two statements. |
 
 ## Review of the known gaps
 

@@ -50,8 +50,57 @@ This remains open:
 
 **`TestHealthyClusterListsEveryAcknowledgedWrite`** is strict enough. P5 promises convergence within 60 s, and the design adds that a healthy
 cluster lists every acknowledged write, which it checks. The first version also required writes that only a GET had seen, which nothing promises.
-A write waits at most 500 ms for its shard, so the test can fail on an overloaded machine.
+A write waits at most 5 s for its shard, so the test can fail on a stalled machine.
 
 **`TestBinary/copies`** is strict enough for `locate` and `verify`: it requires fragment i, verified, on each of the 12 primaries, and the reports
 for one and for five missing nodes. It tolerates further copies, which a hedged put may leave and no promise forbids. It waits for repair
 first, so it is no evidence for P1; `TestAcknowledgedUploadsSurviveTwoLosses` is. Its earlier version was never committed, so only this one was judged.
+
+## Second review: 19e5352 to a90c01d
+
+Another model that wrote none of the code read every change to the servers in that range, and the whole listing index. It also followed a PUT,
+a GET and a garbage removal through the functions that changed and their callers. **Not read:** `bench`, `benchmarks/`, and most new tests.
+
+It found four bugs, which are fixed ([bugs-found.md](bugs-found.md)), and a copy in an uncommitted merge that skipped the validation of its keys.
+It found no schedule that loses an acknowledged object.
+
+| Mechanism | Why it holds |
+|---|---|
+| `ChosenThrough` | It stays below the oldest open round, and a round with an unknown outcome closes the ballot before it leaves that list. |
+| `FedThrough` | It rises only after the merge, the open rounds and the Feeder have finished, and after dropped changes were fed again. |
+| Adoption of a checkpoint | Any change of `floor` or `complete_through` clears the mark, and a former primary drops records only after such a change. |
+| `fetchChosen` | It stores only the exact version that a quorum or `ChosenThrough` proves chosen. |
+| Catalog lease | It runs from before a tick that the term committed, so it lapses before a later leader stops waiting. |
+| Record filter | The applier adds a key before the index shows it, and starts doing so before the scan of a rebuild. |
+| Dead offsets of a segment | They only save lookups. A relocation still compares the location, and only a segment without live bytes is removed. |
+| Read cache | It holds verified blocks by blob ID, and every GET reads its record first. |
+| Garbage from one replica | A chosen record that excludes a blob does so permanently. Parts and the emptying of the trash still read a quorum. |
+| Compaction, split and merge of a shard | Each discards tombstones only together with a bound on observations, or into a shard that no Feeder has observed. |
+| Admission | Its refusals precede the write, and one deferred call releases the request, its memory and its slot. |
+
+Merges had fault tests only on a model of the register, which has no unchosen proposals. `TestMergesConvergeOnRegisterUnderFaults` now runs them on the real one.
+It passed its correctness checks with 600 seeds, `TestMergesUnderFaults` with 1,200 and `TestSplitsUnderFaults` with 1,600. Six of those seeds wrote too few names for
+the required number of splits or merges, so `-seed-factor 200` reports them.
+
+| Accepted limit | Condition |
+|---|---|
+| A write's 20 s deadline starts at its commit. Before that it can wait 20 s each for a request permit and for memory, and 5 s for a slot. | A gateway at all three limits. The client may have timed out by then, as it can with S3. |
+| The catalog lease can outlast its 3 s. | A suspended host whose monotonic clock stops. Voters still check each proposal. |
+| The weekly comparison skips a slot. | An earlier comparison on that node lasts through the whole slot. |
+
+`duplicates` showed no repeated production logic among its first 40 pairs without generated files. `deadcode` lists five functions, all used by tests.
+The second result of `Leader.Observe` was unused and is removed.
+
+### Existing tests changed since 94bfc6f
+
+One had become weaker: `TestSplitsUnderFaults` no longer checked that a shard erases the entries that it has moved. It does again.
+
+| Tests | Judgement |
+|---|---|
+| `TestShortOutageIsCountedAndSecondOutageIsRepaired`, `TestRestrictingChangeWaitsForEveryQuorum`, `TestLeaderWithSkewedClockTransfersLeadership`, `TestAssess`, `TestBreakerLimitFollowsReportedObjectCount`, `TestBlobOfRefusedWriteNeedsFence`, `TestDeltasAndEncodingMatchAModel`, `TestCallOutcomes`, the crash workload and its filesystem, the simulation's history and convergence checks, the mutation tables | Stricter. |
+| `TestDelayedUpdateDoesNotReviveDroppedDelete`, `TestRefusedUpdateIsReadAgain`, `TestPageVisitsFewRecords`, `TestAscendingNamesSplitWithFewCopies`, `TestSplitOfOversizedShardMovesBoundedCount`, `TestChurnKeepsSpaceBounded` | The same property in the new format. |
+| `TestOpenOnFullFilesystemAdmitsReserveWrite`, the delayed update of `TestEmptiedShardsMergeIntoRoot` | Replaced by `TestRepeatedStartsOnFullFilesystem` and `TestDelayedUpdateDoesNotReviveKeyOfMergedShard`. |
+| `TestWriteAuthorizedBeforeRestrictingChangeIsNotCompleted`, `TestVotersEnforceChangeThatGatewayAndCoordinatorLack` | They hold the lease, and so still reach the voters' check. |
+| `TestListObjectsMatchesReference`, `TestRecoveryProposesOnlyMissedChanges`, `TestIndexFlushDoesNotCountAfterRecordedFailure`, `TestCompleteRacesCompleteAbortAndPart` | The same assertions. |
+| `TestRandomFaultsLoseNothingAndLeaveNoGarbage`, `TestFollowersReceiveTheCatalog`, `TestRestoreAdoptsNewestCatalog`, the cluster tests' reservation of processors | An easier setup with the same assertions, for the reasons in [bugs-found.md](bugs-found.md). |
+| `test/architecture` | It lets `fence/log_intent.go` call `Delete`, which it does only for slots of the removal log. |
