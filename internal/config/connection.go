@@ -54,7 +54,9 @@ func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory stri
 		connection.Close()
 		return nil, err
 	}
-	follower.Subscribe(logEpochChange)
+	if role != rpc.RoleAdmin {
+		follower.Subscribe(logEpochChange)
+	}
 	connection.Client = follower.Client()
 	return connection, nil
 }
