@@ -126,11 +126,12 @@ func (s *scheduler) releaseSlot(entry *slot, isSample bool) {
 
 func (s *scheduler) recordDemandLocked(now time.Time) {
 	// The second bound lets a probe correct an unloaded latency that is too high.
-	if s.sharedCount+s.waitingCount < min(s.limit.getLimit(now), overloadRequestCount/2) {
+	switch {
+	case s.sharedCount+s.waitingCount < min(s.limit.getLimit(now), overloadRequestCount/2):
 		s.exceededSince = time.Time{}
-	} else if s.exceededSince.IsZero() {
+	case s.exceededSince.IsZero():
 		s.exceededSince = now
-	} else if now.Sub(s.exceededSince) >= burstDuration {
+	case now.Sub(s.exceededSince) >= burstDuration:
 		s.congestedAt = now
 	}
 }
