@@ -74,6 +74,8 @@ type fanOut[Reply any] struct {
 	// primaries first, and further voters replace those that fail or exceed the hedge delay.
 	targets ring.List
 	hedge   *rpc.Hedge
+	// blocksRecovery means that a recovery may wait for this round, so a recovering device counts as unreachable.
+	blocksRecovery bool
 	// first, if not zero, is called before any other device.
 	first ring.DeviceID
 	// isDone, if set, replaces the test for all targets or for a quorum. It must not block.
@@ -92,6 +94,8 @@ type fanOut[Reply any] struct {
 	isFinished bool
 	// isPreempted means that a device has promised a higher ballot.
 	isPreempted bool
+	// recovering holds the devices that have answered rpc.CodeRecovering, if blocksRecovery is set.
+	recovering ring.List
 }
 
 func (f *fanOut[Reply]) initialize() {
@@ -211,9 +215,11 @@ func (f *fanOut[Reply]) findFailureLocked(m *catalog.Map, elapsed time.Duration,
 	}
 	maySucceed := func(device ring.DeviceID) bool {
 		state := f.votes.find(device).state
-		return state == callSucceeded || state != callRefused && (elapsed < unreachableTimeout || f.environment.IsReachable(m, device))
+		return state == callSucceeded || state != callRefused &&
+			(elapsed < unreachableTimeout || f.environment.IsReachable(m, device) && !slices.Contains(f.recovering, device))
 	}
-	isExhausted := f.countLocked(callSucceeded)+f.countLocked(callRefused) == len(f.votes)
+	// isDone may reject a quorum, so the round also needs a further reply.
+	isExhausted := !slices.ContainsFunc(f.votes, func(v vote[Reply]) bool { return v.state != callSucceeded && maySucceed(v.device) })
 	isPossible := f.targets != nil && f.isDone != nil && elapsed < unreachableTimeout || f.isSufficientLocked(maySucceed)
 	if isPossible && !isExhausted && now.Before(f.deadline) {
 		return nil
@@ -332,6 +338,9 @@ func (f *fanOut[Reply]) recordReply(device ring.DeviceID, sentAt time.Time, repl
 		v.state, f.lastErr, f.isPreempted = callRefused, err, true
 	case rpc.CodeStaleMap, rpc.CodeOverloaded, rpc.CodeRecovering, rpc.CodeUnreachable, rpc.CodeNoReply:
 		v.state = callFailed
+		if f.blocksRecovery && rpc.GetCode(err) == rpc.CodeRecovering && !slices.Contains(f.recovering, device) {
+			f.recovering = append(f.recovering, device)
+		}
 	default:
 		v.state = callRefused
 	}

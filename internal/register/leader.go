@@ -206,7 +206,7 @@ func (l *leader) makeHeader(m *catalog.Map, device ring.DeviceID) header {
 // The caller sets its send function.
 func newBallotFanOut[Reply any](l *leader, targets ring.List) *fanOut[Reply] {
 	environment := l.server.environment
-	f := &fanOut[Reply]{environment: environment, placement: l.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets}
+	f := &fanOut[Reply]{environment: environment, placement: l.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets, blocksRecovery: true}
 	if targets == nil {
 		f.targets = l.participants.listDevices()
 	}

@@ -78,6 +78,30 @@ func TestWriteAfterRestrictingChangeIsRefusedWhileVoterIsDown(t *testing.T) {
 	c.requireCode(err, rpc.CodeForbidden)
 }
 
+// Only a quorum with the recovering voter could prove that the proposal was not chosen, and the recovery
+// needs the lock of the key that waits for that quorum.
+func TestResolveDoesNotWaitForRecoveringVoter(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	write := c.beginWrite(firstKey)
+	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, method.Name == "register.prepare" || method.Name == "register.accept" && to.ID > 2
+	}
+	c.requireCode(c.commitWrite(write, 2, nil), rpc.CodeUnavailable)
+	c.World.RunFor(time.Minute)
+	c.Publisher.Publish(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}))
+	c.Kill(3)
+	c.dropRequests("register.recover", 1, 2, 3)
+	c.Restart(3)
+	c.World.RunFor(5 * time.Second)
+	const timeout = 5 * time.Second
+	start := c.World.Now()
+	c.requireValue(firstKey, 2)
+	if elapsed := c.World.Now().Sub(start); elapsed > timeout {
+		t.Errorf("the read took %v of simulated time, expected at most %v", elapsed, timeout)
+	}
+}
+
 func TestCommandWithoutEffectIsRefusedAfterRestrictingChange(t *testing.T) {
 	c := newScriptedCluster(t, machineFunc(func(register.Input) (register.Outcome, error) { return register.Outcome{}, nil }))
 	c.requireCode(c.commitRevokedWrite(operation{value: 1}), rpc.CodeForbidden)

@@ -7,6 +7,7 @@ var registerGroups = []mutationGroup{
 		{"read-rule-2", "register/readrule.go", "&& isVoid {", "&& isVoid && false {"},
 		{"read-rule-3", "register/client_read.go", "!v.isChosen {", "false {"},
 		{"read-awaits-proposal", "register/leader.go", "l.findRound(held) == nil && ", ""},
+		{"round-excludes-recovering", "register/leader.go", ", blocksRecovery: true", ""},
 		{"confirm-ballot", "register/update.go", "toRefusal(l.confirmBallot())", "error(nil)"},
 		{"local-read-complete", "register/merge.go", "{*statuses.find(self)}", "{}"},
 		{"local-read-complete-without-changes", "register/merge.go", " && local.reply.Markers.CompleteThrough == surveyed.checkpoint", ""},
