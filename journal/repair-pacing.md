@@ -30,6 +30,22 @@ the table. The second had 6 s, and the case now uses 45 s.
 These times include the controller's epochs and an election in each of about 1,400 partitions, so short repairs understate the
 rate. The 571 MiB/s count the dead node's bytes; the moves copied twice as many.
 
+Later runs with the default key counts:
+
+| Idle cluster | Repair | Reference |
+|---|---|---|
+| 1,000,000 hot objects of 4 KiB | 58,826 copies/s for 3.7 s | 29,672 PUTs/s |
+| 2,048 hot objects of 8 MiB | 444 MiB/s for 8.2 s | The PUTs before it wrote 975 MiB/s to the disk, and a short `dd` 3,901 |
+
+About 1.5 s of each is the wait for two epochs and the daemons' polls. In one trace, the last 31 moves waited 3.4 s, probably for a retry after 2 s;
+the first retry now follows after 250 ms. Its own gain was not measured, and the storage format changed between the two tables.
+
+A large repair also reads each byte from the disk, because blob files bypass the page cache. With 4 readers and 4 writers, `dd` moved
+880 MiB/s each way, against 1,560 for writes alone. So on one shared disk the roofline is about 56% of the write rate. The large
+case made 1,291 copies where about 910 were lost, probably because the repair of recent writes had already copied some to handoffs.
+
+**Failed attempt.** Reading whole replicas with `O_DIRECT` left a repair of 2 GiB at 3.9 s.
+
 A controller that targets a queueing delay was rejected, because its target would differ between flash and rotating disks.
 Spacing the steps by their own duration needs no such constant.
 
