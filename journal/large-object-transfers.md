@@ -39,6 +39,7 @@ and 384 (shared, and short of CPU). Writing without a copy, the earlier choice, 
 
 Under 0.4% of the writes were duplicates, and the disk had about as many requests in the slow runs as in the fast one. So the disk
 itself slowed down after about 12 GiB, probably because of its host. That was not confirmed with a longer `dd` on that guest.
+On the shared guest, `dd` overwrote 4 GiB eight times without slowing down.
 Starvation by `mq-deadline`, whose `write_expire` is 5 s, was a wrong guess: no write took a second.
 
 Runs of 5 s after 2 s of warm-up, on another quiet guest where `dd` wrote 1,437 to 4,096 MiB/s, mostly kept the disk at 1,700 to 2,200 MiB/s.
