@@ -56,13 +56,13 @@ A write waits at most 5 s for its shard, so the test can fail on a stalled machi
 for one and for five missing nodes. It tolerates further copies, which a hedged put may leave and no promise forbids. It waits for repair
 first, so it is no evidence for P1; `TestAcknowledgedUploadsSurviveTwoLosses` is. Its earlier version was never committed, so only this one was judged.
 
-## Second review: 19e5352 to a90c01d
+## Second review: 19e5352 to 8c017e5
 
 Another model that wrote none of the code read every change to the servers in that range, and the whole listing index. It also followed a PUT,
 a GET and a garbage removal through the functions that changed and their callers. **Not read:** `bench`, `benchmarks/`, and most new tests.
 
 It found four bugs, which are fixed ([bugs-found.md](bugs-found.md)), and a copy in an uncommitted merge that skipped the validation of its keys.
-It found no schedule that loses an acknowledged object.
+It found no schedule that loses an acknowledged object. It missed the livelock between a resolve and a recovery that the promise check then found.
 
 | Mechanism | Why it holds |
 |---|---|
