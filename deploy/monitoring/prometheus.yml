@@ -12,5 +12,3 @@ scrape_configs:
     # targets.json lists the metrics_address of every process: [{"targets": ["host1:7100", ...]}]
     file_sd_configs:
       - files: [targets.json]
-    # If the processes have a metrics_token_file, add:
-    # authorization: { credentials_file: /etc/prometheus/ringstore.token }
