@@ -64,7 +64,8 @@ they did not slow down, and its accepts queued until the transport refused reque
 Pebble's cache is on the Go heap, so the default `GOGC` doubled it. Under steady writes at 16 to 17 million replicas, the lower value took nodes from
 730 to 790 MiB down to 650 to 720 MiB. They were also restarted in between, and its cost in CPU time was not measured.
 
-**Not built.** A record filter that survives a crash, which would save a scan of all records after each start.
+**Not built.** A record filter that survives a crash, which would save a scan of all records after each start. A search for surplus copies
+that follows the missed writes: it still checks all blobs of a partition.
 
 ## Comparing all records
 
