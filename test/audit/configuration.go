@@ -45,20 +45,20 @@ func (w *workload) changeConfiguration(ctx context.Context, variant string, prep
 			}
 			queue = append(queue, change)
 		}
-		return queue[0].apply(attemptContext)
-	}
-	for ; ctx.Err() == nil; time.Sleep(w.changeInterval) {
-		started := operation{Kind: kindChange, Variant: variant, StartTime: getTimestamp()}
-		err := applyNextChange()
-		w.history.addOperation(finishOperation(started, err))
-		if err != nil {
-			continue
-		}
+		// A change is not repeated: after an unknown outcome, the key that it revokes may no longer exist.
 		change := queue[0]
 		queue = queue[1:]
+		if err := change.apply(attemptContext); err != nil {
+			return err
+		}
 		for _, target := range w.clients {
 			probes.Go(func() { change.probe(ctx, target) })
 		}
+		return nil
+	}
+	for ; ctx.Err() == nil; time.Sleep(w.changeInterval) {
+		started := operation{Kind: kindChange, Variant: variant, StartTime: getTimestamp()}
+		w.history.addOperation(finishOperation(started, applyNextChange()))
 	}
 	probes.Wait()
 }
