@@ -116,3 +116,79 @@ No check failed in 305,650 recorded operations with 121,100 acknowledged writes.
 the removal counters of all 16 nodes stood still and no request failed. Under the partitions and the overload, some requests took up to 29 s.
 
 Not repeated: the runbooks, clocks behind, power loss with full disks, and power loss during a move.
+
+## Repetition at `baf7f7b`, with new workloads
+
+Another model that wrote none of the store repeated the check after the work on speed and scale.
+
+### Method
+
+`test/audit` gained objects below 256 bytes and at powers of two, repeated reads of large objects that are being overwritten, and probes of every
+gateway after a key revocation or a versioning change. Each check fails on a constructed history, and six also fail against a faulty mock server.
+Beside it ran `bench` (a Zipf mix, and ranges of 8 popular objects of up to 3 MiB), a lifecycle rule, a purge, and a bucket that was filled and
+emptied. On the machines that bucket had 300,000 keys, above the split threshold. No metric shows splits, so one local run
+used a threshold of 512. Coverage counters of such a run showed splits and merges.
+
+The retentions were 1 or 2 s for the trash and 2 or 3 s for tombstones. The 2-core virtual machines formed two clusters of 16, with 2,048 partitions.
+The four local runs had 14 nodes on 8 cores and tmpfs. The listing time includes a GET of every key.
+
+| Fault on the machines | Operations | Acknowledged writes | 503s | Listings agree after (s) |
+|---|---|---|---|---|
+| Power loss of 2, both with a controller | 13,118 | 5,095 | 0 | 1.7 |
+| Power loss of all | 6,635 | 2,206 | 0 | 5.6 |
+| The same with 2,138 partitions left to move; half start 17 s late, 2 of them with empty disks | 13,718 | 4,940 | 25 | 6.9 |
+| All disks full, then a power loss and a start while full (**the start failed**; see below) | 20,819 | 6,413 | 823 | 6.2 |
+| 4 nodes killed 3 times each | 7,077 | 2,618 | 4 | 1.3 |
+| Power loss of all, and 2 destroyed before any repair | 14,102 | 5,406 | 0 | 6.0 |
+| 2 isolated | 11,319 | 4,466 | 25 | 2.3 |
+| 2 cut off from the controllers' machines | 8,061 | 3,130 | 2 | 2.1 |
+| Partition of 6 from 10 | 3,989 | 1,490 | 72 | 2.6 |
+| One-way partition | 4,891 | 1,841 | 99 | 12.0 |
+| One disk at 20 IOPS | 8,686 | 3,385 | 0 | 1.4 |
+| 6 full disks | 8,575 | 3,088 | 305 | 1.8 |
+| 5 clocks at ±2 years or ±10 minutes, one with a controller | 12,596 | 4,850 | 9 | 1.2 |
+| 12,000 more connections to 2 gateways | 10,125 | 3,845 | 65 | 1.7 |
+| 2 of 3 controllers killed | 10,795 | 4,101 | 0 | 1.7 |
+| 2 destroyed under load | 8,408 | 3,213 | 0 | 6.3 |
+| 2 histories that span all of these | 97,746 | 35,815 | 1,059 | 7.3 |
+| Total | 260,660 | 95,902 | 2,488 | |
+
+The local runs recorded 447,595 operations with 169,344 acknowledged writes, and their listings agreed within 5.6 s. Their faults were kills and pauses of 2 to 5 nodes,
+a kill of all processes, paused daemons, an old and an empty disk at once, no controller quorum, overload, and the replacement of the certificate authority.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| P1 | Final GETs, repeated after all faults; `verify` found no lost, degraded or corrupt object in any cluster | Held |
+| P2 | Every history was linearizable; `bench` had no wrong answer; the local gateways counted thousands of read cache hits | Held |
+| P3 | `verify`, after about 200,000 removal actions a node in one cluster. In the sampled log, each removal had an epoch, and expiry and purge touched only their own buckets | Held |
+| P4 | 18,986 malformed writes refused, and none visible | Held |
+| P5 | The table; `bench --strict-list` for 2 s before the faults; exact listings of the 300,000 keys, and of the 100 that were kept | Held |
+| P6 | 214,344 `SlowDown` to the overloading `bench` on the machines; no 500; no refused write was visible | Held |
+| A request follows a change that has returned | 473 revocations with 13,585 refused probes and no success; 823 versioning changes with no unversioned PUT | Held |
+| Without a controller quorum, GET and PUT continue and removals stop | No client error; the 14 counters that were collected stood still for 14 s, and then rose | Held |
+| Rolling restarts and a new authority cause no client error | 96,592 operations during 3 restarts of every process, locally | Held |
+| A node starts and serves reads on a full filesystem | 15 of 16 nodes started only once space was freed, and 7 of 16 in a repetition | **Failed** |
+
+The whole-stack simulation passed 192,000 new seeds, from 810,000,000, on 17 further machines.
+
+Not checked: misrouted internal requests, Object Lock, quotas, policies, reads by version, objects above 12 MiB, and the other runbooks.
+
+### Bugs
+
+**A recovery could livelock.** At `a90c01d`, after repeated kills of four nodes, one partition answered 503 for 45 s although every node was back, and a listing
+stayed stale until then. No check failed, because the limit is 60 s; an outlier of 16 s in the listing times led to it. Goroutine dumps showed a circular wait. A read found an unchosen
+proposal from before a key revocation, and retried a recovering voter for 10 s under the key's lock. That voter's recovery needed the lock. The earlier audits
+revoked no keys. With `8c017e5` and the same seed, six series of kills converged within 6.2 s. Before it, three of six took 10 s or more.
+
+**A start on a full filesystem waited for space, and logged nothing.** A compaction that was due began while Pebble opened the index. It waited for space,
+and `pebble.Open` waited for it. A single idle node that was killed on a full disk did start.
+
+**A revocation with an unknown outcome cannot be repeated.** If it was committed, `key revoke` then fails, and never gives its confirmation.
+
+### Errors of the audit
+
+| Error | Correction |
+|---|---|
+| The auditor repeated such a revocation forever, so on the machines it checked none after the first two faults of one cluster, and stopped early in the other. | It continues with the next key. |
+| With a tombstone retention of 2 s, deleted blobs count as orphans. They tripped the tenant's breaker, and a rolling restart then waited for the health `ok`. | The breakers' minimums were raised, so that removals continue. |
+| The first rolling restart had 67 refused connections. `ringstore dev` sets `shutdown_delay` to 200 ms, and the clients poll once a second. | The nodes get 2 s. The default is 5 s. |
