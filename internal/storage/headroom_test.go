@@ -48,6 +48,31 @@ func TestRepeatedStartsOnFullFilesystem(t *testing.T) {
 	}
 }
 
+func TestStartOnFullFilesystemWhileIndexCompactionIsDue(t *testing.T) {
+	const flushCount = 20
+	filesystem := newFaultFS()
+	device := openDevice(t, buildFaultOptions(filesystem))
+	device.index.scheduler.mutex.Lock()
+	device.index.scheduler.isEnabled = false
+	device.index.scheduler.mutex.Unlock()
+	for range flushCount {
+		testutil.RequireNoError(t, errors.Join(setValueWithReserve(device, "key", []byte("old")), device.index.database.Flush()))
+	}
+	testutil.RequireNoError(t, device.Close())
+
+	filesystem.capacityBytes = 1
+	var opened atomic.Pointer[Device]
+	go func() { opened.Store(openDevice(t, buildFaultOptions(filesystem))) }()
+	testutil.RequireNoError(t, waitUntil("the device is open", func() bool { return opened.Load() != nil }))
+	device = opened.Load()
+	testutil.RequireNoError(t, setValueWithReserve(device, "incarnation", []byte("2")))
+	expectContents(t, device, contents{"value key": "old", "value incarnation": "2"})
+
+	filesystem.runLocked(func() { filesystem.capacityBytes = 1 << 40 })
+	testutil.RequireNoError(t, waitUntil("the index is compacted", func() bool { return device.index.database.Metrics().Compact.Count > 0 }))
+	testutil.RequireNoError(t, device.Close())
+}
+
 func TestDeviceOpenedOnFullFilesystemFreesSpace(t *testing.T) {
 	const blobCount = 200
 	for name, blobBytes := range map[string]int{"segments": 1900, "files": 4096} {

@@ -73,12 +73,13 @@ type index struct {
 	// overlay holds the replayed tail of the log on a read-only device, and is never committed.
 	overlay *pebble.Batch
 	// reader is overlay if there is one, and database otherwise.
-	reader   pebble.Reader
-	sequence atomic.Uint64
-	cache    valueCache
-	blocks   blockCache
-	records  recordFilter
-	deferred deferredWrites
+	reader    pebble.Reader
+	sequence  atomic.Uint64
+	cache     valueCache
+	blocks    blockCache
+	records   recordFilter
+	deferred  deferredWrites
+	scheduler *indexScheduler
 	// applier is guarded by commitQueue.applyMutex.
 	applier applier
 }
@@ -124,8 +125,6 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.FileCacheShards = 2
 	options.Experimental.ReadSamplingMultiplier = -1
-	// The default scheduler polls ten times a second for changes of a limit that is constant here.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return options
 }
 
@@ -133,7 +132,8 @@ func (d *Device) openIndex(isNew bool) error {
 	d.index.blocks = newBlockCache(d.options.CacheBytes)
 	defer d.index.blocks.cache.Unref()
 	options := d.buildPebbleOptions(isNew)
-	options.Cache = d.index.blocks.cache
+	d.index.scheduler = newIndexScheduler()
+	options.Cache, options.Experimental.CompactionScheduler = d.index.blocks.cache, d.index.scheduler
 	d.index.deferred.isAllowed.Store(!isNew)
 	database, err := pebble.Open(d.getIndexPath(), options)
 	d.index.deferred.isAllowed.Store(false)
@@ -149,6 +149,7 @@ func (d *Device) openIndex(isNew bool) error {
 		d.index.reader = d.index.overlay
 	}
 	d.measureIndex()
+	d.index.scheduler.enableCompactions()
 	return nil
 }
 

@@ -19,6 +19,7 @@ var storageGroups = []mutationGroup{
 		{"sync-index-data", "storage/indexfs.go", "return f.runSync(vfs.File.SyncData) }", "return nil }"},
 		{"compaction-flushes-index", "storage/flush.go", "d.index.database.Flush()", "error(nil)"},
 		{"compaction-checks-failure", "storage/flush.go", "if d.getFailure() != nil {", "if false {"},
+		{"index-opens-before-compaction", "storage/indexscheduler.go", "isGranted && !s.isEnabled", "false"},
 		{"deferred-index-writes-keep-order", "storage/indexfs.go", "if len(w.writes) == 0 {", "if true {"},
 		{"record-filter-adds-applied-keys", "storage/apply.go", "if isRecordKey(operation.key) {", "if false {"},
 		{"partial-filter-bound", "storage/recordfilter.go", "bytes.Compare(key, p.upper) >= 0 || ", ""},
