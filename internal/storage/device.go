@@ -145,6 +145,7 @@ func Open(options Options) (*Device, error) {
 		return errors.Join(d.getFailure(), d.unlock())
 	})
 	if !options.ReadOnly {
+		d.index.scheduler.enableCompactions()
 		d.startCommitWorkers()
 		d.workers.Go(func() { d.runMaintenance("flush index", d.segments.flushSignal, d.runFlushStep) })
 		d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, (&compactor{Device: d}).runStep) })

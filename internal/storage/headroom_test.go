@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"ringstore/internal/sched"
 	"ringstore/internal/testutil"
 )
@@ -52,19 +54,17 @@ func TestStartOnFullFilesystemWhileIndexCompactionIsDue(t *testing.T) {
 	const flushCount = 20
 	filesystem := newFaultFS()
 	device := openDevice(t, buildFaultOptions(filesystem))
-	device.index.scheduler.mutex.Lock()
-	device.index.scheduler.isEnabled = false
-	device.index.scheduler.mutex.Unlock()
-	for range flushCount {
-		testutil.RequireNoError(t, errors.Join(setValueWithReserve(device, "key", []byte("old")), device.index.database.Flush()))
-	}
 	testutil.RequireNoError(t, device.Close())
+	database := testutil.MustSucceed(pebble.Open(device.getIndexPath(), &pebble.Options{
+		FS: filesystem, Logger: indexLogger{device}, DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: 2 * flushCount,
+	}))
+	for range flushCount {
+		testutil.RequireNoError(t, errors.Join(database.Set([]byte("key"), []byte("old"), pebble.NoSync), database.Flush()))
+	}
+	testutil.RequireNoError(t, database.Close())
 
 	filesystem.capacityBytes = 1
-	var opened atomic.Pointer[Device]
-	go func() { opened.Store(openDevice(t, buildFaultOptions(filesystem))) }()
-	testutil.RequireNoError(t, waitUntil("the device is open", func() bool { return opened.Load() != nil }))
-	device = opened.Load()
+	device = openDevice(t, buildFaultOptions(filesystem))
 	testutil.RequireNoError(t, setValueWithReserve(device, "incarnation", []byte("2")))
 	expectContents(t, device, contents{"value key": "old", "value incarnation": "2"})
 

@@ -149,7 +149,6 @@ func (d *Device) openIndex(isNew bool) error {
 		d.index.reader = d.index.overlay
 	}
 	d.measureIndex()
-	d.index.scheduler.enableCompactions()
 	return nil
 }
 

@@ -6,8 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// indexScheduler starts no compaction until enableCompactions. pebble.Open waits for the compactions
-// that it has started, which cannot finish on a full filesystem.
+// indexScheduler starts no compaction until enableCompactions, because one that lacks space would make Open fail.
 type indexScheduler struct {
 	pebble.CompactionScheduler
 	mutex     sync.Mutex
