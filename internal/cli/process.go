@@ -67,6 +67,7 @@ func configureRuntime(process *config.Process) error {
 	if process.MaxThreads > 0 {
 		runtime.GOMAXPROCS(process.MaxThreads)
 	}
+	setSlack()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(process.LogLevel)); err != nil {
 		return err

@@ -64,6 +64,7 @@ type Endpoint struct {
 	isRevoked func(Peer) bool
 
 	executor executor
+	window   flushWindow
 	monitor  monitor
 	loopback loopback
 	mux      atomic.Pointer[Mux]

@@ -115,6 +115,10 @@ func (c *connection) popFrameLocked() outboundFrame {
 func (c *connection) scheduleFlushLocked() {
 	if !c.isFlushing && c.socket != nil && c.queue.length > 0 {
 		c.isFlushing = true
+		if tick > 0 {
+			c.endpoint.window.add(c)
+			return
+		}
 		c.endpoint.executor.submit(c)
 	}
 }
@@ -134,7 +138,9 @@ func (c *connection) dropExpiredFramesLocked() {
 // run writes one batch, and queues the connection again if frames remain.
 func (c *connection) run() {
 	// Runnable goroutines add their frames first, so a busy process makes fewer and larger writes.
-	runtime.Gosched()
+	if tick == 0 {
+		runtime.Gosched()
+	}
 	batch := writeBatchPool.Get().(*writeBatch)
 	c.fillBatch(batch)
 	err := batch.writeTo(c.socket)

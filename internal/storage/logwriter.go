@@ -107,7 +107,11 @@ func (d *Device) writeFrame(frame []byte, header *frameHeader) error {
 		}
 		d.segments.setFileBytes(w.position.segmentID, w.fileBytes)
 	}
-	if err := w.file.SyncData(); err != nil {
+	if xBlock {
+		if e := syncBlocking(w.file.Fd()); e != 0 {
+			return e
+		}
+	} else if err := w.file.SyncData(); err != nil {
 		return wrapSyncError(err, d.getFilePath(fileName{id: w.position.segmentID}))
 	}
 	w.position = header.getNextPosition()

@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"os"
 	"runtime"
 	"time"
 )
+
+var fixedWindow, _ = time.ParseDuration(os.Getenv("X_WINDOW"))
 
 const (
 	// A request waits for a processor about this often on its way through the cluster, so the window adds
@@ -24,6 +27,9 @@ type commitWindow struct {
 // computeDelay returns the time from now until the next group may start.
 func (w *commitWindow) computeDelay(now time.Time, schedulingDelay time.Duration) time.Duration {
 	w.meanSchedulingDelay += (min(schedulingDelay, maxWindow) - w.meanSchedulingDelay) / 32
+	if fixedWindow > 0 {
+		return fixedWindow - now.Sub(w.lastStart)
+	}
 	return min(windowFactor*w.meanSchedulingDelay, maxWindow) - now.Sub(w.lastStart)
 }
 
