@@ -30,6 +30,11 @@ func (w *Window) ComputeLength(maxLength time.Duration, getUtilization func() fl
 	if w.remainingCount == 0 {
 		return 0
 	}
+	if x := X.Load(); x.Flush >= 0 && maxLength == 2*time.Millisecond {
+		return time.Duration(x.Flush) * time.Microsecond
+	} else if x.Commit >= 0 && maxLength == 4*time.Millisecond {
+		return time.Duration(x.Commit) * time.Microsecond
+	}
 	share := (getUtilization() - minUtilization) / (maxUtilization - minUtilization)
 	return time.Duration(min(max(share, 0), 1) * float64(maxLength))
 }

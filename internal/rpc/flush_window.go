@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"ringstore/internal/cpuload"
 	"sync"
 	"time"
 )
@@ -41,6 +42,10 @@ func (w *flushWindow) addConnection(c *connection, length time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.delayed = append(w.delayed, c); len(w.delayed) == 1 {
+		if cpuload.X.Load().Align == 1 {
+			time.AfterFunc(length-time.Duration(time.Now().UnixNano())%length, w.flushConnections)
+			return
+		}
 		time.AfterFunc(w.lastFlush+length-getInstant(), w.flushConnections)
 	}
 }

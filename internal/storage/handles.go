@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"ringstore/internal/cpuload"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -24,6 +27,12 @@ func (h *fileHandle) release() {
 func (h *fileHandle) readAt(data []byte, offset int64) error {
 	if len(data) == 0 {
 		return nil
+	}
+	if cpuload.X.Load().Raw == 1 && len(data) <= 128<<10 {
+		vector := syscall.Iovec{Base: &data[0], Len: uint64(len(data))}
+		if count, _, _ := syscall.RawSyscall6(327, h.file.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, 8); int(count) == len(data) {
+			return nil
+		}
 	}
 	_, err := h.file.ReadAt(data, offset)
 	return err

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"ringstore/internal/cpuload"
 )
 
 const (
@@ -111,7 +112,7 @@ func (d *Device) writeFrame(frame []byte, header *frameHeader) error {
 	w.meanFrameBytes += (len(frame) - w.meanFrameBytes) / 16
 	if end := w.position.offset + int64(len(frame)); end > w.fileBytes {
 		w.fileBytes = end
-		if header.operationBytes > 0 && len(frame) <= maxPaddedFrameBytes && w.meanFrameBytes <= maxPaddedMeanBytes {
+		if header.operationBytes > 0 && len(frame) <= maxPaddedFrameBytes && (cpuload.X.Load().Pad == 1 || w.meanFrameBytes <= maxPaddedMeanBytes) {
 			if err := d.padSegment(); err != nil {
 				return err
 			}
@@ -119,7 +120,11 @@ func (d *Device) writeFrame(frame []byte, header *frameHeader) error {
 		d.segments.setFileBytes(w.position.segmentID, w.fileBytes)
 		d.extendHeadroom()
 	}
-	if err := w.file.SyncData(); err != nil {
+	if cpuload.X.Load().Block == 1 {
+		if e := syncBlocking(w.file.Fd()); e != 0 {
+			return e
+		}
+	} else if err := w.file.SyncData(); err != nil {
 		return wrapSyncError(err, d.getFilePath(fileName{id: w.position.segmentID}))
 	}
 	w.position = header.getNextPosition()
