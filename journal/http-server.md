@@ -3,7 +3,7 @@
 **Problem.** In the first profile of the 4 KiB mix, `net/http` took 10% of a node's CPU time outside the handler. It also
 caused scheduler and timer work that a profile attributes elsewhere: a background reader and several deadline updates for each request.
 
-**Options.** All three ran behind the same S3 handler, in one binary (commit d7b1cea on the branch `experiment/request-path`,
+**Options.** All three ran behind the same S3 handler, in one binary (commit d7b1cea,
 `X=nethttp` or `X=fasthttp`). `bench -w mix -c 1024`, 5 nodes, 32 vCPUs, three alternating runs of 3 s (six for `http1`): median (range).
 
 | Server | Thousand ops/s | Server µs per operation |

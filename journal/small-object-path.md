@@ -38,7 +38,7 @@ messages and wake-ups. The large step left is a read that asks one replica inste
 
 ## Each change by itself
 
-Each row turns one change off in the same binary (d7b1cea on the branch `experiment/request-path`). With all on, the mix had 94,800 ops/s (88,100-96,800) at 231 µs (227-240).
+Each row turns one change off in the same binary (d7b1cea). With all on, the mix had 94,800 ops/s (88,100-96,800) at 231 µs (227-240).
 
 | Without | Thousand ops/s | µs | Kept |
 |---|---|---|---|

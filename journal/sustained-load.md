@@ -37,7 +37,7 @@ its first use, which a growing page cache keeps touching: copies into it were 5%
 
 ## The foreground
 
-The branch `experiment/steady-state-2` draws a random combination of switches for each second of one load on the idle machine: 110 s of `archive`
+Commit f036ae6 draws a random combination of switches for each second of one load on the idle machine: 110 s of `archive`
 at 384 connections, and 48 s of `hot-mix` at 1,280, with 100,000 keys and `trash-retention=10s`. The table is a regression with a time trend,
 in percent, with one standard error. **Few effects exceed two errors.**
 
