@@ -6,6 +6,7 @@ import (
 	"maps"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -71,6 +72,23 @@ func TestStartOnFullFilesystemWhileIndexCompactionIsDue(t *testing.T) {
 	filesystem.runLocked(func() { filesystem.capacityBytes = 1 << 40 })
 	testutil.RequireNoError(t, waitUntil("the index is compacted", func() bool { return device.index.database.Metrics().Compact.Count > 0 }))
 	testutil.RequireNoError(t, device.Close())
+}
+
+// An index write that waits for space can report ENOSPC before the device has sampled the filesystem.
+func TestHeadroomIsWritableAfterIndexLacksSpace(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildFaultOptions(filesystem)
+	options.tuning.maintenanceInterval = time.Hour
+	device := openDevice(t, options)
+	testutil.RequireNoError(t, errors.Join(putBlob(device, "key", make([]byte, 2*minHeadroomBytes)), device.Close()))
+	filesystem.capacityBytes = 1
+	device = openDevice(t, options)
+	device.space.mutex.Lock()
+	device.space.sampleTime, device.space.sampleBytes = time.Time{}, 0
+	device.space.mutex.Unlock()
+	device.recordOutOfSpace()
+	testutil.RequireNoError(t, setValueWithReserve(device, "incarnation", []byte("2")))
+	closeFullDevice(t, device)
 }
 
 func TestDeviceOpenedOnFullFilesystemFreesSpace(t *testing.T) {

@@ -33,6 +33,8 @@ type spaceAccount struct {
 	sampleTime                 time.Time
 	totalBytes, availableBytes int64
 	sampleBytes                int64
+	// outOfSpaceTime is that of the last write that lacked space, which a sample misses under a quota.
+	outOfSpaceTime time.Time
 }
 
 type spaceEstimate struct {
@@ -59,6 +61,9 @@ func (d *Device) measureSpace() spaceEstimate {
 	if isNewSample {
 		s.sampleTime, s.sampleBytes = time.Now(), writtenBytes
 		s.totalBytes, s.availableBytes = d.sampleFilesystems()
+		if time.Since(s.outOfSpaceTime) < d.options.tuning.maintenanceInterval {
+			s.availableBytes = 0
+		}
 	}
 	usedBytes := writtenBytes + s.reservedBytes.Load()
 	estimate := spaceEstimate{
@@ -138,11 +143,11 @@ func isResourceExhausted(err error) bool {
 	return err != nil && (isOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE))
 }
 
-// recordOutOfSpace marks the filesystem as full until the next sample.
+// recordOutOfSpace marks the filesystem as full for at least one maintenanceInterval.
 func (d *Device) recordOutOfSpace() {
 	d.space.mutex.Lock()
 	defer d.space.mutex.Unlock()
-	d.space.sampleTime, d.space.availableBytes = time.Now(), 0
+	d.space.outOfSpaceTime, d.space.availableBytes = time.Now(), 0
 }
 
 // retryWhileExhausted repeats a write that cannot be refused anymore until it has the resources,
