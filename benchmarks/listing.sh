@@ -64,6 +64,7 @@ case_listing-faults() {
 # It follows listing-load, and deletes the first half of its objects.
 case_listing-pages() {
 	local markers prefix
+	((${key_count:-0} >= 150000)) || fail "listing-pages must follow listing-load with KEYS of at least 150000; key_count=${key_count:-0}"
 	prefix=$(request_pages '' - 'list-type=2&max-keys=1' | sed --quiet 's|.*<Key>\(.*/hot/\).*</Key>.*|\1|; T; s|/|%2F|gp')
 	mapfile -t markers < <(shuf --input-range "0-$((key_count / 100 - 1000))" --head-count 500 | xargs printf "start-after=${prefix//%/%%}%07d\n")
 	measure_pages keys "${markers[@]/#/list-type=2\&}"
