@@ -134,7 +134,7 @@ case_dead-node() {
 
 case_kill-and-pause() {
 	measure_open_loop
-	start_load impaired "${open_loop[@]}"
+	start_load impaired "${open_loop[@]}" --duration "${FAULT_DURATION:-20}s"
 	sleep 4
 	signal_node KILL 3
 	signal_node STOP 8
