@@ -92,7 +92,7 @@ func TestHeadroomIsWritableAfterIndexLacksSpace(t *testing.T) {
 }
 
 func TestDeviceOpenedOnFullFilesystemFreesSpace(t *testing.T) {
-	const blobCount = 200
+	const blobCount, fillerBytes = 200, 64 << 10
 	for name, blobBytes := range map[string]int{"segments": 1900, "files": 4096} {
 		t.Run(name, func(t *testing.T) {
 			filesystem := newFaultFS()
@@ -102,9 +102,13 @@ func TestDeviceOpenedOnFullFilesystemFreesSpace(t *testing.T) {
 			}
 			// The second flush records that the first was durable.
 			for range 2 {
-				testutil.RequireNoError(t, setValueWithReserve(device, "filler", make([]byte, 64<<10)))
-				appliedID := device.segments.surveySegments().appliedID
-				testutil.RequireNoError(t, waitUntil("the index is flushed", func() bool { return device.segments.flushedID.Load() > appliedID }))
+				testutil.RequireNoError(t, setValueWithReserve(device, "filler", make([]byte, fillerBytes)))
+				testutil.RequireNoError(t, waitUntil("the index is flushed past the segment of the filler", func() bool {
+					table := &device.segments
+					table.mutex.Lock()
+					defer table.mutex.Unlock()
+					return table.flushedID.Load() == table.appliedID && table.segments[table.appliedID].fileBytes < fillerBytes
+				}))
 			}
 			testutil.RequireNoError(t, device.Close())
 			fullBytes := filesystem.countUsedBytes()
