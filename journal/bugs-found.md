@@ -90,6 +90,7 @@ Tests that had been changed after a failure, or that passed by chance:
 | **After a power loss of all nodes, a partition stayed in recovery: for over 5 minutes in simulation.** | A preempted recovery returned `CodeNotLeader`, so its caller asked the next primary, whose ballot preempted the winner. Each failure caused another. | A preempted recovery returns `CodeConflict`, so the caller backs off and starts again at the first primary. | One partition that answered 503 for 28 s, in a history that passed | `TestPrimariesStopPreemptingEachOtherAfterPowerLoss` |
 | **A partition answered 503, and its listing was stale, for 45 s after all nodes were back.** It ended by chance. | A read that only a recovering voter could complete held a key's lock for 10 s, and that voter's recovery needed the lock. | Such a round ends after 2 s. Counting the voter as unreachable was not enough, because a quorum had answered. | The local check, with restarts after a key revocation | `TestResolveDoesNotWaitForRecoveringVoter` |
 | After a power loss with a full filesystem, 15 of 16 nodes did not start until space was freed. | `pebble.Open` started a compaction that was due, and waited for it. The tests' indexes were too small to have one. | Compactions get no grant until the device is open. A plain refusal would have stopped them permanently: Pebble asks again only when a grant is returned. | Real machines | `TestStartOnFullFilesystemWhileIndexCompactionIsDue` |
+| After that fix, 14 of 16 nodes exited with `device is full`, although they had headroom. | Each failed write postponed the next sample of the free space. Without a first sample, all used bytes counted against the headroom. | Sampling continues, and a recent failure only sets the free bytes to 0. | Real machines | `TestHeadroomIsWritableAfterIndexLacksSpace` |
 | A process replaced its valid certificate with an expired one. | Renewal accepted whatever a controller with a late clock signed. | It keeps the current certificate and retries. | A read of the code while planning the clock faults | `TestRenewalByAControllerWithALateClockKeepsTheValidCertificate` |
 
 ## Other tests
