@@ -192,3 +192,29 @@ and `pebble.Open` waited for it. A single idle node that was killed on a full di
 | The auditor repeated such a revocation forever, so on the machines it checked none after the first two faults of one cluster, and stopped early in the other. | It continues with the next key. |
 | With a tombstone retention of 2 s, deleted blobs count as orphans. They tripped the tenant's breaker, and a rolling restart then waited for the health `ok`. | The breakers' minimums were raised, so that removals continue. |
 | The first rolling restart had 67 refused connections. `ringstore dev` sets `shutdown_delay` to 200 ms, and the clients poll once a second. | The nodes get 2 s. The default is 5 s. |
+
+## Repetitions at `8f7bdd9` and `9748df8`
+
+Each followed a fix of the start on a full filesystem. Each had the same 16 faults on new machines, three local runs, new seeds, and the corrected auditor.
+
+| | `8f7bdd9` | `9748df8` |
+|---|---|---|
+| Operations on the machines; acknowledged writes | 268,740; 96,467 | 268,263; 96,377 |
+| The same, locally | 299,811; 112,082 | 334,826; 125,130 |
+| Failed checks; wrong answers to `bench`; lost, degraded or corrupt objects | 0 | 0 |
+| Malformed writes refused | 15,089 | 15,590 |
+| Longest listing time on the machines; locally (s) | 9.1; 4.8 | 12.6; 4.5 |
+| `SlowDown` to the overloading `bench` on the machines | 236,430 | 243,497 |
+| Revocations; refused probes; versioning changes | 619; 18,288; 718 | 602; 17,841; 729 |
+| Operations without an error while the authority was replaced | 85,383 | 92,246 |
+| Simulation seeds passed; first seed | 212,000; 820,000,000 | 182,000; 830,000,000 |
+| Nodes that **failed to start** on a full filesystem, of the 16 whose logs were collected | 14 | 3 |
+
+P1 to P6 held in both, and removals again stopped without a controller quorum.
+
+**The start on a full filesystem is still not reliable.** At `8f7bdd9` the index opened, but nodes exited with `store incarnation: device is full`, in a repetition
+also with 130 KiB to 2 MiB of headroom. A stale sample made the estimate of free space negative. At `9748df8` three still exited with that message; their headroom was
+not measured, and the cause is unknown. One device of the earlier repetition had only 4 KiB left before the power loss, although 128 KiB are meant for the start.
+The other 13 nodes started, but none was ready after 19 s, and only 18 GETs succeeded in that time. Once space was freed and the three were started again, every key was read and listed within 5.7 s.
+
+The one-way partition took 12.0, 1.7 and 12.6 s to converge in the three runs. That was not investigated.
