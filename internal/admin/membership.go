@@ -52,6 +52,11 @@ func (c *Client) GetProgress(nodeName string) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
+	return DescribeProgress(status, nodeName)
+}
+
+// DescribeProgress derives the result of GetProgress from status.
+func DescribeProgress(status *control.Status, nodeName string) (Progress, error) {
 	if nodeName == "" {
 		message := fmt.Sprintf("%d partitions to move, %d in transfer", status.MovingPartitionCount, status.JointPartitionCount)
 		if status.HasHeldMoves {

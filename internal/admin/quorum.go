@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
@@ -15,14 +16,19 @@ const quorumInspectionConcurrency = 64
 // ListLostQuorums returns the partitions whose voters answer, but too few of them with their data. They
 // stay unavailable until more voters return or an administrator orders a rebuild.
 func (c *Client) ListLostQuorums(ctx context.Context, status *control.Status) ([]Partition, error) {
-	if status.Statistics.RecoveringPartitionCount == 0 {
-		return nil, nil
-	}
 	connection, err := c.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	m, isRecovering := connection.Follower.Current(), map[ring.NodeID]bool{}
+	return FindLostQuorums(connection.Environment, status), nil
+}
+
+// FindLostQuorums is ListLostQuorums for an environment whose Map is at least as new as status.
+func FindLostQuorums(environment catalog.Environment, status *control.Status) []Partition {
+	if status.Statistics.RecoveringPartitionCount == 0 {
+		return nil
+	}
+	m, isRecovering := environment.Maps.Current(), map[ring.NodeID]bool{}
 	for _, node := range status.Nodes {
 		isRecovering[node.ID] = node.Statistics.RecoveringPartitionCount > 0 || !node.HasHeartbeat
 	}
@@ -37,10 +43,10 @@ func (c *Client) ListLostQuorums(ctx context.Context, status *control.Status) ([
 		}
 	}
 	partitions := make([]Partition, len(candidates))
-	sched.ForEach(sched.System{}, len(candidates), quorumInspectionConcurrency, func(index int) {
-		partitions[index] = inspectPartition(connection.Environment, m, candidates[index])
+	sched.ForEach(environment.Runtime, len(candidates), quorumInspectionConcurrency, func(index int) {
+		partitions[index] = inspectPartition(environment, m, candidates[index])
 	})
-	return slices.DeleteFunc(partitions, func(p Partition) bool { return !p.HasQuorum || p.PossibleLoss == register.LossNone }), nil
+	return slices.DeleteFunc(partitions, func(p Partition) bool { return !p.HasQuorum || p.PossibleLoss == register.LossNone })
 }
 
 func (r *Report) addLostQuorums(partitions []Partition) {

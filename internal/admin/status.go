@@ -62,19 +62,22 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := catalog.NewMap()
-	if status.Revision > 0 {
-		if m, err = c.FetchMap(ctx); err != nil {
-			return nil, err
-		}
+	if status.Revision == 0 {
+		return Assess(status, catalog.NewMap()), nil
 	}
-	lost, err := c.ListLostQuorums(ctx, status)
+	connection, err := c.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	report := Assess(status, m)
-	report.addLostQuorums(lost)
-	return report, nil
+	return BuildReport(connection.Environment, status), nil
+}
+
+// BuildReport is Assess with the findings that need requests to nodes. The Map of environment must be
+// at least as new as status. It follows the rules of package sched, so the simulation checks its verdict.
+func BuildReport(environment catalog.Environment, status *control.Status) *Report {
+	report := Assess(status, environment.Maps.Current())
+	report.addLostQuorums(FindLostQuorums(environment, status))
+	return report
 }
 
 // Assess derives the findings from status and a Map of about the same revision.

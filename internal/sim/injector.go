@@ -178,15 +178,21 @@ func (i *Injector) cutSelectedLinks(isSelected func(from, to rpc.Peer) bool) boo
 	return len(links) > 0
 }
 
-// Stop ends the message faults and calls every outstanding undo.
+// Stop is the last Heal.
 func (i *Injector) Stop() {
+	i.Heal()
+	i.isStopped = true
+}
+
+// Heal ends the message faults and calls every outstanding undo.
+func (i *Injector) Heal() {
 	i.Tracef("end faults")
 	n := i.network
 	n.LossRate, n.DuplicationRate, n.FalseSuspicionRate, n.StallRate, i.world.TaskStallRate = 0, 0, 0, 0, 0
 	for _, undo := range i.undos {
 		undo()
 	}
-	i.undos, i.isStopped = nil, true
+	i.undos = nil
 }
 
 // IsStopped reports whether Stop has been called.

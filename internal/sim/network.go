@@ -123,9 +123,12 @@ func (e *Endpoint) addIncoming(c *call) {
 // NewEndpoint attaches process as peer, in place of any earlier process. mux is nil for a client.
 func (n *Network) NewEndpoint(process *Process, peer rpc.Peer, mux *rpc.Mux) *Endpoint {
 	endpoint := &Endpoint{n, process, peer, mux, map[rpc.Peer]time.Time{}, map[rpc.Peer]int{}, nil}
-	n.endpoints[peer] = endpoint
+	endpoint.Attach()
 	return endpoint
 }
+
+// Attach routes the requests for the peer of e to e. Another Endpoint of that peer can still send.
+func (e *Endpoint) Attach() { e.network.endpoints[e.peer] = e }
 
 // IsSuspected implements rpc.Transport.
 func (e *Endpoint) IsSuspected(peer rpc.Peer) bool {
@@ -147,6 +150,9 @@ func (e *Endpoint) IsSuspected(peer rpc.Peer) bool {
 func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error)) {
 	n, world := e.network, e.network.world
 	c, target := &call{e, method, done}, n.endpoints[peer]
+	if peer == e.peer {
+		target = e
+	}
 	if target == nil || target.mux == nil || target.process.isKilled {
 		c.scheduleFailure(world.DrawDuration(n.MaxDelay), rpc.CodeUnreachable, peer, "is unreachable")
 		return

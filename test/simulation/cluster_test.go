@@ -33,6 +33,10 @@ type clusterOptions struct {
 	timeScale      time.Duration
 	maxClockError  time.Duration
 	removalDelay   time.Duration
+	// secondDiskCount is the number of initial nodes with two devices.
+	secondDiskCount int
+	// hasOperator means that a drained disk stays until an operator discards it.
+	hasOperator bool
 }
 
 // getStreamingThreshold keeps a streamed hot blob too large to be inline, as in production.
@@ -43,7 +47,7 @@ func (o *clusterOptions) getStreamingThreshold() int {
 	return 2048
 }
 
-// cluster holds all processes and checkers of one run. Node i serves the single device i.
+// cluster holds all processes and checkers of one run. Node i serves only device i, unless nodes have a second disk.
 type cluster struct {
 	*sim.Injector
 	options     clusterOptions
@@ -51,9 +55,11 @@ type cluster struct {
 	network     *sim.Network
 	controllers *controllers
 	hosts       []*host
-	admin       *follower
-	disks       *diskOracle
-	history     *history
+	// devices holds the disk of device i at index i-1.
+	devices []*disk
+	admin   *follower
+	disks   *diskOracle
+	history *history
 	// violation is the first failed check.
 	violation    error
 	gatewayCount uint32
@@ -78,6 +84,9 @@ func newCluster(world *sim.World, options clusterOptions) *cluster {
 	c.controllers = &controllers{cluster: c, state: state.New(), revisions: []*catalog.Map{catalog.NewMap()}}
 	c.disks, c.history = newDiskOracle(c), newHistory(c)
 	spec := statetest.MakeClusterSpec(options.policy.MinListLength()+options.spareNodeCount, options.partitionCount, options.settings...)
+	for index := range spec.Nodes[:options.secondDiskCount] {
+		spec.Nodes[index].Devices = append(spec.Nodes[index].Devices, control.DeviceSpec{Name: "second", Weight: 1})
+	}
 	testutil.MustSucceed(c.controllers.applyCommand(state.Command{
 		Initialize: &state.Initialization{Spec: spec, ClusterID: "simulation", HashSecret: [2]uint64{world.Random.Uint64(), 1}},
 	}))
@@ -139,15 +148,17 @@ func (c *cluster) observeDelta(previous *catalog.Map, delta *catalog.Delta) {
 	}
 	for _, device := range delta.Devices {
 		c.Tracef("revision=%d device=%+v", m.Revision, device)
-		if int(device.ID) > len(c.hosts) {
-			c.hosts = append(c.hosts, startHost(c, device.Node))
+		if int(device.ID) > len(c.devices) {
+			c.addDisk(device)
 		}
-		if h := c.hosts[device.ID-1]; device.IsRemoved && device.IsDrained && !h.isDestroyed {
-			// The disk is discarded as an intact one: its copies get no credit.
+		if h := c.hosts[device.Node-1]; device.IsRemoved && device.IsDrained && !h.isDestroyed && !c.options.hasOperator {
 			c.Counts["ring.drain"]++
-			h.isDestroyed = true
-			h.cutPower()
-			c.disks.removeDevice(device.ID, false)
+			h.discardHost()
+		}
+	}
+	for _, h := range c.hosts {
+		if h.node == nil {
+			h.restorePower()
 		}
 	}
 	for _, bucket := range delta.Buckets {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"sort"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -21,7 +22,7 @@ const controllerCount = 3
 type controllers struct {
 	*cluster
 	state *state.State
-	// revisions holds every Map by revision, so that followers need not decode deltas.
+	// revisions holds every Map in the order of their revisions, so that followers need not decode deltas.
 	revisions []*catalog.Map
 	// enforcedRevision is that of the latest restricting change that has returned.
 	enforcedRevision catalog.Revision
@@ -29,6 +30,11 @@ type controllers struct {
 	leader *leader
 	// wallClockError is that of the median of the controllers' clocks.
 	wallClockError time.Duration
+}
+
+// listRevisions returns the Maps from revision on. A restore leaves a gap between two revisions.
+func (c *controllers) listRevisions(revision catalog.Revision) []*catalog.Map {
+	return c.revisions[sort.Search(len(c.revisions), func(index int) bool { return c.revisions[index].Revision >= revision }):]
 }
 
 func (c *controllers) getReferenceTime() int64 {
@@ -59,13 +65,16 @@ type leader struct {
 	state   *state.State
 	monitor *monitor.Monitor
 	changed *sched.Event
+	// movingCount is that of the scheduler's latest plan.
+	movingCount int
 }
 
 func (c *controllers) startLeader(id uint32) {
 	process, mux := c.world.NewProcess(), rpc.NewMux()
-	l := &leader{c, id, process, c.state, monitor.New(process.Now()), new(sched.Event)}
+	l := &leader{controllers: c, id: id, process: process, state: c.state, monitor: monitor.New(process.Now()), changed: new(sched.Event)}
 	control.PollMethod.Handle(mux, l.answerPoll)
 	control.AdministerMethod.Handle(mux, l.administer)
+	control.GetStatusMethod.Handle(mux, l.getStatus)
 	control.ChangeBucketMethod.Handle(mux, func(_ rpc.Peer, change *control.BucketChange) (*control.ChangeReply, error) {
 		return l.waitForNodes(l.propose(state.Command{ID: change.ID, ChangeBucket: change}))
 	})
@@ -159,7 +168,7 @@ func (l *leader) runRebalancer() {
 	for planner := new(scheduler.Scheduler); ; l.process.Sleep(sched.Jitter(l.process, 200*time.Millisecond)) {
 		m := l.state.Map()
 		input := scheduler.Input{Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m)}
-		testutil.MustSucceed(planner.UpdatePlan(input))
+		l.movingCount = testutil.MustSucceed(planner.UpdatePlan(input))
 		if change := testutil.MustSucceed(planner.SelectChanges(input)); change != nil {
 			// The next iteration plans a refused epoch again.
 			_, _ = l.proposeWithoutPermits(state.Command{Epoch: change})
@@ -191,6 +200,16 @@ func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.C
 		propose = l.proposeWithoutPermits
 	}
 	return l.waitForNodes(propose(state.Command{ID: change.ID, Administer: change}))
+}
+
+func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
+	if err := l.confirmTerm(); err != nil {
+		return nil, err
+	}
+	status := l.monitor.Describe(l.state)
+	status.LeaderID, status.ReferenceTime = l.id, l.controllers.getReferenceTime()
+	status.MovingPartitionCount = max(status.JointPartitionCount, l.movingCount)
+	return status, nil
 }
 
 func (l *leader) waitForNodes(result state.Result, err error) (*control.ChangeReply, error) {

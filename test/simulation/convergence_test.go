@@ -92,9 +92,10 @@ func (c *cluster) checkRingsAreSettled() error {
 			return fmt.Errorf("unfinished move: placement=%+v", placement)
 		}
 	}
-	for _, h := range c.hosts {
-		if device := c.getMap().FindDevice(h.device); h.isDestroyed && c.isListed(h.device) || device.IsRemoved && !h.isDestroyed && !c.lacksColdSpare(h.device) {
-			return fmt.Errorf("unfinished drain: is_destroyed=%v device=%+v", h.isDestroyed, device)
+	for _, d := range c.devices {
+		device, isDestroyed := c.getMap().FindDevice(d.device), d.isDetached || d.owner.isDestroyed
+		if isDestroyed && c.isListed(d.device) || device.IsRemoved && !isDestroyed && !c.lacksColdSpare(d.device) {
+			return fmt.Errorf("unfinished drain: is_destroyed=%v device=%+v", isDestroyed, device)
 		}
 	}
 	return nil
@@ -156,9 +157,9 @@ func (o *diskOracle) checkNoGarbage() error {
 		if k.chosen.IsLive() && !o.isBucketFinished(k.key) && (k.key.Kind() != catalog.KindPart || o.getKey(k.key.Owner()).isUploadOpen(k.key)) {
 			expected = makeDeviceSet(placement.Primaries()...)
 		}
-		for _, h := range o.hosts {
-			if !k.held[h.device].IsZero() {
-				actual |= makeDeviceSet(h.device)
+		for _, d := range o.devices {
+			if !k.held[d.device].IsZero() {
+				actual |= makeDeviceSet(d.device)
 			}
 		}
 		if actual != expected {
@@ -226,6 +227,6 @@ func (g *gateway) writeAllPartitions() {
 func (c *cluster) stopHosts(count int) {
 	devices := slices.Clone(c.getMap().Rings[c.options.policy].Placement(0).Current[:c.options.policy.CopyCount()])
 	for _, index := range c.world.Random.Perm(len(devices))[:count] {
-		c.hosts[devices[index]-1].cutPower()
+		c.devices[devices[index]-1].owner.cutPower()
 	}
 }

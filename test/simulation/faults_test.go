@@ -227,7 +227,7 @@ func (f *faultSet) corruptCopy() bool {
 		return false
 	}
 	f.Tracef("corrupt device=%d %v", device, b)
-	return f.hosts[device-1].corruptCopy(fragment)
+	return f.devices[device-1].corruptCopy(fragment)
 }
 
 func (f *faultSet) changeMembership(change control.MembershipChange) bool {
@@ -247,7 +247,7 @@ func (f *faultSet) removeNode(h *host) bool {
 }
 
 func (f *faultSet) addNode() bool {
-	return len(f.hosts)+1 < maxDeviceCount && f.changeMembership(control.MembershipChange{AddNodes: []control.NodeSpec{statetest.MakeNodeSpec(len(f.hosts) + 1)}})
+	return len(f.devices)+1 < maxDeviceCount && f.changeMembership(control.MembershipChange{AddNodes: []control.NodeSpec{statetest.MakeNodeSpec(len(f.hosts) + 1)}})
 }
 
 func (f *faultSet) abortMoves() bool {

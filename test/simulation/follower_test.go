@@ -69,7 +69,7 @@ func (f *follower) pollLeader(isLinearizable bool) bool {
 }
 
 func (f *follower) advanceRevision(revision catalog.Revision) {
-	f.current = f.controllers.revisions[max(revision, f.current.Revision)]
+	f.current = f.controllers.listRevisions(max(revision, f.current.Revision))[0]
 }
 
 func (f *follower) answerPeer(rpc.Peer, *control.PollRequest) (*control.PollReply, error) {

@@ -171,7 +171,7 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 // checkVersioning requires that a write follows a versioning state no older than the one that its gateway knew,
 // or than a change that returned before its call.
 func (h *history) checkVersioning(o *operation) {
-	if !slices.ContainsFunc(h.controllers.revisions[max(o.revision, o.enforcedRevision):], func(m *catalog.Map) bool {
+	if !slices.ContainsFunc(h.controllers.listRevisions(max(o.revision, o.enforcedRevision)), func(m *catalog.Map) bool {
 		isEnabled := testutil.MustSucceed(object.DecodeConfiguration(m.FindBucket(o.key.Bucket()))).Versioning == object.VersioningEnabled
 		return isEnabled == (o.added.id != object.NullVersion)
 	}) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"ringstore/internal/blob"
@@ -24,26 +25,40 @@ import (
 
 var incarnationKey = []byte{storage.PrefixNode, 'i'}
 
-// host is a machine with one disk, a node and its daemon.
+// disk is the medium of one device.
+type disk struct {
+	owner  *host
+	device ring.DeviceID
+	store  *memstore.Store
+	// hasLostData holds from the loss of the disk until the device votes again or is on no list.
+	hasLostData bool
+	// isDetached means that the disk was discarded while its node stays.
+	isDetached bool
+}
+
+// host is a machine with its disks, a node and its daemon.
 type host struct {
 	*cluster
+	// disk is the first of attached, and the only one in a run without an operator.
+	*disk
+	attached     []*disk
 	id           ring.NodeID
-	device       ring.DeviceID
 	node, daemon *follower
-	store        *memstore.Store
 	// services is nil unless the node serves.
 	services *node.Services
 	// isDestroyed means that the node never starts again.
 	isDestroyed bool
-	// hasLostData holds from the loss of the disk until the device votes again or is on no list.
-	hasLostData bool
 }
 
-func startHost(c *cluster, id ring.NodeID) *host {
-	h := &host{cluster: c, id: id, device: ring.DeviceID(id), store: memstore.New(nil, memstore.Options{})}
-	h.startNode()
-	h.startDaemon()
-	return h
+// addDisk attaches an empty disk, which its node opens at the next start.
+func (c *cluster) addDisk(device *catalog.Device) {
+	if int(device.Node) > len(c.hosts) {
+		c.hosts = append(c.hosts, &host{cluster: c, id: device.Node})
+	}
+	h := c.hosts[device.Node-1]
+	d := &disk{owner: h, device: device.ID, store: memstore.New(nil, memstore.Options{})}
+	c.devices, h.attached = append(c.devices, d), append(h.attached, d)
+	h.disk = h.attached[0]
 }
 
 // startNode does nothing while the node runs.
@@ -52,11 +67,14 @@ func (h *host) startNode() {
 		return
 	}
 	h.Tracef("start node=%d", h.id)
-	h.node = h.startFollower(rpc.NodePeer(h.id), h.runNode)
-	h.store = memstore.Open(h.node, h.store.Snapshot(), memstore.Options{
-		MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond,
-		OnDurable: func(batch *storage.Batch) { h.disks.observeBatch(h.device, batch) },
-	})
+	opened := slices.Clone(h.attached)
+	h.node = h.startFollower(rpc.NodePeer(h.id), func(f *follower) { h.runNode(f, opened) })
+	for _, d := range opened {
+		d.store = memstore.Open(h.node, d.store.Snapshot(), memstore.Options{
+			MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond,
+			OnDurable: func(batch *storage.Batch) { h.disks.observeDisk(d, batch) },
+		})
+	}
 }
 
 // startDaemon does nothing while the daemon runs.
@@ -77,7 +95,9 @@ func (h *host) killNode() {
 	if !h.node.IsKilled() {
 		h.Tracef("kill node=%d", h.id)
 		h.collectStatistics()
-		h.store.Crash()
+		for _, d := range h.attached {
+			d.store.Crash()
+		}
 		h.node.Kill()
 		h.services = nil
 	}
@@ -93,21 +113,31 @@ func (h *host) restorePower() {
 	h.startDaemon()
 }
 
-// replaceDisk kills the node and gives it image, or an empty disk if image is nil.
-func (h *host) replaceDisk(image *memstore.Snapshot) {
-	h.killNode()
-	h.Tracef("replace the disk of node=%d has_image=%v", h.id, image != nil)
-	if h.hasLostData, h.store = true, memstore.New(nil, memstore.Options{}); image != nil {
-		h.store = memstore.Open(nil, image, memstore.Options{})
+// discardHost discards the disks as intact ones: their copies get no credit.
+func (h *host) discardHost() {
+	h.isDestroyed = true
+	h.cutPower()
+	for _, d := range h.attached {
+		h.disks.removeDevice(d.device, false)
 	}
-	h.disks.removeDevice(h.device, true)
-	h.disks.loadImage(h.device, h.store)
 }
 
-func (h *host) corruptCopy(fragment *storedFragment) bool {
-	fragment.removeCopy(h.device, true)
-	fragment.corrupt |= makeDeviceSet(h.device)
-	return h.store.CorruptBlob(fragment.storageKey, h.world.Random.IntN(len(fragment.data)))
+// replaceDisk kills the node and replaces d by image, or by an empty disk if image is nil.
+func (d *disk) replaceDisk(image *memstore.Snapshot) {
+	h := d.owner
+	h.killNode()
+	h.Tracef("replace device=%d of node=%d has_image=%v", d.device, h.id, image != nil)
+	if d.hasLostData, d.store = true, memstore.New(nil, memstore.Options{}); image != nil {
+		d.store = memstore.Open(nil, image, memstore.Options{})
+	}
+	h.disks.removeDevice(d.device, true)
+	h.disks.loadImage(d.device, d.store)
+}
+
+func (d *disk) corruptCopy(fragment *storedFragment) bool {
+	fragment.removeCopy(d.device, true)
+	fragment.corrupt |= makeDeviceSet(d.device)
+	return d.store.CorruptBlob(fragment.storageKey, d.owner.world.Random.IntN(len(fragment.data)))
 }
 
 func (h *host) collectStatistics() {
@@ -125,9 +155,10 @@ func (h *host) isActive() bool {
 }
 
 func (c *cluster) checkNodesAreActive() error {
-	for _, h := range c.hosts {
-		if !h.isDestroyed && (!h.isActive() || c.getMap().IsDeviceDown(h.device)) {
-			return fmt.Errorf("node=%d is not active: is_serving=%v is_down=%v", h.id, h.services != nil, c.getMap().IsDeviceDown(h.device))
+	for _, d := range c.devices {
+		h, isDown := d.owner, c.getMap().IsDeviceDown(d.device)
+		if !h.isDestroyed && !d.isDetached && (!h.isActive() || isDown) {
+			return fmt.Errorf("node=%d is not active: is_serving=%v is_down=%v", h.id, h.services != nil, isDown)
 		}
 	}
 	return nil
@@ -142,43 +173,56 @@ func readPosition(store *memstore.Store) control.Position {
 	return position
 }
 
-// startDisk obtains, persists and confirms an incarnation.
-func (h *host) startDisk(f *follower) (register.Disk, error) {
-	reply, err := f.controller.StartDevices(f.current, []control.DevicePosition{{Device: h.device, Position: readPosition(h.store)}})
-	if err != nil {
-		return register.Disk{}, err
+func listPositions(opened []*disk) (positions []control.DevicePosition) {
+	for _, d := range opened {
+		positions = append(positions, control.DevicePosition{Device: d.device, Position: readPosition(d.store)})
 	}
-	if !waitUntil(f, time.Minute, func() bool { return f.current.Revision >= reply.Revision }) {
-		return register.Disk{}, fmt.Errorf("revision=%d did not arrive", reply.Revision)
-	}
-	started, batch := reply.Devices[0], &storage.Batch{UsesReserve: true}
-	batch.Set(incarnationKey, binary.BigEndian.AppendUint32(nil, uint32(started.Incarnation)))
-	if err = storage.CommitAndWait(f, h.store, batch); err == nil {
-		err = f.controller.ConfirmDevices([]control.DevicePosition{{Device: h.device, Position: readPosition(h.store)}})
-	}
-	return register.Disk{
-		ID: h.device, Incarnation: started.Incarnation, IsNew: started.IsFirst,
-		Store: h.store, Blobs: blob.NewDevice(h.device, started.Incarnation, h.store),
-	}, err
+	return positions
 }
 
-func (h *host) runNode(f *follower) {
-	disk, err := h.startDisk(f)
-	for ; err != nil; disk, err = h.startDisk(f) {
+// startDisks obtains, persists and confirms the incarnations.
+func startDisks(f *follower, opened []*disk) (disks []register.Disk, err error) {
+	reply, err := f.controller.StartDevices(f.current, listPositions(opened))
+	if err != nil {
+		return nil, err
+	}
+	if !waitUntil(f, time.Minute, func() bool { return f.current.Revision >= reply.Revision }) {
+		return nil, fmt.Errorf("revision=%d did not arrive", reply.Revision)
+	}
+	for index, d := range opened {
+		started, batch := reply.Devices[index], &storage.Batch{UsesReserve: true}
+		batch.Set(incarnationKey, binary.BigEndian.AppendUint32(nil, uint32(started.Incarnation)))
+		if err := storage.CommitAndWait(f, d.store, batch); err != nil {
+			return nil, err
+		}
+		disks = append(disks, register.Disk{
+			ID: d.device, Incarnation: started.Incarnation, IsNew: started.IsFirst,
+			Store: d.store, Blobs: blob.NewDevice(d.device, started.Incarnation, d.store),
+		})
+	}
+	return disks, f.controller.ConfirmDevices(listPositions(opened))
+}
+
+func (h *host) runNode(f *follower, opened []*disk) {
+	disks, err := startDisks(f, opened)
+	for ; err != nil; disks, err = startDisks(f, opened) {
 		f.Sleep(time.Second)
 	}
 	c, mux := h.newClients(f), rpc.NewMux()
 	c.blobs.LocalNode = h.id
 	h.services = testutil.MustSucceed(node.NewServices(fence.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
-		Disks: []register.Disk{disk}, GetUsage: c.listings.GetUsage,
+		Disks: disks, GetUsage: c.listings.GetUsage,
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))
 	control.PollMethod.Handle(mux, f.answerPeer)
 	f.endpoint.Serve(mux)
 	h.services.Records.Start()
 	for ; ; f.Sleep(control.HeartbeatInterval) {
-		device := control.DeviceHeartbeat{Device: h.device, Position: readPosition(h.store), IsOffline: h.store.Status().IsOffline}
-		heartbeat := &control.Heartbeat{Revision: f.current.Revision, Devices: []control.DeviceHeartbeat{device}, Statistics: h.services.Statistics()}
+		heartbeat := &control.Heartbeat{Revision: f.current.Revision, Statistics: h.services.Statistics()}
+		for _, d := range opened {
+			device := control.DeviceHeartbeat{Device: d.device, Position: readPosition(d.store), IsOffline: d.store.Status().IsOffline}
+			heartbeat.Devices = append(heartbeat.Devices, device)
+		}
 		sentAt := f.Now()
 		control.HeartbeatMethod.Send(f.endpoint, control.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(control.HeartbeatInterval), func(reply *control.HeartbeatReply, err error) {
 			if err == nil {

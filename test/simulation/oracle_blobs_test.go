@@ -90,17 +90,25 @@ func (o *diskOracle) getFragment(storageKey []byte) (*storedBlob, *storedFragmen
 	return b, &b.extents[extent].fragments[suffix[copyIDSize-1]]
 }
 
+// storeFragment requires that the copy of an OperationPutBlob equals all earlier ones.
+func (o *diskOracle) storeFragment(device ring.DeviceID, operation storage.Operation) *storedFragment {
+	b, f := o.getFragment(operation.Key)
+	if f.data == nil {
+		f.storageKey, f.data, b.isPart = bytes.Clone(operation.Key), bytes.Clone(operation.Blob.Data), operation.Value[hasUploadOffset] != 0
+	} else if !bytes.Equal(f.data, operation.Blob.Data) {
+		o.reportViolation("wrong copy: device=%d stores size=%d, which differs from the first copy with size=%d: %v",
+			device, len(operation.Blob.Data), len(f.data), b)
+	}
+	return f
+}
+
 // observeCopy returns the owner of the copy after a removal.
 func (o *diskOracle) observeCopy(device ring.DeviceID, operation storage.Operation) *storedKey {
 	b, f := o.getFragment(operation.Key)
 	defer o.Tracef("device=%d changes %v", device, b)
 	switch {
 	case operation.Kind == storage.OperationPutBlob:
-		if f.data == nil {
-			f.storageKey, f.data, b.isPart = bytes.Clone(operation.Key), bytes.Clone(operation.Blob.Data), operation.Value[hasUploadOffset] != 0
-		} else if !bytes.Equal(f.data, operation.Blob.Data) {
-			o.reportViolation("wrong copy: device=%d stores size=%d, which differs from the first copy with size=%d: %v", device, len(operation.Blob.Data), len(f.data), b)
-		}
+		o.storeFragment(device, operation)
 		if f.corrupt.contains(device) {
 			o.Counts["repair.corrupt_copy"]++
 		} else if f.credited.contains(device) {

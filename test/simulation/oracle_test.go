@@ -54,6 +54,8 @@ type diskOracle struct {
 	// keyList and blobList give the maps a deterministic order.
 	keyList  []*storedKey
 	blobList []*storedBlob
+	// isSuspended holds after a loss beyond the fault model, when a chosen record may be gone.
+	isSuspended bool
 }
 
 // storedKey is the state of one register on all disks.
@@ -94,6 +96,27 @@ func (o *diskOracle) getKey(key catalog.Key) *storedKey {
 
 func (o *diskOracle) isBucketFinished(key catalog.Key) bool {
 	return o.getMap().FindBucket(key.Bucket()).IsFinished()
+}
+
+// observeDisk counts a copy on a clone of a device as one that a fault has already destroyed.
+func (o *diskOracle) observeDisk(d *disk, batch *storage.Batch) {
+	if o.isSuspended {
+		return
+	}
+	if o.devices[d.device-1] == d {
+		o.observeBatch(d.device, batch)
+		return
+	}
+	for _, operation := range batch.Operations {
+		if operation.Kind == storage.OperationPutBlob {
+			o.storeFragment(d.device, operation).credited |= makeDeviceSet(d.device)
+		} else if operation.Kind == storage.OperationSet && operation.Key[0] == storage.PrefixRecord {
+			k := o.getKey(catalog.Key(operation.Key[5:]))
+			held := k.held[d.device]
+			o.observeRecord(d.device, operation.Key, operation.Value)
+			k.held[d.device], k.credited[d.device] = held, version.Max(k.credited[d.device], k.held[d.device])
+		}
+	}
 }
 
 // observeBatch runs its checks after the whole batch, which is atomic.
@@ -194,9 +217,9 @@ func (o *diskOracle) checkDurability(k *storedKey) {
 		return
 	}
 	var holders deviceSet
-	for _, h := range o.hosts {
-		if !k.held[h.device].Less(k.chosen.Version) || !k.credited[h.device].Less(k.chosen.Version) {
-			holders |= makeDeviceSet(h.device)
+	for _, d := range o.devices {
+		if !k.held[d.device].Less(k.chosen.Version) || !k.credited[d.device].Less(k.chosen.Version) {
+			holders |= makeDeviceSet(d.device)
 		}
 	}
 	policy := ring.Hot

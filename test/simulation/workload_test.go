@@ -39,6 +39,8 @@ type workload struct {
 	// activeWorkers counts the workers of each gateway that have not returned.
 	activeWorkers    map[*gateway]int
 	needsMultiExtent bool
+	// isIdle makes the workers skip their operations.
+	isIdle bool
 }
 
 func startWorkload(c *cluster, needsMultiExtent bool) *workload {
@@ -86,7 +88,9 @@ func (w *workload) startWorkers(g *gateway) {
 		w.activeWorkers[g]++
 		g.Go(func() {
 			for !w.IsStopped() {
-				w.runAction(g)
+				if !w.isIdle {
+					w.runAction(g)
+				}
 				// Workers wake at multiples of one period, so that their operations overlap.
 				period := w.TimeScale / 2
 				g.Sleep(period*time.Duration(1+w.world.Random.IntN(2)) - w.world.Now().Sub(sim.StartTime)%period + w.world.DrawDuration(8*time.Millisecond))
