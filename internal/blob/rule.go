@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	maxListLength = 16
-	// minParityCount is the number of parity fragments that the write rule requires.
-	minParityCount = 2
+	maxListLength  = 16
+	minParityCount = ring.MinParityCount
 	noPosition     = -1
 
 	allFragments  fragmentSet = 1<<maxCopyCount - 1

@@ -25,8 +25,9 @@ func (o *occupancy) canAdd(position int, device deviceIndex) bool {
 	}
 	for group := o.layout.getGroup(position); group < groupCount; group++ {
 		spread := &o.layout.spreads[group]
-		surplus := o.zoneCounts[group][location.zone] - spread.minCounts[location.zone]
-		if surplus > 0 || surplus == 0 && o.extraCounts[group] == spread.extraCount {
+		count := o.zoneCounts[group][location.zone]
+		needsExtra := count == spread.minCounts[location.zone]
+		if count == spread.maxCounts[location.zone] || needsExtra && o.extraCounts[group] == spread.extraCount {
 			return false
 		}
 	}

@@ -32,14 +32,19 @@ const (
 const (
 	DataFragmentCount   = 8
 	ParityFragmentCount = 4
+	// MinParityCount is the number of parity fragments that the write rule requires.
+	MinParityCount = 2
 )
 
 var policies = [PolicyCount]struct {
-	name                                     string
-	faultTolerance, copyCount, maxListLength int
+	name                                                 string
+	faultTolerance, copyCount, writeCount, maxListLength int
 }{
-	Hot:  {"hot", 2, 3, 5},
-	Cold: {"cold", 4, DataFragmentCount + ParityFragmentCount, 16},
+	Hot: {name: "hot", faultTolerance: 2, copyCount: 3, writeCount: 3, maxListLength: 5},
+	Cold: {
+		name: "cold", faultTolerance: 4, copyCount: DataFragmentCount + ParityFragmentCount,
+		writeCount: DataFragmentCount + MinParityCount, maxListLength: 16,
+	},
 }
 
 func (p Policy) String() string { return policies[p].name }

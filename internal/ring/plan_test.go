@@ -70,8 +70,8 @@ func startMoves(t rapid.TB, r *Ring, moves []Move) *Ring {
 	return applyChanges(t, r, changes)
 }
 
-// checkConstraints requires full lists on distinct nodes, in which no zone with an unused node has
-// two positions fewer than another zone, both among the copies and in the whole list.
+// checkConstraints requires full lists on distinct nodes. If the zones allow it, no zone may hold more
+// copies or voters of a partition than it can lose.
 func checkConstraints(t rapid.TB, r *Ring, members []Member) {
 	devices, isNodeCounted, zoneSizes := map[DeviceID]Member{}, map[NodeID]bool{}, map[string]int{}
 	for _, member := range members {
@@ -82,12 +82,17 @@ func checkConstraints(t rapid.TB, r *Ring, members []Member) {
 			}
 		}
 	}
+	policy, safePositionCount := r.Policy(), 0
+	for _, size := range zoneSizes {
+		safePositionCount += min(size, policy.FaultTolerance())
+	}
+	protectedCount := max(policy.CopyCount(), policy.VoterCount())
 	for placement := range r.Placements() {
 		list := placement.Target()
 		if expected := min(r.Policy().MaxListLength(), len(isNodeCounted)); len(list) != expected {
 			t.Fatalf("list=%v, expected length=%d", list, expected)
 		}
-		isNodeUsed, zoneCounts, maxCount := map[NodeID]bool{}, map[string]int{}, 0
+		isNodeUsed, zoneCounts := map[NodeID]bool{}, map[string]int{}
 		for position, device := range list {
 			member, ok := devices[device]
 			if !ok || isNodeUsed[member.Node] {
@@ -95,13 +100,8 @@ func checkConstraints(t rapid.TB, r *Ring, members []Member) {
 			}
 			isNodeUsed[member.Node] = true
 			zoneCounts[member.Zone]++
-			if maxCount = max(maxCount, zoneCounts[member.Zone]); position+1 != r.Policy().CopyCount() && position+1 != len(list) {
-				continue
-			}
-			for zone, size := range zoneSizes {
-				if zoneCounts[zone] < min(size, maxCount-1) {
-					t.Fatalf("prefix=%v has zone_counts=%v with zone_sizes=%v", list[:position+1], zoneCounts, zoneSizes)
-				}
+			if safePositionCount >= protectedCount && position < protectedCount && zoneCounts[member.Zone] > policy.FaultTolerance() {
+				t.Fatalf("prefix=%v has zone_counts=%v with zone_sizes=%v", list[:position+1], zoneCounts, zoneSizes)
 			}
 		}
 	}
@@ -182,7 +182,7 @@ func TestResultsDoNotDependOnMemberOrderOrDrainedMembers(t *testing.T) {
 
 // Every controller must compute the same ring, on any architecture and with any Go version.
 func TestResultsMatchRecordedHashes(t *testing.T) {
-	for policy, expected := range map[Policy]uint64{Hot: 0xb2ee1f87ff43a9d7, Cold: 0xdd5b278c6cfba030} {
+	for policy, expected := range map[Policy]uint64{Hot: 0x6b4fc5b1cba43c4d, Cold: 0xdd5b278c6cfba030} {
 		r := buildRing(t, policy, 256, createMembers(20, 2, 3))
 		if actual := xxh3.Hash(encodeRing(t, startMoves(t, r, planMoves(t, r, createMembers(18, 2, 3))))); actual != expected {
 			t.Errorf("policy=%v hash=%#x, expected %#x", policy, actual, expected)

@@ -30,19 +30,16 @@ func (d *domain) addChild() *domain {
 	return child
 }
 
-// assignShares divides the positions of each group by weight, within the limits that the zone
-// spread and distinct nodes impose. Copies come first, and handoffs take what they leave.
+// assignShares divides the positions of each group by weight, within the limits that zones and
+// distinct nodes impose, and derives the zone spreads. Copies come first, and handoffs take what they leave.
 func (t *topology) assignShares() {
-	everyPartition := int64(t.partitionCount) * shareUnit
-	for group, spread := range t.spreads {
+	everyPartition := t.getShareOfEveryPartition()
+	for group, zoneLimit := range t.computeZoneLimits() {
 		start, end := t.getGroupBounds(group)
 		t.root.shares[group] = int64(end-start) * everyPartition
-		for zoneIndex, zone := range t.root.children {
-			minCount := spread.minCounts[zoneIndex]
-			maxCount := min(minCount+min(1, spread.extraCount), len(zone.children))
+		for _, zone := range t.root.children {
 			// The copy share is still 0 while the copy group is being assigned.
-			zone.minShare = max(0, int64(minCount)*everyPartition-zone.shares[copyGroup])
-			zone.maxShare = int64(maxCount)*everyPartition - zone.shares[copyGroup]
+			zone.minShare, zone.maxShare = 0, int64(min(zoneLimit, len(zone.children)))*everyPartition-zone.shares[copyGroup]
 			for _, node := range zone.children {
 				node.maxShare = everyPartition - node.shares[copyGroup]
 				for _, device := range node.children {
@@ -51,8 +48,15 @@ func (t *topology) assignShares() {
 			}
 		}
 		t.root.distributeShare(group)
+		if group == copyGroup {
+			t.roundZoneCopyShares()
+		}
+		t.spreads[group] = t.computeSpread(group)
 	}
 }
+
+// getShareOfEveryPartition returns the share of a domain that has one position in every partition.
+func (t *topology) getShareOfEveryPartition() int64 { return int64(t.partitionCount) * shareUnit }
 
 // distributeShare divides the share of d among its descendants in proportion to weight, clamped
 // to their limits. Each iteration fixes the children on the side with the larger total violation,

@@ -30,13 +30,6 @@ type deviceLocation struct {
 	node, zone int32
 }
 
-// zoneSpread is the most even distribution of a list prefix over the zones: zone z holds
-// minCounts[z] positions, and extraCount zones hold one more.
-type zoneSpread struct {
-	minCounts  []int
-	extraCount int
-}
-
 // topology is the validated input of the solver, without the members of weight 0.
 type topology struct {
 	policy         Policy
@@ -101,7 +94,6 @@ func newTopology(policy Policy, partitionCount int, members []Member) (*topology
 			t.classes[position] = class
 		}
 	}
-	t.spreads = [...]zoneSpread{t.computeSpread(policy.CopyCount()), t.computeSpread(t.listLength)}
 	t.assignShares()
 	return t, nil
 }
@@ -128,25 +120,6 @@ func (t *topology) addMembers(members []Member) {
 		seedInput = fmt.Appendf(seedInput, " %d:%d", member.Device, member.Weight)
 	}
 	t.seed = xxh3.Hash(seedInput)
-}
-
-func (t *topology) computeSpread(positionCount int) zoneSpread {
-	spread := zoneSpread{minCounts: make([]int, len(t.root.children)), extraCount: positionCount}
-	for level := 1; ; level++ {
-		var largeZones []int
-		for zoneIndex, zone := range t.root.children {
-			if len(zone.children) >= level {
-				largeZones = append(largeZones, zoneIndex)
-			}
-		}
-		if len(largeZones) == 0 || len(largeZones) > spread.extraCount {
-			return spread
-		}
-		for _, zoneIndex := range largeZones {
-			spread.minCounts[zoneIndex]++
-		}
-		spread.extraCount -= len(largeZones)
-	}
 }
 
 func (t *topology) getGroup(position int) int {
