@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/config"
 	"ringstore/internal/control"
 	"ringstore/internal/register"
-	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 	"ringstore/internal/storage"
@@ -23,46 +22,11 @@ var incarnationKey = []byte{storage.PrefixNode, 'i'}
 
 type device struct {
 	register.Disk
-	store *storage.Device
+	store     *storage.Device
+	directory string
 }
 
 type deviceSet []*device
-
-// openDevices fails only if no device opens, so that one dead disk does not keep the others down.
-func openDevices(connection *config.Connection, settings []config.Device, allowEmpty bool) (devices deviceSet, err error) {
-	for _, setting := range settings {
-		if d, openErr := openDevice(connection, setting, allowEmpty); openErr == nil {
-			devices = append(devices, d)
-		} else {
-			err = errors.Join(err, fmt.Errorf("open device=%q: %w", setting.Name, openErr))
-		}
-	}
-	if len(devices) == 0 {
-		return nil, err
-	}
-	if err != nil {
-		slog.Error("starting without some devices", "error", err)
-	}
-	return devices, nil
-}
-
-func openDevice(connection *config.Connection, settings config.Device, allowEmpty bool) (*device, error) {
-	m, node := connection.Follower.Current(), ring.NodeID(connection.Credentials.Peer().ID)
-	entry := m.FindDeviceByName(node, settings.Name)
-	if entry == nil {
-		return nil, fmt.Errorf("node_id=%d has no such device in the cluster", node)
-	}
-	store, err := storage.Open(storage.Options{
-		Directory: settings.Directory, IndexDirectory: settings.IndexDirectory, ClusterID: m.ClusterID, DeviceID: uint32(entry.ID),
-		AllowEmpty:    config.ConsumeEmptyMarker(settings.Directory) || allowEmpty,
-		CapacityBytes: uint64(settings.CapacityBytes), CacheBytes: settings.CacheBytes,
-		ObserveCommit: newCommitObserver(settings.Name),
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &device{register.Disk{ID: entry.ID, Store: store}, store}, nil
-}
 
 func (d *device) loadIncarnation() error {
 	encoded, err := d.store.Get(incarnationKey)

@@ -54,6 +54,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ObserveCommit, if set, receives the time to write and sync each group of batches, and its size.
 	ObserveCommit func(duration time.Duration, byteCount int)
+	// ObserveProgress, if set, is called as Open completes disk operations, which tells a slow disk from a hung one.
+	ObserveProgress func()
 
 	tuning tuning
 }
@@ -117,6 +119,9 @@ func Open(options Options) (*Device, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("directory", options.Directory)
 	options.tuning = cmp.Or(options.tuning, defaultTuning)
+	if options.ObserveProgress == nil {
+		options.ObserveProgress = func() {}
+	}
 	d := &Device{
 		options:  options,
 		fs:       cmp.Or(options.FS, vfs.Default),

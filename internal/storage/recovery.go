@@ -49,6 +49,7 @@ func (d *Device) replayLog() error {
 
 // recoverFrame returns the frame at position, or nil if the log ends there.
 func (d *Device) recoverFrame(position logPosition) (*recoveredFrame, error) {
+	d.options.ObserveProgress()
 	var encoded []byte
 	header, err := d.readFrameHeader(position)
 	if err == nil {

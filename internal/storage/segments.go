@@ -77,6 +77,7 @@ func (d *Device) loadSegmentSizes() error {
 		if err != nil {
 			return err
 		}
+		d.options.ObserveProgress()
 		d.segments.setFileBytes(segmentID, info.Size())
 	}
 	return nil
