@@ -88,18 +88,15 @@ func (c *call) parseACL() (access.ACL, error) {
 	case err != nil || !hasDocument:
 		return acl, err
 	}
-	root, err := parseXML(c.document, "AccessControlPolicy")
+	root, err := parseXML(c.document, aclShape, "AccessControlPolicy")
 	if err != nil {
 		return nil, err
 	}
-	// A DisplayName only repeats what a read of the ACL returned.
-	owner := root.findChild("Owner")
-	if owner.findChild("DisplayName"); owner != nil && owner.getToken("ID") != c.bucket.Tenant.String() {
+	if owner := root.findChild("Owner"); owner != nil && owner.getToken("ID") != c.bucket.Tenant.String() {
 		return nil, newError(object.CodeAccessDenied, "An ACL cannot change the owner.")
 	}
 	for _, grant := range root.findChild("AccessControlList").findChildren("Grant") {
 		entry := grant.findChild("Grantee")
-		entry.findChild("DisplayName")
 		identifiers := append(append(entry.findChildren("ID"), entry.findChildren("URI")...), entry.findChildren("EmailAddress")...)
 		permission, found := access.ParsePermission(grant.getToken("Permission"))
 		if !found || len(identifiers) != 1 {
@@ -111,7 +108,7 @@ func (c *call) parseACL() (access.ACL, error) {
 		}
 		acl = append(acl, access.Grant{Grantee: grantee, Permission: permission})
 	}
-	return acl, cmp.Or(root.checkUsed(), checkGrantCount(acl))
+	return acl, checkGrantCount(acl)
 }
 
 // checkNewACL applies the object ownership and the public access block.

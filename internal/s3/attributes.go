@@ -87,10 +87,12 @@ func collectStoredHeaders(headers sigv4.Fields) (stored []object.Header) {
 	return stored
 }
 
+func isChunkedEncoding(encoding string) bool {
+	return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+}
+
 func removeChunkedEncoding(encodings string) string {
-	remaining := slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
-		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
-	})
+	remaining := slices.DeleteFunc(strings.Split(encodings, ","), isChunkedEncoding)
 	return strings.TrimSpace(strings.Join(remaining, ","))
 }
 

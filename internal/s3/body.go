@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/md5"
@@ -10,6 +11,8 @@ import (
 	"hash"
 	"io"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 
 	"ringstore/internal/checksum"
@@ -81,6 +84,41 @@ func (r *bodyReader) finish(err error) error {
 
 func (r *bodyReader) getTrailerDigest() ([]byte, error) { return r.trailerDigest, nil }
 
+var (
+	errUndeclaredChunks = newError(object.CodeInvalidRequest,
+		"Content-Encoding=aws-chunked requires an x-amz-content-sha256 that starts with STREAMING-.")
+	chunkHeaderPattern = regexp.MustCompile(`^[0-9A-Fa-f]{1,16}(;chunk-s|\r\n)`)
+)
+
+const chunkHeaderProbeSize = 24
+
+func declaresChunkedEncoding(headers sigv4.Fields) bool {
+	return slices.ContainsFunc(headers, func(header sigv4.Field) bool {
+		return header.Name == "content-encoding" && slices.ContainsFunc(strings.Split(header.Value, ","), isChunkedEncoding)
+	})
+}
+
+// plainBodyReader refuses a body that starts with a chunk header. SDKs pass a caller's
+// Content-Encoding=aws-chunked through with the hash of a plain body, which S3 accepts.
+type plainBodyReader struct {
+	source    *bufio.Reader
+	isChecked bool
+}
+
+func (r *plainBodyReader) Read(destination []byte) (int, error) {
+	if !r.isChecked {
+		prefix, err := r.source.Peek(chunkHeaderProbeSize)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		if chunkHeaderPattern.Match(prefix) {
+			return 0, errUndeclaredChunks
+		}
+		r.isChecked = true
+	}
+	return r.source.Read(destination)
+}
+
 // openPayload describes the body and the digests that it must have. It reads nothing.
 func (c *call) openPayload() (payload object.Payload, err error) {
 	reader := &bodyReader{source: c.exchange}
@@ -107,6 +145,11 @@ func (c *call) openPayload() (payload object.Payload, err error) {
 		}
 		reader.chunks = sigv4.NewChunkReader(c.exchange, &c.signature)
 		reader.source = reader.chunks
+	} else if declaresChunkedEncoding(c.request.Headers) {
+		if c.signature.PayloadMode != sigv4.PayloadHashed {
+			return payload, errUndeclaredChunks
+		}
+		reader.source = &plainBodyReader{source: bufio.NewReaderSize(reader.source, chunkHeaderProbeSize)}
 	}
 	if text, found := c.request.Headers.Find("content-md5"); found {
 		if payload.MD5, err = base64.StdEncoding.DecodeString(text); err != nil || len(payload.MD5) != md5.Size {
@@ -166,7 +209,7 @@ func (c *call) readDocument() error {
 		if payload.Size != object.UnknownSize {
 			limit = payload.Size
 		}
-		if err := c.ReserveMemory(limit); err != nil {
+		if err := c.ReserveMemory(documentMemoryFactor * limit); err != nil {
 			return err
 		}
 		if c.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {

@@ -45,19 +45,19 @@ func (c *call) parseStoragePolicy() (ring.Policy, error) {
 	if len(c.document) == 0 {
 		return ring.Hot, nil
 	}
-	root, err := parseXML(c.document, "CreateBucketConfiguration")
+	root, err := parseXML(c.document, bucketCreationShape, "CreateBucketConfiguration")
 	if err != nil {
 		return ring.Hot, err
 	}
 	switch location := root.getToken("LocationConstraint"); {
 	case location == "" || location == "hot" || location == c.catalog.Region:
-		return ring.Hot, root.checkUsed()
+		return ring.Hot, nil
 	case location != "cold":
 		return ring.Hot, newError("InvalidLocationConstraint", "LocationConstraint is %.64q, expected hot, cold or %s.", location, c.catalog.Region)
 	case !c.catalog.HasRing(ring.Cold):
 		return ring.Hot, newError("InvalidLocationConstraint", "The cluster has too few nodes for a cold bucket.")
 	}
-	return ring.Cold, root.checkUsed()
+	return ring.Cold, nil
 }
 
 // parseInitialDocuments returns the configuration that the headers of CreateBucket state.

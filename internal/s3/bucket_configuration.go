@@ -83,7 +83,7 @@ func (c *call) getBucketVersioning() error {
 }
 
 func (c *call) putBucketVersioning() error {
-	root, err := parseXML(c.document, "VersioningConfiguration")
+	root, err := parseXML(c.document, versioningShape, "VersioningConfiguration")
 	if err != nil {
 		return err
 	}
@@ -91,9 +91,6 @@ func (c *call) putBucketVersioning() error {
 		return newError(codeNotImplemented, "MfaDelete=%.16q is not implemented.", status)
 	}
 	state := object.Versioning(max(slices.Index(versioningNames, root.getToken("Status")), 0))
-	if err := root.checkUsed(); err != nil {
-		return err
-	}
 	return c.configureBucket(200, object.VersioningDocument, func(current *object.Configuration) ([]byte, error) {
 		return current.EncodeVersioning(state)
 	})

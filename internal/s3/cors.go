@@ -2,11 +2,13 @@ package s3
 
 import (
 	"cmp"
+	"encoding/xml"
 	"slices"
 	"strconv"
 	"strings"
 
 	"ringstore/internal/object"
+	"ringstore/internal/sigv4"
 )
 
 const (
@@ -16,43 +18,53 @@ const (
 )
 
 type corsRule struct {
-	// origins and headers hold patterns with at most one "*".
-	origins, headers, methods, exposedHeaders []string
-	maxAgeSeconds                             *int32
+	// Origins and Headers hold patterns with at most one "*".
+	Origins        []string `xml:"AllowedOrigin"`
+	Headers        []string `xml:"AllowedHeader"`
+	Methods        []string `xml:"AllowedMethod"`
+	ExposedHeaders []string `xml:"ExposeHeader"`
+	MaxAgeSeconds  *int32
 }
 
-func parseCORS(document []byte) (rules []corsRule, err error) {
-	root, err := parseXML(document, "CORSConfiguration")
-	if err != nil {
-		return nil, err
+// decodeCORS does not check the shape of document, because a stored one may predate a check.
+func decodeCORS(document []byte) ([]corsRule, error) {
+	var configuration struct {
+		Rules []corsRule `xml:"CORSRule"`
 	}
-	for _, entry := range root.findChildren("CORSRule") {
-		entry.findChild("ID")
-		rule := corsRule{
-			origins: entry.listTokens("AllowedOrigin"), headers: entry.listTokens("AllowedHeader"), methods: entry.listTokens("AllowedMethod"),
-			exposedHeaders: entry.listTokens("ExposeHeader"), maxAgeSeconds: entry.findInteger32("MaxAgeSeconds"),
+	err := xml.Unmarshal(document, &configuration)
+	for _, rule := range configuration.Rules {
+		for _, tokens := range [][]string{rule.Origins, rule.Headers, rule.Methods, rule.ExposedHeaders} {
+			for index, token := range tokens {
+				tokens[index] = strings.TrimSpace(token)
+			}
 		}
-		if err := rule.validate(); err != nil {
-			return nil, err
-		}
-		rules = append(rules, rule)
 	}
-	if len(rules) == 0 || len(rules) > maxCORSRules {
-		return nil, newMalformedXMLError("The configuration has %d rules, expected 1 to %d.", len(rules), maxCORSRules)
+	return configuration.Rules, err
+}
+
+func validateCORS(document []byte) error {
+	if _, err := parseXML(document, corsShape, "CORSConfiguration"); err != nil {
+		return err
 	}
-	return rules, root.checkUsed()
+	rules, err := decodeCORS(document)
+	for index := range rules {
+		err = cmp.Or(err, rules[index].validate())
+	}
+	return err
 }
 
 func (r *corsRule) validate() error {
-	if len(r.origins) == 0 || len(r.methods) == 0 {
-		return newMalformedXMLError("A CORS rule requires AllowedOrigin and AllowedMethod.")
+	for _, name := range r.ExposedHeaders {
+		if !(sigv4.Field{Value: name}).IsValidHeader() {
+			return newError(object.CodeInvalidRequest, "ExposeHeader is %.64q, expected no control characters.", name)
+		}
 	}
-	for _, method := range r.methods {
+	for _, method := range r.Methods {
 		if !slices.Contains([]string{"GET", "HEAD", "PUT", "POST", "DELETE"}, method) {
 			return newError(object.CodeInvalidRequest, "AllowedMethod is %.16q, expected GET, HEAD, PUT, POST or DELETE.", method)
 		}
 	}
-	for _, pattern := range slices.Concat(r.origins, r.headers) {
+	for _, pattern := range slices.Concat(r.Origins, r.Headers) {
 		if strings.Count(pattern, "*") > 1 {
 			return newError(object.CodeInvalidRequest, "The pattern %.128q has more than one wildcard.", pattern)
 		}
@@ -71,11 +83,11 @@ func matchesCORSPattern(patterns []string, text string) bool {
 
 func (r *corsRule) matches(origin, method, headerList string) bool {
 	for name := range strings.SplitSeq(headerList, ",") {
-		if name = strings.TrimSpace(name); name != "" && !matchesCORSPattern(r.headers, name) {
+		if name = strings.TrimSpace(name); name != "" && !matchesCORSPattern(r.Headers, name) {
 			return false
 		}
 	}
-	return slices.Contains(r.methods, method) && matchesCORSPattern(r.origins, origin)
+	return slices.Contains(r.Methods, method) && matchesCORSPattern(r.Origins, origin)
 }
 
 // setCORSHeaders applies the first rule that matches a request with an Origin, and reports whether there is one.
@@ -95,17 +107,17 @@ func (c *call) setCORSHeaders() (bool, error) {
 		return false, nil
 	}
 	rule := &current.corsRules[index]
-	if slices.Contains(rule.origins, "*") {
+	if slices.Contains(rule.Origins, "*") {
 		origin = "*"
 	} else {
 		c.setHeader("Access-Control-Allow-Credentials", "true")
 	}
 	c.setHeader("Access-Control-Allow-Origin", origin)
-	c.setHeader("Access-Control-Allow-Methods", strings.Join(rule.methods, ", "))
+	c.setHeader("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
 	c.setHeader("Access-Control-Allow-Headers", headerList)
-	c.setHeader("Access-Control-Expose-Headers", strings.Join(rule.exposedHeaders, ", "))
-	if rule.maxAgeSeconds != nil {
-		c.setHeader("Access-Control-Max-Age", strconv.Itoa(int(*rule.maxAgeSeconds)))
+	c.setHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
+	if rule.MaxAgeSeconds != nil {
+		c.setHeader("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAgeSeconds)))
 	}
 	return true, nil
 }
@@ -125,7 +137,7 @@ func (c *call) answerPreflight() error {
 }
 
 func (c *call) putBucketCORS() error {
-	if _, err := parseCORS(c.document); err != nil {
+	if err := validateCORS(c.document); err != nil {
 		return err
 	}
 	return c.storeDocument(200, corsDocument, c.document)

@@ -48,6 +48,7 @@ func TestGateway(t *testing.T) {
 		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy, "acls": testACLs,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms, "condition-precedence": testConditionPrecedence,
 		"stored-headers": testStoredHeaders, "presigned-checksum": testPresignedChecksum,
+		"malformed-documents": testMalformedDocuments, "undeclared-chunks": testUndeclaredChunks, "stored-cors": testStoredCORS,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions, "part-quotas": testQuotaCountsParts,
 	} {
 		t.Run(name, func(t *testing.T) {

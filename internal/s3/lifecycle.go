@@ -10,7 +10,7 @@ import (
 )
 
 func parseLifecycle(document []byte) (*lifecycle.Configuration, error) {
-	root, err := parseXML(document, "LifecycleConfiguration", "BucketLifecycleConfiguration")
+	root, err := parseXML(document, lifecycleShape, "LifecycleConfiguration", "BucketLifecycleConfiguration")
 	if err != nil {
 		return nil, err
 	}
@@ -22,7 +22,7 @@ func parseLifecycle(document []byte) (*lifecycle.Configuration, error) {
 		}
 		configuration.Rules = append(configuration.Rules, rule)
 	}
-	return configuration, root.checkUsed()
+	return configuration, nil
 }
 
 func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
@@ -32,6 +32,9 @@ func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
 	}
 	if cmp.Or(entry.findChild("Transition"), entry.findChild("NoncurrentVersionTransition")) != nil {
 		return rule, newError("InvalidStorageClass", "A rule cannot have a transition: %s is the only storage class.", storageClass)
+	}
+	if (entry.findChild("Filter") == nil) == (entry.findChild("Prefix") == nil) {
+		return rule, newMalformedXMLError("A rule requires either Filter or Prefix. An empty Filter selects every object.")
 	}
 	expiration, noncurrent := entry.findChild("Expiration"), entry.findChild("NoncurrentVersionExpiration")
 	rule = lifecycle.Rule{

@@ -63,7 +63,7 @@ func (c *call) getObjectRetention() error {
 
 // parseRetention returns the zero Retention for an empty element, which removes a retention.
 func parseRetention(document []byte) (retention object.Retention, err error) {
-	root, err := parseXML(document, "Retention", "ObjectLockRetention")
+	root, err := parseXML(document, retentionShape, "Retention", "ObjectLockRetention")
 	if err != nil {
 		return retention, err
 	}
@@ -74,7 +74,7 @@ func parseRetention(document []byte) (retention object.Retention, err error) {
 	if retainUntil != nil {
 		retention = object.Retention{Mode: object.RetentionMode(mode), RetainUntil: retainUntil.UnixMilli()}
 	}
-	return retention, root.checkUsed()
+	return retention, nil
 }
 
 func (c *call) putObjectRetention() error {
@@ -110,12 +110,12 @@ func (c *call) getObjectLegalHold() error {
 
 func (c *call) putObjectLegalHold() error {
 	versionID, versionErr := c.parseVersionID()
-	root, documentErr := parseXML(c.document, "LegalHold", "ObjectLockLegalHold")
+	root, documentErr := parseXML(c.document, legalHoldShape, "LegalHold", "ObjectLockLegalHold")
 	if err := cmp.Or(versionErr, documentErr); err != nil {
 		return err
 	}
 	status := root.getToken("Status")
-	if status != "ON" && status != "OFF" || root.checkUsed() != nil {
+	if status != "ON" && status != "OFF" {
 		return newMalformedXMLError("A legal hold consists of the Status ON or OFF.")
 	}
 	if err := c.handler.objects.PutLegalHold(c.target(), versionID, status == "ON"); err != nil {
@@ -146,7 +146,7 @@ func (c *call) getLockConfiguration() error {
 }
 
 func (c *call) putLockConfiguration() error {
-	root, err := parseXML(c.document, "ObjectLockConfiguration")
+	root, err := parseXML(c.document, lockConfigurationShape, "ObjectLockConfiguration")
 	if err != nil {
 		return err
 	}
@@ -155,12 +155,12 @@ func (c *call) putLockConfiguration() error {
 	if mode < 0 || root.getToken("ObjectLockEnabled") != "Enabled" {
 		return newMalformedXMLError("ObjectLockEnabled must be Enabled, and Mode must be GOVERNANCE or COMPLIANCE.")
 	}
-	lock := object.LockConfiguration{
-		DefaultMode: object.RetentionMode(mode),
-		DefaultDays: int(dereference(retention.findInteger32("Days"))), DefaultYears: int(dereference(retention.findInteger32("Years"))),
+	days, years := retention.findInteger32("Days"), retention.findInteger32("Years")
+	if retention != nil && (days == nil) == (years == nil) {
+		return newMalformedXMLError("DefaultRetention requires either Days or Years.")
 	}
-	if err := root.checkUsed(); err != nil {
-		return err
+	lock := object.LockConfiguration{
+		DefaultMode: object.RetentionMode(mode), DefaultDays: int(dereference(days)), DefaultYears: int(dereference(years)),
 	}
 	return c.configureBucket(200, object.LockDocument, func(current *object.Configuration) ([]byte, error) { return current.EncodeLock(lock) })
 }

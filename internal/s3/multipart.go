@@ -85,22 +85,15 @@ func (c *call) uploadPartCopy() (err error) {
 }
 
 func parseCompletedParts(document []byte) ([]object.CompletedPart, error) {
-	root, err := parseXML(document, completeUploadName)
+	root, err := parseXML(document, completionShape, completeUploadName)
 	if err != nil {
 		return nil, err
 	}
 	entries := root.findChildren("Part")
-	if len(entries) == 0 || len(entries) > object.MaxPartNumber {
-		return nil, newMalformedXMLError("The request names %d parts, expected 1 to %d.", len(entries), object.MaxPartNumber)
-	}
 	parts := make([]object.CompletedPart, len(entries))
 	for index, entry := range entries {
 		part := &parts[index]
-		number := entry.findInteger32("PartNumber")
-		if part.ETag = entry.getToken("ETag"); number == nil || part.ETag == "" {
-			return nil, newMalformedXMLError("Part %d of the list has no PartNumber or no ETag.", index+1)
-		}
-		part.Number = int(*number)
+		part.Number, part.ETag = int(*entry.findInteger32("PartNumber")), entry.getToken("ETag")
 		for _, algorithm := range checksum.Algorithms {
 			text := entry.getToken("Checksum" + algorithm.String())
 			if text == "" {
@@ -113,7 +106,7 @@ func parseCompletedParts(document []byte) ([]object.CompletedPart, error) {
 			part.Checksum = value
 		}
 	}
-	return parts, root.checkUsed()
+	return parts, nil
 }
 
 func (c *call) completeUpload() error {

@@ -51,14 +51,11 @@ type deletion struct {
 }
 
 func parseDeletions(document []byte) (deletions []deletion, isQuiet bool, err error) {
-	root, err := parseXML(document, "Delete")
+	root, err := parseXML(document, deleteShape, "Delete")
 	if err != nil {
 		return nil, false, err
 	}
 	entries := root.findChildren("Object")
-	if len(entries) == 0 || len(entries) > maxDeleteCount {
-		return nil, false, newMalformedXMLError("The request names %d objects, expected 1 to %d.", len(entries), maxDeleteCount)
-	}
 	deletions = make([]deletion, len(entries))
 	for index, entry := range entries {
 		input := &deletions[index].input
@@ -67,13 +64,9 @@ func parseDeletions(document []byte) (deletions []deletion, isQuiet bool, err er
 		if modifiedAt := entry.findTime("LastModifiedTime"); modifiedAt != nil {
 			input.Conditions.IfMatchLastModified = new(modifiedAt.Unix())
 		}
-		if input.Name == "" || input.Conditions.IfMatch == "" && entry.findChild("ETag") != nil {
-			return nil, false, newMalformedXMLError("Object %d has no Key or an empty ETag.", index+1)
-		}
 		deletions[index].err = validateKey(input.Name)
 	}
-	isQuiet = root.getBoolean("Quiet")
-	return deletions, isQuiet, root.checkUsed()
+	return deletions, root.getBoolean("Quiet"), nil
 }
 
 func (c *call) deleteObjects() error {

@@ -54,7 +54,7 @@ func FuzzDocuments(f *testing.F) {
 		_, _, policyErr := parseFormPolicy(base64.StdEncoding.EncodeToString(document))
 		for index, err := range []error{
 			taggingErr, deletionsErr, policyErr, discardResult(parseCompletedParts(document)), discardResult(parseLifecycle(document)),
-			discardResult(parseCORS(document)), discardResult(parseRetention(document)),
+			validateCORS(document), discardResult(parseRetention(document)),
 		} {
 			if err != nil && convertError(err).Code.HTTPStatus() != 400 {
 				t.Fatalf("parser_index=%d: %v", index, err)

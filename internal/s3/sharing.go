@@ -51,7 +51,7 @@ func (h *Handler) getSharing(bucket *catalog.Bucket) (*sharing, error) {
 		decoded.Block, errs[2] = parsePublicAccessBlock(document)
 	}
 	if document := documents[corsDocument]; document != nil {
-		decoded.corsRules, errs[3] = parseCORS(document)
+		decoded.corsRules, errs[3] = decodeCORS(document)
 	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, newError(object.CodeInternalError, "decode the documents of bucket_id=%d: %v", bucket.ID, err)
@@ -105,14 +105,14 @@ func (c *call) getPolicyStatus() error {
 }
 
 func parsePublicAccessBlock(document []byte) (access.PublicAccessBlock, error) {
-	root, err := parseXML(document, "PublicAccessBlockConfiguration")
+	root, err := parseXML(document, publicBlockShape, "PublicAccessBlockConfiguration")
 	if err != nil {
 		return access.PublicAccessBlock{}, err
 	}
 	return access.PublicAccessBlock{
 		BlocksACLs: root.getBoolean("BlockPublicAcls"), BlocksPolicy: root.getBoolean("BlockPublicPolicy"),
 		IgnoresACLs: root.getBoolean("IgnorePublicAcls"), RestrictsPolicy: root.getBoolean("RestrictPublicBuckets"),
-	}, root.checkUsed()
+	}, nil
 }
 
 func (c *call) putPublicAccessBlock() error {
@@ -145,14 +145,11 @@ func encodeOwnership(ownership string, acl access.ACL, owner catalog.TenantID) (
 }
 
 func (c *call) putOwnershipControls() error {
-	root, err := parseXML(c.document, "OwnershipControls")
+	root, err := parseXML(c.document, ownershipShape, "OwnershipControls")
 	if err != nil {
 		return err
 	}
 	ownership := root.findChild("Rule").getToken("ObjectOwnership")
-	if err := root.checkUsed(); err != nil {
-		return err
-	}
 	return c.configureSharing(200, ownershipDocument, func(current *sharing) ([]byte, error) {
 		return encodeOwnership(ownership, current.ACL, current.Owner)
 	})

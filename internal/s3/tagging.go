@@ -21,15 +21,11 @@ func parseTagElements(elements []*element) (tags []object.Tag) {
 }
 
 func parseTagging(document []byte) ([]object.Tag, error) {
-	root, err := parseXML(document, "Tagging")
+	root, err := parseXML(document, taggingShape, "Tagging")
 	if err != nil {
 		return nil, err
 	}
-	set := root.findChild("TagSet")
-	if set == nil {
-		return nil, newMalformedXMLError("Tagging has no TagSet.")
-	}
-	return parseTagElements(set.findChildren("Tag")), root.checkUsed()
+	return parseTagElements(root.findChild("TagSet").findChildren("Tag")), nil
 }
 
 func (w *xmlWriter) addTags(tags []object.Tag) {
