@@ -88,6 +88,7 @@ func Assess(status *control.Status, m *catalog.Map) *Report {
 		return r
 	}
 	r.assessNodes()
+	r.assessTopology()
 	r.assessControllers()
 	r.assessRedundancy(m)
 	r.assessControls(m)
@@ -126,7 +127,7 @@ func (r *Report) assessNodes() {
 		if isRetired(node) {
 			continue
 		}
-		if node.IsDown {
+		if node.IsDown && !node.IsUnreachable {
 			down = append(down, node.Name)
 		} else if !node.HasHeartbeat {
 			silent = append(silent, node.Name)

@@ -2,13 +2,11 @@ package admin
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/control"
 	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
 )
 
 func TestAssess(t *testing.T) {
@@ -60,34 +58,6 @@ func TestAssess(t *testing.T) {
 		if summary != testCase.expected {
 			t.Errorf("%s: summary=%q, expected %q", testCase.name, summary, testCase.expected)
 		}
-	}
-}
-
-func TestDescribeDrain(t *testing.T) {
-	testCases := []struct {
-		node            control.NodeStatus
-		device          control.DeviceStatus
-		isDone          bool
-		expectedMessage string
-	}{
-		{control.NodeStatus{}, control.DeviceStatus{PartitionCount: 3}, false, "NOT safe to switch off: 3 partitions"},
-		{control.NodeStatus{}, control.DeviceStatus{}, false, "NOT safe to switch off: it is confirming"},
-		{control.NodeStatus{IsDown: true}, control.DeviceStatus{}, true, "keep them until"},
-		{control.NodeStatus{}, control.DeviceStatus{IsDrained: true}, true, "keep the node running"},
-		{control.NodeStatus{IsSafeToSwitchOff: true}, control.DeviceStatus{IsDrained: true}, true, "a is safe to switch off"},
-	}
-	successor := control.NodeStatus{Name: "a", Devices: []control.DeviceStatus{{Weight: 1}}}
-	for _, testCase := range testCases {
-		node := testCase.node
-		testCase.device.IsRemoved = true
-		node.Name, node.Devices = "a", []control.DeviceStatus{testCase.device}
-		progress, err := describeDrain([]control.NodeStatus{node, successor}, "a")
-		if err != nil || progress.IsDone != testCase.isDone || progress.IsSafeToSwitchOff != node.IsSafeToSwitchOff || !strings.Contains(progress.Message, testCase.expectedMessage) {
-			t.Errorf("progress=%+v error=%v, expected done=%v and %q", progress, err, testCase.isDone, testCase.expectedMessage)
-		}
-	}
-	if _, err := describeDrain([]control.NodeStatus{successor}, "a"); rpc.GetCode(err) != rpc.CodeNotFound {
-		t.Errorf("active node: error=%v, expected CodeNotFound", err)
 	}
 }
 

@@ -30,8 +30,10 @@ type Node struct {
 	Name    string
 	Zone    string
 	Address string
-	// IsDown means that the controller has missed the node's heartbeats.
+	// IsDown means that the controller has missed the node's heartbeats, or that IsUnreachable is set.
 	IsDown bool
+	// IsUnreachable means that the node sends heartbeats, but answers no probe of its peers.
+	IsUnreachable bool
 	// DownSince is the cluster time, in Unix milliseconds, at which IsDown was set.
 	DownSince int64
 	// IsRevoked means that no process accepts the credentials of the node or of its daemon.
@@ -54,6 +56,9 @@ type Device struct {
 	IsOut bool
 	// IsRemoved means that an administrator has ordered the device out of the rings.
 	IsRemoved bool
+	// AwaitsApproval means that the device would cause far more moves than its weight explains, so it
+	// receives no partition until an administrator agrees.
+	AwaitsApproval bool
 	// IsDrained means that the device should hold nothing, is on no list, and has reported that it
 	// holds no copy that the cluster needs.
 	IsDrained bool
@@ -62,7 +67,10 @@ type Device struct {
 }
 
 // IsAssignable reports whether the rings should give the device partitions.
-func (d *Device) IsAssignable() bool { return d.Weight > 0 && !d.IsOut && !d.IsRemoved }
+func (d *Device) IsAssignable() bool { return d.IsInService() && !d.IsOut }
+
+// IsInService reports whether the administrator expects the device to hold partitions.
+func (d *Device) IsInService() bool { return d.Weight > 0 && !d.IsRemoved && !d.AwaitsApproval }
 
 // IsDraining reports whether the controller waits for a drain report of d.
 func (d *Device) IsDraining() bool { return !d.IsAssignable() && !d.IsDrained }

@@ -407,9 +407,9 @@ func (z BucketState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "ID"
-	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8c, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -443,6 +443,9 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsRemoved"
 	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsRemoved)
+	// string "AwaitsApproval"
+	o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.AwaitsApproval)
 	// string "IsDrained"
 	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsDrained)
@@ -532,6 +535,12 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsRemoved")
 				return
 			}
+		case "AwaitsApproval":
+			z.AwaitsApproval, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitsApproval")
+				return
+			}
 		case "IsDrained":
 			z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -558,7 +567,7 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Device) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size
 	return
 }
 
@@ -678,9 +687,9 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -698,6 +707,9 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsDown"
 	o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
 	o = msgp.AppendBool(o, z.IsDown)
+	// string "IsUnreachable"
+	o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.IsUnreachable)
 	// string "DownSince"
 	o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x53, 0x69, 0x6e, 0x63, 0x65)
 	o = msgp.AppendInt64(o, z.DownSince)
@@ -755,6 +767,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDown")
 				return
 			}
+		case "IsUnreachable":
+			z.IsUnreachable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnreachable")
+				return
+			}
 		case "DownSince":
 			z.DownSince, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -781,7 +799,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.Int64Size + 10 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 14 + msgp.BoolSize + 10 + msgp.Int64Size + 10 + msgp.BoolSize
 	return
 }
 

@@ -37,6 +37,14 @@ func listNodeSubcommands() []*cobra.Command {
 			change := control.MembershipChange{Readdress: []control.NodeAddress{{Node: in.arguments[0], Address: in.arguments[1]}}}
 			return in.applyChange(control.AdminChange{ChangeMembership: &change}, "The address of "+in.arguments[0]+" is "+in.arguments[1]+".")
 		}),
+		newMembershipCommand("set-zone NAME ZONE", "Correct the zone of a node", func(arguments []string, change *control.MembershipChange) error {
+			change.Rezone = []control.NodeZone{{Node: arguments[0], Zone: arguments[1]}}
+			return nil
+		}),
+		newMembershipCommand("approve NAME...", "Let nodes that await approval receive partitions", func(names []string, change *control.MembershipChange) error {
+			change.Approve = names
+			return nil
+		}),
 		newProgressCommand("progress NAME", "Show how far a node is drained and whether it is safe to switch off"),
 	}
 }
@@ -80,6 +88,10 @@ func describeNodeState(node control.NodeStatus) string {
 	switch {
 	case node.IsRevoked:
 		return "revoked" + selectText(node.IsSafeToSwitchOff, ", safe to switch off", ", not drained")
+	case node.AwaitsApproval:
+		return state + ", awaits approval"
+	case node.IsUnreachable:
+		return "down, unreachable from its peers"
 	case node.IsSafeToSwitchOff:
 		return state + ", safe to switch off"
 	case !slices.ContainsFunc(node.Devices, func(device control.DeviceStatus) bool { return !device.IsRemoved }):

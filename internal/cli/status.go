@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,13 +55,13 @@ func writeReport(writer io.Writer, report *admin.Report) {
 	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), report.Health.Summary())
 	var devices []control.DeviceStatus
 	for _, node := range report.Nodes {
-		devices = append(devices, node.Devices...)
+		devices = append(devices, slices.DeleteFunc(slices.Clone(node.Devices), control.DeviceStatus.IsEmptied)...)
 	}
 	writeRow(writer, "Cluster", report.ClusterID)
 	writeRow(writer, "Controllers", describeControllers(report.Status))
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
 	writeRow(writer, "Space", formatUsage(sumDevices(devices)))
-	writeRow(writer, "Ring", fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount))
+	writeRow(writer, "Ring", fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
 	writeRow(writer, "Removals", fmt.Sprintf("%s, %d refused", selectText(report.AreRemovalsPaused, "paused", "running"), report.RefusedRemovalCount))
 	for _, finding := range report.Findings {

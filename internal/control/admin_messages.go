@@ -75,6 +75,8 @@ type NodeSpec struct {
 	Zone    string
 	Address string
 	Devices []DeviceSpec
+	// AwaitsApproval is set by the leader, for catalog.Device.AwaitsApproval.
+	AwaitsApproval bool
 }
 
 // DeviceSpec describes a new device. Device IDs are issued in the order of the specs.
@@ -101,6 +103,12 @@ type NodeAddress struct {
 	Address string
 }
 
+// NodeZone moves a node into another zone.
+type NodeZone struct {
+	Node string
+	Zone string
+}
+
 // MembershipChange is applied as a whole, in the order of its fields. To replace a node or a
 // device, remove it and add its successor in one change. The successor may have the same name.
 type MembershipChange struct {
@@ -111,6 +119,9 @@ type MembershipChange struct {
 	// Reweight also cancels the removal of a device that it selects, unless the name was reused.
 	Reweight  []DeviceWeight
 	Readdress []NodeAddress
+	Rezone    []NodeZone
+	// Approve names nodes that await approval, and lets them receive partitions.
+	Approve []string
 	// Revoke removes the named nodes and revokes their credentials without a drain. Reweight cancels both.
 	Revoke []string
 }

@@ -1502,9 +1502,9 @@ func (z *DeviceWeight) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 8
 	// string "Remove"
-	o = append(o, 0x86, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
+	o = append(o, 0x88, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Remove)))
 	for za0001 := range z.Remove {
 		// map header, size 2
@@ -1557,11 +1557,29 @@ func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
 		o = msgp.AppendString(o, z.Readdress[za0005].Address)
 	}
+	// string "Rezone"
+	o = append(o, 0xa6, 0x52, 0x65, 0x7a, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rezone)))
+	for za0006 := range z.Rezone {
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Rezone[za0006].Node)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Rezone[za0006].Zone)
+	}
+	// string "Approve"
+	o = append(o, 0xa7, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Approve)))
+	for za0007 := range z.Approve {
+		o = msgp.AppendString(o, z.Approve[za0007])
+	}
 	// string "Revoke"
 	o = append(o, 0xa6, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoke)))
-	for za0006 := range z.Revoke {
-		o = msgp.AppendString(o, z.Revoke[za0006])
+	for za0008 := range z.Revoke {
+		o = msgp.AppendString(o, z.Revoke[za0008])
 	}
 	return
 }
@@ -1769,26 +1787,105 @@ func (z *MembershipChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Revoke":
+		case "Rezone":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Revoke")
+				err = msgp.WrapError(err, "Rezone")
 				return
 			}
 			if zb0009 > z10c84a7elimitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Revoke) >= int(zb0009) {
-				z.Revoke = (z.Revoke)[:zb0009]
+			if cap(z.Rezone) >= int(zb0009) {
+				z.Rezone = (z.Rezone)[:zb0009]
 			} else {
-				z.Revoke = make([]string, zb0009)
+				z.Rezone = make([]NodeZone, zb0009)
 			}
-			for za0006 := range z.Revoke {
-				z.Revoke[za0006], bts, err = msgp.ReadStringBytes(bts)
+			for za0006 := range z.Rezone {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Revoke", za0006)
+					err = msgp.WrapError(err, "Rezone", za0006)
+					return
+				}
+				if zb0010 > z10c84a7elimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Rezone", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Rezone[za0006].Node, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rezone", za0006, "Node")
+							return
+						}
+					case "Zone":
+						z.Rezone[za0006].Zone, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rezone", za0006, "Zone")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rezone", za0006)
+							return
+						}
+					}
+				}
+			}
+		case "Approve":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Approve")
+				return
+			}
+			if zb0011 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Approve) >= int(zb0011) {
+				z.Approve = (z.Approve)[:zb0011]
+			} else {
+				z.Approve = make([]string, zb0011)
+			}
+			for za0007 := range z.Approve {
+				z.Approve[za0007], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Approve", za0007)
+					return
+				}
+			}
+		case "Revoke":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoke")
+				return
+			}
+			if zb0012 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Revoke) >= int(zb0012) {
+				z.Revoke = (z.Revoke)[:zb0012]
+			} else {
+				z.Revoke = make([]string, zb0012)
+			}
+			for za0008 := range z.Revoke {
+				z.Revoke[za0008], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revoke", za0008)
 					return
 				}
 			}
@@ -1827,8 +1924,16 @@ func (z *MembershipChange) Msgsize() (s int) {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Readdress[za0005].Node) + 8 + msgp.StringPrefixSize + len(z.Readdress[za0005].Address)
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0006 := range z.Revoke {
-		s += msgp.StringPrefixSize + len(z.Revoke[za0006])
+	for za0006 := range z.Rezone {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Rezone[za0006].Node) + 5 + msgp.StringPrefixSize + len(z.Rezone[za0006].Zone)
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0007 := range z.Approve {
+		s += msgp.StringPrefixSize + len(z.Approve[za0007])
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0008 := range z.Revoke {
+		s += msgp.StringPrefixSize + len(z.Revoke[za0008])
 	}
 	return
 }
@@ -2071,9 +2176,9 @@ func (z *NodeAdmission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -2100,6 +2205,9 @@ func (z *NodeSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
 		o = msgp.AppendUint32(o, z.Devices[za0001].Weight)
 	}
+	// string "AwaitsApproval"
+	o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.AwaitsApproval)
 	return
 }
 
@@ -2205,6 +2313,12 @@ func (z *NodeSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "AwaitsApproval":
+			z.AwaitsApproval, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitsApproval")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2223,6 +2337,72 @@ func (z *NodeSpec) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Devices[za0001].Name) + 7 + msgp.Uint32Size
 	}
+	s += 15 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NodeZone) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Node)
+	// string "Zone"
+	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendString(o, z.Zone)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeZone) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			z.Node, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Zone":
+			z.Zone, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Zone")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NodeZone) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Node) + 5 + msgp.StringPrefixSize + len(z.Zone)
 	return
 }
 

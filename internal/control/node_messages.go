@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file node_messages.go -io=false -tests=false
 //msgp:limit arrays:1048576 maps:64
-//msgp:vartuple Position DevicePosition DeviceHeartbeat Heartbeat HeartbeatReply PartitionEpoch BucketObjectCount
+//msgp:vartuple Position DevicePosition DeviceHeartbeat PeerProbe Heartbeat HeartbeatReply PartitionEpoch BucketObjectCount
 
 // Position is how far a device's log is durable. It is zero for an empty disk.
 type Position struct {
@@ -85,12 +85,20 @@ func (s *Statistics) Add(other Statistics) {
 	s.ScanningPartitionCount += other.ScanningPartitionCount
 }
 
+// PeerProbe is the result of a node's recent probes of another.
+type PeerProbe struct {
+	Node ring.NodeID
+	// FailingFor is the time for which every probe has failed, or 0 if the latest one was answered.
+	FailingFor time.Duration
+}
+
 // Heartbeat is sent by every node once a second.
 type Heartbeat struct {
 	// Revision is the one that the node has persisted. The Follower sets it.
 	Revision   catalog.Revision
 	Devices    []DeviceHeartbeat
 	Statistics Statistics
+	Probes     []PeerProbe
 }
 
 // HeartbeatReply grants a CatalogLease, which counts once the node has Revision.

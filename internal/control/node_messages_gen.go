@@ -499,8 +499,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -518,6 +518,17 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Statistics")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
+	for za0002 := range z.Probes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Probes[za0002].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes", za0002, "Node")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Probes[za0002].FailingFor)
 	}
 	return
 }
@@ -572,6 +583,57 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes")
+			return
+		}
+		if zb0003 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Probes) >= int(zb0003) {
+			z.Probes = (z.Probes)[:zb0003]
+		} else {
+			z.Probes = make([]PeerProbe, zb0003)
+		}
+		for za0002 := range z.Probes {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Probes", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Probes[za0002].Node.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Probes", za0002, "Node")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Probes[za0002].FailingFor, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Probes", za0002, "FailingFor")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -590,7 +652,10 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	s += z.Statistics.Msgsize()
+	s += z.Statistics.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Probes {
+		s += 1 + z.Probes[za0002].Node.Msgsize() + msgp.DurationSize
+	}
 	return
 }
 
@@ -821,6 +886,63 @@ func (z *PartitionEpoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PartitionEpoch) Msgsize() (s int) {
 	s = 1 + z.Partition.Msgsize() + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PeerProbe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	o = msgp.AppendDuration(o, z.FailingFor)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PeerProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Node.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FailingFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailingFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PeerProbe) Msgsize() (s int) {
+	s = 1 + z.Node.Msgsize() + msgp.DurationSize
 	return
 }
 

@@ -24,8 +24,9 @@ type Status struct {
 	// MovingPartitionCount counts the joint partitions and those that wait to move.
 	MovingPartitionCount int `json:"moving_partitions"`
 	JointPartitionCount  int `json:"joint_partitions"`
-	// HasHeldMoves means that an abort holds moves back.
-	HasHeldMoves bool `json:"moves_held"`
+	// HasHeldMoves means that an abort holds moves back. HeldPartitionCount of them would start otherwise.
+	HasHeldMoves       bool `json:"moves_held"`
+	HeldPartitionCount int  `json:"held_partitions"`
 
 	AreRemovalsPaused       bool               `json:"removals_paused"`
 	RefusedRemovalCount     uint64             `json:"refused_removals"`
@@ -59,6 +60,11 @@ type NodeStatus struct {
 	Address   string      `json:"address"`
 	IsDown    bool        `json:"down"`
 	IsRevoked bool        `json:"revoked"`
+	// IsUnreachable means that the node is down although it sends heartbeats: its peers cannot reach Address.
+	IsUnreachable bool `json:"unreachable"`
+	// UnreachablePeers names the nodes that are up, but do not answer the probes of this one.
+	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
+	AwaitsApproval   bool     `json:"awaits_approval"`
 	// HasHeartbeat means that this leader has had a heartbeat since the node last started. Without
 	// one, Statistics and the usage of the devices are unknown and zero.
 	HasHeartbeat      bool             `json:"has_heartbeat"`
@@ -83,3 +89,6 @@ type DeviceStatus struct {
 	UsedBytes      int64 `json:"used_bytes"`
 	CapacityBytes  int64 `json:"capacity_bytes"`
 }
+
+// IsEmptied reports whether the device takes no new data, so that its space is not the cluster's capacity.
+func (d DeviceStatus) IsEmptied() bool { return d.IsDrained || d.IsRemoved && d.PartitionCount == 0 }

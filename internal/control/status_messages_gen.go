@@ -263,9 +263,9 @@ func (z *DeviceStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 14
 	// string "ID"
-	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8e, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -286,6 +286,18 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsRevoked"
 	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsRevoked)
+	// string "IsUnreachable"
+	o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.IsUnreachable)
+	// string "UnreachablePeers"
+	o = append(o, 0xb0, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x50, 0x65, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachablePeers)))
+	for za0001 := range z.UnreachablePeers {
+		o = msgp.AppendString(o, z.UnreachablePeers[za0001])
+	}
+	// string "AwaitsApproval"
+	o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.AwaitsApproval)
 	// string "HasHeartbeat"
 	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74)
 	o = msgp.AppendBool(o, z.HasHeartbeat)
@@ -309,10 +321,10 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Devices"
 	o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-	for za0001 := range z.Devices {
-		o, err = z.Devices[za0001].MarshalMsg(o)
+	for za0002 := range z.Devices {
+		o, err = z.Devices[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Devices", za0001)
+			err = msgp.WrapError(err, "Devices", za0002)
 			return
 		}
 	}
@@ -377,6 +389,41 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsRevoked")
 				return
 			}
+		case "IsUnreachable":
+			z.IsUnreachable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnreachable")
+				return
+			}
+		case "UnreachablePeers":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnreachablePeers")
+				return
+			}
+			if zb0002 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.UnreachablePeers) >= int(zb0002) {
+				z.UnreachablePeers = (z.UnreachablePeers)[:zb0002]
+			} else {
+				z.UnreachablePeers = make([]string, zb0002)
+			}
+			for za0001 := range z.UnreachablePeers {
+				z.UnreachablePeers[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreachablePeers", za0001)
+					return
+				}
+			}
+		case "AwaitsApproval":
+			z.AwaitsApproval, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitsApproval")
+				return
+			}
 		case "HasHeartbeat":
 			z.HasHeartbeat, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -402,25 +449,25 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Devices":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Devices")
 				return
 			}
-			if zb0002 > z3c42946climitArrays {
+			if zb0003 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Devices) >= int(zb0002) {
-				z.Devices = (z.Devices)[:zb0002]
+			if cap(z.Devices) >= int(zb0003) {
+				z.Devices = (z.Devices)[:zb0003]
 			} else {
-				z.Devices = make([]DeviceStatus, zb0002)
+				z.Devices = make([]DeviceStatus, zb0003)
 			}
-			for za0001 := range z.Devices {
-				bts, err = z.Devices[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Devices {
+				bts, err = z.Devices[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Devices", za0001)
+					err = msgp.WrapError(err, "Devices", za0002)
 					return
 				}
 			}
@@ -438,9 +485,13 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeStatus) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.BoolSize + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Devices {
-		s += z.Devices[za0001].Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 14 + msgp.BoolSize + 17 + msgp.ArrayHeaderSize
+	for za0001 := range z.UnreachablePeers {
+		s += msgp.StringPrefixSize + len(z.UnreachablePeers[za0001])
+	}
+	s += 15 + msgp.BoolSize + 13 + msgp.BoolSize + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Devices {
+		s += z.Devices[za0002].Msgsize()
 	}
 	return
 }
@@ -448,9 +499,9 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 19
+	// map header, size 20
 	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x13, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x14, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
 	// string "LeaderID"
 	o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x49, 0x44)
@@ -490,6 +541,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HasHeldMoves"
 	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x6c, 0x64, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendBool(o, z.HasHeldMoves)
+	// string "HeldPartitionCount"
+	o = append(o, 0xb2, 0x48, 0x65, 0x6c, 0x64, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.HeldPartitionCount)
 	// string "AreRemovalsPaused"
 	o = append(o, 0xb1, 0x41, 0x72, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.AreRemovalsPaused)
@@ -637,6 +691,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasHeldMoves")
 				return
 			}
+		case "HeldPartitionCount":
+			z.HeldPartitionCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeldPartitionCount")
+				return
+			}
 		case "AreRemovalsPaused":
 			z.AreRemovalsPaused, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -767,7 +827,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 3 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 9 + msgp.Uint32Size + 9 + z.Revision.Msgsize() + 6 + z.Epoch.Msgsize() + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
+	s = 3 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 9 + msgp.Uint32Size + 9 + z.Revision.Msgsize() + 6 + z.Epoch.Msgsize() + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 19 + msgp.IntSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
 	for za0001 := range z.TrippedTenants {
 		s += z.TrippedTenants[za0001].Msgsize()
 	}

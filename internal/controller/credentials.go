@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ringstore/internal/control"
-	"ringstore/internal/controller/state"
 	"ringstore/internal/enrollment"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
@@ -60,7 +59,7 @@ func (l *leader) admitNode(_ rpc.Peer, admission *control.NodeAdmission) (*contr
 	if err := l.restoration.checkNoOffers(); err != nil && l.machine.getMap().Revision == 0 {
 		return nil, err
 	}
-	result, err := l.propose(state.Command{AdmitNode: admission})
+	result, err := l.proposeAdmission(*admission)
 	l.logger.Info("node admission", "node", admission.Node.Name, "node_id", result.Node, "address", admission.Node.Address, "is_existing", admission.IsExisting, "error", err)
 	admitted := admission.Node
 	admitted.ID = result.Node

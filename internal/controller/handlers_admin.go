@@ -35,6 +35,9 @@ func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.C
 			return nil, err
 		}
 	}
+	if change.ChangeMembership != nil {
+		propose = l.proposeMembership
+	}
 	if change.PauseRemovals || change.CancelPurge != nil {
 		propose = l.proposeWithoutPermits
 	}
@@ -90,7 +93,8 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
 func (l *leader) describeCluster() *control.Status {
 	status := accessState(l, l.monitor.Describe)
 	status.LeaderID, status.ReferenceTime, status.Controllers = l.id, l.getReferenceTime(), l.describeControllers()
-	status.MovingPartitionCount = max(status.JointPartitionCount, l.progress.Load().movingCount)
+	counts := l.progress.Load().counts
+	status.MovingPartitionCount, status.HeldPartitionCount = max(status.JointPartitionCount, counts.MovingCount), counts.HeldCount
 	return status
 }
 

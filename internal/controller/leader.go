@@ -35,6 +35,9 @@ type leader struct {
 	downloads     downloadCache
 	restoration   restoration
 
+	// membershipMutex orders the changes that add nodes, so that each is judged with those before it.
+	membershipMutex sync.Mutex
+
 	quorumMutex  sync.Mutex
 	quorumFinder monitor.QuorumFinder
 }

@@ -23,8 +23,8 @@ const (
 // rebalanceProgress is the scheduler's result for one revision.
 type rebalanceProgress struct {
 	// revision is 0 before the first plan of the term. Every ring that it allows exists.
-	revision    catalog.Revision
-	movingCount int
+	revision catalog.Revision
+	counts   scheduler.MoveCounts
 }
 
 func (l *leader) runRebalancer() {
@@ -56,7 +56,7 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 
 // advanceRings commits the next epoch, if there is one.
 func (l *leader) advanceRings(planner *scheduler.Scheduler, input scheduler.Input) (hasChanged bool, err error) {
-	movingCount, err := planner.UpdatePlan(input)
+	counts, err := planner.UpdatePlan(input)
 	if err != nil {
 		return false, err
 	}
@@ -64,7 +64,7 @@ func (l *leader) advanceRings(planner *scheduler.Scheduler, input scheduler.Inpu
 	if err != nil {
 		return false, err
 	}
-	progress := &rebalanceProgress{input.Map.Revision, movingCount}
+	progress := &rebalanceProgress{revision: input.Map.Revision, counts: counts}
 	if change == nil || len(change.NewRings) == 0 {
 		l.progress.Store(progress)
 	}

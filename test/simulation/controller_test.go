@@ -168,7 +168,7 @@ func (l *leader) runRebalancer() {
 	for planner := new(scheduler.Scheduler); ; l.process.Sleep(sched.Jitter(l.process, 200*time.Millisecond)) {
 		m := l.state.Map()
 		input := scheduler.Input{Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m)}
-		l.movingCount = testutil.MustSucceed(planner.UpdatePlan(input))
+		l.movingCount = testutil.MustSucceed(planner.UpdatePlan(input)).MovingCount
 		if change := testutil.MustSucceed(planner.SelectChanges(input)); change != nil {
 			// The next iteration plans a refused epoch again.
 			_, _ = l.proposeWithoutPermits(state.Command{Epoch: change})

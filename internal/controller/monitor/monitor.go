@@ -147,6 +147,7 @@ func (m *Monitor) Describe(s *state.State) *control.Status {
 		node.HasHeartbeat, node.Statistics = true, observed.heartbeat.Statistics
 		if !node.IsDown {
 			status.Statistics.Add(node.Statistics)
+			node.UnreachablePeers = listUnreachablePeers(s.Map(), observed.heartbeat)
 		}
 		for index, device := range node.Devices {
 			entry := findDevice(observed.heartbeat, device.ID)

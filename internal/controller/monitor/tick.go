@@ -51,7 +51,7 @@ func (m *Monitor) PlanTick(s *state.State, now time.Time, timeLimit int64) *stat
 	tick := &state.Tick{ExpiredLeases: m.listExpiredLeases(s, now)}
 	m.addLivenessChanges(tick, s, now)
 	elapsed := now.Sub(m.tickedAt)
-	if elapsed < tickInterval && len(tick.DownNodes)+len(tick.UpNodes)+len(tick.OfflineDevices)+len(tick.OnlineDevices)+len(tick.ExpiredLeases) == 0 {
+	if elapsed < tickInterval && !hasChanges(tick) {
 		return nil
 	}
 	m.tickedAt, tick.OverdueDevices = now, m.listOverdueDevices(s.Map(), now)
@@ -62,16 +62,23 @@ func (m *Monitor) PlanTick(s *state.State, now time.Time, timeLimit int64) *stat
 	return tick
 }
 
+func hasChanges(tick *state.Tick) bool {
+	nodeCount := len(tick.DownNodes) + len(tick.UnreachableNodes) + len(tick.UpNodes)
+	return nodeCount+len(tick.OfflineDevices)+len(tick.OnlineDevices)+len(tick.ExpiredLeases) > 0
+}
+
 func (m *Monitor) isSilent(seenAt, now time.Time, timeout time.Duration) bool {
 	return now.Sub(seenAt) >= timeout && now.Sub(m.listeningSince) >= timeout
 }
 
 // computeDownTimeout returns the silence after which a node is marked down.
-func (m *Monitor) computeDownTimeout(current *catalog.Map, now time.Time) time.Duration {
+func (m *Monitor) computeDownTimeout(current *catalog.Map, probes map[ring.NodeID]probeSummary, now time.Time) time.Duration {
 	timeout := current.Settings.NodeDownAfter
 	var nodeCount, lateCount int
 	for node := range current.AllNodes() {
-		if nodeCount++; !node.IsDown && m.isSilent(m.nodes[node.ID].seenAt, now, (timeout+control.HeartbeatInterval)/2) {
+		nodeCount++
+		lateAfter := (timeout + control.HeartbeatInterval) / 2
+		if !node.IsDown && (m.isSilent(m.nodes[node.ID].seenAt, now, lateAfter) || probes[node.ID].haveAllFailed(lateAfter)) {
 			m.lateAt[node.ID] = now
 		}
 		if now.Sub(m.lateAt[node.ID]) < massSilenceFactor*timeout {
@@ -86,12 +93,16 @@ func (m *Monitor) computeDownTimeout(current *catalog.Map, now time.Time) time.D
 
 func (m *Monitor) addLivenessChanges(tick *state.Tick, s *state.State, now time.Time) {
 	current := s.Map()
-	timeout := m.computeDownTimeout(current, now)
+	probes := m.summarizeProbes(now)
+	timeout := m.computeDownTimeout(current, probes, now)
 	for node := range current.AllNodes() {
 		switch seenAt := m.nodes[node.ID].seenAt; {
-		case !node.IsDown && m.isSilent(seenAt, now, timeout):
+		case (!node.IsDown || node.IsUnreachable) && m.isSilent(seenAt, now, timeout):
 			tick.DownNodes = append(tick.DownNodes, node.ID)
-		case node.IsDown && now.Sub(seenAt) < min(timeout, 2*control.HeartbeatInterval):
+		case now.Sub(seenAt) >= min(timeout, maxHeartbeatAge):
+		case !node.IsDown && probes[node.ID].haveAllFailed(timeout):
+			tick.UnreachableNodes = append(tick.UnreachableNodes, node.ID)
+		case node.IsDown && (!node.IsUnreachable || probes[node.ID].hasAnswer()):
 			tick.UpNodes = append(tick.UpNodes, node.ID)
 		}
 	}

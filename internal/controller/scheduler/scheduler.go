@@ -66,14 +66,20 @@ func buildMissingRings(m *catalog.Map, partitionCount int) (rings []*ring.Ring, 
 	return rings, nil
 }
 
-// UpdatePlan brings the plan up to date. It returns the number of partitions that are joint, or
-// wait to move and are not held.
-func (s *Scheduler) UpdatePlan(input Input) (movingCount int, err error) {
+// MoveCounts holds the numbers of partitions that have yet to move.
+type MoveCounts struct {
+	// MovingCount partitions are joint, or wait to move and are not held.
+	MovingCount int
+	HeldCount   int
+}
+
+// UpdatePlan brings the plan up to date.
+func (s *Scheduler) UpdatePlan(input Input) (counts MoveCounts, err error) {
 	if members := listMembers(input.Map); s.members == nil || !slices.Equal(members, s.members) {
 		s.members = nil
 		for policy, policyRing := range input.Map.Rings {
 			if s.pendingMoves[policy], err = planMoves(policyRing, members); err != nil {
-				return 0, err
+				return counts, err
 			}
 		}
 		s.members = members
@@ -82,17 +88,21 @@ func (s *Scheduler) UpdatePlan(input Input) (movingCount int, err error) {
 		if policyRing == nil {
 			continue
 		}
-		movingCount += policyRing.JointCount()
+		counts.MovingCount += policyRing.JointCount()
 		s.pendingMoves[policy] = slices.DeleteFunc(s.pendingMoves[policy], func(move ring.Move) bool {
 			return slices.Equal(move.Target, policyRing.Placement(move.Index).Target())
 		})
 		for _, move := range s.pendingMoves[policy] {
-			if placement := policyRing.Placement(move.Index); !placement.IsJoint() && !input.Holds.Contains(placement.Partition) {
-				movingCount++
+			switch placement := policyRing.Placement(move.Index); {
+			case placement.IsJoint():
+			case input.Holds.Contains(placement.Partition):
+				counts.HeldCount++
+			default:
+				counts.MovingCount++
 			}
 		}
 	}
-	return movingCount, nil
+	return counts, nil
 }
 
 // SelectChanges returns the next epoch, or nil if nothing can change. It requires UpdatePlan with

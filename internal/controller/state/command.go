@@ -77,13 +77,15 @@ type TenantObjectCount struct {
 // Tick records what the leader has observed since the previous Tick.
 type Tick struct {
 	// ClusterTime is in Unix milliseconds. A value below the current one is ignored.
-	ClusterTime    int64
-	Positions      []control.DevicePosition `msg:",omitempty"`
-	DownNodes      []ring.NodeID            `msg:",omitempty"`
-	UpNodes        []ring.NodeID            `msg:",omitempty"`
-	OfflineDevices []ring.DeviceID          `msg:",omitempty"`
-	OnlineDevices  []ring.DeviceID          `msg:",omitempty"`
-	ExpiredLeases  []control.Lease          `msg:",omitempty"`
+	ClusterTime int64
+	Positions   []control.DevicePosition `msg:",omitempty"`
+	DownNodes   []ring.NodeID            `msg:",omitempty"`
+	UpNodes     []ring.NodeID            `msg:",omitempty"`
+	// UnreachableNodes send heartbeats, but answer no probe of their peers.
+	UnreachableNodes []ring.NodeID   `msg:",omitempty"`
+	OfflineDevices   []ring.DeviceID `msg:",omitempty"`
+	OnlineDevices    []ring.DeviceID `msg:",omitempty"`
+	ExpiredLeases    []control.Lease `msg:",omitempty"`
 	// OverdueDevices have been down for node-out-after by the leader's monotonic clock, which also runs
 	// while wrong wall clocks stop cluster time.
 	OverdueDevices []ring.DeviceID `msg:",omitempty"`

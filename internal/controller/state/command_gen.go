@@ -1214,8 +1214,8 @@ func (z *TenantObjectCount) Msgsize() (s int) {
 func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Positions == nil {
 		zb0001Len--
@@ -1229,21 +1229,25 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.OfflineDevices == nil {
+	if z.UnreachableNodes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.OnlineDevices == nil {
+	if z.OfflineDevices == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.ExpiredLeases == nil {
+	if z.OnlineDevices == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.OverdueDevices == nil {
+	if z.ExpiredLeases == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.OverdueDevices == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1290,49 +1294,61 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "OfflineDevices"
-			o = append(o, 0xae, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.OfflineDevices)))
-			for za0004 := range z.OfflineDevices {
-				o, err = z.OfflineDevices[za0004].MarshalMsg(o)
+			// string "UnreachableNodes"
+			o = append(o, 0xb0, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachableNodes)))
+			for za0004 := range z.UnreachableNodes {
+				o, err = z.UnreachableNodes[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "OfflineDevices", za0004)
+					err = msgp.WrapError(err, "UnreachableNodes", za0004)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "OnlineDevices"
-			o = append(o, 0xad, 0x4f, 0x6e, 0x6c, 0x69, 0x6e, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.OnlineDevices)))
-			for za0005 := range z.OnlineDevices {
-				o, err = z.OnlineDevices[za0005].MarshalMsg(o)
+			// string "OfflineDevices"
+			o = append(o, 0xae, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.OfflineDevices)))
+			for za0005 := range z.OfflineDevices {
+				o, err = z.OfflineDevices[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "OnlineDevices", za0005)
+					err = msgp.WrapError(err, "OfflineDevices", za0005)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "ExpiredLeases"
-			o = append(o, 0xad, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ExpiredLeases)))
-			for za0006 := range z.ExpiredLeases {
-				o, err = z.ExpiredLeases[za0006].MarshalMsg(o)
+			// string "OnlineDevices"
+			o = append(o, 0xad, 0x4f, 0x6e, 0x6c, 0x69, 0x6e, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.OnlineDevices)))
+			for za0006 := range z.OnlineDevices {
+				o, err = z.OnlineDevices[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ExpiredLeases", za0006)
+					err = msgp.WrapError(err, "OnlineDevices", za0006)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "ExpiredLeases"
+			o = append(o, 0xad, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ExpiredLeases)))
+			for za0007 := range z.ExpiredLeases {
+				o, err = z.ExpiredLeases[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ExpiredLeases", za0007)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "OverdueDevices"
 			o = append(o, 0xae, 0x4f, 0x76, 0x65, 0x72, 0x64, 0x75, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OverdueDevices)))
-			for za0007 := range z.OverdueDevices {
-				o, err = z.OverdueDevices[za0007].MarshalMsg(o)
+			for za0008 := range z.OverdueDevices {
+				o, err = z.OverdueDevices[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "OverdueDevices", za0007)
+					err = msgp.WrapError(err, "OverdueDevices", za0008)
 					return
 				}
 			}
@@ -1422,79 +1438,98 @@ func (z *Tick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "OfflineDevices":
+		case "UnreachableNodes":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnreachableNodes")
+				return
+			}
+			if cap(z.UnreachableNodes) >= int(zb0005) {
+				z.UnreachableNodes = (z.UnreachableNodes)[:zb0005]
+			} else {
+				z.UnreachableNodes = make([]ring.NodeID, zb0005)
+			}
+			for za0004 := range z.UnreachableNodes {
+				bts, err = z.UnreachableNodes[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreachableNodes", za0004)
+					return
+				}
+			}
+		case "OfflineDevices":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OfflineDevices")
 				return
 			}
-			if cap(z.OfflineDevices) >= int(zb0005) {
-				z.OfflineDevices = (z.OfflineDevices)[:zb0005]
+			if cap(z.OfflineDevices) >= int(zb0006) {
+				z.OfflineDevices = (z.OfflineDevices)[:zb0006]
 			} else {
-				z.OfflineDevices = make([]ring.DeviceID, zb0005)
+				z.OfflineDevices = make([]ring.DeviceID, zb0006)
 			}
-			for za0004 := range z.OfflineDevices {
-				bts, err = z.OfflineDevices[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.OfflineDevices {
+				bts, err = z.OfflineDevices[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "OfflineDevices", za0004)
+					err = msgp.WrapError(err, "OfflineDevices", za0005)
 					return
 				}
 			}
 		case "OnlineDevices":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OnlineDevices")
 				return
 			}
-			if cap(z.OnlineDevices) >= int(zb0006) {
-				z.OnlineDevices = (z.OnlineDevices)[:zb0006]
+			if cap(z.OnlineDevices) >= int(zb0007) {
+				z.OnlineDevices = (z.OnlineDevices)[:zb0007]
 			} else {
-				z.OnlineDevices = make([]ring.DeviceID, zb0006)
+				z.OnlineDevices = make([]ring.DeviceID, zb0007)
 			}
-			for za0005 := range z.OnlineDevices {
-				bts, err = z.OnlineDevices[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.OnlineDevices {
+				bts, err = z.OnlineDevices[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "OnlineDevices", za0005)
+					err = msgp.WrapError(err, "OnlineDevices", za0006)
 					return
 				}
 			}
 		case "ExpiredLeases":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ExpiredLeases")
 				return
 			}
-			if cap(z.ExpiredLeases) >= int(zb0007) {
-				z.ExpiredLeases = (z.ExpiredLeases)[:zb0007]
+			if cap(z.ExpiredLeases) >= int(zb0008) {
+				z.ExpiredLeases = (z.ExpiredLeases)[:zb0008]
 			} else {
-				z.ExpiredLeases = make([]control.Lease, zb0007)
+				z.ExpiredLeases = make([]control.Lease, zb0008)
 			}
-			for za0006 := range z.ExpiredLeases {
-				bts, err = z.ExpiredLeases[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.ExpiredLeases {
+				bts, err = z.ExpiredLeases[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ExpiredLeases", za0006)
+					err = msgp.WrapError(err, "ExpiredLeases", za0007)
 					return
 				}
 			}
 		case "OverdueDevices":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OverdueDevices")
 				return
 			}
-			if cap(z.OverdueDevices) >= int(zb0008) {
-				z.OverdueDevices = (z.OverdueDevices)[:zb0008]
+			if cap(z.OverdueDevices) >= int(zb0009) {
+				z.OverdueDevices = (z.OverdueDevices)[:zb0009]
 			} else {
-				z.OverdueDevices = make([]ring.DeviceID, zb0008)
+				z.OverdueDevices = make([]ring.DeviceID, zb0009)
 			}
-			for za0007 := range z.OverdueDevices {
-				bts, err = z.OverdueDevices[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.OverdueDevices {
+				bts, err = z.OverdueDevices[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "OverdueDevices", za0007)
+					err = msgp.WrapError(err, "OverdueDevices", za0008)
 					return
 				}
 			}
@@ -1524,21 +1559,25 @@ func (z *Tick) Msgsize() (s int) {
 	for za0003 := range z.UpNodes {
 		s += z.UpNodes[za0003].Msgsize()
 	}
-	s += 15 + msgp.ArrayHeaderSize
-	for za0004 := range z.OfflineDevices {
-		s += z.OfflineDevices[za0004].Msgsize()
-	}
-	s += 14 + msgp.ArrayHeaderSize
-	for za0005 := range z.OnlineDevices {
-		s += z.OnlineDevices[za0005].Msgsize()
-	}
-	s += 14 + msgp.ArrayHeaderSize
-	for za0006 := range z.ExpiredLeases {
-		s += z.ExpiredLeases[za0006].Msgsize()
+	s += 17 + msgp.ArrayHeaderSize
+	for za0004 := range z.UnreachableNodes {
+		s += z.UnreachableNodes[za0004].Msgsize()
 	}
 	s += 15 + msgp.ArrayHeaderSize
-	for za0007 := range z.OverdueDevices {
-		s += z.OverdueDevices[za0007].Msgsize()
+	for za0005 := range z.OfflineDevices {
+		s += z.OfflineDevices[za0005].Msgsize()
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0006 := range z.OnlineDevices {
+		s += z.OnlineDevices[za0006].Msgsize()
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0007 := range z.ExpiredLeases {
+		s += z.ExpiredLeases[za0007].Msgsize()
+	}
+	s += 15 + msgp.ArrayHeaderSize
+	for za0008 := range z.OverdueDevices {
+		s += z.OverdueDevices[za0008].Msgsize()
 	}
 	return
 }

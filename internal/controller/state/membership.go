@@ -36,6 +36,8 @@ func (s *State) PreviewMembership(change *control.MembershipChange) (*catalog.Ma
 		applyEach(change.AddDevices, e.addDeviceToNode),
 		applyEach(change.Reweight, e.reweightDevices),
 		applyEach(change.Readdress, e.readdressNode),
+		applyEach(change.Rezone, e.rezoneNode),
+		applyEach(change.Approve, e.approveNode),
 		applyEach(change.Revoke, e.revokeNode),
 		e.checkNodeCount(),
 	)
@@ -146,7 +148,7 @@ func (e *membershipEditor) addNode(spec control.NodeSpec) error {
 	}
 	e.Nodes = append(e.Nodes, make([]*catalog.Node, max(0, int(id)+1-len(e.Nodes)))...)
 	e.Nodes[id] = &catalog.Node{ID: id, Name: spec.Name, Zone: spec.Zone, Address: spec.Address, IsDown: true, DownSince: e.clusterTime}
-	return applyEach(spec.Devices, func(device control.DeviceSpec) error { return e.addDevice(e.Nodes[id], device) })
+	return applyEach(spec.Devices, func(device control.DeviceSpec) error { return e.addDevice(e.Nodes[id], device, spec.AwaitsApproval) })
 }
 
 func (e *membershipEditor) addDeviceToNode(addition control.DeviceWeight) error {
@@ -157,10 +159,11 @@ func (e *membershipEditor) addDeviceToNode(addition control.DeviceWeight) error 
 	if node.IsRevoked {
 		return rpc.Errorf(rpc.CodeConflict, "node=%q is revoked", node.Name)
 	}
-	return e.addDevice(node, control.DeviceSpec{Name: addition.Selector.Device, Weight: addition.Weight})
+	spec := control.DeviceSpec{Name: addition.Selector.Device, Weight: addition.Weight}
+	return e.addDevice(node, spec, slices.ContainsFunc(e.ListNodeDevices(node.ID), awaitsApproval))
 }
 
-func (e *membershipEditor) addDevice(node *catalog.Node, spec control.DeviceSpec) error {
+func (e *membershipEditor) addDevice(node *catalog.Node, spec control.DeviceSpec, awaitsApproval bool) error {
 	if err := checkName("device", spec.Name); err != nil {
 		return err
 	}
@@ -173,7 +176,9 @@ func (e *membershipEditor) addDevice(node *catalog.Node, spec control.DeviceSpec
 	if len(e.Devices) > catalog.MaxMemberID {
 		return rpc.Errorf(rpc.CodeConflict, "all %d device IDs have been issued", catalog.MaxMemberID)
 	}
-	e.Devices = append(e.Devices, &catalog.Device{ID: ring.DeviceID(len(e.Devices)), Node: node.ID, Name: spec.Name, Weight: spec.Weight})
+	e.Devices = append(e.Devices, &catalog.Device{
+		ID: ring.DeviceID(len(e.Devices)), Node: node.ID, Name: spec.Name, Weight: spec.Weight, AwaitsApproval: awaitsApproval,
+	})
 	return nil
 }
 
@@ -187,10 +192,29 @@ func (e *membershipEditor) readdressNode(change control.NodeAddress) error {
 	return e.checkAddress(node.ID, change.Address)
 }
 
+func (e *membershipEditor) rezoneNode(change control.NodeZone) error {
+	node, err := e.getNode(change.Node)
+	if err != nil {
+		return err
+	}
+	e.Nodes[node.ID] = new(*node)
+	e.Nodes[node.ID].Zone = change.Zone
+	return checkName("zone", change.Zone)
+}
+
+func awaitsApproval(device *catalog.Device) bool { return device.AwaitsApproval && !device.IsRemoved }
+
+func (e *membershipEditor) approveNode(name string) error {
+	return e.updateDevices(control.DeviceSelector{Node: name}, func(device *catalog.Device) {
+		device.AwaitsApproval = false
+		device.IsDrained = device.IsDrained && !device.IsAssignable()
+	})
+}
+
 func (e *membershipEditor) checkNodeCount() error {
 	nodes := map[ring.NodeID]bool{}
 	for device := range e.AllDevices() {
-		if isInService(device) {
+		if device.IsInService() {
 			nodes[device.Node] = true
 		}
 	}
@@ -201,6 +225,3 @@ func (e *membershipEditor) checkNodeCount() error {
 	}
 	return nil
 }
-
-// isInService reports whether the administrator expects device to hold partitions.
-func isInService(device *catalog.Device) bool { return device.Weight > 0 && !device.IsRemoved }

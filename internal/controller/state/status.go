@@ -29,13 +29,16 @@ func (s *State) Describe() *control.Status {
 		}
 	}
 	devicesByNode := make([][]control.DeviceStatus, len(m.Nodes))
+	isAwaitingApproval := make([]bool, len(m.Nodes))
 	for device := range m.AllDevices() {
+		isAwaitingApproval[device.Node] = isAwaitingApproval[device.Node] || awaitsApproval(device)
 		devicesByNode[device.Node] = append(devicesByNode[device.Node], s.describeDevice(device))
 	}
 	for node := range m.AllNodes() {
 		devices := devicesByNode[node.ID]
 		status.Nodes = append(status.Nodes, control.NodeStatus{
 			ID: node.ID, Name: node.Name, Zone: node.Zone, Address: node.Address, IsDown: node.IsDown, IsRevoked: node.IsRevoked, Devices: devices,
+			IsUnreachable: node.IsUnreachable, AwaitsApproval: isAwaitingApproval[node.ID],
 			IsSafeToSwitchOff: !slices.ContainsFunc(devices, func(device control.DeviceStatus) bool { return !device.IsDrained }),
 		})
 		if !node.IsDown {

@@ -24,14 +24,15 @@ func (t *transaction) applyTick(tick *Tick) {
 	t.cancelAbandonedDeletions()
 
 	e := t.newMembershipEditor()
-	e.markNodes(tick.DownNodes, true)
-	e.markNodes(tick.UpNodes, false)
+	e.markNodes(tick.DownNodes, liveness{isDown: true})
+	e.markNodes(tick.UnreachableNodes, liveness{isDown: true, isUnreachable: true})
+	e.markNodes(tick.UpNodes, liveness{})
 	e.markDevices(tick.OfflineDevices, true)
 	e.markDevices(tick.OnlineDevices, false)
 	mayMoveOut := e.mayMoveOut()
 	for device := range e.AllDevices() {
 		updated, isOverdue := *device, e.isOverdue(device) || slices.Contains(tick.OverdueDevices, device.ID)
-		updated.IsOut = e.IsDeviceDown(device.ID) && (device.IsOut || mayMoveOut && isInService(device) && isOverdue)
+		updated.IsOut = e.IsDeviceDown(device.ID) && (device.IsOut || mayMoveOut && device.IsInService() && isOverdue)
 		// A device that never started holds nothing and cannot report so.
 		updated.IsDrained = !updated.IsAssignable() && t.placementCounts[device.ID] == 0 && (device.IsDrained || device.Incarnation == 0)
 		if updated != *device {
@@ -53,10 +54,16 @@ func (e *membershipEditor) getMarkTime(isMarked bool) int64 {
 	return 0
 }
 
-func (e *membershipEditor) markNodes(ids []ring.NodeID, isDown bool) {
+type liveness struct{ isDown, isUnreachable bool }
+
+func (e *membershipEditor) markNodes(ids []ring.NodeID, observed liveness) {
 	for _, id := range ids {
-		if node := *e.Nodes[id]; node.IsDown != isDown {
-			node.IsDown, node.DownSince = isDown, e.getMarkTime(isDown)
+		node := *e.Nodes[id]
+		if node.IsDown != observed.isDown {
+			node.DownSince = e.getMarkTime(observed.isDown)
+		}
+		node.IsDown, node.IsUnreachable = observed.isDown, observed.isUnreachable
+		if node != *e.Nodes[id] {
 			e.Nodes[id] = &node
 		}
 	}
@@ -75,7 +82,7 @@ func (e *membershipEditor) markDevices(ids []ring.DeviceID, isOffline bool) {
 func (e *membershipEditor) mayMoveOut() bool {
 	var deviceCount, downCount int64
 	for device := range e.AllDevices() {
-		if isInService(device) {
+		if device.IsInService() {
 			deviceCount++
 			if e.IsDeviceDown(device.ID) {
 				downCount++
