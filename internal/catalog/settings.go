@@ -33,6 +33,13 @@ type Settings struct {
 	TenantBreakerMinimum  int64
 	ClusterBreakerPercent int64
 	ClusterBreakerMinimum int64
+
+	TenantBreakerMinimumGiB  int64
+	ClusterBreakerMinimumGiB int64
+	DailyExpiryPercent       int64
+
+	RemovalLogRetention time.Duration
+	RemovalLogMiB       int64
 }
 
 // SettingDescription is one setting in the form that Settings.Set accepts.
@@ -46,6 +53,7 @@ const (
 	day                = 24 * time.Hour
 	maxSettingDuration = 3650 * day
 	maxSettingCount    = 1 << 40
+	maxSettingSize     = 1 << 30
 )
 
 // DefaultSettings returns the settings of a new cluster.
@@ -68,6 +76,13 @@ func DefaultSettings() Settings {
 		TenantBreakerMinimum:  10_000,
 		ClusterBreakerPercent: 2,
 		ClusterBreakerMinimum: 100_000,
+
+		TenantBreakerMinimumGiB:  100,
+		ClusterBreakerMinimumGiB: 1024,
+		DailyExpiryPercent:       10,
+
+		RemovalLogRetention: 30 * day,
+		RemovalLogMiB:       1024,
 	}
 }
 
@@ -120,10 +135,15 @@ func (s *Settings) bindFields() []settingField {
 		bindCount("move-limit", &s.MoveLimit, 1, maxSettingCount, "partitions that move at once in the cluster"),
 		bindCount("device-move-limit", &s.DeviceMoveLimit, 1, maxSettingCount, "partitions that move to one device at once"),
 		bindCount("max-out-percent", &s.MaxOutPercent, 0, 100, "share of devices that may be down for automatic move-out to continue"),
-		bindCount("tenant-breaker-percent", &s.TenantBreakerPercent, 0, 100, "share of a tenant's objects that expiry, purge and orphan collection may remove per hour"),
+		bindCount("tenant-breaker-percent", &s.TenantBreakerPercent, 0, 100, "share of a tenant's objects and bytes that expiry, purge and orphan collection may remove per hour"),
 		bindCount("tenant-breaker-minimum", &s.TenantBreakerMinimum, 0, maxSettingCount, "removals per hour that never trip a tenant's breaker"),
-		bindCount("cluster-breaker-percent", &s.ClusterBreakerPercent, 0, 100, "share of all objects that expiry, purge and orphan collection may remove per hour"),
+		bindCount("cluster-breaker-percent", &s.ClusterBreakerPercent, 0, 100, "share of all objects and bytes that expiry, purge and orphan collection may remove per hour"),
 		bindCount("cluster-breaker-minimum", &s.ClusterBreakerMinimum, 0, maxSettingCount, "removals per hour that never trip the cluster's breaker"),
+		bindCount("tenant-breaker-minimum-gib", &s.TenantBreakerMinimumGiB, 0, maxSettingSize, "GiB removed per hour that never trip a tenant's breaker"),
+		bindCount("cluster-breaker-minimum-gib", &s.ClusterBreakerMinimumGiB, 0, maxSettingSize, "GiB removed per hour that never trip the cluster's breaker"),
+		bindCount("daily-expiry-percent", &s.DailyExpiryPercent, 0, 100, "share of the objects and bytes that may expire on schedule per day"),
+		bindDuration("removal-log-retention", &s.RemovalLogRetention, time.Second, "time for which the removals log keeps an entry"),
+		bindCount("removal-log-mib", &s.RemovalLogMiB, 1, maxSettingSize, "MiB of the removals log on each device, up to 1% of the device"),
 	}
 }
 

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 22
 	// string "NodeDownAfter"
-	o = append(o, 0xde, 0x0, 0x11, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x16, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.NodeDownAfter)
 	// string "NodeOutAfter"
 	o = append(o, 0xac, 0x4e, 0x6f, 0x64, 0x65, 0x4f, 0x75, 0x74, 0x41, 0x66, 0x74, 0x65, 0x72)
@@ -61,6 +61,21 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ClusterBreakerMinimum"
 	o = append(o, 0xb5, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72, 0x4d, 0x69, 0x6e, 0x69, 0x6d, 0x75, 0x6d)
 	o = msgp.AppendInt64(o, z.ClusterBreakerMinimum)
+	// string "TenantBreakerMinimumGiB"
+	o = append(o, 0xb7, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72, 0x4d, 0x69, 0x6e, 0x69, 0x6d, 0x75, 0x6d, 0x47, 0x69, 0x42)
+	o = msgp.AppendInt64(o, z.TenantBreakerMinimumGiB)
+	// string "ClusterBreakerMinimumGiB"
+	o = append(o, 0xb8, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72, 0x4d, 0x69, 0x6e, 0x69, 0x6d, 0x75, 0x6d, 0x47, 0x69, 0x42)
+	o = msgp.AppendInt64(o, z.ClusterBreakerMinimumGiB)
+	// string "DailyExpiryPercent"
+	o = append(o, 0xb2, 0x44, 0x61, 0x69, 0x6c, 0x79, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79, 0x50, 0x65, 0x72, 0x63, 0x65, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.DailyExpiryPercent)
+	// string "RemovalLogRetention"
+	o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x4c, 0x6f, 0x67, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendDuration(o, z.RemovalLogRetention)
+	// string "RemovalLogMiB"
+	o = append(o, 0xad, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x4c, 0x6f, 0x67, 0x4d, 0x69, 0x42)
+	o = msgp.AppendInt64(o, z.RemovalLogMiB)
 	return
 }
 
@@ -184,6 +199,36 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterBreakerMinimum")
 				return
 			}
+		case "TenantBreakerMinimumGiB":
+			z.TenantBreakerMinimumGiB, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TenantBreakerMinimumGiB")
+				return
+			}
+		case "ClusterBreakerMinimumGiB":
+			z.ClusterBreakerMinimumGiB, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterBreakerMinimumGiB")
+				return
+			}
+		case "DailyExpiryPercent":
+			z.DailyExpiryPercent, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DailyExpiryPercent")
+				return
+			}
+		case "RemovalLogRetention":
+			z.RemovalLogRetention, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovalLogRetention")
+				return
+			}
+		case "RemovalLogMiB":
+			z.RemovalLogMiB, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovalLogMiB")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -198,6 +243,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size
+	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size
 	return
 }

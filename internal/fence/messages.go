@@ -150,6 +150,7 @@ type Reason string
 const (
 	ReasonSurplus        Reason = "surplus-copy"
 	ReasonGarbage        Reason = "garbage-blob"
+	ReasonAbandoned      Reason = "failed-write"
 	ReasonOrphan         Reason = "orphan-blob"
 	ReasonFinishedBucket Reason = "finished-bucket"
 )
