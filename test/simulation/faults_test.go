@@ -19,7 +19,15 @@ type faultSet struct {
 }
 
 func (w *workload) injectFaults(count int) {
-	f := &faultSet{w, map[*host]*memstore.Snapshot{}}
+	w.InjectFaults(count, newFaultSet(w).listFaults())
+}
+
+func newFaultSet(w *workload) *faultSet {
+	return &faultSet{workload: w, images: map[*host]*memstore.Snapshot{}}
+}
+
+func (f *faultSet) listFaults() []sim.Fault {
+	w := f.workload
 	onHost := func(inject func(*host) bool) func() bool {
 		return func() bool {
 			h := sim.DrawElement(w.world, w.hosts...)
@@ -33,7 +41,7 @@ func (w *workload) injectFaults(count int) {
 			return !h.isDestroyed && inject(h)
 		}
 	}
-	w.InjectFaults(count, []sim.Fault{
+	return []sim.Fault{
 		{Name: "crash_node", Weight: 6, Inject: onHost(f.crashNode)},
 		{Name: "crash_daemon", Weight: 2, Inject: onHost(f.crashDaemon)},
 		{Name: "crash_gateway", Weight: 2, Inject: f.crashGateway},
@@ -59,7 +67,7 @@ func (w *workload) injectFaults(count int) {
 		{Name: "remove_node", Weight: 2, Inject: onHost(f.removeNode)},
 		{Name: "add_node", Weight: 1, Inject: f.addNode},
 		{Name: "abort_moves", Weight: 6, Inject: f.abortMoves},
-	})
+	}
 }
 
 func (f *faultSet) crashNode(h *host) bool {

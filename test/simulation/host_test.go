@@ -41,7 +41,9 @@ type host struct {
 	*cluster
 	// disk is the first of attached, and the only one in a run without an operator.
 	*disk
-	attached     []*disk
+	attached []*disk
+	// opened holds the disks that were attached at the latest start.
+	opened       []*disk
 	id           ring.NodeID
 	node, daemon *follower
 	// services is nil unless the node serves.
@@ -68,6 +70,7 @@ func (h *host) startNode() {
 	}
 	h.Tracef("start node=%d", h.id)
 	opened := slices.Clone(h.attached)
+	h.opened = opened
 	h.node = h.startFollower(rpc.NodePeer(h.id), func(f *follower) { h.runNode(f, opened) })
 	for _, d := range opened {
 		d.store = memstore.Open(h.node, d.store.Snapshot(), memstore.Options{
@@ -95,7 +98,7 @@ func (h *host) killNode() {
 	if !h.node.IsKilled() {
 		h.Tracef("kill node=%d", h.id)
 		h.collectStatistics()
-		for _, d := range h.attached {
+		for _, d := range h.opened {
 			d.store.Crash()
 		}
 		h.node.Kill()

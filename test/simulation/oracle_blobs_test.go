@@ -202,17 +202,22 @@ func (o *diskOracle) updateReferences(owner *storedKey) {
 	}
 }
 
-// countCopies returns the number of replicas, or of distinct fragments on distinct devices.
-func (e *storedExtent) countCopies() (count int) {
+// countCopies returns the number of replicas, or of distinct fragments on distinct devices, with the credited ones.
+func (e *storedExtent) countCopies() int {
+	return e.matchCopies(func(f *storedFragment) deviceSet { return f.live | f.credited })
+}
+
+// matchCopies returns the number of replicas, or of distinct fragments with distinct holders.
+func (e *storedExtent) matchCopies(listHolders func(*storedFragment) deviceSet) (count int) {
 	if len(e.fragments) == 1 {
-		return (e.fragments[0].live | e.fragments[0].credited).countDevices()
+		return listHolders(&e.fragments[0]).countDevices()
 	}
 	var assigned [maxDeviceCount]*storedFragment
 	var visited deviceSet
 	var assignFragment func(*storedFragment) bool
 	assignFragment = func(f *storedFragment) bool {
-		for device := ring.DeviceID(1); (f.live|f.credited)>>device != 0; device++ {
-			if ((f.live | f.credited) &^ visited).contains(device) {
+		for device, holders := ring.DeviceID(1), listHolders(f); holders>>device != 0; device++ {
+			if (holders &^ visited).contains(device) {
 				if visited |= makeDeviceSet(device); assigned[device] == nil || assignFragment(assigned[device]) {
 					assigned[device] = f
 					return true
@@ -262,6 +267,19 @@ func (e *storedExtent) isComplete(placement ring.Placement) bool {
 	return !placement.IsJoint()
 }
 
+// withdrawCredit ends the credit of each extent of b that has been repaired.
+func (o *diskOracle) withdrawCredit(b *storedBlob) {
+	placement := testutil.MustSucceed(o.getMap().Locate(b.owner.key))
+	for _, e := range b.extents {
+		if b.isReferenced && e.isComplete(placement) {
+			e.wasComplete = true
+			for index := range e.fragments {
+				e.fragments[index].credited = 0
+			}
+		}
+	}
+}
+
 // toleratesLoss reports whether the fault model permits destroying the copies of b on devices. It first
 // withdraws the credit of each extent that has been repaired.
 func (o *diskOracle) toleratesLoss(b *storedBlob, devices deviceSet) bool {
@@ -269,15 +287,10 @@ func (o *diskOracle) toleratesLoss(b *storedBlob, devices deviceSet) bool {
 	if b.wasReferenced && !b.isReferenced && !b.isPart || o.isBucketFinished(b.owner.key) {
 		return true
 	}
-	placement := testutil.MustSucceed(o.getMap().Locate(b.owner.key))
+	o.withdrawCredit(b)
 	for _, e := range b.extents {
-		isRepaired := b.isReferenced && e.isComplete(placement)
 		var lost deviceSet
-		for index := range e.fragments {
-			f := &e.fragments[index]
-			if isRepaired {
-				e.wasComplete, f.credited = true, 0
-			}
+		for _, f := range e.fragments {
 			lost |= f.credited | f.live&devices
 		}
 		if lost.countDevices() > e.getLossTolerance() {

@@ -63,8 +63,15 @@ func runSimulation(seed uint64) (map[string]int, error) {
 	w := startWorkload(c, seed%32 == 0)
 	c.StartMessageFaults()
 	w.injectFaults(faultCount)
+	w.checkRecovery()
+	return c.collectResult()
+}
+
+// checkRecovery ends the faults, and runs all checks that follow them.
+func (w *workload) checkRecovery() {
+	c := w.cluster
 	c.Stop()
-	c.Counts["outcome.ok_during_faults"], c.Counts["event.during_faults"] = c.Counts["outcome.ok"], int(world.EventCount())
+	c.Counts["outcome.ok_during_faults"], c.Counts["event.during_faults"] = c.Counts["outcome.ok"], int(c.world.EventCount())
 
 	g := c.checkConvergence(w.checkWorkersReturned)
 	g.writeAllPartitions()
@@ -73,13 +80,15 @@ func runSimulation(seed uint64) (map[string]int, error) {
 	c.stopHosts(c.options.policy.FaultTolerance())
 	g.readAllVersions()
 	c.history.checkLinearizability()
+}
 
+func (c *cluster) collectResult() (counts map[string]int, violation error) {
 	for _, h := range c.hosts {
 		h.collectStatistics()
 	}
 	for method, count := range c.network.RequestCounts {
 		c.Counts["request."+method.Name] = count
 	}
-	c.Counts["policy."+c.options.policy.String()], c.Counts["event"] = 1, int(world.EventCount())
+	c.Counts["policy."+c.options.policy.String()], c.Counts["event"] = 1, int(c.world.EventCount())
 	return c.Counts, c.violation
 }
