@@ -32,8 +32,8 @@ func isStoredHeader(name string) bool {
 	return strings.HasPrefix(name, metadataPrefix)
 }
 
-// parseTaggingHeader adds to c.requestTags. It precedes authorization, which may depend on the tags.
-func (c *call) parseTaggingHeader() error {
+// parseTagsAndLock adds to c.requestTags and sets c.requestLock. It precedes authorization, which may depend on them.
+func (c *call) parseTagsAndLock() error {
 	tags, err := sigv4.AppendQuery(nil, c.header("x-amz-tagging"))
 	if err != nil {
 		return newArgumentError("x-amz-tagging", c.header("x-amz-tagging"), "URL query parameters")
@@ -41,7 +41,8 @@ func (c *call) parseTaggingHeader() error {
 	for _, tag := range tags {
 		c.requestTags = append(c.requestTags, object.Tag{Key: tag.Name, Value: tag.Value})
 	}
-	return nil
+	c.requestLock, err = c.parseLockHeaders()
+	return err
 }
 
 // parseAttributes returns what the headers state about a new object, if the requester may set it.
@@ -49,9 +50,8 @@ func (c *call) parseAttributes() (attributes object.Attributes, err error) {
 	if class := c.header("x-amz-storage-class"); class != "" && class != storageClass {
 		return attributes, newError("InvalidStorageClass", "x-amz-storage-class is %.64q, expected %s. The bucket selects the storage policy.", class, storageClass)
 	}
-	attributes.Headers, attributes.Tags = collectStoredHeaders(c.request.Headers), c.requestTags
-	attributes.Lock, err = c.parseLockHeaders()
-	if err == nil && len(attributes.Tags) > 0 {
+	attributes.Headers, attributes.Tags, attributes.Lock = collectStoredHeaders(c.request.Headers), c.requestTags, c.requestLock
+	if len(attributes.Tags) > 0 {
 		err = c.authorizer.requireAction(access.PutObjectTagging)
 	}
 	if err == nil && attributes.Lock.Retention.Mode != object.NoRetention {

@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"slices"
+
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
 	"ringstore/internal/s3/access"
@@ -41,8 +43,16 @@ func (a *authorizer) start() error {
 	return err
 }
 
+// finishProvisional makes the decision that waited for the request's document.
+func (a *authorizer) finishProvisional() error {
+	a.isProvisional = false
+	return a.start()
+}
+
 func (a *authorizer) requireAction(action access.Action) error {
-	a.extraActions = append(a.extraActions, action)
+	if !slices.Contains(a.extraActions, action) {
+		a.extraActions = append(a.extraActions, action)
+	}
 	_, err := a.Authorize(a.call.catalog)
 	return err
 }
@@ -107,6 +117,12 @@ func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
 	return nil
 }
 
+// mayRead reports whether the requester may also perform action on version, which it has just read.
+func (a *authorizer) mayRead(action access.Action, version *object.Attributes) bool {
+	other := authorizer{call: a.call, action: action, bucket: a.call.handler.catalog.Current().FindBucket(a.bucket.ID), key: a.key}
+	return other.AuthorizeVersion(version) == nil
+}
+
 // mayListKey reports whether the requester may learn that the key is absent.
 func (a *authorizer) mayListKey(rules *access.Rules) bool {
 	request := a.makeRequest(nil)
@@ -146,4 +162,29 @@ func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
 
 func (a *authorizer) newDenial(action access.Action) error {
 	return newError(object.CodeAccessDenied, "The requester may not perform s3:%s on bucket=%q key=%q.", action, a.bucket.Name, a.key)
+}
+
+// tagCopyAuthorizer is the authorizer of the source of a copy that takes the source's tags. Those
+// count as read by the requester, and as the tags of its request.
+type tagCopyAuthorizer struct {
+	*authorizer
+	readAction access.Action
+}
+
+func (a tagCopyAuthorizer) NeedsVersion() bool { return true }
+
+func (a tagCopyAuthorizer) AuthorizeVersion(version *object.Attributes) error {
+	if a.needsVersion {
+		if err := a.authorizer.AuthorizeVersion(version); err != nil {
+			return err
+		}
+	}
+	a.call.requestTags = dereference(version).Tags
+	switch {
+	case len(a.call.requestTags) == 0:
+		return nil
+	case !a.mayRead(a.readAction, version):
+		return a.newDenial(a.readAction)
+	}
+	return a.call.authorizer.requireAction(access.PutObjectTagging)
 }

@@ -50,8 +50,10 @@ type call struct {
 	// document is the verified body of an operation that does not stream it.
 	document []byte
 	// form is nil unless the request is a POST upload.
-	form          *form
+	form *form
+	// requestTags and requestLock are what the request sets, in its headers or in its document.
 	requestTags   []object.Tag
+	requestLock   object.Lock
 	reservedBytes int64
 	// slot is valid if hasSlot is set.
 	slot    slot

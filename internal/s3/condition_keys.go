@@ -3,7 +3,6 @@ package s3
 import (
 	"net"
 	"strconv"
-	"strings"
 	"time"
 
 	"ringstore/internal/object"
@@ -16,7 +15,8 @@ type conditionReader func(*call) (value string, found bool)
 // conditionReaders holds every condition key that a policy may use, except those of tags.
 var conditionReaders = func() map[string]conditionReader {
 	readHeader := func(name string) conditionReader {
-		return func(c *call) (string, bool) { return c.request.Headers.Find(name) }
+		// An empty header has no effect, so it must not satisfy a condition that requires the header.
+		return func(c *call) (string, bool) { return c.header(name), c.header(name) != "" }
 	}
 	readParameter := func(name string) conditionReader {
 		return func(c *call) (string, bool) { return c.request.Query.Find(name) }
@@ -43,12 +43,29 @@ var conditionReaders = func() map[string]conditionReader {
 			bucketName, key, _, err := parseCopySource(c.header(copySourceHeader))
 			return bucketName + "/" + key, err == nil
 		},
+		"s3:objectcreationoperation": func(c *call) (string, bool) {
+			isStepOfUpload := c.operation.subresource != "" && c.operation.name != completeUploadName
+			return strconv.FormatBool(!isStepOfUpload), c.operation.action == access.PutObject
+		},
+		"s3:object-lock-mode": func(c *call) (string, bool) {
+			return retentionModeNames[c.requestLock.Retention.Mode], c.requestLock.Retention.Mode != object.NoRetention
+		},
+		"s3:object-lock-retain-until-date": func(c *call) (string, bool) {
+			retention := c.requestLock.Retention
+			return time.UnixMilli(retention.RetainUntil).UTC().Format(time.RFC3339Nano), retention.Mode != object.NoRetention
+		},
+		"s3:object-lock-remaining-retention-days": func(c *call) (string, bool) {
+			const millisecondsPerDay = 24 * 60 * 60 * 1000
+			retention := c.requestLock.Retention
+			dayCount := (retention.RetainUntil - c.startedAt.UnixMilli() + millisecondsPerDay - 1) / millisecondsPerDay
+			return strconv.FormatInt(dayCount, 10), retention.Mode != object.NoRetention
+		},
+		"s3:object-lock-legal-hold": func(c *call) (string, bool) {
+			return legalHoldNames[c.requestLock.LegalHold], c.requestLock.LegalHold != object.LegalHoldUnset
+		},
 	}
 	for _, name := range []string{"prefix", "delimiter", "max-keys"} {
 		readers["s3:"+name] = readParameter(name)
-	}
-	for _, name := range []string{lockModeHeader, retainUntilHeader, legalHoldHeader} {
-		readers["s3:"+strings.TrimPrefix(name, "x-amz-")] = readHeader(name)
 	}
 	for _, name := range append([]string{
 		"if-match", "if-none-match", "x-amz-content-sha256", "x-amz-metadata-directive", "x-amz-storage-class",

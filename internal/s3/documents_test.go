@@ -48,8 +48,7 @@ func damageDocument(document string) map[string]string {
 }
 
 func testMalformedDocuments(f *fixture) {
-	f = f.withBucket(f.bucket + "-locked")
-	f.send("PUT", "", "", "x-amz-bucket-object-lock-enabled: true").expect("200")
+	f = f.withLockedBucket()
 	versionID := f.send("PUT", "/key", "content").expect("200").header.Get(versionIDHeader)
 	upload := f.createUpload("/parts")
 	etag := f.send("PUT", upload+"&partNumber=1", "abc", "x-amz-checksum-crc32: NSRBwg==").expect("200").header.Get("etag")

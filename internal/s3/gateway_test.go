@@ -49,6 +49,8 @@ func TestGateway(t *testing.T) {
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms, "condition-precedence": testConditionPrecedence,
 		"stored-headers": testStoredHeaders, "presigned-checksum": testPresignedChecksum,
 		"malformed-documents": testMalformedDocuments, "undeclared-chunks": testUndeclaredChunks, "stored-cors": testStoredCORS,
+		"lock-conditions": testLockConditions, "no-overwrite": testNoOverwritePolicy, "copied-tags": testCopiedTags,
+		"lock-headers": testLockHeadersNeedPermission, "unsigned-content-type": testUnsignedContentType,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions, "part-quotas": testQuotaCountsParts,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -145,7 +145,7 @@ func (c *call) run(rawQuery string) error {
 	if err := c.authenticate(); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.route(), c.parseTaggingHeader()); err != nil {
+	if err := cmp.Or(c.route(), c.parseTagsAndLock()); err != nil {
 		if c.bucketName != "" {
 			return cmp.Or(validateBucketName(c.bucketName), err)
 		}

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
 )
 
 const (
 	lockModeHeader    = "x-amz-object-lock-mode"
 	retainUntilHeader = "x-amz-object-lock-retain-until-date"
 	legalHoldHeader   = "x-amz-object-lock-legal-hold"
+	// maxRetainUntilYear is the last year that RFC 3339 can express.
+	maxRetainUntilYear = 9999
 )
 
 var (
@@ -19,6 +22,7 @@ var (
 	legalHoldNames     = []string{object.LegalHoldUnset: "", object.LegalHoldOff: "OFF", object.LegalHoldOn: "ON"}
 )
 
+// parseLockHeaders returns the lock of a new object.
 func (c *call) parseLockHeaders() (lock object.Lock, err error) {
 	mode, hold := slices.Index(retentionModeNames, c.header(lockModeHeader)), slices.Index(legalHoldNames, c.header(legalHoldHeader))
 	if mode < 0 {
@@ -30,20 +34,24 @@ func (c *call) parseLockHeaders() (lock object.Lock, err error) {
 	lock.Retention.Mode, lock.LegalHold = object.RetentionMode(mode), object.LegalHold(hold)
 	if text, found := c.request.Headers.Find(retainUntilHeader); found {
 		retainUntil, err := time.Parse(time.RFC3339, text)
-		if err != nil {
-			return lock, newArgumentError(retainUntilHeader, text, "an RFC 3339 time")
+		if err != nil || retainUntil.UTC().Year() > maxRetainUntilYear {
+			return lock, newArgumentError(retainUntilHeader, text, "an RFC 3339 time before the year 10000")
 		}
 		lock.Retention.RetainUntil = retainUntil.UnixMilli()
 	}
 	return lock, nil
 }
 
-func (c *call) setLockHeaders(lock object.Lock) {
-	if lock.Retention.Mode != object.NoRetention {
+// setLockHeaders omits what the requester may not read.
+func (c *call) setLockHeaders(version *object.Attributes) {
+	lock := version.Lock
+	if lock.Retention.Mode != object.NoRetention && c.authorizer.mayRead(access.GetObjectRetention, version) {
 		c.setHeader(lockModeHeader, retentionModeNames[lock.Retention.Mode])
 		c.setHeader(retainUntilHeader, formatXMLTime(time.UnixMilli(lock.Retention.RetainUntil)))
 	}
-	c.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])
+	if lock.LegalHold != object.LegalHoldUnset && c.authorizer.mayRead(access.GetObjectLegalHold, version) {
+		c.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])
+	}
 }
 
 func (c *call) getObjectRetention() error {
@@ -72,6 +80,9 @@ func parseRetention(document []byte) (retention object.Retention, err error) {
 		return retention, newMalformedXMLError("A retention requires RetainUntilDate and the Mode GOVERNANCE or COMPLIANCE.")
 	}
 	if retainUntil != nil {
+		if retainUntil.UTC().Year() > maxRetainUntilYear {
+			return retention, newArgumentError("RetainUntilDate", root.getToken("RetainUntilDate"), "a time before the year 10000")
+		}
 		retention = object.Retention{Mode: object.RetentionMode(mode), RetainUntil: retainUntil.UnixMilli()}
 	}
 	return retention, nil
@@ -80,8 +91,15 @@ func parseRetention(document []byte) (retention object.Retention, err error) {
 func (c *call) putObjectRetention() error {
 	versionID, versionErr := c.parseVersionID()
 	retention, documentErr := parseRetention(c.document)
-	bypassGovernance, headerErr := c.parseBypass(&c.authorizer)
-	if err := cmp.Or(versionErr, documentErr, headerErr); err != nil {
+	if err := cmp.Or(versionErr, documentErr); err != nil {
+		return err
+	}
+	c.requestLock.Retention = retention
+	if err := c.authorizer.finishProvisional(); err != nil {
+		return err
+	}
+	bypassGovernance, err := c.parseBypass(&c.authorizer)
+	if err != nil {
 		return err
 	}
 	if err := c.handler.objects.PutRetention(c.target(), versionID, retention, bypassGovernance); err != nil {
@@ -117,6 +135,10 @@ func (c *call) putObjectLegalHold() error {
 	status := root.getToken("Status")
 	if status != "ON" && status != "OFF" {
 		return newMalformedXMLError("A legal hold consists of the Status ON or OFF.")
+	}
+	c.requestLock.LegalHold = object.LegalHold(slices.Index(legalHoldNames, status))
+	if err := c.authorizer.finishProvisional(); err != nil {
+		return err
 	}
 	if err := c.handler.objects.PutLegalHold(c.target(), versionID, status == "ON"); err != nil {
 		return err

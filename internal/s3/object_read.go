@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/checksum"
 	"ringstore/internal/object"
+	"ringstore/internal/s3/access"
 )
 
 func (c *call) parseGetInput() (input object.GetInput, err error) {
@@ -92,10 +93,10 @@ func (c *call) setObjectHeaders(output *object.GetOutput, partNumber int) {
 	if partNumber > 0 && output.PartCount > 0 {
 		c.setHeader("x-amz-mp-parts-count", strconv.Itoa(output.PartCount))
 	}
-	if len(output.Tags) > 0 {
+	if len(output.Tags) > 0 && c.authorizer.mayRead(access.GetObjectTagging.ForVersion(c.parameter("versionId")), &output.Attributes) {
 		c.setHeader("x-amz-tagging-count", strconv.Itoa(len(output.Tags)))
 	}
-	c.setLockHeaders(output.Lock)
+	c.setLockHeaders(&output.Attributes)
 	c.setExpirationHeader(output.Expiration)
 }
 

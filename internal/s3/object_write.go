@@ -78,6 +78,9 @@ func (c *call) admitCopySource(byteRange *object.Range) (source object.CopySourc
 		Target:    sourceAuthorizer.makeTarget(),
 		VersionID: versionID, Conditions: c.parseReadConditions(copySourceHeader + "-"),
 	}
+	if c.operation.subresource == "" && c.header(taggingDirectiveHeader) != "REPLACE" {
+		source.Authorizer = tagCopyAuthorizer{authorizer: sourceAuthorizer, readAction: access.GetObjectTagging.ForVersion(string(versionID))}
+	}
 	// This read only sizes the reservation. The copy reads the source again and reports its errors.
 	size := int64(object.UnknownSize)
 	if current, err := c.handler.objects.Head(object.GetInput{Target: source.Target, VersionID: versionID}); err == nil {
@@ -107,7 +110,7 @@ func (c *call) copyObject() (err error) {
 	input.Attributes, errs[0] = c.parseAttributes()
 	input.Conditions, errs[1] = c.parseWriteConditions()
 	input.ReplacesHeaders, errs[2] = c.parseDirective("x-amz-metadata-directive")
-	input.ReplacesTags, errs[3] = c.parseDirective("x-amz-tagging-directive")
+	input.ReplacesTags, errs[3] = c.parseDirective(taggingDirectiveHeader)
 	input.ChecksumAlgorithm, errs[4] = c.parseChecksumAlgorithm()
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err

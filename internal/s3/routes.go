@@ -47,12 +47,13 @@ const (
 	smallDocumentSize = 64 << 10
 	largeDocumentSize = 8 << 20
 
-	copySourceHeader    = "x-amz-copy-source"
-	versionIDHeader     = "x-amz-version-id"
-	bypassHeader        = "x-amz-bypass-governance-retention"
-	expectedOwnerHeader = "x-amz-expected-bucket-owner"
-	annotationHeader    = "x-amz-object-annotation-directive"
-	metadataPrefix      = "x-amz-meta-"
+	copySourceHeader       = "x-amz-copy-source"
+	versionIDHeader        = "x-amz-version-id"
+	bypassHeader           = "x-amz-bypass-governance-retention"
+	expectedOwnerHeader    = "x-amz-expected-bucket-owner"
+	annotationHeader       = "x-amz-object-annotation-directive"
+	taggingDirectiveHeader = "x-amz-tagging-directive"
+	metadataPrefix         = "x-amz-meta-"
 )
 
 var (
@@ -112,14 +113,14 @@ var operations = []operation{
 	{name: "PutObjectTagging", resource: objectResource, method: "PUT", subresource: "tagging", action: "PutObjectTagging", handle: (*call).putObjectTagging,
 		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
 	{name: "PutObjectRetention", resource: objectResource, method: "PUT", subresource: "retention", action: "PutObjectRetention", handle: (*call).putObjectRetention,
-		parameters: versionParameters, headers: []string{bypassHeader}, maxDocumentSize: smallDocumentSize},
+		authorizesDocument: true, parameters: versionParameters, headers: []string{bypassHeader}, maxDocumentSize: smallDocumentSize},
 	{name: "PutObjectLegalHold", resource: objectResource, method: "PUT", subresource: "legal-hold", action: "PutObjectLegalHold", handle: (*call).putObjectLegalHold,
-		parameters: versionParameters, maxDocumentSize: smallDocumentSize},
+		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
 	{name: "PutObjectAcl", resource: objectResource, method: "PUT", subresource: "acl", action: "PutObjectAcl", handle: (*call).putObjectACL,
 		parameters: versionParameters, headers: aclHeaders, maxDocumentSize: smallDocumentSize},
 	{name: "CopyObject", resource: objectResource, method: "PUT", isCopy: true, action: "PutObject", handle: (*call).copyObject,
 		headers: slices.Concat(copySourceHeaders, attributeHeaders, writeConditionHeaders,
-			[]string{"x-amz-metadata-directive", "x-amz-tagging-directive", annotationHeader, "x-amz-checksum-algorithm"})},
+			[]string{"x-amz-metadata-directive", taggingDirectiveHeader, annotationHeader, "x-amz-checksum-algorithm"})},
 	{name: "PutObject", resource: objectResource, method: "PUT", action: "PutObject", handle: (*call).putObject,
 		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
 

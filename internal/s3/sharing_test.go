@@ -105,7 +105,7 @@ func testPolicy(f *fixture) {
 	anonymous.send("GET", "/absent", "").expect(denied)
 	anonymous.send("GET", "/inbox/absent", "").expect("404 NoSuchKey")
 	anonymous.send("PUT", "/inbox/a", "", copySourceHeader+": policy/draft").expect(denied)
-	anonymous.send("PUT", "/inbox/a", "", copySourceHeader+": policy/released").expect("200")
+	anonymous.send("PUT", "/inbox/a", "", copySourceHeader+": policy/released", taggingDirectiveHeader+": REPLACE").expect("200")
 	anonymous.send("PUT", "/inbox/a", "content", "x-amz-acl: public-read").expect(denied)
 	anonymous.send("PUT", "/inbox/a", "content").expect("200")
 	anonymous.send("GET", "/inbox/a", "").expect(denied)

@@ -67,8 +67,8 @@ func (c *call) putObjectTagging() error {
 	if err != nil {
 		return err
 	}
-	c.requestTags, c.authorizer.isProvisional = tags, false
-	if err := c.authorizer.start(); err != nil {
+	c.requestTags = tags
+	if err := c.authorizer.finishProvisional(); err != nil {
 		return err
 	}
 	return c.replaceObjectTags(200, tags)

@@ -150,5 +150,10 @@ func (c *call) parseWriteConditions() (object.WriteConditions, error) {
 			return object.WriteConditions{}, newArgumentError(name, value, "an ETag or *")
 		}
 	}
-	return object.WriteConditions{IfMatch: c.header("if-match"), IfNoneMatch: c.header("if-none-match")}, nil
+	conditions := object.WriteConditions{IfMatch: c.header("if-match"), IfNoneMatch: c.header("if-none-match")}
+	if conditions.IfNoneMatch != "" && conditions.IfNoneMatch != "*" {
+		// Any other value overwrites, and yet satisfies a policy that requires the header.
+		return conditions, newError(codeNotImplemented, "If-None-Match is %.64q, and a write implements only *.", conditions.IfNoneMatch)
+	}
+	return conditions, nil
 }

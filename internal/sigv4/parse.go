@@ -1,6 +1,7 @@
 package sigv4
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -114,10 +115,20 @@ func (s *Signature) Parse(request *Request, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := copyHeaderParameters(request); err != nil {
+	if err := cmp.Or(checkSingleValues(request.Headers), copyHeaderParameters(request)); err != nil {
 		return err
 	}
 	return s.parsePayloadMode(request.Headers)
+}
+
+// checkSingleValues refuses a repetition of the headers of which Version 2 signs only the first value.
+func checkSingleValues(headers Fields) error {
+	for index, header := range headers {
+		if name := header.Name; (name == "content-type" || name == "content-md5") && headers[:index].Has(name) {
+			return newError("InvalidArgument", "The header %q is repeated.", name)
+		}
+	}
+	return nil
 }
 
 func copyHeaderParameters(request *Request) error {
@@ -129,9 +140,9 @@ func copyHeaderParameters(request *Request) error {
 		if !parameter.IsValidHeader() {
 			return newError("InvalidArgument", "The query parameter %.64q is not a valid header.", parameter.Name)
 		}
-		if value, found := request.Headers.Find(name); !found {
+		if !request.Headers.Has(name) {
 			request.Headers = append(request.Headers, Field{name, parameter.Value})
-		} else if value != parameter.Value {
+		} else if slices.ContainsFunc(request.Headers, func(header Field) bool { return header.Name == name && header.Value != parameter.Value }) {
 			return newError("AccessDenied", "The header %.64q differs from the query parameter of the same name.", name)
 		}
 	}

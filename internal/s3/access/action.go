@@ -16,6 +16,9 @@ const (
 	PutObjectTagging   Action = "PutObjectTagging"
 	PutObjectRetention Action = "PutObjectRetention"
 	PutObjectLegalHold Action = "PutObjectLegalHold"
+	GetObjectTagging   Action = "GetObjectTagging"
+	GetObjectRetention Action = "GetObjectRetention"
+	GetObjectLegalHold Action = "GetObjectLegalHold"
 	BypassGovernance   Action = "BypassGovernanceRetention"
 )
 
@@ -31,11 +34,11 @@ var (
 	versionPermissions = map[Action]Permission{
 		GetObject: Read, "GetObjectVersion": Read,
 		"GetObjectAcl": ReadACP, "GetObjectVersionAcl": ReadACP, PutObjectACL: WriteACP, "PutObjectVersionAcl": WriteACP,
-		"GetObjectTagging": noPermission, "GetObjectVersionTagging": noPermission,
+		GetObjectTagging: noPermission, "GetObjectVersionTagging": noPermission,
 		PutObjectTagging: noPermission, "PutObjectVersionTagging": noPermission,
 		"DeleteObjectTagging": noPermission, "DeleteObjectVersionTagging": noPermission,
-		"GetObjectRetention": noPermission, PutObjectRetention: noPermission,
-		"GetObjectLegalHold": noPermission, PutObjectLegalHold: noPermission,
+		GetObjectRetention: noPermission, PutObjectRetention: noPermission,
+		GetObjectLegalHold: noPermission, PutObjectLegalHold: noPermission,
 	}
 )
 
