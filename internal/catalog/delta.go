@@ -5,19 +5,29 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"ringstore/internal/ring"
 )
 
 //go:generate go tool msgp -file delta.go -io=false -tests=false
 //msgp:limit arrays:16777216
 
-const deltaFormatVersion = 1
+const (
+	deltaFormatVersion = 2
+	// oldestFormatVersion has a subset of the current fields.
+	oldestFormatVersion = 1
+)
 
 // Delta leads from one revision of the Map to the next. Each entity replaces the one with its ID.
 // A snapshot is a Delta from the empty Map.
 type Delta struct {
 	Revision Revision
-	Identity *Identity `msg:",omitempty"`
+	// Hashes holds the chain hashes of consecutive revisions, the last of which is Revision.
+	Hashes []uint64 `msg:",omitempty"`
+	// ClusterVersion is the rpc.ClusterVersion that becomes active, or 0 if it does not change.
+	ClusterVersion uint8     `msg:",omitempty"`
+	Identity       *Identity `msg:",omitempty"`
 	// Epoch is the new ring epoch, or 0 if no ring changes.
 	Epoch       ring.Epoch
 	NewRings    []*ring.Ring  `msg:",omitempty"`
@@ -46,12 +56,17 @@ type RingChanges struct {
 
 // Encode returns a format version byte followed by the MessagePack form of d.
 func (d *Delta) Encode() []byte {
-	encoded, err := d.MarshalMsg([]byte{deltaFormatVersion})
+	// Append allocates for the worst case, and callers retain the result.
+	return slices.Clone(d.Append(nil))
+}
+
+// Append adds the result of Encode to buffer, without an intermediate copy.
+func (d *Delta) Append(buffer []byte) []byte {
+	encoded, err := d.MarshalMsg(append(buffer, deltaFormatVersion))
 	if err != nil {
 		panic(fmt.Sprintf("catalog: encode revision=%d: %v", d.Revision, err))
 	}
-	// MarshalMsg allocates for the worst case, and callers retain the result.
-	return slices.Clone(encoded)
+	return encoded
 }
 
 // DecodeDelta is the inverse of Delta.Encode.
@@ -59,14 +74,25 @@ func DecodeDelta(encoded []byte) (*Delta, error) {
 	if len(encoded) == 0 {
 		return nil, errors.New("decode catalog delta: the input is empty")
 	}
-	if encoded[0] != deltaFormatVersion {
+	if encoded[0] < oldestFormatVersion || encoded[0] > deltaFormatVersion {
 		return nil, fmt.Errorf("decode catalog delta: unknown format_version=%d", encoded[0])
 	}
 	delta := new(Delta)
-	if _, err := delta.UnmarshalMsg(encoded[1:]); err != nil {
+	_, err := delta.UnmarshalMsg(encoded[1:])
+	if err == nil && delta.Settings != nil {
+		delta.Settings, err = decodeSettings(encoded[1:])
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decode catalog delta: %w", err)
 	}
 	return delta, nil
+}
+
+// decodeSettings returns the Settings of a Delta, with the defaults of those that its writer did not know.
+func decodeSettings(encodedDelta []byte) (*Settings, error) {
+	settings := DefaultSettings()
+	_, err := settings.UnmarshalMsg(msgp.Locate("Settings", encodedDelta))
+	return &settings, err
 }
 
 // WithoutAccessKeys returns d as a process that authenticates no client may see it.

@@ -17,63 +17,71 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
-	if z.Identity == nil {
+	if z.Hashes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.NewRings == nil {
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Identity == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.RingChanges == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.Nodes == nil {
+	if z.NewRings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Devices == nil {
+	if z.RingChanges == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Settings == nil {
+	if z.Nodes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.AreRemovalsPaused == nil {
+	if z.Devices == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.RebuildOrders == nil {
+	if z.Settings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Tenants == nil {
+	if z.AreRemovalsPaused == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.AccessKeys == nil {
+	if z.RebuildOrders == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.RevokedAccessKeys == nil {
+	if z.Tenants == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Buckets == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.RevokedIdentities == nil {
+	if z.RevokedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Buckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -85,6 +93,19 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Hashes"
+			o = append(o, 0xa6, 0x48, 0x61, 0x73, 0x68, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+			for za0001 := range z.Hashes {
+				o = msgp.AppendUint64(o, z.Hashes[za0001])
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "ClusterVersion"
+			o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint8(o, z.ClusterVersion)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "Identity"
 			o = append(o, 0xa8, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x79)
 			if z.Identity == nil {
@@ -104,80 +125,80 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Epoch")
 			return
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "NewRings"
 			o = append(o, 0xa8, 0x4e, 0x65, 0x77, 0x52, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.NewRings)))
-			for za0001 := range z.NewRings {
-				if z.NewRings[za0001] == nil {
+			for za0002 := range z.NewRings {
+				if z.NewRings[za0002] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.NewRings[za0001].MarshalMsg(o)
+					o, err = z.NewRings[za0002].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "NewRings", za0001)
-						return
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "RingChanges"
-			o = append(o, 0xab, 0x52, 0x69, 0x6e, 0x67, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RingChanges)))
-			for za0002 := range z.RingChanges {
-				// map header, size 2
-				// string "Policy"
-				o = append(o, 0x82, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
-				o, err = z.RingChanges[za0002].Policy.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RingChanges", za0002, "Policy")
-					return
-				}
-				// string "Changes"
-				o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.RingChanges[za0002].Changes)))
-				for za0003 := range z.RingChanges[za0002].Changes {
-					o, err = z.RingChanges[za0002].Changes[za0003].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "RingChanges", za0002, "Changes", za0003)
-						return
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "Nodes"
-			o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-			for za0004 := range z.Nodes {
-				if z.Nodes[za0004] == nil {
-					o = msgp.AppendNil(o)
-				} else {
-					o, err = z.Nodes[za0004].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Nodes", za0004)
+						err = msgp.WrapError(err, "NewRings", za0002)
 						return
 					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Devices"
-			o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-			for za0005 := range z.Devices {
-				if z.Devices[za0005] == nil {
-					o = msgp.AppendNil(o)
-				} else {
-					o, err = z.Devices[za0005].MarshalMsg(o)
+			// string "RingChanges"
+			o = append(o, 0xab, 0x52, 0x69, 0x6e, 0x67, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RingChanges)))
+			for za0003 := range z.RingChanges {
+				// map header, size 2
+				// string "Policy"
+				o = append(o, 0x82, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+				o, err = z.RingChanges[za0003].Policy.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RingChanges", za0003, "Policy")
+					return
+				}
+				// string "Changes"
+				o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.RingChanges[za0003].Changes)))
+				for za0004 := range z.RingChanges[za0003].Changes {
+					o, err = z.RingChanges[za0003].Changes[za0004].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Devices", za0005)
+						err = msgp.WrapError(err, "RingChanges", za0003, "Changes", za0004)
 						return
 					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Nodes"
+			o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+			for za0005 := range z.Nodes {
+				if z.Nodes[za0005] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Nodes[za0005].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Nodes", za0005)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Devices"
+			o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+			for za0006 := range z.Devices {
+				if z.Devices[za0006] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Devices[za0006].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Devices", za0006)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Settings"
 			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 			if z.Settings == nil {
@@ -190,7 +211,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "AreRemovalsPaused"
 			o = append(o, 0xb1, 0x41, 0x72, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
 			if z.AreRemovalsPaused == nil {
@@ -199,84 +220,84 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, *z.AreRemovalsPaused)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "RebuildOrders"
 			o = append(o, 0xad, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RebuildOrders)))
-			for za0006 := range z.RebuildOrders {
-				if z.RebuildOrders[za0006] == nil {
+			for za0007 := range z.RebuildOrders {
+				if z.RebuildOrders[za0007] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.RebuildOrders[za0006].MarshalMsg(o)
+					o, err = z.RebuildOrders[za0007].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "RebuildOrders", za0006)
-						return
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
-			// string "Tenants"
-			o = append(o, 0xa7, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenants)))
-			for za0007 := range z.Tenants {
-				if z.Tenants[za0007] == nil {
-					o = msgp.AppendNil(o)
-				} else {
-					o, err = z.Tenants[za0007].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Tenants", za0007)
-						return
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
-			// string "AccessKeys"
-			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
-			for za0008 := range z.AccessKeys {
-				if z.AccessKeys[za0008] == nil {
-					o = msgp.AppendNil(o)
-				} else {
-					o, err = z.AccessKeys[za0008].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "AccessKeys", za0008)
+						err = msgp.WrapError(err, "RebuildOrders", za0007)
 						return
 					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "RevokedAccessKeys"
-			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedAccessKeys)))
-			for za0009 := range z.RevokedAccessKeys {
-				o = msgp.AppendString(o, z.RevokedAccessKeys[za0009])
+			// string "Tenants"
+			o = append(o, 0xa7, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenants)))
+			for za0008 := range z.Tenants {
+				if z.Tenants[za0008] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Tenants[za0008].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Tenants", za0008)
+						return
+					}
+				}
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Buckets"
-			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-			for za0010 := range z.Buckets {
-				if z.Buckets[za0010] == nil {
+			// string "AccessKeys"
+			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
+			for za0009 := range z.AccessKeys {
+				if z.AccessKeys[za0009] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.Buckets[za0010].MarshalMsg(o)
+					o, err = z.AccessKeys[za0009].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0010)
+						err = msgp.WrapError(err, "AccessKeys", za0009)
 						return
 					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "RevokedAccessKeys"
+			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedAccessKeys)))
+			for za0010 := range z.RevokedAccessKeys {
+				o = msgp.AppendString(o, z.RevokedAccessKeys[za0010])
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Buckets"
+			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+			for za0011 := range z.Buckets {
+				if z.Buckets[za0011] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Buckets[za0011].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Buckets", za0011)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
-			for za0011 := range z.RevokedIdentities {
-				o = msgp.AppendString(o, z.RevokedIdentities[za0011])
+			for za0012 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0012])
 			}
 		}
 	}
@@ -307,6 +328,35 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Revision")
 				return
 			}
+		case "Hashes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes")
+				return
+			}
+			if zb0002 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Hashes) >= int(zb0002) {
+				z.Hashes = (z.Hashes)[:zb0002]
+			} else {
+				z.Hashes = make([]uint64, zb0002)
+			}
+			for za0001 := range z.Hashes {
+				z.Hashes[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hashes", za0001)
+					return
+				}
+			}
+		case "ClusterVersion":
+			z.ClusterVersion, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		case "Identity":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -331,172 +381,172 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "NewRings":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "NewRings")
-				return
-			}
-			if zb0002 > z84f24992limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.NewRings) >= int(zb0002) {
-				z.NewRings = (z.NewRings)[:zb0002]
-			} else {
-				z.NewRings = make([]*ring.Ring, zb0002)
-			}
-			for za0001 := range z.NewRings {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.NewRings[za0001] = nil
-				} else {
-					if z.NewRings[za0001] == nil {
-						z.NewRings[za0001] = new(ring.Ring)
-					}
-					bts, err = z.NewRings[za0001].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "NewRings", za0001)
-						return
-					}
-				}
-			}
-		case "RingChanges":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RingChanges")
+				err = msgp.WrapError(err, "NewRings")
 				return
 			}
 			if zb0003 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RingChanges) >= int(zb0003) {
-				z.RingChanges = (z.RingChanges)[:zb0003]
+			if cap(z.NewRings) >= int(zb0003) {
+				z.NewRings = (z.NewRings)[:zb0003]
 			} else {
-				z.RingChanges = make([]RingChanges, zb0003)
+				z.NewRings = make([]*ring.Ring, zb0003)
 			}
-			for za0002 := range z.RingChanges {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0002 := range z.NewRings {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.NewRings[za0002] = nil
+				} else {
+					if z.NewRings[za0002] == nil {
+						z.NewRings[za0002] = new(ring.Ring)
+					}
+					bts, err = z.NewRings[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "NewRings", za0002)
+						return
+					}
+				}
+			}
+		case "RingChanges":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RingChanges")
+				return
+			}
+			if zb0004 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RingChanges) >= int(zb0004) {
+				z.RingChanges = (z.RingChanges)[:zb0004]
+			} else {
+				z.RingChanges = make([]RingChanges, zb0004)
+			}
+			for za0003 := range z.RingChanges {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RingChanges", za0002)
+					err = msgp.WrapError(err, "RingChanges", za0003)
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RingChanges", za0002)
+						err = msgp.WrapError(err, "RingChanges", za0003)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Policy":
-						bts, err = z.RingChanges[za0002].Policy.UnmarshalMsg(bts)
+						bts, err = z.RingChanges[za0003].Policy.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RingChanges", za0002, "Policy")
+							err = msgp.WrapError(err, "RingChanges", za0003, "Policy")
 							return
 						}
 					case "Changes":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0006 uint32
+						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RingChanges", za0002, "Changes")
+							err = msgp.WrapError(err, "RingChanges", za0003, "Changes")
 							return
 						}
-						if zb0005 > z84f24992limitArrays {
+						if zb0006 > z84f24992limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.RingChanges[za0002].Changes) >= int(zb0005) {
-							z.RingChanges[za0002].Changes = (z.RingChanges[za0002].Changes)[:zb0005]
+						if cap(z.RingChanges[za0003].Changes) >= int(zb0006) {
+							z.RingChanges[za0003].Changes = (z.RingChanges[za0003].Changes)[:zb0006]
 						} else {
-							z.RingChanges[za0002].Changes = make([]ring.Change, zb0005)
+							z.RingChanges[za0003].Changes = make([]ring.Change, zb0006)
 						}
-						for za0003 := range z.RingChanges[za0002].Changes {
-							bts, err = z.RingChanges[za0002].Changes[za0003].UnmarshalMsg(bts)
+						for za0004 := range z.RingChanges[za0003].Changes {
+							bts, err = z.RingChanges[za0003].Changes[za0004].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "RingChanges", za0002, "Changes", za0003)
+								err = msgp.WrapError(err, "RingChanges", za0003, "Changes", za0004)
 								return
 							}
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RingChanges", za0002)
+							err = msgp.WrapError(err, "RingChanges", za0003)
 							return
 						}
 					}
 				}
 			}
 		case "Nodes":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nodes")
-				return
-			}
-			if zb0006 > z84f24992limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Nodes) >= int(zb0006) {
-				z.Nodes = (z.Nodes)[:zb0006]
-			} else {
-				z.Nodes = make([]*Node, zb0006)
-			}
-			for za0004 := range z.Nodes {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Nodes[za0004] = nil
-				} else {
-					if z.Nodes[za0004] == nil {
-						z.Nodes[za0004] = new(Node)
-					}
-					bts, err = z.Nodes[za0004].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Nodes", za0004)
-						return
-					}
-				}
-			}
-		case "Devices":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Devices")
+				err = msgp.WrapError(err, "Nodes")
 				return
 			}
 			if zb0007 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Devices) >= int(zb0007) {
-				z.Devices = (z.Devices)[:zb0007]
+			if cap(z.Nodes) >= int(zb0007) {
+				z.Nodes = (z.Nodes)[:zb0007]
 			} else {
-				z.Devices = make([]*Device, zb0007)
+				z.Nodes = make([]*Node, zb0007)
 			}
-			for za0005 := range z.Devices {
+			for za0005 := range z.Nodes {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.Devices[za0005] = nil
+					z.Nodes[za0005] = nil
 				} else {
-					if z.Devices[za0005] == nil {
-						z.Devices[za0005] = new(Device)
+					if z.Nodes[za0005] == nil {
+						z.Nodes[za0005] = new(Node)
 					}
-					bts, err = z.Devices[za0005].UnmarshalMsg(bts)
+					bts, err = z.Nodes[za0005].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Devices", za0005)
+						err = msgp.WrapError(err, "Nodes", za0005)
+						return
+					}
+				}
+			}
+		case "Devices":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices")
+				return
+			}
+			if zb0008 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Devices) >= int(zb0008) {
+				z.Devices = (z.Devices)[:zb0008]
+			} else {
+				z.Devices = make([]*Device, zb0008)
+			}
+			for za0006 := range z.Devices {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Devices[za0006] = nil
+				} else {
+					if z.Devices[za0006] == nil {
+						z.Devices[za0006] = new(Device)
+					}
+					bts, err = z.Devices[za0006].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Devices", za0006)
 						return
 					}
 				}
@@ -536,184 +586,184 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RebuildOrders":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RebuildOrders")
-				return
-			}
-			if zb0008 > z84f24992limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RebuildOrders) >= int(zb0008) {
-				z.RebuildOrders = (z.RebuildOrders)[:zb0008]
-			} else {
-				z.RebuildOrders = make([]*RebuildOrder, zb0008)
-			}
-			for za0006 := range z.RebuildOrders {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.RebuildOrders[za0006] = nil
-				} else {
-					if z.RebuildOrders[za0006] == nil {
-						z.RebuildOrders[za0006] = new(RebuildOrder)
-					}
-					bts, err = z.RebuildOrders[za0006].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "RebuildOrders", za0006)
-						return
-					}
-				}
-			}
-		case "Tenants":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Tenants")
+				err = msgp.WrapError(err, "RebuildOrders")
 				return
 			}
 			if zb0009 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Tenants) >= int(zb0009) {
-				z.Tenants = (z.Tenants)[:zb0009]
+			if cap(z.RebuildOrders) >= int(zb0009) {
+				z.RebuildOrders = (z.RebuildOrders)[:zb0009]
 			} else {
-				z.Tenants = make([]*Tenant, zb0009)
+				z.RebuildOrders = make([]*RebuildOrder, zb0009)
 			}
-			for za0007 := range z.Tenants {
+			for za0007 := range z.RebuildOrders {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.Tenants[za0007] = nil
+					z.RebuildOrders[za0007] = nil
 				} else {
-					if z.Tenants[za0007] == nil {
-						z.Tenants[za0007] = new(Tenant)
+					if z.RebuildOrders[za0007] == nil {
+						z.RebuildOrders[za0007] = new(RebuildOrder)
 					}
-					bts, err = z.Tenants[za0007].UnmarshalMsg(bts)
+					bts, err = z.RebuildOrders[za0007].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Tenants", za0007)
+						err = msgp.WrapError(err, "RebuildOrders", za0007)
 						return
 					}
 				}
 			}
-		case "AccessKeys":
+		case "Tenants":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AccessKeys")
+				err = msgp.WrapError(err, "Tenants")
 				return
 			}
 			if zb0010 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0010) {
-				z.AccessKeys = (z.AccessKeys)[:zb0010]
+			if cap(z.Tenants) >= int(zb0010) {
+				z.Tenants = (z.Tenants)[:zb0010]
 			} else {
-				z.AccessKeys = make([]*AccessKey, zb0010)
+				z.Tenants = make([]*Tenant, zb0010)
 			}
-			for za0008 := range z.AccessKeys {
+			for za0008 := range z.Tenants {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.AccessKeys[za0008] = nil
+					z.Tenants[za0008] = nil
 				} else {
-					if z.AccessKeys[za0008] == nil {
-						z.AccessKeys[za0008] = new(AccessKey)
+					if z.Tenants[za0008] == nil {
+						z.Tenants[za0008] = new(Tenant)
 					}
-					bts, err = z.AccessKeys[za0008].UnmarshalMsg(bts)
+					bts, err = z.Tenants[za0008].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AccessKeys", za0008)
+						err = msgp.WrapError(err, "Tenants", za0008)
 						return
 					}
 				}
 			}
-		case "RevokedAccessKeys":
+		case "AccessKeys":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokedAccessKeys")
+				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
 			if zb0011 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedAccessKeys) >= int(zb0011) {
-				z.RevokedAccessKeys = (z.RevokedAccessKeys)[:zb0011]
+			if cap(z.AccessKeys) >= int(zb0011) {
+				z.AccessKeys = (z.AccessKeys)[:zb0011]
 			} else {
-				z.RevokedAccessKeys = make([]string, zb0011)
+				z.AccessKeys = make([]*AccessKey, zb0011)
 			}
-			for za0009 := range z.RevokedAccessKeys {
-				z.RevokedAccessKeys[za0009], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RevokedAccessKeys", za0009)
-					return
+			for za0009 := range z.AccessKeys {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.AccessKeys[za0009] = nil
+				} else {
+					if z.AccessKeys[za0009] == nil {
+						z.AccessKeys[za0009] = new(AccessKey)
+					}
+					bts, err = z.AccessKeys[za0009].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AccessKeys", za0009)
+						return
+					}
 				}
 			}
-		case "Buckets":
+		case "RevokedAccessKeys":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Buckets")
+				err = msgp.WrapError(err, "RevokedAccessKeys")
 				return
 			}
 			if zb0012 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0012) {
-				z.Buckets = (z.Buckets)[:zb0012]
+			if cap(z.RevokedAccessKeys) >= int(zb0012) {
+				z.RevokedAccessKeys = (z.RevokedAccessKeys)[:zb0012]
 			} else {
-				z.Buckets = make([]*Bucket, zb0012)
+				z.RevokedAccessKeys = make([]string, zb0012)
 			}
-			for za0010 := range z.Buckets {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Buckets[za0010] = nil
-				} else {
-					if z.Buckets[za0010] == nil {
-						z.Buckets[za0010] = new(Bucket)
-					}
-					bts, err = z.Buckets[za0010].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0010)
-						return
-					}
+			for za0010 := range z.RevokedAccessKeys {
+				z.RevokedAccessKeys[za0010], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedAccessKeys", za0010)
+					return
 				}
 			}
-		case "RevokedIdentities":
+		case "Buckets":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokedIdentities")
+				err = msgp.WrapError(err, "Buckets")
 				return
 			}
 			if zb0013 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0013) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0013]
+			if cap(z.Buckets) >= int(zb0013) {
+				z.Buckets = (z.Buckets)[:zb0013]
 			} else {
-				z.RevokedIdentities = make([]string, zb0013)
+				z.Buckets = make([]*Bucket, zb0013)
 			}
-			for za0011 := range z.RevokedIdentities {
-				z.RevokedIdentities[za0011], bts, err = msgp.ReadStringBytes(bts)
+			for za0011 := range z.Buckets {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Buckets[za0011] = nil
+				} else {
+					if z.Buckets[za0011] == nil {
+						z.Buckets[za0011] = new(Bucket)
+					}
+					bts, err = z.Buckets[za0011].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Buckets", za0011)
+						return
+					}
+				}
+			}
+		case "RevokedIdentities":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedIdentities")
+				return
+			}
+			if zb0014 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RevokedIdentities) >= int(zb0014) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0014]
+			} else {
+				z.RevokedIdentities = make([]string, zb0014)
+			}
+			for za0012 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0012], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokedIdentities", za0011)
+					err = msgp.WrapError(err, "RevokedIdentities", za0012)
 					return
 				}
 			}
@@ -731,41 +781,41 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 1 + 9 + z.Revision.Msgsize() + 9
+	s = 3 + 9 + z.Revision.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint64Size)) + 15 + msgp.Uint8Size + 9
 	if z.Identity == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Identity.Msgsize()
 	}
 	s += 6 + z.Epoch.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.NewRings {
-		if z.NewRings[za0001] == nil {
+	for za0002 := range z.NewRings {
+		if z.NewRings[za0002] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.NewRings[za0001].Msgsize()
+			s += z.NewRings[za0002].Msgsize()
 		}
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0002 := range z.RingChanges {
-		s += 1 + 7 + z.RingChanges[za0002].Policy.Msgsize() + 8 + msgp.ArrayHeaderSize
-		for za0003 := range z.RingChanges[za0002].Changes {
-			s += z.RingChanges[za0002].Changes[za0003].Msgsize()
+	for za0003 := range z.RingChanges {
+		s += 1 + 7 + z.RingChanges[za0003].Policy.Msgsize() + 8 + msgp.ArrayHeaderSize
+		for za0004 := range z.RingChanges[za0003].Changes {
+			s += z.RingChanges[za0003].Changes[za0004].Msgsize()
 		}
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0004 := range z.Nodes {
-		if z.Nodes[za0004] == nil {
+	for za0005 := range z.Nodes {
+		if z.Nodes[za0005] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Nodes[za0004].Msgsize()
+			s += z.Nodes[za0005].Msgsize()
 		}
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0005 := range z.Devices {
-		if z.Devices[za0005] == nil {
+	for za0006 := range z.Devices {
+		if z.Devices[za0006] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Devices[za0005].Msgsize()
+			s += z.Devices[za0006].Msgsize()
 		}
 	}
 	s += 9
@@ -781,44 +831,44 @@ func (z *Delta) Msgsize() (s int) {
 		s += msgp.BoolSize
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0006 := range z.RebuildOrders {
-		if z.RebuildOrders[za0006] == nil {
+	for za0007 := range z.RebuildOrders {
+		if z.RebuildOrders[za0007] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.RebuildOrders[za0006].Msgsize()
+			s += z.RebuildOrders[za0007].Msgsize()
 		}
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Tenants {
-		if z.Tenants[za0007] == nil {
+	for za0008 := range z.Tenants {
+		if z.Tenants[za0008] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Tenants[za0007].Msgsize()
+			s += z.Tenants[za0008].Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0008 := range z.AccessKeys {
-		if z.AccessKeys[za0008] == nil {
+	for za0009 := range z.AccessKeys {
+		if z.AccessKeys[za0009] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.AccessKeys[za0008].Msgsize()
+			s += z.AccessKeys[za0009].Msgsize()
 		}
 	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0009 := range z.RevokedAccessKeys {
-		s += msgp.StringPrefixSize + len(z.RevokedAccessKeys[za0009])
+	for za0010 := range z.RevokedAccessKeys {
+		s += msgp.StringPrefixSize + len(z.RevokedAccessKeys[za0010])
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0010 := range z.Buckets {
-		if z.Buckets[za0010] == nil {
+	for za0011 := range z.Buckets {
+		if z.Buckets[za0011] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Buckets[za0010].Msgsize()
+			s += z.Buckets[za0011].Msgsize()
 		}
 	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0011 := range z.RevokedIdentities {
-		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0011])
+	for za0012 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0012])
 	}
 	return
 }

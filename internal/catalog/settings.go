@@ -29,6 +29,9 @@ type Settings struct {
 	DeviceMoveLimit int64
 	MaxOutPercent   int64
 
+	TenantBucketLimit  int64
+	TenantCatalogBytes int64
+
 	TenantBreakerPercent  int64
 	TenantBreakerMinimum  int64
 	ClusterBreakerPercent int64
@@ -72,6 +75,8 @@ func DefaultSettings() Settings {
 		MoveLimit:             4096,
 		DeviceMoveLimit:       64,
 		MaxOutPercent:         20,
+		TenantBucketLimit:     10_000,
+		TenantCatalogBytes:    16 << 20,
 		TenantBreakerPercent:  10,
 		TenantBreakerMinimum:  10_000,
 		ClusterBreakerPercent: 2,
@@ -135,6 +140,8 @@ func (s *Settings) bindFields() []settingField {
 		bindCount("move-limit", &s.MoveLimit, 1, maxSettingCount, "partitions that move at once in the cluster"),
 		bindCount("device-move-limit", &s.DeviceMoveLimit, 1, maxSettingCount, "partitions that move to one device at once"),
 		bindCount("max-out-percent", &s.MaxOutPercent, 0, 100, "share of devices that may be down for automatic move-out to continue"),
+		bindCount("tenant-bucket-limit", &s.TenantBucketLimit, 1, maxSettingCount, "buckets that one tenant may have"),
+		bindCount("tenant-catalog-bytes", &s.TenantCatalogBytes, 1, maxSettingCount, "bytes of bucket entries and documents of one tenant"),
 		bindCount("tenant-breaker-percent", &s.TenantBreakerPercent, 0, 100, "share of a tenant's objects and bytes that expiry, purge and orphan collection may remove per hour"),
 		bindCount("tenant-breaker-minimum", &s.TenantBreakerMinimum, 0, maxSettingCount, "removals per hour that never trip a tenant's breaker"),
 		bindCount("cluster-breaker-percent", &s.ClusterBreakerPercent, 0, 100, "share of all objects and bytes that expiry, purge and orphan collection may remove per hour"),

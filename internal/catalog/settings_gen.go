@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 22
+	// map header, size 24
 	// string "NodeDownAfter"
-	o = append(o, 0xde, 0x0, 0x16, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x18, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.NodeDownAfter)
 	// string "NodeOutAfter"
 	o = append(o, 0xac, 0x4e, 0x6f, 0x64, 0x65, 0x4f, 0x75, 0x74, 0x41, 0x66, 0x74, 0x65, 0x72)
@@ -49,6 +49,12 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "MaxOutPercent"
 	o = append(o, 0xad, 0x4d, 0x61, 0x78, 0x4f, 0x75, 0x74, 0x50, 0x65, 0x72, 0x63, 0x65, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.MaxOutPercent)
+	// string "TenantBucketLimit"
+	o = append(o, 0xb1, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt64(o, z.TenantBucketLimit)
+	// string "TenantCatalogBytes"
+	o = append(o, 0xb2, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.TenantCatalogBytes)
 	// string "TenantBreakerPercent"
 	o = append(o, 0xb4, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72, 0x50, 0x65, 0x72, 0x63, 0x65, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.TenantBreakerPercent)
@@ -175,6 +181,18 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxOutPercent")
 				return
 			}
+		case "TenantBucketLimit":
+			z.TenantBucketLimit, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TenantBucketLimit")
+				return
+			}
+		case "TenantCatalogBytes":
+			z.TenantCatalogBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TenantCatalogBytes")
+				return
+			}
 		case "TenantBreakerPercent":
 			z.TenantBreakerPercent, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -243,6 +261,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size
+	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size
 	return
 }

@@ -40,9 +40,9 @@ func newTokenCreateCommand() *cobra.Command {
 }
 
 func listTokens(in *invocation) error {
-	tokens, silentIDs := in.client.ListTokens()
-	if len(silentIDs) > 0 {
-		fmt.Fprintf(os.Stderr, "The list omits the tokens of controller_ids=%v, which did not answer.\n", silentIDs)
+	tokens, silentAddresses := in.client.ListTokens()
+	if len(silentAddresses) > 0 {
+		fmt.Fprintf(os.Stderr, "The list omits the tokens of controllers=%v, which did not answer.\n", silentAddresses)
 	}
 	return printList(in.Command, "tokens", tokens, "ID\tROLE\tNODE\tUSES\tEXPIRES", func(token control.TokenStatus) []any {
 		return []any{token.ID, token.Role, token.NodeName, fmt.Sprintf("%d of %d", token.UseCount, token.MaxUseCount), token.ExpiresAt.UTC().Format(time.RFC3339)}
@@ -51,11 +51,11 @@ func listTokens(in *invocation) error {
 
 func revokeToken(in *invocation) error {
 	id := in.arguments[0]
-	switch revoked, silentIDs := in.client.RevokeToken(id); {
+	switch revoked, silentAddresses := in.client.RevokeToken(id); {
 	case len(revoked) > 0:
 		return printMessage(in.Command, changeResult{IsApplied: true}, "The token is revoked.")
-	case len(silentIDs) > 0:
-		return fmt.Errorf("token_id=%.12q was not found, but controller_ids=%v did not answer", id, silentIDs)
+	case len(silentAddresses) > 0:
+		return fmt.Errorf("token_id=%.12q was not found, but controllers=%v did not answer", id, silentAddresses)
 	}
 	return fmt.Errorf("token_id=%.12q does not exist", id)
 }

@@ -20,8 +20,10 @@ type PollRequest struct {
 	// IsLinearizable asks for an immediate reply that reflects every change committed before the
 	// request. Otherwise the leader waits for a change, for at most MaxPollWait.
 	IsLinearizable bool
-	// Fingerprint is that of the caller's Map.
-	Fingerprint uint64
+	// Fingerprint and Hash are those of the caller's Map.
+	Fingerprint, Hash uint64
+	// ClusterTime is the highest one that the caller has seen, in Unix milliseconds.
+	ClusterTime int64
 }
 
 // MaxPollWait bounds the time that the leader holds a PollRequest.

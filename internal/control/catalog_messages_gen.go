@@ -819,8 +819,8 @@ func (z *PollReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -828,6 +828,8 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsLinearizable)
 	o = msgp.AppendUint64(o, z.Fingerprint)
+	o = msgp.AppendUint64(o, z.Hash)
+	o = msgp.AppendInt64(o, z.ClusterTime)
 	return
 }
 
@@ -864,6 +866,22 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -878,7 +896,7 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PollRequest) Msgsize() (s int) {
-	s = 1 + z.Revision.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Revision.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -2,7 +2,9 @@ package control
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -57,15 +59,17 @@ func isRetryable(err error) bool {
 	return code == rpc.CodeNotLeader || code == rpc.CodeUnreachable || code == rpc.CodeNoReply
 }
 
-// tryControllers makes one pass over the controllers, starting at the presumed leader. request must
-// be idempotent.
-func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration, deadline time.Time) (reply Reply, err error) {
+// tryControllers makes one pass over the controllers, starting at the presumed leader, and adds the errors
+// that permit another attempt to failures. request must be idempotent.
+func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request,
+	attemptTimeout time.Duration, deadline time.Time, failures controllerFailures) (reply Reply, err error) {
 	for range c.controllerCount {
 		id := c.leaderID.Load()
 		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request, sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
 		if !isRetryable(err) {
 			break
 		}
+		failures[id] = err
 		nextID := parseRedirect(err)
 		if nextID == 0 || nextID == id || nextID > c.controllerCount {
 			nextID = id%c.controllerCount + 1
@@ -79,15 +83,15 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 }
 
 func callLeader[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration) (Reply, error) {
-	deadline := c.runtime.Now().Add(c.timeout)
+	deadline, failures := c.runtime.Now().Add(c.timeout), controllerFailures{}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		reply, err := tryControllers(c, method, request, attemptTimeout, deadline)
+		reply, err := tryControllers(c, method, request, attemptTimeout, deadline, failures)
 		if !isRetryable(err) {
 			return reply, err
 		}
 		pause := sched.Jitter(c.runtime, delay)
 		if !c.runtime.Now().Add(pause).Before(deadline) {
-			return reply, wrapUnavailable(fmt.Errorf("%s within timeout=%v: %w", method.Name, c.timeout, err))
+			return reply, wrapUnavailable(fmt.Errorf("%s within timeout=%v: %w", method.Name, c.timeout, c.joinFailures(failures)))
 		}
 		c.runtime.Sleep(pause)
 	}
@@ -99,6 +103,40 @@ func (c *Client) broadcastHeartbeat(heartbeat *Heartbeat) {
 	for index := range c.controllerCount {
 		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout), func(*HeartbeatReply, error) {})
 	}
+}
+
+// controllerFailures holds the latest error of each controller by ID.
+type controllerFailures map[uint32]error
+
+// addressResolver is a Transport that has network addresses.
+type addressResolver interface {
+	ResolveAddress(rpc.Peer) (address string, found bool)
+}
+
+// formatController returns the address of a controller, because a process manager may number them differently.
+func (c *Client) formatController(id uint32) string {
+	if resolver, isResolver := c.transport.(addressResolver); isResolver {
+		if address, found := resolver.ResolveAddress(ControllerPeer(id)); found {
+			return address
+		}
+	}
+	return fmt.Sprint(ControllerPeer(id))
+}
+
+// joinFailures returns an error that names every controller.
+func (c *Client) joinFailures(failures controllerFailures) error {
+	var descriptions []string
+	for id := uint32(1); id <= c.controllerCount; id++ {
+		switch name, err := c.formatController(id), failures[id]; {
+		case err == nil:
+			descriptions = append(descriptions, name+" was not asked before the timeout")
+		case rpc.GetCode(err) == rpc.CodeNotLeader:
+			descriptions = append(descriptions, fmt.Sprintf("%s is running (%v)", name, err))
+		default:
+			descriptions = append(descriptions, fmt.Sprintf("%s is unreachable (%v)", name, err))
+		}
+	}
+	return errors.New(strings.Join(descriptions, "; "))
 }
 
 func wrapUnavailable(err error) error {

@@ -36,23 +36,23 @@ func (c *Client) CreateToken(spec TokenSpec) (*CreatedToken, error) {
 	return callLeader(c, CreateTokenMethod, &spec, queryAttemptTimeout)
 }
 
-// ListTokens returns the tokens of the controllers that answer, and the IDs of the others.
-func (c *Client) ListTokens() (tokens []TokenStatus, silentIDs []uint32) {
+// ListTokens returns the tokens of the controllers that answer, and the addresses of the others.
+func (c *Client) ListTokens() (tokens []TokenStatus, silentAddresses []string) {
 	return collectTokens(c, ListTokensMethod, &rpc.Empty{})
 }
 
-// RevokeToken returns the token that it deleted, if any, and the IDs of the controllers that did not answer.
-func (c *Client) RevokeToken(id string) (tokens []TokenStatus, silentIDs []uint32) {
+// RevokeToken returns the token that it deleted, if any, and the addresses of the controllers that did not answer.
+func (c *Client) RevokeToken(id string) (tokens []TokenStatus, silentAddresses []string) {
 	return collectTokens(c, RevokeTokenMethod, &TokenRevocation{id})
 }
 
-func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *TokenList], request Request) (tokens []TokenStatus, silentIDs []uint32) {
+func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *TokenList], request Request) (tokens []TokenStatus, silentAddresses []string) {
 	for id := uint32(1); id <= c.controllerCount; id++ {
 		if reply, err := method.Call(c.runtime, c.transport, ControllerPeer(id), request, c.runtime.Now().Add(changeAttemptTimeout)); err == nil {
 			tokens = append(tokens, reply.Tokens...)
 		} else {
-			silentIDs = append(silentIDs, id)
+			silentAddresses = append(silentAddresses, c.formatController(id))
 		}
 	}
-	return tokens, silentIDs
+	return tokens, silentAddresses
 }

@@ -122,9 +122,10 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 	for {
 		m, sentAt := f.Current(), time.Now()
 		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))
-		reply, err := tryControllers(f.client, PollMethod, &PollRequest{m.Revision, isLinearizable, m.Fingerprint()}, attemptTimeout, deadline)
+		request, failures := &PollRequest{Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint()}, controllerFailures{}
+		reply, err := tryControllers(f.client, PollMethod, request, attemptTimeout, deadline, failures)
 		if isRetryable(err) {
-			return wrapUnavailable(err)
+			return wrapUnavailable(f.client.joinFailures(failures))
 		}
 		if err != nil {
 			return err

@@ -64,6 +64,10 @@ type Endpoint struct {
 	serveJoin func(net.Conn)
 	isRevoked func(Peer) bool
 
+	supportedVersion ClusterVersion
+	// getActiveVersion may be nil.
+	getActiveVersion func() ClusterVersion
+
 	executor    executor
 	monitor     monitor
 	loopback    loopback
@@ -101,6 +105,7 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 		firstDials: make(handshakeLimiter, maxDialCount), redials: make(handshakeLimiter, maxDialCount),
 		accepts: make(handshakeLimiter, maxAcceptCount),
 	}
+	e.supportedVersion = SupportedClusterVersion
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.loopback.endpoint, e.flushWindow.getUtilization = e, cpuload.GetUtilization
 	e.startGoroutine(e.closeIdleConnections)
@@ -109,6 +114,9 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 
 // Peer returns the identity of this process.
 func (e *Endpoint) Peer() Peer { return e.self }
+
+// ResolveAddress returns the address at which the Endpoint dials peer.
+func (e *Endpoint) ResolveAddress(peer Peer) (address string, found bool) { return e.resolve(peer) }
 
 // Serve answers requests with mux, in the background, until Close. It takes ownership of listener,
 // which must be a TCP listener. It is called at most once, after all handlers are registered.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	helloMagic      = "RSRP"
 	helloSize       = 8
 
@@ -40,10 +40,12 @@ type hello struct {
 	lane lane
 	// isServing means that the sender answers requests on this connection.
 	isServing bool
+	// version is the highest one that the sender supports.
+	version ClusterVersion
 }
 
 func writeHello(writer io.Writer, h hello) error {
-	encoded := append([]byte(helloMagic), protocolVersion, byte(h.lane), 0, 0)
+	encoded := append([]byte(helloMagic), protocolVersion, byte(h.lane), 0, byte(h.version))
 	if h.isServing {
 		encoded[6] = 1
 	}
@@ -56,10 +58,13 @@ func readHello(reader io.Reader) (hello, error) {
 	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	h := hello{lane: lane(encoded[5]), isServing: encoded[6] == 1}
-	if string(encoded[:4]) != helloMagic || encoded[4] != protocolVersion || h.lane > laneStream {
-		return hello{}, fmt.Errorf("%w: magic=%q protocol_version=%d lane=%d, expected protocol_version=%d",
-			errUnsupportedHello, encoded[:4], encoded[4], h.lane, protocolVersion)
+	h := hello{lane: lane(encoded[5]), isServing: encoded[6] == 1, version: ClusterVersion(encoded[7])}
+	switch {
+	case string(encoded[:4]) != helloMagic || h.lane > laneStream:
+		return hello{}, fmt.Errorf("%w: magic=%q lane=%d", errUnsupportedHello, encoded[:4], h.lane)
+	case encoded[4] != protocolVersion:
+		return hello{}, fmt.Errorf("%w: the peer has protocol_version=%d and this process has protocol_version=%d; "+
+			"stop every process of the older release before you start the newer one", errUnsupportedHello, encoded[4], protocolVersion)
 	}
 	return h, nil
 }
@@ -96,12 +101,14 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 	s := &socket{Conn: conn}
 	s.secure = tls.Client(s, e.credentials.ClientConfig(peer))
 	return s, runHandshake(ctx, s, func() error {
-		if err := writeHello(s.secure, hello{lane: requested, isServing: e.mux.Load() != nil}); err != nil {
+		if err := writeHello(s.secure, hello{lane: requested, isServing: e.mux.Load() != nil, version: e.supportedVersion}); err != nil {
 			return err
 		}
-		if _, err := readHello(s.secure); err != nil {
+		received, err := readHello(s.secure)
+		if err != nil {
 			return err
 		}
+		s.peerVersion = received.version
 		// TCP, TLS and the hello take one round trip each.
 		now := getInstant()
 		e.roundTrip.addSample((now-startedAt)/3, now)
@@ -143,7 +150,8 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		if received.lane == laneStream && (peer.Role != RoleController || e.streams.Load() == nil) {
 			return fmt.Errorf("stream from %v to %v is not permitted", peer, e.self)
 		}
-		return writeHello(s.secure, hello{lane: received.lane, isServing: true})
+		s.peerVersion = received.version
+		return writeHello(s.secure, hello{lane: received.lane, isServing: true, version: e.supportedVersion})
 	})
 	permit.releaseAfter(0)
 	switch {

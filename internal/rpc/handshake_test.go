@@ -43,14 +43,17 @@ func (f *fixture) dialAndWrite(data string) *tls.Conn {
 }
 
 const (
-	clientHello = "RSRP\x01\x00\x00\x00"
-	serverHello = "RSRP\x01\x00\x01\x00"
-	newerHello  = "RSRP\x02\x00\x00\x00"
+	clientHello  = "RSRP\x02\x00\x00\x02"
+	serverHello  = "RSRP\x02\x00\x01\x02"
+	refusalHello = "RSRP\x02\x00\x00\x00"
+	olderHello   = "RSRP\x01\x00\x00\x00"
+	newerHello   = "RSRP\x03\x00\x00\x00"
 )
 
 func TestServerClosesConnectionAfterProtocolError(t *testing.T) {
 	testCases := []struct{ name, input, expectedOutput string }{
-		{"newer version", newerHello, clientHello},
+		{"older version", olderHello, refusalHello},
+		{"newer version", newerHello, refusalHello},
 		{"unknown frame kind", clientHello + "\x63" + strings.Repeat("\x00", 15), serverHello},
 		{"oversized frame", clientHello + "\x01\x00\x01\x00\x01\x00\x00\x00" + strings.Repeat("\xff", 8), serverHello},
 	}
@@ -88,11 +91,11 @@ func TestDialerReportsVersionMismatch(t *testing.T) {
 	connection, err := listener.Accept()
 	testutil.RequireNoError(t, err)
 	defer connection.Close()
-	_, err = io.WriteString(connection, newerHello)
+	_, err = io.WriteString(connection, olderHello)
 	testutil.RequireNoError(t, err)
 	err = (<-results).err
-	if requireCode(t, err, rpc.CodeUnreachable); !strings.Contains(err.Error(), "protocol_version=2") {
-		t.Fatalf("error=%v, expected it to name protocol_version=2", err)
+	if requireCode(t, err, rpc.CodeUnreachable); !strings.Contains(err.Error(), "protocol_version=1") {
+		t.Fatalf("error=%v, expected it to name protocol_version=1", err)
 	}
 }
 

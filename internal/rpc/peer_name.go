@@ -24,12 +24,12 @@ func (r Role) String() string {
 func (p Peer) String() string { return fmt.Sprintf("%v-%d", p.Role, p.ID) }
 
 // Format implements fmt.Formatter. It prints a node as "node(id=7)" and its daemon as "daemon(node_id=7)",
-// because an administrator may have given the name "node-7" to a node with another ID.
+// because an administrator may have given the name "node-7" to a node with another ID. The same holds for controllers.
 func (p Peer) Format(state fmt.State, verb rune) {
 	text := p.String()
 	switch p.Role {
-	case RoleNode:
-		text = fmt.Sprintf("node(id=%d)", p.ID)
+	case RoleNode, RoleController:
+		text = fmt.Sprintf("%v(id=%d)", p.Role, p.ID)
 	case RoleDaemon:
 		text = fmt.Sprintf("daemon(node_id=%d)", p.ID)
 	}

@@ -17,7 +17,8 @@ const (
 
 // frameReader parses frames incrementally, straight into the memory that their consumers keep.
 type frameReader struct {
-	connection *connection
+	connection  *connection
+	peerVersion ClusterVersion
 
 	encodedHeader [frameHeaderSize]byte
 	// offset counts the bytes of the current frame that have been read.
@@ -99,7 +100,7 @@ func (r *frameReader) startFrame() {
 	r.isAccepted = header.kind == frameReply || header.kind == frameError
 	if header.kind == frameRequest {
 		var err error
-		if r.handler, err = c.endpoint.admitRequest(c.remote.peer, header); err != nil {
+		if r.handler, err = c.endpoint.admitRequest(c.remote.peer, r.peerVersion, header); err != nil {
 			c.enqueueError(header.callID, err)
 		}
 		r.isAccepted = err == nil

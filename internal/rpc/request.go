@@ -26,7 +26,10 @@ func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
 }
 
 // admitRequest reserves capacity, which releaseRequest returns, unless it fails.
-func (e *Endpoint) admitRequest(caller Peer, header *frameHeader) (*Handler, error) {
+func (e *Endpoint) admitRequest(caller Peer, callerVersion ClusterVersion, header *frameHeader) (*Handler, error) {
+	if err := e.checkPeerVersion(caller, callerVersion); err != nil {
+		return nil, err
+	}
 	handler, err := e.findHandler(caller, header.method)
 	if err != nil {
 		return nil, err

@@ -36,6 +36,8 @@ var errWouldBlock error = wouldBlockError{}
 type socket struct {
 	net.Conn
 	secure *tls.Conn
+	// peerVersion is the one in the hello of the other side.
+	peerVersion ClusterVersion
 	// raw is nil until startBatching.
 	raw syscall.RawConn
 
