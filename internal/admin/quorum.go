@@ -38,7 +38,9 @@ func FindLostQuorums(environment catalog.Environment, status *control.Status) []
 	}
 	var candidates []ring.Placement
 	for placement := range m.AllPlacements() {
-		if !placement.HasQuorum(isCertainlyIntact) && m.HasQuorum(placement) {
+		// The only primary that took part in a rebuild may have lost its data before the others returned.
+		wasRebuilt := m.FindLatestRebuildOrder(placement.Partition) != nil
+		if (wasRebuilt || !placement.HasQuorum(isCertainlyIntact)) && m.HasQuorum(placement) {
 			candidates = append(candidates, placement)
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Server) findDevice(m *catalog.Map, route catalog.Route, isUnlisted bool
 	}
 	for _, device := range s.devices {
 		if device.ID == route.Device {
-			return device, nil
+			return device, m.CheckIncarnation(route, device.Incarnation)
 		}
 	}
 	return nil, rpc.Errorf(rpc.CodeInvalid, "device=%d is not served by this node", route.Device)

@@ -57,17 +57,7 @@ func (m *Map) applyProperties(delta *Delta) {
 	if delta.AreRemovalsPaused != nil {
 		m.AreRemovalsPaused = *delta.AreRemovalsPaused
 	}
-	if len(delta.RebuildOrders) > 0 {
-		m.RebuildOrders = slices.Clone(m.RebuildOrders)
-	}
-	for _, order := range delta.RebuildOrders {
-		index, found := slices.BinarySearchFunc(m.RebuildOrders, order, func(a, b *RebuildOrder) int { return cmp.Compare(a.Revision, b.Revision) })
-		if found {
-			m.RebuildOrders[index] = order
-		} else {
-			m.RebuildOrders = slices.Insert(m.RebuildOrders, index, order)
-		}
-	}
+	m.applyRebuildOrders(delta.RebuildOrders)
 }
 
 // replaceByID returns a copy of entities, which is indexed by ID, that contains updates.

@@ -50,6 +50,10 @@ type Device struct {
 	Incarnation Incarnation
 	// LostIncarnation is the latest incarnation that started with an old or empty disk, or 0.
 	LostIncarnation Incarnation
+	// UncleanIncarnation is the latest incarnation whose disk did not show that the previous process had stopped on it, or
+	// 0. That disk may be a copy, and that process may still run. UncleanRevision is the revision that issued it.
+	UncleanIncarnation Incarnation
+	UncleanRevision    Revision
 	// IsOffline means that the node runs but cannot use the disk.
 	IsOffline bool
 	// IsOut means that the controller moves partitions away because the device has stayed down.
@@ -64,6 +68,11 @@ type Device struct {
 	IsDrained bool
 	// OfflineSince is the cluster time, in Unix milliseconds, at which IsOffline was set.
 	OfflineSince int64
+}
+
+// GetSurveyIncarnation returns the lowest incarnation whose receipts and inventories still describe the disk.
+func (d *Device) GetSurveyIncarnation() Incarnation {
+	return max(d.LostIncarnation, d.UncleanIncarnation)
 }
 
 // IsAssignable reports whether the rings should give the device partitions.
@@ -159,15 +168,15 @@ func (b *Bucket) IsFinished() bool { return b.State == BucketDeleted || b.State 
 // RebuildOrder is an administrator's consent to rebuild a partition from a minority of its voters.
 // The entry stays permanently, as an audit record.
 type RebuildOrder struct {
-	// Revision is the one that added the order, and identifies it.
+	// Revision is the one that added the order. With Partition, it identifies the order.
 	Revision  Revision
 	Partition ring.PartitionID
-	// Epoch is the only placement epoch at which the order is valid.
+	// Epoch is the placement epoch that the order started, and the only one at which it is valid.
 	Epoch ring.Epoch
 	// OrderedAt is in Unix milliseconds of cluster time.
 	OrderedAt int64
 	Reason    string
-	// IsFinished means that the partition was rebuilt, so the order permits nothing more.
+	// IsFinished means that the partition was rebuilt or has a later order, so this one permits nothing more.
 	IsFinished bool
 }
 

@@ -407,9 +407,9 @@ func (z BucketState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 14
 	// string "ID"
-	o = append(o, 0x8c, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8e, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -434,6 +434,12 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LostIncarnation"
 	o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint32(o, uint32(z.LostIncarnation))
+	// string "UncleanIncarnation"
+	o = append(o, 0xb2, 0x55, 0x6e, 0x63, 0x6c, 0x65, 0x61, 0x6e, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, uint32(z.UncleanIncarnation))
+	// string "UncleanRevision"
+	o = append(o, 0xaf, 0x55, 0x6e, 0x63, 0x6c, 0x65, 0x61, 0x6e, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.UncleanRevision))
 	// string "IsOffline"
 	o = append(o, 0xa9, 0x49, 0x73, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65)
 	o = msgp.AppendBool(o, z.IsOffline)
@@ -517,6 +523,26 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.LostIncarnation = Incarnation(zb0003)
 			}
+		case "UncleanIncarnation":
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncleanIncarnation")
+					return
+				}
+				z.UncleanIncarnation = Incarnation(zb0004)
+			}
+		case "UncleanRevision":
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UncleanRevision")
+					return
+				}
+				z.UncleanRevision = Revision(zb0005)
+			}
 		case "IsOffline":
 			z.IsOffline, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -567,7 +593,7 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Device) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size
 	return
 }
 

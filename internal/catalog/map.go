@@ -31,7 +31,7 @@ type Map struct {
 	Settings Settings
 	// AreRemovalsPaused means that the controllers issue no removal permit.
 	AreRemovalsPaused bool
-	// RebuildOrders is ordered by revision.
+	// RebuildOrders is ordered by revision, then by partition.
 	RebuildOrders []*RebuildOrder
 
 	tenants       *btree.Map[TenantID, *Tenant]
@@ -39,6 +39,8 @@ type Map struct {
 	buckets       *btree.Map[BucketID, *Bucket]
 	bucketsByName *btree.Map[string, *Bucket]
 	revokedPeers  map[rpc.Peer]bool
+	// latestRebuildOrders indexes RebuildOrders.
+	latestRebuildOrders map[ring.PartitionID]*RebuildOrder
 }
 
 // HasRing reports whether policy is valid and has a ring.
@@ -176,16 +178,6 @@ func (m *Map) FindTenantByName(name string) *Tenant {
 	for tenant := range m.AllTenants() {
 		if tenant.Name == name {
 			return tenant
-		}
-	}
-	return nil
-}
-
-// FindRebuildOrder returns the unfinished order that is valid for placement, or nil.
-func (m *Map) FindRebuildOrder(placement ring.Placement) *RebuildOrder {
-	for _, order := range m.RebuildOrders {
-		if order.Partition == placement.Partition && order.Epoch == placement.Epoch && !order.IsFinished {
-			return order
 		}
 	}
 	return nil

@@ -18,6 +18,8 @@ type Route struct {
 	Device    ring.DeviceID
 	// Revision is that of the sender's Map. A receiver that is behind fetches it.
 	Revision Revision
+	// Incarnation is the latest one of Device that the sender knows. A process with an earlier one refuses the request.
+	Incarnation Incarnation
 }
 
 // Access states under which catalog revision a client request was authorized. It is zero for
@@ -29,7 +31,36 @@ type Access struct {
 
 // MakeRoute returns the Route to device in placement.
 func (m *Map) MakeRoute(placement ring.Placement, device ring.DeviceID) Route {
-	return Route{placement.Partition, placement.Epoch, device, m.Revision}
+	route := Route{Partition: placement.Partition, Epoch: placement.Epoch, Device: device, Revision: m.Revision}
+	if entry := m.FindDevice(device); entry != nil {
+		route.Incarnation = entry.Incarnation
+	}
+	return route
+}
+
+// CheckIncarnation fails if route or m shows that a later incarnation of route.Device has superseded served.
+func (m *Map) CheckIncarnation(route Route, served Incarnation) error {
+	latest := route.Incarnation
+	if entry := m.FindDevice(route.Device); entry != nil {
+		latest = max(latest, entry.Incarnation)
+	}
+	if served < latest {
+		return rpc.Errorf(rpc.CodeUnreachable, "incarnation=%d of device=%d is superseded by incarnation=%d", served, route.Device, latest)
+	}
+	return nil
+}
+
+// CheckKnowsIncarnations refuses a sender that may count the reply of a superseded voter of placement in its quorum.
+func (m *Map) CheckKnowsIncarnations(route Route, placement ring.Placement) error {
+	if route.Revision >= m.Revision {
+		return nil
+	}
+	for _, voter := range placement.Voters() {
+		if required := m.FindDevice(voter).UncleanRevision; route.Revision < required {
+			return m.refuseStale("request_revision=%d predates the start of device=%d at revision=%d", route.Revision, voter, required)
+		}
+	}
+	return nil
 }
 
 // CheckRoute returns the placement that route names, if it is current and lists route.Device.

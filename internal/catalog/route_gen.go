@@ -59,8 +59,8 @@ func (z *Access) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -81,6 +81,11 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Revision")
 		return
 	}
+	o, err = z.Incarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
 	return
 }
 
@@ -92,8 +97,8 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Partition.UnmarshalMsg(bts)
@@ -116,12 +121,17 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Revision")
 		return
 	}
+	bts, err = z.Incarnation.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Route) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + z.Epoch.Msgsize() + z.Device.Msgsize() + z.Revision.Msgsize()
+	s = 1 + z.Partition.Msgsize() + z.Epoch.Msgsize() + z.Device.Msgsize() + z.Revision.Msgsize() + z.Incarnation.Msgsize()
 	return
 }

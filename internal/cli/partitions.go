@@ -90,7 +90,7 @@ func writeRebuildPlan(writer io.Writer, partitions []admin.Partition) {
 	}
 	fmt.Fprintf(writer, `
 A rebuild LOSES the acknowledged writes and deletes that only the other voters held. Objects can then be
-missing, have older content, or exist again.
+missing, have older content, or exist again. A silent voter that returns afterwards discards its records.
   recent_changes (%d partitions): only changes since the last checkpoint that an intact voter saw
   any_record (%d partitions): any object, because no intact voter holds that checkpoint
 `, lossCounts[register.LossRecentChanges], lossCounts[register.LossAnyRecord])
@@ -110,15 +110,14 @@ func orderRebuilds(in *invocation) error {
 		return err
 	}
 	var result changeResult
-	bar := newProgressBar()
-	defer bar.close()
-	for index, partition := range partitions {
-		bar.update(index, len(partitions))
-		request := control.RebuildRequest{Partition: partition.ID, Epoch: partition.Epoch, Reason: reason}
+	for start := 0; start < len(partitions); start += control.MaxRebuildPartitionCount {
+		request := control.RebuildRequest{Reason: reason}
+		for _, partition := range partitions[start:min(start+control.MaxRebuildPartitionCount, len(partitions))] {
+			request.Partitions = append(request.Partitions, control.PartitionEpoch{Partition: partition.ID, Epoch: partition.Epoch})
+		}
 		if result, err = in.commitChange(control.AdminChange{OrderRebuild: &request}); err != nil {
-			return fmt.Errorf("after ordered_count=%d of %d: %w", index, len(partitions), err)
+			return fmt.Errorf("after ordered_count=%d of %d: %w", start, len(partitions), err)
 		}
 	}
-	bar.close()
 	return in.printOutcome(result, partitions, writePlan, "Ordered. When `ringstore status` no longer names them, run `ringstore verify`.")
 }

@@ -185,11 +185,13 @@ type PurgeSelector struct {
 	Tenant catalog.TenantID
 }
 
-// RebuildRequest orders a partition to be rebuilt from a minority of its voters.
+// MaxRebuildPartitionCount is the limit of RebuildRequest.Partitions.
+const MaxRebuildPartitionCount = 4096
+
+// RebuildRequest orders partitions to be rebuilt from a minority of their voters. It commits a ring epoch.
 type RebuildRequest struct {
-	Partition ring.PartitionID
-	// Epoch must be the current placement epoch.
-	Epoch ring.Epoch
+	// Partitions names current placements. An unfinished order for one of them is replaced.
+	Partitions []PartitionEpoch
 	// Reason is required. It is kept in the catalog.
 	Reason string
 }

@@ -321,20 +321,16 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.OrderRebuild == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "Partition"
-				o = append(o, 0x83, 0xa9, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-				o, err = z.OrderRebuild.Partition.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "OrderRebuild", "Partition")
-					return
-				}
-				// string "Epoch"
-				o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
-				o, err = z.OrderRebuild.Epoch.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "OrderRebuild", "Epoch")
-					return
+				// map header, size 2
+				// string "Partitions"
+				o = append(o, 0x82, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.OrderRebuild.Partitions)))
+				for za0003 := range z.OrderRebuild.Partitions {
+					o, err = z.OrderRebuild.Partitions[za0003].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "OrderRebuild", "Partitions", za0003)
+						return
+					}
 				}
 				// string "Reason"
 				o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
@@ -835,17 +831,28 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 					switch msgp.UnsafeString(field) {
-					case "Partition":
-						bts, err = z.OrderRebuild.Partition.UnmarshalMsg(bts)
+					case "Partitions":
+						var zb0011 uint32
+						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "OrderRebuild", "Partition")
+							err = msgp.WrapError(err, "OrderRebuild", "Partitions")
 							return
 						}
-					case "Epoch":
-						bts, err = z.OrderRebuild.Epoch.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "OrderRebuild", "Epoch")
+						if zb0011 > z10c84a7elimitArrays {
+							err = msgp.ErrLimitExceeded
 							return
+						}
+						if cap(z.OrderRebuild.Partitions) >= int(zb0011) {
+							z.OrderRebuild.Partitions = (z.OrderRebuild.Partitions)[:zb0011]
+						} else {
+							z.OrderRebuild.Partitions = make([]PartitionEpoch, zb0011)
+						}
+						for za0003 := range z.OrderRebuild.Partitions {
+							bts, err = z.OrderRebuild.Partitions[za0003].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "OrderRebuild", "Partitions", za0003)
+								return
+							}
 						}
 					case "Reason":
 						z.OrderRebuild.Reason, bts, err = msgp.ReadStringBytes(bts)
@@ -941,7 +948,11 @@ func (z *AdminChange) Msgsize() (s int) {
 	if z.OrderRebuild == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 10 + z.OrderRebuild.Partition.Msgsize() + 6 + z.OrderRebuild.Epoch.Msgsize() + 7 + msgp.StringPrefixSize + len(z.OrderRebuild.Reason)
+		s += 1 + 11 + msgp.ArrayHeaderSize
+		for za0003 := range z.OrderRebuild.Partitions {
+			s += z.OrderRebuild.Partitions[za0003].Msgsize()
+		}
+		s += 7 + msgp.StringPrefixSize + len(z.OrderRebuild.Reason)
 	}
 	return
 }
@@ -2780,20 +2791,16 @@ func (z *QuotaChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RebuildRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Partition"
-	o = append(o, 0x83, 0xa9, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Partition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Partition")
-		return
-	}
-	// string "Epoch"
-	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
-	o, err = z.Epoch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
+	// map header, size 2
+	// string "Partitions"
+	o = append(o, 0x82, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
+	for za0001 := range z.Partitions {
+		o, err = z.Partitions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions", za0001)
+			return
+		}
 	}
 	// string "Reason"
 	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
@@ -2823,17 +2830,28 @@ func (z *RebuildRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Partition":
-			bts, err = z.Partition.UnmarshalMsg(bts)
+		case "Partitions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Partition")
+				err = msgp.WrapError(err, "Partitions")
 				return
 			}
-		case "Epoch":
-			bts, err = z.Epoch.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Epoch")
+			if zb0002 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
 				return
+			}
+			if cap(z.Partitions) >= int(zb0002) {
+				z.Partitions = (z.Partitions)[:zb0002]
+			} else {
+				z.Partitions = make([]PartitionEpoch, zb0002)
+			}
+			for za0001 := range z.Partitions {
+				bts, err = z.Partitions[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Partitions", za0001)
+					return
+				}
 			}
 		case "Reason":
 			z.Reason, bts, err = msgp.ReadStringBytes(bts)
@@ -2855,7 +2873,11 @@ func (z *RebuildRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RebuildRequest) Msgsize() (s int) {
-	s = 1 + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Reason)
+	s = 1 + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.Partitions {
+		s += z.Partitions[za0001].Msgsize()
+	}
+	s += 7 + msgp.StringPrefixSize + len(z.Reason)
 	return
 }
 

@@ -38,7 +38,7 @@ func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.C
 	if change.ChangeMembership != nil {
 		propose = l.proposeMembership
 	}
-	if change.PauseRemovals || change.CancelPurge != nil {
+	if change.PauseRemovals || change.CancelPurge != nil || change.OrderRebuild != nil {
 		propose = l.proposeWithoutPermits
 	}
 	result, err := propose(command)

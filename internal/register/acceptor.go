@@ -35,6 +35,7 @@ func (s *Server) registerAcceptor(mux *rpc.Mux) {
 	stageMethod.Handle(mux, s.handleStage)
 	switchMethod.Handle(mux, s.handleSwitch)
 	activateMethod.Handle(mux, s.handleActivate)
+	floorMethod.Handle(mux, s.handleRaiseFloor)
 }
 
 // checkReadHeader validates h and makes the replica promise its ballot.
@@ -43,6 +44,10 @@ func (s *Server) checkReadHeader(caller rpc.Peer, h header) (destination, error)
 		return destination{}, rpc.Errorf(rpc.CodeForbidden, "role=%v may not name a ballot or an incarnation", caller.Role)
 	}
 	d, err := s.checkRoute(caller, h.Route)
+	if err == nil && h.Ballot.IsZero() {
+		// A ballot knows the incarnations of its voters, but a reader has only its Map.
+		err = d.m.CheckKnowsIncarnations(h.Route, d.placement)
+	}
 	if err != nil {
 		return d, err
 	}
@@ -62,11 +67,14 @@ func (d destination) replyWithStatus(err error) (*statusReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.getStatus()
+	return d.getStatus(d.m)
 }
 
 func (s *Server) handlePrepare(caller rpc.Peer, request *prepareRequest) (*statusReply, error) {
 	d, err := s.checkRoute(caller, request.Header.Route)
+	if err == nil {
+		err = checkRevision(d.m, request.Revision)
+	}
 	if err == nil {
 		err = d.prepare(request, d.placement)
 	}

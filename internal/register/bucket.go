@@ -106,7 +106,10 @@ func (s *Server) handleFindBucket(caller rpc.Peer, request *bucketRequest) (*buc
 	}
 	reply := &bucketReply{}
 	for _, d := range s.devices {
-		// A device that fails gives no answer, and so counts for no quorum.
+		// A device that is superseded or fails gives no answer, and so counts for no quorum.
+		if m.CheckIncarnation(catalog.Route{Device: d.ID}, d.Incarnation) != nil {
+			continue
+		}
 		if partitions, err := d.findBucketPartitions(bucket); err == nil {
 			reply.Devices = append(reply.Devices, devicePartitions{d.ID, partitions})
 		}

@@ -34,6 +34,8 @@ type Disk struct {
 type device struct {
 	Disk
 	runtime sched.Runtime
+	// lostIncarnation is the catalog's at the start of the device.
+	lostIncarnation catalog.Incarnation
 	// copyPermits limits the batches of copied records in the commit queue, which client writes share.
 	// mergePermits does so for merges, which must not queue behind the copies of checkpoints.
 	copyPermits, mergePermits *sched.Semaphore
@@ -45,6 +47,7 @@ type device struct {
 // openDevice loads all replicas. m must be at least as new as the issue of disk.Incarnation.
 func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, error) {
 	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
+	d.lostIncarnation = m.FindDevice(disk.ID).LostIncarnation
 	d.copyPermits, d.mergePermits = sched.NewSemaphore(runtime, maxQueuedCopyCount), sched.NewSemaphore(runtime, maxQueuedCopyCount)
 	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
 		r := d.getReplica(parsePartition(key))
@@ -67,7 +70,7 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 			}
 		}
 	}
-	if err := d.loadLoss(deviceLoss{m.FindDevice(disk.ID).LostIncarnation, partitions}); err != nil {
+	if err := d.loadLoss(deviceLoss{Incarnation: d.lostIncarnation, Partitions: partitions}); err != nil {
 		return nil, fmt.Errorf("load the last data loss: device=%d: %w", disk.ID, err)
 	}
 	return d, nil

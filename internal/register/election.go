@@ -207,7 +207,13 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 	sent := mergeIncarnations(d.placement, d.state.Incarnations, announced)
 	d.mutex.Unlock()
 
-	f := newRound(l, prepareMethod, nil, func(h header) *prepareRequest { return &prepareRequest{Header: h, Incarnations: sent} })
+	var revision catalog.Revision
+	if announced != nil {
+		revision = d.m.Revision
+	}
+	f := newRound(l, prepareMethod, nil, func(h header) *prepareRequest {
+		return &prepareRequest{Header: h, Incarnations: sent, Revision: revision}
+	})
 	if participants == nil {
 		f.hedge = &s.writeHedge
 		f.isDone = func(promises votes[*statusReply]) bool {

@@ -196,6 +196,7 @@ func (l *leader) withKeysLocked(keys []catalog.Key, deadline time.Time, body fun
 
 func (l *leader) makeHeader(m *catalog.Map, device ring.DeviceID) header {
 	h := header{Route: m.MakeRoute(l.placement, device), Ballot: l.ballot}
+	h.Route.Incarnation = max(h.Route.Incarnation, findIncarnation(l.incarnations, device))
 	if participant := l.participants.find(device); participant != nil {
 		h.Incarnation = participant.reply.Incarnation
 	}

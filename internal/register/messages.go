@@ -42,6 +42,7 @@ var (
 	activateMethod = rpc.NewMethod[prepareRequest, rpc.Empty](rpc.RegisterMethods+12, "register.activate", rpc.RoleNode)
 	repairedMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+13, "register.mark_repaired", rpc.RoleNode)
 	adoptMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+14, "register.adopt", rpc.RoleNode)
+	floorMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+15, "register.raise_floor", rpc.RoleNode)
 )
 
 // Methods of a coordinator.
@@ -123,6 +124,8 @@ type prepareRequest struct {
 	RecoveredThrough version.Version
 	// Progress is set in an activation, so that it survives a rolling restart.
 	Progress progress
+	// Revision is set in the Prepare of a recovery, and contains the incarnations that it announces.
+	Revision catalog.Revision
 }
 
 type proposal struct {

@@ -1931,8 +1931,8 @@ func (z *partitionBallot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -1983,6 +1983,11 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Progress.FedThrough.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Progress", "FedThrough")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
 		return
 	}
 	return
@@ -2149,6 +2154,14 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2171,7 +2184,7 @@ func (z *prepareRequest) Msgsize() (s int) {
 	for za0002 := range z.Progress.ChosenThrough {
 		s += z.Progress.ChosenThrough[za0002].Msgsize()
 	}
-	s += z.Progress.FedThrough.Msgsize()
+	s += z.Progress.FedThrough.Msgsize() + z.Revision.Msgsize()
 	return
 }
 

@@ -22,6 +22,7 @@ func (s *Server) runMonitor() {
 	for m := s.environment.Maps.Current(); !s.isResigned.Load(); {
 		runtime.Sleep(sched.Jitter(runtime, min(monitorInterval, m.Settings.CheckpointInterval)))
 		m = s.environment.Maps.Current()
+		s.suspendOrderedReplicas(m)
 		now := runtime.Now()
 		due := slices.DeleteFunc(s.listReplicas(func(r *replica) bool { return r.hasUnsettledChanges(m, now) }), func(r *replica) bool { return !s.isReportDue(r, m, now) })
 		sched.ForEach(runtime, len(due), backgroundConcurrency, func(index int) { s.reportChanges(due[index]) })
@@ -41,7 +42,7 @@ func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettle
 		r.leader.Store(nil)
 	}
 	if held := r.state.Markers; slices.Contains(placement.Primaries(), r.device.ID) {
-		isUnsettled = r.needsCheckpoint || held.CompleteThrough.Less(r.highest)
+		isUnsettled = r.needsCheckpoint || held.CompleteThrough.Less(r.highest) || hasMissedRebuild(m, r.partition, held.CompleteThrough)
 	} else {
 		isUnsettled = held.Floor.Less(r.highest) || !held.CompleteThrough.IsZero() && !held.CompleteThrough.Less(held.Floor)
 	}

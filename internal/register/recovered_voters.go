@@ -58,12 +58,26 @@ func (r *recoveredVoters) recordVoter(voter recoveredVoter) uint64 {
 
 // runProbes returns replies that satisfy read rule 4.
 func (a *readAttempt) runProbes(f *fanOut[*readReply]) (votes[*readReply], error) {
-	startedAt := a.client.recovered.clock.Load()
+	startedAt, before := a.client.recovered.clock.Load(), a.client.environment.Maps.Current()
 	replies, err := f.run()
+	if err == nil {
+		err = checkNoneSuperseded(before, a.client.environment.Maps.Current(), replies)
+	}
 	if err == nil {
 		err = a.client.recovered.checkReplies(a.placement.Partition, replies, startedAt)
 	}
 	return replies, err
+}
+
+// checkNoneSuperseded fails if one of replies, whose request may have named the incarnation in before, may
+// come from a process that another one has superseded in current.
+func checkNoneSuperseded(before, current *catalog.Map, replies votes[*readReply]) error {
+	for index := 0; before != current && index < len(replies); index++ {
+		if device := replies[index].device; current.FindDevice(device).UncleanRevision > before.Revision {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d has restarted during the read", device)
+		}
+	}
+	return nil
 }
 
 // findRecoveryMark returns nil once the floor of the replica makes read rule 1 cover its recovery.

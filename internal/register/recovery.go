@@ -24,8 +24,10 @@ func (s *Server) listRecovering() []*replica {
 	if s.isRecovered.Load() {
 		return nil
 	}
-	return s.listReplicas(func(r *replica) bool { return r.isRecovering.Load() })
+	return s.listReplicas(isRecovering)
 }
+
+func isRecovering(r *replica) bool { return r.isRecovering.Load() }
 
 // runRecovery asks primaries to activate the local replicas until none is recovering.
 func (s *Server) runRecovery() {
@@ -35,7 +37,11 @@ func (s *Server) runRecovery() {
 		replicas := s.listRecovering()
 		if len(replicas) == 0 {
 			s.isRecovered.Store(true)
-			return
+			// A replica that was suspended before that store has started no other task.
+			if len(s.listReplicas(isRecovering)) == 0 || !s.isRecovered.Swap(false) {
+				return
+			}
+			continue
 		}
 		// Nodes that start together begin at different partitions.
 		offset := int(runtime.Uint64() % uint64(len(replicas)))
@@ -146,9 +152,13 @@ func (s *Server) recoverVoters(d destination) error {
 		statuses = s.collectStatuses(d)
 	}
 	s.recordStatuses(d, statuses)
+	d.m = s.environment.Maps.Current()
 	var targets votes[*statusReply]
 	var announced []deviceIncarnation
 	for _, status := range statuses {
+		if status.reply.IsRecovering && status.reply.Incarnation > d.m.FindDevice(status.device).Incarnation {
+			return rpc.Errorf(rpc.CodeConflict, "revision=%d lacks incarnation=%d of device=%d", d.m.Revision, status.reply.Incarnation, status.device)
+		}
 		if status.reply.IsRecovering {
 			targets, announced = append(targets, status), append(announced, deviceIncarnation{status.device, status.reply.Incarnation})
 		}
@@ -177,7 +187,7 @@ func (s *Server) recoverVoters(d destination) error {
 	surveyed, _ := makeSurvey(promises)
 	_, err = CallDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
-		return &prepareRequest{h, l.incarnations, surveyed.highest, d.learnProgress(statuses)}
+		return &prepareRequest{Header: h, Incarnations: l.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses)}
 	})
 	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)
@@ -188,11 +198,11 @@ func (s *Server) recoverVoters(d destination) error {
 
 // prepareRecovery wins a ballot from a quorum of active voters or, if there is none, from all voters.
 func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], announced []deviceIncarnation) (l *leader, promises votes[*statusReply], err error) {
-	hasActiveQuorum, isRebuild := d.placement.HasQuorum(makeActiveTest(statuses)), false
+	hasActiveQuorum := d.placement.HasQuorum(makeActiveTest(statuses))
 	if hasActiveQuorum {
 		err = d.checkActive(header{})
 	} else {
-		isRebuild, err = checkParticipants(d, statuses)
+		err = checkParticipants(d, statuses)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -205,48 +215,30 @@ func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], an
 			l, promises, err = s.prepareBallot(d, announced, statuses)
 		}
 	})
-	if err == nil && isRebuild {
-		promises, err = l.adoptSurvivors(promises)
+	switch {
+	case err != nil || hasActiveQuorum:
+	case d.m.FindRebuildOrder(d.placement) != nil:
+		promises, err = l.rebuildPartition(promises)
+	default:
+		// Unlike a status, a promise follows every loss that the start of any participant has revealed.
+		err = checkParticipants(d, promises)
 	}
 	return l, promises, err
 }
 
 // checkParticipants verifies that statuses omit only voters that are marked down, and that a quorum
-// of them is intact. isRebuild means that an administrator has waived the second condition.
-func checkParticipants(d destination, statuses votes[*statusReply]) (isRebuild bool, err error) {
+// of them is intact, unless a rebuild order waives that.
+func checkParticipants(d destination, statuses votes[*statusReply]) error {
 	for _, voter := range d.placement.Voters() {
 		if !statuses.hasSucceeded(voter) && (!d.m.IsDeviceDown(voter) || voter == d.device.ID) {
-			return false, rpc.Errorf(rpc.CodeUnreachable, "device=%d of partition=%v neither answers nor is marked down", voter, d.partition)
+			return rpc.Errorf(rpc.CodeUnreachable, "device=%d of partition=%v neither answers nor is marked down", voter, d.partition)
 		}
 	}
-	if d.placement.HasQuorum(func(device ring.DeviceID) bool {
-		return statuses.hasSucceeded(device) && statuses.find(device).reply.IsIntact
+	isOrdered := d.m.FindRebuildOrder(d.placement) != nil
+	if !d.placement.HasQuorum(func(device ring.DeviceID) bool {
+		return statuses.hasSucceeded(device) && (isOrdered || statuses.find(device).reply.IsIntact)
 	}) {
-		return false, nil
+		return rpc.Errorf(rpc.CodeConflict, "partition=%v has no quorum of intact voters", d.partition)
 	}
-	if d.m.FindRebuildOrder(d.placement) == nil || !d.placement.HasQuorum(statuses.hasSucceeded) {
-		return false, rpc.Errorf(rpc.CodeConflict, "partition=%v has no quorum of intact voters", d.partition)
-	}
-	return true, nil
-}
-
-// adoptSurvivors declares what the participants hold to be the whole partition. If no replica is
-// complete through the highest floor, the most complete primary claims that checkpoint.
-func (l *leader) adoptSurvivors(promises votes[*statusReply]) (votes[*statusReply], error) {
-	for _, participant := range l.participants {
-		participant.reply.IsIntact = true
-	}
-	surveyed, err := makeSurvey(promises)
-	slog.Warn("rebuilding a partition from a minority: later changes may be lost", "partition", l.placement.Partition.String(),
-		"surviving_checkpoint", surveyed.checkpoint.String(), "latest_known_checkpoint", surveyed.floor.String())
-	if err == nil {
-		return promises, nil
-	}
-	if !slices.Contains(l.placement.Primaries(), surveyed.source) {
-		surveyed.source = l.ballot.Device
-	}
-	if _, err = CallDevices(l, commitMethod, ring.List{surveyed.source}, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.floor} }); err != nil {
-		return nil, err
-	}
-	return CallDevices(l, statusMethod, nil, makeStatusRequest)
+	return nil
 }

@@ -21,7 +21,7 @@ import (
 type replica struct {
 	device    *device
 	partition ring.PartitionID
-	// hasLostData means that the replica is not intact until it has recovered. It never changes.
+	// hasLostData means that the replica is not intact until it has been activated. It never changes.
 	hasLostData  bool
 	isRecovering atomic.Bool
 	// isLeadingRecovery is set while this replica, as a primary, recovers the voters of its partition.
@@ -43,6 +43,9 @@ type replica struct {
 	mutex    sync.Mutex
 	state    replicaState
 	progress progress
+	// activeEpoch is the placement epoch of the latest activation in this process, and rebuildEpoch that of the
+	// latest rebuild order that the replica has seen. It is recovering while the first is below the second.
+	activeEpoch, rebuildEpoch ring.Epoch
 	// pending holds the latest queued write of each key. A nil Record is a removal.
 	pending map[catalog.Key]*Entry
 	// highest is at or above every entry of the change index.
@@ -344,14 +347,25 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 		r.progress.addProgress(request.Progress)
 		return nil
 	})
-	if err == nil {
-		r.recovery.CompareAndSwap(nil, &recoveryMark{r.device.Incarnation, request.RecoveredThrough})
-		r.isRecovering.Store(false)
+	if err != nil {
+		return err
 	}
-	return err
+	r.recovery.CompareAndSwap(nil, &recoveryMark{r.device.Incarnation, request.RecoveredThrough})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.activeEpoch = max(r.activeEpoch, placement.Epoch)
+	r.isRecovering.Store(r.activeEpoch < r.rebuildEpoch)
+	return nil
 }
 
-func (r *replica) getStatus() (*statusReply, error) {
+// isIntactLocked also considers a loss that a peer has revealed to the controller since the start of the device.
+func (r *replica) isIntactLocked(m *catalog.Map) bool {
+	lost := m.FindDevice(r.device.ID).LostIncarnation
+	isAffected := r.hasLostData || lost > r.device.lostIncarnation && r.state.ActiveIncarnation < lost
+	return !isAffected || !r.isRecovering.Load() || r.activeEpoch > 0
+}
+
+func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 	status := r.device.Store.Status()
 	if status.IsOffline {
 		return nil, storage.ErrOffline
@@ -363,7 +377,7 @@ func (r *replica) getStatus() (*statusReply, error) {
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
-		IsIntact: !isRecovering || !r.hasLostData,
+		IsIntact: r.isIntactLocked(m),
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: l != nil && l.IsCurrent(),
 	}, nil
 }

@@ -150,7 +150,7 @@ func TestAnnouncedIncarnationsSurviveRestart(t *testing.T) {
 	r := newTestReplica(t)
 	RequireCode(t, r.prepare(&prepareRequest{Header: makeBallotHeader(1), Incarnations: []deviceIncarnation{{2, 7}}}, testPlacement), 0)
 	RequireCode(t, r.activate(&prepareRequest{Header: header{Incarnation: 1}, Incarnations: []deviceIncarnation{{3, 8}}}, testPlacement), 0)
-	status, err := r.restartDevice().getStatus()
+	status, err := r.restartDevice().getStatus(catalogtest.NewMap(catalogtest.Options{PartitionCount: 1}))
 	if err != nil || findIncarnation(status.Incarnations, 2) != 7 || findIncarnation(status.Incarnations, 3) != 8 {
 		t.Errorf("status=%+v error=%v, expected incarnations 7 and 8", status, err)
 	}

@@ -141,7 +141,12 @@ func (s *Server) checkRoute(caller rpc.Peer, route catalog.Route) (destination, 
 	if !slices.Contains(placement.Voters(), route.Device) {
 		return destination{}, rpc.Errorf(rpc.CodeInvalid, "device=%d is not a voter of partition=%v", route.Device, route.Partition)
 	}
-	return destination{d.getReplica(route.Partition), m, placement}, nil
+	if err := m.CheckIncarnation(route, d.Incarnation); err != nil {
+		return destination{}, err
+	}
+	r := d.getReplica(route.Partition)
+	s.suspendForRebuild(m, placement, r)
+	return destination{replica: r, m: m, placement: placement}, nil
 }
 
 func (d destination) isPrimary() bool { return slices.Contains(d.placement.Primaries(), d.device.ID) }

@@ -134,6 +134,9 @@ func (s *simulation) loseDisk(id ring.NodeID) bool {
 // changePlacement aborts a move, or starts one that replaces or exchanges some positions.
 func (s *simulation) changePlacement() bool {
 	placement := s.getPlacement()
+	if s.Map().FindRebuildOrder(placement) != nil {
+		return false
+	}
 	if placement.IsJoint() {
 		isAborted := s.World.DrawBool(0.4)
 		if isAborted {

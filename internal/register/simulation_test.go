@@ -54,7 +54,8 @@ func TestSimulation(t *testing.T) {
 
 func TestSimulationReplaysExactly(t *testing.T) { simtest.CheckReplay(t, 10, runSimulation) }
 
-func runSimulation(seed uint64) (map[string]int, error) {
+// newSimulation returns a cluster without clients or faults. The caller must Close it.
+func newSimulation(seed uint64) *simulation {
 	s := &simulation{images: map[ring.NodeID]*memstore.Snapshot{}, hasLostData: map[ring.NodeID]bool{}}
 	policy, bucket := ring.Hot, catalogtest.HotBucket
 	if seed%4 == 0 {
@@ -72,15 +73,25 @@ func runSimulation(seed uint64) (map[string]int, error) {
 			Settings: []string{"tombstone-retention=0s", fmt.Sprint("checkpoint-interval=", timeScale/4)},
 		},
 	})
-	defer s.Close()
 	s.faults = sim.NewInjector(s.Network, timeScale, simtest.GetTraceWriter())
+	return s
+}
+
+// startLoad runs gateways and message faults until the faults are stopped.
+func (s *simulation) startLoad() {
 	s.faults.StartMessageFaults()
-	s.Publisher.MaxDelay = s.World.DrawDuration(2 * timeScale)
+	s.Publisher.MaxDelay = s.World.DrawDuration(2 * s.faults.TimeScale)
 	for range gatewayCount {
 		gateway := s.NewClient(rpc.RoleGateway)
 		s.activeGateways++
 		gateway.Process.Go(func() { s.runGateway(gateway) })
 	}
+}
+
+func runSimulation(seed uint64) (map[string]int, error) {
+	s := newSimulation(seed)
+	defer s.Close()
+	s.startLoad()
 	s.injectFaults(25)
 	err := errors.Join(s.checkProgress(), s.checkHistories())
 	for _, server := range s.servers {
@@ -174,7 +185,7 @@ func (s *simulation) startMaintenance(node *registertest.Node) {
 func (s *simulation) completeMove(node *registertest.Node, placement ring.Placement) {
 	err := node.Records.SynchronizeMove(placement)
 	s.faults.Tracef("node=%d move %+v: %v", node.ID, placement, err)
-	if err == nil && s.getPlacement().Epoch == placement.Epoch {
+	if err == nil && s.getPlacement().Epoch == placement.Epoch && s.Map().FindRebuildOrder(placement) == nil {
 		s.Publisher.Publish(catalogtest.CommitMove(s.Map(), s.partition))
 		s.faults.Counts["move"]++
 	}

@@ -221,7 +221,7 @@ func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	case update.Origin != nil && update.Origin.Birth.Less(history.BlobFences[update.Origin.Class]):
 		update.reply.Status = statusBlobFenced
 	case !blob.CheckWriteRule(l.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
-		return max(m.FindDevice(device).LostIncarnation, findIncarnation(l.incarnations, device))
+		return max(m.FindDevice(device).GetSurveyIncarnation(), findIncarnation(l.incarnations, device))
 	}):
 		update.reply.Status = statusMissingCopies
 	default:

@@ -59,6 +59,13 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 			state.Voters[device] = VoterActive
 		}
 	}
+	if len(statuses) == 0 {
+		return state
+	}
+	// After a rebuild that omitted primaries, a quorum can be intact and still lack the checkpoint.
+	if _, err := makeSurvey(statuses); err != nil {
+		return state
+	}
 	intact := slices.DeleteFunc(statuses, func(status vote[*statusReply]) bool { return !status.reply.IsIntact })
 	if placement.HasQuorum(intact.hasSucceeded) {
 		state.PossibleLoss = LossNone

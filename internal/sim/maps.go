@@ -42,6 +42,8 @@ type Source struct {
 	ReferenceOffset time.Duration
 	// KeepsCatalogLease means that the changes which the Source lacks have not returned yet.
 	KeepsCatalogLease bool
+	// IsFrozen means that the Source learns no further revision.
+	IsFrozen bool
 
 	publisher *Publisher
 	process   *Process
@@ -67,7 +69,7 @@ func (s *Source) RequestRevision(revision catalog.Revision, _ rpc.Peer) {
 
 func (s *Source) scheduleUpdate(next *catalog.Map, delay time.Duration) {
 	s.publisher.world.scheduleOn(s.process, delay, func() {
-		if previous := s.current; next.Revision > previous.Revision {
+		if previous := s.current; next.Revision > previous.Revision && !s.IsFrozen {
 			if s.current = next; s.OnChange != nil {
 				s.OnChange(previous, next)
 			}

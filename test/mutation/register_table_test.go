@@ -23,7 +23,7 @@ var registerGroups = []mutationGroup{
 		{"reproposal-blob", "register/resolve.go", "; v.isChosen || bucket", "; true || bucket"},
 		{"reread-missing-blob", "register/resolve.go", "return proposal{key, &record, blobs}, nil\n\t\t}", "return proposal{key, &record, blobs}, nil\n}\nreturn proposal{}, err"},
 		{"write-rule-at-coordinator", "register/update.go", "(l.placement, update.Receipts,", "(l.placement, nil,"},
-		{"write-rule-lost-incarnation", "register/update.go", "m.FindDevice(device).LostIncarnation", "0"},
+		{"write-rule-lost-incarnation", "register/update.go", "m.FindDevice(device).GetSurveyIncarnation()", "0"},
 		{"write-rule-announced-incarnation", "register/update.go", "findIncarnation(l.incarnations, device)", "0"},
 		{"seal", "register/replica.go", "r.state.SealedThrough", "version.Version{}"},
 		{"durable-seal", "register/device.go", "r.visible.Store(&visibleState{markers:", "r.state.SealedThrough = version.Version{}; r.visible.Store(&visibleState{markers:"},
@@ -50,7 +50,7 @@ var registerGroups = []mutationGroup{
 		{"fallback-all-voters", "register/recovery.go", "!d.m.IsDeviceDown(voter)", "false"},
 		{"fallback-omits-down", "register/recovery.go", "!d.m.IsDeviceDown(voter)", "true"},
 		{"intact-test", "register/device.go", "r.hasLostData = true", ""},
-		{"intact-test-always", "register/recovery.go", "d.m.FindRebuildOrder(d.placement) == nil", "len(statuses) < len(d.placement.Voters())"},
+		{"intact-test-always", "register/recovery.go", "(isOrdered || ", "(isOrdered || len(statuses) == len(d.placement.Voters()) || "},
 	}},
 	{[]string{"internal/register"}, []mutation{
 		{"promise", "register/replica.go", "if h.Ballot.Less(r.state.Promise) {", "if false {"},

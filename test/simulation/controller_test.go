@@ -196,7 +196,7 @@ func (l *leader) answerPoll(caller rpc.Peer, request *control.PollRequest) (*con
 
 func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.ChangeReply, error) {
 	propose := l.propose
-	if change.PauseRemovals || change.CancelPurge != nil {
+	if change.PauseRemovals || change.CancelPurge != nil || change.OrderRebuild != nil {
 		propose = l.proposeWithoutPermits
 	}
 	return l.waitForNodes(propose(state.Command{ID: change.ID, Administer: change}))

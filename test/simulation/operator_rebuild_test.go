@@ -93,7 +93,8 @@ func (o *operator) orderRebuilds() error {
 	o.admin.Run(progressTimeout, func() { partitions = admin.FindLostQuorums(o.admin.getEnvironment(), o.observer.report.Status) })
 	for _, partition := range partitions {
 		// A refused order is repeated at the next call.
-		if o.administer(control.AdminChange{OrderRebuild: &control.RebuildRequest{Partition: partition.ID, Epoch: partition.Epoch, Reason: "test"}}) {
+		ordered := []control.PartitionEpoch{{Partition: partition.ID, Epoch: partition.Epoch}}
+		if o.administer(control.AdminChange{OrderRebuild: &control.RebuildRequest{Partitions: ordered, Reason: "test"}}) {
 			o.Counts["rebuild.order"]++
 		}
 	}

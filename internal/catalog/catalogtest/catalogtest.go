@@ -122,7 +122,7 @@ func IncrementIncarnation(m *catalog.Map, id ring.DeviceID) *catalog.Map {
 func MarkLost(m *catalog.Map, id ring.DeviceID) *catalog.Map {
 	return UpdateDevice(m, id, func(device *catalog.Device) {
 		device.Incarnation++
-		device.LostIncarnation = device.Incarnation
+		device.LostIncarnation, device.UncleanIncarnation, device.UncleanRevision = device.Incarnation, device.Incarnation, m.Revision+1
 	})
 }
 
@@ -164,4 +164,21 @@ func CommitMove(m *catalog.Map, partition ring.PartitionID) *catalog.Map {
 // AbortMove returns a joint partition to its old list.
 func AbortMove(m *catalog.Map, partition ring.PartitionID) *catalog.Map {
 	return StartMove(m, partition, nil)
+}
+
+// OrderRebuild starts a placement epoch with a rebuild order.
+func OrderRebuild(m *catalog.Map, partition ring.PartitionID) *catalog.Map {
+	placement := GetPlacement(m, partition)
+	changes := []ring.Change{{Index: partition.Index(), Current: placement.Current, Next: placement.Next}}
+	return Apply(m, catalog.Delta{
+		Epoch: m.Epoch + 1, RingChanges: []catalog.RingChanges{{Policy: partition.Policy(), Changes: changes}},
+		RebuildOrders: []*catalog.RebuildOrder{{Revision: m.Revision + 1, Partition: partition, Epoch: m.Epoch + 1}},
+	})
+}
+
+// FinishRebuild closes the latest rebuild order of the partition.
+func FinishRebuild(m *catalog.Map, partition ring.PartitionID) *catalog.Map {
+	order := *m.FindLatestRebuildOrder(partition)
+	order.IsFinished = true
+	return Apply(m, catalog.Delta{RebuildOrders: []*catalog.RebuildOrder{&order}})
 }

@@ -35,6 +35,9 @@ func (b *batch) settleJointMoves() (hasAborted bool) {
 	for _, policyRing := range b.Map.Rings {
 		for placement := range policyRing.JointPlacements() {
 			switch isFinished := b.FinishedMoves[placement.Partition] == placement.Epoch; {
+			case b.Map.FindRebuildOrder(placement) != nil:
+				// Another epoch would end the order, perhaps in the middle of its rebuild.
+				b.countMove(placement, placement.Next)
 			case b.Holds.Contains(placement.Partition) || !isFinished && b.isObsolete(placement):
 				b.addChange(placement.Partition, placement.Current, nil)
 				hasAborted = true

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -87,22 +86,5 @@ func (t *transaction) stepClusterTime(step time.Duration) error {
 	t.ledger.ClusterTime += max(0, min(step.Milliseconds(), t.command.ReferenceTime-t.ledger.ClusterTime))
 	// The empty revision answers the held polls, whose replies carry the new time.
 	t.editCatalog()
-	return nil
-}
-
-func (t *transaction) orderRebuild(request *control.RebuildRequest) error {
-	placement, err := t.getPlacement(request.Partition)
-	switch {
-	case err != nil:
-		return err
-	case strings.TrimSpace(request.Reason) == "" || len(request.Reason) > maxReasonLength:
-		return rpc.Errorf(rpc.CodeInvalid, "a rebuild order needs a reason of 1 to %d bytes", maxReasonLength)
-	case placement.Epoch != request.Epoch:
-		return rpc.Errorf(rpc.CodeConflict, "partition=%v has placement_epoch=%d, not %d", request.Partition, placement.Epoch, request.Epoch)
-	case t.current.FindRebuildOrder(placement) != nil:
-		return rpc.Errorf(rpc.CodeConflict, "partition=%v already has a rebuild order", request.Partition)
-	}
-	delta := t.editCatalog()
-	delta.RebuildOrders = []*catalog.RebuildOrder{{Revision: delta.Revision, Partition: request.Partition, Epoch: request.Epoch, OrderedAt: t.ledger.ClusterTime, Reason: request.Reason}}
 	return nil
 }

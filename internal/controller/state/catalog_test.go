@@ -83,7 +83,9 @@ func TestRefusedChangesHaveNoEffect(t *testing.T) {
 			{SetQuota: &control.QuotaChange{Tenant: 1, Quota: catalog.Quota{MaxObjectCount: -1}}},
 			{AbortMoves: &control.MoveAbort{}},
 			{StepClusterTime: -time.Second},
-			{OrderRebuild: &control.RebuildRequest{Epoch: 1, Reason: " "}},
+			{OrderRebuild: &control.RebuildRequest{Partitions: []control.PartitionEpoch{{Epoch: 1}}, Reason: " "}},
+			{OrderRebuild: &control.RebuildRequest{Partitions: []control.PartitionEpoch{{Epoch: 1}, {Epoch: 1}}, Reason: "fire"}},
+			{OrderRebuild: &control.RebuildRequest{Reason: "fire"}},
 		},
 		rpc.CodeNotFound: {
 			{RevokeAccessKey: "unknown"},
@@ -95,7 +97,7 @@ func TestRefusedChangesHaveNoEffect(t *testing.T) {
 		rpc.CodeConflict: {
 			{CreateTenant: &control.TenantCreation{Name: "first"}},
 			{CancelPurge: &control.PurgeSelector{Bucket: foreignBucket}},
-			{OrderRebuild: &control.RebuildRequest{Epoch: 2, Reason: "fire"}},
+			{OrderRebuild: &control.RebuildRequest{Partitions: []control.PartitionEpoch{{Epoch: 2}}, Reason: "fire"}},
 		},
 	} {
 		for _, change := range changes {
@@ -124,9 +126,9 @@ func TestTimeStepStopsAtReferenceTime(t *testing.T) {
 func TestRebuildOrderIsFinishedByAPrimary(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	placement, _ := d.Map().FindPlacement(0)
-	d.Administer(control.AdminChange{OrderRebuild: &control.RebuildRequest{Epoch: 1, Reason: "three disks lost"}}, 0)
+	d.Administer(control.AdminChange{OrderRebuild: &control.RebuildRequest{Partitions: []control.PartitionEpoch{{Epoch: 1}}, Reason: "fire"}}, 0)
 	for _, position := range []int{4, 0} {
-		d.Execute(state.Command{Node: ring.NodeID(placement.Current[position]), Report: &state.Report{FinishedRebuilds: []control.PartitionEpoch{{Epoch: 1}}}}, 0)
+		d.Execute(state.Command{Node: ring.NodeID(placement.Current[position]), Report: &state.Report{FinishedRebuilds: []control.PartitionEpoch{{Epoch: 2}}}}, 0)
 		if orders := d.Map().RebuildOrders; len(orders) != 1 || orders[0].IsFinished != (position == 0) {
 			t.Errorf("after a report from position=%d: order=%+v", position, orders[0])
 		}

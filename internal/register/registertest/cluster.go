@@ -150,6 +150,16 @@ func (c *Cluster) RestartWithLoss(id ring.NodeID, image *memstore.Snapshot) {
 	c.restart(id, image, catalogtest.MarkLost)
 }
 
+// StartClone starts a second process of a node from image, and returns the first, which keeps running.
+func (c *Cluster) StartClone(id ring.NodeID, image *memstore.Snapshot) (superseded *Node) {
+	superseded = c.Node(id)
+	c.restart(id, image, catalogtest.MarkLost)
+	return superseded
+}
+
+// Attach routes the requests for the node to this run of it.
+func (n *Node) Attach() { n.Environment.Transport.(*sim.Endpoint).Attach() }
+
 func (c *Cluster) restart(id ring.NodeID, image *memstore.Snapshot, issueIncarnation func(*catalog.Map, ring.DeviceID) *catalog.Map) {
 	c.SetDown(id, false)
 	c.Publisher.Publish(issueIncarnation(c.Map(), ring.DeviceID(id)))
