@@ -73,7 +73,9 @@ type ChangeReply struct {
 
 // BucketChange holds exactly one operation on a bucket.
 type BucketChange struct {
-	ID        RequestID
+	ID RequestID
+	// Access is that of the S3 request, or zero. A newer restricting change of its tenant gives rpc.CodeStaleMap.
+	Access    catalog.Access
 	Create    *BucketCreation      `msg:",omitempty"`
 	Configure *BucketConfiguration `msg:",omitempty"`
 	SetState  *BucketTransition    `msg:",omitempty"`

@@ -16,20 +16,20 @@ const (
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Create == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2
+		zb0001Mask |= 0x4
 	}
 	if z.Configure == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4
+		zb0001Mask |= 0x8
 	}
 	if z.SetState == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -39,7 +39,14 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ID"
 		o = append(o, 0xa2, 0x49, 0x44)
 		o = msgp.AppendBytes(o, (z.ID)[:])
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
+		// string "Access"
+		o = append(o, 0xa6, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73)
+		o, err = z.Access.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Access")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "Create"
 			o = append(o, 0xa6, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65)
 			if z.Create == nil {
@@ -52,7 +59,7 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "Configure"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67, 0x75, 0x72, 0x65)
 			if z.Configure == nil {
@@ -65,7 +72,7 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "SetState"
 			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x53, 0x74, 0x61, 0x74, 0x65)
 			if z.SetState == nil {
@@ -125,6 +132,12 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
 			if err != nil {
 				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Access":
+			bts, err = z.Access.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Access")
 				return
 			}
 		case "Create":
@@ -231,7 +244,7 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketChange) Msgsize() (s int) {
-	s = 1 + 3 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 7
+	s = 1 + 3 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 7 + z.Access.Msgsize() + 7
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {

@@ -21,6 +21,10 @@ const (
 )
 
 func (t *transaction) changeBucket(change *control.BucketChange) error {
+	if tenant := t.current.FindTenant(change.Access.Tenant); tenant != nil && change.Access.Revision < tenant.Revision {
+		return rpc.Errorf(rpc.CodeStaleMap, "the change was authorized at revision=%d, and the keys of tenant=%q changed at revision=%d",
+			change.Access.Revision, tenant.Name, tenant.Revision)
+	}
 	return executeSelected(
 		bindOperation(change.Create, t.createBucket),
 		bindOperation(change.Configure, t.configureBucket),
