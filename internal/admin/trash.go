@@ -34,10 +34,12 @@ type TrashedVersion struct {
 	Key            string           `json:"key"`
 	VersionID      object.VersionID `json:"version_id"`
 	IsDeleteMarker bool             `json:"delete_marker"`
-	Size           int64            `json:"size"`
-	TrashedBy      string           `json:"trashed_by"`
-	TrashedAt      time.Time        `json:"trashed_at"`
-	KeptUntil      time.Time        `json:"kept_until"`
+	// WasAdded means that an expiry added this delete marker, and that a restore removes it.
+	WasAdded  bool      `json:"added_by_expiry"`
+	Size      int64     `json:"size"`
+	TrashedBy string    `json:"trashed_by"`
+	TrashedAt time.Time `json:"trashed_at"`
+	KeptUntil time.Time `json:"kept_until"`
 }
 
 // TrashListing holds the totals of a selection, and its first versions in the order of their keys.
@@ -50,9 +52,12 @@ type TrashListing struct {
 // Restoration is the result of RestoreTrash.
 type Restoration struct {
 	RestoredCount int `json:"restored_versions"`
-	// SkippedCount counts the versions that stay in the trash because a client has written a newer one.
-	SkippedCount   int `json:"skipped_versions"`
-	FailedKeyCount int `json:"failed_keys"`
+	// SkippedCount counts the versions that stay in the trash because of a client's later PUT or DELETE.
+	SkippedCount int `json:"skipped_versions"`
+	// DueCount counts those that stay because a lifecycle rule, such as DueRuleID, would expire them again at once.
+	DueCount       int    `json:"due_versions"`
+	DueRuleID      string `json:"due_rule_id,omitempty"`
+	FailedKeyCount int    `json:"failed_keys"`
 	// Errors holds the first failures.
 	Errors []string `json:"errors"`
 }
@@ -152,7 +157,8 @@ func (c *Client) ListTrash(ctx context.Context, selector TrashSelector, limit in
 		for _, v := range trash {
 			listing.VersionCount, listing.ByteCount = listing.VersionCount+1, listing.ByteCount+v.Size
 			listing.Versions = append(listing.Versions, TrashedVersion{
-				key.Name(), v.VersionID, v.IsDeleteMarker, v.Size, v.TrashedBy.String(), v.TrashedAt.UTC(), v.TrashedAt.Add(retention).UTC(),
+				Key: key.Name(), VersionID: v.VersionID, IsDeleteMarker: v.IsDeleteMarker, WasAdded: v.WasAdded, Size: v.Size,
+				TrashedBy: v.TrashedBy.String(), TrashedAt: v.TrashedAt.UTC(), KeptUntil: v.TrashedAt.Add(retention).UTC(),
 			})
 		}
 		if len(listing.Versions)/2 > limit {
@@ -161,9 +167,11 @@ func (c *Client) ListTrash(ctx context.Context, selector TrashSelector, limit in
 	})
 }
 
-// RestoreTrash writes the selected versions again, and continues after a failure. It is safe to repeat.
-// supersedesNewer also restores a version over a newer one that a client has written.
-func (c *Client) RestoreTrash(ctx context.Context, selector TrashSelector, supersedesNewer bool, reportProgress func(doneCount, totalCount int)) (*Restoration, error) {
+// RestoreTrash undoes the removals of the selected keys, and continues after a failure. It is safe to repeat.
+// undeletes also restores what a client has deleted since.
+func (c *Client) RestoreTrash(
+	ctx context.Context, selector TrashSelector, undeletes bool, reportProgress func(doneCount, totalCount int),
+) (*Restoration, error) {
 	s, err := c.newTrashScanner(ctx, selector)
 	if err != nil {
 		return nil, err
@@ -173,24 +181,25 @@ func (c *Client) RestoreTrash(ctx context.Context, selector TrashSelector, super
 	}
 	total := &Restoration{Errors: []string{}}
 	return total, s.visitKeys(ctx, reportProgress, func(key catalog.Key, _ []object.TrashedVersion) {
-		result, err := s.restoreKey(key, supersedesNewer)
+		result, err := s.restoreKey(key, undeletes)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if err == nil {
 			total.RestoredCount, total.SkippedCount = total.RestoredCount+result.RestoredCount, total.SkippedCount+result.SkippedCount
+			total.DueCount, total.DueRuleID = total.DueCount+result.DueCount, cmp.Or(total.DueRuleID, result.DueRuleID)
 		} else if total.FailedKeyCount++; len(total.Errors) < DefaultFindingLimit {
 			total.Errors = append(total.Errors, fmt.Sprintf("key=%q: %v", key.Name(), err))
 		}
 	})
 }
 
-func (s *trashScanner) restoreKey(key catalog.Key, supersedesNewer bool) (result *fence.RestoreResult, err error) {
+func (s *trashScanner) restoreKey(key catalog.Key, undeletes bool) (result *fence.RestoreResult, err error) {
 	m := s.environment.Maps.Current()
 	placement, _ := m.Locate(key)
 	devices := slices.DeleteFunc(slices.Clone(placement.Current), func(id ring.DeviceID) bool { return !s.environment.IsReachable(m, id) })
 	err = rpc.Errorf(rpc.CodeUnavailable, "no device of partition=%v is reachable", placement.Partition)
 	for index := 0; err != nil && index < min(len(devices), restoreAttemptCount); index++ {
-		result, err = fence.Client{Environment: s.environment, Node: m.FindDevice(devices[index]).Node}.Restore(key, supersedesNewer)
+		result, err = fence.Client{Environment: s.environment, Node: m.FindDevice(devices[index]).Node}.Restore(key, undeletes)
 	}
 	return result, err
 }

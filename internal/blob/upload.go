@@ -21,6 +21,16 @@ func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byt
 // wrapped. size may be UnknownSize. On success every extent meets the write rule, or the result is
 // inline. If too few devices store their copies, the error has rpc.CodeUnavailable.
 func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64) (*Upload, error) {
+	// A re-proposal needs the inline blobs of its record, and a part is collected before its record.
+	return c.uploadBlob(owner, id, origin, reader, size, origin.Upload == nil)
+}
+
+// StoreBytes is UploadBytes whose result is never inline, for a write that introduces several blobs.
+func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
+	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), false)
+}
+
+func (c *Client) uploadBlob(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, mayBeInline bool) (*Upload, error) {
 	placement, err := c.locateOwner(owner)
 	if err != nil {
 		return nil, err
@@ -35,8 +45,7 @@ func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io
 	switch {
 	case input.extentSize == 0:
 		err = input.checkEndOfStream()
-	case policy == ring.Hot && input.extentSize <= MaxInlineSize && origin.Upload == nil:
-		// A re-proposal needs the inline blobs of its record, and a part is collected before its record.
+	case policy == ring.Hot && input.extentSize <= MaxInlineSize && mayBeInline:
 		err = upload.readInline(&input)
 	default:
 		err = c.uploadExtents(upload, placement.Partition, owner, &input)

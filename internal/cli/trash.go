@@ -23,12 +23,12 @@ func newTrashCommand() *cobra.Command {
 	list.Flags().StringVar(&prefix, "prefix", "", "list only the keys that start with this `text`")
 	list.Flags().IntVar(&limit, "limit", defaultTrashLimit, "`count` of versions to print; the totals cover all")
 
-	restore := newAdminCommand("restore BUCKET [KEY]", "Write the trashed versions of one key, a prefix or a whole bucket again", func(in *invocation) error {
+	restore := newAdminCommand("restore BUCKET [KEY]", "Undo the expiries and purges of a key, a prefix or a bucket", func(in *invocation) error {
 		return restoreTrash(in, admin.TrashSelector{Bucket: in.Flags().Arg(0), Key: in.Flags().Arg(1), Prefix: prefix})
 	})
 	restore.Flags().Bool("all", false, "restore every key of the bucket")
 	restore.Flags().StringVar(&prefix, "prefix", "", "restore the keys that start with this `text`")
-	restore.Flags().Bool("overwrite", false, "also replace a newer version that a client has written")
+	restore.Flags().Bool("undelete", false, "also restore what clients have deleted since the removal")
 	return newGroupCommand("trash", "List and restore the objects that expiry or purge has removed", list, addConfirmationFlags(restore))
 }
 
@@ -41,7 +41,8 @@ func listTrash(in *invocation, selector admin.TrashSelector, limit int) error {
 	return printResult(in.Command, listing, func(writer io.Writer) {
 		fmt.Fprintln(writer, "KEY\tVERSION\tSIZE\tREASON\tKEPT UNTIL")
 		for _, v := range listing.Versions {
-			writeRow(writer, strconv.Quote(v.Key), v.VersionID, selectText(v.IsDeleteMarker, "delete marker", formatBytes(v.Size)), v.TrashedBy, v.KeptUntil.Format(time.RFC3339))
+			size := selectText(v.IsDeleteMarker, selectText(v.WasAdded, "added delete marker", "delete marker"), formatBytes(v.Size))
+			writeRow(writer, strconv.Quote(v.Key), v.VersionID, size, v.TrashedBy, v.KeptUntil.Format(time.RFC3339))
 		}
 		fmt.Fprintf(writer, "\nListed %d of %d versions, which hold %s.\n", len(listing.Versions), listing.VersionCount, formatBytes(listing.ByteCount))
 	})
@@ -55,28 +56,31 @@ func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 	if in.isFlagTrue("dry-run") {
 		return listTrash(in, selector, defaultTrashLimit)
 	}
-	if in.isFlagTrue("overwrite") {
+	if in.isFlagTrue("undelete") {
 		writePlan := func(writer io.Writer) {
-			fmt.Fprintln(writer, "--overwrite REPLACES the objects that clients have written since the removal.")
+			fmt.Fprintln(writer, "--undelete REVIVES objects that clients have deleted since the removal.")
 		}
 		if err := in.requireConfirmation(selector.Bucket, writePlan); err != nil {
 			return err
 		}
 	}
 	bar := newProgressBar()
-	result, err := in.client.RestoreTrash(in.Context(), selector, in.isFlagTrue("overwrite"), bar.update)
+	result, err := in.client.RestoreTrash(in.Context(), selector, in.isFlagTrue("undelete"), bar.update)
 	switch bar.close(); {
 	case result == nil:
 		return err
 	case result.FailedKeyCount > 0:
 		err = errors.Join(err, fmt.Errorf("failed_keys=%d; run the command again to continue", result.FailedKeyCount))
+	case result.DueCount > 0:
+		err = errors.Join(err, fmt.Errorf("%d versions stay in the trash, because lifecycle rules such as rule_id=%q would expire them "+
+			"again at once; change or delete the rules, and run the command again", result.DueCount, result.DueRuleID))
 	case err == nil && selector.Key != "" && result.RestoredCount == 0:
 		err = fmt.Errorf("restored no version of key=%q: its trash holds %d", selector.Key, result.SkippedCount)
 	}
 	return errors.Join(err, printResult(in.Command, result, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Restored %d versions.\n", result.RestoredCount)
 		if result.SkippedCount > 0 {
-			fmt.Fprintf(writer, "%d versions stay in the trash, because clients have written newer ones. --overwrite replaces those.\n", result.SkippedCount)
+			fmt.Fprintf(writer, "%d versions stay in the trash, because clients have overwritten or deleted them since.\n", result.SkippedCount)
 		}
 		for _, message := range result.Errors {
 			fmt.Fprintln(writer, message)

@@ -13,8 +13,6 @@ const (
 	// A handler starts no further evidence or page after workTimeout.
 	workTimeout = 10 * time.Second
 	jobTimeout  = 2 * time.Minute
-	// restoreTimeout covers copying every trashed version of a key.
-	restoreTimeout = time.Hour
 )
 
 // Client calls the Server of one node. Every call makes one attempt.
@@ -61,10 +59,4 @@ func (c Client) QueryLog(query LogQuery) ([]Entry, error) {
 		return nil, err
 	}
 	return reply.Entries, nil
-}
-
-// Restore writes the trashed versions of key again, oldest first. It requires the administrator's
-// role, and any node serves any key.
-func (c Client) Restore(key catalog.Key, supersedesNewer bool) (*RestoreResult, error) {
-	return callNode(c, restoreMethod, &restoreRequest{key, supersedesNewer}, restoreTimeout)
 }

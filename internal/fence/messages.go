@@ -190,8 +190,11 @@ type LogQuery struct {
 // RestoreResult counts the trashed versions of one key.
 type RestoreResult struct {
 	RestoredCount int
-	// SkippedCount counts the versions that are older than a client's current version.
+	// SkippedCount counts the versions that stay in the trash because of a client's later PUT or DELETE.
 	SkippedCount int
+	// DueCount counts those that stay because a lifecycle rule, such as DueRuleID, would expire them again at once.
+	DueCount  int
+	DueRuleID string
 }
 
 type entryList struct{ Entries []Entry }
@@ -205,8 +208,10 @@ type planRequest struct{ Job Job }
 type retirementList struct{ Targets []Target }
 
 type restoreRequest struct {
-	Key             catalog.Key
-	SupersedesNewer bool
+	Key       catalog.Key
+	Undeletes bool
+	// Revision is a catalog revision that the node must know, so that it evaluates the current lifecycle rules.
+	Revision catalog.Revision
 }
 
 // progress is where a job continues on a device after a restart. No removal relies on it.

@@ -906,12 +906,14 @@ func (z *Request) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RestoreResult) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RestoreResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.RestoredCount)
 	o = msgp.AppendInt(o, z.SkippedCount)
+	o = msgp.AppendInt(o, z.DueCount)
+	o = msgp.AppendString(o, z.DueRuleID)
 	return
 }
 
@@ -940,6 +942,22 @@ func (z *RestoreResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DueCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DueRuleID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueRuleID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -953,8 +971,8 @@ func (z *RestoreResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RestoreResult) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize
+func (z *RestoreResult) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.DueRuleID)
 	return
 }
 
@@ -1446,14 +1464,19 @@ func (z *quarantinedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
-	o = msgp.AppendBool(o, z.SupersedesNewer)
+	o = msgp.AppendBool(o, z.Undeletes)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
 	return
 }
 
@@ -1474,9 +1497,17 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupersedesNewer, bts, err = msgp.ReadBoolBytes(bts)
+		z.Undeletes, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SupersedesNewer")
+			err = msgp.WrapError(err, "Undeletes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1496,7 +1527,7 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *restoreRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + msgp.BoolSize + z.Revision.Msgsize()
 	return
 }
 

@@ -8,7 +8,6 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/object"
-	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
@@ -160,32 +159,4 @@ func (r *removal) executeVersion(planned object.Removal, permit control.Permit, 
 	}
 	r.addEntry(entry)
 	return err
-}
-
-func (s *Server) handleRestore(caller rpc.Peer, request *restoreRequest) (*RestoreResult, error) {
-	read, err := s.Records.Read(request.Key, register.ReadOptions{})
-	if err != nil {
-		return nil, err
-	}
-	trash, err := s.Objects.ListTrash(request.Key, read.Record)
-	if err != nil {
-		return nil, err
-	}
-	result := &RestoreResult{}
-	for _, trashed := range trash {
-		_, err := s.Objects.Restore(object.RestoreInput{Key: request.Key, VersionID: trashed.VersionID, SupersedesNewer: request.SupersedesNewer})
-		switch {
-		case err == nil:
-			result.RestoredCount++
-			s.writeLog([]Entry{{
-				Action: ActionRestored, Reason: Reason(trashed.TrashedBy.String()), Key: request.Key,
-				Detail: fmt.Sprintf("version_id=%s by %v", trashed.VersionID, caller),
-			}})
-		case object.GetCode(err) == object.CodePreconditionFailed:
-			result.SkippedCount++
-		default:
-			return nil, fmt.Errorf("restore key=%v version_id=%s: %w", request.Key, trashed.VersionID, err)
-		}
-	}
-	return result, nil
 }

@@ -43,6 +43,7 @@ func TestExpiredVersionsAreRestorableUntilTheirRetentionEnds(t *testing.T) {
 		c.World.RunFor(15 * time.Second)
 		requireEqual(c, "expired_count", c.countTrashedVersions(object.ExpireVersion), 0)
 		c.waitUntil("three versions have expired", func() bool { return c.countTrashedVersions(object.ExpireVersion) == 3 })
+		requireEqual(c, "result", c.restoreKey(makeName(10)), fence.RestoreResult{DueCount: 1, DueRuleID: "rule"})
 		c.configureBucket(object.LifecycleDocument, nil)
 		c.requireStableInventory(c.makeInventory(13, 2, 16))
 

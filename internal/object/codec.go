@@ -5,8 +5,8 @@ import (
 )
 
 // formatVersion is the first byte of every value, command, result, page, manifest and bucket
-// configuration document.
-const formatVersion = 1
+// configuration document. Version 2 appends fields, which are zero in a message of version 1.
+const formatVersion = 2
 
 func encode(message msgp.MarshalSizer) []byte {
 	encoded, err := message.MarshalMsg(append(make([]byte, 0, 1+message.Msgsize()), formatVersion))
@@ -18,7 +18,7 @@ func encode(message msgp.MarshalSizer) []byte {
 
 // decode leaves no alias of encoded in message.
 func decode(encoded []byte, message msgp.Unmarshaler) error {
-	if len(encoded) == 0 || encoded[0] != formatVersion {
+	if len(encoded) == 0 || encoded[0] < 1 || encoded[0] > formatVersion {
 		return newError(CodeInternalError, "decode %T: unknown format_version=%.1x", message, encoded)
 	}
 	if _, err := message.UnmarshalMsg(encoded[1:]); err != nil {

@@ -28,9 +28,10 @@ type command struct {
 	PutPart      *part
 	Repage       *repageCommand
 
-	// Only a node may issue Remove and RepageTrash.
+	// Only a node may issue Remove, RepageTrash and Restore.
 	Remove      *removeCommand
 	RepageTrash *repageCommand
+	Restore     *restoreCommand
 
 	CountPart *countPartCommand
 }
@@ -58,14 +59,16 @@ type pagedVersion struct {
 type putCommand struct {
 	Version    descriptor
 	Conditions WriteConditions
-	// Restore is set if Version is a copy of a trashed version. Only a node may set it.
-	Restore *restoreCommand
 }
 
-// restoreCommand names the trashed version that a putCommand takes out of the trash.
+// restoreCommand replaces the versions and the trash of a key, provided that both are as its issuer read them.
 type restoreCommand struct {
-	Selector        selector
-	SupersedesNewer bool
+	// Digest is the result of objectValue.computeRestoreDigest for the value that the issuer read.
+	Digest     [16]byte
+	Versions   []descriptor
+	Pages      []pageRef
+	Trash      []descriptor
+	TrashPages []pageRef
 }
 
 type deleteCommand struct {

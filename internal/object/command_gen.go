@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -33,9 +33,16 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Put == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Put.MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Put.Version.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Put")
+			err = msgp.WrapError(err, "Put", "Version")
+			return
+		}
+		o, err = z.Put.Conditions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Put", "Conditions")
 			return
 		}
 	}
@@ -113,6 +120,15 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Restore == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Restore.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restore")
+			return
+		}
+	}
 	if z.CountPart == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -182,10 +198,36 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Put == nil {
 				z.Put = new(putCommand)
 			}
-			bts, err = z.Put.UnmarshalMsg(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Put")
 				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Put.Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Put", "Version")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Put.Conditions.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Put", "Conditions")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -258,22 +300,22 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.AbortUpload == nil {
 				z.AbortUpload = new(uploadCommand)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AbortUpload")
 				return
 			}
-			for zb0002 > 0 {
+			for zb0003 > 0 {
 				bts, err = z.AbortUpload.ID.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortUpload", "ID")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0002 > 0; zb0002-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -366,24 +408,43 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
+			z.Restore = nil
+		} else {
+			if z.Restore == nil {
+				z.Restore = new(restoreCommand)
+			}
+			bts, err = z.Restore.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restore")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
 			z.CountPart = nil
 		} else {
 			if z.CountPart == nil {
 				z.CountPart = new(countPartCommand)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CountPart")
 				return
 			}
-			for zb0003 > 0 {
+			for zb0004 > 0 {
 				bts, err = z.CountPart.Upload.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CountPart", "Upload")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.CountPart.Size, bts, err = msgp.ReadInt64Bytes(bts)
@@ -391,10 +452,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CountPart", "Size")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -429,7 +490,7 @@ func (z *command) Msgsize() (s int) {
 	if z.Put == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Put.Msgsize()
+		s += 1 + z.Put.Version.Msgsize() + z.Put.Conditions.Msgsize()
 	}
 	if z.Delete == nil {
 		s += msgp.NilSize
@@ -470,6 +531,11 @@ func (z *command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.RepageTrash.Msgsize()
+	}
+	if z.Restore == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Restore.Msgsize()
 	}
 	if z.CountPart == nil {
 		s += msgp.NilSize
@@ -931,8 +997,8 @@ func (z *pagedVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -942,15 +1008,6 @@ func (z *putCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Conditions")
 		return
-	}
-	if z.Restore == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Restore.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Restore")
-			return
-		}
 	}
 	return
 }
@@ -980,25 +1037,6 @@ func (z *putCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Restore = nil
-		} else {
-			if z.Restore == nil {
-				z.Restore = new(restoreCommand)
-			}
-			bts, err = z.Restore.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Restore")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1014,11 +1052,6 @@ func (z *putCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putCommand) Msgsize() (s int) {
 	s = 1 + z.Version.Msgsize() + z.Conditions.Msgsize()
-	if z.Restore == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Restore.Msgsize()
-	}
 	return
 }
 
@@ -1324,14 +1357,41 @@ func (z *repageCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *restoreCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBool(o, z.Selector.IsNull)
-	o = msgp.AppendInt64(o, z.Selector.Timestamp)
-	o = msgp.AppendUint32(o, z.Selector.Nonce)
-	o = msgp.AppendBool(o, z.SupersedesNewer)
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBytes(o, (z.Digest)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0002 := range z.Versions {
+		o, err = z.Versions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+	for za0003 := range z.Pages {
+		o, err = z.Pages[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trash)))
+	for za0004 := range z.Trash {
+		o, err = z.Trash[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trash", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TrashPages)))
+	for za0005 := range z.TrashPages {
+		o, err = z.TrashPages[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashPages", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -1344,52 +1404,110 @@ func (z *restoreCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Digest)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Selector")
+			err = msgp.WrapError(err, "Versions")
 			return
 		}
-		for zb0002 > 0 {
-			z.Selector.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+		if zb0002 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Versions) >= int(zb0002) {
+			z.Versions = (z.Versions)[:zb0002]
+		} else {
+			z.Versions = make([]descriptor, zb0002)
+		}
+		for za0002 := range z.Versions {
+			bts, err = z.Versions[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Selector", "IsNull")
+				err = msgp.WrapError(err, "Versions", za0002)
 				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Selector.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Selector", "Timestamp")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Selector.Nonce, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Selector", "Nonce")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupersedesNewer, bts, err = msgp.ReadBoolBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SupersedesNewer")
+			err = msgp.WrapError(err, "Pages")
 			return
+		}
+		if zb0003 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pages) >= int(zb0003) {
+			z.Pages = (z.Pages)[:zb0003]
+		} else {
+			z.Pages = make([]pageRef, zb0003)
+		}
+		for za0003 := range z.Pages {
+			bts, err = z.Pages[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trash")
+			return
+		}
+		if zb0004 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Trash) >= int(zb0004) {
+			z.Trash = (z.Trash)[:zb0004]
+		} else {
+			z.Trash = make([]descriptor, zb0004)
+		}
+		for za0004 := range z.Trash {
+			bts, err = z.Trash[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trash", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashPages")
+			return
+		}
+		if zb0005 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.TrashPages) >= int(zb0005) {
+			z.TrashPages = (z.TrashPages)[:zb0005]
+		} else {
+			z.TrashPages = make([]pageRef, zb0005)
+		}
+		for za0005 := range z.TrashPages {
+			bts, err = z.TrashPages[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrashPages", za0005)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1408,7 +1526,22 @@ func (z *restoreCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *restoreCommand) Msgsize() (s int) {
-	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Versions {
+		s += z.Versions[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Pages {
+		s += z.Pages[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Trash {
+		s += z.Trash[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.TrashPages {
+		s += z.TrashPages[za0005].Msgsize()
+	}
 	return
 }
 

@@ -1,7 +1,6 @@
 package object
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
@@ -40,9 +39,6 @@ func (d *descriptor) makeSelector() selector { return selector{Timestamp: d.Time
 func (d *descriptor) isSmall() bool {
 	return d.PartCount == 0 && 0 < d.Size && d.Size <= maxSmallBlobSize
 }
-
-// getClientTimestamp returns the Timestamp of the client write that d is, or was restored from.
-func (d *descriptor) getClientTimestamp() int64 { return cmp.Or(d.OriginalTimestamp, d.Timestamp) }
 
 // checkReadable returns S3's error if version, which s selected, is nil or a delete marker.
 func checkReadable(version *descriptor, s selector) error {

@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 
+	"ringstore/internal/blob"
 	"ringstore/internal/register"
 )
 
@@ -16,23 +17,31 @@ type Effect struct {
 	// Added is the new current version, and Trashed the version that entered the trash. Either may be nil.
 	Added, Trashed *Info
 	TrashedBy      RemovalKind
+	// IsRestore means that the command restored the trash. Versions then holds all versions of the key, newest first.
+	IsRestore bool
+	Versions  []Info
 	// ClosedUpload is the ID of the multipart upload that ended, or "".
 	ClosedUpload string
 }
 
-// DescribeEffect compares input.Current with next, the state that Machine.Apply returned for input.
-func DescribeEffect(input register.Input, next *register.State) (effect Effect, err error) {
+// DescribeEffect compares input.Current with next, the state that Machine.Apply returned for input. readBlob
+// returns the bytes of a stored blob.
+func DescribeEffect(input register.Input, next *register.State, readBlob func(blob.ID) []byte) (effect Effect, err error) {
 	var applied command
 	var before, after objectValue
 	err = cmp.Or(decode(input.Command, &applied), before.decodeState(&input.Current), after.decodeState(next))
-	effect.IsUsageUpdate = applied.CountPart != nil
+	effect.IsUsageUpdate, effect.IsRestore = applied.CountPart != nil, applied.Restore != nil
 	if effect.IsPaging = applied.Repage != nil || applied.RepageTrash != nil; err != nil || effect.IsPaging {
+		return effect, err
+	}
+	if effect.IsRestore {
+		effect.Versions, err = after.describeVersions(readBlob)
 		return effect, err
 	}
 	if current := after.findCurrent(); current != nil && current.Timestamp > before.LastTimestamp {
 		effect.Added = new(current.makeInfo())
 	}
-	if count := len(before.Trash); len(after.Trash) > count {
+	if count := len(before.Trash); len(after.Trash) > count && !after.Trash[count].WasAdded {
 		effect.Trashed, effect.TrashedBy = new(after.Trash[count].makeInfo()), after.Trash[count].TrashedBy
 	}
 	for index := range before.Uploads {
@@ -41,4 +50,21 @@ func DescribeEffect(input register.Input, next *register.State) (effect Effect, 
 		}
 	}
 	return effect, nil
+}
+
+func (v *objectValue) describeVersions(readBlob func(blob.ID) []byte) ([]Info, error) {
+	versions := v.Versions
+	for _, ref := range v.Pages {
+		var decoded page
+		if err := decode(readBlob(ref.Blob.ID), &decoded); err != nil {
+			return nil, err
+		}
+		versions = append(versions, decoded.Versions...)
+	}
+	sortVersions(versions)
+	infos := make([]Info, len(versions))
+	for index := range versions {
+		infos[index] = versions[index].makeInfo()
+	}
+	return infos, nil
 }

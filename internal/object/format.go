@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
-//msgp:vartuple objectValue descriptor pageRef page openUpload part manifest
+//msgp:vartuple objectValue descriptor pageRef page openUpload part manifest timestampRange
 //msgp:limit arrays:65536 maps:16
 
 // objectValue is the value of the record of an object key.
@@ -28,6 +28,17 @@ type objectValue struct {
 	// still references their blobs. The ends of a trash page are TrashedAt values.
 	Trash      []descriptor
 	TrashPages []pageRef
+	// NullReplacedAt and DeletedRanges record what clients would have done to the versions in the trash, had those
+	// still existed. A client has replaced or deleted every null version with a Timestamp below NullReplacedAt.
+	NullReplacedAt int64
+	// DeletedRanges is ordered, and covers the Timestamp of every trashed version that a client has deleted by its ID.
+	DeletedRanges []timestampRange
+}
+
+// timestampRange includes both ends.
+type timestampRange struct {
+	Oldest int64
+	Newest int64
 }
 
 // descriptor is one version or delete marker.
@@ -50,11 +61,13 @@ type descriptor struct {
 	// Upload is the multipart upload that created the version, or nil.
 	Upload     *catalog.UploadID
 	Attributes Attributes
-	// OriginalTimestamp is the Timestamp at which a client wrote a version that was later restored, or 0.
+	// OriginalTimestamp is unused since format version 2.
 	OriginalTimestamp int64
 	// TrashedAt, in Unix milliseconds of cluster time, and TrashedBy are set only in the trash.
 	TrashedAt int64
 	TrashedBy RemovalKind
+	// WasAdded marks the trash entry of a delete marker that an expiry added. Restoring the entry removes the marker.
+	WasAdded bool
 }
 
 // pageRef names a page and the timestamps at its ends.

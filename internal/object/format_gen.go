@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendUint32(o, z.Nonce)
 	o = msgp.AppendBool(o, z.IsNull)
@@ -58,6 +58,7 @@ func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TrashedBy")
 		return
 	}
+	o = msgp.AppendBool(o, z.WasAdded)
 	return
 }
 
@@ -201,6 +202,14 @@ func (z *descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasAdded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasAdded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -215,13 +224,13 @@ func (z *descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *descriptor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Checksum.Msgsize() + z.Blob.Msgsize() + msgp.IntSize
+	s = 3 + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Checksum.Msgsize() + z.Blob.Msgsize() + msgp.IntSize
 	if z.Upload == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Upload.Msgsize()
 	}
-	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize()
+	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -299,8 +308,8 @@ func (z *manifest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *objectValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt64(o, z.LastTimestamp)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
@@ -341,6 +350,14 @@ func (z *objectValue) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "TrashPages", za0005)
 			return
 		}
+	}
+	o = msgp.AppendInt64(o, z.NullReplacedAt)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedRanges)))
+	for za0006 := range z.DeletedRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.DeletedRanges[za0006].Oldest)
+		o = msgp.AppendInt64(o, z.DeletedRanges[za0006].Newest)
 	}
 	return
 }
@@ -487,6 +504,65 @@ func (z *objectValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NullReplacedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NullReplacedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedRanges")
+			return
+		}
+		if zb0007 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DeletedRanges) >= int(zb0007) {
+			z.DeletedRanges = (z.DeletedRanges)[:zb0007]
+		} else {
+			z.DeletedRanges = make([]timestampRange, zb0007)
+		}
+		for za0006 := range z.DeletedRanges {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedRanges", za0006)
+				return
+			}
+			for zb0008 > 0 {
+				z.DeletedRanges[za0006].Oldest, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletedRanges", za0006, "Oldest")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.DeletedRanges[za0006].Newest, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletedRanges", za0006, "Newest")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -521,6 +597,7 @@ func (z *objectValue) Msgsize() (s int) {
 	for za0005 := range z.TrashPages {
 		s += z.TrashPages[za0005].Msgsize()
 	}
+	s += msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DeletedRanges) * (15 + msgp.Int64Size + msgp.Int64Size))
 	return
 }
 
@@ -869,5 +946,58 @@ func (z *part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *part) Msgsize() (s int) {
 	s = 1 + msgp.IntSize + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Checksum.Msgsize() + z.Blob.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z timestampRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Oldest)
+	o = msgp.AppendInt64(o, z.Newest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *timestampRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Oldest, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Newest, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z timestampRange) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
 	return
 }

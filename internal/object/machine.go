@@ -95,8 +95,8 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 			count++
 		}
 	}
-	consider(c.Put != nil && c.Put.Restore == nil, applyPut, catalog.KindObject, permitClient)
-	consider(c.Put != nil && c.Put.Restore != nil, applyRestore, catalog.KindObject, permitNode)
+	consider(c.Put != nil, applyPut, catalog.KindObject, permitClient)
+	consider(c.Restore != nil, applyRestore, catalog.KindObject, permitNode)
 	consider(c.Delete != nil, applyDelete, catalog.KindObject, permitClient)
 	consider(c.Edit != nil, applyEdit, catalog.KindObject, permitClient)
 	consider(c.CreateUpload != nil, applyCreateUpload, catalog.KindObject, permitClient)
@@ -127,7 +127,7 @@ var (
 	applyRepage       = modifyObject((*update).movePagedVersions)
 	applyRepageTrash  = modifyObject((*update).movePagedTrash)
 	applyRemove       = modifyObject((*update).executeRemoval)
-	applyRestore      = modifyObject((*update).restoreVersion)
+	applyRestore      = modifyObject((*update).restoreVersions)
 )
 
 // modifyObject returns the operation that runs modify on update.value.

@@ -1,7 +1,6 @@
 package object
 
 import (
-	"slices"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -10,9 +9,6 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 )
-
-// codeNeedsTrashSpill means that the trash in the record is full. No client sees this code.
-const codeNeedsTrashSpill Code = "NeedsTrashSpill"
 
 func (u *update) checkPermit() error {
 	permit, m := u.command.Remove.Permit, u.input.Map
@@ -34,7 +30,11 @@ func (u *update) executeRemoval() error {
 	if err := u.checkPermit(); err != nil {
 		return err
 	}
-	switch kind := u.command.Remove.Kind; kind {
+	kind := u.command.Remove.Kind
+	if (kind == ExpireVersion || kind == PurgeVersion) && u.value.isTrashFull() {
+		return &Error{Code: codeNeedsTrashSpill}
+	}
+	switch kind {
 	case ExpireVersion:
 		return u.expireVersion()
 	case ExpireUpload:
@@ -87,9 +87,20 @@ func (u *update) expireVersion() error {
 		return err
 	}
 	if newerCount == 0 && !target.version.IsDeleteMarker {
-		return u.deleteCurrent()
+		return u.expireCurrent()
 	}
 	return u.removeVersion(target, false)
+}
+
+// expireCurrent notes the delete marker that it adds, if any, in the trash, so that a restore can remove it.
+func (u *update) expireCurrent() error {
+	if err := u.deleteCurrent(); err != nil || u.configuration.Versioning == Unversioned {
+		return err
+	}
+	marker := *u.value.findCurrent()
+	marker.WasAdded = true
+	u.addToTrash(marker)
+	return nil
 }
 
 func (u *update) expireUpload() error {
@@ -131,74 +142,4 @@ func (u *update) clearPart() (*register.State, error) {
 		return nil, err
 	}
 	return &register.State{IsTombstone: true}, nil
-}
-
-// addToTrash also keeps delete markers, so that a restore of all versions of a deleted key leaves it deleted.
-func (u *update) addToTrash(version descriptor) error {
-	if u.value.isTrashFull() {
-		return &Error{Code: codeNeedsTrashSpill}
-	}
-	version.TrashedAt, version.TrashedBy = u.input.ClusterTime.UnixMilli(), u.command.Remove.Kind
-	u.value.Trash = append(u.value.Trash, version)
-	return nil
-}
-
-// dropExpiredTrash drops the versions, and the whole pages, that have been in the trash for
-// retention. It reports whether there were any.
-func (v *objectValue) dropExpiredTrash(clusterTime time.Time, retention time.Duration) bool {
-	cutoff, previousCount := clusterTime.Add(-retention).UnixMilli(), len(v.Trash)+len(v.TrashPages)
-	v.Trash = slices.DeleteFunc(v.Trash, func(version descriptor) bool { return version.TrashedAt <= cutoff })
-	v.TrashPages = slices.DeleteFunc(v.TrashPages, func(ref pageRef) bool { return ref.Newest <= cutoff })
-	return len(v.Trash)+len(v.TrashPages) < previousCount
-}
-
-func (u *update) emptyTrash() error {
-	if retention := u.input.Map.Settings.TrashRetention; !u.value.dropExpiredTrash(u.input.ClusterTime, retention) {
-		return newError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v", u.input.Key, retention)
-	}
-	u.retiresUnlisted = true
-	return nil
-}
-
-// movePagedTrash compares no contents, because a trashed version never changes.
-func (u *update) movePagedTrash() error {
-	request, value := u.command.RepageTrash, &u.value
-	if err := u.exchangePages(&value.TrashPages, request); err != nil {
-		return err
-	}
-	for _, spilled := range request.Spilled {
-		index := findVersionIndex(value.Trash, spilled.makeSelector())
-		if index < 0 {
-			return &Error{Code: codeNeedsPage}
-		}
-		value.Trash = slices.Delete(value.Trash, index, index+1)
-	}
-	value.Trash = append(value.Trash, request.Promoted...)
-	return nil
-}
-
-// restoreVersion takes the version out of the trash in the update that adds its copy, so it applies once.
-func (u *update) restoreVersion() error {
-	if err := checkBucketActive(u.bucket); err != nil {
-		return err
-	}
-	index, err := u.value.checkRestore(u.command.Put.Restore)
-	if err != nil {
-		return err
-	}
-	u.command.Put.Version.OriginalTimestamp = u.value.Trash[index].getClientTimestamp()
-	u.value.Trash = slices.Delete(u.value.Trash, index, index+1)
-	return u.putVersion()
-}
-
-// checkRestore returns the index in v.Trash of the version to restore.
-func (v *objectValue) checkRestore(request *restoreCommand) (int, error) {
-	index := findVersionIndex(v.Trash, request.Selector)
-	if index < 0 {
-		return 0, newError(CodeNoSuchVersion, "version_id=%s is not in the trash", formatVersionID(request.Selector.Timestamp, request.Selector.Nonce))
-	}
-	if current := v.findCurrent(); current != nil && !request.SupersedesNewer && current.getClientTimestamp() > v.Trash[index].getClientTimestamp() {
-		return 0, newError(CodePreconditionFailed, "the current version_id=%s is newer than the trashed version", current.formatID())
-	}
-	return index, nil
 }

@@ -183,7 +183,7 @@ func TestMachineChecksCallerAndCommand(t *testing.T) {
 		}
 		checkRejected(role, partKey, f.makeRemoval(ClearPart, selector{}), rpc.CodeForbidden)
 		checkRejected(role, objectKey, command{RepageTrash: &repageCommand{}}, rpc.CodeForbidden)
-		checkRejected(role, objectKey, command{Put: &putCommand{Restore: &restoreCommand{}}}, rpc.CodeForbidden)
+		checkRejected(role, objectKey, command{Restore: &restoreCommand{}}, rpc.CodeForbidden)
 	}
 	checkRejected(rpc.RoleDaemon, objectKey, command{Delete: &deleteCommand{}}, rpc.CodeForbidden)
 	checkRejected(rpc.RoleNode, objectKey, command{}, rpc.CodeInvalid)

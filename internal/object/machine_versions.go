@@ -61,8 +61,8 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	if u.command.Remove == nil {
 		u.retireBlob(target.version.Blob)
 		u.retiresUnlisted = u.retiresUnlisted || target.version.PartCount > 0
-	} else if err := u.addToTrash(*target.version); err != nil {
-		return err
+	} else {
+		u.addToTrash(*target.version)
 	}
 	if target.isPaged {
 		u.replacePage(target.index)
@@ -99,6 +99,9 @@ func (u *update) addVersion(version descriptor) error {
 	version.Timestamp, version.Nonce, version.NoncurrentSince = u.issueTimestamp(), u.command.Nonce, 0
 	if current := u.value.findCurrent(); current != nil {
 		current.NoncurrentSince = version.Timestamp
+	}
+	if version.IsNull && u.command.Remove == nil {
+		u.value.NullReplacedAt = version.Timestamp
 	}
 	u.value.Versions = slices.Insert(u.value.Versions, 0, version)
 	u.result.ShouldSpill = u.value.shouldSpill()
@@ -144,6 +147,7 @@ func (u *update) deleteVersion() error {
 			return err
 		}
 	}
+	u.noteClientDeletion(request, target.version != nil)
 	switch {
 	case request.Selector == selector{} && (target.version != nil || request.Conditions.isEmpty()):
 		return u.deleteCurrent()
@@ -239,6 +243,20 @@ func (u *update) exchangePages(pages *[]pageRef, request *repageCommand) error {
 	return nil
 }
 
+// dropSpilled removes spilled from versions, and reports whether each was there unchanged.
+func dropSpilled(versions *[]descriptor, spilled []descriptor) bool {
+	for _, expected := range spilled {
+		index := slices.IndexFunc(*versions, func(version descriptor) bool {
+			return version.Timestamp == expected.Timestamp && bytes.Equal(encode(&version), encode(&expected))
+		})
+		if index < 0 {
+			return false
+		}
+		*versions = slices.Delete(*versions, index, index+1)
+	}
+	return true
+}
+
 // movePagedVersions succeeds only if every page and version that the issuer read is unchanged.
 func (u *update) movePagedVersions() error {
 	request, value := u.command.Repage, &u.value
@@ -246,12 +264,10 @@ func (u *update) movePagedVersions() error {
 	if err := u.exchangePages(&value.Pages, request); err != nil {
 		return err
 	}
-	for _, spilled := range request.Spilled {
-		index := findVersionIndex(value.Versions, spilled.makeSelector())
-		if index <= 0 || spilled.IsNull || !bytes.Equal(encode(&value.Versions[index]), encode(&spilled)) {
-			return conflict
-		}
-		value.Versions = slices.Delete(value.Versions, index, index+1)
+	// The current version and the null version stay in the record.
+	isPinned := func(version descriptor) bool { return version.IsNull || version.NoncurrentSince == 0 }
+	if slices.ContainsFunc(request.Spilled, isPinned) || !dropSpilled(&value.Versions, request.Spilled) {
+		return conflict
 	}
 	value.Versions = append(value.Versions, request.Promoted...)
 	sortVersions(value.Versions)

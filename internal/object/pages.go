@@ -55,6 +55,19 @@ func (h *handle) readPage(ref pageRef) ([]descriptor, error) {
 	return decoded.Versions, nil
 }
 
+// readAllVersions returns a copy of inline, followed by the versions of pages.
+func (h *handle) readAllVersions(inline []descriptor, pages []pageRef) ([]descriptor, error) {
+	versions := slices.Clone(inline)
+	for _, ref := range pages {
+		paged, err := h.readPage(ref)
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, paged...)
+	}
+	return versions, nil
+}
+
 // readVersionParts returns the manifest's parts or, for any other version, its bytes as one part.
 func (h *handle) readVersionParts(version *descriptor) ([]part, error) {
 	if version.PartCount == 0 {
@@ -74,7 +87,14 @@ func (m *mutation) attachPage(versions []descriptor) *pageRef {
 		m.data, m.blobRef = nil, nil
 		return nil
 	}
-	ref := &pageRef{Oldest: math.MaxInt64, VersionCount: len(versions)}
+	ref := new(makePageRef(versions))
+	m.data, m.blobRef = encode(&page{versions}), &ref.Blob
+	return ref
+}
+
+// makePageRef leaves the Blob zero.
+func makePageRef(versions []descriptor) pageRef {
+	ref := pageRef{Oldest: math.MaxInt64, VersionCount: len(versions)}
 	for index := range versions {
 		position := versions[index].Timestamp
 		if versions[index].TrashedBy != 0 {
@@ -83,7 +103,6 @@ func (m *mutation) attachPage(versions []descriptor) *pageRef {
 		ref.Newest, ref.Oldest = max(ref.Newest, position), min(ref.Oldest, position)
 		ref.ByteCount += versions[index].Size
 	}
-	m.data, m.blobRef = encode(&page{versions}), &ref.Blob
 	return ref
 }
 

@@ -56,20 +56,14 @@ func TestExpiredMultipartObjectIsRestored(t *testing.T) {
 		f.checkHead("", CodeNoSuchKey)
 		checkEqual(t, "verdicts", f.classifyBlobs(), verdictCounts{Referenced: 3, Garbage: 1})
 
-		f.putObject([]byte("newer"))
-		input := RestoreInput{Key: f.key, VersionID: f.listTrash()[0].VersionID}
-		_, err = f.node.Restore(input)
-		checkCode(t, err, CodePreconditionFailed)
-		input.SupersedesNewer = true
-		_, err = f.node.Restore(input)
-		checkCode(t, err, "")
+		f.updateBucket(deleteRules)
+		f.checkRestore(false, restoreCounts{restored: 1})
 		restored := f.checkContents(GetInput{}, data)
 		checkEqual(t, "etag", restored.ETag, put.ETag)
 		checkEqual(t, "checksum", restored.Checksum.String(), put.Checksum.String())
 		checkEqual(t, "tag_count", len(restored.Tags), 1)
-		_, err = f.node.Restore(input)
-		checkCode(t, err, CodeNoSuchVersion)
-		checkEqual(t, "referenced_count", f.classifyBlobs()[Referenced], 3)
+		f.checkRestore(false, restoreCounts{})
+		checkEqual(t, "verdicts", f.classifyBlobs(), verdictCounts{Referenced: 3, Garbage: 1})
 	})
 }
 
@@ -91,15 +85,8 @@ func TestPurgeRestoreAndEmptyTrash(t *testing.T) {
 
 		f.updateBucket(setState(catalog.BucketActive))
 		checkEqual(t, "version_count", len(f.listVersions()), 0)
-		for _, trashed := range f.listTrash() {
-			_, err := f.node.Restore(RestoreInput{Key: f.key, VersionID: trashed.VersionID})
-			checkCode(t, err, "")
-		}
-		restored := f.listVersions()
-		checkEqual(t, "version_count", len(restored), versionCount)
-		for index := range restored {
-			checkEqual(t, "etag", restored[index].ETag, original[index].ETag)
-		}
+		f.checkRestore(false, restoreCounts{restored: versionCount})
+		f.checkVersions(original)
 		f.checkHead("", CodeNoSuchKey)
 
 		f.updateBucket(setState(catalog.BucketPurging))

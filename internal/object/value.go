@@ -31,7 +31,14 @@ func (v *objectValue) decodeState(state *register.State) error {
 	if len(state.Value) == 0 && state.IsTombstone {
 		return nil
 	}
-	return decode(state.Value, v)
+	if err := decode(state.Value, v); err != nil {
+		return err
+	}
+	if state.Value[0] == 1 && v.hasTrash() {
+		// Format version 1 shows only that some write was the last. See restorePlanner.getNullReplacedAt.
+		v.NullReplacedAt = v.LastTimestamp
+	}
+	return nil
 }
 
 // decodeRecord leaves v empty for an absent key.
@@ -43,7 +50,10 @@ func (v *objectValue) decodeRecord(record *register.Record) error {
 }
 
 func (v *objectValue) encodeState() *register.State {
-	state := &register.State{Value: encode(v), IsTombstone: len(v.Versions)+len(v.Uploads)+len(v.Trash)+len(v.TrashPages) == 0}
+	if !v.hasTrash() {
+		v.NullReplacedAt, v.DeletedRanges = 0, nil
+	}
+	state := &register.State{Value: encode(v), IsTombstone: len(v.Versions)+len(v.Uploads) == 0 && !v.hasTrash()}
 	if current := v.findCurrent(); current != nil && current.isSmall() {
 		probeBlob := current.Blob.ID
 		state.ProbeBlob = &probeBlob
@@ -57,6 +67,8 @@ func (v *objectValue) findCurrent() *descriptor {
 	}
 	return &v.Versions[0]
 }
+
+func (v *objectValue) hasTrash() bool { return len(v.Trash)+len(v.TrashPages) > 0 }
 
 func (v *objectValue) hasOneVersion() bool { return len(v.Versions) == 1 && len(v.Pages) == 0 }
 

@@ -129,7 +129,9 @@ type observedMachine struct {
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(input)
 	if outcome.Next != nil && input.Key.Kind() == catalog.KindObject {
-		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = testutil.MustSucceed(object.DescribeEffect(input, outcome.Next))
+		readPage := func(id blob.ID) []byte { return m.history.disks.blobs[id].readSmallContents() }
+		effect := testutil.MustSucceed(object.DescribeEffect(input, outcome.Next, readPage))
+		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = effect
 	}
 	return outcome, err
 }
@@ -160,7 +162,10 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 	}
 	o.chosenAt, o.clusterTime, o.added, o.trashed = h.advanceClock(), h.getClusterTime(), added, makeModelVersion(effect.Trashed)
 	if o.kind == kindInternal {
-		o.uploadID = effect.ClosedUpload
+		o.uploadID, o.isRestore = effect.ClosedUpload, effect.IsRestore
+		for index := range effect.Versions {
+			o.found = append(o.found, makeModelVersion(&effect.Versions[index]))
+		}
 		h.Tracef("effect %v", o)
 		h.checkInternalEffect(o, effect)
 	} else if added.id != "" {
@@ -179,7 +184,7 @@ func (h *history) checkVersioning(o *operation) {
 	}
 }
 
-// checkInternalEffect requires a cause for each removal or restore. The model checks the locks.
+// checkInternalEffect requires a cause for each removal. The model checks the locks and the restores.
 func (h *history) checkInternalEffect(o *operation, effect object.Effect) {
 	isPermitted := true
 	switch {
@@ -193,7 +198,8 @@ func (h *history) checkInternalEffect(o *operation, effect object.Effect) {
 		isPermitted = strings.HasPrefix(o.key.Name(), expiringPrefix) && (dueAt <= o.clusterTime || !effect.Trashed.IsLatest && o.added.id != "")
 		h.Counts["removal.expired_version"]++
 	case o.added.etag != "":
-		isPermitted = slices.ContainsFunc(h.operations[o.key], func(other *operation) bool { return other.trashed.etag == o.added.etag })
+		isPermitted = false
+	case o.isRestore:
 		h.Counts["object.restored_version"]++
 	}
 	if !isPermitted {

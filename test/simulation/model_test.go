@@ -72,7 +72,8 @@ type operation struct {
 	code        object.Code
 	// added is the version that a write created, and trashed the one that a node removed.
 	added, trashed modelVersion
-	// found holds the versions that a read returned, newest first.
+	isRestore      bool
+	// found holds the versions that a read returned or a restore left, newest first.
 	found []modelVersion
 }
 
@@ -88,9 +89,18 @@ func (o *operation) hasUnknownOutcome() bool {
 // keyState is the sequential specification of one key. Its slices are never modified in place.
 type keyState struct {
 	// versions is ordered newest first.
-	versions      []modelVersion
+	versions []modelVersion
+	// written holds every version that was added, newest first, as it was when it last existed.
+	written       []writtenVersion
 	closedUploads []string
 	isFinished    bool
+}
+
+// writtenVersion is one element of the history of a key.
+type writtenVersion struct {
+	modelVersion
+	// isTrashed means that a node has removed the version, and isExpiryMarker that a node has added it.
+	isTrashed, isExpiryMarker bool
 }
 
 var keyModel = porcupine.Model{
@@ -102,7 +112,8 @@ var keyModel = porcupine.Model{
 	},
 	Equal: func(first, second any) bool {
 		a, b := first.(keyState), second.(keyState)
-		return a.isFinished == b.isFinished && slices.Equal(a.versions, b.versions) && slices.Equal(a.closedUploads, b.closedUploads)
+		return a.isFinished == b.isFinished && slices.Equal(a.versions, b.versions) && slices.Equal(a.written, b.written) &&
+			slices.Equal(a.closedUploads, b.closedUploads)
 	},
 }
 
@@ -124,6 +135,7 @@ func (s *keyState) removeVersion(id object.VersionID, clusterTime int64) bool {
 func (s *keyState) addVersion(o *operation) bool {
 	isValid := s.removeVersion(o.added.id, o.clusterTime)
 	s.versions = slices.Insert(s.versions, 0, o.added)
+	s.written = slices.Insert(slices.Clone(s.written), 0, writtenVersion{modelVersion: o.added, isExpiryMarker: o.kind == kindInternal})
 	return isValid && !s.isFinished
 }
 
@@ -187,8 +199,11 @@ func (s *keyState) applyOperation(o *operation) bool {
 	case kindLegalHold:
 		return code == s.findReadError(o.versionID) && (code != "" || s.setLegalHold(o))
 	case kindInternal:
+		if o.isRestore {
+			return s.restoreVersions(o.found)
+		}
 		s.closeUpload(o.uploadID)
-		isValid := o.trashed.id == "" || s.findVersion(o.trashed.id) == o.trashed && s.removeVersion(o.trashed.id, o.clusterTime)
+		isValid := o.trashed.id == "" || s.findVersion(o.trashed.id) == o.trashed && s.trashVersion(o)
 		return isValid && (o.added.id == "" || s.addVersion(o))
 	case kindFinishBucket:
 		s.isFinished = true
@@ -196,6 +211,40 @@ func (s *keyState) applyOperation(o *operation) bool {
 	default:
 		return s.applyWrite(o, code)
 	}
+}
+
+// findWrittenIndex returns the index in s.written of a version that exists.
+func (s *keyState) findWrittenIndex(v modelVersion) int {
+	return slices.IndexFunc(s.written, func(w writtenVersion) bool { return w.id == v.id && w.etag == v.etag && !w.isTrashed })
+}
+
+func (s *keyState) trashVersion(o *operation) bool {
+	index := s.findWrittenIndex(o.trashed)
+	s.written = slices.Clone(s.written)
+	s.written[index].modelVersion, s.written[index].isTrashed = o.trashed, true
+	return s.removeVersion(o.trashed.id, o.clusterTime)
+}
+
+// restoreVersions requires that next is in the order of writing, has at most one null version, adds only unchanged
+// versions that a node has removed, and lacks only delete markers that a node has added.
+func (s *keyState) restoreVersions(next []modelVersion) bool {
+	written, remaining, nullCount := slices.Clone(s.written), next, 0
+	for index, w := range s.written {
+		live := s.findVersion(w.id)
+		exists := live.id != "" && s.findWrittenIndex(live) == index
+		switch {
+		case len(remaining) > 0 && (exists && remaining[0] == live || w.isTrashed && remaining[0] == w.modelVersion):
+			if written[index].isTrashed, remaining = false, remaining[1:]; w.id == object.NullVersion {
+				nullCount++
+			}
+		case exists && !w.isExpiryMarker:
+			return false
+		case !w.isTrashed:
+			written[index] = writtenVersion{}
+		}
+	}
+	s.versions, s.written = next, written
+	return len(remaining) == 0 && nullCount <= 1 && !s.isFinished
 }
 
 func (s *keyState) setLegalHold(o *operation) bool {
