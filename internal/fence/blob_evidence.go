@@ -145,9 +145,16 @@ func (i *inspection) findExcludedBlobs(candidates []*candidate) {
 			references, _ = i.Objects.ListReferences(c.Owner, records[c.Owner])
 		}
 		if isGarbage(references.Classify(c.ID, c.headers[0].Origin, i.Maps.ClusterTime(), i.m.Settings.OrphanAge)) {
-			c.finding, c.reason, c.recordVersion = findingRemove, ReasonGarbage, records[c.Owner].GetVersion()
+			c.finding, c.reason, c.recordVersion = findingRemove, selectGarbageReason(records[c.Owner], c.ID), records[c.Owner].GetVersion()
 		}
 	}
+}
+
+func selectGarbageReason(record *register.Record, id blob.ID) Reason {
+	if record.IsAbandoned(id) {
+		return ReasonAbandoned
+	}
+	return ReasonGarbage
 }
 
 // classifyCandidates judges candidates, which are ordered by owner, by the latest chosen records.
@@ -191,7 +198,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 		c.finding, c.reason, c.detail = findingKeep, ReasonSurplus, "the device is the primary of a referenced copy"
 	case isGarbage(verdict):
 		if c.finding = findingRemove; c.reason != ReasonOrphan {
-			c.reason = ReasonGarbage
+			c.reason = selectGarbageReason(record, c.ID)
 		}
 	case isPart && record == nil, !isPart && (c.isTrashed() || isRetired || record.MayHaveAcknowledgedBlob(header.Origin)):
 		// No write can be waiting to introduce this blob, but the record that proved it has been

@@ -101,16 +101,19 @@ func selectLatestBirths(candidates []*candidate) []*candidate {
 	return slices.CompactFunc(sorted, func(a, b *candidate) bool { return compareFences(a, b) == 0 })
 }
 
-// selectTrashQueue lets only what clients have replaced or deleted leave the trash early.
-func (c *candidate) selectTrashQueue() trashQueue {
-	if c.reason == ReasonGarbage || c.reason == ReasonFinishedBucket {
+// selectTrashQueue lets only what clients have replaced, deleted or failed to write leave the trash early.
+func (i *inspection) selectTrashQueue(c *candidate) trashQueue {
+	switch {
+	case c.reason == ReasonAbandoned, c.reason == ReasonGarbage && i.abandoned[c.ID]:
+		return abandonedQueue
+	case c.reason == ReasonGarbage, c.reason == ReasonFinishedBucket:
 		return retiredQueue
 	}
 	return retainedQueue
 }
 
 func (i *inspection) isTrashDue(c *candidate) bool {
-	return hasRetentionPassed(c.headers[0].TrashedAt, i.device.getTrashRetention(i.m, c.selectTrashQueue()), i.Maps.ClusterTime())
+	return hasRetentionPassed(c.headers[0].TrashedAt, i.device.getTrashRetention(i.m, i.selectTrashQueue(c)), i.Maps.ClusterTime())
 }
 
 func (i *inspection) makeAddress(c *candidate, header *blob.Header) blob.Address {
@@ -193,7 +196,7 @@ func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate)
 			entries = append(entries, i.makeEntry(c, ActionRemoved))
 		default:
 			i.setTrashedAt(batch, c, now)
-			queue := c.selectTrashQueue()
+			queue := i.selectTrashQueue(c)
 			trashed[queue], entries = append(trashed[queue], c.Name), append(entries, i.makeEntry(c, ActionTrashed))
 		}
 	}

@@ -48,7 +48,7 @@ func selectLog(entry *Entry) int {
 		return incidentLog
 	}
 	switch entry.Reason {
-	case ReasonGarbage, ReasonFinishedBucket, Reason(register.ReasonTombstone), Reason(register.ReasonSurplus), Reason(object.ClearPart.String()):
+	case ReasonGarbage, ReasonAbandoned, ReasonFinishedBucket, Reason(register.ReasonTombstone), Reason(register.ReasonSurplus), Reason(object.ClearPart.String()):
 		return routineLog
 	case ReasonSurplus:
 		return surplusLog

@@ -32,8 +32,9 @@ type removal struct {
 	request *Request
 	// m is the Map with which all evidence is judged.
 	m *catalog.Map
-	// retired is pendingPlan.retired.
-	retired map[blob.ID]struct{}
+	// retired and abandoned are those of the pendingPlan.
+	retired   map[blob.ID]struct{}
+	abandoned map[blob.ID]bool
 	// workDeadline and copyCount bound the collection of evidence.
 	workDeadline time.Time
 	copyCount    atomic.Int64
@@ -68,7 +69,7 @@ func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error
 	pending := j.pending
 	isPending := pending != nil && pending.ID == request.Plan.ID
 	if r.workDeadline = s.Runtime.Now().Add(workTimeout); isPending {
-		r.retired = pending.retired
+		r.retired, r.abandoned = pending.retired, pending.abandoned
 	}
 	if err = j.execute(r); err == nil && isPending {
 		if j.pending = nil; pending.finish != nil {

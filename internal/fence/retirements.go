@@ -107,6 +107,10 @@ func (s *Server) recordRetirement(partition ring.PartitionID, key catalog.Key, r
 	}
 }
 
+func (s *Server) recordAbandonment(partition ring.PartitionID, name blob.Name) {
+	s.abandonments.addNames(partition, s.Runtime.Now(), name)
+}
+
 // makeBatchCutoff returns the start of the newest batch that has accumulated for long enough.
 func (s *Server) makeBatchCutoff(delay time.Duration) time.Time {
 	if slices.ContainsFunc(s.devices, (*device).isUnderPressure) {
@@ -135,7 +139,8 @@ func (f *forwarder) listReturnedDevices(m *catalog.Map) []ring.DeviceID {
 }
 
 func (f *forwarder) isDue(m *catalog.Map) bool {
-	return f.retirements.isDue(f.makeBatchCutoff(m.Settings.CheckpointInterval/4)) || len(f.listReturnedDevices(m)) > 0
+	cutoff := f.makeBatchCutoff(m.Settings.CheckpointInterval / 4)
+	return f.retirements.isDue(cutoff) || f.abandonments.isDue(cutoff) || len(f.listReturnedDevices(m)) > 0
 }
 
 func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
@@ -147,14 +152,18 @@ func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 		delete(f.missed, id)
 	}
 	for now := f.Runtime.Now(); plan.Cost < maxForwardSize; {
-		batch := f.retirements.popBatch(now)
+		batch := f.abandonments.popBatch(now)
+		isAbandoned := batch != nil
+		if !isAbandoned {
+			batch = f.retirements.popBatch(now)
+		}
 		if batch == nil {
 			break
 		}
 		if plan.Cost += batch.size; batch.hasOverflowed {
 			batch.names = nil
 		}
-		for _, id := range f.listHolders(m, batch.partition) {
+		for _, id := range f.listHolders(m, batch.partition, isAbandoned) {
 			messages[id] = append(messages[id], Target{id, batch.partition, batch.names})
 		}
 	}
@@ -162,10 +171,11 @@ func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 	return nil
 }
 
-// listHolders omits the handoffs of a healthy partition, which inspect all of their copies anyway.
-func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID) ring.List {
+// listHolders omits the handoffs of a healthy partition, which inspect all of their copies anyway. That is too
+// late for an abandoned blob, which may have filled the primaries and then the handoffs.
+func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID, isAbandoned bool) ring.List {
 	placement, _ := m.FindPlacement(partition)
-	if placement.IsJoint() || !f.areBlobPrimariesReachable(m, placement) {
+	if isAbandoned || placement.IsJoint() || !f.areBlobPrimariesReachable(m, placement) {
 		return placement.Devices()
 	}
 	return placement.BlobPrimaries()

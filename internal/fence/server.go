@@ -52,9 +52,9 @@ type Server struct {
 	node    ring.NodeID
 	devices []*device
 	jobs    []*job
-	// retirements and closedUploads hold what the local coordinators have retired.
-	retirements, closedUploads nameQueue
-	refusals                   refusalCounter
+	// These queues hold what the local coordinators have retired.
+	retirements, abandonments, closedUploads nameQueue
+	refusals                                 refusalCounter
 
 	statusMutex sync.Mutex
 	status      NodeStatus
@@ -73,6 +73,8 @@ type pendingPlan struct {
 	Plan
 	// retired holds blobs that a coordinator has reported as retired by a chosen update.
 	retired map[blob.ID]struct{}
+	// abandoned holds trashed blobs that a chosen record has shown as abandoned.
+	abandoned map[blob.ID]bool
 	// finish, if set, receives the removal that served the Plan.
 	finish func(served *removal) error
 }
@@ -110,7 +112,7 @@ func NewServer(dependencies Dependencies) (*Server, error) {
 		s.newDeviceJob(JobSurplusReplicas, blobs, func(d *device) planner { return d.marks[ring.Hot] }),
 		s.newDeviceJob(JobSurplusFragments, blobs, func(d *device) planner { return d.marks[ring.Cold] }),
 		s.newDeviceJob(JobSweep, blobs, newSweepPlanner),
-		s.newDeviceJob(JobTrash, blobs, retiredQueue.newPlanner, retainedQueue.newPlanner),
+		s.newDeviceJob(JobTrash, blobs, abandonedQueue.newPlanner, retiredQueue.newPlanner, retainedQueue.newPlanner),
 		s.newDeviceJob(JobRecords, records, newRecordsPlanner),
 		s.newDeviceJob(JobFinishedBuckets, records, newFinishedBucketsPlanner),
 		s.newDeviceJob(JobCleanup, versions, cleanupRules.newPlanner),
@@ -146,6 +148,7 @@ func (p devicePlanner) isDue(m *catalog.Map) bool {
 
 // Register adds the handlers of s to mux.
 func (s *Server) Register(mux *rpc.Mux) {
+	s.Replicas.RegisterAbandonment(mux, s.recordAbandonment)
 	pollMethod.Handle(mux, s.handlePoll)
 	planMethod.Handle(mux, s.handlePlan)
 	removeMethod.Handle(mux, s.handleRemove)

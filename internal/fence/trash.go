@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 	"ringstore/internal/storage"
@@ -25,6 +26,8 @@ const (
 	// retiredQueue is emptied early under disk pressure, and retainedQueue never is.
 	retiredQueue trashQueue = iota
 	retainedQueue
+	// abandonedQueue holds blobs that no client has ever been able to read, so it has no retention.
+	abandonedQueue
 	trashQueueCount
 )
 
@@ -34,6 +37,9 @@ func (q trashQueue) makeKey(trashedAt int64, suffix uint64) []byte {
 
 // getTrashRetention is called only under the lock of JobTrash.
 func (d *device) getTrashRetention(m *catalog.Map, queue trashQueue) time.Duration {
+	if queue == abandonedQueue {
+		return 0
+	}
 	if queue == retiredQueue && d.Runtime.Now().Before(d.pressureEndsAt) {
 		return min(m.Settings.TrashRetention, pressureTrashRetention)
 	}
@@ -53,6 +59,9 @@ func (q trashQueue) newPlanner(d *device) planner { return &trashPlanner{device:
 
 func (p *trashPlanner) iterateDue(m *catalog.Map, visit func(key, value []byte) (bool, error)) error {
 	retention := m.Settings.TrashRetention
+	if p.queue == abandonedQueue {
+		retention = 0
+	}
 	if p.queue == retiredQueue && p.isUnderPressure() {
 		p.pressureEndsAt = p.Runtime.Now().Add(pressureDuration)
 		retention = p.getTrashRetention(m, p.queue)
@@ -76,6 +85,7 @@ func (p *trashPlanner) isDue(m *catalog.Map) (isDue bool) {
 
 func (p *trashPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 	keys, indexes, nameCount := map[ring.PartitionID][][]byte{}, map[ring.PartitionID]int{}, 0
+	plan.abandoned = map[blob.ID]bool{}
 	plan.finish = func(served *removal) error {
 		batch := &storage.Batch{UsesReserve: true}
 		for _, target := range plan.Targets {
@@ -99,6 +109,9 @@ func (p *trashPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 			}
 			target := &plan.Targets[indexes[entry.Partition]]
 			target.Blobs, keys[entry.Partition] = append(target.Blobs, entry.Blobs...), append(keys[entry.Partition], p.cursor[:len(key)])
+		}
+		for index := 0; p.queue == abandonedQueue && index < len(entry.Blobs); index++ {
+			plan.abandoned[entry.Blobs[index].ID] = true
 		}
 		nameCount += len(entry.Blobs)
 		return nameCount < planSize && len(plan.Targets) < planTargetCount, nil

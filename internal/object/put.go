@@ -103,14 +103,16 @@ func (h *handle) commitStreamed(m *mutation, payload *Payload, prefix []byte, re
 	hasher := startStreamHasher(h.runtime, payload.Checksum.Algorithm)
 	upload, uploadErr := h.blobs.UploadStream(h.key, write.ID, write.Origin, io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), size)
 	computed := hasher.finishDigests(h.runtime)
-	if err := cmp.Or(reader.getFailure(), convertError(uploadErr, CodeSlowDown)); err != nil {
-		return result{}, err
+	err = cmp.Or(reader.getFailure(), convertError(uploadErr, CodeSlowDown))
+	if err == nil {
+		// The source reports a bad signature or trailer in place of io.EOF.
+		_, err = reader.fillBuffer(make([]byte, 1))
 	}
-	// The source reports a bad signature or trailer in place of io.EOF.
-	if _, err := reader.fillBuffer(make([]byte, 1)); err != nil {
-		return result{}, err
+	if err == nil {
+		err = payload.verifyDigests(&computed)
 	}
-	if err := payload.verifyDigests(&computed); err != nil {
+	if err != nil {
+		h.records.Abandon(write)
 		return result{}, err
 	}
 	m.command.setDigests(&computed)

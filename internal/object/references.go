@@ -122,6 +122,8 @@ func (r *References) Classify(id blob.ID, origin blob.Origin, clusterTime time.T
 	switch {
 	case !r.isComplete || origin.Class >= blob.ClassCount || r.record != nil && r.record.History == nil:
 		return Keep
+	case r.record.IsAbandoned(id):
+		return Garbage
 	case isPart && slices.Contains(r.openUploads, *origin.Upload):
 		// A CompleteUpload that read this part before it was replaced may still commit.
 		return Keep

@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
 
@@ -185,6 +186,7 @@ func (h *handle) commitBuffered(m *mutation) (result, error) {
 		var upload *blob.Upload
 		if len(m.data) > 0 {
 			if upload, err = h.blobs.UploadBytes(h.key, write.ID, write.Origin, m.data); err != nil {
+				h.records.Abandon(write)
 				return result{}, convertError(err, CodeSlowDown)
 			}
 		}
@@ -201,7 +203,21 @@ func (h *handle) sendCommand(write register.Write, m *mutation, upload *blob.Upl
 		*m.blobRef = upload.Ref
 	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
-	return h.records.Commit(write, register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced})
+	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
+	encoded, err := h.records.Commit(write, change)
+	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) {
+		h.records.Abandon(write)
+	}
+	return encoded, err
+}
+
+// hasNoEffect reports whether the results of Commit show that its write never takes effect.
+func hasNoEffect(encoded []byte, commitErr error) bool {
+	if commitErr != nil {
+		return rpc.GetCode(commitErr) != rpc.CodeUnavailable
+	}
+	var decoded result
+	return decode(encoded, &decoded) == nil && decoded.Refusal != nil
 }
 
 // decodeResult returns a refusal as an error.

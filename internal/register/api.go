@@ -127,6 +127,9 @@ type Records interface {
 	Begin(key catalog.Key, class blob.Class) (Write, error)
 	// Commit applies change exactly once, and returns Outcome.Result.
 	Commit(write Write, change Change) ([]byte, error)
+	// Abandon has the blob of write collected. It is for a write that is known never to take effect. It never
+	// blocks, and after a failure the blob is an orphan.
+	Abandon(write Write)
 }
 
 // MaxBatchSize is the limit of keys in one request.

@@ -25,6 +25,7 @@ type Client struct {
 	blobs                 *blob.Client
 	probeHedge, scanHedge rpc.Hedge
 	reads                 readSharer
+	abandoned             abandonQueue
 	recovered             recoveredVoters
 
 	mutex sync.Mutex

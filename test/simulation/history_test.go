@@ -42,9 +42,10 @@ type history struct {
 
 // observedWrite is one call of register.Client.Commit.
 type observedWrite struct {
-	operation *operation
-	command   string
-	appliedAt version.Version
+	isAbandoned bool
+	operation   *operation
+	command     string
+	appliedAt   version.Version
 }
 
 // attemptID is unique because a command holds a nonce.
@@ -139,6 +140,12 @@ func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) 
 func (h *history) observeChosenRecord(record *register.Record) {
 	for _, applied := range record.History.Writes {
 		switch write := h.writes[applied.ID]; {
+		case record.IsAbandoned(applied.ID) && write == nil:
+			// The write failed before its Commit.
+		case record.IsAbandoned(applied.ID) && write.appliedAt.IsZero():
+			write.isAbandoned = true
+		case record.IsAbandoned(applied.ID) || write.isAbandoned:
+			h.reportViolation("both applied and abandoned, at version %v: %v", applied.Version, write.operation)
 		case write.appliedAt.IsZero():
 			write.appliedAt = applied.Version
 			h.recordEffect(write.operation, h.effects[attemptID{write.command, applied.Version.Ballot}])
