@@ -28,12 +28,17 @@ type Key struct {
 	KeyScope
 }
 
-// KeyScope restricts an access key. The zero value permits all that its tenant may do.
+// KeyScope describes what an access key may do, as catalog.AccessKey defines it.
 type KeyScope struct {
-	IsReadOnly bool `json:"read_only"`
+	IsRoot         bool `json:"root"`
+	IsReadOnly     bool `json:"read_only"`
+	IsAppendOnly   bool `json:"append_only"`
+	MayConfigure   bool `json:"allow_configuration"`
+	MayBypassLocks bool `json:"allow_lock_bypass"`
 	// BucketNames, unless it is empty, holds the only buckets that the key may use. A later bucket of the
 	// same name is not included.
 	BucketNames []string `json:"buckets,omitempty"`
+	Prefixes    []string `json:"prefixes,omitempty"`
 }
 
 // Bucket describes a bucket.
@@ -78,7 +83,7 @@ func (c *Client) fetchTenantFilter(ctx context.Context, name string) (*catalog.M
 // AddTenant creates a tenant and returns its first key.
 func (c *Client) AddTenant(name string) (Key, error) {
 	key, err := c.CreateTenant(name)
-	return Key{key.Tenant.String(), name, key.ID, key.Secret, KeyScope{}}, err
+	return Key{key.Tenant.String(), name, key.ID, key.Secret, KeyScope{IsRoot: true}}, err
 }
 
 // ListTenants returns the tenants in order of creation.
@@ -104,7 +109,10 @@ func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
 }
 
 func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
-	scope := KeyScope{IsReadOnly: key.IsReadOnly}
+	scope := KeyScope{
+		IsRoot: key.IsRoot, IsReadOnly: key.IsReadOnly, IsAppendOnly: key.IsAppendOnly,
+		MayConfigure: key.MayConfigure, MayBypassLocks: key.MayBypassLocks, Prefixes: key.Prefixes,
+	}
 	for _, id := range key.Buckets {
 		bucket := m.FindBucket(id)
 		name := bucket.Name
@@ -123,7 +131,8 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, scope KeyScop
 		return Key{}, err
 	}
 	key := control.GenerateAccessKey(tenant)
-	key.IsReadOnly = scope.IsReadOnly
+	key.IsRoot, key.IsReadOnly, key.IsAppendOnly = scope.IsRoot, scope.IsReadOnly, scope.IsAppendOnly
+	key.MayConfigure, key.MayBypassLocks, key.Prefixes = scope.MayConfigure, scope.MayBypassLocks, scope.Prefixes
 	for _, name := range scope.BucketNames {
 		bucket, err := FindBucket(m, name)
 		if err != nil {

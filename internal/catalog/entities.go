@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"strconv"
 
 	"ringstore/internal/ring"
@@ -90,6 +89,8 @@ type Tenant struct {
 	Name string
 	// Revision is that of the last restricting change to the tenant or its keys.
 	Revision Revision
+	// CreationRevision is 0 for a tenant that catalog format 1 created.
+	CreationRevision Revision
 	// IsPurging means that an administrator has ordered all of its buckets purged. It creates no more.
 	IsPurging bool
 	Quota     Quota
@@ -106,15 +107,20 @@ type AccessKey struct {
 	ID     string
 	Secret string
 	Tenant TenantID
+	// IsRoot lets the key read and change the policy of a bucket of Tenant even if that denies it.
+	IsRoot bool
 	// IsReadOnly limits the key to the operations that change nothing.
 	IsReadOnly bool
+	// IsAppendOnly limits the key to those, and to the creation of objects that do not exist.
+	IsAppendOnly bool
 	// Buckets, unless it is empty, holds the only buckets that the key may use. It then creates none.
 	Buckets []BucketID
-}
-
-// CoversBucket reports whether the scope of the key includes bucket.
-func (k *AccessKey) CoversBucket(bucket BucketID) bool {
-	return len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket)
+	// Prefixes, unless it is empty, holds the prefixes of the only objects in Buckets that the key may use or list.
+	Prefixes []string
+	// MayConfigure lets a key with Buckets configure and delete them.
+	MayConfigure bool
+	// MayBypassLocks lets a key with Buckets bypass governance retention and lift legal holds.
+	MayBypassLocks bool
 }
 
 // BucketState is the stage of a bucket's life. The values are part of the disk format.

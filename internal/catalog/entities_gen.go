@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 10
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "Secret"
 	o = append(o, 0xa6, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
@@ -19,15 +19,33 @@ func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Tenant"
 	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Tenant))
+	// string "IsRoot"
+	o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x6f, 0x6f, 0x74)
+	o = msgp.AppendBool(o, z.IsRoot)
 	// string "IsReadOnly"
 	o = append(o, 0xaa, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
 	o = msgp.AppendBool(o, z.IsReadOnly)
+	// string "IsAppendOnly"
+	o = append(o, 0xac, 0x49, 0x73, 0x41, 0x70, 0x70, 0x65, 0x6e, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
+	o = msgp.AppendBool(o, z.IsAppendOnly)
 	// string "Buckets"
 	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
 	for za0001 := range z.Buckets {
 		o = msgp.AppendUint64(o, uint64(z.Buckets[za0001]))
 	}
+	// string "Prefixes"
+	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
+	for za0002 := range z.Prefixes {
+		o = msgp.AppendString(o, z.Prefixes[za0002])
+	}
+	// string "MayConfigure"
+	o = append(o, 0xac, 0x4d, 0x61, 0x79, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67, 0x75, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.MayConfigure)
+	// string "MayBypassLocks"
+	o = append(o, 0xae, 0x4d, 0x61, 0x79, 0x42, 0x79, 0x70, 0x61, 0x73, 0x73, 0x4c, 0x6f, 0x63, 0x6b, 0x73)
+	o = msgp.AppendBool(o, z.MayBypassLocks)
 	return
 }
 
@@ -71,10 +89,22 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Tenant = TenantID(zb0002)
 			}
+		case "IsRoot":
+			z.IsRoot, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRoot")
+				return
+			}
 		case "IsReadOnly":
 			z.IsReadOnly, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "IsReadOnly")
+				return
+			}
+		case "IsAppendOnly":
+			z.IsAppendOnly, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAppendOnly")
 				return
 			}
 		case "Buckets":
@@ -100,6 +130,37 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Buckets[za0001] = BucketID(zb0004)
 				}
 			}
+		case "Prefixes":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prefixes")
+				return
+			}
+			if cap(z.Prefixes) >= int(zb0005) {
+				z.Prefixes = (z.Prefixes)[:zb0005]
+			} else {
+				z.Prefixes = make([]string, zb0005)
+			}
+			for za0002 := range z.Prefixes {
+				z.Prefixes[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Prefixes", za0002)
+					return
+				}
+			}
+		case "MayConfigure":
+			z.MayConfigure, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayConfigure")
+				return
+			}
+		case "MayBypassLocks":
+			z.MayBypassLocks, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayBypassLocks")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -114,7 +175,11 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccessKey) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 7 + msgp.StringPrefixSize + len(z.Secret) + 7 + msgp.Uint64Size + 11 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint64Size))
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 7 + msgp.StringPrefixSize + len(z.Secret) + 7 + msgp.Uint64Size + 7 + msgp.BoolSize + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Buckets) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Prefixes {
+		s += msgp.StringPrefixSize + len(z.Prefixes[za0002])
+	}
+	s += 13 + msgp.BoolSize + 15 + msgp.BoolSize
 	return
 }
 
@@ -1030,9 +1095,9 @@ func (z Revision) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -1040,6 +1105,9 @@ func (z *Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Revision"
 	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Revision))
+	// string "CreationRevision"
+	o = append(o, 0xb0, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.CreationRevision))
 	// string "IsPurging"
 	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x75, 0x72, 0x67, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.IsPurging)
@@ -1099,6 +1167,16 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Revision = Revision(zb0003)
 			}
+		case "CreationRevision":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreationRevision")
+					return
+				}
+				z.CreationRevision = Revision(zb0004)
+			}
 		case "IsPurging":
 			z.IsPurging, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1106,14 +1184,14 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Quota":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quota")
 				return
 			}
-			for zb0004 > 0 {
-				zb0004--
+			for zb0005 > 0 {
+				zb0005--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Quota")
@@ -1154,7 +1232,7 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tenant) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 17 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
 	return
 }
 

@@ -55,6 +55,11 @@ func checkTenantCommands(s *shell, endpoint string) {
 	s.requireNoError(s.checkObject(reader, "hot"))
 	s.requireS3Error(s.putObject(reader, "hot"), "AccessDenied")
 	s.requireOutput("key list", "read-only   hot")
+	s.requireOutput("key list studio", "root")
+	appender := connect(s.runJSON("key create dev --append-only --bucket hot", 0))
+	s.requireS3Error(s.putObject(appender, "hot"), "AccessDenied")
+	s.requireS3Error(s.checkObject(connect(s.runJSON("key create dev --bucket hot --prefix other/", 0)), "hot"), "AccessDenied")
+	s.requireFailure("key create dev --root --read-only", 1, "root key")
 	s.requireFailure("key create dev --bucket=", 1, `bucket="" does not exist`)
 	s.requireFailure("key create studio --bucket hot", 1, "bucket")
 

@@ -15,12 +15,12 @@ import (
 
 const (
 	bucketHeader = "BUCKET\tID\tTENANT\tPOLICY\tSTATE"
-	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS"
+	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS\tPREFIXES"
 )
 
 func newTenantCommand() *cobra.Command {
 	return newGroupCommand("tenant", "Create and list tenants",
-		newAdminCommand("create NAME", "Create a tenant and its first access key", func(in *invocation) error {
+		newAdminCommand("create NAME", "Create a tenant and its root key", func(in *invocation) error {
 			return in.printNewKey(in.client.AddTenant(in.arguments[0]))
 		}),
 		newAdminCommand("list", "List the tenants", func(in *invocation) error {
@@ -41,7 +41,13 @@ func newKeyCommand() *cobra.Command {
 		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], scope))
 	})
 	create.Flags().BoolVar(&scope.IsReadOnly, "read-only", false, "permit only operations that change nothing")
-	create.Flags().StringArrayVar(&scope.BucketNames, "bucket", nil, "permit only the bucket with this `name`; repeatable")
+	create.Flags().BoolVar(&scope.IsAppendOnly, "append-only", false, "permit only reads and the creation of objects that do not exist")
+	create.Flags().StringArrayVar(&scope.BucketNames, "bucket", nil, "permit only the objects of the bucket with this `name`; repeatable")
+	create.Flags().StringArrayVar(&scope.Prefixes, "prefix", nil, "with --bucket, permit only the keys that start with this `text`; repeatable")
+	create.Flags().BoolVar(&scope.MayConfigure, "allow-configuration", false, "with --bucket, also permit configuring and deleting the bucket")
+	create.Flags().BoolVar(&scope.MayBypassLocks, "allow-lock-bypass", false,
+		"with --bucket, also permit bypassing GOVERNANCE retention and lifting legal holds")
+	create.Flags().BoolVar(&scope.IsRoot, "root", false, "create a root key, which no bucket policy can prevent from changing that policy")
 	return newGroupCommand("key", "Create, list and revoke S3 access keys",
 		create,
 		newAdminCommand("list [TENANT]", "List the access keys, without their secrets", func(in *invocation) error {
@@ -56,7 +62,21 @@ func newKeyCommand() *cobra.Command {
 }
 
 func listKeyCells(key admin.Key) []any {
-	return []any{key.AccessKey, key.TenantName, selectText(key.IsReadOnly, "read-only", "read-write"), cmp.Or(strings.Join(key.BucketNames, ", "), "(all)")}
+	buckets := cmp.Or(strings.Join(key.BucketNames, ", "), "(all)")
+	prefixes := selectText(len(key.Prefixes) == 0, "(all)", strings.Trim(fmt.Sprintf("%q", key.Prefixes), "[]"))
+	return []any{key.AccessKey, key.TenantName, describeKeyAccess(key.KeyScope), buckets, prefixes}
+}
+
+func describeKeyAccess(scope admin.KeyScope) string {
+	switch {
+	case scope.IsRoot:
+		return "root"
+	case scope.IsReadOnly:
+		return "read-only"
+	case scope.IsAppendOnly:
+		return "append-only"
+	}
+	return "read-write" + selectText(scope.MayConfigure, ", configuration", "") + selectText(scope.MayBypassLocks, ", lock bypass", "")
 }
 
 func revokeKey(in *invocation) error {

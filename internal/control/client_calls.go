@@ -41,14 +41,14 @@ func GenerateAccessKey(tenant catalog.TenantID) catalog.AccessKey {
 	return catalog.AccessKey{ID: "RS" + rand.Text()[:18], Secret: (rand.Text() + rand.Text())[:40], Tenant: tenant}
 }
 
-// CreateTenant adds a tenant and returns its first key. A name in use gives rpc.CodeConflict.
+// CreateTenant adds a tenant and returns its first key, a root key. A name in use gives rpc.CodeConflict.
 func (c *Client) CreateTenant(name string) (catalog.AccessKey, error) {
 	accessKey := GenerateAccessKey(0)
 	reply, err := c.Administer(AdminChange{CreateTenant: &TenantCreation{name, accessKey}})
 	if err != nil {
 		return catalog.AccessKey{}, err
 	}
-	accessKey.Tenant = reply.Tenant
+	accessKey.Tenant, accessKey.IsRoot = reply.Tenant, true
 	return accessKey, nil
 }
 

@@ -19,7 +19,8 @@ func logAdminChange(logger *slog.Logger, change *control.AdminChange, revision c
 		redacted.CreateTenant = &control.TenantCreation{Name: creation.Name, AccessKey: catalog.AccessKey{ID: creation.AccessKey.ID}}
 	}
 	if accessKey := change.CreateAccessKey; accessKey != nil {
-		redacted.CreateAccessKey = &catalog.AccessKey{ID: accessKey.ID, Tenant: accessKey.Tenant}
+		redacted.CreateAccessKey = new(*accessKey)
+		redacted.CreateAccessKey.Secret = ""
 	}
 	// Neither step can fail for a message that was decoded before; a failure would only shorten the text.
 	var text strings.Builder

@@ -48,6 +48,18 @@ func (c *call) findCredential() error {
 	return nil
 }
 
+// checkCredential verifies that m still has the access key that signed the request.
+func (c *call) checkCredential(m *catalog.Map) error {
+	if c.credential == anonymousCredential {
+		return nil
+	}
+	// An entry never changes, so only another key under the same ID can differ.
+	if current := m.FindAccessKey(c.credential.ID); current == nil || current.Secret != c.credential.Secret || current.Tenant != c.tenant() {
+		return errUnknownAccessKey
+	}
+	return nil
+}
+
 // runAnonymously subjects work that precedes authentication to admission control.
 func (c *call) runAnonymously(work func() error) error {
 	if !c.handler.requests.acquire(access.Anonymous, 1) {
@@ -116,8 +128,10 @@ func (c *call) authorizeTarget() (err error) {
 
 // authorizeTenantAction decides an action that names no existing bucket.
 func (c *call) authorizeTenantAction(action access.Action) error {
-	if c.tenant() == access.Anonymous ||
-		action.IsWrite() && (c.credential.IsReadOnly || len(c.credential.Buckets) > 0 || c.catalog.FindTenant(c.tenant()).IsPurging) {
+	if err := c.checkCredential(c.catalog); err != nil {
+		return err
+	}
+	if c.tenant() == access.Anonymous || action.IsWrite() && (c.credential.IsRestricted() || c.catalog.FindTenant(c.tenant()).IsPurging) {
 		return newError(object.CodeAccessDenied, "The requester may not perform s3:%s.", action)
 	}
 	return nil

@@ -66,11 +66,8 @@ func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 }
 
 func (a *authorizer) checkCatalog(m *catalog.Map) error {
-	credential := a.call.credential
-	if credential != anonymousCredential {
-		if credential = m.FindAccessKey(credential.ID); credential == nil || credential.Secret != a.call.credential.Secret || credential.Tenant != a.call.tenant() {
-			return errUnknownAccessKey
-		}
+	if err := a.call.checkCredential(m); err != nil {
+		return err
 	}
 	bucket := m.FindBucket(a.bucket.ID)
 	switch {
@@ -79,13 +76,14 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 		return errAccessChanged
 	case bucket.IsFinished() || bucket.State == catalog.BucketPurging:
 		return newNoSuchBucketError(bucket.Name)
-	case !credential.CoversBucket(bucket.ID) || credential.IsReadOnly && a.action.IsWrite():
-		return a.newDenial(a.action)
+	}
+	if err := a.checkKeyScope(bucket); err != nil {
+		return err
 	}
 	sharing, err := a.call.handler.getSharing(bucket)
 	switch {
 	case err != nil, a.isProvisional && sharing.Policy != nil:
-	case !sharing.DependsOnVersion(credential.Tenant, a.action):
+	case !sharing.DependsOnVersion(a.call.tenant(), a.action):
 		err = a.checkRules(&sharing.Rules, nil)
 		if err != nil && a.needsVersion && !a.action.IsWrite() && bucket.Revision == a.bucket.Revision && a.mayListKey(&sharing.Rules) {
 			// AuthorizeVersion refuses the version, or lets the read report its absence.
@@ -97,6 +95,36 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	}
 	if err == nil && bucket.State == catalog.BucketDeleting && a.action.IsWrite() {
 		return errBucketDeleting
+	}
+	return err
+}
+
+// checkKeyScope applies the restrictions of the access key, which never change.
+func (a *authorizer) checkKeyScope(bucket *catalog.Bucket) error {
+	c := a.call
+	if !c.credential.IsRestricted() {
+		return nil
+	}
+	operation := access.Operation{
+		Bucket: bucket.ID, Key: a.key, HasKey: a.key != "",
+		LiftsLegalHold: a.action == access.PutObjectLegalHold && c.requestLock.LegalHold == object.LegalHoldOff,
+	}
+	if slices.Contains(c.operation.parameters, "prefix") {
+		operation.Key, operation.HasKey = c.parameter("prefix"), true
+	}
+	for index, action := range append([]access.Action{a.action}, a.extraActions...) {
+		operation.Action, operation.IsUpload = action, index > 0 && a.action == access.PutObject
+		if !operation.IsInScope(c.credential) {
+			return newError(object.CodeAccessDenied, "The scope of the access key excludes this s3:%s on bucket=%q key=%q.",
+				action, bucket.Name, operation.Key)
+		}
+	}
+	if !c.credential.IsAppendOnly || a.action != access.PutObject {
+		return nil
+	}
+	configuration, err := c.handler.objects.GetConfiguration(bucket)
+	if err == nil && configuration.Versioning == object.VersioningSuspended {
+		return newError(object.CodeAccessDenied, "Versioning is suspended, so a write by an append-only key could replace a noncurrent version.")
 	}
 	return err
 }
@@ -156,6 +184,7 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
 	return access.Request{
 		Tenant: a.call.tenant(), AccessKeyID: a.call.credential.ID, BucketName: a.bucket.Name, Key: a.key,
+		IsRootKey: a.call.credential.IsRoot, IsNewTenant: dereference(a.call.catalog.FindTenant(a.call.tenant())).CreationRevision > 0,
 		FindValue: func(key access.Key) (string, bool) { return a.call.findConditionValue(key, existingTags) },
 	}
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"ringstore/internal/object"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/s3/access"
 )
 
 const (
@@ -23,8 +25,39 @@ var errConcurrentChange = newError("OperationAborted", "Another change to the bu
 
 func (c *call) bucketOwner() *catalog.Tenant { return c.catalog.FindTenant(c.bucket.Tenant) }
 
-// changeBucket commits change. After a success or a conflict, c.catalog reflects the outcome.
+// changeBucket is commitBucketChange for a change that the requester must be authorized to make when
+// it commits. The bucket's revision in change covers the policy and the ACL, and change.Access covers the key.
 func (c *call) changeBucket(change control.BucketChange) (*control.ChangeReply, error) {
+	for range maxChangeAttempts {
+		if err := c.authorizeChange(); err != nil {
+			return nil, err
+		}
+		change.Access = catalog.Access{Tenant: c.tenant(), Revision: c.catalog.Revision}
+		reply, err := c.commitBucketChange(change)
+		if rpc.GetCode(err) != rpc.CodeStaleMap {
+			return reply, err
+		}
+		if err := c.syncCatalog(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, errConcurrentChange
+}
+
+func (c *call) authorizeChange() error {
+	if c.bucket == nil {
+		return c.authorizeTenantAction(c.operation.action)
+	}
+	_, err := c.authorizer.Authorize(c.catalog)
+	if errors.Is(err, errBucketDeleting) && c.operation.action == access.DeleteBucket {
+		// The revision in the change tells whether this request started the deletion.
+		return nil
+	}
+	return err
+}
+
+// commitBucketChange commits change. After a success or a conflict, c.catalog reflects the outcome.
+func (c *call) commitBucketChange(change control.BucketChange) (*control.ChangeReply, error) {
 	reply, err := c.handler.controller.ChangeBucket(change)
 	if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
 		return reply, err

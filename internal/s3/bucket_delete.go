@@ -33,13 +33,18 @@ func (c *call) deleteBucket() error {
 			err = errBucketNotEmpty
 		}
 	}
+	if err == nil {
+		var deleted *control.ChangeReply
+		if deleted, err = c.setBucketState(marked.Revision, catalog.BucketDeleted); deleted != nil && err != nil {
+			return err
+		}
+	}
 	if err != nil {
-		if _, revertErr := c.setBucketState(marked.Revision, catalog.BucketActive); revertErr != nil {
+		// The reactivation needs no authorization: the requester may have lost it.
+		revert := &control.BucketTransition{Bucket: c.bucket.ID, IfRevision: marked.Revision, State: catalog.BucketActive}
+		if _, revertErr := c.commitBucketChange(control.BucketChange{SetState: revert}); revertErr != nil {
 			c.logFailure(revertErr)
 		}
-		return err
-	}
-	if _, err := c.setBucketState(marked.Revision, catalog.BucketDeleted); err != nil {
 		return err
 	}
 	return c.sendEmpty(204)

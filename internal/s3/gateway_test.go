@@ -51,6 +51,9 @@ func TestGateway(t *testing.T) {
 		"malformed-documents": testMalformedDocuments, "undeclared-chunks": testUndeclaredChunks, "stored-cors": testStoredCORS,
 		"lock-conditions": testLockConditions, "no-overwrite": testNoOverwritePolicy, "copied-tags": testCopiedTags,
 		"lock-headers": testLockHeadersNeedPermission, "unsigned-content-type": testUnsignedContentType,
+		"revoked-configuration": testRevocationDuringConfiguration, "revoked-deletion": testRevocationDuringBucketDeletion,
+		"root-key": testOnlyRootKeyIsExempt, "bucket-keys": testBucketKeys, "append-only": testAppendOnlyKey, "prefix-keys": testPrefixKey,
+		"absent-principals": testAbsentPrincipals, "stored-policies": testUnvalidatedPolicies,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions, "part-quotas": testQuotaCountsParts,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -166,7 +166,7 @@ func (c *call) run(rawQuery string) error {
 	}
 	err := c.operation.handle(c)
 	c.releaseSlot(object.GetCode(err) == object.CodeNoSuchKey)
-	return err
+	return c.explainImplicitCondition(err)
 }
 
 func (c *call) logFailure(err error) {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"errors"
 	"strconv"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // The names of the documents in catalog.Bucket.Configurations that govern sharing. They are in S3's
-// own formats, except aclDocument, which is the result of access.ACL.Encode.
+// own formats, except aclDocument, which is the result of access.ACL.Encode, and see validatedPolicyPrefix.
 const (
 	aclDocument         = "acl"
 	policyDocument      = "policy"
@@ -25,6 +26,9 @@ const (
 const (
 	maxCachedSharings = 16384
 	enforcedOwnership = "BucketOwnerEnforced"
+	// validatedPolicyPrefix is format 2 of policyDocument: the text that follows has passed
+	// access.Policy.Validate. Format 1 is the bare text.
+	validatedPolicyPrefix = "\x02"
 )
 
 // sharing holds the decoded documents of one revision of a bucket. It is immutable.
@@ -45,7 +49,7 @@ func (h *Handler) getSharing(bucket *catalog.Bucket) (*sharing, error) {
 	var errs [4]error
 	decoded.ACL, errs[0] = access.DecodeACL(documents[aclDocument], bucket.Tenant)
 	if document := documents[policyDocument]; document != nil {
-		decoded.Policy, errs[1] = access.ParsePolicy(document, bucket.Name, isConditionKey)
+		decoded.Policy, errs[1] = decodePolicy(document, bucket.Name)
 	}
 	if document := documents[publicBlockDocument]; document != nil {
 		decoded.Block, errs[2] = parsePublicAccessBlock(document)
@@ -58,6 +62,15 @@ func (h *Handler) getSharing(bucket *catalog.Bucket) (*sharing, error) {
 	}
 	h.sharings.Set(bucket.ID, decoded)
 	return decoded, nil
+}
+
+func decodePolicy(document []byte, bucketName string) (*access.Policy, error) {
+	text, isValidated := bytes.CutPrefix(document, []byte(validatedPolicyPrefix))
+	policy, err := access.ParsePolicy(text, bucketName, isConditionKey)
+	if err != nil || isValidated {
+		return policy, err
+	}
+	return policy.MakeFailClosed(), nil
 }
 
 // configureSharing is configureBucket for a document that depends on the other documents of this file.
@@ -76,6 +89,7 @@ func (c *call) getBucketPolicy() error {
 	if !found {
 		return newError("NoSuchBucketPolicy", "The bucket has no policy.")
 	}
+	document = bytes.TrimPrefix(document, []byte(validatedPolicyPrefix))
 	c.setHeader("Content-Type", "application/json")
 	c.setHeader("Content-Length", strconv.Itoa(len(document)))
 	return c.send(200, document)
@@ -83,6 +97,13 @@ func (c *call) getBucketPolicy() error {
 
 func (c *call) putBucketPolicy() error {
 	policy, err := access.ParsePolicy(c.document, c.bucketName, isConditionKey)
+	if err == nil && policy.Validate(c.principalExists) != nil {
+		// A principal may be newer than the gateway's catalog.
+		if err := c.syncCatalog(); err != nil {
+			return err
+		}
+		err = policy.Validate(c.principalExists)
+	}
 	if err != nil {
 		return newError("MalformedPolicy", "The policy is invalid: %v", err)
 	}
@@ -90,8 +111,16 @@ func (c *call) putBucketPolicy() error {
 		if current.Block.BlocksPolicy && policy.IsPublic() {
 			return nil, newError(object.CodeAccessDenied, "The bucket's BlockPublicPolicy setting refuses a public policy.")
 		}
-		return c.document, nil
+		return append([]byte(validatedPolicyPrefix), c.document...), nil
 	})
+}
+
+func (c *call) principalExists(tenant catalog.TenantID, accessKeyID string) bool {
+	if accessKeyID == "" {
+		return c.catalog.FindTenant(tenant) != nil
+	}
+	key := c.catalog.FindAccessKey(accessKeyID)
+	return key != nil && key.Tenant == tenant
 }
 
 func (c *call) getPolicyStatus() error {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -155,5 +156,19 @@ func (c *call) parseWriteConditions() (object.WriteConditions, error) {
 		// Any other value overwrites, and yet satisfies a policy that requires the header.
 		return conditions, newError(codeNotImplemented, "If-None-Match is %.64q, and a write implements only *.", conditions.IfNoneMatch)
 	}
+	if c.credential.IsAppendOnly {
+		conditions.IfNoneMatch = "*"
+	}
 	return conditions, nil
+}
+
+// explainImplicitCondition reports the failure of the condition that an append-only key adds as a denial.
+func (c *call) explainImplicitCondition(err error) error {
+	isCondition := func(header sigv4.Field) bool {
+		return strings.HasPrefix(header.Name, "if-") || strings.HasPrefix(header.Name, copySourceHeader+"-if-")
+	}
+	if c.credential.IsAppendOnly && object.GetCode(err) == object.CodePreconditionFailed && !slices.ContainsFunc(c.request.Headers, isCondition) {
+		return newError(object.CodeAccessDenied, "The access key is append-only, and key=%q exists.", c.key)
+	}
+	return err
 }

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	minSecretLength   = 8
-	maxSecretLength   = 128
-	maxKeyBucketCount = 1000
+	minSecretLength = 8
+	maxSecretLength = 128
 )
 
 // copyTenant returns a copy that the caller may change.
@@ -45,12 +44,12 @@ func (t *transaction) createTenant(creation *control.TenantCreation) error {
 		return rpc.Errorf(rpc.CodeConflict, "tenant=%q already exists", creation.Name)
 	}
 	accessKey := creation.AccessKey
-	accessKey.Tenant = t.ledger.LastTenant + 1
+	accessKey.Tenant, accessKey.IsRoot = t.ledger.LastTenant+1, true
 	if err := t.addAccessKey(&accessKey); err != nil {
 		return err
 	}
 	t.ledger.LastTenant = accessKey.Tenant
-	t.delta.Tenants = []*catalog.Tenant{{ID: accessKey.Tenant, Name: creation.Name, Revision: t.delta.Revision}}
+	t.delta.Tenants = []*catalog.Tenant{{ID: accessKey.Tenant, Name: creation.Name, Revision: t.delta.Revision, CreationRevision: t.delta.Revision}}
 	return nil
 }
 
@@ -71,8 +70,8 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 	if t.current.FindAccessKey(accessKey.ID) != nil {
 		return rpc.Errorf(rpc.CodeConflict, "access_key=%q already exists", accessKey.ID)
 	}
-	if len(accessKey.Buckets) > maxKeyBucketCount {
-		return rpc.Errorf(rpc.CodeInvalid, "the key names bucket_count=%d, which exceeds %d", len(accessKey.Buckets), maxKeyBucketCount)
+	if err := accessKey.CheckScope(); err != nil {
+		return err
 	}
 	for _, id := range accessKey.Buckets {
 		if bucket := t.current.FindBucket(id); bucket == nil || bucket.Tenant != accessKey.Tenant {

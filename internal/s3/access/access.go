@@ -16,6 +16,10 @@ const Anonymous catalog.TenantID = 0
 type Request struct {
 	Tenant      catalog.TenantID
 	AccessKeyID string
+	// IsRootKey means that the access key is a root key of Tenant.
+	IsRootKey bool
+	// IsNewTenant means that Tenant was created after the last policy that was stored without Validate.
+	IsNewTenant bool
 	Action      Action
 	// Key is empty for an action on the bucket.
 	BucketName, Key string
@@ -49,16 +53,21 @@ type Rules struct {
 }
 
 // Allows reports whether request is permitted. A denial in the policy overrides every grant, except
-// that the owner can always read, replace and delete the policy.
+// that a root key of the owner can always read, replace and delete the policy. Another key that a
+// denial covers changes the policy only if the policy allows that.
 func (r *Rules) Allows(request *Request) bool {
 	isOwner := request.Tenant == r.Owner
 	if r.Policy != nil {
+		isPolicyAction := strings.HasSuffix(string(request.Action), "BucketPolicy")
 		isAllowed, isDenied := r.Policy.evaluate(request)
 		if isDenied {
-			return isOwner && strings.HasSuffix(string(request.Action), "BucketPolicy")
+			return isOwner && request.IsRootKey && isPolicyAction
 		}
 		if isAllowed && (!r.Block.RestrictsPolicy || !r.Policy.IsPublic()) {
 			return true
+		}
+		if isPolicyAction && request.Action.IsWrite() && !request.IsRootKey && r.Policy.restrictsRequester(request) {
+			return false
 		}
 	}
 	switch {

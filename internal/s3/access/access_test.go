@@ -46,9 +46,11 @@ func TestPolicyDecisions(t *testing.T) {
 		{Anonymous, "", GetObject, "public/a", true}, {Anonymous, "", GetObject.ForVersion("v"), "public/a", false}, {Anonymous, "", GetObject, "Public/a", false},
 		{Anonymous, "", GetObject, "public/a.key", false}, {owner, "", GetObject, "a.key", false},
 		{owner, "", GetObject, "internal/a", true}, {partner, "", GetObject, "internal/a", false},
-		{owner, "", ListBucket, "", false}, {owner, "", "DeleteBucketPolicy", "", true}, {partner, "", "DeleteBucketPolicy", "", false},
+		{owner, "ROOT", ListBucket, "", false}, {owner, "ROOT", "DeleteBucketPolicy", "", true},
+		{owner, "KEY", "DeleteBucketPolicy", "", false}, {partner, "ROOT", "DeleteBucketPolicy", "", false},
 	} {
 		request := Request{Tenant: testCase.tenant, AccessKeyID: testCase.accessKeyID, Action: testCase.action, BucketName: "media", Key: testCase.key}
+		request.IsRootKey = testCase.accessKeyID == "ROOT"
 		if rules.Allows(&request) != testCase.expected {
 			t.Errorf("wrong decision for %+v", testCase)
 		}

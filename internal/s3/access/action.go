@@ -8,10 +8,12 @@ type Action string
 // The actions that code refers to by name.
 const (
 	CreateBucket       Action = "CreateBucket"
+	DeleteBucket       Action = "DeleteBucket"
 	ListBucket         Action = "ListBucket"
 	GetObject          Action = "GetObject"
 	PutObject          Action = "PutObject"
 	DeleteObject       Action = "DeleteObject"
+	AbortUpload        Action = "AbortMultipartUpload"
 	PutObjectACL       Action = "PutObjectAcl"
 	PutObjectTagging   Action = "PutObjectTagging"
 	PutObjectRetention Action = "PutObjectRetention"
@@ -26,7 +28,7 @@ var (
 	// bucketPermissions holds the actions that the ACL of a bucket can grant.
 	bucketPermissions = map[Action]Permission{
 		ListBucket: Read, "ListBucketVersions": Read, "ListBucketMultipartUploads": Read,
-		PutObject: Write, DeleteObject: Write, "AbortMultipartUpload": Write, "ListMultipartUploadParts": Write,
+		PutObject: Write, DeleteObject: Write, AbortUpload: Write, "ListMultipartUploadParts": Write,
 		"GetBucketAcl": ReadACP, "PutBucketAcl": WriteACP,
 	}
 	// versionPermissions holds every action that reads or edits an existing version, with the

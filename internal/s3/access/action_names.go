@@ -33,9 +33,22 @@ var (
 
 	// impliedActions are never evaluated, because GetObject or GetObjectVersion authorizes their operation.
 	impliedActions = splitNames(`GetObjectAttributes GetObjectVersionAttributes`)
+
+	// bucketPolicyActions omits the actions that name no existing bucket, which no bucket policy governs.
+	bucketPolicyActions = slices.DeleteFunc(slices.Concat(enforcedActions, unimplementedActions, impliedActions), func(name string) bool {
+		return name == "createbucket" || name == "listallmybuckets"
+	})
+	// otherObjectActions are the actions on an object whose names do not say so.
+	otherObjectActions = splitNames(`
+		AbortMultipartUpload BypassGovernanceRetention ListMultipartUploadParts InitiateReplication ReplicateDelete ReplicateTags`)
 )
 
 func splitNames(text string) []string { return strings.Fields(strings.ToLower(text)) }
+
+// isObjectAction reports whether the resource of the action with the lowercase name is an object, and not a bucket.
+func isObjectAction(name string) bool {
+	return strings.Contains(name, "object") && !strings.Contains(name, "objectlock") || slices.Contains(otherObjectActions, name)
+}
 
 // checkActionPattern refuses a pattern that matches no action, and a denial that would have no effect.
 func checkActionPattern(pattern string, isDenied bool) error {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"ringstore/internal/catalog"
 )
 
 // The names of the condition keys that this package interprets.
@@ -38,6 +40,8 @@ type condition struct {
 	// isOptional is the suffix IfExists, and testsAbsence is the operator Null.
 	isOptional, testsAbsence bool
 	fixesRequester           bool
+	// accounts holds the tenants that a condition on AccountKey names.
+	accounts []principal
 }
 
 func (c *condition) holds(request *Request) bool {
@@ -162,6 +166,9 @@ func parseCondition(operatorName string, key Key, values []any) (condition, erro
 			return parsed, err
 		}
 		parsed.matchers = append(parsed.matchers, matches)
+		if id, err := strconv.ParseUint(fmt.Sprint(value), 10, 64); err == nil && key.Name == AccountKey {
+			parsed.accounts = append(parsed.accounts, principal{tenant: catalog.TenantID(id)})
+		}
 	}
 	return parsed, nil
 }

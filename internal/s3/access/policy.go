@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,7 +25,10 @@ var principalPattern = regexp.MustCompile(`^(?:([0-9]+)|arn:aws:iam::([0-9]+):(?
 // Policy is a parsed bucket policy. It is immutable.
 type Policy struct {
 	statements       []statement
+	bucketName       string
 	usesExistingTags bool
+	// isUnvalidated means that the policy may name tenants that did not exist when it was stored.
+	isUnvalidated bool
 }
 
 type statement struct {
@@ -121,7 +125,7 @@ func ParsePolicy(text []byte, bucketName string, isKnownKey func(name string) bo
 	case bytes.Contains(text, []byte("${")):
 		return nil, errors.New("policy variables are not implemented")
 	}
-	policy := &Policy{}
+	policy := &Policy{bucketName: bucketName}
 	for index := range document.Statement {
 		parsed, err := document.Statement[index].parse(bucketName, isKnownKey)
 		if err != nil {
@@ -201,19 +205,47 @@ func parsePrincipals(text []byte) (principals []principal, err error) {
 	return principals, nil
 }
 
+// unnamedTenant is a tenant that no policy names.
+const unnamedTenant catalog.TenantID = math.MaxUint64
+
 func (p *Policy) evaluate(request *Request) (isAllowed, isDenied bool) {
+	isAllowed, isDenied = p.evaluateStatements(request)
+	if !p.isUnvalidated || !request.IsNewTenant || isDenied {
+		return isAllowed, isDenied
+	}
+	// The tenant did not exist when the policy was stored, so its ID must gain it nothing.
+	unnamed := *request
+	unnamed.Tenant, unnamed.FindValue = unnamedTenant, func(key Key) (string, bool) {
+		if key.Name == AccountKey {
+			return unnamedTenant.String(), true
+		}
+		return request.FindValue(key)
+	}
+	isUnnamedAllowed, isDenied := p.evaluateStatements(&unnamed)
+	return isAllowed && isUnnamedAllowed, isDenied
+}
+
+// coversRequester reports whether the principals of s include the requester.
+func (s *statement) coversRequester(request *Request) bool {
+	return s.excludesPrincipals != slices.ContainsFunc(s.principals, func(named principal) bool {
+		return named == principal{} || named.tenant == request.Tenant && (named.accessKeyID == "" || named.accessKeyID == request.AccessKeyID)
+	})
+}
+
+// restrictsRequester reports whether any denial covers the requester, whatever its action.
+func (p *Policy) restrictsRequester(request *Request) bool {
+	return slices.ContainsFunc(p.statements, func(s statement) bool { return s.isDenial && s.coversRequester(request) })
+}
+
+func (p *Policy) evaluateStatements(request *Request) (isAllowed, isDenied bool) {
 	action, resource := strings.ToLower(string(request.Action)), request.BucketName
 	if request.Key != "" {
 		resource += "/" + request.Key
 	}
-	isRequester := func(named principal) bool {
-		return named == principal{} || named.tenant == request.Tenant && (named.accessKeyID == "" || named.accessKeyID == request.AccessKeyID)
-	}
 	isViolated := func(c condition) bool { return !c.holds(request) }
 	for index := range p.statements {
 		s := &p.statements[index]
-		if slices.ContainsFunc(s.principals, isRequester) == s.excludesPrincipals ||
-			!s.actions.matches(action) || !s.resources.matches(resource) || slices.ContainsFunc(s.conditions, isViolated) {
+		if !s.coversRequester(request) || !s.actions.matches(action) || !s.resources.matches(resource) || slices.ContainsFunc(s.conditions, isViolated) {
 			continue
 		}
 		if s.isDenial {
