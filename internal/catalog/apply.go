@@ -40,6 +40,7 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	next := *m
 	next.Revision = delta.Revision
 	next.applyProperties(delta)
+	next.applyTimeGaps(delta)
 	next.applyTenants(delta)
 	if err := errors.Join(next.applyMembers(delta), next.applyRings(delta), next.applyBuckets(delta.Buckets), next.applyRevocations(delta.RevokedIdentities)); err != nil {
 		return nil, fmt.Errorf("apply catalog delta: revision=%d: %w", delta.Revision, err)

@@ -38,6 +38,8 @@ type Delta struct {
 	Settings          *Settings       `msg:",omitempty"`
 	AreRemovalsPaused *bool           `msg:",omitempty"`
 	RebuildOrders     []*RebuildOrder `msg:",omitempty"`
+	TimeGaps          []TimeGap       `msg:",omitempty"`
+	TrashFreezes      []TrashFreeze   `msg:",omitempty"`
 
 	Tenants           []*Tenant    `msg:",omitempty"`
 	AccessKeys        []*AccessKey `msg:",omitempty"`
@@ -114,6 +116,8 @@ func (m *Map) Snapshot() *Delta {
 		Settings:          new(m.Settings),
 		AreRemovalsPaused: new(m.AreRemovalsPaused),
 		RebuildOrders:     m.RebuildOrders,
+		TimeGaps:          m.TimeGaps,
+		TrashFreezes:      m.TrashFreezes,
 		Tenants:           slices.Collect(m.AllTenants()),
 		AccessKeys:        slices.Collect(m.AllAccessKeys()),
 		Buckets:           slices.Collect(m.AllBuckets()),

@@ -17,8 +17,8 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -60,25 +60,33 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Tenants == nil {
+	if z.TimeGaps == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.AccessKeys == nil {
+	if z.TrashFreezes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.RevokedAccessKeys == nil {
+	if z.Tenants == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Buckets == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.RevokedIdentities == nil {
+	if z.RevokedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Buckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -237,67 +245,91 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "Tenants"
-			o = append(o, 0xa7, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenants)))
-			for za0008 := range z.Tenants {
-				if z.Tenants[za0008] == nil {
-					o = msgp.AppendNil(o)
-				} else {
-					o, err = z.Tenants[za0008].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Tenants", za0008)
-						return
-					}
+			// string "TimeGaps"
+			o = append(o, 0xa8, 0x54, 0x69, 0x6d, 0x65, 0x47, 0x61, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.TimeGaps)))
+			for za0008 := range z.TimeGaps {
+				o, err = z.TimeGaps[za0008].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "TimeGaps", za0008)
+					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "AccessKeys"
-			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
-			for za0009 := range z.AccessKeys {
-				if z.AccessKeys[za0009] == nil {
+			// string "TrashFreezes"
+			o = append(o, 0xac, 0x54, 0x72, 0x61, 0x73, 0x68, 0x46, 0x72, 0x65, 0x65, 0x7a, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.TrashFreezes)))
+			for za0009 := range z.TrashFreezes {
+				o, err = z.TrashFreezes[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "TrashFreezes", za0009)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Tenants"
+			o = append(o, 0xa7, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenants)))
+			for za0010 := range z.Tenants {
+				if z.Tenants[za0010] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.AccessKeys[za0009].MarshalMsg(o)
+					o, err = z.Tenants[za0010].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "AccessKeys", za0009)
+						err = msgp.WrapError(err, "Tenants", za0010)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "RevokedAccessKeys"
-			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedAccessKeys)))
-			for za0010 := range z.RevokedAccessKeys {
-				o = msgp.AppendString(o, z.RevokedAccessKeys[za0010])
-			}
-		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "Buckets"
-			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-			for za0011 := range z.Buckets {
-				if z.Buckets[za0011] == nil {
+			// string "AccessKeys"
+			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
+			for za0011 := range z.AccessKeys {
+				if z.AccessKeys[za0011] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.Buckets[za0011].MarshalMsg(o)
+					o, err = z.AccessKeys[za0011].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0011)
+						err = msgp.WrapError(err, "AccessKeys", za0011)
 						return
 					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "RevokedAccessKeys"
+			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedAccessKeys)))
+			for za0012 := range z.RevokedAccessKeys {
+				o = msgp.AppendString(o, z.RevokedAccessKeys[za0012])
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Buckets"
+			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+			for za0013 := range z.Buckets {
+				if z.Buckets[za0013] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Buckets[za0013].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Buckets", za0013)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
-			for za0012 := range z.RevokedIdentities {
-				o = msgp.AppendString(o, z.RevokedIdentities[za0012])
+			for za0014 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0014])
 			}
 		}
 	}
@@ -619,151 +651,197 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Tenants":
+		case "TimeGaps":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Tenants")
+				err = msgp.WrapError(err, "TimeGaps")
 				return
 			}
 			if zb0010 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Tenants) >= int(zb0010) {
-				z.Tenants = (z.Tenants)[:zb0010]
+			if cap(z.TimeGaps) >= int(zb0010) {
+				z.TimeGaps = (z.TimeGaps)[:zb0010]
 			} else {
-				z.Tenants = make([]*Tenant, zb0010)
+				z.TimeGaps = make([]TimeGap, zb0010)
 			}
-			for za0008 := range z.Tenants {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Tenants[za0008] = nil
-				} else {
-					if z.Tenants[za0008] == nil {
-						z.Tenants[za0008] = new(Tenant)
-					}
-					bts, err = z.Tenants[za0008].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Tenants", za0008)
-						return
-					}
+			for za0008 := range z.TimeGaps {
+				bts, err = z.TimeGaps[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TimeGaps", za0008)
+					return
 				}
 			}
-		case "AccessKeys":
+		case "TrashFreezes":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AccessKeys")
+				err = msgp.WrapError(err, "TrashFreezes")
 				return
 			}
 			if zb0011 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0011) {
-				z.AccessKeys = (z.AccessKeys)[:zb0011]
+			if cap(z.TrashFreezes) >= int(zb0011) {
+				z.TrashFreezes = (z.TrashFreezes)[:zb0011]
 			} else {
-				z.AccessKeys = make([]*AccessKey, zb0011)
+				z.TrashFreezes = make([]TrashFreeze, zb0011)
 			}
-			for za0009 := range z.AccessKeys {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.AccessKeys[za0009] = nil
-				} else {
-					if z.AccessKeys[za0009] == nil {
-						z.AccessKeys[za0009] = new(AccessKey)
-					}
-					bts, err = z.AccessKeys[za0009].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "AccessKeys", za0009)
-						return
-					}
+			for za0009 := range z.TrashFreezes {
+				bts, err = z.TrashFreezes[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TrashFreezes", za0009)
+					return
 				}
 			}
-		case "RevokedAccessKeys":
+		case "Tenants":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokedAccessKeys")
+				err = msgp.WrapError(err, "Tenants")
 				return
 			}
 			if zb0012 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedAccessKeys) >= int(zb0012) {
-				z.RevokedAccessKeys = (z.RevokedAccessKeys)[:zb0012]
+			if cap(z.Tenants) >= int(zb0012) {
+				z.Tenants = (z.Tenants)[:zb0012]
 			} else {
-				z.RevokedAccessKeys = make([]string, zb0012)
+				z.Tenants = make([]*Tenant, zb0012)
 			}
-			for za0010 := range z.RevokedAccessKeys {
-				z.RevokedAccessKeys[za0010], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RevokedAccessKeys", za0010)
-					return
+			for za0010 := range z.Tenants {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Tenants[za0010] = nil
+				} else {
+					if z.Tenants[za0010] == nil {
+						z.Tenants[za0010] = new(Tenant)
+					}
+					bts, err = z.Tenants[za0010].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tenants", za0010)
+						return
+					}
 				}
 			}
-		case "Buckets":
+		case "AccessKeys":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Buckets")
+				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
 			if zb0013 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0013) {
-				z.Buckets = (z.Buckets)[:zb0013]
+			if cap(z.AccessKeys) >= int(zb0013) {
+				z.AccessKeys = (z.AccessKeys)[:zb0013]
 			} else {
-				z.Buckets = make([]*Bucket, zb0013)
+				z.AccessKeys = make([]*AccessKey, zb0013)
 			}
-			for za0011 := range z.Buckets {
+			for za0011 := range z.AccessKeys {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.Buckets[za0011] = nil
+					z.AccessKeys[za0011] = nil
 				} else {
-					if z.Buckets[za0011] == nil {
-						z.Buckets[za0011] = new(Bucket)
+					if z.AccessKeys[za0011] == nil {
+						z.AccessKeys[za0011] = new(AccessKey)
 					}
-					bts, err = z.Buckets[za0011].UnmarshalMsg(bts)
+					bts, err = z.AccessKeys[za0011].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0011)
+						err = msgp.WrapError(err, "AccessKeys", za0011)
 						return
 					}
 				}
 			}
-		case "RevokedIdentities":
+		case "RevokedAccessKeys":
 			var zb0014 uint32
 			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokedIdentities")
+				err = msgp.WrapError(err, "RevokedAccessKeys")
 				return
 			}
 			if zb0014 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0014) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0014]
+			if cap(z.RevokedAccessKeys) >= int(zb0014) {
+				z.RevokedAccessKeys = (z.RevokedAccessKeys)[:zb0014]
 			} else {
-				z.RevokedIdentities = make([]string, zb0014)
+				z.RevokedAccessKeys = make([]string, zb0014)
 			}
-			for za0012 := range z.RevokedIdentities {
-				z.RevokedIdentities[za0012], bts, err = msgp.ReadStringBytes(bts)
+			for za0012 := range z.RevokedAccessKeys {
+				z.RevokedAccessKeys[za0012], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokedIdentities", za0012)
+					err = msgp.WrapError(err, "RevokedAccessKeys", za0012)
+					return
+				}
+			}
+		case "Buckets":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if zb0015 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Buckets) >= int(zb0015) {
+				z.Buckets = (z.Buckets)[:zb0015]
+			} else {
+				z.Buckets = make([]*Bucket, zb0015)
+			}
+			for za0013 := range z.Buckets {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Buckets[za0013] = nil
+				} else {
+					if z.Buckets[za0013] == nil {
+						z.Buckets[za0013] = new(Bucket)
+					}
+					bts, err = z.Buckets[za0013].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Buckets", za0013)
+						return
+					}
+				}
+			}
+		case "RevokedIdentities":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedIdentities")
+				return
+			}
+			if zb0016 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RevokedIdentities) >= int(zb0016) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0016]
+			} else {
+				z.RevokedIdentities = make([]string, zb0016)
+			}
+			for za0014 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0014], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedIdentities", za0014)
 					return
 				}
 			}
@@ -838,37 +916,45 @@ func (z *Delta) Msgsize() (s int) {
 			s += z.RebuildOrders[za0007].Msgsize()
 		}
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0008 := range z.TimeGaps {
+		s += z.TimeGaps[za0008].Msgsize()
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0009 := range z.TrashFreezes {
+		s += z.TrashFreezes[za0009].Msgsize()
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Tenants {
-		if z.Tenants[za0008] == nil {
+	for za0010 := range z.Tenants {
+		if z.Tenants[za0010] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Tenants[za0008].Msgsize()
+			s += z.Tenants[za0010].Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0009 := range z.AccessKeys {
-		if z.AccessKeys[za0009] == nil {
+	for za0011 := range z.AccessKeys {
+		if z.AccessKeys[za0011] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.AccessKeys[za0009].Msgsize()
+			s += z.AccessKeys[za0011].Msgsize()
 		}
 	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0010 := range z.RevokedAccessKeys {
-		s += msgp.StringPrefixSize + len(z.RevokedAccessKeys[za0010])
+	for za0012 := range z.RevokedAccessKeys {
+		s += msgp.StringPrefixSize + len(z.RevokedAccessKeys[za0012])
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0011 := range z.Buckets {
-		if z.Buckets[za0011] == nil {
+	for za0013 := range z.Buckets {
+		if z.Buckets[za0013] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Buckets[za0011].Msgsize()
+			s += z.Buckets[za0013].Msgsize()
 		}
 	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0012 := range z.RevokedIdentities {
-		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0012])
+	for za0014 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0014])
 	}
 	return
 }

@@ -33,6 +33,10 @@ type Map struct {
 	AreRemovalsPaused bool
 	// RebuildOrders is ordered by revision, then by partition.
 	RebuildOrders []*RebuildOrder
+	// TimeGaps holds the intervals that cluster time has skipped, by a step or by its slew.
+	TimeGaps TimeGaps
+	// TrashFreezes is ordered by tenant.
+	TrashFreezes []TrashFreeze
 
 	tenants       *btree.Map[TenantID, *Tenant]
 	accessKeys    *btree.Map[string, *AccessKey]
