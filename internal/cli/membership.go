@@ -47,10 +47,20 @@ func (in *invocation) changeMembership(change control.MembershipChange) error {
 	if len(change.Remove) > 0 {
 		message = fmt.Sprintf("Applied. Keep the node running until `ringstore node progress %s --wait` says that it is safe.", change.Remove[0].Node)
 	}
+	if len(change.AddNodes) > 0 && !in.isFlagTrue("dry-run") && in.awaitsApproval(change.AddNodes[0].Name) {
+		message = "Added, but the change awaits approval: its zones make it move far more than its share. " +
+			"Run `ringstore node set-zone` or `ringstore node approve`."
+	}
 	if len(change.AddDevices) > 0 {
 		message += "\nAdd a [[device]] table to the node's configuration file, create the file allow-empty on the new disk, and restart the node."
 	}
 	return in.printOutcome(result, preview, func(writer io.Writer) { writePreview(writer, preview) }, message+describeNodeFiles(result.Files))
+}
+
+// awaitsApproval reports false if the controllers do not answer, because `status` repeats the message.
+func (in *invocation) awaitsApproval(nodeName string) bool {
+	status, err := in.client.GetStatus()
+	return err == nil && slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == nodeName && node.AwaitsApproval })
 }
 
 // commitNewNodes commits change, which adds specs, and writes the configuration files of those nodes.

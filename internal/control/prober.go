@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -14,28 +15,29 @@ const (
 	// probeTargetCount is the number of peers that each node probes, and so the number that probe it.
 	probeTargetCount = 3
 	probeTimeout     = 2 * HeartbeatInterval
+	// probeInterval follows a successful probe. Each probe costs a TLS handshake.
+	probeInterval = 10 * time.Second
 )
 
-var probeMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](rpc.NodeMethods+130, "control.probe", rpc.RoleNode)
-
-// Prober tests whether a few other nodes accept calls. A heartbeat shows only that a node reaches the controllers.
+// Prober tests whether a few other nodes accept connections. A heartbeat shows only that a node reaches the controllers.
 type Prober struct {
-	environment catalog.Environment
-	node        ring.NodeID
+	endpoint *rpc.Endpoint
+	follower *Follower
 
 	mutex   sync.Mutex
 	targets map[ring.NodeID]*probeTarget
 }
 
 type probeTarget struct {
+	address               string
 	isInFlight, hasResult bool
 	failingFor            time.Duration
+	dueAt                 time.Time
 }
 
-// NewProber returns the Prober of node, and registers the handler that answers the probes of others.
-func NewProber(environment catalog.Environment, node ring.NodeID, mux *rpc.Mux) *Prober {
-	probeMethod.HandleAsync(mux, func(_ rpc.Peer, request *rpc.Empty, respond func(*rpc.Empty, error)) { respond(request, nil) })
-	return &Prober{environment: environment, node: node}
+// NewProber returns the Prober of the node that owns endpoint.
+func NewProber(endpoint *rpc.Endpoint, follower *Follower) *Prober {
+	return &Prober{endpoint: endpoint, follower: follower}
 }
 
 // listProbeTargets spreads the targets evenly over the nodes that send heartbeats, because nodes with
@@ -58,40 +60,42 @@ func listProbeTargets(m *catalog.Map, prober ring.NodeID) (targets []ring.NodeID
 	return targets
 }
 
-// Probe starts the next probes without waiting for them, and returns the results of the earlier ones.
-func (p *Prober) Probe() (results []PeerProbe) {
+// Probe starts the probes that are due, and returns the results of the earlier ones. It is called once per heartbeat.
+func (p *Prober) Probe(ctx context.Context) (results []PeerProbe) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	previous := p.targets
+	m, previous := p.follower.Current(), p.targets
 	p.targets = map[ring.NodeID]*probeTarget{}
-	for _, node := range listProbeTargets(p.environment.Maps.Current(), p.node) {
+	for _, node := range listProbeTargets(m, ring.NodeID(p.endpoint.Peer().ID)) {
 		target := previous[node]
-		if target == nil {
-			target = new(probeTarget)
+		if address := m.Nodes[node].Address; target == nil || target.address != address {
+			target = &probeTarget{address: address}
 		}
 		p.targets[node] = target
 		if target.hasResult {
 			results = append(results, PeerProbe{Node: node, FailingFor: target.failingFor})
 		}
-		if !target.isInFlight {
-			p.sendProbeLocked(node, target)
+		if !target.isInFlight && time.Now().After(target.dueAt) {
+			target.isInFlight = true
+			go p.probeNode(ctx, node, target)
 		}
 	}
 	return results
 }
 
-func (p *Prober) sendProbeLocked(node ring.NodeID, target *probeTarget) {
-	sentAt := p.environment.Runtime.Now()
-	target.isInFlight = true
-	probeMethod.Send(p.environment.Transport, rpc.NodePeer(node), &rpc.Empty{}, sentAt.Add(probeTimeout), func(_ *rpc.Empty, err error) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if err == nil || rpc.GetCode(err) == rpc.CodeOverloaded {
-			*target = probeTarget{hasResult: true}
-			return
-		}
-		// A refused probe stands for the interval until the next, and a pause of this process for at most one timeout.
-		target.failingFor += min(max(p.environment.Runtime.Now().Sub(sentAt), HeartbeatInterval), probeTimeout)
-		target.isInFlight, target.hasResult = false, true
-	})
+func (p *Prober) probeNode(ctx context.Context, node ring.NodeID, target *probeTarget) {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	err := p.endpoint.ProbeAddress(ctx, rpc.NodePeer(node))
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.isInFlight, target.hasResult = false, true
+	if err == nil {
+		target.failingFor, target.dueAt = 0, startedAt.Add(probeInterval)
+		return
+	}
+	// A refused probe stands for the interval until the next, and a pause of this process for at most one timeout.
+	target.failingFor += min(max(time.Since(startedAt), HeartbeatInterval), probeTimeout)
 }

@@ -56,7 +56,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	defer services.Close()
 	records := services.Records
 	connection.Follower.RegisterHandlers(mux)
-	prober := control.NewProber(connection.Environment, c.blobs.LocalNode, mux)
+	prober := control.NewProber(connection.Endpoint, connection.Follower)
 	defer monitor{connection, devices, records, services.Repairs, services.Feeder}.start(ctx, mux)()
 
 	connection.Endpoint.Serve(listener, mux)
@@ -71,7 +71,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	go reportFinishedRebuilds(ctx, connection)
 	go limitHeapGrowth(ctx)
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
-		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: services.Statistics(), Probes: prober.Probe()}
+		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: services.Statistics(), Probes: prober.Probe(ctx)}
 	})
 	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(devices))
 	if !settings.HasGateway {

@@ -28,6 +28,8 @@ const (
 	laneBulk
 	// laneStream carries raw bytes, not frames.
 	laneStream
+	// laneProbe ends after the hellos.
+	laneProbe
 )
 
 var (
@@ -60,7 +62,7 @@ func readHello(reader io.Reader) (hello, error) {
 	}
 	h := hello{lane: lane(encoded[5]), isServing: encoded[6] == 1, version: ClusterVersion(encoded[7])}
 	switch {
-	case string(encoded[:4]) != helloMagic || h.lane > laneStream:
+	case string(encoded[:4]) != helloMagic || h.lane > laneProbe:
 		return hello{}, fmt.Errorf("%w: magic=%q lane=%d", errUnsupportedHello, encoded[:4], h.lane)
 	case encoded[4] != protocolVersion:
 		return hello{}, fmt.Errorf("%w: the peer has protocol_version=%d and this process has protocol_version=%d; "+
@@ -116,6 +118,16 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 	})
 }
 
+// ProbeAddress reports whether peer accepts a new connection at its address. A call cannot show that,
+// because it may use a connection that peer has opened.
+func (e *Endpoint) ProbeAddress(ctx context.Context, peer Peer) error {
+	s, err := e.dial(ctx, peer, laneProbe)
+	if err != nil {
+		return fmt.Errorf("probe the address of %v: %w", peer, err)
+	}
+	return s.Close()
+}
+
 func (e *Endpoint) acceptConnection(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(e.lifetime, acceptQueueTimeout)
 	permit, err := e.acquirePermit(ctx, e.accepts, e.self)
@@ -161,6 +173,8 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		defer context.AfterFunc(e.lifetime, func() { _ = s.Close() })()
 		e.serveJoin(s.secure)
 		_ = s.secure.Close()
+	case received.lane == laneProbe:
+		_ = s.Close()
 	case received.lane == laneStream:
 		e.streams.Load().deliver(s.secure)
 	default:

@@ -53,7 +53,10 @@ export function renderTotals(status, traffic) {
   const { degraded_objects: degradedCount, lost_objects: lostCount } = status.statistics;
   const controllers = status.controllers ?? [];
   const voterCount = controllers.filter((controller) => controller.reachable && controller.voter).length;
-  const { usedBytes, capacityBytes } = sumUsage((status.nodes ?? []).flatMap((node) => node.devices));
+  const devices = (status.nodes ?? []).flatMap((node) => node.devices);
+  const { usedBytes, capacityBytes } = sumUsage(
+    devices.filter((device) => !device.drained && (!device.removed || device.partitions > 0)),
+  );
   const requestRate = traffic?.classes.reduce((sum, { requests }) => sum + requests, 0) ?? 0;
   const errorRate = traffic?.server_errors ?? 0;
   updateContent("cluster-name", `cluster ${status.cluster_id}`);
