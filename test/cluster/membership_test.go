@@ -27,7 +27,9 @@ func TestNodeThatNoPeerReachesIsNotHealthy(t *testing.T) {
 	h := startRunbookHarness(t, nil)
 	address := testutil.MustSucceed(h.Admin.GetStatus()).Nodes[1].Address
 	h.runCommand("node set-address node-1 "+listenSilently(t), 0, "The address")
-	h.waitForReport(func(report *admin.Report) bool { return hasFinding(report, "nodes_unreachable") && report.DownNodeCount == 1 })
+	h.waitForReport(func(report *admin.Report) bool {
+		return hasFinding(report, "nodes_unreachable") && report.DownNodeCount == 1
+	})
 	h.runCommand("status --check", 1, "their peers cannot reach: node-1")
 	h.runCommand("node set-address node-1 "+address, 0, "The address")
 	h.waitUntilHealthy()
