@@ -186,3 +186,31 @@ func TestLossRevealedAfterStartPreventsRecoveryWithoutIntactQuorum(t *testing.T)
 	c.requireActive()
 	c.requireValue(firstKey, 1)
 }
+
+func TestOnlyRebuiltPrimaryRecoversAmongActiveVotersThatMissedRebuild(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	for _, id := range []ring.NodeID{2, 3} {
+		c.Node(id).Process.Pause()
+		c.SetDown(id, true)
+	}
+	c.eraseNodes(1)
+	c.orderRebuild()
+	c.Publisher.Publish(catalogtest.FinishRebuild(c.Map(), hotPartition))
+	c.writeValue(secondKey, 2)
+	c.Kill(1)
+	for _, id := range []ring.NodeID{2, 3} {
+		c.Node(id).Source.IsFrozen = true
+		c.Node(id).Process.Resume()
+	}
+	c.setPlacement(ring.List{1, 2, 3, 4, 5}, nil)
+	for _, id := range []ring.NodeID{2, 3} {
+		c.Node(id).Source.IsFrozen = false
+		c.SetDown(id, false)
+	}
+	c.World.RunFor(time.Second)
+	c.requireUnavailable(firstKey)
+	c.Restart(1)
+	c.requireActive()
+	c.requireValue(firstKey, 0)
+	c.requireValue(secondKey, 2)
+}

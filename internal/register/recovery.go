@@ -198,7 +198,7 @@ func (s *Server) recoverVoters(d destination) error {
 
 // prepareRecovery wins a ballot from a quorum of active voters or, if there is none, from all voters.
 func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], announced []deviceIncarnation) (l *leader, promises votes[*statusReply], err error) {
-	hasActiveQuorum := d.placement.HasQuorum(makeActiveTest(statuses))
+	hasActiveQuorum := hasCompleteActiveQuorum(d.placement, statuses)
 	if hasActiveQuorum {
 		err = d.checkActive(header{})
 	} else {
@@ -224,6 +224,17 @@ func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], an
 		err = checkParticipants(d, promises)
 	}
 	return l, promises, err
+}
+
+// hasCompleteActiveQuorum also applies read rule 1. After a rebuild that omitted primaries, only a recovering voter may
+// have the checkpoint.
+func hasCompleteActiveQuorum(placement ring.Placement, statuses votes[*statusReply]) bool {
+	active := slices.DeleteFunc(slices.Clone(statuses), func(status vote[*statusReply]) bool { return status.reply.IsRecovering })
+	if !placement.HasQuorum(active.hasSucceeded) {
+		return false
+	}
+	_, err := makeSurvey(active)
+	return err == nil
 }
 
 // checkParticipants verifies that statuses omit only voters that are marked down, and that a quorum
