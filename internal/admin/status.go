@@ -62,6 +62,11 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.AssessStatus(ctx, status)
+}
+
+// AssessStatus calls BuildReport with the current catalog.
+func (c *Client) AssessStatus(ctx context.Context, status *control.Status) (*Report, error) {
 	if status.Revision == 0 {
 		return Assess(status, catalog.NewMap()), nil
 	}
@@ -91,6 +96,8 @@ func Assess(status *control.Status, m *catalog.Map) *Report {
 	r.assessTopology()
 	r.assessControllers()
 	r.assessRedundancy(m)
+	r.assessSurveys()
+	r.assessDaemons()
 	r.assessControls(m)
 	r.sortFindings()
 	return r
@@ -122,7 +129,7 @@ func (r *Report) addNames(severity Health, code, label string, names []string, a
 
 func (r *Report) assessNodes() {
 	var down, silent, offline, full, draining []string
-	failedNodes := map[ring.NodeID]bool{}
+	outageSeverity := HealthAttention
 	for _, node := range r.Nodes {
 		if isRetired(node) {
 			continue
@@ -135,7 +142,7 @@ func (r *Report) assessNodes() {
 		for _, device := range node.Devices {
 			name := node.Name + "/" + device.Name
 			if (node.IsDown || device.IsOffline) && device.PartitionCount > 0 {
-				failedNodes[node.ID] = true
+				outageSeverity = HealthDegraded
 			}
 			switch {
 			case node.IsDown, device.IsRemoved && device.IsDrained:
@@ -149,13 +156,6 @@ func (r *Report) assessNodes() {
 				full = append(full, name)
 			}
 		}
-	}
-	if len(failedNodes) > toleratedNodeCount {
-		r.addCount(HealthCritical, "too_many_failures", "some objects may be unreadable; failed nodes that still hold partitions", int64(len(failedNodes)), "bring them back with their disks; do not erase any of them")
-	}
-	outageSeverity := HealthAttention
-	if len(failedNodes) > 0 {
-		outageSeverity = HealthDegraded
 	}
 	r.addNames(outageSeverity, "nodes_down", "nodes down", down, "restart each, or run `ringstore node remove NAME` if it will not return")
 	r.addNames(outageSeverity, "devices_offline", "devices offline", offline, "read the node's log; replace the disk, create the file allow-empty on it and restart the node, or run `ringstore device remove NODE DEVICE`")
@@ -186,16 +186,9 @@ func isRetired(node control.NodeStatus) bool {
 }
 
 func (r *Report) assessRedundancy(m *catalog.Map) {
-	var withoutQuorum []string
-	for placement := range m.AllPlacements() {
-		if !m.HasQuorum(placement) {
-			withoutQuorum = append(withoutQuorum, placement.Partition.String())
-		}
-	}
 	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount, "bring back every missing disk, then run `ringstore verify` to name them; upload again or delete those that stay lost")
-	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum, "restart their nodes; only if the disks are lost permanently, start them with empty ones and run `ringstore status` again")
+	r.assessPlacements(m)
 	r.addCount(HealthDegraded, "degraded_objects", "objects short of full redundancy", r.Statistics.DegradedObjectCount, "if the count does not fall, check that the daemons are running")
-	r.addCount(HealthDegraded, "scanning", "partitions that repair is searching for missing copies", r.Statistics.ScanningPartitionCount, "wait for 0 before stopping another node")
 	r.addCount(HealthDegraded, "recovering", "partition replicas catching up after a restart", r.Statistics.RecoveringPartitionCount, "wait for 0 before restarting another node")
 	if m.Rings[ring.Hot] == nil {
 		r.addFinding(HealthAttention, "too_few_nodes", fmt.Sprintf("no bucket can exist with fewer than %d nodes", ring.Hot.MinListLength()), "run `ringstore join node` on more hosts")

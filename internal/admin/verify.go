@@ -3,12 +3,14 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/control"
 	"ringstore/internal/object"
 	"ringstore/internal/redundancy"
 	"ringstore/internal/ring"
@@ -57,9 +59,12 @@ type verifier struct {
 	mutex         sync.Mutex
 	result        Verification
 	silentDevices map[ring.DeviceID]struct{}
+	// requests holds what the controllers must learn of each partition with an incomplete object.
+	requests map[ring.PartitionID]control.SurveyReportKind
 }
 
-// VerifyCluster makes the nodes read every copy that a chosen record references, and changes nothing.
+// VerifyCluster makes the nodes read every copy that a chosen record references, and orders a survey of each
+// partition in which one is missing or corrupt.
 // findingLimit bounds each list of the result. reportProgress is called after each partition, one call at a time.
 func (c *Client) VerifyCluster(ctx context.Context, findingLimit int, reportProgress func(doneCount, totalCount int)) (*Verification, error) {
 	inspector, environment, err := c.connectInspector(ctx)
@@ -68,7 +73,8 @@ func (c *Client) VerifyCluster(ctx context.Context, findingLimit int, reportProg
 	}
 	v := &verifier{
 		inspector: inspector, maps: environment.Maps, findingLimit: findingLimit, silentDevices: map[ring.DeviceID]struct{}{},
-		result: Verification{PartitionErrors: []string{}, Impaired: []ImpairedObject{}},
+		requests: map[ring.PartitionID]control.SurveyReportKind{},
+		result:   Verification{PartitionErrors: []string{}, Impaired: []ImpairedObject{}},
 	}
 	var partitions []ring.PartitionID
 	for placement := range environment.Maps.Current().AllPlacements() {
@@ -88,7 +94,20 @@ func (c *Client) VerifyCluster(ctx context.Context, findingLimit int, reportProg
 	})
 	v.keepWorstObjects()
 	v.result.SilentNodes = listNodeNames(environment.Maps.Current(), slices.Collect(maps.Keys(v.silentDevices)))
-	return &v.result, ctx.Err()
+	return &v.result, cmp.Or(c.requestSurveys(v.requests), ctx.Err())
+}
+
+func (c *Client) requestSurveys(requests map[ring.PartitionID]control.SurveyReportKind) error {
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(requests)), control.MaxSurveyListLength) {
+		exchange := &control.SurveyExchange{}
+		for _, partition := range batch {
+			exchange.Reports = append(exchange.Reports, control.SurveyReport{Kind: requests[partition], Partition: partition})
+		}
+		if _, err := c.ExchangeSurveys(exchange); err != nil {
+			return fmt.Errorf("order the repair of partition_count=%d: %w", len(requests), err)
+		}
+	}
+	return nil
 }
 
 // retryInspection repeats inspect, which fails if the placement changes while it runs.
@@ -107,7 +126,7 @@ func (v *verifier) verifyPartition(ctx context.Context, partition ring.Partition
 			placement, _ := v.maps.Current().FindPlacement(partition)
 			next, err := v.inspector.InspectPage(placement, cursor, redundancy.ReadContents, func(objects []redundancy.Object) {
 				for index := range objects {
-					v.addObject(&objects[index])
+					v.addObject(partition, &objects[index])
 				}
 				cursor = objects[len(objects)-1].Key.Next()
 			})
@@ -120,7 +139,7 @@ func (v *verifier) verifyPartition(ctx context.Context, partition ring.Partition
 	return err
 }
 
-func (v *verifier) addObject(inspected *redundancy.Object) {
+func (v *verifier) addObject(partition ring.PartitionID, inspected *redundancy.Object) {
 	m := v.maps.Current()
 	health := inspected.ComputeHealth(m)
 	// A record that does not decode is unavailable.
@@ -147,7 +166,11 @@ func (v *verifier) addObject(inspected *redundancy.Object) {
 	case redundancy.Lost:
 		v.result.LostObjectCount++
 	}
+	if health == redundancy.Misplaced {
+		v.requests[partition] = cmp.Or(v.requests[partition], control.SurveyRequested)
+	}
 	if health >= redundancy.Degraded {
+		v.requests[partition] = control.SurveyRefuted
 		v.addImpaired(ImpairedObject{m.FindBucket(inspected.Key.Bucket()).Name, inspected.Key.Name(), health})
 	}
 }

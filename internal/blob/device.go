@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ringstore/internal/buffer"
 	"ringstore/internal/catalog"
@@ -45,6 +46,8 @@ type Device struct {
 	pendingRemovalCount int
 	// corruptCopies holds storage keys. Inventories report these copies until a put replaces them.
 	corruptCopies map[string]struct{}
+	// corruptionCount counts the calls of OnCorruptCopy.
+	corruptionCount atomic.Int64
 }
 
 // NewDevice returns the blob space of store.
@@ -296,9 +299,13 @@ func (d *Device) reportCorruption(key []byte, err error) {
 	}
 	d.stateMutex.Unlock()
 	if !isKnown {
+		d.corruptionCount.Add(1)
 		d.OnCorruptCopy(parseStorageKey(key), err)
 	}
 }
+
+// CountCorruptions returns the number of copies that reads have found corrupt since NewDevice.
+func (d *Device) CountCorruptions() int64 { return d.corruptionCount.Load() }
 
 func (d *Device) forgetCorruption(key []byte) {
 	d.stateMutex.Lock()

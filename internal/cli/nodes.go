@@ -45,6 +45,7 @@ func listNodeSubcommands() []*cobra.Command {
 			change.Approve = names
 			return nil
 		}),
+		newCanStopCommand(),
 		newProgressCommand("progress NAME", "Show how far a node is drained and whether it is safe to switch off"),
 	}
 }

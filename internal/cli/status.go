@@ -35,9 +35,13 @@ func newStatusCommand() *cobra.Command {
 
 // waitForHealth returns the first report whose health is ok, or the first one after timeout.
 func (in *invocation) waitForHealth(timeout time.Duration) (report *admin.Report, err error) {
-	deadline := time.Now().Add(timeout)
+	startedAt := time.Now()
+	deadline := startedAt.Add(timeout)
 	err = admin.PollUntil(in.Context(), statusPollInterval, func() (bool, error) {
-		report, err = in.client.GetReport(in.Context())
+		status, err := in.client.GetFreshStatus(in.Context(), startedAt)
+		if err == nil {
+			report, err = in.client.AssessStatus(in.Context(), status)
+		}
 		return err == nil && report.Health == admin.HealthOK || !time.Now().Before(deadline), err
 	})
 	return report, err
@@ -63,6 +67,7 @@ func writeReport(writer io.Writer, report *admin.Report) {
 	writeRow(writer, "Space", formatUsage(sumDevices(devices)))
 	writeRow(writer, "Ring", fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
+	writeRow(writer, "Unconfirmed", fmt.Sprintf("%d partitions", report.Statistics.ScanningPartitionCount))
 	writeRow(writer, "Removals", fmt.Sprintf("%s, %d refused", selectText(report.AreRemovalsPaused, "paused", "running"), report.RefusedRemovalCount))
 	for _, finding := range report.Findings {
 		label := selectText(finding.Severity == admin.HealthOK, "note", finding.Severity.String())

@@ -66,6 +66,8 @@ type DeviceHeartbeat struct {
 	UsedBytes     int64
 	CapacityBytes int64
 	IsOffline     bool
+	// CorruptCopyCount counts the copies that reads have found corrupt since the device started.
+	CorruptCopyCount int64
 }
 
 // Statistics holds a node's gauges. Status sums them over the nodes that are up.
@@ -99,6 +101,7 @@ type Heartbeat struct {
 	Devices    []DeviceHeartbeat
 	Statistics Statistics
 	Probes     []PeerProbe
+	Repair     RepairState
 }
 
 // HeartbeatReply grants a CatalogLease, which counts once the node has Revision.

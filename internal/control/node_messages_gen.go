@@ -219,8 +219,8 @@ func (z *ConfirmRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Device.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Device")
@@ -237,6 +237,7 @@ func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.UsedBytes)
 	o = msgp.AppendInt64(o, z.CapacityBytes)
 	o = msgp.AppendBool(o, z.IsOffline)
+	o = msgp.AppendInt64(o, z.CorruptCopyCount)
 	return
 }
 
@@ -315,6 +316,14 @@ func (z *DeviceHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CorruptCopyCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CorruptCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -329,7 +338,7 @@ func (z *DeviceHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceHeartbeat) Msgsize() (s int) {
-	s = 1 + z.Device.Msgsize() + 1 + z.Position.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Device.Msgsize() + 1 + z.Position.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -499,8 +508,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -529,6 +538,11 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendDuration(o, z.Probes[za0002].FailingFor)
+	}
+	o, err = z.Repair.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Repair")
+		return
 	}
 	return
 }
@@ -634,6 +648,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Repair.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Repair")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -656,6 +678,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0002 := range z.Probes {
 		s += 1 + z.Probes[za0002].Node.Msgsize() + msgp.DurationSize
 	}
+	s += z.Repair.Msgsize()
 	return
 }
 

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"ringstore/internal/catalog"
 	"ringstore/internal/ring"
 )
@@ -34,6 +36,7 @@ type Status struct {
 	TrippedTenants          []catalog.TenantID `json:"tripped_tenants"`
 
 	Statistics  Statistics         `json:"statistics"`
+	Redundancy  RedundancyStatus   `json:"redundancy"`
 	Nodes       []NodeStatus       `json:"nodes"`
 	Controllers []ControllerStatus `json:"controllers"`
 	// PendingNodes have joined and wait for the initialization.
@@ -67,7 +70,10 @@ type NodeStatus struct {
 	AwaitsApproval   bool     `json:"awaits_approval"`
 	// HasHeartbeat means that this leader has had a heartbeat since the node last started. Without
 	// one, Statistics and the usage of the devices are unknown and zero.
-	HasHeartbeat      bool             `json:"has_heartbeat"`
+	HasHeartbeat bool `json:"has_heartbeat"`
+	// HeartbeatAge is the time since the leader received it.
+	HeartbeatAge      time.Duration    `json:"heartbeat_age_ns"`
+	Repair            RepairState      `json:"repair"`
 	Revision          catalog.Revision `json:"revision"`
 	IsSafeToSwitchOff bool             `json:"safe_to_switch_off"`
 	Statistics        Statistics       `json:"statistics"`
@@ -88,6 +94,8 @@ type DeviceStatus struct {
 	PartitionCount int   `json:"partitions"`
 	UsedBytes      int64 `json:"used_bytes"`
 	CapacityBytes  int64 `json:"capacity_bytes"`
+	// CorruptCopyCount counts the copies that reads have found corrupt since the device started.
+	CorruptCopyCount int64 `json:"corrupt_copies"`
 }
 
 // IsEmptied reports whether the device takes no new data, so that its space is not the cluster's capacity.

@@ -109,9 +109,9 @@ func (z *ControllerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "ID"
-	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8c, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -151,6 +151,9 @@ func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CapacityBytes"
 	o = append(o, 0xad, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.CapacityBytes)
+	// string "CorruptCopyCount"
+	o = append(o, 0xb0, 0x43, 0x6f, 0x72, 0x72, 0x75, 0x70, 0x74, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.CorruptCopyCount)
 	return
 }
 
@@ -242,6 +245,12 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CapacityBytes")
 				return
 			}
+		case "CorruptCopyCount":
+			z.CorruptCopyCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CorruptCopyCount")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -256,16 +265,16 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceStatus) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 17 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 16
 	// string "ID"
-	o = append(o, 0x8e, 0xa2, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x10, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -301,6 +310,16 @@ func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HasHeartbeat"
 	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74)
 	o = msgp.AppendBool(o, z.HasHeartbeat)
+	// string "HeartbeatAge"
+	o = append(o, 0xac, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74, 0x41, 0x67, 0x65)
+	o = msgp.AppendDuration(o, z.HeartbeatAge)
+	// string "Repair"
+	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
+	o, err = z.Repair.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Repair")
+		return
+	}
 	// string "Revision"
 	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 	o, err = z.Revision.MarshalMsg(o)
@@ -430,6 +449,18 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasHeartbeat")
 				return
 			}
+		case "HeartbeatAge":
+			z.HeartbeatAge, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeartbeatAge")
+				return
+			}
+		case "Repair":
+			bts, err = z.Repair.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repair")
+				return
+			}
 		case "Revision":
 			bts, err = z.Revision.UnmarshalMsg(bts)
 			if err != nil {
@@ -485,11 +516,11 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeStatus) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 14 + msgp.BoolSize + 17 + msgp.ArrayHeaderSize
+	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 14 + msgp.BoolSize + 17 + msgp.ArrayHeaderSize
 	for za0001 := range z.UnreachablePeers {
 		s += msgp.StringPrefixSize + len(z.UnreachablePeers[za0001])
 	}
-	s += 15 + msgp.BoolSize + 13 + msgp.BoolSize + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s += 15 + msgp.BoolSize + 13 + msgp.BoolSize + 13 + msgp.DurationSize + 7 + z.Repair.Msgsize() + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Devices {
 		s += z.Devices[za0002].Msgsize()
 	}
@@ -499,9 +530,9 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 20
+	// map header, size 21
 	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x14, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x15, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
 	// string "LeaderID"
 	o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x49, 0x44)
@@ -568,6 +599,13 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Statistics.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Statistics")
+		return
+	}
+	// string "Redundancy"
+	o = append(o, 0xaa, 0x52, 0x65, 0x64, 0x75, 0x6e, 0x64, 0x61, 0x6e, 0x63, 0x79)
+	o, err = z.Redundancy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Redundancy")
 		return
 	}
 	// string "Nodes"
@@ -744,6 +782,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Statistics")
 				return
 			}
+		case "Redundancy":
+			bts, err = z.Redundancy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Redundancy")
+				return
+			}
 		case "Nodes":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -831,7 +875,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.TrippedTenants {
 		s += z.TrippedTenants[za0001].Msgsize()
 	}
-	s += 11 + z.Statistics.Msgsize() + 6 + msgp.ArrayHeaderSize
+	s += 11 + z.Statistics.Msgsize() + 11 + z.Redundancy.Msgsize() + 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Nodes {
 		s += z.Nodes[za0002].Msgsize()
 	}

@@ -37,6 +37,7 @@ func (c *controller) newMux() *rpc.Mux {
 	handleOnLeader(c, mux, control.ConfirmDevicesMethod, (*leader).confirmDevices)
 	handleOnLeader(c, mux, control.HeartbeatMethod, (*leader).recordHeartbeat)
 	handleOnLeader(c, mux, control.ReportMethod, (*leader).recordReport)
+	handleOnLeader(c, mux, control.ExchangeSurveysMethod, (*leader).exchangeSurveys)
 
 	handleOnLeader(c, mux, control.AcquireLeaseMethod, (*leader).acquireLease)
 	handleOnLeader(c, mux, control.RenewLeaseMethod, (*leader).renewLease)

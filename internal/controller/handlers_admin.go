@@ -91,7 +91,7 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
 }
 
 func (l *leader) describeCluster() *control.Status {
-	status := accessState(l, l.monitor.Describe)
+	status := accessState(l, func(s *state.State) *control.Status { return l.monitor.Describe(s, time.Now()) })
 	status.LeaderID, status.ReferenceTime, status.Controllers = l.id, l.getReferenceTime(), l.describeControllers()
 	counts := l.progress.Load().counts
 	status.MovingPartitionCount, status.HeldPartitionCount = max(status.JointPartitionCount, counts.MovingCount), counts.HeldCount

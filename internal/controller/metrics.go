@@ -39,7 +39,7 @@ func collectStatusMetrics(samples telemetry.Samples, status *control.Status) {
 	samples.AddGauge("cluster_nodes_down", "Nodes that are marked down and still needed.", float64(status.DownNodeCount))
 	samples.AddGauge("cluster_moving_partitions", "Partitions that move or wait to move.", float64(status.MovingPartitionCount))
 	samples.AddGauge("cluster_recovering_partitions", "Partition replicas that do not vote yet.", float64(status.Statistics.RecoveringPartitionCount))
-	samples.AddGauge("cluster_scanning_partitions", "Partitions that repair is searching for missing copies.", float64(status.Statistics.ScanningPartitionCount))
+	samples.AddGauge("cluster_scanning_partitions", "Partitions whose copies repair has not confirmed.", float64(status.Statistics.ScanningPartitionCount))
 	samples.AddGauge("cluster_degraded_objects", "Objects below full redundancy.", float64(status.Statistics.DegradedObjectCount))
 	samples.AddGauge("cluster_lost_objects", "Objects with too few copies to be read.", float64(status.Statistics.LostObjectCount))
 	samples.AddGauge("cluster_time_lag_seconds", "Median wall clock minus cluster time.", float64(status.ReferenceTime-status.ClusterTime)/1000)
@@ -47,6 +47,29 @@ func collectStatusMetrics(samples telemetry.Samples, status *control.Status) {
 	samples.AddFlag("cluster_breaker_tripped", "Whether the cluster's circuit breaker has tripped.", status.IsClusterBreakerTripped)
 	samples.AddGauge("cluster_tripped_tenant_breakers", "Tenants whose circuit breaker has tripped.", float64(len(status.TrippedTenants)))
 	samples.AddCounter("cluster_refused_removals_total", "Removal requests that nodes or controllers refused.", status.RefusedRemovalCount)
+	collectRepairMetrics(samples, status)
+}
+
+func collectRepairMetrics(samples telemetry.Samples, status *control.Status) {
+	var silentCount, unservedCount float64
+	var corruptCount int64
+	for _, node := range status.Nodes {
+		if node.IsDown || node.IsSafeToSwitchOff {
+			continue
+		}
+		silentCount += float64(min(len(node.Repair.SilentRoles), 1))
+		unservedCount += float64(min(len(node.Repair.UnservedRoles), 1))
+		for _, device := range node.Devices {
+			if !device.IsRemoved {
+				corruptCount = max(corruptCount, device.CorruptCopyCount)
+			}
+		}
+	}
+	samples.AddGauge("cluster_silent_daemons", "Nodes whose own daemon has stopped polling.", silentCount)
+	samples.AddGauge("cluster_unserved_nodes", "Nodes whose daemon is silent, and for which no other daemon works.", unservedCount)
+	samples.AddGauge("cluster_overdue_surveys", "Partitions whose weekly survey is over a week late.",
+		float64(status.Redundancy.OverduePartitionCount))
+	samples.AddGauge("cluster_max_corrupt_copies", "Most corrupt copies found on one device since its start.", float64(corruptCount))
 }
 
 func collectAvailabilityMetrics(samples telemetry.Samples, m *catalog.Map) {

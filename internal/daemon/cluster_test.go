@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/config"
 	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
 	"ringstore/internal/object"
 	"ringstore/internal/redundancy"
 	"ringstore/internal/register"
@@ -38,6 +39,7 @@ type testCluster struct {
 	daemons   map[ring.NodeID]*sim.Process
 	servers   map[ring.NodeID]*redundancy.Server
 	reports   []control.Report
+	surveys   state.SurveyTable
 	gateway   *registertest.Client
 	objects   *object.Service
 	inspector *redundancy.Inspector
@@ -61,8 +63,11 @@ func newTestClusterWithNodes(t *testing.T, seed uint64, policy ring.Policy, node
 	c.gateway = c.NewClient(rpc.RoleGateway)
 	c.objects, c.inspector = newServices(c.gateway)
 	c.restartDaemons()
+	c.waitUntil("the first surveys", func() bool { return !slices.ContainsFunc(c.surveys[:], isUnsurveyed) })
 	return c
 }
+
+func isUnsurveyed(surveys []control.Survey) bool { return surveys == nil }
 
 func runForPolicies(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	for _, policy := range []ring.Policy{ring.Hot, ring.Cold} {
@@ -80,7 +85,7 @@ func newServices(client *registertest.Client) (*object.Service, *redundancy.Insp
 
 func (c *testCluster) startServer(node *registertest.Node) {
 	_, inspector := newServices(&node.Client)
-	server, err := redundancy.NewServer(inspector, node.Server, []register.Disk{node.Disk}, c)
+	server, err := redundancy.NewServer(inspector, node.Server, []register.Disk{node.Disk}, reporter{testCluster: c, node: node.ID})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -88,8 +93,18 @@ func (c *testCluster) startServer(node *registertest.Node) {
 	c.servers[node.ID] = server
 }
 
-// Report implements redundancy.Reporter.
-func (c *testCluster) Report(report control.Report) error {
+// reporter implements redundancy.Reporter for one node.
+type reporter struct {
+	*testCluster
+	node ring.NodeID
+}
+
+func (c reporter) ExchangeSurveys(exchange *control.SurveyExchange) (*control.SurveyList, error) {
+	c.surveys.ApplyReports(c.Map(), c.node, exchange.Reports, c.World.Now().UnixMilli())
+	return c.surveys.ListSurveys(exchange.Queries), nil
+}
+
+func (c reporter) Report(report control.Report) error {
 	c.reports = append(c.reports, report)
 	return nil
 }
@@ -221,13 +236,19 @@ func (c *testCluster) waitForStatistics(expected control.Statistics) {
 	c.waitUntil(fmt.Sprintf("expected %+v", expected), func() bool { return c.sumStatistics() == expected })
 }
 
-func (c *testCluster) sumStatistics() (sum control.Statistics) {
+// sumStatistics returns the counts that the controllers would report.
+func (c *testCluster) sumStatistics() control.Statistics {
+	var status control.Status
 	for id, server := range c.servers {
 		if !c.Node(id).Process.IsKilled() {
-			sum.Add(server.Statistics())
+			status.Statistics.Add(server.Statistics())
 		}
 	}
-	return sum
+	// The partition of the other policy holds no objects, and counts as surveyed.
+	m := *c.Map()
+	m.Rings[1-c.policy] = nil
+	c.surveys.AddToStatus(&m, &status)
+	return status.Statistics
 }
 
 // waitForCheckpoint waits until the change index lists no key.

@@ -8,6 +8,8 @@ package daemon
 import (
 	"cmp"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"ringstore/internal/blob"
@@ -42,7 +44,7 @@ type job struct {
 type Options struct {
 	Node  ring.NodeID
 	Roles []string
-	// BytesPerSecond limits the I/O of all roles together. 0 is redundancy.DefaultBytesPerSecond,
+	// BytesPerSecond limits the I/O of all roles for one node. 0 is redundancy.DefaultBytesPerSecond,
 	// which scans and moves may exceed while no client is active.
 	BytesPerSecond int
 	// Controller issues the leases. Without it, the daemon runs no job of package fence.
@@ -53,31 +55,43 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Daemon holds the clients that its roles share.
-type Daemon struct {
-	options     Options
+// clients holds what the jobs of a process share, for all nodes for which it works.
+type clients struct {
 	environment catalog.Environment
 	blobs       *blob.Client
 	records     *register.Client
-	objects     *object.Service
 	inspector   *redundancy.Inspector
-	throttle    *redundancy.Throttle
-	pacer       *redundancy.Pacer
-	stopped     sched.Event
-	statuses    statusTable
-	// phase is a random past time. Passes start at multiples of their interval after it.
-	phase time.Time
+	leases      *leaseHolder
 }
 
-// Start starts the jobs of options.Roles.
+// Daemon holds the jobs for one node.
+type Daemon struct {
+	clients
+	options  Options
+	throttle *redundancy.Throttle
+	pacer    *redundancy.Pacer
+	stopped  sched.Event
+	statuses statusTable
+}
+
+// Start starts the jobs of options.Roles for options.Node, and later for each node that asks for a substitute.
 func Start(environment catalog.Environment, options Options) *Daemon {
-	options.Logger = cmp.Or(options.Logger, slog.Default())
-	d := &Daemon{options: options, environment: environment, blobs: blob.NewClient(environment)}
-	d.blobs.LocalNode = options.Node
-	d.phase = environment.Runtime.Now().Add(-sched.Jitter(environment.Runtime, time.Hour))
-	d.records = register.NewClient(environment, d.blobs)
-	d.objects = object.NewService(environment, d.records, d.blobs)
-	d.inspector = redundancy.NewInspector(environment, d.records, d.blobs, d.objects)
+	options.Logger, options.Roles = cmp.Or(options.Logger, slog.Default()), slices.Compact(slices.Sorted(slices.Values(options.Roles)))
+	c := clients{environment: environment, blobs: blob.NewClient(environment)}
+	c.blobs.LocalNode = options.Node
+	c.records = register.NewClient(environment, c.blobs)
+	c.inspector = redundancy.NewInspector(environment, c.records, c.blobs, object.NewService(environment, c.records, c.blobs))
+	c.leases = &leaseHolder{
+		runtime: environment.Runtime, issuer: options.Controller, name: strings.Join(options.Roles, ","),
+		lock: sched.NewSemaphore(environment.Runtime, 1),
+	}
+	d := startJobs(c, options)
+	environment.Runtime.Go(d.pollAssignments)
+	return d
+}
+
+func startJobs(c clients, options Options) *Daemon {
+	environment, d := c.environment, &Daemon{clients: c, options: options}
 	d.throttle = redundancy.NewThrottle(environment.Runtime, cmp.Or(options.BytesPerSecond, redundancy.DefaultBytesPerSecond))
 	d.pacer = redundancy.NewPacer(d.throttle, redundancy.Client{Environment: environment, Node: options.Node}.CountClientRequests)
 	d.pacer.IsLimitFixed = options.BytesPerSecond != 0

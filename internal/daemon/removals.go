@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/fence"
 	"ringstore/internal/redundancy"
-	"ringstore/internal/sched"
 )
 
 const (
@@ -39,7 +37,6 @@ var removalJobs = map[string][]fence.Job{
 type remover struct {
 	*Daemon
 	node         fence.Client
-	leases       leaseHolder
 	slowThrottle *redundancy.Throttle
 	jobs         []*removalJob
 }
@@ -51,10 +48,9 @@ type removalJob struct {
 }
 
 func newRemover(d *Daemon) *remover {
-	runtime, roles := d.environment.Runtime, slices.Compact(slices.Sorted(slices.Values(d.options.Roles)))
+	runtime, roles := d.environment.Runtime, d.options.Roles
 	r := &remover{
 		Daemon: d, node: fence.Client{Environment: d.environment, Node: d.options.Node},
-		leases:       leaseHolder{runtime: runtime, issuer: d.options.Controller, name: strings.Join(roles, ","), lock: sched.NewSemaphore(runtime, 1)},
 		slowThrottle: redundancy.NewThrottle(runtime, max(cmp.Or(d.options.BytesPerSecond, redundancy.DefaultBytesPerSecond)/slowRateDivisor, 1)),
 	}
 	for _, role := range roles {

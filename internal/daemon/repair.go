@@ -17,17 +17,19 @@ const inspectionCost = 4 << 10
 // repairRole is the replicator for the hot policy, and the reconstructor for the cold one.
 type repairRole struct {
 	*Daemon
-	policy  ring.Policy
-	node    redundancy.Client
-	backlog *backlog
+	policy     ring.Policy
+	node       redundancy.Client
+	backlog    *backlog
+	placements ring.PlacementCache
 }
 
 func newRepairJobs(d *Daemon, policy ring.Policy) []job {
 	node := redundancy.Client{Environment: d.environment, Node: d.options.Node}
-	role := &repairRole{d, policy, node, newBacklog(node, policy)}
+	role := &repairRole{Daemon: d, policy: policy, node: node, backlog: newBacklog(node, policy)}
 	return []job{
 		{"changes", time.Second, (&changesJob{repairRole: role}).runPass},
 		{"scans", time.Second, (&scansJob{repairRole: role}).runPass},
+		{"surveys", time.Second, (&surveysJob{repairRole: role}).runPass},
 		{"moves", time.Second, (&movesJob{repairRole: role}).runPass},
 		{"comparison", time.Minute, (&comparisonJob{repairRole: role}).runPass},
 	}
@@ -37,6 +39,22 @@ func newRepairJobs(d *Daemon, policy ring.Policy) []job {
 func (r *repairRole) listWork(isJoint bool) ([]register.Work, error) {
 	work, err := r.records.ListWork(r.options.Node)
 	return slices.DeleteFunc(work, func(w register.Work) bool { return w.IsJoint != isJoint || w.Partition.Policy() != r.policy }), err
+}
+
+// listOwnedPlacements returns the placements in which the node has the first record primary that is up.
+func (r *repairRole) listOwnedPlacements(m *catalog.Map) (owned []ring.Placement) {
+	var local ring.List
+	for _, device := range m.ListNodeDevices(r.options.Node) {
+		local = append(local, device.ID)
+	}
+	for _, placement := range r.placements.ListPlacements(m.Rings[r.policy], local...) {
+		primaries := placement.Primaries()
+		first := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
+		if first >= 0 && slices.Contains(local, primaries[first]) {
+			owned = append(owned, placement)
+		}
+	}
+	return owned
 }
 
 // makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/control"
 	"ringstore/internal/redundancy"
 	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
 
@@ -27,6 +29,8 @@ const (
 type backlog struct {
 	node   redundancy.Client
 	policy ring.Policy
+	// writer is the Progress.Writer of the saves. It is 0 in all entries in memory.
+	writer uint64
 	// exchangeLock orders the requests to the node, so that an older entry never replaces a newer one.
 	exchangeLock *sched.Semaphore
 	// token, which exchangeLock guards, is that of the last load, or 0 if a load is due.
@@ -51,8 +55,10 @@ type backlogEntry struct {
 	keys   map[catalog.Key]recordedHealth
 	// beforeScan holds the counts from before the current scan, which stay valid until it ends.
 	beforeScan redundancy.Counts
-	// isCancelable means that only faults require the current scan: it replaces no count or other scan.
+	// isCancelable means that only outages or a survey require the current scan: it replaces no count or other scan.
 	isCancelable bool
+	// isRestarted means that the scan has started after the last beginAttempt, whose page is then not part of it.
+	isRestarted bool
 
 	// availability is the digest at the last attempt, or 0 if an attempt is due at once.
 	availability uint64
@@ -71,8 +77,9 @@ type attempt struct{ availability, clock uint64 }
 
 func newBacklog(node redundancy.Client, policy ring.Policy) *backlog {
 	return &backlog{
-		node: node, policy: policy, exchangeLock: sched.NewSemaphore(node.Environment.Runtime, 1),
-		entries: map[ring.PartitionID]*backlogEntry{}, unsettled: map[ring.PartitionID]struct{}{},
+		node: node, policy: policy, writer: node.Environment.Runtime.Uint64() | 1,
+		exchangeLock: sched.NewSemaphore(node.Environment.Runtime, 1),
+		entries:      map[ring.PartitionID]*backlogEntry{}, unsettled: map[ring.PartitionID]struct{}{},
 	}
 }
 
@@ -86,12 +93,21 @@ func (e *backlogEntry) hasAllKeys() bool {
 
 func (e *backlogEntry) makeProgress() redundancy.Progress {
 	progress := e.Progress
-	progress.Incomplete = redundancy.Counts{
-		Misplaced: max(e.Incomplete.Misplaced, e.beforeScan.Misplaced),
-		Degraded:  max(e.Incomplete.Degraded, e.beforeScan.Degraded),
-		Lost:      max(e.Incomplete.Lost, e.beforeScan.Lost),
-	}
+	progress.Incomplete = mergeCounts(e.Incomplete, e.beforeScan)
 	return progress
+}
+
+func mergeCounts(a, b redundancy.Counts) redundancy.Counts {
+	return redundancy.Counts{Misplaced: max(a.Misplaced, b.Misplaced), Degraded: max(a.Degraded, b.Degraded), Lost: max(a.Lost, b.Lost)}
+}
+
+func (b *backlog) getProgress(partition ring.PartitionID) redundancy.Progress {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if entry := b.entries[partition]; entry != nil {
+		return entry.makeProgress()
+	}
+	return redundancy.Progress{Partition: partition}
 }
 
 // editEntry calls edit under b.mutex.
@@ -107,7 +123,8 @@ func (b *backlog) editEntry(partition ring.PartitionID, edit func(entry *backlog
 }
 
 // load precedes every other method. It fetches the stored entries at first, after a failed save, and after
-// each restart of the node, whose disks may be old or empty. An entry in memory then replaces the stored one.
+// each restart of the node, whose disks may be old or empty. An entry in memory then replaces the stored one,
+// unless another daemon has left that unfinished.
 func (b *backlog) load() error {
 	b.exchangeLock.Acquire(1, time.Time{})
 	defer b.exchangeLock.Release(1)
@@ -129,12 +146,33 @@ func (b *backlog) load() error {
 		entry.stored, b.unsettled[partition] = &redundancy.Progress{Partition: partition}, struct{}{}
 	}
 	for _, progress := range stored {
-		if b.entries[progress.Partition] == nil {
-			b.entries[progress.Partition], b.unsettled[progress.Partition] = &backlogEntry{Progress: progress}, struct{}{}
+		isForeign := progress.Writer != b.writer
+		progress.Writer = 0
+		entry, loaded := b.entries[progress.Partition], &backlogEntry{Progress: progress}
+		if entry == nil {
+			b.entries[progress.Partition], b.unsettled[progress.Partition] = loaded, struct{}{}
+		} else if isForeign && loaded.isUnfinished() {
+			// Neither daemon knows the keys of the other, so only a new scan finds all of them.
+			entry.Incomplete, entry.availability = mergeCounts(entry.Incomplete, progress.Incomplete), 0
+			b.startScanLocked(entry)
 		}
 		b.entries[progress.Partition].stored = &progress
 	}
 	return nil
+}
+
+// exchangeSurveys calls the controllers through the node, without delaying a save.
+func (b *backlog) exchangeSurveys(exchange control.SurveyExchange) ([]control.Survey, error) {
+	b.exchangeLock.Acquire(1, time.Time{})
+	token := b.token
+	b.exchangeLock.Release(1)
+	surveys, err := b.node.ExchangeSurveys(b.policy, token, exchange)
+	b.exchangeLock.Acquire(1, time.Time{})
+	defer b.exchangeLock.Release(1)
+	if rpc.GetCode(err) == rpc.CodeConflict && b.token == token {
+		b.token = 0
+	}
+	return surveys, err
 }
 
 // save returns once the node has stored every change made before the call.
@@ -142,7 +180,11 @@ func (b *backlog) save() error {
 	b.exchangeLock.Acquire(1, time.Time{})
 	defer b.exchangeLock.Release(1)
 	changed := b.collectChanges()
-	if err := b.node.SaveProgress(changed, b.token); err != nil {
+	signed := slices.Clone(changed)
+	for index := range signed {
+		signed[index].Writer = b.writer
+	}
+	if err := b.node.SaveProgress(signed, b.token); err != nil {
 		b.token = 0
 		return err
 	}
@@ -161,7 +203,7 @@ func (b *backlog) collectChanges() (changed []redundancy.Progress) {
 			changed, entry.stored = append(changed, progress), nil
 		} else if !entry.isUnfinished() {
 			delete(b.unsettled, partition)
-			if entry.keys = nil; entry.FaultDigest == 0 {
+			if entry.keys = nil; entry.FaultDigest == 0 && entry.SurveyDigest == 0 {
 				delete(b.entries, partition)
 			}
 		}
@@ -228,25 +270,53 @@ func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health r
 func (b *backlog) requireScan(partition ring.PartitionID, faultDigest uint64) {
 	b.editEntry(partition, func(entry *backlogEntry) {
 		if entry.FaultDigest != faultDigest {
-			isCancelable := (entry.Cursor == "" || entry.isCancelable) && entry.Incomplete == (redundancy.Counts{})
-			entry.FaultDigest, entry.availability = faultDigest, 0
-			b.startScanLocked(entry)
-			entry.isCancelable = isCancelable
+			entry.FaultDigest = faultDigest
+			b.startCancelableScanLocked(entry)
 		}
 	})
 }
 
-// cancelScan ends a scan whose faults have all ended. The incomplete objects that it has found remain.
+// setSurveyDigest starts a scan unless surveyDigest is 0 or that of the latest scan.
+func (b *backlog) setSurveyDigest(partition ring.PartitionID, surveyDigest uint64) {
+	if b.getProgress(partition).SurveyDigest == surveyDigest {
+		return
+	}
+	b.editEntry(partition, func(entry *backlogEntry) {
+		if entry.SurveyDigest = surveyDigest; surveyDigest != 0 {
+			b.startCancelableScanLocked(entry)
+		}
+	})
+}
+
+// retainSurveys ends the surveys of the partitions that are not in isOwned.
+func (b *backlog) retainSurveys(isOwned map[ring.PartitionID]bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for partition, entry := range b.entries {
+		if entry.SurveyDigest != 0 && !isOwned[partition] {
+			entry.SurveyDigest, b.unsettled[partition] = 0, struct{}{}
+		}
+	}
+}
+
+func (b *backlog) startCancelableScanLocked(entry *backlogEntry) {
+	isCancelable := (entry.Cursor == "" || entry.isCancelable) && entry.Incomplete == (redundancy.Counts{})
+	b.startScanLocked(entry)
+	entry.isCancelable = isCancelable
+	entry.availability = 0
+}
+
+// cancelScan ends a scan whose outages have all ended, unless a survey needs it. The incomplete objects that it has found remain.
 func (b *backlog) cancelScan(partition ring.PartitionID) {
 	b.editEntry(partition, func(entry *backlogEntry) {
-		if entry.isCancelable && entry.Cursor != "" {
+		if entry.isCancelable && entry.Cursor != "" && entry.SurveyDigest == 0 {
 			entry.Cursor, entry.FaultDigest = "", 0
 		}
 	})
 }
 
 func (b *backlog) startScanLocked(entry *backlogEntry) {
-	entry.beforeScan, entry.isCancelable = entry.makeProgress().Incomplete, false
+	entry.beforeScan, entry.isCancelable, entry.isRestarted = entry.makeProgress().Incomplete, false, true
 	for key := range entry.keys {
 		b.keysSize -= len(key) + keyOverheadSize
 	}
@@ -283,6 +353,7 @@ func (b *backlog) beginAttempt(partition ring.PartitionID, availability uint64) 
 		if entry.Cursor == "" && !entry.hasAllKeys() {
 			b.startScanLocked(entry)
 		}
+		entry.isRestarted = false
 		if cursor = entry.Cursor; cursor == "" {
 			keys = slices.Sorted(maps.Keys(entry.keys))
 		}
@@ -293,6 +364,9 @@ func (b *backlog) beginAttempt(partition ring.PartitionID, availability uint64) 
 // advanceScan makes the page at next, if there is one, due at once.
 func (b *backlog) advanceScan(partition ring.PartitionID, next catalog.Key) {
 	b.editEntry(partition, func(entry *backlogEntry) {
+		if entry.isRestarted {
+			return
+		}
 		if entry.Cursor = next; next == "" {
 			entry.beforeScan = redundancy.Counts{}
 		} else {

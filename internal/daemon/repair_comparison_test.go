@@ -24,6 +24,10 @@ func (s shiftedSource) ClusterTime() time.Time { return s.Source.ClusterTime().A
 func (c *testCluster) runComparisonSlot() {
 	const cycle = comparisonSlotDuration * time.Duration(comparisonSlotCount)
 	c.killDaemons()
+	// The step of cluster time must not make the periodic surveys due.
+	for _, surveys := range c.surveys {
+		surveys[0].SurveyedAt = c.World.Now().Add(cycle).UnixMilli()
+	}
 	id := c.getNodeID(0)
 	peer := c.NewPeer(rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(id)}, nil)
 	peer.Environment.Maps = shiftedSource{peer.Source, cycle - time.Duration(c.World.Now().UnixNano())%cycle - time.Second}

@@ -11,9 +11,8 @@ import (
 	"ringstore/internal/ring"
 )
 
-// fault is a reason why a device may lack copies that no change index lists.
+// fault is the outage of a device.
 type fault struct {
-	lostIncarnation catalog.Incarnation
 	// isOverdue means that the device has been down for repair-after, since downSince.
 	isDown, isOverdue bool
 	downSince         int64
@@ -24,17 +23,14 @@ type faultSet map[ring.DeviceID]fault
 func findFaults(m *catalog.Map, clusterTime time.Time) faultSet {
 	faults := faultSet{}
 	for device := range m.AllDevices() {
-		found, downSince := fault{lostIncarnation: device.LostIncarnation}, m.FindNode(device.Node).DownSince
+		downSince := m.FindNode(device.Node).DownSince
 		if device.IsOffline {
 			downSince = device.OfflineSince
 		}
 		// No object is older than the absence of a device that never started.
 		isOverdue := clusterTime.Sub(time.UnixMilli(downSince)) >= m.Settings.RepairAfter
 		if m.IsDeviceDown(device.ID) && (device.Incarnation > 0 || isOverdue) {
-			found.isDown, found.isOverdue, found.downSince = true, isOverdue, downSince
-		}
-		if found != (fault{}) {
-			faults[device.ID] = found
+			faults[device.ID] = fault{isDown: true, isOverdue: isOverdue, downSince: downSince}
 		}
 	}
 	return faults
@@ -44,11 +40,7 @@ func findFaults(m *catalog.Map, clusterTime time.Time) faultSet {
 func (f faultSet) computeDigest(placement ring.Placement) (digest uint64) {
 	usesHandoffs := f.needsHandoffs(placement)
 	for _, device := range placement.BlobPrimaries() {
-		found := f[device]
-		if found.lostIncarnation != 0 {
-			digest = extendDigest(digest, device, uint64(found.lostIncarnation))
-		}
-		if found.isDown && usesHandoffs {
+		if found := f[device]; found.isDown && usesHandoffs {
 			digest = extendDigest(digest, device, uint64(found.downSince))
 		}
 	}

@@ -18,15 +18,14 @@ const (
 	maxPassLength = 64
 )
 
-// scansJob repairs what no change index lists. It scans a partition after a fault of one of its
-// primaries, and retries the objects of the backlog, which include those with a corrupt copy.
+// scansJob repairs what no change index lists. It scans a partition for a survey or during an outage
+// of its primaries, and retries the objects of the backlog, which include those with a corrupt copy.
 type scansJob struct {
 	*repairRole
 	// revision and faults are those for which scans have been started.
 	revision         catalog.Revision
 	faults           faultSet
 	corruptionPollAt time.Time
-	placements       ring.PlacementCache
 	// unsampled holds the partitions that wait for a primary to return. Their first page shows that
 	// they have degraded objects, at a cost that does not grow with the stored objects.
 	unsampled []ring.Placement
@@ -57,7 +56,7 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 	return successCount > 0 || len(j.unsampled) > 0, cmp.Or(err, j.backlog.save())
 }
 
-// startScans covers the partitions in which the node has the first record primary that is up.
+// startScans covers the outages in the node's own partitions.
 func (j *scansJob) startScans(m *catalog.Map) {
 	faults := findFaults(m, j.environment.Maps.ClusterTime())
 	previousFaults := j.faults
@@ -68,14 +67,8 @@ func (j *scansJob) startScans(m *catalog.Map) {
 	if j.revision, j.faults = m.Revision, faults; isUnchanged || len(faults) == 0 {
 		return
 	}
-	var local ring.List
-	for _, device := range m.ListNodeDevices(j.options.Node) {
-		local = append(local, device.ID)
-	}
-	for _, placement := range j.placements.ListPlacements(m.Rings[j.policy], local...) {
-		primaries := placement.Primaries()
-		first := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
-		if first < 0 || !slices.Contains(local, primaries[first]) || placement.IsJoint() {
+	for _, placement := range j.listOwnedPlacements(m) {
+		if placement.IsJoint() {
 			continue
 		}
 		if digest := faults.computeDigest(placement); digest != 0 {
@@ -87,7 +80,7 @@ func (j *scansJob) startScans(m *catalog.Map) {
 	}
 }
 
-// cancelScans covers the partitions whose primaries are all back with their disks.
+// cancelScans covers the partitions whose primaries are all back.
 func (j *scansJob) cancelScans(m *catalog.Map) {
 	for _, partition := range j.backlog.listUnfinished() {
 		if placement, _ := m.FindPlacement(partition); !placement.IsJoint() && j.faults.computeDigest(placement) == 0 {

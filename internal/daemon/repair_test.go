@@ -33,7 +33,8 @@ func TestCostFollowsChanges(t *testing.T) {
 		c.waitForCheckpoint()
 		counts := c.countDaemonRequests()
 		c.World.RunFor(time.Minute)
-		if methods := slices.Sorted(maps.Keys(counts)); !slices.Equal(methods, []string{"blob.list_corruption", "register.list_work"}) {
+		expected := []string{"blob.list_corruption", "redundancy.exchange_surveys", "redundancy.poll_assignments", "register.list_work"}
+		if methods := slices.Sorted(maps.Keys(counts)); !slices.Equal(methods, expected) {
 			t.Errorf("idle daemons called %v", methods)
 		}
 		c.Restart(c.getNodeID(1))

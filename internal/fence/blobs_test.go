@@ -17,6 +17,7 @@ import (
 	"ringstore/internal/redundancy"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
 )
 
 func TestReplacedBlobsPassThroughTheTrashAndTombstonesAreReclaimed(t *testing.T) {
@@ -125,6 +126,10 @@ func TestGarbageIsFoundAfterMissedRetirements(t *testing.T) {
 		c.World.RunFor(time.Second)
 		c.pauseNode(paused)
 		c.replaceDaemon(restarted)
+		// A substitute would collect the garbage before the restart.
+		c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			return 0, method.Name == "redundancy.request_substitute"
+		}
 		c.deleteObjects()
 		c.World.RunFor(20 * time.Second)
 		requireEqual(c, "live_count", c.readInventory().liveCount, 8)

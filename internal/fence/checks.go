@@ -15,9 +15,9 @@ import (
 
 // Each function of this file is one safety check, and performs no I/O.
 
-// checkCaller admits only the daemon of node.
-func checkCaller(caller rpc.Peer, node ring.NodeID) error {
-	if ring.NodeID(caller.ID) != node {
+// checkCaller admits only the daemon of node, and its substitute.
+func checkCaller(caller rpc.Peer, node ring.NodeID, isSubstitute bool) error {
+	if ring.NodeID(caller.ID) != node && !isSubstitute {
 		return rpc.Errorf(rpc.CodeForbidden, "%v is not the daemon of node_id=%d", caller, node)
 	}
 	return nil

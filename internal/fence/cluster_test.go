@@ -90,6 +90,7 @@ func (c *testCluster) startServers(node *registertest.Node) {
 	node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
 	removals, err := fence.NewServer(fence.Dependencies{
 		Environment: node.Environment, Controller: controller, Blobs: node.Blobs, Records: node.Records, Objects: objects, Replicas: node.Server, Disks: disks,
+		IsSubstitute: repairs.IsSubstitute,
 		GetUsage: func(catalog.BucketID) (listing.Usage, error) {
 			return listing.Usage{ObjectCount: int64(len(c.contents))}, nil
 		},

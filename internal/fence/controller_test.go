@@ -93,3 +93,10 @@ func (c controllerClient) AcquireLease(name string) (control.Lease, error) {
 func (c controllerClient) RenewLease(lease control.Lease) error {
 	return c.controller.CheckLease(lease)
 }
+
+func (c controllerClient) ExchangeSurveys(exchange *control.SurveyExchange) (_ *control.SurveyList, err error) {
+	if len(exchange.Reports) > 0 {
+		_, err = c.sendCommand(state.Command{Surveys: exchange.Reports})
+	}
+	return c.controller.ListSurveys(exchange.Queries), err
+}

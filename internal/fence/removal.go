@@ -83,7 +83,8 @@ func (r *removal) checkRequest(caller rpc.Peer) error {
 	if count := r.request.Plan.CountCandidates(); count > maxCandidateCount {
 		return rpc.Errorf(rpc.CodeInvalid, "candidate_count=%d exceeds %d", count, maxCandidateCount)
 	}
-	return cmp.Or(checkCaller(caller, r.node), checkLeaseOwner(r.request.Lease, r.node), checkRequestEpoch(r.m, r.request.Epoch))
+	return cmp.Or(checkCaller(caller, r.node, r.IsSubstitute(caller)), checkLeaseOwner(r.request.Lease, ring.NodeID(caller.ID)),
+		checkRequestEpoch(r.m, r.request.Epoch))
 }
 
 func makeEpochError(kind string, m *catalog.Map, epoch ring.Epoch) error {

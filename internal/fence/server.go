@@ -19,6 +19,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/listing"
 	"ringstore/internal/object"
+	"ringstore/internal/redundancy"
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -29,7 +30,7 @@ import (
 type Controller interface {
 	RequestPermit(request control.PermitRequest) (control.Permit, error)
 	ReturnPermit(permit control.Permit)
-	Report(report control.Report) error
+	redundancy.Reporter
 }
 
 // Dependencies holds the parts of a node that a Server uses.
@@ -40,6 +41,8 @@ type Dependencies struct {
 	Records    *register.Client
 	Objects    *object.Service
 	Replicas   *register.Server
+	// IsSubstitute is redundancy.Server.IsSubstitute.
+	IsSubstitute func(daemon rpc.Peer) bool
 	// Disks must not be empty.
 	Disks []register.Disk
 	// GetUsage is listing.Client.GetUsage.
@@ -173,10 +176,12 @@ func (s *Server) lockJob(name Job) (*job, error) {
 }
 
 func (s *Server) handlePoll(caller rpc.Peer, status *DaemonStatus) (*jobList, error) {
-	if err := checkCaller(caller, s.node); err != nil {
+	if err := checkCaller(caller, s.node, s.IsSubstitute(caller)); err != nil {
 		return nil, err
 	}
-	s.recordDaemonStatus(status)
+	if ring.NodeID(caller.ID) == s.node {
+		s.recordDaemonStatus(status)
+	}
 	s.reportRefusals(0)
 	m, reply := s.Maps.Current(), &jobList{}
 	for _, j := range s.jobs {
@@ -203,7 +208,7 @@ func (j *job) findDuePlanner(m *catalog.Map) int {
 }
 
 func (s *Server) handlePlan(caller rpc.Peer, request *planRequest) (*Plan, error) {
-	if err := checkCaller(caller, s.node); err != nil {
+	if err := checkCaller(caller, s.node, s.IsSubstitute(caller)); err != nil {
 		return nil, err
 	}
 	j, err := s.lockJob(request.Job)

@@ -71,7 +71,9 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	go reportFinishedRebuilds(ctx, connection)
 	go limitHeapGrowth(ctx)
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
-		return control.Heartbeat{Devices: devices.listHeartbeats(), Statistics: services.Statistics(), Probes: prober.Probe(ctx)}
+		heartbeat := services.MakeHeartbeat(devices.listHeartbeats())
+		heartbeat.Probes = prober.Probe(ctx)
+		return heartbeat
 	})
 	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(devices))
 	if !settings.HasGateway {

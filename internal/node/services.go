@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"ringstore/internal/blob"
 	"ringstore/internal/control"
 	"ringstore/internal/fence"
@@ -17,12 +19,13 @@ type Services struct {
 	Feeder  *listing.Feeder
 	Repairs *redundancy.Server
 	shards  *listing.Server
+	disks   []register.Disk
 }
 
-// NewServices adds all handlers to mux. It ignores d.Replicas, which it creates. The caller starts
+// NewServices adds all handlers to mux. It sets d.Replicas and d.IsSubstitute. The caller starts
 // Records once mux is served, and must Close the result.
 func NewServices(d fence.Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux) (_ *Services, err error) {
-	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records)}
+	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records), disks: d.Disks}
 	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, s.Feeder); err != nil {
 		return nil, err
 	}
@@ -30,6 +33,7 @@ func NewServices(d fence.Dependencies, machine register.Machine, shardOptions li
 	if s.Repairs, err = redundancy.NewServer(redundancy.NewInspector(d.Environment, d.Records, d.Blobs, d.Objects), s.Records, d.Disks, d.Controller); err != nil {
 		return nil, err
 	}
+	d.IsSubstitute = s.Repairs.IsSubstitute
 	removals, err := fence.NewServer(d)
 	if err != nil {
 		return nil, err
@@ -46,15 +50,21 @@ func NewServices(d fence.Dependencies, machine register.Machine, shardOptions li
 	return s, nil
 }
 
-// Statistics returns the gauges for the node's heartbeat.
-func (s *Services) Statistics() control.Statistics {
+// MakeHeartbeat returns the node's heartbeat, for which it completes devices.
+func (s *Services) MakeHeartbeat(devices []control.DeviceHeartbeat) control.Heartbeat {
+	for _, disk := range s.disks {
+		if index := slices.IndexFunc(devices, func(device control.DeviceHeartbeat) bool { return device.Device == disk.ID }); index >= 0 {
+			devices[index].CorruptCopyCount = disk.Blobs.CountCorruptions()
+		}
+	}
 	statistics := s.Repairs.Statistics()
 	statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
-	return statistics
+	return control.Heartbeat{Devices: devices, Statistics: statistics, Repair: s.Repairs.DescribeRepair()}
 }
 
-// Close stops the listing shards and the feed.
+// Close stops the search for substitute daemons, the listing shards and the feed.
 func (s *Services) Close() {
+	s.Repairs.Close()
 	s.shards.Close()
 	s.Feeder.Close()
 }

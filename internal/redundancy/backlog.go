@@ -1,6 +1,11 @@
 package redundancy
 
-import "ringstore/internal/ring"
+import (
+	"slices"
+
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
 
 // ListIncompletePartitions returns, in no order, the partitions that the node's daemon is repairing, and
 // those in which it has found lost objects.
@@ -15,4 +20,17 @@ func (s *Server) ListIncompletePartitions() (repairing, lost []ring.PartitionID)
 		}
 	}
 	return repairing, lost
+}
+
+func (s *Server) handleListDegraded(_ rpc.Peer, request *loadRequest) (*partitionList, error) {
+	s.progress.mutex.Lock()
+	defer s.progress.mutex.Unlock()
+	var partitions []ring.PartitionID
+	for partition, entry := range s.progress.entries {
+		if partition >= request.Lower && entry.Incomplete.Degraded+entry.Incomplete.Lost > 0 {
+			partitions = append(partitions, partition)
+		}
+	}
+	slices.Sort(partitions)
+	return &partitionList{Partitions: partitions[:min(len(partitions), maxListLength)]}, nil
 }

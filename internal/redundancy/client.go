@@ -10,7 +10,7 @@ import (
 	"ringstore/internal/rpc"
 )
 
-// Client is a daemon's access to the Server of its node. Every call is idempotent and makes one attempt.
+// Client is a daemon's access to the Server of a node for which it works. Every call is idempotent and makes one attempt.
 type Client struct {
 	Environment catalog.Environment
 	Node        ring.NodeID
@@ -69,4 +69,39 @@ func (c Client) FinishMoves(moves []control.PartitionEpoch) (firstErr error) {
 func (c Client) FinishDrains() error {
 	_, err := callNode(c, finishDrainsMethod, &rpc.Empty{})
 	return err
+}
+
+// ExchangeSurveys passes exchange on to the controllers, unless a later LoadProgress of policy has replaced token.
+func (c Client) ExchangeSurveys(policy ring.Policy, token uint64, exchange control.SurveyExchange) ([]control.Survey, error) {
+	reply, err := callNode(c, surveysMethod, &surveyRequest{Policy: policy, Token: token, Exchange: exchange})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Surveys, nil
+}
+
+// ReportInspection states that the changes of policy have been inspected after every device event up to revision.
+func (c Client) ReportInspection(policy ring.Policy, revision catalog.Revision) error {
+	_, err := callNode(c, inspectionMethod, &inspectionReport{Policy: policy, Revision: revision})
+	return err
+}
+
+// PollAssignments tells the node that the daemon runs with roles, and works for assignedCount nodes besides its own.
+func (c Client) PollAssignments(roles []string, assignedCount int) (*Assignments, error) {
+	runtime, poll := c.Environment.Runtime, &assignmentPoll{Roles: roles, AssignedCount: assignedCount}
+	return assignmentsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), poll, runtime.Now().Add(DaemonPollInterval))
+}
+
+// ListDegradedPartitions returns the partitions in which the node's daemon has left degraded or lost objects. It requires
+// the administrator's role.
+func (c Client) ListDegradedPartitions() (partitions []ring.PartitionID, err error) {
+	for lower := ring.PartitionID(0); ; lower = partitions[len(partitions)-1] + 1 {
+		page, err := callNode(c, degradedMethod, &loadRequest{Lower: lower})
+		if err != nil {
+			return nil, err
+		}
+		if partitions = append(partitions, page.Partitions...); len(page.Partitions) < maxListLength {
+			return partitions, nil
+		}
+	}
 }

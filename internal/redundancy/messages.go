@@ -11,6 +11,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:vartuple Counts Progress progressList loadRequest movesRequest requestCountReply
+//msgp:vartuple surveyRequest inspectionReport assignmentPoll Assignments substituteRequest substituteOffer partitionList
 //msgp:limit arrays:1024 maps:16
 
 const (
@@ -30,6 +31,11 @@ var (
 	finishMovesMethod   = rpc.NewMethod[movesRequest, rpc.Empty](firstMethod+2, "redundancy.finish_moves", rpc.RoleDaemon)
 	countRequestsMethod = rpc.NewMethod[rpc.Empty, requestCountReply](firstMethod+4, "redundancy.count_client_requests", rpc.RoleDaemon)
 	finishDrainsMethod  = rpc.NewMethod[rpc.Empty, rpc.Empty](firstMethod+3, "redundancy.finish_drains", rpc.RoleDaemon)
+	surveysMethod       = rpc.NewMethod[surveyRequest, control.SurveyList](firstMethod+5, "redundancy.exchange_surveys", rpc.RoleDaemon)
+	inspectionMethod    = rpc.NewMethod[inspectionReport, rpc.Empty](firstMethod+6, "redundancy.report_inspection", rpc.RoleDaemon)
+	assignmentsMethod   = rpc.NewMethod[assignmentPoll, Assignments](firstMethod+7, "redundancy.poll_assignments", rpc.RoleDaemon)
+	substituteMethod    = rpc.NewMethod[substituteRequest, substituteOffer](firstMethod+8, "redundancy.request_substitute", rpc.RoleNode)
+	degradedMethod      = rpc.NewMethod[loadRequest, partitionList](firstMethod+9, "redundancy.list_degraded", rpc.RoleAdmin)
 )
 
 // Counts holds numbers of objects by Health. Degraded includes the unavailable ones.
@@ -50,12 +56,16 @@ func (c *Counts) AddObjects(health Health, delta int64) {
 // Progress is what a daemon must remember of a partition across its restarts. No removal relies on it.
 type Progress struct {
 	Partition ring.PartitionID
-	// FaultDigest identifies the data losses and long outages that the latest scan covers.
+	// FaultDigest identifies the outages that the latest scan covers.
 	FaultDigest uint64
 	// Cursor is where that scan continues. It is empty once the scan has finished.
 	Cursor catalog.Key
 	// Incomplete counts the objects that repair has left incomplete.
 	Incomplete Counts
+	// SurveyDigest, unless it is 0, identifies the survey that the controllers lack and that the scan provides.
+	SurveyDigest uint64
+	// Writer identifies the daemon process that has stored the entry.
+	Writer uint64
 }
 
 type progressList struct {
@@ -64,10 +74,50 @@ type progressList struct {
 	Token uint64
 }
 
-// loadRequest asks for the first entries at or above Lower that have its policy.
+// loadRequest asks for the first entries at or above Lower. A load of progress covers only the policy of Lower.
 type loadRequest struct{ Lower ring.PartitionID }
+
+type partitionList struct{ Partitions []ring.PartitionID }
 
 type requestCountReply struct{ Count uint64 }
 
 // movesRequest names partitions of one policy.
 type movesRequest struct{ Moves []control.PartitionEpoch }
+
+type surveyRequest struct {
+	Policy ring.Policy
+	// Token is that of the latest load of the progress of Policy.
+	Token    uint64
+	Exchange control.SurveyExchange
+}
+
+// inspectionReport sets control.RepairState.InspectedRevision for one policy.
+type inspectionReport struct {
+	Policy   ring.Policy
+	Revision catalog.Revision
+}
+
+type assignmentPoll struct {
+	Roles []string
+	// AssignedCount is the number of nodes other than its own for which the daemon works.
+	AssignedCount int
+}
+
+// Assignments is a node's answer to the poll of a daemon.
+type Assignments struct {
+	// Roles holds those of the daemon's roles in which it works for the node.
+	Roles []string
+	// NewNodes holds the nodes that have asked for the daemon as a substitute since its last poll of its own node.
+	NewNodes []ring.NodeID
+}
+
+// substituteRequest asks a node which of Roles its daemon can take over, and assigns them if IsAssignment is set.
+type substituteRequest struct {
+	Roles        []string
+	IsAssignment bool
+}
+
+type substituteOffer struct {
+	Roles         []string
+	AssignedCount int
+}

@@ -4,6 +4,7 @@ package redundancy
 
 import (
 	"ringstore/internal/control"
+	"ringstore/internal/ring"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -13,6 +14,110 @@ const (
 	z2c18a699limitArrays = 1024
 	z2c18a699limitMaps   = 16
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Assignments) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
+	for za0001 := range z.Roles {
+		o = msgp.AppendString(o, z.Roles[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NewNodes)))
+	for za0002 := range z.NewNodes {
+		o, err = z.NewNodes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NewNodes", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Assignments) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roles")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Roles) >= int(zb0002) {
+			z.Roles = (z.Roles)[:zb0002]
+		} else {
+			z.Roles = make([]string, zb0002)
+		}
+		for za0001 := range z.Roles {
+			z.Roles[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewNodes")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.NewNodes) >= int(zb0003) {
+			z.NewNodes = (z.NewNodes)[:zb0003]
+		} else {
+			z.NewNodes = make([]ring.NodeID, zb0003)
+		}
+		for za0002 := range z.NewNodes {
+			bts, err = z.NewNodes[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewNodes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Assignments) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Roles {
+		s += msgp.StringPrefixSize + len(z.Roles[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.NewNodes {
+		s += z.NewNodes[za0002].Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z Counts) MarshalMsg(b []byte) (o []byte, err error) {
@@ -79,8 +184,8 @@ func (z Counts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -97,6 +202,8 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Incomplete.Misplaced)
 	o = msgp.AppendInt64(o, z.Incomplete.Degraded)
 	o = msgp.AppendInt64(o, z.Incomplete.Lost)
+	o = msgp.AppendUint64(o, z.SurveyDigest)
+	o = msgp.AppendUint64(o, z.Writer)
 	return
 }
 
@@ -175,6 +282,22 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SurveyDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SurveyDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -189,7 +312,145 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Uint64Size + z.Cursor.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Partition.Msgsize() + msgp.Uint64Size + z.Cursor.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *assignmentPoll) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
+	for za0001 := range z.Roles {
+		o = msgp.AppendString(o, z.Roles[za0001])
+	}
+	o = msgp.AppendInt(o, z.AssignedCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *assignmentPoll) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roles")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Roles) >= int(zb0002) {
+			z.Roles = (z.Roles)[:zb0002]
+		} else {
+			z.Roles = make([]string, zb0002)
+		}
+		for za0001 := range z.Roles {
+			z.Roles[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AssignedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AssignedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *assignmentPoll) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Roles {
+		s += msgp.StringPrefixSize + len(z.Roles[za0001])
+	}
+	s += msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *inspectionReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Policy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Policy")
+		return
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *inspectionReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Policy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *inspectionReport) Msgsize() (s int) {
+	s = 1 + z.Policy.Msgsize() + z.Revision.Msgsize()
 	return
 }
 
@@ -308,6 +569,77 @@ func (z *movesRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Moves {
 		s += z.Moves[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *partitionList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
+	for za0001 := range z.Partitions {
+		o, err = z.Partitions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *partitionList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Partitions) >= int(zb0002) {
+			z.Partitions = (z.Partitions)[:zb0002]
+		} else {
+			z.Partitions = make([]ring.PartitionID, zb0002)
+		}
+		for za0001 := range z.Partitions {
+			bts, err = z.Partitions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partitions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *partitionList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Partitions {
+		s += z.Partitions[za0001].Msgsize()
 	}
 	return
 }
@@ -434,5 +766,229 @@ func (z *requestCountReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z requestCountReply) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *substituteOffer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
+	for za0001 := range z.Roles {
+		o = msgp.AppendString(o, z.Roles[za0001])
+	}
+	o = msgp.AppendInt(o, z.AssignedCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *substituteOffer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roles")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Roles) >= int(zb0002) {
+			z.Roles = (z.Roles)[:zb0002]
+		} else {
+			z.Roles = make([]string, zb0002)
+		}
+		for za0001 := range z.Roles {
+			z.Roles[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AssignedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AssignedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *substituteOffer) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Roles {
+		s += msgp.StringPrefixSize + len(z.Roles[za0001])
+	}
+	s += msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *substituteRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Roles)))
+	for za0001 := range z.Roles {
+		o = msgp.AppendString(o, z.Roles[za0001])
+	}
+	o = msgp.AppendBool(o, z.IsAssignment)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *substituteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roles")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Roles) >= int(zb0002) {
+			z.Roles = (z.Roles)[:zb0002]
+		} else {
+			z.Roles = make([]string, zb0002)
+		}
+		for za0001 := range z.Roles {
+			z.Roles[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsAssignment, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAssignment")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *substituteRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Roles {
+		s += msgp.StringPrefixSize + len(z.Roles[za0001])
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *surveyRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Policy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Policy")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Token)
+	o, err = z.Exchange.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Exchange")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *surveyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Policy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Token, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Exchange.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exchange")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *surveyRequest) Msgsize() (s int) {
+	s = 1 + z.Policy.Msgsize() + msgp.Uint64Size + z.Exchange.Msgsize()
 	return
 }

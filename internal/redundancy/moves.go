@@ -23,9 +23,11 @@ type moveState struct {
 	scope          evidenceScope
 	isSynchronized bool
 	// cursor is empty once every object is verified.
-	cursor     catalog.Key
-	retryAt    time.Time
-	retryDelay time.Duration
+	cursor catalog.Key
+	// hasIncompleteObjects means that some verified object is lost, or has a copy only on a handoff.
+	hasIncompleteObjects bool
+	retryAt              time.Time
+	retryDelay           time.Duration
 }
 
 // makeMovesHandler returns a handler that serves one request of each policy at a time.
@@ -67,11 +69,23 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 	sched.ForEach(runtime, len(due), StepConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
 
 	var report control.Report
+	var exchange control.SurveyExchange
 	m = s.environment.Maps.Current()
 	for _, state := range due {
 		if state.cursor == "" && state.scope == makeEvidenceScope(m, state.placement.Partition) {
 			report.FinishedMoves = append(report.FinishedMoves, control.PartitionEpoch{Partition: state.placement.Partition, Epoch: state.placement.Epoch})
+			if !state.hasIncompleteObjects {
+				exchange.Reports = append(exchange.Reports, control.SurveyReport{
+					Kind: control.SurveyOfNextListFinished, Partition: state.placement.Partition,
+					Survey: control.Survey{Epoch: state.placement.Epoch, LossSum: control.ComputeLossSum(m, state.placement)},
+				})
+			}
 		}
+	}
+	// The evidence precedes the commit of the move. Without it, the partition is surveyed again afterwards.
+	if exchange.Reports != nil {
+		_, err := s.reporter.ExchangeSurveys(&exchange)
+		errs = append(errs, err)
 	}
 	if report.FinishedMoves != nil {
 		errs = append(errs, s.reporter.Report(report))
@@ -96,22 +110,27 @@ func (s *Server) verifyPage(state *moveState) error {
 		state.isSynchronized = true
 	}
 	var blockingErr error
+	isComplete := !state.hasIncompleteObjects
 	next, err := s.inspector.InspectPage(state.placement, state.cursor, ReadIndexes, func(objects []Object) {
+		m := s.environment.Maps.Current()
 		// A lost blob does not block a move. Its fragments stay on the old list.
-		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(dropLostBlobs(s.environment.Maps.Current(), objects)))
+		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(omitLostBlobs(m, objects)))
+		isComplete = isComplete && !slices.ContainsFunc(objects, func(inspected Object) bool { return inspected.ComputeHealth(m) != Complete })
 	})
 	if err = cmp.Or(err, blockingErr); err == nil {
-		state.cursor = next
+		state.cursor, state.hasIncompleteObjects = next, !isComplete
 	}
 	return err
 }
 
-// dropLostBlobs also clears the Err of their objects, because the parts of a lost manifest are unknown.
-func dropLostBlobs(m *catalog.Map, objects []Object) []Object {
+// omitLostBlobs returns copies of objects without their lost blobs. It also clears their Err, because the parts of a lost
+// manifest are unknown.
+func omitLostBlobs(m *catalog.Map, objects []Object) []Object {
+	objects = slices.Clone(objects)
+	isLost := func(status *blob.Status) bool { return computeBlobHealth(m, status) == Lost }
 	for index := range objects {
 		if inspected := &objects[index]; inspected.ComputeHealth(m) == Lost {
-			inspected.Blobs = slices.DeleteFunc(inspected.Blobs, func(status *blob.Status) bool { return computeBlobHealth(m, status) == Lost })
-			inspected.Err = nil
+			inspected.Blobs, inspected.Err = slices.DeleteFunc(slices.Clone(inspected.Blobs), isLost), nil
 		}
 	}
 	return objects

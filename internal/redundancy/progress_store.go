@@ -19,10 +19,10 @@ import (
 )
 
 // A key is PrefixNode, progressTag and the big-endian partition. A value is progressFormatVersion and
-// an encoded Progress.
+// an encoded Progress. In version 1 that ends after Incomplete.
 const (
 	progressTag           = 'r'
-	progressFormatVersion = 1
+	progressFormatVersion = 2
 )
 
 // progressStore keeps every Progress that is not empty on all disks of the node.
@@ -30,13 +30,14 @@ type progressStore struct {
 	runtime sched.Runtime
 	disks   []register.Disk
 
-	// requestLock guards tokens. A save ends before a load or is refused, so no load misses a delayed save.
+	// With requestLock, a save ends before a load or is refused, so no load misses a delayed save.
 	requestLock *sched.Semaphore
-	tokens      map[ring.Policy]uint64
 
-	mutex      sync.Mutex
-	entries    map[ring.PartitionID]Progress
-	statistics control.Statistics
+	mutex          sync.Mutex
+	tokens         map[ring.Policy]uint64
+	entries        map[ring.PartitionID]Progress
+	statistics     control.Statistics
+	misplacedCount int64
 }
 
 func loadProgressStore(runtime sched.Runtime, disks []register.Disk) (*progressStore, error) {
@@ -59,7 +60,7 @@ func (p *progressStore) loadEntries(store storage.Store) (err error) {
 	for isValid := iterator.SeekGE([]byte{storage.PrefixNode, progressTag}); isValid; isValid = iterator.Next() {
 		var entry Progress
 		value := iterator.Value()
-		if value[0] != progressFormatVersion {
+		if value[0] < 1 || value[0] > progressFormatVersion {
 			return fmt.Errorf("unknown format_version=%d", value[0])
 		}
 		if _, err := entry.UnmarshalMsg(value[1:]); err != nil {
@@ -73,7 +74,15 @@ func (p *progressStore) loadEntries(store storage.Store) (err error) {
 	return nil
 }
 
-func (p *Progress) isEmpty() bool { return *p == Progress{Partition: p.Partition} }
+func (p *Progress) isEmpty() bool { return *p == Progress{Partition: p.Partition, Writer: p.Writer} }
+
+// countScans omits a scan for a survey: the controllers count its partition, unless the survey is periodic.
+func (p *Progress) countScans() int64 {
+	if p.Cursor == "" || p.SurveyDigest != 0 {
+		return 0
+	}
+	return 1
+}
 
 func (p *progressStore) setEntry(entry Progress) {
 	p.mutex.Lock()
@@ -82,8 +91,9 @@ func (p *progressStore) setEntry(entry Progress) {
 	p.statistics.Add(control.Statistics{
 		DegradedObjectCount:    entry.Incomplete.Degraded - previous.Incomplete.Degraded,
 		LostObjectCount:        entry.Incomplete.Lost - previous.Incomplete.Lost,
-		ScanningPartitionCount: int64(min(len(entry.Cursor), 1) - min(len(previous.Cursor), 1)),
+		ScanningPartitionCount: entry.countScans() - previous.countScans(),
 	})
+	p.misplacedCount += entry.Incomplete.Misplaced - previous.Incomplete.Misplaced
 	if p.entries[entry.Partition] = entry; entry.isEmpty() {
 		delete(p.entries, entry.Partition)
 	}
@@ -95,8 +105,8 @@ func (p *progressStore) saveEntries(entries []Progress, token uint64) error {
 	defer p.requestLock.Release(1)
 	batch := storage.Batch{UsesReserve: true}
 	for _, entry := range entries {
-		if token == 0 || token != p.tokens[entry.Partition.Policy()] {
-			return rpc.Errorf(rpc.CodeConflict, "token=%x is not that of the latest load of the progress of partition=%v", token, entry.Partition)
+		if err := p.checkToken(entry.Partition.Policy(), token); err != nil {
+			return err
 		}
 		key := binary.BigEndian.AppendUint32([]byte{storage.PrefixNode, progressTag}, uint32(entry.Partition))
 		if entry.isEmpty() {
@@ -141,4 +151,19 @@ func (p *progressStore) getStatistics() control.Statistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.statistics
+}
+
+func (p *progressStore) getMisplacedCount() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.misplacedCount
+}
+
+func (p *progressStore) checkToken(policy ring.Policy, token uint64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if token == 0 || token != p.tokens[policy] {
+		return rpc.Errorf(rpc.CodeConflict, "token=%x is not that of the latest load of the progress of policy=%d", token, policy)
+	}
+	return nil
 }

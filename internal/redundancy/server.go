@@ -8,15 +8,17 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 )
 
 // Reporter delivers a node's reports to the controller. *control.Client implements it.
 type Reporter interface {
 	Report(report control.Report) error
+	ExchangeSurveys(exchange *control.SurveyExchange) (*control.SurveyList, error)
 }
 
-// Server is the part of repair that has the authority of a node. It acts only on its daemon's requests,
-// and takes no fact from them.
+// Server is the part of repair that has the authority of a node. It finishes moves and drains only on a daemon's
+// requests, and takes no fact about them from it.
 type Server struct {
 	environment catalog.Environment
 	inspector   *Inspector
@@ -25,6 +27,10 @@ type Server struct {
 	reporter    Reporter
 	pacer       *Pacer
 	progress    *progressStore
+	substitutes *substitutes
+	stopped     sched.Event
+	// inspectedRevisions holds the latest inspectionReport of each policy.
+	inspectedRevisions [ring.PolicyCount]atomic.Uint64
 
 	// drains belongs to an exclusive handler.
 	drains map[drainKey]*drainState
@@ -41,10 +47,11 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
 		pacer:    NewPacer(NewThrottle(environment.Runtime, DefaultBytesPerSecond), func() (uint64, error) { return replicas.CountClientRequests(), nil }),
 		progress: progress, drains: map[drainKey]*drainState{},
+		substitutes: newSubstitutes(environment, environment.Maps.Current().FindDevice(disks[0].ID).Node),
 	}, nil
 }
 
-// Register adds the handlers of s to mux.
+// Register adds the handlers of s to mux, and starts to watch the node's daemon until Close.
 func (s *Server) Register(mux *rpc.Mux) {
 	handleDaemon(s, mux, loadProgressMethod, s.progress.listEntries)
 	handleDaemon(s, mux, saveProgressMethod, s.handleSaveProgress)
@@ -53,16 +60,28 @@ func (s *Server) Register(mux *rpc.Mux) {
 		return &requestCountReply{s.replicas.CountClientRequests()}, nil
 	})
 	handleDaemon(s, mux, finishDrainsMethod, makeExclusive(s.finishDrains))
+	handleDaemon(s, mux, surveysMethod, s.handleExchangeSurveys)
+	handleDaemon(s, mux, inspectionMethod, s.handleInspection)
+	degradedMethod.Handle(mux, s.handleListDegraded)
+	assignmentsMethod.Handle(mux, s.substitutes.handlePoll)
+	substituteMethod.Handle(mux, s.substitutes.handleRequest)
+	s.environment.Runtime.Go(func() { s.substitutes.searchUntil(&s.stopped) })
 }
+
+// Close ends the search for substitutes.
+func (s *Server) Close() { s.stopped.Set() }
+
+// IsSubstitute reports whether daemon, which belongs to another node, has taken over from the node's silent daemon.
+func (s *Server) IsSubstitute(daemon rpc.Peer) bool { return s.substitutes.isSubstitute(daemon) }
 
 // Statistics returns the gauges of repair for the node's heartbeat.
 func (s *Server) Statistics() control.Statistics { return s.progress.getStatistics() }
 
-// handleDaemon registers a handler that only the node's own daemon may call.
+// handleDaemon registers a handler that only the node's own daemon or its substitute may call.
 func handleDaemon[Request, Reply rpc.Message](s *Server, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(Request) (Reply, error)) {
 	node := s.environment.Maps.Current().DevicePeer(s.disks[0].ID)
 	method.Handle(mux, func(caller rpc.Peer, request Request) (reply Reply, err error) {
-		if caller.ID != node.ID {
+		if caller.ID != node.ID && !s.IsSubstitute(caller) {
 			return reply, rpc.Errorf(rpc.CodeForbidden, "%v may not call %s on %v", caller, method.Name, node)
 		}
 		return handle(request)

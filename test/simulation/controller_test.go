@@ -80,6 +80,7 @@ func (c *controllers) startLeader(id uint32) {
 	})
 	handleNode(mux, control.StartDevicesMethod, l.startDevices)
 	handleNode(mux, control.ReportMethod, l.recordReport)
+	control.ExchangeSurveysMethod.Handle(mux, l.exchangeSurveys)
 	handleNode(mux, control.RequestPermitMethod, l.grantPermit)
 	handleNode(mux, control.ConfirmDevicesMethod, func(node ring.NodeID, request *control.ConfirmRequest) (*rpc.Empty, error) {
 		_, err := l.propose(state.Command{Node: node, Confirm: request})
@@ -206,7 +207,7 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
 	if err := l.confirmTerm(); err != nil {
 		return nil, err
 	}
-	status := l.monitor.Describe(l.state)
+	status := l.monitor.Describe(l.state, l.process.Now())
 	status.LeaderID, status.ReferenceTime = l.id, l.controllers.getReferenceTime()
 	status.MovingPartitionCount = max(status.JointPartitionCount, l.movingCount)
 	return status, nil
@@ -251,4 +252,13 @@ func (l *leader) grantPermit(node ring.NodeID, request *control.PermitRequest) (
 		}
 	}
 	return &rpc.Empty{}, err
+}
+
+func (l *leader) exchangeSurveys(caller rpc.Peer, exchange *control.SurveyExchange) (*control.SurveyList, error) {
+	if len(exchange.Reports) > 0 {
+		if _, err := l.propose(state.MakeSurveyCommand(caller, exchange.Reports)); err != nil {
+			return nil, err
+		}
+	}
+	return l.state.ListSurveys(exchange.Queries), nil
 }

@@ -221,11 +221,13 @@ func (h *host) runNode(f *follower, opened []*disk) {
 	f.endpoint.Serve(mux)
 	h.services.Records.Start()
 	for ; ; f.Sleep(control.HeartbeatInterval) {
-		heartbeat := &control.Heartbeat{Revision: f.current.Revision, Statistics: h.services.Statistics()}
+		var devices []control.DeviceHeartbeat
 		for _, d := range opened {
 			device := control.DeviceHeartbeat{Device: d.device, Position: readPosition(d.store), IsOffline: d.store.Status().IsOffline}
-			heartbeat.Devices = append(heartbeat.Devices, device)
+			devices = append(devices, device)
 		}
+		heartbeat := new(h.services.MakeHeartbeat(devices))
+		heartbeat.Revision = f.current.Revision
 		sentAt := f.Now()
 		control.HeartbeatMethod.Send(f.endpoint, control.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(control.HeartbeatInterval), func(reply *control.HeartbeatReply, err error) {
 			if err == nil {

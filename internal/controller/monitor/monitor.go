@@ -136,7 +136,7 @@ func findDevice(heartbeat *control.Heartbeat, id ring.DeviceID) control.DeviceHe
 }
 
 // Describe returns the status of s with the contents of the latest heartbeats.
-func (m *Monitor) Describe(s *state.State) *control.Status {
+func (m *Monitor) Describe(s *state.State, now time.Time) *control.Status {
 	status := s.Describe()
 	for nodeIndex := range status.Nodes {
 		node := &status.Nodes[nodeIndex]
@@ -145,14 +145,20 @@ func (m *Monitor) Describe(s *state.State) *control.Status {
 			continue
 		}
 		node.HasHeartbeat, node.Statistics = true, observed.heartbeat.Statistics
+		node.HeartbeatAge, node.Repair = now.Sub(observed.seenAt), observed.heartbeat.Repair
 		if !node.IsDown {
 			status.Statistics.Add(node.Statistics)
+			status.Redundancy.MisplacedObjectCount += node.Repair.MisplacedObjectCount
 			node.UnreachablePeers = listUnreachablePeers(s.Map(), observed.heartbeat)
 		}
 		for index, device := range node.Devices {
 			entry := findDevice(observed.heartbeat, device.ID)
 			node.Devices[index].UsedBytes, node.Devices[index].CapacityBytes = entry.UsedBytes, entry.CapacityBytes
+			node.Devices[index].CorruptCopyCount = entry.CorruptCopyCount
+			// The next Tick records the failure.
+			node.Devices[index].IsOffline = device.IsOffline || entry.IsOffline && !node.IsDown
 		}
 	}
+	s.AddEvidence(status)
 	return status
 }

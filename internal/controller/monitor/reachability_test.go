@@ -29,7 +29,7 @@ func TestNodeThatNoPeerReachesIsDown(t *testing.T) {
 	}
 	requireState(false, time.Minute)
 	requireState(false, time.Minute, time.Minute, 0)
-	if peers := l.monitor.Describe(l.State).Nodes[1].UnreachablePeers; !slices.Equal(peers, []string{"node-1"}) {
+	if peers := l.monitor.Describe(l.State, l.now).Nodes[1].UnreachablePeers; !slices.Equal(peers, []string{"node-1"}) {
 		t.Errorf("unreachable_peers=%v, expected node-1", peers)
 	}
 	requireState(false, time.Second, time.Second)

@@ -33,6 +33,7 @@ type Command struct {
 	Start        *Start                  `msg:",omitempty"`
 	Confirm      *control.ConfirmRequest `msg:",omitempty"`
 	Report       *Report                 `msg:",omitempty"`
+	Surveys      []control.SurveyReport  `msg:",omitempty"`
 	AcquireLease *control.LeaseRequest   `msg:",omitempty"`
 	Permit       *control.PermitRequest  `msg:",omitempty"`
 	Tick         *Tick                   `msg:",omitempty"`

@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Initialize == nil {
 		zb0001Len--
@@ -45,25 +45,29 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.AcquireLease == nil {
+	if z.Surveys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Permit == nil {
+	if z.AcquireLease == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Tick == nil {
+	if z.Permit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Epoch == nil {
+	if z.Tick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Restore == nil {
+	if z.Epoch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -182,6 +186,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Surveys"
+			o = append(o, 0xa7, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Surveys)))
+			for za0001 := range z.Surveys {
+				o, err = z.Surveys[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Surveys", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "AcquireLease"
 			o = append(o, 0xac, 0x41, 0x63, 0x71, 0x75, 0x69, 0x72, 0x65, 0x4c, 0x65, 0x61, 0x73, 0x65)
 			if z.AcquireLease == nil {
@@ -194,7 +210,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Permit"
 			o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x74)
 			if z.Permit == nil {
@@ -207,7 +223,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Tick"
 			o = append(o, 0xa4, 0x54, 0x69, 0x63, 0x6b)
 			if z.Tick == nil {
@@ -220,7 +236,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			if z.Epoch == nil {
@@ -233,7 +249,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
@@ -403,6 +419,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Surveys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Surveys")
+				return
+			}
+			if cap(z.Surveys) >= int(zb0002) {
+				z.Surveys = (z.Surveys)[:zb0002]
+			} else {
+				z.Surveys = make([]control.SurveyReport, zb0002)
+			}
+			for za0001 := range z.Surveys {
+				bts, err = z.Surveys[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Surveys", za0001)
+					return
+				}
+			}
 		case "AcquireLease":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -532,6 +567,10 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Report.Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Surveys {
+		s += z.Surveys[za0001].Msgsize()
 	}
 	s += 13
 	if z.AcquireLease == nil {

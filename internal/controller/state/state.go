@@ -25,6 +25,9 @@ type State struct {
 	placementCounts    map[ring.DeviceID]int
 	deletingBuckets    map[catalog.BucketID]bool
 	tenantObjectCounts map[catalog.TenantID]int64
+	// deviceRevision is at or above the revision of the last change of a node or device, or 0 before the first commit
+	// of this process. It may differ between controllers, and no command depends on it.
+	deviceRevision catalog.Revision
 }
 
 // ledger is the persistent state outside the catalog. Its field names are part of the disk format.
@@ -54,6 +57,8 @@ type ledger struct {
 	Breakers     map[catalog.TenantID]breaker
 	ObjectCounts map[ring.NodeID][]TenantObjectCount
 	Purges       map[catalog.BucketID]*purgeProgress
+
+	Surveys SurveyTable
 
 	// CachedResults is ordered by age.
 	CachedResults []cachedResult
@@ -179,6 +184,9 @@ func (t *transaction) execute() error {
 		return t.confirmDevices(c.Confirm.Devices)
 	case c.Report != nil:
 		return t.applyReport(c.Report)
+	case len(c.Surveys) > 0:
+		t.ledger.Surveys.ApplyReports(t.current, c.Node, c.Surveys, t.ledger.ClusterTime)
+		return nil
 	case c.AcquireLease != nil:
 		return t.acquireLease(c.AcquireLease.Name)
 	case c.Permit != nil:
@@ -197,6 +205,7 @@ func (s *State) commit(delta *catalog.Delta) error {
 	}
 	s.current = next
 	s.indexBuckets(delta.Buckets...)
+	s.updateEvidence(previous, delta)
 	if delta.Epoch != 0 {
 		s.countPlacements(previous)
 	}

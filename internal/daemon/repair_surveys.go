@@ -1,0 +1,143 @@
+package daemon
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/redundancy"
+	"ringstore/internal/ring"
+)
+
+// The job fetches all of its surveys again after a third of checkpoint-interval, within these bounds.
+const minSurveyRefreshInterval, maxSurveyRefreshInterval = time.Second, 10 * time.Second
+
+// surveysJob compares the controllers' evidence with the catalog. It orders a scan of each partition whose evidence
+// is obsolete or old, and reports the result. It follows states, not events, so a lost message only delays it.
+type surveysJob struct {
+	*repairRole
+	// owned holds the placements for which the node is responsible at revision.
+	revision catalog.Revision
+	owned    []ring.Placement
+	// recorded holds the controllers' surveys of owned.
+	recorded  map[ring.PartitionID]control.Survey
+	refreshAt time.Time
+}
+
+func (j *surveysJob) runPass() (hasMore bool, err error) {
+	m, now := j.environment.Maps.Current(), j.environment.Runtime.Now()
+	if !m.HasRing(j.policy) || m.FindNode(j.options.Node) == nil || m.FindNode(j.options.Node).IsDown {
+		return false, nil
+	}
+	if err := j.backlog.load(); err != nil {
+		return false, err
+	}
+	isNewRevision := m.Revision != j.revision
+	if isNewRevision {
+		j.updateOwned(m)
+	}
+	isRefreshDue := !now.Before(j.refreshAt)
+	if isRefreshDue {
+		j.refreshAt = now.Add(min(max(m.Settings.CheckpointInterval/3, minSurveyRefreshInterval), maxSurveyRefreshInterval))
+	}
+	// After a failure the job continues with the surveys that it knows, so that repair does not wait for the controllers.
+	for batch := range slices.Chunk(j.owned, control.MaxSurveyListLength) {
+		var exchange control.SurveyExchange
+		for _, placement := range batch {
+			survey, isKnown := j.recorded[placement.Partition]
+			report := j.makeReport(m, placement)
+			if report.Kind != 0 {
+				exchange.Reports = append(exchange.Reports, report)
+			}
+			if report.Kind != 0 || !isKnown || isRefreshDue || isNewRevision && !survey.IsCurrent(m, placement) {
+				exchange.Queries = append(exchange.Queries, placement.Partition)
+			}
+		}
+		if err == nil && len(exchange.Queries) > 0 {
+			err = j.exchangeSurveys(exchange)
+		}
+	}
+	j.orderScans(m)
+	return false, err
+}
+
+func (j *surveysJob) updateOwned(m *catalog.Map) {
+	previous := j.recorded
+	j.revision, j.owned = m.Revision, j.listOwnedPlacements(m)
+	j.recorded = make(map[ring.PartitionID]control.Survey, len(j.owned))
+	isOwned := make(map[ring.PartitionID]bool, len(j.owned))
+	for _, placement := range j.owned {
+		isOwned[placement.Partition] = true
+		if survey, isKnown := previous[placement.Partition]; isKnown {
+			j.recorded[placement.Partition] = survey
+		}
+	}
+	j.backlog.retainSurveys(isOwned)
+}
+
+func (j *surveysJob) exchangeSurveys(exchange control.SurveyExchange) error {
+	// The node must hold the counts before the controllers do, because a later daemon reports from those of the node.
+	err := j.backlog.save()
+	if err != nil {
+		return err
+	}
+	surveys, err := j.backlog.exchangeSurveys(exchange)
+	for index, survey := range surveys {
+		j.recorded[exchange.Queries[index]] = survey
+	}
+	return err
+}
+
+func (j *surveysJob) orderScans(m *catalog.Map) {
+	for _, placement := range j.owned {
+		if survey, isKnown := j.recorded[placement.Partition]; isKnown {
+			j.backlog.setSurveyDigest(placement.Partition, j.digestMissingSurvey(m, placement, survey))
+		}
+	}
+}
+
+// digestMissingSurvey identifies the survey that placement needs, or returns 0 if it needs none. A move has its own.
+func (j *surveysJob) digestMissingSurvey(m *catalog.Map, placement ring.Placement, survey control.Survey) uint64 {
+	// Only the node that has found incomplete objects knows their keys.
+	hasForeignCounts := survey.Incomplete != (control.IncompleteCounts{}) && survey.Node != j.options.Node
+	isPeriodicDue := isSurveyOld(m, placement.Partition, survey, j.environment.Maps.ClusterTime()) &&
+		!slices.ContainsFunc(placement.BlobPrimaries(), m.IsDeviceDown)
+	isNeeded := !survey.IsCurrent(m, placement) || survey.IsRequested || hasForeignCounts || isPeriodicDue
+	// A survey at a later epoch shows that m is stale.
+	if !isNeeded || placement.IsJoint() || survey.Epoch > placement.Epoch {
+		return 0
+	}
+	return extendDigest(uint64(placement.Epoch)<<32|uint64(survey.Sequence), 0, control.ComputeLossSum(m, placement)) | 1
+}
+
+// isSurveyOld reports whether the slot of partition has passed since survey. The slots divide control.SurveyInterval evenly.
+func isSurveyOld(m *catalog.Map, partition ring.PartitionID, survey control.Survey, clusterTime time.Time) bool {
+	interval := control.SurveyInterval.Milliseconds()
+	offset := interval * int64(partition.Index()) / int64(m.Rings[partition.Policy()].PartitionCount())
+	return (clusterTime.UnixMilli()+offset)/interval > (survey.SurveyedAt+offset)/interval
+}
+
+// makeReport returns a report without a Kind if the controllers know all that the backlog does.
+func (j *surveysJob) makeReport(m *catalog.Map, placement ring.Placement) control.SurveyReport {
+	survey, isKnown := j.recorded[placement.Partition]
+	progress := j.backlog.getProgress(placement.Partition)
+	if !isKnown || progress.SurveyDigest == 0 && progress.Incomplete == redundancy.Counts(survey.Incomplete) {
+		return control.SurveyReport{}
+	}
+	counts := control.IncompleteCounts(progress.Incomplete)
+	report := control.SurveyReport{Partition: placement.Partition, Survey: control.Survey{
+		Epoch: placement.Epoch, LossSum: control.ComputeLossSum(m, placement), Sequence: survey.Sequence, Incomplete: counts,
+	}}
+	hasCounts := survey.Incomplete != (control.IncompleteCounts{})
+	// Without current evidence, the node may have lost the progress from which it has reported.
+	isUpdate := hasCounts && counts != survey.Incomplete && survey.IsCurrent(m, placement)
+	switch digest := j.digestMissingSurvey(m, placement, survey); {
+	case digest != 0 && digest == progress.SurveyDigest && progress.Cursor == "":
+		report.Kind = control.SurveyFinished
+	case hasCounts && survey.Node != j.options.Node:
+	case isUpdate || counts.Lost > survey.Incomplete.Lost:
+		report.Kind = control.SurveyCountsChanged
+	}
+	return report
+}

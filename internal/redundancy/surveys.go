@@ -1,0 +1,43 @@
+package redundancy
+
+import (
+	"ringstore/internal/catalog"
+	"ringstore/internal/control"
+	"ringstore/internal/ring"
+	"ringstore/internal/rpc"
+)
+
+// handleExchangeSurveys passes on the reports of only the daemon that has loaded the progress last, because another
+// daemon may have found objects since.
+func (s *Server) handleExchangeSurveys(request *surveyRequest) (*control.SurveyList, error) {
+	if err := s.progress.checkToken(request.Policy, request.Token); err != nil {
+		return nil, err
+	}
+	return s.reporter.ExchangeSurveys(&request.Exchange)
+}
+
+// handleInspection refuses while a replica recovers, because the work list omits its partition until then.
+func (s *Server) handleInspection(report *inspectionReport) (*rpc.Empty, error) {
+	if report.Policy >= ring.PolicyCount {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "unknown policy=%d", report.Policy)
+	}
+	if count := s.replicas.Statistics().RecoveringCount; count > 0 {
+		return nil, rpc.Errorf(rpc.CodeConflict, "recovering_partitions=%d", count)
+	}
+	s.inspectedRevisions[report.Policy].Store(uint64(report.Revision))
+	return &rpc.Empty{}, nil
+}
+
+// DescribeRepair returns the state of repair for the node's heartbeat.
+func (s *Server) DescribeRepair() (state control.RepairState) {
+	state.SilentRoles, state.UnservedRoles = s.substitutes.listSilentRoles()
+	state.MisplacedObjectCount = s.progress.getMisplacedCount()
+	m := s.environment.Maps.Current()
+	state.InspectedRevision = m.Revision
+	for policy := range ring.Policy(ring.PolicyCount) {
+		if m.HasRing(policy) {
+			state.InspectedRevision = min(state.InspectedRevision, catalog.Revision(s.inspectedRevisions[policy].Load()))
+		}
+	}
+	return state
+}
