@@ -39,5 +39,6 @@ replaces a noncurrent null version, so it is refused.
 A stored policy may also name a tenant ID that was not yet issued. Random IDs would prevent that, but IDs order the tenants and appear in
 ACLs. Instead a validated policy has a format byte, and one without it treats each tenant that is newer than the format as unnamed.
 
-The table of condition keys follows the Service Authorization Reference. Its `PutObject` row was read in a stored copy, and the rules for
-lists and wildcards come from two public test suites that probed Amazon. The other rows are from memory.
+The table of condition keys was compared with a stored copy of the Service Authorization Reference. It adds `s3:if-match` for `DeleteObject`,
+which that copy lacks, because ringstore evaluates the header there. The rules for lists and wildcards come from two public test suites
+that probed Amazon.

@@ -43,7 +43,7 @@ func newKeyCommand() *cobra.Command {
 	create.Flags().BoolVar(&scope.IsReadOnly, "read-only", false, "permit only operations that change nothing")
 	create.Flags().BoolVar(&scope.IsAppendOnly, "append-only", false, "permit only reads and the creation of objects that do not exist")
 	create.Flags().StringArrayVar(&scope.BucketNames, "bucket", nil, "permit only the objects of the bucket with this `name`; repeatable")
-	create.Flags().StringArrayVar(&scope.Prefixes, "prefix", nil, "with --bucket, permit only the keys that start with this `text`; repeatable")
+	create.Flags().StringArrayVar(&scope.Prefixes, "prefix", nil, "with --bucket, only keys that start with this `text`; repeatable")
 	create.Flags().BoolVar(&scope.MayConfigure, "allow-configuration", false, "with --bucket, also permit configuring and deleting the bucket")
 	create.Flags().BoolVar(&scope.MayBypassLocks, "allow-lock-bypass", false,
 		"with --bucket, also permit bypassing GOVERNANCE retention and lifting legal holds")

@@ -59,7 +59,13 @@ func (c *call) authorizeChange() error {
 // commitBucketChange commits change. After a success or a conflict, c.catalog reflects the outcome.
 func (c *call) commitBucketChange(change control.BucketChange) (*control.ChangeReply, error) {
 	reply, err := c.handler.controller.ChangeBucket(change)
-	if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
+	switch code := rpc.GetCode(err); {
+	case code == rpc.CodeNoSpace && change.Create != nil:
+		return nil, newError("TooManyBuckets", "%v", err)
+	case code == rpc.CodeNoSpace:
+		// The tenant is at a limit of the catalog, so a retry would not succeed.
+		return nil, newError(object.CodeInvalidRequest, "%v", err)
+	case err != nil && code != rpc.CodeConflict:
 		return reply, err
 	}
 	if c.catalog = c.handler.catalog.Current(); err != nil || c.catalog.Revision < reply.Revision {

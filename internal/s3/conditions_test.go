@@ -52,7 +52,8 @@ func testLockConditions(f *fixture) {
 	partner.send("PUT", "/key?legal-hold", formatLegalHold("ON")).expect("200")
 	partner.send("PUT", "/new", "", lockModeHeader+": ").expect(denied)
 
-	f.putPolicy(`"Effect":"Allow","Action":"s3:PutObjectLegalHold","Resource":"BUCKET/*","Condition":{"StringEquals":{"s3:object-lock-legal-hold":"ON"}}`)
+	f.putPolicy(`"Effect":"Allow","Action":"s3:PutObjectLegalHold","Resource":"BUCKET/*",` +
+		`"Condition":{"StringEquals":{"s3:object-lock-legal-hold":"ON"}}`)
 	partner.send("PUT", "/key?legal-hold", formatLegalHold("ON")).expect("200")
 	partner.send("PUT", "/key?legal-hold", formatLegalHold("OFF")).expect(denied)
 	partner.send("PUT", "/key?retention", formatRetention("GOVERNANCE", formatDateAfter(20))).expect(denied)
@@ -120,7 +121,8 @@ func testUnsignedContentType(f *fixture) {
 	mac := hmac.New(sha1.New, []byte(f.key.Secret))
 	fmt.Fprintf(mac, "PUT\n\nimage/png\n%d\n/%s/key", expires, f.bucket)
 	signature := url.QueryEscape(base64.StdEncoding.EncodeToString(mac.Sum(nil)))
-	holder, target := f.withKey(catalog.AccessKey{}), fmt.Sprintf("/key?AWSAccessKeyId=%s&Expires=%d&Signature=%s", f.key.ID, expires, signature)
+	holder := f.withKey(catalog.AccessKey{})
+	target := fmt.Sprintf("/key?AWSAccessKeyId=%s&Expires=%d&Signature=%s", f.key.ID, expires, signature)
 	holder.send("PUT", target, "", "content-type: image/png", "content-type: text/html").expect("400 InvalidArgument")
 	holder.send("PUT", target, "", "content-type: image/png").expect("200")
 	f.send("GET", "/key", "").expectHeader("content-type", "image/png")

@@ -72,7 +72,8 @@ func testMalformedDocuments(f *fixture) {
 		{"PUT", "?acl", "<AccessControlPolicy><Owner><ID>" + f.key.Tenant.String() + "</ID></Owner><AccessControlList><Grant><Grantee><URI>" +
 			groupURIPrefix + "AllUsers</URI></Grantee><Permission>READ_ACP</Permission></Grant></AccessControlList></AccessControlPolicy>",
 			"missing Owner, empty AccessControlList, missing Grant, repeated Grant"},
-		{"PUT", "?publicAccessBlock", "<PublicAccessBlockConfiguration><BlockPublicAcls>true</BlockPublicAcls></PublicAccessBlockConfiguration>", ""},
+		{"PUT", "?publicAccessBlock",
+			"<PublicAccessBlockConfiguration><BlockPublicAcls>true</BlockPublicAcls></PublicAccessBlockConfiguration>", ""},
 		{"PUT", "/key?legal-hold", "<LegalHold><Status>OFF</Status></LegalHold>", ""},
 		{"POST", upload, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag +
 			"</ETag><ChecksumCRC32>NSRBwg==</ChecksumCRC32></Part></CompleteMultipartUpload>", "missing ChecksumCRC32"},
@@ -82,7 +83,8 @@ func testMalformedDocuments(f *fixture) {
 			"missing Quiet, repeated Object, missing VersionId"},
 		{"PUT", "?object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>" +
 			"<Mode>GOVERNANCE</Mode><Days>1</Days></DefaultRetention></Rule></ObjectLockConfiguration>", "missing Rule"},
-		{"PUT", "-new?ownershipControls", "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>", ""},
+		{"PUT", "-new?ownershipControls",
+			"<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>", ""},
 	} {
 		// A size filter excludes AbortIncompleteMultipartUpload, so the lifecycle document is tried without each.
 		for _, document := range removeEither(testCase.document, "ObjectSizeLessThan", "AbortIncompleteMultipartUpload") {

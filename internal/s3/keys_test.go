@@ -79,7 +79,8 @@ func testRevocationDuringBucketDeletion(f *fixture) {
 func testOnlyRootKeyIsExempt(f *fixture) {
 	restricted, other := f.withNewKey(catalog.AccessKey{}), f.withNewKey(catalog.AccessKey{})
 	for _, action := range []string{"s3:*", "s3:DeleteObject"} {
-		other.send("PUT", "?policy", fmt.Sprintf(`{"Statement":{"Effect":"Deny","Principal":{"AWS":"arn:aws:iam::%d:user/%s"},"Action":%q,"Resource":"*"}}`,
+		other.send("PUT", "?policy", fmt.Sprintf(`{"Statement":{"Effect":"Deny","Principal":{"AWS":"arn:aws:iam::%d:user/%s"},`+
+			`"Action":%q,"Resource":"*"}}`,
 			f.key.Tenant, restricted.key.ID, action)).expect("204")
 		restricted.send("DELETE", "?policy", "").expect(denied)
 		restricted.send("PUT", "?policy", publicPolicy).expect(denied)
@@ -107,7 +108,8 @@ func testBucketKeys(f *fixture) {
 	const bypass = bypassHeader + ": true"
 	f = f.withLockedBucket()
 	buckets := []catalog.BucketID{f.findBucketID()}
-	plain, configuring := f.withNewKey(catalog.AccessKey{Buckets: buckets}), f.withNewKey(catalog.AccessKey{Buckets: buckets, MayConfigure: true})
+	plain := f.withNewKey(catalog.AccessKey{Buckets: buckets})
+	configuring := f.withNewKey(catalog.AccessKey{Buckets: buckets, MayConfigure: true})
 	bypassing := f.withNewKey(catalog.AccessKey{Buckets: buckets, MayBypassLocks: true})
 	versionID := plain.send("PUT", "/key", "content", lockModeHeader+": GOVERNANCE", retainUntilHeader+": "+formatDateAfter(1)).
 		expect("200").header.Get(versionIDHeader)

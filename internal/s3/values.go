@@ -167,7 +167,8 @@ func (c *call) explainImplicitCondition(err error) error {
 	isCondition := func(header sigv4.Field) bool {
 		return strings.HasPrefix(header.Name, "if-") || strings.HasPrefix(header.Name, copySourceHeader+"-if-")
 	}
-	if c.credential.IsAppendOnly && object.GetCode(err) == object.CodePreconditionFailed && !slices.ContainsFunc(c.request.Headers, isCondition) {
+	if c.credential.IsAppendOnly && object.GetCode(err) == object.CodePreconditionFailed &&
+		!slices.ContainsFunc(c.request.Headers, isCondition) {
 		return newError(object.CodeAccessDenied, "The access key is append-only, and key=%q exists.", c.key)
 	}
 	return err

@@ -140,9 +140,10 @@ func copyHeaderParameters(request *Request) error {
 		if !parameter.IsValidHeader() {
 			return newError("InvalidArgument", "The query parameter %.64q is not a valid header.", parameter.Name)
 		}
+		isDifferent := func(header Field) bool { return header.Name == name && header.Value != parameter.Value }
 		if !request.Headers.Has(name) {
 			request.Headers = append(request.Headers, Field{name, parameter.Value})
-		} else if slices.ContainsFunc(request.Headers, func(header Field) bool { return header.Name == name && header.Value != parameter.Value }) {
+		} else if slices.ContainsFunc(request.Headers, isDifferent) {
 			return newError("AccessDenied", "The header %.64q differs from the query parameter of the same name.", name)
 		}
 	}

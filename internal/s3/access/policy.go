@@ -245,7 +245,8 @@ func (p *Policy) evaluateStatements(request *Request) (isAllowed, isDenied bool)
 	isViolated := func(c condition) bool { return !c.holds(request) }
 	for index := range p.statements {
 		s := &p.statements[index]
-		if !s.coversRequester(request) || !s.actions.matches(action) || !s.resources.matches(resource) || slices.ContainsFunc(s.conditions, isViolated) {
+		if !s.coversRequester(request) || !s.actions.matches(action) || !s.resources.matches(resource) ||
+			slices.ContainsFunc(s.conditions, isViolated) {
 			continue
 		}
 		if s.isDenial {

@@ -23,9 +23,10 @@ var keyActions = func() map[string][]string {
 		"s3:x-amz-storage-class":                           upload + aclChanges,
 		"s3:x-amz-copy-source s3:x-amz-metadata-directive": upload,
 		"s3:object-lock-mode s3:object-lock-retain-until-date s3:object-lock-remaining-retention-days": upload + "PutObjectRetention",
-		"s3:object-lock-legal-hold":                   upload + "PutObjectLegalHold",
-		"s3:if-none-match s3:objectcreationoperation": "PutObject",
-		"s3:if-match": "PutObject DeleteObject",
+		"s3:object-lock-legal-hold":  upload + "PutObjectLegalHold",
+		"s3:objectcreationoperation": "PutObject",
+		"s3:if-none-match":           "PutObject GetObject",
+		"s3:if-match":                "PutObject GetObject DeleteObject",
 	} {
 		for _, key := range splitNames(keys) {
 			table[key] = splitNames(actions)

@@ -60,8 +60,9 @@ func TestInapplicableStatementsAreRefused(t *testing.T) {
 func TestUnvalidatedPolicyFailsClosed(t *testing.T) {
 	const allow, deny = `"Effect":"Allow",`, `"Effect":"Deny",`
 	const everything = `"Action":"*","Resource":"*"`
-	const denyTagged = deny + `"Action":["s3:GetObject","s3:DeleteObject"],"Resource":"BUCKET/*","Condition":{"Null":{"s3:ExistingObjectTag/a":false}}`
-	const allowUntagged = allow + `"Action":["s3:GetObject","s3:PutObject"],"Resource":"*","Condition":{"Null":{"s3:ExistingObjectTag/a":true}}`
+	const onTag = `,"Condition":{"Null":{"s3:ExistingObjectTag/a":`
+	const denyTagged = deny + `"Action":["s3:GetObject","s3:DeleteObject"],"Resource":"*"` + onTag + `false}}`
+	const allowUntagged = allow + `"Action":["s3:GetObject","s3:PutObject"],"Resource":"*"` + onTag + `true}}`
 	for index, testCase := range []struct {
 		statements            []string
 		action                Action
