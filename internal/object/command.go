@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file command.go -io=false -tests=false -unexported
 //msgp:vartuple command result selector pagedVersion putCommand deleteCommand editCommand repageCommand
-//msgp:vartuple removeCommand uploadCommand restoreCommand countPartCommand
+//msgp:vartuple removeCommand uploadCommand restoreCommand countPartCommand promotion pagedDeletion
 //msgp:replace VersionID with:string
 //msgp:limit arrays:4096 maps:16
 
@@ -19,6 +19,8 @@ type command struct {
 	Nonce uint32
 	// Page is set if the version that the operation selects lies in a page.
 	Page *pagedVersion
+	// Promotion is set if the operation may remove the last version above the pages.
+	Promotion *promotion
 
 	Put          *putCommand
 	Delete       *deleteCommand
@@ -34,6 +36,8 @@ type command struct {
 	Restore     *restoreCommand
 
 	CountPart *countPartCommand
+	// DeletePaged applies whole or not at all.
+	DeletePaged []pagedDeletion
 }
 
 // selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -43,16 +47,26 @@ type selector struct {
 	Nonce     uint32
 }
 
-// pagedVersion is what the issuer of a command read in a page, and the page that it wrote in its
-// place. Pages are immutable, so both hold as long as the record names PageID.
+// pagedVersion is what the issuer of a command read in a page. Pages are immutable, so it holds as long as the
+// record names PageID and has not removed Index.
 type pagedVersion struct {
 	PageID blob.ID
 	// Version is nil if the page lacks the selected version.
 	Version *descriptor
-	// NewerCount is the index of Version in the page.
-	NewerCount int
-	// Replacement is the page after the operation, or nil if that is empty.
-	Replacement *pageRef
+	Index   int
+	// Replacement is the page after an edit, with the same indexes.
+	Replacement blob.Ref
+}
+
+// promotion offers the newest versions of the newest page, in order, for a return to the record.
+type promotion struct {
+	Candidates []pagedVersion
+}
+
+// pagedDeletion is one element of a batch.
+type pagedDeletion struct {
+	Delete deleteCommand
+	Page   pagedVersion
 }
 
 // putCommand adds Version. If Version.Upload is set, it also closes that upload and takes its Attributes.
@@ -108,15 +122,13 @@ type countPartCommand struct {
 	Size   int64
 }
 
-// repageCommand moves versions between the record and its pages, and changes nothing that a client sees.
+// repageCommand moves versions from the record to its pages, and changes nothing that a client sees.
 type repageCommand struct {
-	// Replaced holds the pages that Added and Promoted supersede.
+	// Replaced holds the pages that Added supersedes.
 	Replaced []blob.ID
 	Added    *pageRef
 	// Spilled holds the versions of the record that Added contains, as its writer read them.
 	Spilled []descriptor
-	// Promoted holds the versions of Replaced that move to the record.
-	Promoted []descriptor
 }
 
 // result is the Outcome.Result of every command.

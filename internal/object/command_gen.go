@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -28,6 +28,20 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Page")
 			return
+		}
+	}
+	if z.Promotion == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Promotion.Candidates)))
+		for za0001 := range z.Promotion.Candidates {
+			o, err = z.Promotion.Candidates[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Promotion", "Candidates", za0001)
+				return
+			}
 		}
 	}
 	if z.Put == nil {
@@ -141,6 +155,14 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendInt64(o, z.CountPart.Size)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletePaged)))
+	for za0002 := range z.DeletePaged {
+		o, err = z.DeletePaged[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletePaged", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -193,24 +215,78 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
+			z.Promotion = nil
+		} else {
+			if z.Promotion == nil {
+				z.Promotion = new(promotion)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Promotion")
+				return
+			}
+			for zb0002 > 0 {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Promotion", "Candidates")
+					return
+				}
+				if zb0003 > z5439c54climitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Promotion.Candidates) >= int(zb0003) {
+					z.Promotion.Candidates = (z.Promotion.Candidates)[:zb0003]
+				} else {
+					z.Promotion.Candidates = make([]pagedVersion, zb0003)
+				}
+				for za0001 := range z.Promotion.Candidates {
+					bts, err = z.Promotion.Candidates[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Promotion", "Candidates", za0001)
+						return
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
 			z.Put = nil
 		} else {
 			if z.Put == nil {
 				z.Put = new(putCommand)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Put")
 				return
 			}
-			for zb0002 > 0 {
+			for zb0004 > 0 {
 				bts, err = z.Put.Version.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Put", "Version")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				bts, err = z.Put.Conditions.UnmarshalMsg(bts)
@@ -218,10 +294,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Put", "Conditions")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0002 > 0; zb0002-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -300,22 +376,22 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.AbortUpload == nil {
 				z.AbortUpload = new(uploadCommand)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AbortUpload")
 				return
 			}
-			for zb0003 > 0 {
+			for zb0005 > 0 {
 				bts, err = z.AbortUpload.ID.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortUpload", "ID")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -432,19 +508,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.CountPart == nil {
 				z.CountPart = new(countPartCommand)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CountPart")
 				return
 			}
-			for zb0004 > 0 {
+			for zb0006 > 0 {
 				bts, err = z.CountPart.Upload.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CountPart", "Upload")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				z.CountPart.Size, bts, err = msgp.ReadInt64Bytes(bts)
@@ -452,16 +528,41 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CountPart", "Size")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
 						return
 					}
 				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletePaged")
+			return
+		}
+		if zb0007 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DeletePaged) >= int(zb0007) {
+			z.DeletePaged = (z.DeletePaged)[:zb0007]
+		} else {
+			z.DeletePaged = make([]pagedDeletion, zb0007)
+		}
+		for za0002 := range z.DeletePaged {
+			bts, err = z.DeletePaged[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletePaged", za0002)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -481,11 +582,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *command) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size
+	s = 3 + msgp.Int64Size + msgp.Uint32Size
 	if z.Page == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Page.Msgsize()
+	}
+	if z.Promotion == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0001 := range z.Promotion.Candidates {
+			s += z.Promotion.Candidates[za0001].Msgsize()
+		}
 	}
 	if z.Put == nil {
 		s += msgp.NilSize
@@ -541,6 +650,10 @@ func (z *command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.CountPart.Upload.Msgsize() + msgp.Int64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.DeletePaged {
+		s += z.DeletePaged[za0002].Msgsize()
 	}
 	return
 }
@@ -871,6 +984,143 @@ func (z *editCommand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *pagedDeletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Delete.Selector.IsNull)
+	o = msgp.AppendInt64(o, z.Delete.Selector.Timestamp)
+	o = msgp.AppendUint32(o, z.Delete.Selector.Nonce)
+	o, err = z.Delete.Conditions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Delete", "Conditions")
+		return
+	}
+	o = msgp.AppendBool(o, z.Delete.BypassGovernance)
+	o, err = z.Page.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Page")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pagedDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delete")
+			return
+		}
+		for zb0002 > 0 {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delete", "Selector")
+				return
+			}
+			for zb0003 > 0 {
+				z.Delete.Selector.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delete", "Selector", "IsNull")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Delete.Selector.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delete", "Selector", "Timestamp")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Delete.Selector.Nonce, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delete", "Selector", "Nonce")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Delete.Conditions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delete", "Conditions")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Delete.BypassGovernance, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delete", "BypassGovernance")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Page.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *pagedDeletion) Msgsize() (s int) {
+	s = 1 + 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Delete.Conditions.Msgsize() + msgp.BoolSize + z.Page.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *pagedVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -889,15 +1139,11 @@ func (z *pagedVersion) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt(o, z.NewerCount)
-	if z.Replacement == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Replacement.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Replacement")
-			return
-		}
+	o = msgp.AppendInt(o, z.Index)
+	o, err = z.Replacement.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Replacement")
+		return
 	}
 	return
 }
@@ -938,29 +1184,18 @@ func (z *pagedVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.NewerCount, bts, err = msgp.ReadIntBytes(bts)
+		z.Index, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "NewerCount")
+			err = msgp.WrapError(err, "Index")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Replacement = nil
-		} else {
-			if z.Replacement == nil {
-				z.Replacement = new(pageRef)
-			}
-			bts, err = z.Replacement.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Replacement")
-				return
-			}
+		bts, err = z.Replacement.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replacement")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -985,11 +1220,77 @@ func (z *pagedVersion) Msgsize() (s int) {
 	} else {
 		s += z.Version.Msgsize()
 	}
-	s += msgp.IntSize
-	if z.Replacement == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Replacement.Msgsize()
+	s += msgp.IntSize + z.Replacement.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *promotion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Candidates)))
+	for za0001 := range z.Candidates {
+		o, err = z.Candidates[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Candidates", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *promotion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Candidates")
+			return
+		}
+		if zb0002 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Candidates) >= int(zb0002) {
+			z.Candidates = (z.Candidates)[:zb0002]
+		} else {
+			z.Candidates = make([]pagedVersion, zb0002)
+		}
+		for za0001 := range z.Candidates {
+			bts, err = z.Candidates[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Candidates", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *promotion) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Candidates {
+		s += z.Candidates[za0001].Msgsize()
 	}
 	return
 }
@@ -1179,8 +1480,8 @@ func (z *removeCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *repageCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced)))
 	for za0001 := range z.Replaced {
 		o, err = z.Replaced[za0001].MarshalMsg(o)
@@ -1203,14 +1504,6 @@ func (z *repageCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Spilled[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Spilled", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Promoted)))
-	for za0003 := range z.Promoted {
-		o, err = z.Promoted[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Promoted", za0003)
 			return
 		}
 	}
@@ -1295,31 +1588,6 @@ func (z *repageCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Promoted")
-			return
-		}
-		if zb0004 > z5439c54climitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Promoted) >= int(zb0004) {
-			z.Promoted = (z.Promoted)[:zb0004]
-		} else {
-			z.Promoted = make([]descriptor, zb0004)
-		}
-		for za0003 := range z.Promoted {
-			bts, err = z.Promoted[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Promoted", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1346,10 +1614,6 @@ func (z *repageCommand) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Spilled {
 		s += z.Spilled[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Promoted {
-		s += z.Promoted[za0003].Msgsize()
 	}
 	return
 }

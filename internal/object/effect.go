@@ -59,7 +59,7 @@ func (v *objectValue) describeVersions(readBlob func(blob.ID) []byte) ([]Info, e
 		if err := decode(readBlob(ref.Blob.ID), &decoded); err != nil {
 			return nil, err
 		}
-		versions = append(versions, decoded.Versions...)
+		versions = append(versions, selectRemaining(&ref, decoded.Versions)...)
 	}
 	sortVersions(versions)
 	infos := make([]Info, len(versions))
@@ -67,4 +67,28 @@ func (v *objectValue) describeVersions(readBlob func(blob.ID) []byte) ([]Info, e
 		infos[index] = versions[index].makeInfo()
 	}
 	return infos, nil
+}
+
+// ListRemovedBlobs returns, for each page of state, the blobs that its bytes name but that it no longer references.
+func ListRemovedBlobs(state register.State, readBlob func(blob.ID) []byte) (map[blob.ID][]blob.ID, error) {
+	var value objectValue
+	if err := value.decodeState(&state); err != nil {
+		return nil, err
+	}
+	removed := map[blob.ID][]blob.ID{}
+	for _, ref := range value.Pages {
+		if len(ref.Removed) == 0 {
+			continue
+		}
+		var decoded page
+		if err := decode(readBlob(ref.Blob.ID), &decoded); err != nil {
+			return nil, err
+		}
+		for index, version := range decoded.Versions {
+			if ref.isRemoved(index) {
+				removed[ref.Blob.ID] = append(removed[ref.Blob.ID], version.Blob.ID)
+			}
+		}
+	}
+	return removed, nil
 }

@@ -70,14 +70,17 @@ type descriptor struct {
 	WasAdded bool
 }
 
-// pageRef names a page and the timestamps at its ends.
+// pageRef names a page and bounds the timestamps in it.
 type pageRef struct {
-	Blob         blob.Ref
-	Newest       int64
-	Oldest       int64
+	Blob   blob.Ref
+	Newest int64
+	Oldest int64
+	// VersionCount and ByteCount, the sum of the sizes, cover the versions that are not removed. For one Blob, VersionCount never grows.
 	VersionCount int
-	// ByteCount is the sum of the sizes of the versions.
-	ByteCount int64
+	ByteCount    int64
+	// Removed has a bit for each index of the page, lowest first, up to the last element that no longer counts.
+	// So a removal writes no blob, and works on a full device.
+	Removed []byte
 }
 
 // page is an immutable blob with consecutive noncurrent versions, newest first, or with trashed versions.

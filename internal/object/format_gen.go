@@ -780,8 +780,8 @@ func (z *page) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pageRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -791,6 +791,7 @@ func (z *pageRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Oldest)
 	o = msgp.AppendInt(o, z.VersionCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
+	o = msgp.AppendBytes(o, z.Removed)
 	return
 }
 
@@ -843,6 +844,30 @@ func (z *pageRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed")
+			return
+		}
+		if zb0002 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Removed == nil || uint32(cap(z.Removed)) < zb0002 {
+			z.Removed = make([]byte, zb0002)
+		} else {
+			z.Removed = z.Removed[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Removed, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -857,7 +882,7 @@ func (z *pageRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pageRef) Msgsize() (s int) {
-	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Int64Size
+	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Removed)
 	return
 }
 

@@ -30,6 +30,8 @@ type update struct {
 	retired       []blob.ID
 	// retiresUnlisted is register.Outcome.RetiresUnlisted.
 	retiresUnlisted bool
+	// freesSpace is register.Outcome.FreesSpace.
+	freesSpace bool
 }
 
 // permission states who may issue an operation, and in which bucket states.
@@ -67,7 +69,9 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	} else if err != nil {
 		return register.Outcome{}, err
 	}
-	return register.Outcome{Next: next, Result: encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted}, nil
+	return register.Outcome{
+		Next: next, Result: encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted, FreesSpace: u.freesSpace,
+	}, nil
 }
 
 func (m *Machine) runOperation(u *update, operation operation, requiresActiveBucket bool) (*register.State, error) {
@@ -98,6 +102,7 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 	consider(c.Put != nil, applyPut, catalog.KindObject, permitClient)
 	consider(c.Restore != nil, applyRestore, catalog.KindObject, permitNode)
 	consider(c.Delete != nil, applyDelete, catalog.KindObject, permitClient)
+	consider(len(c.DeletePaged) > 0, applyDeletePaged, catalog.KindObject, permitClient)
 	consider(c.Edit != nil, applyEdit, catalog.KindObject, permitClient)
 	consider(c.CreateUpload != nil, applyCreateUpload, catalog.KindObject, permitClient)
 	consider(c.AbortUpload != nil, applyAbortUpload, catalog.KindObject, permitClient)
@@ -120,6 +125,7 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 var (
 	applyPut          = modifyObject((*update).putVersion)
 	applyDelete       = modifyObject((*update).deleteVersion)
+	applyDeletePaged  = modifyObject((*update).deletePagedVersions)
 	applyEdit         = modifyObject((*update).editVersion)
 	applyCreateUpload = modifyObject((*update).createUpload)
 	applyAbortUpload  = modifyObject((*update).abortUpload)

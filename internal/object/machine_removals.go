@@ -31,6 +31,7 @@ func (u *update) executeRemoval() error {
 		return err
 	}
 	kind := u.command.Remove.Kind
+	u.freesSpace = true
 	if (kind == ExpireVersion || kind == PurgeVersion) && u.value.isTrashFull() {
 		return &Error{Code: codeNeedsTrashSpill}
 	}
@@ -80,7 +81,7 @@ func (u *update) expireVersion() error {
 	}
 	newerCount := u.value.countNewerVersions(target.version.Timestamp)
 	if target.isPaged {
-		newerCount += u.command.Page.NewerCount
+		newerCount += u.value.Pages[target.index].countRemainingBefore(u.command.Page.Index)
 	}
 	subject := target.version.makeLifecycleVersion(u.input.Key.Name(), newerCount, u.value.hasOneVersion())
 	if err := u.checkDue(u.configuration.Lifecycle.FindExpiration(subject, u.input.Map.Settings.LifecycleDay)); err != nil {

@@ -38,6 +38,7 @@ func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 }
 
 func (u *update) abortUpload() error {
+	u.freesSpace = true
 	_, err := u.closeUpload(u.command.AbortUpload.ID)
 	return err
 }

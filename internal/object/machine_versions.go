@@ -37,20 +37,49 @@ func (u *update) locateVersion(s selector) (location, error) {
 		return location{}, nil
 	case paged == nil || paged.PageID != u.value.Pages[pageIndex].Blob.ID:
 		return location{}, &Error{Code: codeNeedsPage}
-	case paged.Version != nil && (paged.Version.Timestamp != s.Timestamp || paged.Version.Nonce != s.Nonce):
-		return location{}, rpc.Errorf(rpc.CodeInvalid, "command for key=%v carries version_id=%s, which it does not select", u.input.Key, paged.Version.formatID())
+	case paged.Version == nil:
+		return location{}, nil
+	case paged.Version.makeSelector() != s || !u.value.Pages[pageIndex].hasIndex(paged.Index):
+		return location{}, rpc.Errorf(rpc.CodeInvalid, "command for key=%v carries version_id=%s at index=%d, which it does not select",
+			u.input.Key, paged.Version.formatID(), paged.Index)
+	case u.value.Pages[pageIndex].isRemoved(paged.Index):
+		return location{}, nil
 	}
 	return location{version: paged.Version, index: pageIndex, isPaged: true}, nil
 }
 
-// replacePage installs the page that the issuer wrote.
-func (u *update) replacePage(index int) {
-	u.retireBlob(u.value.Pages[index].Blob)
-	if replacement := u.command.Page.Replacement; replacement != nil {
-		u.value.Pages[index] = *replacement
-	} else {
-		u.value.Pages = slices.Delete(u.value.Pages, index, index+1)
+// removeFromPage drops the page with its last version.
+func (u *update) removeFromPage(pageIndex int, paged *pagedVersion) {
+	ref := &u.value.Pages[pageIndex]
+	if ref.markRemoved(paged.Index, paged.Version.Size); ref.VersionCount == 0 {
+		u.retireBlob(ref.Blob)
+		u.value.Pages = slices.Delete(u.value.Pages, pageIndex, pageIndex+1)
 	}
+}
+
+// promoteVersions moves the newest versions of the newest page to the record.
+func (u *update) promoteVersions() error {
+	var candidates []pagedVersion
+	if u.command.Promotion != nil {
+		candidates = u.command.Promotion.Candidates
+	}
+	size := 0
+	for index := 0; index < len(candidates) && size < promotedVersionsSize && len(u.value.Pages) > 0; index++ {
+		candidate, ref := &candidates[index], &u.value.Pages[0]
+		if candidate.PageID != ref.Blob.ID || ref.isRemoved(candidate.Index) {
+			continue
+		}
+		if candidate.Version == nil || !ref.hasIndex(candidate.Index) || ref.countRemainingBefore(candidate.Index) > 0 {
+			return rpc.Errorf(rpc.CodeInvalid, "command for key=%v promotes index=%d, which is not the newest", u.input.Key, candidate.Index)
+		}
+		u.value.Versions, size = append(u.value.Versions, *candidate.Version), size+candidate.Version.Msgsize()
+		ref.Newest = candidate.Version.Timestamp - 1
+		u.removeFromPage(0, candidate)
+	}
+	if sortVersions(u.value.Versions); !u.value.isPagingValid() {
+		return &Error{Code: codeNeedsPromotion}
+	}
+	return nil
 }
 
 // removeVersion is the only function that drops a version, so no path skips the lock check.
@@ -65,12 +94,14 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 		u.addToTrash(*target.version)
 	}
 	if target.isPaged {
-		u.replacePage(target.index)
+		u.removeFromPage(target.index, u.command.Page)
 		return nil
 	}
 	u.value.Versions = slices.Delete(u.value.Versions, target.index, target.index+1)
 	if !u.value.isPagingValid() {
-		return &Error{Code: codeNeedsPromotion}
+		if err := u.promoteVersions(); err != nil {
+			return err
+		}
 	}
 	if current := u.value.findCurrent(); current != nil {
 		current.NoncurrentSince = 0
@@ -148,6 +179,7 @@ func (u *update) deleteVersion() error {
 		}
 	}
 	u.noteClientDeletion(request, target.version != nil)
+	u.freesSpace = request.Selector != selector{} || u.configuration.Versioning == Unversioned
 	switch {
 	case request.Selector == selector{} && (target.version != nil || request.Conditions.isEmpty()):
 		return u.deleteCurrent()
@@ -156,6 +188,17 @@ func (u *update) deleteVersion() error {
 	}
 	u.result.VersionID, u.result.IsDeleteMarker = target.version.formatID(), target.version.IsDeleteMarker
 	return u.removeVersion(target, request.BypassGovernance)
+}
+
+func (u *update) deletePagedVersions() error {
+	for index := range u.command.DeletePaged {
+		deletion := &u.command.DeletePaged[index]
+		u.command.Delete, u.command.Page = &deletion.Delete, &deletion.Page
+		if err := u.deleteVersion(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deleteCurrent is a DELETE without a version ID.
@@ -196,7 +239,8 @@ func (u *update) editVersion() error {
 	}
 	u.result.VersionID = u.configuration.formatVisibleID(target.version)
 	if target.isPaged {
-		u.replacePage(target.index)
+		u.retireBlob(u.value.Pages[target.index].Blob)
+		u.value.Pages[target.index].Blob = u.command.Page.Replacement
 	} else {
 		edit.applyTo(&target.version.Attributes)
 	}
@@ -220,7 +264,7 @@ func (e *editCommand) applyTo(attributes *Attributes) {
 
 // exchangePages drops the replaced pages of request from pages, and appends its added page.
 func (u *update) exchangePages(pages *[]pageRef, request *repageCommand) error {
-	sourceCount, destinationCount := len(request.Spilled), len(request.Promoted)
+	sourceCount, destinationCount := len(request.Spilled), 0
 	for _, id := range request.Replaced {
 		index := slices.IndexFunc(*pages, func(ref pageRef) bool { return ref.Blob.ID == id })
 		if index < 0 {
@@ -235,6 +279,9 @@ func (u *update) exchangePages(pages *[]pageRef, request *repageCommand) error {
 		*pages = append(*pages, *request.Added)
 	}
 	switch {
+	case sourceCount < destinationCount && len(request.Replaced) > 0:
+		// A version of a replaced page has been removed since the issuer read it.
+		return &Error{Code: codeNeedsPage}
 	case sourceCount != destinationCount:
 		return rpc.Errorf(rpc.CodeInvalid, "command for key=%v takes %d versions and stores %d", u.input.Key, sourceCount, destinationCount)
 	case len(*pages) > maxPageCount:
@@ -269,8 +316,6 @@ func (u *update) movePagedVersions() error {
 	if slices.ContainsFunc(request.Spilled, isPinned) || !dropSpilled(&value.Versions, request.Spilled) {
 		return conflict
 	}
-	value.Versions = append(value.Versions, request.Promoted...)
-	sortVersions(value.Versions)
 	slices.SortFunc(value.Pages, func(a, b pageRef) int { return cmp.Compare(b.Newest, a.Newest) })
 	if !value.isPagingValid() {
 		return conflict

@@ -48,18 +48,3 @@ func describeTrash(versions []descriptor) []TrashedVersion {
 	}
 	return trash
 }
-
-// spillTrash moves a full trash from the record to the last trash page.
-func (h *handle) spillTrash() error {
-	value, err := h.readValue()
-	if err != nil || !value.isTrashFull() {
-		return err
-	}
-	request, contents := &repageCommand{Spilled: value.Trash}, value.Trash
-	if len(value.TrashPages) > 0 {
-		if contents, err = h.mergePage(request, value.TrashPages[len(value.TrashPages)-1]); err != nil {
-			return err
-		}
-	}
-	return h.commitRepage(command{RepageTrash: request}, request, contents)
-}

@@ -22,6 +22,9 @@ const (
 	// At this bound, the trash moves to a page before it takes another version.
 	maxRecordTrashSize = 16 << 10
 
+	// promotedVersionsSize is the size at which no further version returns from a page to the record.
+	promotedVersionsSize = 2 << 10
+
 	maxPageCount   = 256
 	maxUploadCount = 256
 	maxUploadsSize = 48 << 10

@@ -26,7 +26,8 @@ type Input struct {
 	// Version lies between the versions of the current and the next record. Several commands may share one.
 	Version version.Version
 	// Map is at least as new as the revision under which the command was authorized.
-	Map                        *catalog.Map
+	Map *catalog.Map
+	// ClusterTime was read before Map, which so has all time gaps below it.
 	ClusterTime, ReferenceTime time.Time
 	// Caller is the role of the process that issued the command.
 	Caller rpc.Role
@@ -43,6 +44,8 @@ type Outcome struct {
 	Retired []blob.ID
 	// RetiresUnlisted means that the command may also retire blobs or part records that Retired lacks.
 	RetiresUnlisted bool
+	// FreesSpace lets the command enlarge the record on a full device, because it leads to the removal of blobs.
+	FreesSpace bool
 }
 
 // Feed receives the changes of the partitions that a node coordinates. No method but WaitUntilFed blocks.

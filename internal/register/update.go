@@ -119,6 +119,8 @@ type draft struct {
 
 	retired         []blob.ID
 	retiresUnlisted bool
+	// freeingGrowth is the number of bytes that commands with Outcome.FreesSpace have added to the value.
+	freeingGrowth int
 }
 
 // applyUpdates evaluates updates in order, with at most one proposal, and answers them.
@@ -155,7 +157,7 @@ func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		for _, inline := range d.blobs {
 			d.record.Attached = append(d.record.Attached, inline.Header.ID)
 		}
-		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize)
+		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth)
 		since := s.environment.Runtime.Now()
 		err := l.propose(acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}, func() {
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
@@ -207,6 +209,7 @@ func (l *leader) answerUpdates(updates []*queuedUpdate, err error) {
 // evaluateUpdate applies update to d and sets its reply. After an error, d is unchanged.
 func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	maps := l.server.environment.Maps
+	clusterTime := maps.ClusterTime()
 	m, now, history, isRetry := maps.Current(), maps.ReferenceTime(), d.record.History, !update.RetryBound.IsZero()
 	if err := checkAccess(m, update.Route, update.Key, update.Access); err != nil {
 		return err
@@ -225,7 +228,7 @@ func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	}):
 		update.reply.Status = statusMissingCopies
 	default:
-		input := Input{update.Key, update.Command, d.record.State, d.version, m, maps.ClusterTime(), now, update.caller}
+		input := Input{update.Key, update.Command, d.record.State, d.version, m, clusterTime, now, update.caller}
 		if err := d.applyCommand(l.server.machine, input, update); err != nil {
 			return err
 		}
@@ -250,6 +253,9 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if len(outcome.Next.Value) > MaxValueSize || len(outcome.Result) > maxResultSize {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d or result_size=%d exceeds %d or %d bytes",
 			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize, maxResultSize)
+	}
+	if outcome.FreesSpace {
+		d.freeingGrowth += max(len(outcome.Next.Value)-len(d.record.State.Value), 0)
 	}
 	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, input.ReferenceTime.UnixMilli(), true
 	if update.Inline != nil {

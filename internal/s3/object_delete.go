@@ -3,16 +3,11 @@ package s3
 import (
 	"cmp"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringstore/internal/object"
 	"ringstore/internal/s3/access"
 )
 
-const (
-	maxDeleteCount       = 1000
-	maxConcurrentDeletes = 32
-)
+const maxDeleteCount = 1000
 
 func (c *call) deleteObject() error {
 	input := object.DeleteInput{Target: c.target()}
@@ -43,28 +38,21 @@ func (c *call) deleteObject() error {
 	return c.sendEmpty(204)
 }
 
-// deletion is one entry of DeleteObjects.
-type deletion struct {
-	input  object.DeleteInput
-	output object.DeleteOutput
-	err    error
-}
-
-func parseDeletions(document []byte) (deletions []deletion, isQuiet bool, err error) {
+func parseDeletions(document []byte) (deletions []object.Deletion, isQuiet bool, err error) {
 	root, err := parseXML(document, deleteShape, "Delete")
 	if err != nil {
 		return nil, false, err
 	}
 	entries := root.findChildren("Object")
-	deletions = make([]deletion, len(entries))
+	deletions = make([]object.Deletion, len(entries))
 	for index, entry := range entries {
-		input := &deletions[index].input
+		input := &deletions[index].Input
 		input.Name, input.VersionID = entry.getText("Key"), object.VersionID(entry.getToken("VersionId"))
 		input.Conditions = object.DeleteConditions{IfMatch: entry.getToken("ETag"), IfMatchSize: entry.findInteger("Size")}
 		if modifiedAt := entry.findTime("LastModifiedTime"); modifiedAt != nil {
 			input.Conditions.IfMatchLastModified = new(modifiedAt.Unix())
 		}
-		deletions[index].err = validateKey(input.Name)
+		deletions[index].Err = validateKey(input.Name)
 	}
 	return deletions, root.getBoolean("Quiet"), nil
 }
@@ -75,55 +63,47 @@ func (c *call) deleteObjects() error {
 	if err := cmp.Or(documentErr, headerErr); err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentDeletes)
 	for index := range deletions {
-		if entry := &deletions[index]; entry.err == nil {
-			group.Go(func() error {
-				entry.output, entry.err = c.deleteEntry(entry.input)
-				return nil
-			})
+		if entry := &deletions[index]; entry.Err == nil {
+			entry.Err = c.authorizeDeletion(&entry.Input)
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
+	c.handler.objects.DeleteMany(deletions)
 	writer := newResultWriter("DeleteResult")
 	for index := range deletions {
-		if entry := &deletions[index]; entry.err != nil || !isQuiet {
+		if entry := &deletions[index]; entry.Err != nil || !isQuiet {
 			c.addDeletionResult(writer, entry)
 		}
 	}
 	return c.sendXML(200, writer)
 }
 
-func (c *call) deleteEntry(input object.DeleteInput) (output object.DeleteOutput, err error) {
+// authorizeDeletion completes input.
+func (c *call) authorizeDeletion(input *object.DeleteInput) (err error) {
 	entry := &authorizer{call: c, action: access.DeleteObject.ForVersion(string(input.VersionID)), bucket: c.bucket, key: input.Name}
 	if err = entry.start(); err != nil {
-		return output, err
-	}
-	if input.BypassGovernance, err = c.parseBypass(entry); err != nil {
-		return output, err
+		return err
 	}
 	input.Target = entry.makeTarget()
-	return c.handler.objects.Delete(input)
+	input.BypassGovernance, err = c.parseBypass(entry)
+	return err
 }
 
-func (c *call) addDeletionResult(writer *xmlWriter, entry *deletion) {
-	if entry.err != nil {
+func (c *call) addDeletionResult(writer *xmlWriter, entry *object.Deletion) {
+	if entry.Err != nil {
 		writer.openElement("Error")
 	} else {
 		writer.openElement("Deleted")
 	}
-	writer.addText("Key", entry.input.Name)
-	writer.addOptionalText("VersionId", string(entry.input.VersionID))
-	if entry.err != nil {
-		_, failure := c.describeError(entry.err)
+	writer.addText("Key", entry.Input.Name)
+	writer.addOptionalText("VersionId", string(entry.Input.VersionID))
+	if entry.Err != nil {
+		_, failure := c.describeError(entry.Err)
 		writer.addText("Code", string(failure.Code))
 		writer.addText("Message", failure.Message)
-	} else if entry.output.IsDeleteMarker {
+	} else if entry.Output.IsDeleteMarker {
 		writer.addBoolean("DeleteMarker", true)
-		writer.addText("DeleteMarkerVersionId", string(entry.output.VersionID))
+		writer.addText("DeleteMarkerVersionId", string(entry.Output.VersionID))
 	}
 	writer.closeElement()
 }

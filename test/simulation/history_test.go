@@ -130,8 +130,7 @@ type observedMachine struct {
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(input)
 	if outcome.Next != nil && input.Key.Kind() == catalog.KindObject {
-		readPage := func(id blob.ID) []byte { return m.history.disks.blobs[id].readSmallContents() }
-		effect := testutil.MustSucceed(object.DescribeEffect(input, outcome.Next, readPage))
+		effect := testutil.MustSucceed(object.DescribeEffect(input, outcome.Next, m.history.disks.readPage))
 		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = effect
 	}
 	return outcome, err

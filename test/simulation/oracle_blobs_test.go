@@ -169,13 +169,17 @@ func (b *storedBlob) readSmallContents() (contents []byte) {
 	return contents
 }
 
-func markReferenced(blobs []*storedBlob) {
+func (o *diskOracle) readPage(id blob.ID) []byte { return o.blobs[id].readSmallContents() }
+
+// markReferenced skips the children that removed lists for a page.
+func markReferenced(blobs []*storedBlob, removed map[blob.ID][]blob.ID) {
 	for _, b := range blobs {
 		if !b.wasReferenced {
 			b.children = b.owner.findNamedBlobs(b.readSmallContents())
 		}
 		b.isReferenced, b.wasReferenced = true, true
-		markReferenced(b.children)
+		isRemoved := func(child *storedBlob) bool { return slices.Contains(removed[b.id], child.id) }
+		markReferenced(slices.DeleteFunc(slices.Clone(b.children), isRemoved), removed)
 	}
 }
 
@@ -193,11 +197,12 @@ func (o *diskOracle) updateReferences(owner *storedKey) {
 		b.isReferenced = false
 	}
 	if owner.chosen.IsLive() {
-		markReferenced(owner.findNamedBlobs(owner.chosen.State.Value))
+		removed := testutil.MustSucceed(object.ListRemovedBlobs(owner.chosen.State, o.readPage))
+		markReferenced(owner.findNamedBlobs(owner.chosen.State.Value), removed)
 	}
 	for _, part := range owner.parts {
 		if part.chosen.IsLive() && owner.isUploadOpen(part.key) {
-			markReferenced(owner.findNamedBlobs(part.chosen.State.Value))
+			markReferenced(owner.findNamedBlobs(part.chosen.State.Value), nil)
 		}
 	}
 }
