@@ -110,6 +110,9 @@ type removeCommand struct {
 	Selector selector
 	Upload   catalog.UploadID
 	Permit   Permit
+	// Size and DueAt are those of the Removal.
+	Size  int64
+	DueAt int64
 }
 
 type uploadCommand struct {

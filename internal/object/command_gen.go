@@ -1359,8 +1359,8 @@ func (z *putCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *removeCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Kind.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Kind")
@@ -1381,6 +1381,8 @@ func (z *removeCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Permit")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendInt64(o, z.DueAt)
 	return
 }
 
@@ -1459,6 +1461,22 @@ func (z *removeCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DueAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1473,7 +1491,7 @@ func (z *removeCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *removeCommand) Msgsize() (s int) {
-	s = 1 + z.Kind.Msgsize() + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Upload.Msgsize() + z.Permit.Msgsize()
+	s = 1 + z.Kind.Msgsize() + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Upload.Msgsize() + z.Permit.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

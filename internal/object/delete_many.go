@@ -94,7 +94,7 @@ func (h *handle) planPagedDeletion(value *objectValue, input *DeleteInput) *page
 		return nil
 	}
 	version := *paged.Version
-	if input.Conditions.check(&version) != nil || version.Attributes.Lock.checkRemoval(h.maps.ClusterTime(), input.BypassGovernance) != nil {
+	if input.Conditions.check(&version) != nil || h.readClock().checkLock(&version, input.BypassGovernance) != nil {
 		return nil
 	}
 	// The other attributes would only enlarge the command.

@@ -6,29 +6,28 @@ func newMissingLockError() *Error {
 	return newError(CodeInvalidRequest, "the bucket has no Object Lock configuration")
 }
 
-// IsActive reports whether r still protects its version at clusterTime.
-func (r Retention) IsActive(clusterTime time.Time) bool {
-	return r.Mode != NoRetention && clusterTime.UnixMilli() < r.RetainUntil
+// isActive reports whether r still protects its version at now.
+func (r Retention) isActive(now time.Time) bool {
+	return r.Mode != NoRetention && now.UnixMilli() < r.RetainUntil
 }
 
-// IsActive reports whether l protects its version from expiry and purge at clusterTime.
-func (l Lock) IsActive(clusterTime time.Time) bool { return l.checkRemoval(clusterTime, false) != nil }
-
-func (l Lock) checkRemoval(clusterTime time.Time, bypassGovernance bool) error {
+func (l Lock) checkRemoval(now time.Time, bypassGovernance bool) error {
 	if l.LegalHold == LegalHoldOn {
 		return newError(CodeAccessDenied, "the version is under legal hold")
 	}
-	return l.Retention.checkChange(Retention{}, clusterTime, bypassGovernance)
+	return l.Retention.checkChange(Retention{}, now, bypassGovernance)
 }
 
 // checkChange permits any extension. Every other change of an active retention needs a bypass,
 // which only governance mode has.
-func (r Retention) checkChange(next Retention, clusterTime time.Time, bypassGovernance bool) error {
+func (r Retention) checkChange(next Retention, now time.Time, bypassGovernance bool) error {
 	isExtension := next.Mode == r.Mode && next.RetainUntil >= r.RetainUntil
-	if !r.IsActive(clusterTime) || isExtension || r.Mode == Governance && bypassGovernance {
+	if !r.isActive(now) || isExtension || r.Mode == Governance && bypassGovernance {
 		return nil
 	}
-	return newError(CodeAccessDenied, "Object Lock retains the version until %s", time.UnixMilli(r.RetainUntil).UTC().Format(time.RFC3339))
+	until := time.UnixMilli(r.RetainUntil)
+	return newError(CodeAccessDenied, "Object Lock retains the version until %s: remaining_time=%v",
+		until.UTC().Format(time.RFC3339), until.Sub(now).Round(time.Second))
 }
 
 // checkNewLock checks the lock that a client asks for.
@@ -38,7 +37,7 @@ func (u *update) checkNewLock(lock Lock) error {
 		return nil
 	case u.configuration.Lock == nil:
 		return newMissingLockError()
-	case lock.Retention.Mode != NoRetention && !lock.Retention.IsActive(u.input.ClusterTime):
+	case lock.Retention.Mode != NoRetention && !lock.Retention.isActive(u.input.ClusterTime):
 		return newError(CodeInvalidArgument, "retain_until=%s is not in the future", time.UnixMilli(lock.Retention.RetainUntil).UTC().Format(time.RFC3339))
 	}
 	return nil

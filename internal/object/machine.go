@@ -171,10 +171,11 @@ func checkBucketActive(bucket *catalog.Bucket) error {
 }
 
 // issueTimestamp returns the issuer's clock, clamped around reference time and above every earlier
-// timestamp of the key.
+// timestamp of the key. It is not below cluster time, which stands still while the controllers' clocks are behind it.
 func (u *update) issueTimestamp() int64 {
 	reference, offset := u.input.ReferenceTime.UnixMicro(), maxClockOffset.Microseconds()
-	u.value.LastTimestamp = max(min(u.command.LocalTime, reference+offset), reference-offset, u.value.LastTimestamp+1)
+	clamped := max(min(u.command.LocalTime, reference+offset), reference-offset)
+	u.value.LastTimestamp = max(clamped, u.input.ClusterTime.UnixMicro(), u.value.LastTimestamp+1)
 	u.result.Timestamp = u.value.LastTimestamp
 	return u.value.LastTimestamp
 }

@@ -5,7 +5,6 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/guard"
-	"ringstore/internal/object/lifecycle"
 	"ringstore/internal/register"
 	"ringstore/internal/rpc"
 )
@@ -55,21 +54,28 @@ func (u *update) locateExactVersion(s selector) (location, error) {
 		return location{}, rpc.Errorf(rpc.CodeInvalid, "removal for key=%v names no exact version", u.input.Key)
 	}
 	target, err := u.locateVersion(s)
-	if err == nil && target.version == nil {
+	switch size := u.command.Remove.Size; {
+	case err != nil:
+	case target.version == nil:
 		err = newError(CodeNoSuchVersion, "version_id=%s of key=%v does not exist", formatVersionID(s.Timestamp, s.Nonce), u.input.Key)
+	case size < target.version.Size:
+		err = newError(CodePreconditionFailed, "the removal for key=%v states size=%d, expected %d", u.input.Key, size, target.version.Size)
 	}
 	return target, err
 }
 
-func (u *update) checkDue(expiration lifecycle.Expiration, applies bool) error {
+func (u *update) checkDue(check dueCheck) error {
 	switch {
 	case u.bucket.State != catalog.BucketActive:
 		return newError(CodePreconditionFailed, "bucket_id=%d is not active: state=%v", u.bucket.ID, u.bucket.State)
-	case !applies:
+	case !check.applies:
 		return newError(CodePreconditionFailed, "no lifecycle rule applies to key=%v", u.input.Key)
-	case u.input.ClusterTime.Before(expiration.DueAt):
-		return newError(CodePreconditionFailed, "rule_id=%q is not due for key=%v: due_at=%s cluster_time=%s", expiration.RuleID,
-			u.input.Key, expiration.DueAt.UTC().Format(time.RFC3339Nano), u.input.ClusterTime.UTC().Format(time.RFC3339Nano))
+	case !check.isDue:
+		return newError(CodePreconditionFailed, "rule_id=%q is not due for key=%v: due_at=%s cluster_time=%s", check.RuleID,
+			u.input.Key, check.DueAt.UTC().Format(time.RFC3339Nano), u.input.ClusterTime.UTC().Format(time.RFC3339Nano))
+	case u.command.Remove.DueAt > check.DueAt.UnixMilli():
+		return newError(CodePreconditionFailed, "the removal for key=%v states due_at=%d, expected at most %d",
+			u.input.Key, u.command.Remove.DueAt, check.DueAt.UnixMilli())
 	}
 	return nil
 }
@@ -84,7 +90,7 @@ func (u *update) expireVersion() error {
 		newerCount += u.value.Pages[target.index].countRemainingBefore(u.command.Page.Index)
 	}
 	subject := target.version.makeLifecycleVersion(u.input.Key.Name(), newerCount, u.value.hasOneVersion())
-	if err := u.checkDue(u.configuration.Lifecycle.FindExpiration(subject, u.input.Map.Settings.LifecycleDay)); err != nil {
+	if err := u.checkDue(u.getClock().checkVersionAge(u.configuration.Lifecycle, subject)); err != nil {
 		return err
 	}
 	if newerCount == 0 && !target.version.IsDeleteMarker {
@@ -109,8 +115,7 @@ func (u *update) expireUpload() error {
 	if err != nil {
 		return err
 	}
-	initiatedAt := convertTimestamp(upload.Timestamp)
-	return u.checkDue(u.configuration.Lifecycle.FindAbort(u.input.Key.Name(), initiatedAt, u.input.Map.Settings.LifecycleDay))
+	return u.checkDue(u.getClock().checkUploadAge(u.configuration.Lifecycle, u.input.Key.Name(), &upload))
 }
 
 func isPurgeDue(bucket *catalog.Bucket, clusterTime time.Time) bool {

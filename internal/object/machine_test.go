@@ -93,11 +93,11 @@ func (f *machineFixture) putVersion(id byte) selector {
 }
 
 func makePermit(m *catalog.Map, now time.Time) Permit {
-	return Permit{m.Epoch, m.Revision, now.Add(5 * time.Second).UnixMilli()}
+	return Permit{Epoch: m.Epoch, Revision: m.Revision, ExpiresAt: now.Add(5 * time.Second).UnixMilli()}
 }
 
 func (f *machineFixture) makeRemoval(kind RemovalKind, s selector) command {
-	return command{Remove: &removeCommand{Kind: kind, Selector: s, Permit: makePermit(f.input.Map, f.input.ReferenceTime)}}
+	return command{Remove: &removeCommand{Kind: kind, Selector: s, Size: 10, Permit: makePermit(f.input.Map, f.input.ReferenceTime)}}
 }
 
 func (f *machineFixture) decodeValue() (value objectValue) {

@@ -3,7 +3,6 @@ package object
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,7 +21,7 @@ func (u *update) addToTrash(version descriptor) {
 		// The version has existed until now, so no client has replaced it.
 		u.value.NullReplacedAt = min(u.value.NullReplacedAt, version.Timestamp)
 	}
-	version.TrashedAt, version.TrashedBy = u.input.ClusterTime.UnixMilli(), u.command.Remove.Kind
+	version.TrashedAt, version.TrashedBy = max(u.input.ClusterTime.UnixMilli(), u.command.Remove.Permit.ClusterTime), u.command.Remove.Kind
 	u.value.Trash = append(u.value.Trash, version)
 }
 
@@ -64,18 +63,18 @@ func (v *objectValue) addDeletedTimestamp(timestamp int64) {
 	v.DeletedRanges = ranges
 }
 
-// dropExpiredTrash drops the versions, and the whole pages, that have been in the trash for
-// retention. It reports whether there were any.
-func (v *objectValue) dropExpiredTrash(clusterTime time.Time, retention time.Duration) bool {
-	cutoff, previousCount := clusterTime.Add(-retention).UnixMilli(), len(v.Trash)+len(v.TrashPages)
+// dropExpiredTrash drops the versions, and the whole pages, that were trashed by cutoff. It reports whether there were any.
+func (v *objectValue) dropExpiredTrash(cutoff int64) bool {
+	previousCount := len(v.Trash) + len(v.TrashPages)
 	v.Trash = slices.DeleteFunc(v.Trash, func(version descriptor) bool { return version.TrashedAt <= cutoff })
 	v.TrashPages = slices.DeleteFunc(v.TrashPages, func(ref pageRef) bool { return ref.Newest <= cutoff })
 	return len(v.Trash)+len(v.TrashPages) < previousCount
 }
 
 func (u *update) emptyTrash() error {
-	if retention := u.input.Map.Settings.TrashRetention; !u.value.dropExpiredTrash(u.input.ClusterTime, retention) {
-		return newError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v", u.input.Key, retention)
+	if !u.value.dropExpiredTrash(u.getClock().getTrashCutoff(u.bucket.ID)) {
+		return newError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v, or a circuit breaker is tripped",
+			u.input.Key, u.input.Map.Settings.TrashRetention)
 	}
 	u.retiresUnlisted = true
 	return nil

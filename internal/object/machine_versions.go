@@ -84,7 +84,7 @@ func (u *update) promoteVersions() error {
 
 // removeVersion is the only function that drops a version, so no path skips the lock check.
 func (u *update) removeVersion(target location, bypassGovernance bool) error {
-	if err := target.version.Attributes.Lock.checkRemoval(u.input.ClusterTime, bypassGovernance); err != nil {
+	if err := u.getClock().checkLock(target.version, bypassGovernance); err != nil {
 		return err
 	}
 	if u.command.Remove == nil {
@@ -233,7 +233,7 @@ func (u *update) editVersion() error {
 	}
 	if edit.SetsRetention {
 		current := target.version.Attributes.Lock.Retention
-		if err := current.checkChange(edit.Attributes.Lock.Retention, u.input.ClusterTime, edit.BypassGovernance); err != nil {
+		if err := current.checkChange(edit.Attributes.Lock.Retention, u.getClock().getLockTime(target.version), edit.BypassGovernance); err != nil {
 			return err
 		}
 	}

@@ -53,9 +53,12 @@ type Removal struct {
 	VersionID VersionID
 	// Upload is set for ExpireUpload and PurgeUpload.
 	Upload catalog.UploadID
-	// RuleID and Size, in bytes, are only for logs and dry runs.
+	// RuleID is only for logs and dry runs.
 	RuleID string
-	Size   int64
+	// Size, in bytes, and DueAt, the time in Unix milliseconds from which the rule applies, are for the circuit breakers.
+	// The update refuses a Size below that of the version, and a DueAt after that of the rule.
+	Size  int64
+	DueAt int64
 }
 
 // Permit holds the terms under which the controllers allowed a removal.
@@ -67,4 +70,6 @@ type Permit struct {
 	Revision catalog.Revision
 	// ExpiresAt is a reference time in Unix milliseconds.
 	ExpiresAt int64
+	// ClusterTime, in Unix milliseconds, is recent. The coordinator's may be old, which would shorten the trash retention.
+	ClusterTime int64
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Permit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -22,6 +22,7 @@ func (z *Permit) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.ExpiresAt)
+	o = msgp.AppendInt64(o, z.ClusterTime)
 	return
 }
 
@@ -58,6 +59,14 @@ func (z *Permit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -72,15 +81,15 @@ func (z *Permit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Permit) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + z.Revision.Msgsize() + msgp.Int64Size
+	s = 1 + z.Epoch.Msgsize() + z.Revision.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -95,6 +104,7 @@ func (z *Removal) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.RuleID)
 	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendInt64(o, z.DueAt)
 	return
 }
 
@@ -163,6 +173,14 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DueAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -177,7 +195,7 @@ func (z *Removal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Removal) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + msgp.StringPrefixSize + len(string(z.VersionID)) + z.Upload.Msgsize() + msgp.StringPrefixSize + len(z.RuleID) + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + msgp.StringPrefixSize + len(string(z.VersionID)) + z.Upload.Msgsize() + msgp.StringPrefixSize + len(z.RuleID) + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -2,7 +2,6 @@ package object
 
 import (
 	"slices"
-	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/register"
@@ -27,14 +26,14 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 	if err != nil {
 		return nil, err
 	}
-	planner := removalPlanner{handle: h, clusterTime: s.maps.ClusterTime(), settings: &s.maps.Current().Settings}
+	planner := removalPlanner{handle: h, clock: s.readClock()}
 	if err := planner.value.decodeRecord(record); err != nil {
 		return nil, err
 	}
-	if planner.value.dropExpiredTrash(planner.clusterTime, planner.settings.TrashRetention) {
+	if planner.value.dropExpiredTrash(planner.clock.getTrashCutoff(h.bucket.ID)) {
 		planner.removals = append(planner.removals, Removal{Kind: EmptyTrash, Key: key})
 	}
-	planner.isPurging = isPurgeDue(h.bucket, planner.clusterTime)
+	planner.isPurging = isPurgeDue(h.bucket, planner.clock.clusterTime)
 	if planner.isPurging || h.bucket.State == catalog.BucketActive && h.configuration.Lifecycle != nil {
 		planner.planUploads()
 		err = planner.planVersions()
@@ -57,10 +56,9 @@ func (s *Service) openPartKey(key catalog.Key) (h handle, isClosed bool, err err
 
 type removalPlanner struct {
 	handle
-	value       objectValue
-	clusterTime time.Time
-	settings    *catalog.Settings
-	isPurging   bool
+	value     objectValue
+	clock     clock
+	isPurging bool
 
 	removals []Removal
 	// visitedCount and plannedCount count versions.
@@ -70,11 +68,12 @@ type removalPlanner struct {
 func (p *removalPlanner) planUploads() {
 	for index := range p.value.Uploads {
 		upload := &p.value.Uploads[index]
-		abort, applies := p.configuration.Lifecycle.FindAbort(p.key.Name(), convertTimestamp(upload.Timestamp), p.settings.LifecycleDay)
+		check := p.clock.checkUploadAge(p.configuration.Lifecycle, p.key.Name(), upload)
 		if p.isPurging {
 			p.removals = append(p.removals, Removal{Kind: PurgeUpload, Key: p.key, Upload: upload.ID})
-		} else if applies && !p.clusterTime.Before(abort.DueAt) {
-			p.removals = append(p.removals, Removal{Kind: ExpireUpload, Key: p.key, Upload: upload.ID, RuleID: abort.RuleID})
+		} else if check.isDue {
+			removal := Removal{Kind: ExpireUpload, Key: p.key, Upload: upload.ID, RuleID: check.RuleID, DueAt: check.DueAt.UnixMilli()}
+			p.removals = append(p.removals, removal)
 		}
 	}
 }
@@ -102,17 +101,17 @@ func (p *removalPlanner) planVersions() error {
 }
 
 func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
-	isLocked, isCurrent := version.Attributes.Lock.IsActive(p.clusterTime), newerCount == 0
+	isLocked, isCurrent := p.clock.checkLock(version, false) != nil, newerCount == 0
 	removal := Removal{Kind: PurgeVersion, Key: p.key, Size: version.Size}
 	var isDue bool
 	if p.isPurging {
 		isDue = !isLocked && (!isCurrent || p.plannedCount == p.visitedCount)
 	} else {
 		subject := version.makeLifecycleVersion(p.key.Name(), newerCount, p.value.hasOneVersion())
-		expiration, applies := p.configuration.Lifecycle.FindExpiration(subject, p.settings.LifecycleDay)
+		check := p.clock.checkVersionAge(p.configuration.Lifecycle, subject)
 		// The expiry of a locked current version only adds a delete marker.
-		isDue = applies && !p.clusterTime.Before(expiration.DueAt) && (!isLocked || isCurrent)
-		removal.Kind, removal.RuleID = ExpireVersion, expiration.RuleID
+		isDue = check.isDue && (!isLocked || isCurrent)
+		removal.Kind, removal.RuleID, removal.DueAt = ExpireVersion, check.RuleID, check.DueAt.UnixMilli()
 	}
 	p.visitedCount++
 	if isDue && p.plannedCount < maxPlannedVersionCount {
@@ -127,7 +126,7 @@ func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
 //
 // After an error whose Code has a 4xx status, the removal was refused and had no effect.
 func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
-	request := &removeCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit}
+	request := &removeCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit, Size: removal.Size, DueAt: removal.DueAt}
 	var h handle
 	var err error
 	if removal.Kind == ClearPart {

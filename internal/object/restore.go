@@ -76,8 +76,8 @@ func (h *handle) attemptRestore(undeletes bool) (RestoreOutput, error) {
 
 func (h *handle) findDueRule(version *descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
 	subject := version.makeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion)
-	expiration, applies := h.configuration.Lifecycle.FindExpiration(subject, h.maps.Current().Settings.LifecycleDay)
-	return expiration.RuleID, applies && !h.maps.ClusterTime().Before(expiration.DueAt)
+	check := h.readClock().checkVersionAge(h.configuration.Lifecycle, subject)
+	return check.RuleID, check.isDue
 }
 
 // commitRestore writes all pages of the key anew.

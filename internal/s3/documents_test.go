@@ -157,7 +157,7 @@ func TestLargestDocumentsAreAccepted(t *testing.T) {
 	entry := "<Object><Key>" + strings.Repeat("&quot;", maxKeyLength) + "</Key></Object>"
 	deletions, _, err := parseDeletions([]byte("<Delete" + s3Namespace + ">" + strings.Repeat(entry, maxDeleteCount) + "</Delete>"))
 	testutil.RequireNoError(t, err)
-	checkEqual(t, "key", deletions[maxDeleteCount-1].input.Name, strings.Repeat(`"`, maxKeyLength))
+	checkEqual(t, "key", deletions[maxDeleteCount-1].Input.Name, strings.Repeat(`"`, maxKeyLength))
 
 	// The shortest parts give the most elements for each byte.
 	document := []byte(formatPartList(strings.Split(strings.Repeat("a", object.MaxPartNumber), "")...))
