@@ -214,3 +214,18 @@ func TestOnlyRebuiltPrimaryRecoversAmongActiveVotersThatMissedRebuild(t *testing
 	c.requireValue(firstKey, 0)
 	c.requireValue(secondKey, 2)
 }
+
+func TestRebuildStartsFromMostCompletePrimary(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	image := c.Node(3).Store.Snapshot()
+	c.dropRequests("register.accept", 2, 3)
+	c.writeValue(secondKey, 2)
+	c.dropRequests("")
+	c.requireNoError(c.takeCheckpoint())
+	c.World.RunFor(time.Minute)
+	c.Kill(3)
+	c.eraseNodes(1, 2)
+	c.RestartWithLoss(3, image)
+	c.completeRebuild()
+	c.requireValueOnEveryPrimary(firstKey, 1)
+}
