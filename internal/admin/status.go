@@ -67,7 +67,7 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 
 // AssessStatus calls BuildReport with the current catalog.
 func (c *Client) AssessStatus(ctx context.Context, status *control.Status) (*Report, error) {
-	if status.Revision == 0 {
+	if status.Revision == 0 || status.IsHalted() {
 		return Assess(status, catalog.NewMap()), nil
 	}
 	connection, err := c.Connect(ctx)
@@ -88,6 +88,12 @@ func BuildReport(environment catalog.Environment, status *control.Status) *Repor
 // Assess derives the findings from status and a Map of about the same revision.
 func Assess(status *control.Status, m *catalog.Map) *Report {
 	r := &Report{Status: status, Findings: []Finding{}}
+	if status.IsHalted() {
+		r.assessHalt()
+		r.assessControllers()
+		r.assessRaftGroup()
+		return r
+	}
 	if status.Revision == 0 {
 		r.addFinding(HealthAttention, "not_initialized", fmt.Sprintf("the cluster is not initialized; %d nodes have joined", len(status.PendingNodes)), "run `ringstore cluster init`, or `ringstore controller restore` if it has existed before")
 		return r
@@ -95,6 +101,7 @@ func Assess(status *control.Status, m *catalog.Map) *Report {
 	r.assessNodes()
 	r.assessTopology()
 	r.assessControllers()
+	r.assessRaftGroup()
 	r.assessRedundancy(m)
 	r.assessSurveys()
 	r.assessDaemons()

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/tidwall/btree"
+
+	"ringstore/internal/rpc"
 )
 
 // MaxMemberID bounds node and device IDs, which index slices.
@@ -20,6 +22,7 @@ var treeCopyMutex sync.Mutex
 func NewMap() *Map {
 	return &Map{
 		Settings:      DefaultSettings(),
+		hashes:        new(btree.Map[Revision, uint64]),
 		tenants:       new(btree.Map[TenantID, *Tenant]),
 		accessKeys:    new(btree.Map[string, *AccessKey]),
 		buckets:       new(btree.Map[BucketID, *Bucket]),
@@ -39,6 +42,9 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	}
 	next := *m
 	next.Revision = delta.Revision
+	if err := next.applyHashes(delta.Hashes); err != nil {
+		return nil, fmt.Errorf("apply catalog delta: revision=%d: %w", delta.Revision, err)
+	}
 	next.applyProperties(delta)
 	next.applyTimeGaps(delta)
 	next.applyTenants(delta)
@@ -52,6 +58,7 @@ func (m *Map) applyProperties(delta *Delta) {
 	if identity := delta.Identity; identity != nil {
 		m.ClusterID, m.Region, m.HashSecret = identity.ClusterID, identity.Region, identity.HashSecret
 	}
+	m.ClusterVersion = max(m.ClusterVersion, rpc.ClusterVersion(delta.ClusterVersion))
 	if delta.Settings != nil {
 		m.Settings = *delta.Settings
 	}

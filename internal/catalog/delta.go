@@ -108,6 +108,8 @@ func (d *Delta) WithoutAccessKeys() *Delta {
 func (m *Map) Snapshot() *Delta {
 	return &Delta{
 		Revision:          m.Revision,
+		Hashes:            m.hashes.Values(),
+		ClusterVersion:    uint8(m.ClusterVersion),
 		Identity:          &Identity{m.ClusterID, m.Region, m.HashSecret},
 		Epoch:             m.Epoch,
 		NewRings:          slices.Collect(iterateSlice(m.Rings[:])),

@@ -19,6 +19,8 @@ type Map struct {
 	Revision  Revision
 	ClusterID string
 	Region    string
+	// ClusterVersion is the active one, or 0 for a catalog of format 1.
+	ClusterVersion rpc.ClusterVersion
 	// HashSecret keys the hash from keys to partitions.
 	HashSecret [2]uint64
 	// Epoch is the ring epoch.
@@ -38,6 +40,8 @@ type Map struct {
 	// TrashFreezes is ordered by tenant.
 	TrashFreezes []TrashFreeze
 
+	// hashes holds the chain hashes of the latest consecutive revisions.
+	hashes        *btree.Map[Revision, uint64]
 	tenants       *btree.Map[TenantID, *Tenant]
 	accessKeys    *btree.Map[string, *AccessKey]
 	buckets       *btree.Map[BucketID, *Bucket]

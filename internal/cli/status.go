@@ -62,6 +62,7 @@ func writeReport(writer io.Writer, report *admin.Report) {
 		devices = append(devices, slices.DeleteFunc(slices.Clone(node.Devices), control.DeviceStatus.IsEmptied)...)
 	}
 	writeRow(writer, "Cluster", report.ClusterID)
+	writeRow(writer, "Version", report.ClusterVersion)
 	writeRow(writer, "Controllers", describeControllers(report.Status))
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
 	writeRow(writer, "Space", formatUsage(sumDevices(devices)))

@@ -38,6 +38,7 @@ func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory stri
 	}
 	endpoint := rpc.NewEndpoint(credentials, follower.ResolveAddress)
 	endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return follower.Current().IsRevoked(peer) })
+	endpoint.SetClusterVersions(rpc.SupportedClusterVersion, func() rpc.ClusterVersion { return follower.Current().ClusterVersion })
 	lifetime, stopRenewal := context.WithCancel(context.WithoutCancel(ctx))
 	connection := &Connection{
 		Credentials: credentials, Endpoint: endpoint, Follower: follower, stopRenewal: stopRenewal,

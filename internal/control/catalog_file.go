@@ -17,7 +17,7 @@ import (
 
 const (
 	catalogFileName    = "catalog.log"
-	catalogFileVersion = 1
+	catalogFileVersion = 2
 	frameHeaderSize    = 8
 	minRewriteSize     = 1 << 20
 	// headroomSize is allocated behind the file, so that a node can follow the catalog on a full filesystem.
@@ -29,7 +29,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // syncFile is replaced in tests.
 var syncFile = (*os.File).Sync
 
-// catalogFile persists a node's Map. It holds a version byte and then frames of the form
+// catalogFile persists a node's Map. It holds a version byte, its complement, and then frames of the form
 // length(4) crc32c(4) body: a snapshot followed by consecutive deltas.
 type catalogFile struct {
 	directory string
@@ -41,10 +41,9 @@ type catalogFile struct {
 	intactSize int
 }
 
-func appendFrame(buffer, body []byte) []byte {
+func appendFrameHeader(buffer, body []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(body)))
-	buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(body, castagnoliTable))
-	return append(buffer, body...)
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(body, castagnoliTable))
 }
 
 // load returns the Map of the intact frames. The controllers supply what a torn or corrupt tail held.
@@ -58,11 +57,19 @@ func (f *catalogFile) load() (*catalog.Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
-	if data[0] != catalogFileVersion {
+	fileSize, isFormat1 := len(data), data[0] == 1
+	switch {
+	case isFormat1:
+		// Format 1 lacks the complement. The next save rewrites the file.
+		data = data[1:]
+	case len(data) < 2 || data[0] != ^data[1]:
+		return m, nil
+	case data[0] != catalogFileVersion:
 		return nil, fmt.Errorf("load path=%s: unsupported version=%d", path, data[0])
+	default:
+		data = data[2:]
 	}
-	fileSize := len(data)
-	for data = data[1:]; len(data) > frameHeaderSize; {
+	for len(data) > frameHeaderSize {
 		end := frameHeaderSize + int(binary.LittleEndian.Uint32(data))
 		if end == frameHeaderSize || end > len(data) || crc32.Checksum(data[frameHeaderSize:end], castagnoliTable) != binary.LittleEndian.Uint32(data[4:]) {
 			break
@@ -76,7 +83,9 @@ func (f *catalogFile) load() (*catalog.Map, error) {
 			return nil, fmt.Errorf("load path=%s: %w", path, err)
 		}
 		data = data[end:]
-		f.intactSize = fileSize - len(data)
+		if !isFormat1 {
+			f.intactSize = fileSize - len(data)
+		}
 	}
 	return m, nil
 }
@@ -85,7 +94,7 @@ func (f *catalogFile) load() (*catalog.Map, error) {
 func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
 	var frames []byte
 	for _, delta := range deltas {
-		frames = appendFrame(frames, delta)
+		frames = append(appendFrameHeader(frames, delta), delta...)
 	}
 	var err error
 	if f.appendBudget -= len(frames); f.file == nil || len(frames) == 0 || f.appendBudget < 0 {
@@ -143,9 +152,11 @@ func (f *catalogFile) resumeFile(frames []byte) (err error) {
 	return f.appendFrames(frames)
 }
 
-func (f *catalogFile) writeDurably(data []byte) error {
-	if _, err := f.file.Write(data); err != nil {
-		return err
+func (f *catalogFile) writeDurably(parts ...[]byte) error {
+	for _, part := range parts {
+		if _, err := f.file.Write(part); err != nil {
+			return err
+		}
 	}
 	return syncFile(f.file)
 }
@@ -160,18 +171,20 @@ func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
 	if f.file, err = os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
 		return err
 	}
-	data := appendFrame([]byte{catalogFileVersion}, m.Snapshot().Encode())
-	if err := f.writeDurably(data); err != nil {
+	body := m.Snapshot().Append(nil)
+	header := appendFrameHeader([]byte{catalogFileVersion, ^byte(catalogFileVersion)}, body)
+	size := len(header) + len(body)
+	if err := f.writeDurably(header, body); err != nil {
 		return errors.Join(err, os.Remove(path+".tmp"))
 	}
 	if err := os.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	f.intactSize, f.appendBudget = 0, max(minRewriteSize, len(data))
+	f.intactSize, f.appendBudget = 0, max(minRewriteSize, size)
 	if err := f.syncDirectory(); err != nil {
 		return err
 	}
-	f.setIntactSize(len(data))
+	f.setIntactSize(size)
 	return nil
 }
 

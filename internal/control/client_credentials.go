@@ -6,7 +6,10 @@ import (
 	"ringstore/internal/rpc"
 )
 
-// The methods that every controller serves by itself, so that they work without a quorum.
+// identityAttemptTimeout leaves the time to ask another controller within one attempt of the original caller.
+const identityAttemptTimeout = queryAttemptTimeout / 2
+
+// The methods that every controller serves by itself, so that they work before a Raft group exists.
 var (
 	RenewCertificateMethod = rpc.NewMethod[RenewalRequest, RenewalReply](rpc.ControllerMethods+64, "control.renew_certificate", followerRoles)
 	CreateTokenMethod      = rpc.NewMethod[TokenSpec, CreatedToken](rpc.ControllerMethods+65, "control.create_token", rpc.RoleAdmin)
@@ -16,6 +19,15 @@ var (
 
 // AdmitNodeMethod is how the controller that has checked a token asks the leader for the node's ID.
 var AdmitNodeMethod = rpc.NewMethod[NodeAdmission, NodeSpec](rpc.ControllerMethods+68, "control.admit_node", rpc.RoleController)
+
+// CheckIdentityMethod is how a controller that issues credentials learns of every committed revocation.
+var CheckIdentityMethod = rpc.NewMethod[IdentityQuery, rpc.Empty](rpc.ControllerMethods+69, "control.check_identity", rpc.RoleController)
+
+// CheckIdentity returns an error with rpc.CodeForbidden if peer was revoked before the call.
+func (c *Client) CheckIdentity(peer rpc.Peer) error {
+	_, err := callLeader(c, CheckIdentityMethod, &IdentityQuery{Identity: peer.String()}, identityAttemptTimeout)
+	return err
+}
 
 // RenewCertificate returns a new certificate of the caller.
 func (c *Client) RenewCertificate(publicKey ed25519.PublicKey) ([]byte, error) {

@@ -19,6 +19,8 @@ type TokenSpec struct {
 type TokenStatus struct {
 	ID string `json:"id"`
 	TokenSpec
+	// Creator is the administrator whose revocation also ends the token.
+	Creator   string    `json:"creator"`
 	UseCount  int       `json:"uses"`
 	ExpiresAt time.Time `json:"expires_at"`
 }
@@ -41,3 +43,6 @@ type RenewalRequest struct{ PublicKey []byte }
 
 // RenewalReply holds an encoded X.509 certificate.
 type RenewalReply struct{ Certificate []byte }
+
+// IdentityQuery names a process in the form ROLE-ID.
+type IdentityQuery struct{ Identity string }

@@ -107,6 +107,62 @@ func (z *CreatedToken) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z IdentityQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Identity"
+	o = append(o, 0x81, 0xa8, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x79)
+	o = msgp.AppendString(o, z.Identity)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IdentityQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z3cdec5d1limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Identity":
+			z.Identity, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Identity")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z IdentityQuery) Msgsize() (s int) {
+	s = 1 + 9 + msgp.StringPrefixSize + len(z.Identity)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RenewalReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -475,9 +531,9 @@ func (z *TokenSpec) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TokenStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "TokenSpec"
 	o = append(o, 0xa9, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x53, 0x70, 0x65, 0x63)
@@ -486,6 +542,9 @@ func (z *TokenStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TokenSpec")
 		return
 	}
+	// string "Creator"
+	o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x6f, 0x72)
+	o = msgp.AppendString(o, z.Creator)
 	// string "UseCount"
 	o = append(o, 0xa8, 0x55, 0x73, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.UseCount)
@@ -529,6 +588,12 @@ func (z *TokenStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TokenSpec")
 				return
 			}
+		case "Creator":
+			z.Creator, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Creator")
+				return
+			}
 		case "UseCount":
 			z.UseCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -555,6 +620,6 @@ func (z *TokenStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenStatus) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + z.TokenSpec.Msgsize() + 9 + msgp.IntSize + 10 + msgp.TimeSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + z.TokenSpec.Msgsize() + 8 + msgp.StringPrefixSize + len(z.Creator) + 9 + msgp.IntSize + 10 + msgp.TimeSize
 	return
 }

@@ -122,7 +122,10 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 	for {
 		m, sentAt := f.Current(), time.Now()
 		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))
-		request, failures := &PollRequest{Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint()}, controllerFailures{}
+		request := &PollRequest{
+			Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint(), Hash: m.Hash(), ClusterTime: f.ClusterTime().UnixMilli(),
+		}
+		failures := controllerFailures{}
 		reply, err := tryControllers(f.client, PollMethod, request, attemptTimeout, deadline, failures)
 		if isRetryable(err) {
 			return wrapUnavailable(f.client.joinFailures(failures))
@@ -131,7 +134,7 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 			return err
 		}
 		if reply.NeedsUpload {
-			if err := f.client.upload(m.Snapshot().Encode()); err != nil {
+			if err := f.client.upload(m.Snapshot().Append(nil)); err != nil {
 				return wrapUnavailable(fmt.Errorf("upload catalog revision=%d: %w", m.Revision, err))
 			}
 			continue

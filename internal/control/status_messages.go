@@ -16,6 +16,13 @@ type Status struct {
 	LeaderID  uint32           `json:"leader_id"`
 	Revision  catalog.Revision `json:"revision"`
 	Epoch     ring.Epoch       `json:"ring_epoch"`
+	// ClusterVersion is the active one. OutdatedProcesses keep a higher one, which the leader supports, from becoming active.
+	ClusterVersion    uint8    `json:"cluster_version"`
+	OutdatedProcesses []string `json:"outdated_processes,omitempty"`
+	// ForkEvidence, unless it is empty, says which node holds a catalog that the controllers have lost.
+	ForkEvidence string `json:"fork_evidence,omitempty"`
+	// IsStateDisputed means that the controllers' states differ, and that no majority confirms the leader's.
+	IsStateDisputed bool `json:"state_disputed"`
 	// ClusterTime and ReferenceTime are in Unix milliseconds.
 	ClusterTime   int64 `json:"cluster_time_ms"`
 	ReferenceTime int64 `json:"reference_time_ms"`
@@ -43,6 +50,9 @@ type Status struct {
 	PendingNodes []NodeStatus `json:"pending_nodes,omitempty"`
 }
 
+// IsHalted reports whether the leader refuses changes, permits and requests for its catalog.
+func (s *Status) IsHalted() bool { return s.ForkEvidence != "" || s.IsStateDisputed }
+
 // ControllerStatus is the state of one controller at the leader's latest probe.
 type ControllerStatus struct {
 	ID          uint32 `json:"id"`
@@ -53,6 +63,8 @@ type ControllerStatus struct {
 	// HasClockSkew means that its wall clock is over an hour from the controllers' median, so it may
 	// refuse valid certificates, and it gives up leadership.
 	HasClockSkew bool `json:"clock_skew"`
+	// IsForeign means that its data directory belongs to another Raft group, such as the one before a restore.
+	IsForeign bool `json:"foreign"`
 }
 
 // NodeStatus is the state of one node.

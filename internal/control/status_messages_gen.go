@@ -17,9 +17,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ControllerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, z.ID)
 	// string "Address"
 	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
@@ -33,6 +33,9 @@ func (z *ControllerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HasClockSkew"
 	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x53, 0x6b, 0x65, 0x77)
 	o = msgp.AppendBool(o, z.HasClockSkew)
+	// string "IsForeign"
+	o = append(o, 0xa9, 0x49, 0x73, 0x46, 0x6f, 0x72, 0x65, 0x69, 0x67, 0x6e)
+	o = msgp.AppendBool(o, z.IsForeign)
 	return
 }
 
@@ -88,6 +91,12 @@ func (z *ControllerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasClockSkew")
 				return
 			}
+		case "IsForeign":
+			z.IsForeign, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsForeign")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -102,7 +111,7 @@ func (z *ControllerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ControllerStatus) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Address) + 12 + msgp.BoolSize + 8 + msgp.BoolSize + 13 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Address) + 12 + msgp.BoolSize + 8 + msgp.BoolSize + 13 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
@@ -530,9 +539,9 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 21
+	// map header, size 25
 	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x15, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x19, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ClusterID)
 	// string "LeaderID"
 	o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x49, 0x44)
@@ -551,6 +560,21 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	// string "ClusterVersion"
+	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint8(o, z.ClusterVersion)
+	// string "OutdatedProcesses"
+	o = append(o, 0xb1, 0x4f, 0x75, 0x74, 0x64, 0x61, 0x74, 0x65, 0x64, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OutdatedProcesses)))
+	for za0001 := range z.OutdatedProcesses {
+		o = msgp.AppendString(o, z.OutdatedProcesses[za0001])
+	}
+	// string "ForkEvidence"
+	o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6b, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
+	o = msgp.AppendString(o, z.ForkEvidence)
+	// string "IsStateDisputed"
+	o = append(o, 0xaf, 0x49, 0x73, 0x53, 0x74, 0x61, 0x74, 0x65, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsStateDisputed)
 	// string "ClusterTime"
 	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 	o = msgp.AppendInt64(o, z.ClusterTime)
@@ -587,10 +611,10 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "TrippedTenants"
 	o = append(o, 0xae, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.TrippedTenants)))
-	for za0001 := range z.TrippedTenants {
-		o, err = z.TrippedTenants[za0001].MarshalMsg(o)
+	for za0002 := range z.TrippedTenants {
+		o, err = z.TrippedTenants[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "TrippedTenants", za0001)
+			err = msgp.WrapError(err, "TrippedTenants", za0002)
 			return
 		}
 	}
@@ -611,30 +635,30 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Nodes"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0002 := range z.Nodes {
-		o, err = z.Nodes[za0002].MarshalMsg(o)
+	for za0003 := range z.Nodes {
+		o, err = z.Nodes[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0002)
+			err = msgp.WrapError(err, "Nodes", za0003)
 			return
 		}
 	}
 	// string "Controllers"
 	o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Controllers)))
-	for za0003 := range z.Controllers {
-		o, err = z.Controllers[za0003].MarshalMsg(o)
+	for za0004 := range z.Controllers {
+		o, err = z.Controllers[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Controllers", za0003)
+			err = msgp.WrapError(err, "Controllers", za0004)
 			return
 		}
 	}
 	// string "PendingNodes"
 	o = append(o, 0xac, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingNodes)))
-	for za0004 := range z.PendingNodes {
-		o, err = z.PendingNodes[za0004].MarshalMsg(o)
+	for za0005 := range z.PendingNodes {
+		o, err = z.PendingNodes[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "PendingNodes", za0004)
+			err = msgp.WrapError(err, "PendingNodes", za0005)
 			return
 		}
 	}
@@ -685,6 +709,47 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Epoch.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "ClusterVersion":
+			z.ClusterVersion, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+		case "OutdatedProcesses":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OutdatedProcesses")
+				return
+			}
+			if zb0002 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.OutdatedProcesses) >= int(zb0002) {
+				z.OutdatedProcesses = (z.OutdatedProcesses)[:zb0002]
+			} else {
+				z.OutdatedProcesses = make([]string, zb0002)
+			}
+			for za0001 := range z.OutdatedProcesses {
+				z.OutdatedProcesses[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OutdatedProcesses", za0001)
+					return
+				}
+			}
+		case "ForkEvidence":
+			z.ForkEvidence, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForkEvidence")
+				return
+			}
+		case "IsStateDisputed":
+			z.IsStateDisputed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsStateDisputed")
 				return
 			}
 		case "ClusterTime":
@@ -754,25 +819,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "TrippedTenants":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrippedTenants")
 				return
 			}
-			if zb0002 > z3c42946climitArrays {
+			if zb0003 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.TrippedTenants) >= int(zb0002) {
-				z.TrippedTenants = (z.TrippedTenants)[:zb0002]
+			if cap(z.TrippedTenants) >= int(zb0003) {
+				z.TrippedTenants = (z.TrippedTenants)[:zb0003]
 			} else {
-				z.TrippedTenants = make([]catalog.TenantID, zb0002)
+				z.TrippedTenants = make([]catalog.TenantID, zb0003)
 			}
-			for za0001 := range z.TrippedTenants {
-				bts, err = z.TrippedTenants[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.TrippedTenants {
+				bts, err = z.TrippedTenants[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrippedTenants", za0001)
+					err = msgp.WrapError(err, "TrippedTenants", za0002)
 					return
 				}
 			}
@@ -789,71 +854,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Nodes":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nodes")
-				return
-			}
-			if zb0003 > z3c42946climitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Nodes) >= int(zb0003) {
-				z.Nodes = (z.Nodes)[:zb0003]
-			} else {
-				z.Nodes = make([]NodeStatus, zb0003)
-			}
-			for za0002 := range z.Nodes {
-				bts, err = z.Nodes[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0002)
-					return
-				}
-			}
-		case "Controllers":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Controllers")
+				err = msgp.WrapError(err, "Nodes")
 				return
 			}
 			if zb0004 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Controllers) >= int(zb0004) {
-				z.Controllers = (z.Controllers)[:zb0004]
+			if cap(z.Nodes) >= int(zb0004) {
+				z.Nodes = (z.Nodes)[:zb0004]
 			} else {
-				z.Controllers = make([]ControllerStatus, zb0004)
+				z.Nodes = make([]NodeStatus, zb0004)
 			}
-			for za0003 := range z.Controllers {
-				bts, err = z.Controllers[za0003].UnmarshalMsg(bts)
+			for za0003 := range z.Nodes {
+				bts, err = z.Nodes[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Controllers", za0003)
+					err = msgp.WrapError(err, "Nodes", za0003)
 					return
 				}
 			}
-		case "PendingNodes":
+		case "Controllers":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PendingNodes")
+				err = msgp.WrapError(err, "Controllers")
 				return
 			}
 			if zb0005 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PendingNodes) >= int(zb0005) {
-				z.PendingNodes = (z.PendingNodes)[:zb0005]
+			if cap(z.Controllers) >= int(zb0005) {
+				z.Controllers = (z.Controllers)[:zb0005]
 			} else {
-				z.PendingNodes = make([]NodeStatus, zb0005)
+				z.Controllers = make([]ControllerStatus, zb0005)
 			}
-			for za0004 := range z.PendingNodes {
-				bts, err = z.PendingNodes[za0004].UnmarshalMsg(bts)
+			for za0004 := range z.Controllers {
+				bts, err = z.Controllers[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PendingNodes", za0004)
+					err = msgp.WrapError(err, "Controllers", za0004)
+					return
+				}
+			}
+		case "PendingNodes":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingNodes")
+				return
+			}
+			if zb0006 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PendingNodes) >= int(zb0006) {
+				z.PendingNodes = (z.PendingNodes)[:zb0006]
+			} else {
+				z.PendingNodes = make([]NodeStatus, zb0006)
+			}
+			for za0005 := range z.PendingNodes {
+				bts, err = z.PendingNodes[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingNodes", za0005)
 					return
 				}
 			}
@@ -871,21 +936,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 3 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 9 + msgp.Uint32Size + 9 + z.Revision.Msgsize() + 6 + z.Epoch.Msgsize() + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 19 + msgp.IntSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
-	for za0001 := range z.TrippedTenants {
-		s += z.TrippedTenants[za0001].Msgsize()
+	s = 3 + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 9 + msgp.Uint32Size + 9 + z.Revision.Msgsize() + 6 + z.Epoch.Msgsize() + 15 + msgp.Uint8Size + 18 + msgp.ArrayHeaderSize
+	for za0001 := range z.OutdatedProcesses {
+		s += msgp.StringPrefixSize + len(z.OutdatedProcesses[za0001])
+	}
+	s += 13 + msgp.StringPrefixSize + len(z.ForkEvidence) + 16 + msgp.BoolSize + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 19 + msgp.IntSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
+	for za0002 := range z.TrippedTenants {
+		s += z.TrippedTenants[za0002].Msgsize()
 	}
 	s += 11 + z.Statistics.Msgsize() + 11 + z.Redundancy.Msgsize() + 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Nodes {
-		s += z.Nodes[za0002].Msgsize()
+	for za0003 := range z.Nodes {
+		s += z.Nodes[za0003].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0003 := range z.Controllers {
-		s += z.Controllers[za0003].Msgsize()
+	for za0004 := range z.Controllers {
+		s += z.Controllers[za0004].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0004 := range z.PendingNodes {
-		s += z.PendingNodes[za0004].Msgsize()
+	for za0005 := range z.PendingNodes {
+		s += z.PendingNodes[za0005].Msgsize()
 	}
 	return
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"ringstore/internal/rpc"
@@ -33,13 +34,20 @@ type RestoreRequest struct {
 	IsForced bool
 }
 
-func (c *Client) download(method *rpc.Method[*SnapshotRequest, *SnapshotReply]) (data []byte, err error) {
-	for reply := new(SnapshotReply); !reply.IsLast; data = append(data, reply.Data...) {
-		if reply, err = callLeader(c.WithTimeout(chunkTimeout), method, &SnapshotRequest{reply.Revision, len(data)}, chunkTimeout); err != nil {
-			return nil, fmt.Errorf("%s at offset=%d: %w", method.Name, len(data), err)
+func (c *Client) download(method *rpc.Method[*SnapshotRequest, *SnapshotReply]) ([]byte, error) {
+	// A growing slice would allocate five times the size of a large catalog.
+	var chunks [][]byte
+	for request := new(SnapshotRequest); ; {
+		reply, err := callLeader(c.WithTimeout(chunkTimeout), method, request, chunkTimeout)
+		if err != nil {
+			return nil, fmt.Errorf("%s at offset=%d: %w", method.Name, request.Offset, err)
 		}
+		chunks = append(chunks, reply.Data)
+		if reply.IsLast {
+			return slices.Concat(chunks...), nil
+		}
+		request = &SnapshotRequest{Revision: reply.Revision, Offset: request.Offset + len(reply.Data)}
 	}
-	return data, nil
 }
 
 func (c *Client) upload(data []byte) error {
@@ -60,7 +68,7 @@ func (c *Client) Backup() ([]byte, error) { return c.download(FetchBackupMethod)
 
 // Restore initializes empty controllers from a backup and the newest catalog that any node holds, with
 // removals paused. It gives rpc.CodeConflict if the cluster is initialized or, unless isForced, if a
-// node that the catalog lists as up has not contacted the controllers.
+// node holds, or may hold, a change that the restore would lose.
 func (c *Client) Restore(backup []byte, isForced bool) (*ChangeReply, error) {
 	request := &RestoreRequest{c.makeRequestID(), isForced}
 	for deadline := c.runtime.Now().Add(c.timeout); ; {

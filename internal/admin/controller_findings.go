@@ -1,0 +1,29 @@
+package admin
+
+import "fmt"
+
+// assessHalt adds the findings of a status for which IsHalted holds. The rest of that status is not reliable.
+func (r *Report) assessHalt() {
+	if r.ForkEvidence != "" {
+		r.addFinding(HealthCritical, "catalog_forked", "the controllers have lost state, and refuse changes and removals: "+r.ForkEvidence,
+			"keep the nodes running, run `ringstore controller backup`, start all controllers with empty data directories, "+
+				"then run `ringstore controller restore`")
+	}
+	if r.IsStateDisputed {
+		r.addFinding(HealthCritical, "controllers_disagree", "the controllers have different states, and refuse changes and removals",
+			"start every controller, so that a majority decides; if that is impossible, restore them from a backup")
+	}
+}
+
+func (r *Report) assessRaftGroup() {
+	var foreign []string
+	for _, controller := range r.Controllers {
+		if controller.IsForeign {
+			foreign = append(foreign, controller.Address)
+		}
+	}
+	r.addNames(HealthAttention, "controllers_foreign", "controllers whose data directory belongs to another Raft group", foreign,
+		"start the nodes: these controllers rejoin once most nodes follow the leader")
+	r.addNames(HealthOK, "upgrade_incomplete", fmt.Sprintf("processes that keep cluster version %d active", r.ClusterVersion),
+		r.OutdatedProcesses, "upgrade or start them; remove a node that will not return")
+}
