@@ -171,7 +171,8 @@ type MoveAbort struct {
 	Partitions []ring.PartitionID
 }
 
-// BreakerReset closes the breaker of a tenant, or that of the cluster if Tenant is 0, and clears its count.
+// BreakerReset closes the breaker of a tenant and clears its count. If Tenant is 0, it does so for the cluster's
+// breaker and for every tripped one.
 type BreakerReset struct {
 	Tenant catalog.TenantID
 	// Allowance is a number of further removals that count against neither breaker. It lets an
@@ -183,6 +184,8 @@ type BreakerReset struct {
 type PurgeSelector struct {
 	Bucket catalog.BucketID
 	Tenant catalog.TenantID
+	// IsAllowed, in an order, means that the purge of these buckets counts against no breaker.
+	IsAllowed bool
 }
 
 // MaxRebuildPartitionCount is the limit of RebuildRequest.Partitions.

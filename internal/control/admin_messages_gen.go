@@ -270,9 +270,9 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.OrderPurge == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
+				// map header, size 3
 				// string "Bucket"
-				o = append(o, 0x82, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+				o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 				o, err = z.OrderPurge.Bucket.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "OrderPurge", "Bucket")
@@ -285,6 +285,9 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "OrderPurge", "Tenant")
 					return
 				}
+				// string "IsAllowed"
+				o = append(o, 0xa9, 0x49, 0x73, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.OrderPurge.IsAllowed)
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
@@ -293,9 +296,9 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.CancelPurge == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
+				// map header, size 3
 				// string "Bucket"
-				o = append(o, 0x82, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+				o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 				o, err = z.CancelPurge.Bucket.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "CancelPurge", "Bucket")
@@ -308,6 +311,9 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CancelPurge", "Tenant")
 					return
 				}
+				// string "IsAllowed"
+				o = append(o, 0xa9, 0x49, 0x73, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.CancelPurge.IsAllowed)
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
@@ -737,6 +743,12 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "OrderPurge", "Tenant")
 							return
 						}
+					case "IsAllowed":
+						z.OrderPurge.IsAllowed, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "OrderPurge", "IsAllowed")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -785,6 +797,12 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						bts, err = z.CancelPurge.Tenant.UnmarshalMsg(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "CancelPurge", "Tenant")
+							return
+						}
+					case "IsAllowed":
+						z.CancelPurge.IsAllowed, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CancelPurge", "IsAllowed")
 							return
 						}
 					default:
@@ -936,13 +954,13 @@ func (z *AdminChange) Msgsize() (s int) {
 	if z.OrderPurge == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 7 + z.OrderPurge.Bucket.Msgsize() + 7 + z.OrderPurge.Tenant.Msgsize()
+		s += 1 + 7 + z.OrderPurge.Bucket.Msgsize() + 7 + z.OrderPurge.Tenant.Msgsize() + 10 + msgp.BoolSize
 	}
 	s += 12
 	if z.CancelPurge == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 7 + z.CancelPurge.Bucket.Msgsize() + 7 + z.CancelPurge.Tenant.Msgsize()
+		s += 1 + 7 + z.CancelPurge.Bucket.Msgsize() + 7 + z.CancelPurge.Tenant.Msgsize() + 10 + msgp.BoolSize
 	}
 	s += 16 + msgp.DurationSize + 13
 	if z.OrderRebuild == nil {
@@ -2632,9 +2650,9 @@ func (z *Preview) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PurgeSelector) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Bucket"
-	o = append(o, 0x82, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -2647,6 +2665,9 @@ func (z *PurgeSelector) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tenant")
 		return
 	}
+	// string "IsAllowed"
+	o = append(o, 0xa9, 0x49, 0x73, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsAllowed)
 	return
 }
 
@@ -2684,6 +2705,12 @@ func (z *PurgeSelector) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tenant")
 				return
 			}
+		case "IsAllowed":
+			z.IsAllowed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAllowed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2698,7 +2725,7 @@ func (z *PurgeSelector) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PurgeSelector) Msgsize() (s int) {
-	s = 1 + 7 + z.Bucket.Msgsize() + 7 + z.Tenant.Msgsize()
+	s = 1 + 7 + z.Bucket.Msgsize() + 7 + z.Tenant.Msgsize() + 10 + msgp.BoolSize
 	return
 }
 

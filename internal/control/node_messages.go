@@ -153,8 +153,8 @@ type PurgeReport struct {
 // controller sums the counts of all nodes, so only one node reports each object.
 type ObjectCounts struct{ Buckets []BucketObjectCount }
 
-// BucketObjectCount is the number of objects of one bucket on one node.
+// BucketObjectCount is the number and size of the versions and uploads of one bucket.
 type BucketObjectCount struct {
-	Bucket catalog.BucketID
-	Count  uint64
+	Bucket           catalog.BucketID
+	Count, ByteCount uint64
 }

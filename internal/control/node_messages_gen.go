@@ -17,14 +17,15 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketObjectCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Count)
+	o = msgp.AppendUint64(o, z.ByteCount)
 	return
 }
 
@@ -53,6 +54,14 @@ func (z *BucketObjectCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByteCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -67,7 +76,7 @@ func (z *BucketObjectCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketObjectCount) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -747,14 +756,15 @@ func (z *ObjectCounts) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
 	for za0001 := range z.Buckets {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Buckets[za0001].Bucket.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Buckets", za0001, "Bucket")
 			return
 		}
 		o = msgp.AppendUint64(o, z.Buckets[za0001].Count)
+		o = msgp.AppendUint64(o, z.Buckets[za0001].ByteCount)
 	}
 	return
 }
@@ -821,6 +831,14 @@ func (z *ObjectCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					if zb0003--; zb0003 == 0 {
 						break
 					}
+					z.Buckets[za0001].ByteCount, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Buckets", za0001, "ByteCount")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
 					for ; zb0003 > 0; zb0003-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -846,7 +864,7 @@ func (z *ObjectCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ObjectCounts) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Buckets {
-		s += 1 + z.Buckets[za0001].Bucket.Msgsize() + msgp.Uint64Size
+		s += 1 + z.Buckets[za0001].Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	}
 	return
 }
@@ -1294,14 +1312,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectCounts.Buckets)))
 				for za0005 := range z.ObjectCounts.Buckets {
-					// array header, size 2
-					o = append(o, 0x92)
+					// array header, size 3
+					o = append(o, 0x93)
 					o, err = z.ObjectCounts.Buckets[za0005].Bucket.MarshalMsg(o)
 					if err != nil {
 						err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005, "Bucket")
 						return
 					}
 					o = msgp.AppendUint64(o, z.ObjectCounts.Buckets[za0005].Count)
+					o = msgp.AppendUint64(o, z.ObjectCounts.Buckets[za0005].ByteCount)
 				}
 			}
 		}
@@ -1588,6 +1607,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 								if zb0011--; zb0011 == 0 {
 									break
 								}
+								z.ObjectCounts.Buckets[za0005].ByteCount, bts, err = msgp.ReadUint64Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005, "ByteCount")
+									return
+								}
+								if zb0011--; zb0011 == 0 {
+									break
+								}
 								for ; zb0011 > 0; zb0011-- {
 									bts, err = msgp.Skip(bts)
 									if err != nil {
@@ -1648,7 +1675,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.ArrayHeaderSize
 		for za0005 := range z.ObjectCounts.Buckets {
-			s += 1 + z.ObjectCounts.Buckets[za0005].Bucket.Msgsize() + msgp.Uint64Size
+			s += 1 + z.ObjectCounts.Buckets[za0005].Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 		}
 	}
 	s += 20 + msgp.Uint32Size

@@ -39,10 +39,10 @@ type Lease struct {
 // RemovalClass determines which checks of the controller apply to a removal.
 type RemovalClass uint8
 
-// The removal classes. All but RemovalRedundant count against the circuit breakers.
+// The removal classes. A tripped circuit breaker stops all but RemovalRedundant.
 const (
 	// RemovalRedundant destroys no object: a surplus copy, a retired blob, a void record, a
-	// tombstone, the remains of a finished bucket, or an entry of the trash.
+	// tombstone, the remains of a finished bucket, or a trashed blob.
 	RemovalRedundant RemovalClass = iota + 1
 	// RemovalExpiry applies a lifecycle rule.
 	RemovalExpiry
@@ -50,7 +50,15 @@ const (
 	RemovalPurge
 	// RemovalOrphan collects blobs that no record references.
 	RemovalOrphan
+	// RemovalScheduledExpiry applies a lifecycle rule to what has just fallen due. A day's versions fall due
+	// together, so it has a daily limit in place of the hourly one.
+	RemovalScheduledExpiry
+	// RemovalTrash drops trashed versions. It counts against no limit.
+	RemovalTrash
 )
+
+// IsExpiry reports whether c applies a lifecycle rule.
+func (c RemovalClass) IsExpiry() bool { return c == RemovalExpiry || c == RemovalScheduledExpiry }
 
 // BucketRemoval is the part of a batch that concerns one bucket.
 type BucketRemoval struct {
@@ -59,6 +67,7 @@ type BucketRemoval struct {
 	Revision    catalog.Revision
 	Class       RemovalClass
 	ObjectCount uint32
+	ByteCount   uint64
 }
 
 // PermitRequest asks for one permit for a batch of removals. It is granted or refused as a whole.
@@ -68,6 +77,8 @@ type PermitRequest struct {
 	Epoch    ring.Epoch
 	Lease    Lease
 	Removals []BucketRemoval
+	// ClusterTime is that of the node, in Unix milliseconds. What the batch trashes is stamped no earlier.
+	ClusterTime int64
 }
 
 // PermitReturn releases the permit of the PermitRequest with this ID.

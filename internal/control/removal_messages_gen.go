@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketRemoval) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -29,6 +29,7 @@ func (z *BucketRemoval) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o = msgp.AppendUint32(o, z.ObjectCount)
+	o = msgp.AppendUint64(o, z.ByteCount)
 	return
 }
 
@@ -77,6 +78,14 @@ func (z *BucketRemoval) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByteCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -91,7 +100,7 @@ func (z *BucketRemoval) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketRemoval) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + z.Revision.Msgsize() + msgp.Uint8Size + msgp.Uint32Size
+	s = 1 + z.Bucket.Msgsize() + z.Revision.Msgsize() + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -233,8 +242,8 @@ func (z *LeaseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PermitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -262,6 +271,7 @@ func (z *PermitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.ClusterTime)
 	return
 }
 
@@ -357,6 +367,14 @@ func (z *PermitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -375,6 +393,7 @@ func (z *PermitRequest) Msgsize() (s int) {
 	for za0001 := range z.Removals {
 		s += z.Removals[za0001].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

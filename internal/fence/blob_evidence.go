@@ -49,6 +49,13 @@ type candidate struct {
 
 func (c *candidate) isTrashed() bool { return c.headers[0].TrashedAt != 0 }
 
+func (c *candidate) sumExtentSizes() (size int64) {
+	for index := range c.headers {
+		size += int64(c.headers[index].ExtentSize)
+	}
+	return size
+}
+
 // inspection is the evidence for one Target.
 type inspection struct {
 	*removal
@@ -144,10 +151,15 @@ func (i *inspection) findExcludedBlobs(candidates []*candidate) {
 			// After an error, as without a record, references classifies no blob as garbage.
 			references, _ = i.Objects.ListReferences(c.Owner, records[c.Owner])
 		}
-		if isGarbage(references.Classify(c.ID, c.headers[0].Origin, i.Maps.ClusterTime(), i.m.Settings.OrphanAge)) {
+		if isGarbage(i.judgeBlob(c, &references)) {
 			c.finding, c.reason, c.recordVersion = findingRemove, selectGarbageReason(records[c.Owner], c.ID), records[c.Owner].GetVersion()
 		}
 	}
+}
+
+func (i *inspection) judgeBlob(c *candidate, references *object.References) object.Verdict {
+	origin := c.headers[0].Origin
+	return references.Classify(c.ID, origin, i.clusterTime, i.m.Settings.OrphanAge+i.m.TimeGaps.SumSince(time.UnixMilli(origin.CreatedAt)))
 }
 
 func selectGarbageReason(record *register.Record, id blob.ID) Reason {
@@ -187,7 +199,7 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 
 func (i *inspection) classifyCandidate(c *candidate, record *register.Record, references *object.References) {
 	header := &c.headers[0]
-	verdict := references.Classify(c.ID, header.Origin, i.Maps.ClusterTime(), i.m.Settings.OrphanAge)
+	verdict := i.judgeBlob(c, references)
 	_, isRetired := i.retired[c.ID]
 	isPart := header.Origin.Upload != nil
 	switch c.recordVersion = record.GetVersion(); {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringstore/internal/blob"
-	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
@@ -34,7 +33,7 @@ func (r *removal) removeBlobs() error {
 	inspections = slices.DeleteFunc(inspections, func(i *inspection) bool { return i == nil })
 	r.raiseFences(inspections, ReasonGarbage, control.RemovalRedundant)
 	r.raiseFences(inspections, ReasonOrphan, control.RemovalOrphan)
-	objectCounts := map[catalog.BucketID]uint32{}
+	volumes := bucketVolumes{}
 	for _, i := range inspections {
 		i.restoreCandidates()
 		for _, c := range i.candidates {
@@ -43,13 +42,13 @@ func (r *removal) removeBlobs() error {
 				c.finding = findingUnknown
 				r.markUnsettled(i.placement.Partition)
 			case c.finding == findingRemove:
-				objectCounts[c.Owner.Bucket()]++
+				volumes.addObject(c.Owner.Bucket(), 0)
 			case c.finding != findingKeep:
 				r.markUnsettled(i.placement.Partition)
 			}
 		}
 	}
-	return r.withPermit(control.RemovalRedundant, objectCounts, func(permit control.Permit) error {
+	return r.withPermit(control.RemovalRedundant, volumes, func(permit control.Permit) error {
 		committing := sched.NewSemaphore(r.Runtime, maxCommittingCount)
 		return r.commitEach(len(inspections), func(index int) error { return inspections[index].removeCandidates(permit, committing) })
 	})
@@ -67,16 +66,16 @@ func (r *removal) commitEach(count int, commit func(index int) error) error {
 // raiseFences turns the candidates that need a fence for reason into garbage, under a permit of class.
 // After any failure they keep their finding, and so stay.
 func (r *removal) raiseFences(inspections []*inspection, reason Reason, class control.RemovalClass) {
-	selections, objectCounts := make([][]*candidate, len(inspections)), map[catalog.BucketID]uint32{}
+	selections, volumes := make([][]*candidate, len(inspections)), bucketVolumes{}
 	var fences []*candidate
 	for index, i := range inspections {
 		selections[index] = slices.DeleteFunc(i.selectCandidates(findingNeedsFence), func(c *candidate) bool { return c.reason != reason })
 		fences = append(fences, selectLatestBirths(selections[index])...)
 	}
 	for _, c := range fences {
-		objectCounts[c.Owner.Bucket()]++
+		volumes.addObject(c.Owner.Bucket(), c.sumExtentSizes())
 	}
-	err := r.withPermit(class, objectCounts, func(permit control.Permit) error {
+	err := r.withPermit(class, volumes, func(permit control.Permit) error {
 		sched.ForEach(r.Runtime, len(fences), 2*commitConcurrency, func(index int) {
 			if c := fences[index]; r.checkCommit(permit) == nil {
 				// The read that follows shows whether the update was applied.
@@ -113,7 +112,7 @@ func (i *inspection) selectTrashQueue(c *candidate) trashQueue {
 }
 
 func (i *inspection) isTrashDue(c *candidate) bool {
-	return hasRetentionPassed(c.headers[0].TrashedAt, i.device.getTrashRetention(i.m, i.selectTrashQueue(c)), i.Maps.ClusterTime())
+	return hasRetentionPassed(i.m, c.headers[0].TrashedAt, i.device.getTrashRetention(i.m, i.selectTrashQueue(c)), i.clusterTime)
 }
 
 func (i *inspection) makeAddress(c *candidate, header *blob.Header) blob.Address {

@@ -120,8 +120,8 @@ func isBucketFinished(m *catalog.Map, owner catalog.Key) bool {
 	return m.FindBucket(owner.Bucket()).IsFinished()
 }
 
-func hasRetentionPassed(trashedAt int64, retention time.Duration, clusterTime time.Time) bool {
-	return clusterTime.Sub(time.UnixMilli(trashedAt)) >= retention
+func hasRetentionPassed(m *catalog.Map, trashedAt int64, retention time.Duration, clusterTime time.Time) bool {
+	return trashedAt <= m.TimeGaps.Subtract(clusterTime, retention).UnixMilli()
 }
 
 // isCopyUnchanged reports whether no put has replaced a copy since its evidence was collected.

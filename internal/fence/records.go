@@ -26,7 +26,7 @@ func (d *device) planRecords(job Job, partition ring.PartitionID) (*register.Rec
 func (r *removal) removeRecords() error {
 	var plans []*register.RecordRemoval
 	var devices []*device
-	recordCount, objectCounts := 0, map[catalog.BucketID]uint32{}
+	recordCount, volumes := 0, bucketVolumes{}
 	for _, target := range r.request.Plan.Targets {
 		d, _, err := r.checkTarget(target)
 		if err != nil || recordCount >= maxCandidateCount {
@@ -36,13 +36,13 @@ func (r *removal) removeRecords() error {
 		if plan, err := d.planRecords(r.request.Plan.Job, target.Partition); err == nil && plan != nil {
 			plans, devices = append(plans, plan), append(devices, d)
 			for _, key := range plan.Keys() {
-				objectCounts[key.Bucket()]++
+				volumes.addObject(key.Bucket(), 0)
 				recordCount++
 			}
 		}
 	}
 	r.addToResult(0, recordCount*recordCost)
-	return r.withPermit(control.RemovalRedundant, objectCounts, func(permit control.Permit) error {
+	return r.withPermit(control.RemovalRedundant, volumes, func(permit control.Permit) error {
 		return r.commitEach(len(plans), func(index int) error { return r.commitRecordRemoval(devices[index], plans[index], permit) })
 	})
 }

@@ -32,6 +32,8 @@ type removal struct {
 	request *Request
 	// m is the Map with which all evidence is judged.
 	m *catalog.Map
+	// clusterTime was read before m, which therefore has all of its time gaps.
+	clusterTime time.Time
 	// retired and abandoned are those of the pendingPlan.
 	retired   map[blob.ID]struct{}
 	abandoned map[blob.ID]bool
@@ -50,8 +52,9 @@ type removal struct {
 }
 
 func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error) {
+	clusterTime := s.Maps.ClusterTime()
 	r := &removal{
-		Server: s, request: request, m: s.LearnFromRoute(rpc.Peer{}, catalog.Route{Revision: request.Revision}),
+		Server: s, request: request, clusterTime: clusterTime, m: s.LearnFromRoute(rpc.Peer{}, catalog.Route{Revision: request.Revision}),
 		unsettled: map[ring.PartitionID]bool{}, failedBuckets: map[catalog.BucketID]bool{},
 	}
 	defer func() { s.writeLog(r.entries) }()
@@ -115,14 +118,23 @@ func (s *Server) resolveTarget(m *catalog.Map, target Target) (*device, ring.Pla
 	return s.devices[index], placement, nil
 }
 
-// withPermit runs commit under a permit for objectCounts, unless that is empty.
-func (r *removal) withPermit(class control.RemovalClass, objectCounts map[catalog.BucketID]uint32, commit func(control.Permit) error) error {
-	if len(objectCounts) == 0 {
+// bucketVolumes holds the ObjectCount and ByteCount of what a batch removes from each bucket.
+type bucketVolumes map[catalog.BucketID]control.BucketRemoval
+
+func (v bucketVolumes) addObject(bucket catalog.BucketID, size int64) {
+	v[bucket] = control.BucketRemoval{ObjectCount: v[bucket].ObjectCount + 1, ByteCount: v[bucket].ByteCount + uint64(max(size, 0))}
+}
+
+// withPermit runs commit under a permit for volumes, unless that is empty.
+func (r *removal) withPermit(class control.RemovalClass, volumes bucketVolumes, commit func(control.Permit) error) error {
+	if len(volumes) == 0 {
 		return nil
 	}
-	request := control.PermitRequest{Epoch: r.request.Epoch, Lease: r.request.Lease}
-	for _, bucket := range slices.Sorted(maps.Keys(objectCounts)) {
-		request.Removals = append(request.Removals, control.BucketRemoval{Bucket: bucket, Revision: r.m.Revision, Class: class, ObjectCount: objectCounts[bucket]})
+	request := control.PermitRequest{Epoch: r.request.Epoch, Lease: r.request.Lease, ClusterTime: r.Maps.ClusterTime().UnixMilli()}
+	for _, bucket := range slices.Sorted(maps.Keys(volumes)) {
+		removed := volumes[bucket]
+		removed.Bucket, removed.Revision, removed.Class = bucket, r.m.Revision, class
+		request.Removals = append(request.Removals, removed)
 	}
 	permit, err := r.requestPermit(request)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
+	"ringstore/internal/listing"
 	"ringstore/internal/rpc"
 )
 
@@ -88,7 +89,7 @@ func (s *Server) reportRefusals(count uint32) {
 	})
 }
 
-// objectCounter reports the object counts from which the limits of the breakers follow. Each bucket is
+// objectCounter reports the usage from which the limits of the breakers follow, and exports it. Each bucket is
 // counted, from its listing index, by the node at position 0 of the partition of its first shard.
 type objectCounter struct {
 	*Server
@@ -96,7 +97,7 @@ type objectCounter struct {
 	countedAt time.Time
 	revision  catalog.Revision
 	remaining []catalog.BucketID
-	counts    map[catalog.BucketID]uint64
+	counts    map[catalog.BucketID]listing.Usage
 	// mayHaveReported means that the controller may hold counts of this node.
 	mayHaveReported bool
 }
@@ -120,11 +121,16 @@ func (c *objectCounter) isDue(m *catalog.Map) bool {
 
 func (c *objectCounter) startPass(m *catalog.Map) {
 	previous := c.counts
-	c.countedAt, c.revision, c.counts = c.Runtime.Now(), m.Revision, map[catalog.BucketID]uint64{}
+	c.countedAt, c.revision, c.counts = c.Runtime.Now(), m.Revision, map[catalog.BucketID]listing.Usage{}
 	for bucket := range m.AllBucketsByName() {
 		placement, _ := m.Locate(catalog.MakeIndexKey(bucket.ID, 0, ""))
 		if slices.ContainsFunc(c.devices, func(d *device) bool { return d.id == placement.Current[0] }) {
 			c.remaining, c.counts[bucket.ID] = append(c.remaining, bucket.ID), previous[bucket.ID]
+		}
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(previous)) {
+		if _, isCounted := c.counts[bucket]; !isCounted {
+			exportUsage(m, bucket, nil)
 		}
 	}
 	c.mayHaveReported = c.mayHaveReported || len(c.counts) > 0 || previous == nil && !c.devices[0].isNew
@@ -138,7 +144,8 @@ func (c *objectCounter) fillPlan(m *catalog.Map, plan *pendingPlan) (firstErr er
 	for deadline := c.Runtime.Now().Add(workTimeout); len(c.remaining) > 0 && c.Runtime.Now().Before(deadline); c.remaining = c.remaining[1:] {
 		usage, err := c.GetUsage(c.remaining[0])
 		if err == nil {
-			c.counts[c.remaining[0]] = uint64(max(usage.ObjectCount, 0))
+			c.counts[c.remaining[0]] = usage
+			exportUsage(m, c.remaining[0], &usage)
 		}
 		plan.Cost, firstErr = plan.Cost+updateCost, cmp.Or(firstErr, err)
 	}
@@ -147,7 +154,11 @@ func (c *objectCounter) fillPlan(m *catalog.Map, plan *pendingPlan) (firstErr er
 	}
 	report := &control.ObjectCounts{}
 	for _, bucket := range slices.Sorted(maps.Keys(c.counts)) {
-		report.Buckets = append(report.Buckets, control.BucketObjectCount{Bucket: bucket, Count: c.counts[bucket]})
+		usage := c.counts[bucket]
+		report.Buckets = append(report.Buckets, control.BucketObjectCount{
+			Bucket: bucket, Count: uint64(max(usage.ObjectCount+usage.NoncurrentCount+usage.UploadCount, 0)),
+			ByteCount: uint64(max(usage.ByteCount+usage.NoncurrentByteCount+usage.PartByteCount, 0)),
+		})
 	}
 	err := c.Controller.Report(control.Report{ObjectCounts: report})
 	c.mayHaveReported = err != nil || len(c.counts) > 0

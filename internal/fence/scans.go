@@ -24,7 +24,7 @@ const (
 type scanRules struct {
 	job        Job
 	isSelected func(bucket *catalog.Bucket, clusterTime time.Time) bool
-	// class is planned in addition to control.RemovalRedundant.
+	// class is planned in addition to control.RemovalRedundant and control.RemovalTrash.
 	class       control.RemovalClass
 	getInterval func(m *catalog.Map, recordCount int) time.Duration
 }
@@ -219,7 +219,8 @@ func (p *scanPlanner) planEntry(entry register.Entry, plan *pendingPlan) error {
 	scan.recordCount++
 	scan.isPartitionLive, scan.hasFailed = scan.isPartitionLive || entry.Record.IsLive(), scan.hasFailed || err != nil
 	for _, planned := range removals {
-		if class := classifyKind(planned.Kind); !scan.isRefused && (class == control.RemovalRedundant || class == p.rules.class) {
+		class := classifyKind(planned.Kind)
+		if !scan.isRefused && (class == control.RemovalRedundant || class == control.RemovalTrash || class == p.rules.class) {
 			plan.Versions = append(plan.Versions, planned)
 		}
 	}

@@ -66,7 +66,7 @@ func (p *trashPlanner) iterateDue(m *catalog.Map, visit func(key, value []byte) 
 		p.pressureEndsAt = p.Runtime.Now().Add(pressureDuration)
 		retention = p.getTrashRetention(m, p.queue)
 	}
-	if upper := p.queue.makeKey(p.Maps.ClusterTime().Add(-retention).UnixMilli(), 0); bytes.Compare(p.cursor, upper) < 0 {
+	if upper := p.queue.makeKey(m.TimeGaps.Subtract(p.Maps.ClusterTime(), retention).UnixMilli(), 0); bytes.Compare(p.cursor, upper) < 0 {
 		return p.iterateValues(p.cursor, upper, visit)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
@@ -17,6 +18,8 @@ const (
 	versionBatchSize = 256
 	// updateCost is the number of bytes that the throttle charges for one update.
 	updateCost = 32 << 10
+	// scheduledDayCount is the number of lifecycle days after its due time in which an expiry is on schedule.
+	scheduledDayCount = 2
 )
 
 // versionBatch holds removals of one bucket and class, so that a tripped breaker stops no other tenant.
@@ -33,10 +36,22 @@ func classifyKind(kind object.RemovalKind) control.RemovalClass {
 		return control.RemovalExpiry
 	case object.PurgeVersion, object.PurgeUpload:
 		return control.RemovalPurge
-	case object.ClearPart, object.EmptyTrash:
+	case object.ClearPart:
 		return control.RemovalRedundant
+	case object.EmptyTrash:
+		return control.RemovalTrash
 	}
 	return 0
+}
+
+// classifyRemoval tells a rule's daily work from a backlog, such as a new rule finds. The coordinator refuses a
+// removal whose DueAt or Size would mislead the breakers.
+func (r *removal) classifyRemoval(planned object.Removal) control.RemovalClass {
+	class := classifyKind(planned.Kind)
+	if class == control.RemovalExpiry && r.clusterTime.Sub(time.UnixMilli(planned.DueAt)) < scheduledDayCount*r.m.Settings.LifecycleDay {
+		return control.RemovalScheduledExpiry
+	}
+	return class
 }
 
 // removeVersions issues updates. Their evidence and commit are in package object, at the coordinator.
@@ -47,7 +62,7 @@ func (r *removal) removeVersions() error {
 			r.recordRefusal(Entry{Reason: Reason(planned.Kind.String()), Key: planned.Key}, err)
 			continue
 		}
-		bucket, class := planned.Key.Bucket(), classifyKind(planned.Kind)
+		bucket, class := planned.Key.Bucket(), r.classifyRemoval(planned)
 		index := slices.IndexFunc(batches, func(b versionBatch) bool {
 			return b.bucket == bucket && b.class == class && len(b.removals) < versionBatchSize
 		})
@@ -60,7 +75,11 @@ func (r *removal) removeVersions() error {
 		if isRefused := r.failedBuckets[batch.bucket]; isRefused {
 			continue
 		}
-		err := r.withPermit(batch.class, map[catalog.BucketID]uint32{batch.bucket: uint32(len(batch.removals))}, func(permit control.Permit) error {
+		volumes := bucketVolumes{}
+		for _, planned := range batch.removals {
+			volumes.addObject(batch.bucket, planned.Size)
+		}
+		err := r.withPermit(batch.class, volumes, func(permit control.Permit) error {
 			return r.executeLoggedBatch(batch, permit)
 		})
 		if err != nil {
@@ -118,6 +137,7 @@ func (r *removal) executeBatch(batch versionBatch, permit control.Permit) {
 	referenceTime := r.Maps.ReferenceTime()
 	expiresAt := referenceTime.Add(permit.Deadline.Sub(r.Runtime.Now()))
 	terms := object.Permit{Epoch: r.request.Epoch, Revision: r.m.FindBucket(batch.bucket).Revision, ExpiresAt: expiresAt.UnixMilli()}
+	terms.ClusterTime = r.Maps.ClusterTime().UnixMilli()
 	err := sched.TryEach(r.Runtime, len(runs), commitConcurrency, func(index int) error {
 		for _, planned := range runs[index] {
 			if err := r.executeVersion(planned, permit, terms); err != nil {

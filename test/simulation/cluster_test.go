@@ -133,11 +133,14 @@ func (c *cluster) runUntil(timeout time.Duration, check func() error) {
 	}
 }
 
-// skipTime pauses all processes for duration, after which an administrator lets cluster time catch up.
+// skipTime pauses all processes for duration, which cluster time counts as elapsed.
 func (c *cluster) skipTime(duration time.Duration) {
 	c.Tracef("skip duration=%v", duration)
 	c.world.SkipTime(duration)
-	c.applyChange(control.AdminChange{StepClusterTime: duration})
+	// A step would count towards no retention, so this is the tick of a leader that ran all the time.
+	clusterTime := min(c.controllers.state.ClusterTime()+duration.Milliseconds(), c.controllers.getReferenceTime())
+	// A tick cannot fail.
+	_, _ = c.controllers.applyCommand(state.Command{Tick: &state.Tick{ClusterTime: clusterTime}})
 }
 
 // observeDelta runs at the commit of each catalog revision.

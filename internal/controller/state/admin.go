@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
@@ -76,15 +75,5 @@ func (t *transaction) revokeIdentity(identity string) error {
 
 func (t *transaction) setRemovalsPaused(isPaused bool) error {
 	t.editCatalog().AreRemovalsPaused = &isPaused
-	return nil
-}
-
-func (t *transaction) stepClusterTime(step time.Duration) error {
-	if step < 0 {
-		return rpc.Errorf(rpc.CodeInvalid, "step=%v is negative: cluster time never decreases", step)
-	}
-	t.ledger.ClusterTime += max(0, min(step.Milliseconds(), t.command.ReferenceTime-t.ledger.ClusterTime))
-	// The empty revision answers the held polls, whose replies carry the new time.
-	t.editCatalog()
 	return nil
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
@@ -71,17 +72,19 @@ type Report struct {
 
 // TenantObjectCount is the number of objects of one tenant that one node has counted.
 type TenantObjectCount struct {
-	Tenant catalog.TenantID
-	Count  int64
+	Tenant           catalog.TenantID
+	Count, ByteCount int64
 }
 
 // Tick records what the leader has observed since the previous Tick.
 type Tick struct {
 	// ClusterTime is in Unix milliseconds. A value below the current one is ignored.
 	ClusterTime int64
-	Positions   []control.DevicePosition `msg:",omitempty"`
-	DownNodes   []ring.NodeID            `msg:",omitempty"`
-	UpNodes     []ring.NodeID            `msg:",omitempty"`
+	// Slew is the amount by which ClusterTime has gained on the leader's monotonic clock. It may be negative.
+	Slew      time.Duration
+	Positions []control.DevicePosition `msg:",omitempty"`
+	DownNodes []ring.NodeID            `msg:",omitempty"`
+	UpNodes   []ring.NodeID            `msg:",omitempty"`
 	// UnreachableNodes send heartbeats, but answer no probe of their peers.
 	UnreachableNodes []ring.NodeID   `msg:",omitempty"`
 	OfflineDevices   []ring.DeviceID `msg:",omitempty"`

@@ -870,14 +870,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xac, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectCounts)))
 	for za0004 := range z.ObjectCounts {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.ObjectCounts[za0004].Tenant.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ObjectCounts", za0004, "Tenant")
 			return
 		}
 		o = msgp.AppendInt64(o, z.ObjectCounts[za0004].Count)
+		o = msgp.AppendInt64(o, z.ObjectCounts[za0004].ByteCount)
 	}
 	// string "RefusedRemovalCount"
 	o = append(o, 0xb3, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -1002,6 +1003,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					if zb0006--; zb0006 == 0 {
 						break
 					}
+					z.ObjectCounts[za0004].ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ObjectCounts", za0004, "ByteCount")
+						return
+					}
+					if zb0006--; zb0006 == 0 {
+						break
+					}
 					for ; zb0006 > 0; zb0006-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -1045,7 +1054,7 @@ func (z *Report) Msgsize() (s int) {
 	}
 	s += 16 + msgp.BoolSize + 13 + msgp.ArrayHeaderSize
 	for za0004 := range z.ObjectCounts {
-		s += 1 + z.ObjectCounts[za0004].Tenant.Msgsize() + msgp.Int64Size
+		s += 1 + z.ObjectCounts[za0004].Tenant.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	}
 	s += 20 + msgp.Uint32Size
 	return
@@ -1195,14 +1204,15 @@ func (z *Start) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TenantObjectCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Tenant.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tenant")
 		return
 	}
 	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendInt64(o, z.ByteCount)
 	return
 }
 
@@ -1231,6 +1241,14 @@ func (z *TenantObjectCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1245,7 +1263,7 @@ func (z *TenantObjectCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TenantObjectCount) Msgsize() (s int) {
-	s = 1 + z.Tenant.Msgsize() + msgp.Int64Size
+	s = 1 + z.Tenant.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -1253,40 +1271,40 @@ func (z *TenantObjectCount) Msgsize() (s int) {
 func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Positions == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2
+		zb0001Mask |= 0x4
 	}
 	if z.DownNodes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4
+		zb0001Mask |= 0x8
 	}
 	if z.UpNodes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	if z.UnreachableNodes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x20
 	}
 	if z.OfflineDevices == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20
+		zb0001Mask |= 0x40
 	}
 	if z.OnlineDevices == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x80
 	}
 	if z.ExpiredLeases == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x100
 	}
 	if z.OverdueDevices == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1296,7 +1314,10 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ClusterTime"
 		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendInt64(o, z.ClusterTime)
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
+		// string "Slew"
+		o = append(o, 0xa4, 0x53, 0x6c, 0x65, 0x77)
+		o = msgp.AppendDuration(o, z.Slew)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "Positions"
 			o = append(o, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
@@ -1308,7 +1329,7 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "DownNodes"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DownNodes)))
@@ -1320,7 +1341,7 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "UpNodes"
 			o = append(o, 0xa7, 0x55, 0x70, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UpNodes)))
@@ -1332,7 +1353,7 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "UnreachableNodes"
 			o = append(o, 0xb0, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachableNodes)))
@@ -1344,7 +1365,7 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "OfflineDevices"
 			o = append(o, 0xae, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OfflineDevices)))
@@ -1356,7 +1377,7 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "OnlineDevices"
 			o = append(o, 0xad, 0x4f, 0x6e, 0x6c, 0x69, 0x6e, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OnlineDevices)))
@@ -1368,7 +1389,7 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "ExpiredLeases"
 			o = append(o, 0xad, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4c, 0x65, 0x61, 0x73, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ExpiredLeases)))
@@ -1380,7 +1401,7 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "OverdueDevices"
 			o = append(o, 0xae, 0x4f, 0x76, 0x65, 0x72, 0x64, 0x75, 0x65, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OverdueDevices)))
@@ -1418,6 +1439,12 @@ func (z *Tick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClusterTime")
+				return
+			}
+		case "Slew":
+			z.Slew, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slew")
 				return
 			}
 		case "Positions":
@@ -1586,7 +1613,7 @@ func (z *Tick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tick) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	s = 1 + 12 + msgp.Int64Size + 5 + msgp.DurationSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Positions {
 		s += z.Positions[za0001].Msgsize()
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
@@ -14,6 +15,8 @@ import (
 const (
 	maxLeasesPerNode   = 64
 	maxLeaseNameLength = 256
+	// maxClusterTimeLag bounds the age of the cluster time at which a version enters the trash.
+	maxClusterTimeLag = 10 * time.Second
 )
 
 // ListLeases returns the live leases of the daemons of node. The result is valid until the next Command.
@@ -66,6 +69,10 @@ func (s *State) checkPermit(request *control.PermitRequest) error {
 	if s.current.AreRemovalsPaused {
 		return rpc.Errorf(rpc.CodeConflict, "removals are paused")
 	}
+	isDestructive := slices.ContainsFunc(request.Removals, func(r control.BucketRemoval) bool { return r.Class != control.RemovalRedundant })
+	if isDestructive && s.ledger.ClusterTime-request.ClusterTime > maxClusterTimeLag.Milliseconds() {
+		return s.refuseStale("request_time_ms=%d cluster_time_ms=%d", request.ClusterTime, s.ledger.ClusterTime)
+	}
 	return applyEach(request.Removals, s.checkRemoval)
 }
 
@@ -73,13 +80,13 @@ func (s *State) checkRemoval(removal control.BucketRemoval) error {
 	switch bucket := s.current.FindBucket(removal.Bucket); {
 	case bucket == nil:
 		return rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", removal.Bucket)
-	case removal.Class < control.RemovalRedundant || removal.Class > control.RemovalOrphan:
+	case removal.Class < control.RemovalRedundant || removal.Class > control.RemovalTrash:
 		return rpc.Errorf(rpc.CodeInvalid, "unknown removal_class=%d", removal.Class)
 	case removal.Revision < bucket.Revision || removal.Revision > s.current.Revision:
 		return s.refuseStale("bucket_id=%d request_revision=%d bucket_revision=%d", bucket.ID, removal.Revision, bucket.Revision)
 	case guard.ChecksPurgeOrders && removal.Class == control.RemovalPurge && !s.isPurgeDue(bucket):
 		return rpc.Errorf(rpc.CodeConflict, "no purge is due for bucket_id=%d: state=%v purge_after_ms=%d cluster_time_ms=%d", bucket.ID, bucket.State, bucket.PurgeAfter, s.ledger.ClusterTime)
-	case removal.Class == control.RemovalExpiry && bucket.State != catalog.BucketActive:
+	case removal.Class.IsExpiry() && bucket.State != catalog.BucketActive:
 		return rpc.Errorf(rpc.CodeConflict, "nothing expires in bucket_id=%d with state=%v", bucket.ID, bucket.State)
 	}
 	return nil

@@ -58,8 +58,10 @@ func (t *transaction) setPurgeState(selector *control.PurgeSelector, state catal
 		return err
 	}
 	isPurging := state == catalog.BucketPurging
+	// An order that repeats an earlier one may add the allowance.
+	isAllowed := isPurging && selector.IsAllowed
 	if tenant != nil {
-		if tenant.IsPurging == isPurging {
+		if tenant.IsPurging == isPurging && !isAllowed {
 			return rpc.Errorf(rpc.CodeConflict, "tenant=%q is already %v", tenant.Name, state)
 		}
 		tenant.IsPurging = isPurging
@@ -68,8 +70,13 @@ func (t *transaction) setPurgeState(selector *control.PurgeSelector, state catal
 	for _, bucket := range buckets {
 		if (bucket.State == catalog.BucketPurging) != isPurging {
 			t.setBucketState(bucket, state)
-		} else if tenant == nil {
+		} else if tenant == nil && !isAllowed {
 			return rpc.Errorf(rpc.CodeConflict, "bucket=%q is already %v", bucket.Name, bucket.State)
+		}
+		if isAllowed {
+			t.ledger.AllowedPurges[bucket.ID] = true
+		} else if !isPurging {
+			delete(t.ledger.AllowedPurges, bucket.ID)
 		}
 	}
 	return nil
@@ -96,6 +103,7 @@ func (t *transaction) recordPurgeProgress(report control.PurgeReport) {
 	}
 	if progress.FinishedCount == t.ledger.PartitionCount {
 		t.setBucketState(bucket, catalog.BucketPurged)
+		delete(t.ledger.AllowedPurges, bucket.ID)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 func makePermitRequest(d *statetest.Driver, class control.RemovalClass, count uint32, buckets ...catalog.BucketID) *control.PermitRequest {
 	token := d.Execute(state.Command{Node: 1, AcquireLease: &control.LeaseRequest{Name: "daemon"}}, 0).LeaseToken
 	request := &control.PermitRequest{Epoch: d.Map().Epoch, Lease: control.Lease{Node: 1, Name: "daemon", Token: token}}
+	request.ClusterTime = d.ClusterTime()
 	for _, bucket := range buckets {
 		request.Removals = append(request.Removals, control.BucketRemoval{Bucket: bucket, Revision: d.Map().Revision, Class: class, ObjectCount: count})
 	}

@@ -9,8 +9,11 @@ import (
 	"ringstore/internal/ring"
 )
 
-// maxReportedObjectCount keeps the breakers' arithmetic from overflowing.
-const maxReportedObjectCount = 1 << 36
+// These limits keep the breakers' arithmetic from overflowing.
+const (
+	maxReportedObjectCount = 1 << 36
+	maxReportedByteCount   = 1 << 56
+)
 
 // FindReportedPlacement returns the placement that reported names, if it is current and node serves
 // one of its record primaries.
@@ -34,14 +37,15 @@ func (s *State) ReduceReport(node ring.NodeID, report *control.Report) *Report {
 }
 
 func (s *State) sumByTenant(entries []control.BucketObjectCount) (counts []TenantObjectCount) {
-	sums := map[catalog.TenantID]int64{}
+	sums := map[catalog.TenantID]volume{}
 	for _, entry := range entries {
 		if bucket := s.current.FindBucket(entry.Bucket); bucket != nil && !bucket.IsFinished() {
-			sums[bucket.Tenant] += int64(min(entry.Count, maxReportedObjectCount))
+			stored := volume{ObjectCount: int64(min(entry.Count, maxReportedObjectCount)), ByteCount: int64(min(entry.ByteCount, maxReportedByteCount))}
+			sums[bucket.Tenant] = sums[bucket.Tenant].add(stored, 1)
 		}
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(sums)) {
-		counts = append(counts, TenantObjectCount{tenant, sums[tenant]})
+		counts = append(counts, TenantObjectCount{Tenant: tenant, Count: sums[tenant].ObjectCount, ByteCount: sums[tenant].ByteCount})
 	}
 	return counts
 }
@@ -79,8 +83,9 @@ func (s *State) clearUnlistedObjectCounts(node ring.NodeID) {
 
 func (s *State) addObjectCounts(counts []TenantObjectCount, sign int64) {
 	for _, entry := range counts {
-		s.tenantObjectCounts[entry.Tenant] += sign * entry.Count
-		s.tenantObjectCounts[allTenants] += sign * entry.Count
+		for _, tenant := range [...]catalog.TenantID{entry.Tenant, allTenants} {
+			s.storedVolumes[tenant] = s.storedVolumes[tenant].add(volume{ObjectCount: entry.Count, ByteCount: entry.ByteCount}, sign)
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
 	ledger.CachedResults = nil
 	clear(ledger.Leases)
 	clear(ledger.Purges)
+	ledger.revokeAllowances()
 	return backup.Snapshot().Encode(), nil
 }
 

@@ -5,6 +5,7 @@ package state
 import (
 	"fmt"
 	"regexp"
+	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
@@ -21,10 +22,10 @@ type State struct {
 	ledger  ledger
 
 	// The fields below are derived from those above.
-	results            map[control.RequestID]Result
-	placementCounts    map[ring.DeviceID]int
-	deletingBuckets    map[catalog.BucketID]bool
-	tenantObjectCounts map[catalog.TenantID]int64
+	results         map[control.RequestID]Result
+	placementCounts map[ring.DeviceID]int
+	deletingBuckets map[catalog.BucketID]bool
+	storedVolumes   map[catalog.TenantID]volume
 	// deviceRevision is at or above the revision of the last change of a node or device, or 0 before the first commit
 	// of this process. It may differ between controllers, and no command depends on it.
 	deviceRevision catalog.Revision
@@ -57,6 +58,10 @@ type ledger struct {
 	Breakers     map[catalog.TenantID]breaker
 	ObjectCounts map[ring.NodeID][]TenantObjectCount
 	Purges       map[catalog.BucketID]*purgeProgress
+	// AllowedPurges holds the purging buckets whose purge counts against no breaker.
+	AllowedPurges map[catalog.BucketID]bool
+	// UnrecordedSlew is what cluster time has gained on the monotonic clock since the catalog's last time gap.
+	UnrecordedSlew time.Duration
 
 	Surveys SurveyTable
 
@@ -94,11 +99,12 @@ func New() *State {
 			Breakers:        map[catalog.TenantID]breaker{},
 			ObjectCounts:    map[ring.NodeID][]TenantObjectCount{},
 			Purges:          map[catalog.BucketID]*purgeProgress{},
+			AllowedPurges:   map[catalog.BucketID]bool{},
 		},
-		results:            map[control.RequestID]Result{},
-		placementCounts:    map[ring.DeviceID]int{},
-		deletingBuckets:    map[catalog.BucketID]bool{},
-		tenantObjectCounts: map[catalog.TenantID]int64{},
+		results:         map[control.RequestID]Result{},
+		placementCounts: map[ring.DeviceID]int{},
+		deletingBuckets: map[catalog.BucketID]bool{},
+		storedVolumes:   map[catalog.TenantID]volume{},
 	}
 }
 
@@ -128,6 +134,8 @@ type transaction struct {
 	result  Result
 	// delta is nil until the operation changes the catalog.
 	delta *catalog.Delta
+	// commitsDespiteError is set by a refusal that trips a breaker.
+	commitsDespiteError bool
 }
 
 // editCatalog returns the delta that the transaction commits.
@@ -146,13 +154,17 @@ func (s *State) Apply(command *Command) (Result, *catalog.Delta, error) {
 		return result, nil, nil
 	}
 	t := transaction{State: s, command: command}
-	if err := t.execute(); err != nil {
-		return Result{}, nil, err
+	refusal := t.execute()
+	if refusal != nil && !t.commitsDespiteError {
+		return Result{}, nil, refusal
 	}
 	if t.delta != nil {
 		if err := s.commit(t.delta); err != nil {
 			return Result{}, nil, err
 		}
+	}
+	if refusal != nil {
+		return Result{}, t.delta, refusal
 	}
 	t.result.Revision = s.current.Revision
 	if command.ID != (control.RequestID{}) {

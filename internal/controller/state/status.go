@@ -15,14 +15,9 @@ func (s *State) Describe() *control.Status {
 		HasHeldMoves:            s.ledger.Holds.IsAll || len(s.ledger.Holds.Partitions) > 0,
 		AreRemovalsPaused:       m.AreRemovalsPaused,
 		RefusedRemovalCount:     s.ledger.RefusedRemovalCount,
-		IsClusterBreakerTripped: s.ledger.Breakers[allTenants].IsTripped,
+		IsClusterBreakerTripped: m.IsBreakerTripped(allTenants),
 	}
-	for tenant, b := range s.ledger.Breakers {
-		if b.IsTripped && tenant != allTenants {
-			status.TrippedTenants = append(status.TrippedTenants, tenant)
-		}
-	}
-	slices.Sort(status.TrippedTenants)
+	status.TrippedTenants = slices.DeleteFunc(m.ListTrippedBreakers(), func(tenant catalog.TenantID) bool { return tenant == allTenants })
 	for _, policyRing := range m.Rings {
 		if policyRing != nil {
 			status.JointPartitionCount += policyRing.JointCount()

@@ -16,7 +16,7 @@ func (t *transaction) applyTick(tick *Tick) {
 	if !t.IsInitialized() {
 		return
 	}
-	t.ledger.ClusterTime = max(t.ledger.ClusterTime, tick.ClusterTime)
+	t.advanceClusterTime(tick)
 	t.recordPositions(tick.Positions)
 	for _, lease := range tick.ExpiredLeases {
 		t.ledger.Leases[lease.Node] = slices.DeleteFunc(t.ledger.Leases[lease.Node], func(other control.Lease) bool { return other == lease })
