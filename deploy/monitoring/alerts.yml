@@ -44,6 +44,35 @@ groups:
         annotations:
           summary: "{{ $value }} objects are degraded, and the count is not falling."
           action: Check the daemons with `ringstore daemon list`.
+      - alert: RingstoreDaemonSilent
+        expr: max by (job) (ringstore_cluster_silent_daemons) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The daemons of {{ $value }} nodes are silent."
+          action: Run `ringstore status` to name them, and resume or restart each.
+      - alert: RingstoreDaemonWorkUnserved
+        expr: max by (job) (ringstore_cluster_unserved_nodes) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "No daemon repairs the partitions of {{ $value }} nodes."
+          action: Run `ringstore status` to name them, and resume or restart their daemons.
+      - alert: RingstoreRedundancyUnconfirmed
+        expr: >-
+          max by (job) (ringstore_cluster_scanning_partitions) >= (max by (job) (ringstore_cluster_scanning_partitions offset 1h) > 0)
+          or max by (job) (ringstore_cluster_overdue_surveys) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions lack a current survey, and the count is not falling."
+          action: Check the daemons with `ringstore daemon list`.
+      - alert: RingstoreDeviceCorrupt
+        expr: max by (job) (ringstore_cluster_max_corrupt_copies) > 16
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} corrupt copies were found on one device."
+          action: Run `ringstore status` to name it, and replace the disk.
       - alert: RingstoreRebalanceStalled
         expr: max by (job) (ringstore_cluster_moving_partitions) > 0 unless on (job) changes(ringstore_cluster_ring_epoch[5m]) > 0
         for: 6h

@@ -70,6 +70,7 @@ type stopJudge struct {
 	// isDoubtful holds the nodes that are not marked down, but may not vote or may have uninspected writes.
 	isStopping, isDoubtful map[ring.NodeID]bool
 	isIncomplete           map[ring.PartitionID]bool
+	hasMisplacedObjects    bool
 }
 
 // JudgeStop judges each partition that lists a selected node. The Map of environment must be at least as new as status.
@@ -77,7 +78,7 @@ type stopJudge struct {
 func JudgeStop(environment catalog.Environment, source SurveySource, status *control.Status, selector StopSelector) (*StopVerdict, error) {
 	j := stopJudge{
 		m: environment.Maps.Current(), isStopping: map[ring.NodeID]bool{}, isDoubtful: map[ring.NodeID]bool{},
-		isIncomplete: map[ring.PartitionID]bool{},
+		isIncomplete: map[ring.PartitionID]bool{}, hasMisplacedObjects: status.Redundancy.MisplacedObjectCount > 0,
 	}
 	nodes, err := selector.resolveNodes(j.m)
 	if err != nil {
@@ -142,7 +143,7 @@ func (j *stopJudge) isDeviceStopping(id ring.DeviceID) bool {
 	return j.isStopping[j.m.FindDevice(id).Node] && !j.m.IsDeviceDown(id)
 }
 
-// staysAvailable counts stopping handoffs against the copies too, because they may hold those of recent writes.
+// staysAvailable also counts stopping handoffs against the copies, while they may stand in for primaries.
 func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
 	policy := placement.Partition.Policy()
 	isRunning := func(id ring.DeviceID) bool { return !j.m.IsDeviceDown(id) && !j.isDeviceStopping(id) }
@@ -151,7 +152,12 @@ func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
 		writeCount = ring.DataFragmentCount + toleratedNodeCount
 	}
 	for _, list := range []ring.List{placement.Current, placement.Target()} {
-		if countMatching(list[:policy.CopyCount()], j.m.IsDeviceDown)+countMatching(list, j.isDeviceStopping) > policy.FaultTolerance() {
+		holders := list[:policy.CopyCount()]
+		downCount := countMatching(holders, j.m.IsDeviceDown)
+		if downCount > 0 || j.hasMisplacedObjects {
+			holders = list
+		}
+		if downCount+countMatching(holders, j.isDeviceStopping) > policy.FaultTolerance() {
 			return false
 		}
 	}

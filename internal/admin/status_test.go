@@ -3,6 +3,7 @@ package admin
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/control"
@@ -36,6 +37,20 @@ func TestAssess(t *testing.T) {
 		}, "attention controller_clock_skew"},
 		{"controller down", 0, func(s *control.Status) { s.Controllers = []control.ControllerStatus{{Address: "a:1"}} }, "attention controllers_down"},
 		{"time lag", 0, func(s *control.Status) { s.ReferenceTime = 3_600_000 }, "attention time_lag"},
+		{"unsurveyed", 0, func(s *control.Status) { s.Statistics.ScanningPartitionCount = 1 }, "degraded scanning"},
+		{"overdue survey", 0, func(s *control.Status) { s.Redundancy.OverduePartitionCount = 1 }, "attention surveys_overdue"},
+		{"misplaced objects", 0, func(s *control.Status) { s.Redundancy.MisplacedObjectCount = 1 }, "attention misplaced_objects"},
+		{"uninspected writes", 0, func(s *control.Status) { s.Redundancy.DeviceRevision = 1 }, "attention uninspected_writes"},
+		{"silent daemon", 0, func(s *control.Status) {
+			s.Nodes[0].Repair = control.RepairState{SilentRoles: []string{"replicator"}, UnservedRoles: []string{"replicator"}}
+		}, "attention daemon_work_unserved"},
+		{"substituted daemon", 0, func(s *control.Status) { s.Nodes[0].Repair.SilentRoles = []string{"replicator"} }, "ok daemons_silent"},
+		{"corrupt device", 0, func(s *control.Status) { s.Nodes[0].Devices[0].CorruptCopyCount = 272 }, "attention devices_corrupt"},
+		{"one corrupt copy", 0, func(s *control.Status) { s.Nodes[0].Devices[0].CorruptCopyCount = 1 }, "ok"},
+		{"heartbeat from before the command", 0, func(s *control.Status) {
+			s.Nodes[0].HeartbeatAge = 2 * time.Second
+			DiscardOldHeartbeats(s, time.Second)
+		}, "attention no_heartbeat"},
 		{"moves", 0, func(s *control.Status) { s.MovingPartitionCount = 9 }, "ok moving"},
 	}
 	for _, testCase := range testCases {

@@ -109,6 +109,8 @@ func (c reporter) Report(report control.Report) error {
 	return nil
 }
 
+func makeDaemonPeer(id ring.NodeID) rpc.Peer { return rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(id)} }
+
 func (c *testCluster) killDaemons() {
 	for _, process := range c.daemons {
 		process.Kill()
@@ -118,7 +120,7 @@ func (c *testCluster) killDaemons() {
 func (c *testCluster) restartDaemons() {
 	c.killDaemons()
 	for _, node := range c.Nodes {
-		peer := c.NewPeer(rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(node.ID)}, nil)
+		peer := c.NewPeer(makeDaemonPeer(node.ID), nil)
 		Start(peer.Environment, Options{Node: node.ID, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler)})
 		c.daemons[node.ID] = peer.Process
 	}
@@ -218,17 +220,26 @@ func (c *testCluster) waitUntil(description string, isDone func() bool) {
 	}
 }
 
-// waitForHealth waits until the worst object has the expected health.
+// hasHealth reports whether the worst object has the expected health.
+func (c *testCluster) hasHealth(expected redundancy.Health) bool {
+	objects, err := c.inspectObjects()
+	worst := redundancy.Complete
+	for _, inspected := range objects {
+		worst = max(worst, inspected.ComputeHealth(c.Map()))
+	}
+	return err == nil && worst == expected && len(objects) >= len(c.contents)
+}
+
+func (c *testCluster) requireHealth(expected redundancy.Health) {
+	c.t.Helper()
+	if !c.hasHealth(expected) {
+		c.t.Fatalf("the worst object is not %v; statistics=%+v", expected, c.sumStatistics())
+	}
+}
+
 func (c *testCluster) waitForHealth(expected redundancy.Health) {
 	c.t.Helper()
-	c.waitUntil(fmt.Sprint("health=", expected), func() bool {
-		objects, err := c.inspectObjects()
-		worst := redundancy.Complete
-		for _, inspected := range objects {
-			worst = max(worst, inspected.ComputeHealth(c.Map()))
-		}
-		return err == nil && worst == expected && len(objects) >= len(c.contents)
-	})
+	c.waitUntil(fmt.Sprint("health=", expected), func() bool { return c.hasHealth(expected) })
 }
 
 func (c *testCluster) waitForStatistics(expected control.Statistics) {

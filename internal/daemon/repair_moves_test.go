@@ -25,6 +25,8 @@ func (c *testCluster) removeDevice(position int) {
 	c.Publisher.Publish(catalogtest.StartReplacement(m, c.partition, position, spareDevice))
 }
 
+func (c *testCluster) commitMove() { c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition)) }
+
 func (c *testCluster) isMoveReported() bool {
 	return slices.ContainsFunc(c.reports, func(report control.Report) bool {
 		return slices.Contains(report.FinishedMoves, makeMoveID(c.getPlacement()))
@@ -55,7 +57,7 @@ func TestMoveIsReportedOnlyWithFullRedundancy(t *testing.T) {
 		c.waitUntil("move", c.isMoveReported)
 		c.killDaemons()
 		c.Kill(c.getNodeID(0))
-		c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+		c.commitMove()
 		c.waitForHealth(redundancy.Complete)
 		c.checkContents()
 	})
@@ -68,7 +70,7 @@ func TestDrainWaitsForCheckpointAndCopies(t *testing.T) {
 			c.removeDevice(1)
 			c.waitUntil("move", c.isMoveReported)
 			c.dropRequests(blockedMethod)
-			c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+			c.commitMove()
 			c.RestartWithLoss(spareDevice, nil)
 			if c.World.RunFor(time.Minute); c.isDrainReported() {
 				t.Fatalf("the drain was reported without %s", blockedMethod)
@@ -88,7 +90,7 @@ func TestLostObjectBlocksDrainButNotMove(t *testing.T) {
 	c.waitForHealth(redundancy.Lost)
 	c.removeDevice(11)
 	c.waitUntil("move", c.isMoveReported)
-	c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+	c.commitMove()
 	if c.World.RunFor(time.Minute); c.isDrainReported() || c.sumStatistics().LostObjectCount == 0 {
 		t.Errorf("is_drain_reported=%v statistics=%+v", c.isDrainReported(), c.sumStatistics())
 	}
@@ -141,7 +143,7 @@ func TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint(t *testing.T) {
 	c.removeDevice(ring.Cold.VoterCount())
 	c.waitUntil("move", c.isMoveReported)
 	c.dropRequests("register.checkpoint")
-	c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+	c.commitMove()
 	if c.World.RunFor(time.Minute); c.isDrainReported() {
 		t.Fatal("the drain was reported without a checkpoint at the current epoch")
 	}
@@ -175,7 +177,7 @@ func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
 		c.waitUntil("move", c.isMoveReported)
 		c.dropRequests("blob.put")
 		c.corruptCopy(objects[0], spareDevice, 0)
-		c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition))
+		c.commitMove()
 		if c.World.RunFor(time.Minute); c.isDrainReported() {
 			t.Fatal("the drain was reported while the new primary's copy was corrupt")
 		}

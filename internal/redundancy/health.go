@@ -38,6 +38,8 @@ type Object struct {
 	Blobs  []*blob.Status
 	// Err is set if Blobs is partial, because a manifest, page or part record was unreadable.
 	Err error
+	// unreadable is object.References.Unreadable.
+	unreadable []blob.ID
 }
 
 // ComputeHealth returns the Health of the worst blob.

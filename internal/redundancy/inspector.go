@@ -130,7 +130,9 @@ func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.En
 	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount; index++ {
 		entry := entries[index]
 		listed, err := i.listReferences(entry)
-		objects = append(objects, Object{entry.Key, entry.Record, make([]*blob.Status, len(listed.Blobs)), err})
+		objects = append(objects, Object{
+			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err,
+		})
 		for _, ref := range listed.Blobs {
 			references = append(references, blob.Reference{Owner: entry.Key, Ref: ref})
 		}

@@ -123,14 +123,20 @@ func (s *Server) verifyPage(state *moveState) error {
 	return err
 }
 
-// omitLostBlobs returns copies of objects without their lost blobs. It also clears their Err, because the parts of a lost
-// manifest are unknown.
+// omitLostBlobs returns copies of objects without their lost blobs. It clears an Err only if every failure has concerned
+// a lost page or manifest, whose blobs stay unknown. Any other failure may hide blobs that must move.
 func omitLostBlobs(m *catalog.Map, objects []Object) []Object {
 	objects = slices.Clone(objects)
-	isLost := func(status *blob.Status) bool { return computeBlobHealth(m, status) == Lost }
 	for index := range objects {
-		if inspected := &objects[index]; inspected.ComputeHealth(m) == Lost {
-			inspected.Blobs, inspected.Err = slices.DeleteFunc(slices.Clone(inspected.Blobs), isLost), nil
+		inspected, isLost := &objects[index], map[blob.ID]bool{}
+		inspected.Blobs = slices.DeleteFunc(slices.Clone(inspected.Blobs), func(status *blob.Status) bool {
+			if computeBlobHealth(m, status) == Lost {
+				isLost[status.Ref.ID] = true
+			}
+			return isLost[status.Ref.ID]
+		})
+		if len(isLost) > 0 && !slices.ContainsFunc(inspected.unreadable, func(id blob.ID) bool { return !isLost[id] }) {
+			inspected.Err = nil
 		}
 	}
 	return objects

@@ -111,7 +111,7 @@ func (s *Server) handleSaveProgress(request *progressList) (*rpc.Empty, error) {
 }
 
 // evidenceScope identifies the conditions under which a partial verification stays valid: the same
-// placement, and no restart of a device of the target list. Incarnations only grow.
+// placement, and no restart or data loss of a device of the target list. Incarnations only grow.
 type evidenceScope struct {
 	epoch          ring.Epoch
 	incarnationSum uint64
@@ -121,7 +121,7 @@ func makeEvidenceScope(m *catalog.Map, partition ring.PartitionID) evidenceScope
 	placement, _ := m.FindPlacement(partition)
 	scope := evidenceScope{epoch: placement.Epoch}
 	for _, device := range placement.Target() {
-		scope.incarnationSum += uint64(m.FindDevice(device).Incarnation)
+		scope.incarnationSum += uint64(m.FindDevice(device).Incarnation) + uint64(m.FindDevice(device).LostIncarnation)
 	}
 	return scope
 }

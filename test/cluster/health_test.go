@@ -1,0 +1,30 @@
+package cluster_test
+
+import (
+	"testing"
+
+	"ringstore/internal/admin"
+	"ringstore/internal/devcluster"
+)
+
+func TestDisksAreReplacedByTheRunbookWhileMostDaemonsArePaused(t *testing.T) {
+	h := startRunbookHarness(t, nil)
+	h.waitUntilHealthy()
+	h.runCommand("node can-stop node-0 node-1", 0, "can stop")
+	h.runCommand("node can-stop node-0 node-1 node-2", 1, "too few devices")
+	h.runCommand("node can-stop", 2, "--zone")
+	h.requireNoError(applyToAll(h.Daemons()[:4], (*devcluster.Process).Pause))
+	for _, node := range h.Nodes()[:3] {
+		h.requireNoError(node.Kill())
+		// The node is not marked down yet.
+		h.runCommand("status --check", 1, node.Name)
+		h.requireNoError(node.EmptyDataDirectory())
+		h.requireNoError(node.Start())
+		h.runCommand("status --wait 100s", 0, "daemon is silent")
+		result, err := h.Admin.VerifyCluster(t.Context(), admin.DefaultFindingLimit, func(int, int) {})
+		if err != nil || result.MisplacedObjectCount+result.DegradedObjectCount+result.UnavailableObjectCount+result.LostObjectCount > 0 {
+			t.Fatalf("the health is ok after the replacement of %s, but verification=%+v error=%v", node.Name, result, err)
+		}
+	}
+	h.verifyObjects()
+}
