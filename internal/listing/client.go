@@ -18,9 +18,10 @@ const maxFanOut = 64
 // fanOutFactor is the growth of the fan-out after a round that returned few items.
 const fanOutFactor = 8
 
-// VersionLister reads the versions of one key from its record. object.Service implements it.
+// VersionLister reads the versions or uploads of one key from its record. object.Service implements it.
 type VersionLister interface {
 	ListVersions(target object.Target, marker object.VersionID, maxCount int) (object.VersionList, error)
+	ListUploads(target object.Target) ([]object.UploadInfo, error)
 }
 
 // Client reads the index. It is safe for concurrent use.

@@ -66,8 +66,10 @@ func makeEntry(source version.Version, summary object.Summary) entry {
 	if summary.HasOtherVersions {
 		views |= 1 << versionView
 	}
-	for _, upload := range summary.Uploads {
+	if len(summary.Uploads) > 0 || summary.Hidden.UploadCount > 0 {
 		views |= 1 << uploadView
+	}
+	for _, upload := range summary.Uploads {
 		stored.Uploads = append(stored.Uploads, storedUpload{upload.UploadID, upload.InitiatedAt.UnixMilli(), uint8(upload.ChecksumAlgorithm), uint8(upload.ChecksumType)})
 	}
 	if views == 0 {

@@ -138,6 +138,12 @@ func (c *Client) appendVersions(rows []Version, target object.Target, marker obj
 func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, error) {
 	page, uploads, err := listPage(c, query, uploadView, uploadMarker != "", 0, func(rows []Upload, name string, summary object.Summary, _ int) ([]Upload, error) {
 		open := summary.Uploads
+		if summary.Hidden.UploadCount > int64(len(open)) {
+			var err error
+			if open, err = c.versions.ListUploads(object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}); err != nil {
+				return nil, err
+			}
+		}
 		if name == query.Marker {
 			open = open[1+slices.IndexFunc(open, func(upload object.UploadInfo) bool { return upload.UploadID == uploadMarker }):]
 		}

@@ -84,6 +84,10 @@ func (fixedVersionLister) ListVersions(_ object.Target, marker object.VersionID,
 	return list, nil
 }
 
+func (fixedVersionLister) ListUploads(object.Target) ([]object.UploadInfo, error) {
+	return []object.UploadInfo{{UploadID: "u1"}, {UploadID: "u2"}}, nil
+}
+
 func TestVersionAndUploadPagesResumeWithinKey(t *testing.T) {
 	c := newTestCluster(t, 1, 2)
 	c.client.versions = fixedVersionLister{}
@@ -96,6 +100,11 @@ func TestVersionAndUploadPagesResumeWithinKey(t *testing.T) {
 		return nil
 	})
 	c.checkIndex()
+	c.runTask(func() error {
+		// The same uploads are now in a page of the key's record.
+		c.writeSummary("d", object.Summary{HasOtherVersions: true, Hidden: object.HiddenUsage{UploadCount: 2}})
+		return nil
+	})
 	for pageSize := 1; pageSize <= 9; pageSize++ {
 		var rows, prefixes []string
 		query := Query{Bucket: testBucket, Delimiter: "/", MaxKeys: pageSize}

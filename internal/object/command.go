@@ -8,6 +8,7 @@ import (
 //go:generate go tool msgp -file command.go -io=false -tests=false -unexported
 //msgp:vartuple command result selector pagedVersion putCommand deleteCommand editCommand repageCommand
 //msgp:vartuple removeCommand uploadCommand restoreCommand countPartCommand promotion pagedDeletion
+//msgp:vartuple pagedUpload repageUploadsCommand
 //msgp:replace VersionID with:string
 //msgp:limit arrays:4096 maps:16
 
@@ -21,6 +22,8 @@ type command struct {
 	Page *pagedVersion
 	// Promotion is set if the operation may remove the last version above the pages.
 	Promotion *promotion
+	// PagedUpload is set if the upload that the operation names lies in a page.
+	PagedUpload *pagedUpload
 
 	Put          *putCommand
 	Delete       *deleteCommand
@@ -37,7 +40,8 @@ type command struct {
 
 	CountPart *countPartCommand
 	// DeletePaged applies whole or not at all.
-	DeletePaged []pagedDeletion
+	DeletePaged   []pagedDeletion
+	RepageUploads *repageUploadsCommand
 }
 
 // selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -61,6 +65,13 @@ type pagedVersion struct {
 // promotion offers the newest versions of the newest page, in order, for a return to the record.
 type promotion struct {
 	Candidates []pagedVersion
+}
+
+// pagedUpload is pagedVersion for an upload.
+type pagedUpload struct {
+	PageID blob.ID
+	Index  int
+	Upload openUpload
 }
 
 // pagedDeletion is one element of a batch.
@@ -134,12 +145,20 @@ type repageCommand struct {
 	Spilled []descriptor
 }
 
+// repageUploadsCommand stores the remaining uploads of Replaced, followed by Spilled, in the page Added.
+type repageUploadsCommand struct {
+	// Replaced may be nil. It and Spilled, which is a prefix of the record's uploads, are as the writer of Added read them.
+	Replaced *pageRef
+	Spilled  []openUpload
+	Added    blob.Ref
+}
+
 // result is the Outcome.Result of every command.
 type result struct {
 	Refusal        *Error
 	Timestamp      int64
 	VersionID      VersionID
 	IsDeleteMarker bool
-	// ShouldSpill asks the issuer to move old versions to a page.
+	// ShouldSpill asks the issuer to move old versions, or the uploads, to a page.
 	ShouldSpill bool
 }

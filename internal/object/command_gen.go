@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -42,6 +42,23 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Promotion", "Candidates", za0001)
 				return
 			}
+		}
+	}
+	if z.PagedUpload == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.PagedUpload.PageID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PagedUpload", "PageID")
+			return
+		}
+		o = msgp.AppendInt(o, z.PagedUpload.Index)
+		o, err = z.PagedUpload.Upload.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PagedUpload", "Upload")
+			return
 		}
 	}
 	if z.Put == nil {
@@ -163,6 +180,15 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.RepageUploads == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.RepageUploads.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RepageUploads")
+			return
+		}
+	}
 	return
 }
 
@@ -269,24 +295,77 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
+			z.PagedUpload = nil
+		} else {
+			if z.PagedUpload == nil {
+				z.PagedUpload = new(pagedUpload)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PagedUpload")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.PagedUpload.PageID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PagedUpload", "PageID")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.PagedUpload.Index, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PagedUpload", "Index")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.PagedUpload.Upload.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PagedUpload", "Upload")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
 			z.Put = nil
 		} else {
 			if z.Put == nil {
 				z.Put = new(putCommand)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Put")
 				return
 			}
-			for zb0004 > 0 {
+			for zb0005 > 0 {
 				bts, err = z.Put.Version.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Put", "Version")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				bts, err = z.Put.Conditions.UnmarshalMsg(bts)
@@ -294,10 +373,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Put", "Conditions")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -376,22 +455,22 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.AbortUpload == nil {
 				z.AbortUpload = new(uploadCommand)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AbortUpload")
 				return
 			}
-			for zb0005 > 0 {
+			for zb0006 > 0 {
 				bts, err = z.AbortUpload.ID.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortUpload", "ID")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -508,19 +587,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.CountPart == nil {
 				z.CountPart = new(countPartCommand)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CountPart")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0007 > 0 {
 				bts, err = z.CountPart.Upload.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CountPart", "Upload")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.CountPart.Size, bts, err = msgp.ReadInt64Bytes(bts)
@@ -528,10 +607,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CountPart", "Size")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -543,25 +622,44 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DeletePaged")
 			return
 		}
-		if zb0007 > z5439c54climitArrays {
+		if zb0008 > z5439c54climitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.DeletePaged) >= int(zb0007) {
-			z.DeletePaged = (z.DeletePaged)[:zb0007]
+		if cap(z.DeletePaged) >= int(zb0008) {
+			z.DeletePaged = (z.DeletePaged)[:zb0008]
 		} else {
-			z.DeletePaged = make([]pagedDeletion, zb0007)
+			z.DeletePaged = make([]pagedDeletion, zb0008)
 		}
 		for za0002 := range z.DeletePaged {
 			bts, err = z.DeletePaged[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeletePaged", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.RepageUploads = nil
+		} else {
+			if z.RepageUploads == nil {
+				z.RepageUploads = new(repageUploadsCommand)
+			}
+			bts, err = z.RepageUploads.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepageUploads")
 				return
 			}
 		}
@@ -595,6 +693,11 @@ func (z *command) Msgsize() (s int) {
 		for za0001 := range z.Promotion.Candidates {
 			s += z.Promotion.Candidates[za0001].Msgsize()
 		}
+	}
+	if z.PagedUpload == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.PagedUpload.PageID.Msgsize() + msgp.IntSize + z.PagedUpload.Upload.Msgsize()
 	}
 	if z.Put == nil {
 		s += msgp.NilSize
@@ -654,6 +757,11 @@ func (z *command) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.DeletePaged {
 		s += z.DeletePaged[za0002].Msgsize()
+	}
+	if z.RepageUploads == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.RepageUploads.Msgsize()
 	}
 	return
 }
@@ -1117,6 +1225,76 @@ func (z *pagedDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pagedDeletion) Msgsize() (s int) {
 	s = 1 + 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Delete.Conditions.Msgsize() + msgp.BoolSize + z.Page.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *pagedUpload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.PageID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PageID")
+		return
+	}
+	o = msgp.AppendInt(o, z.Index)
+	o, err = z.Upload.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Upload")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pagedUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.PageID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PageID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Upload.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *pagedUpload) Msgsize() (s int) {
+	s = 1 + z.PageID.Msgsize() + msgp.IntSize + z.Upload.Msgsize()
 	return
 }
 
@@ -1633,6 +1811,125 @@ func (z *repageCommand) Msgsize() (s int) {
 	for za0002 := range z.Spilled {
 		s += z.Spilled[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *repageUploadsCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	if z.Replaced == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Replaced.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaced")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spilled)))
+	for za0001 := range z.Spilled {
+		o, err = z.Spilled[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spilled", za0001)
+			return
+		}
+	}
+	o, err = z.Added.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Added")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *repageUploadsCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Replaced = nil
+		} else {
+			if z.Replaced == nil {
+				z.Replaced = new(pageRef)
+			}
+			bts, err = z.Replaced.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaced")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spilled")
+			return
+		}
+		if zb0002 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Spilled) >= int(zb0002) {
+			z.Spilled = (z.Spilled)[:zb0002]
+		} else {
+			z.Spilled = make([]openUpload, zb0002)
+		}
+		for za0001 := range z.Spilled {
+			bts, err = z.Spilled[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spilled", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Added.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Added")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *repageUploadsCommand) Msgsize() (s int) {
+	s = 1
+	if z.Replaced == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Replaced.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Spilled {
+		s += z.Spilled[za0001].Msgsize()
+	}
+	s += z.Added.Msgsize()
 	return
 }
 

@@ -28,15 +28,20 @@ func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
 	if err != nil {
 		return PutOutput{}, err
 	}
-	if index := value.findUploadIndex(id); index >= 0 {
-		output, completeErr := h.completeOpenUpload(&value.Uploads[index], &input)
+	upload, _, err := h.findUpload(&value, id)
+	if err == nil {
+		output, completeErr := h.completeOpenUpload(upload, &input)
 		if code := GetCode(completeErr); code != CodeNoSuchUpload && code != CodeInvalidPart {
 			return output, completeErr
 		}
 		// A concurrent request may have closed the upload, after which its part records are cleared.
-		if value, err = h.readValue(); err != nil || value.findUploadIndex(id) >= 0 {
-			return PutOutput{}, cmp.Or(err, completeErr)
+		if value, err = h.readValue(); err == nil {
+			_, _, err = h.findUpload(&value, id)
 		}
+		err = cmp.Or(err, completeErr)
+	}
+	if GetCode(err) != CodeNoSuchUpload {
+		return PutOutput{}, err
 	}
 	return h.findCompletedVersion(&value, id, input.Parts)
 }

@@ -31,7 +31,7 @@ func DescribeEffect(input register.Input, next *register.State, readBlob func(bl
 	var before, after objectValue
 	err = cmp.Or(decode(input.Command, &applied), before.decodeState(&input.Current), after.decodeState(next))
 	effect.IsUsageUpdate, effect.IsRestore = applied.CountPart != nil, applied.Restore != nil
-	if effect.IsPaging = applied.Repage != nil || applied.RepageTrash != nil; err != nil || effect.IsPaging {
+	if effect.IsPaging = applied.Repage != nil || applied.RepageTrash != nil || applied.RepageUploads != nil; err != nil || effect.IsPaging {
 		return effect, err
 	}
 	if effect.IsRestore {
@@ -48,6 +48,9 @@ func DescribeEffect(input register.Input, next *register.State, readBlob func(bl
 		if id := before.Uploads[index].ID; after.findUploadIndex(id) < 0 {
 			effect.ClosedUpload = FormatUploadID(id)
 		}
+	}
+	if applied.PagedUpload != nil && !effect.IsUsageUpdate {
+		effect.ClosedUpload = FormatUploadID(applied.PagedUpload.Upload.ID)
 	}
 	return effect, nil
 }

@@ -8,6 +8,7 @@ import (
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
 //msgp:vartuple objectValue descriptor pageRef page openUpload part manifest timestampRange
+//msgp:vartuple uploadPageRef uploadPage partCounter
 //msgp:limit arrays:65536 maps:16
 
 // objectValue is the value of the record of an object key.
@@ -33,6 +34,8 @@ type objectValue struct {
 	NullReplacedAt int64
 	// DeletedRanges is ordered, and covers the Timestamp of every trashed version that a client has deleted by its ID.
 	DeletedRanges []timestampRange
+	// UploadPages holds the open uploads that are older than Uploads, oldest first.
+	UploadPages []uploadPageRef
 }
 
 // timestampRange includes both ends.
@@ -97,6 +100,25 @@ type openUpload struct {
 	Attributes        Attributes
 	// PartByteCount is the size of the acknowledged parts. It includes replaced ones, which stay on disk until the upload closes.
 	PartByteCount int64
+}
+
+// uploadPageRef names an uploadPage.
+type uploadPageRef struct {
+	// Page counts uploads in place of versions, and their parts' bytes. It has no timestamps.
+	Page pageRef
+	// Counters holds the size of the parts that the uploads have received since the page was written.
+	Counters []partCounter
+}
+
+// partCounter belongs to the upload at Index of a page.
+type partCounter struct {
+	Index     int
+	ByteCount int64
+}
+
+// uploadPage is an immutable blob with open uploads, oldest first.
+type uploadPage struct {
+	Uploads []openUpload
 }
 
 // part is the value of the record of a part key, and an element of a manifest.

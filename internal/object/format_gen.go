@@ -308,8 +308,8 @@ func (z *manifest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *objectValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, z.LastTimestamp)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
@@ -358,6 +358,23 @@ func (z *objectValue) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendInt64(o, z.DeletedRanges[za0006].Oldest)
 		o = msgp.AppendInt64(o, z.DeletedRanges[za0006].Newest)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UploadPages)))
+	for za0007 := range z.UploadPages {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.UploadPages[za0007].Page.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadPages", za0007, "Page")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.UploadPages[za0007].Counters)))
+		for za0008 := range z.UploadPages[za0007].Counters {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendInt(o, z.UploadPages[za0007].Counters[za0008].Index)
+			o = msgp.AppendInt64(o, z.UploadPages[za0007].Counters[za0008].ByteCount)
+		}
 	}
 	return
 }
@@ -563,6 +580,100 @@ func (z *objectValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadPages")
+			return
+		}
+		if zb0009 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.UploadPages) >= int(zb0009) {
+			z.UploadPages = (z.UploadPages)[:zb0009]
+		} else {
+			z.UploadPages = make([]uploadPageRef, zb0009)
+		}
+		for za0007 := range z.UploadPages {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UploadPages", za0007)
+				return
+			}
+			for zb0010 > 0 {
+				bts, err = z.UploadPages[za0007].Page.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UploadPages", za0007, "Page")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UploadPages", za0007, "Counters")
+					return
+				}
+				if zb0011 > z95d4eaf5limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.UploadPages[za0007].Counters) >= int(zb0011) {
+					z.UploadPages[za0007].Counters = (z.UploadPages[za0007].Counters)[:zb0011]
+				} else {
+					z.UploadPages[za0007].Counters = make([]partCounter, zb0011)
+				}
+				for za0008 := range z.UploadPages[za0007].Counters {
+					var zb0012 uint32
+					zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "UploadPages", za0007, "Counters", za0008)
+						return
+					}
+					for zb0012 > 0 {
+						z.UploadPages[za0007].Counters[za0008].Index, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "UploadPages", za0007, "Counters", za0008, "Index")
+							return
+						}
+						if zb0012--; zb0012 == 0 {
+							break
+						}
+						z.UploadPages[za0007].Counters[za0008].ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "UploadPages", za0007, "Counters", za0008, "ByteCount")
+							return
+						}
+						if zb0012--; zb0012 == 0 {
+							break
+						}
+						for ; zb0012 > 0; zb0012-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -597,7 +708,10 @@ func (z *objectValue) Msgsize() (s int) {
 	for za0005 := range z.TrashPages {
 		s += z.TrashPages[za0005].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DeletedRanges) * (15 + msgp.Int64Size + msgp.Int64Size))
+	s += msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DeletedRanges) * (15 + msgp.Int64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize
+	for za0007 := range z.UploadPages {
+		s += 1 + z.UploadPages[za0007].Page.Msgsize() + msgp.ArrayHeaderSize + (len(z.UploadPages[za0007].Counters) * (17 + msgp.IntSize + msgp.Int64Size))
+	}
 	return
 }
 
@@ -975,6 +1089,59 @@ func (z *part) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z partCounter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Index)
+	o = msgp.AppendInt64(o, z.ByteCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *partCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Index, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z partCounter) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z timestampRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1024,5 +1191,182 @@ func (z *timestampRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z timestampRange) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *uploadPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Uploads)))
+	for za0001 := range z.Uploads {
+		o, err = z.Uploads[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Uploads", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *uploadPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uploads")
+			return
+		}
+		if zb0002 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Uploads) >= int(zb0002) {
+			z.Uploads = (z.Uploads)[:zb0002]
+		} else {
+			z.Uploads = make([]openUpload, zb0002)
+		}
+		for za0001 := range z.Uploads {
+			bts, err = z.Uploads[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uploads", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *uploadPage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Uploads {
+		s += z.Uploads[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *uploadPageRef) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Page.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Page")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Counters)))
+	for za0001 := range z.Counters {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt(o, z.Counters[za0001].Index)
+		o = msgp.AppendInt64(o, z.Counters[za0001].ByteCount)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *uploadPageRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Page.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counters")
+			return
+		}
+		if zb0002 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Counters) >= int(zb0002) {
+			z.Counters = (z.Counters)[:zb0002]
+		} else {
+			z.Counters = make([]partCounter, zb0002)
+		}
+		for za0001 := range z.Counters {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counters", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Counters[za0001].Index, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Counters", za0001, "Index")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Counters[za0001].ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Counters", za0001, "ByteCount")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *uploadPageRef) Msgsize() (s int) {
+	s = 1 + z.Page.Msgsize() + msgp.ArrayHeaderSize + (len(z.Counters) * (17 + msgp.IntSize + msgp.Int64Size))
 	return
 }

@@ -109,6 +109,7 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 	consider(c.PutPart != nil, (*update).putPart, catalog.KindPart, permitClient)
 	consider(c.CountPart != nil, applyCountPart, catalog.KindObject, permitClient)
 	consider(c.Repage != nil, applyRepage, catalog.KindObject, permitPaging)
+	consider(c.RepageUploads != nil, applyRepageUploads, catalog.KindObject, permitPaging)
 	consider(c.RepageTrash != nil, applyRepageTrash, catalog.KindObject, permitNode)
 	consider(c.Remove != nil && c.Remove.Kind != ClearPart, applyRemove, catalog.KindObject, permitNode)
 	consider(c.Remove != nil && c.Remove.Kind == ClearPart, (*update).clearPart, catalog.KindPart, permitNode)
@@ -123,17 +124,18 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 }
 
 var (
-	applyPut          = modifyObject((*update).putVersion)
-	applyDelete       = modifyObject((*update).deleteVersion)
-	applyDeletePaged  = modifyObject((*update).deletePagedVersions)
-	applyEdit         = modifyObject((*update).editVersion)
-	applyCreateUpload = modifyObject((*update).createUpload)
-	applyAbortUpload  = modifyObject((*update).abortUpload)
-	applyCountPart    = modifyObject((*update).countPart)
-	applyRepage       = modifyObject((*update).movePagedVersions)
-	applyRepageTrash  = modifyObject((*update).movePagedTrash)
-	applyRemove       = modifyObject((*update).executeRemoval)
-	applyRestore      = modifyObject((*update).restoreVersions)
+	applyPut           = modifyObject((*update).putVersion)
+	applyDelete        = modifyObject((*update).deleteVersion)
+	applyDeletePaged   = modifyObject((*update).deletePagedVersions)
+	applyEdit          = modifyObject((*update).editVersion)
+	applyCreateUpload  = modifyObject((*update).createUpload)
+	applyAbortUpload   = modifyObject((*update).abortUpload)
+	applyCountPart     = modifyObject((*update).countPart)
+	applyRepage        = modifyObject((*update).movePagedVersions)
+	applyRepageUploads = modifyObject((*update).movePagedUploads)
+	applyRepageTrash   = modifyObject((*update).movePagedTrash)
+	applyRemove        = modifyObject((*update).executeRemoval)
+	applyRestore       = modifyObject((*update).restoreVersions)
 )
 
 // modifyObject returns the operation that runs modify on update.value.
@@ -142,17 +144,18 @@ func modifyObject(modify func(u *update) error) operation {
 		if err := u.value.decodeState(&u.input.Current); err != nil {
 			return nil, err
 		}
+		canSpillUploads := u.value.canSpillUploads()
 		if err := modify(u); err != nil {
 			return nil, err
 		}
 		switch next := u.value.encodeState(); {
 		case len(next.Value) <= register.MaxValueSize:
 			return next, nil
-		case len(u.value.Versions) > keptVersionCount+2:
+		case len(u.value.Versions) > keptVersionCount+2 || canSpillUploads:
 			// The record can spill even without a version that this command has added.
 			return nil, &Error{Code: codeNeedsSpill}
 		default:
-			return nil, newError(CodeInvalidRequest, "the metadata of the key would have size=%d, and the limit is %d bytes; abort uploads or delete versions",
+			return nil, newError(CodeInvalidRequest, "the metadata of the key would have size=%d, and the limit is %d bytes; delete versions",
 				len(next.Value), register.MaxValueSize)
 		}
 	}

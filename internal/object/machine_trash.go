@@ -94,7 +94,7 @@ func (u *update) movePagedTrash() error {
 // computeRestoreDigest covers all that a restore is planned from.
 func (v *objectValue) computeRestoreDigest() [16]byte {
 	covered := *v
-	covered.LastTimestamp, covered.Uploads = 0, nil
+	covered.LastTimestamp, covered.Uploads, covered.UploadPages = 0, nil, nil
 	return xxh3.Hash128(encode(&covered)).Bytes()
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	// codeNeedsPage means that the command lacks the page of its version, or names a replaced page.
 	codeNeedsPage Code = "NeedsPage"
+	// codeNeedsUploadPage is codeNeedsPage for an upload.
+	codeNeedsUploadPage Code = "NeedsUploadPage"
 	// codeNeedsPromotion means that the command would leave no version above the pages.
 	codeNeedsPromotion Code = "NeedsPromotion"
 	// codeNeedsSpill means that the record is full.

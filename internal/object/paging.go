@@ -33,8 +33,12 @@ func (h *handle) commitWithPaging(m *mutation) (result, error) {
 }
 
 func isPagingRefusal(err error) bool {
-	code := GetCode(err)
-	return code == codeNeedsPage || code == codeNeedsPromotion || code == codeNeedsSpill || code == codeNeedsTrashSpill
+	switch GetCode(err) {
+	case codeNeedsPage, codeNeedsUploadPage, codeNeedsPromotion, codeNeedsSpill, codeNeedsTrashSpill:
+		return true
+	default:
+		return false
+	}
 }
 
 // retryWithPaging takes the lock of the key from the first attempt that writes a page.
@@ -75,10 +79,18 @@ func (h *handle) resolveRefusal(m *mutation, code Code, attempt int) error {
 	case code == codeNeedsPromotion:
 		// Concurrent deletes may remove the candidates, so each attempt offers more.
 		return h.attachPromotion(m, &value, promotedVersionsSize<<(2*attempt))
-	case code == codeNeedsSpill:
+	case code == codeNeedsUploadPage:
+		return h.attachPagedUpload(m, &value)
+	case code == codeNeedsTrashSpill:
+		return h.spillTrash(&value)
+	case value.arePartCountersFull():
+		return h.foldPartCounters(&value)
+	case value.canSpill() && !value.areUploadsFull():
 		return h.spillVersions(&value, attempt < mergeAttemptCount)
+	case value.canSpillUploads():
+		return h.spillUploads(&value, attempt < mergeAttemptCount)
 	}
-	return h.spillTrash(&value)
+	return nil
 }
 
 // findPagedVersion returns nil if no page can hold the version that s selects. raw is the page that can.
@@ -139,15 +151,12 @@ func (h *handle) spillIfRequested(applied result) {
 		return
 	}
 	if err := h.resolveRefusal(nil, codeNeedsSpill, 0); err != nil {
-		slog.Debug("version spill failed", "key", h.key, "error", err)
+		slog.Debug("spill failed", "key", h.key, "error", err)
 	}
 }
 
 // spillVersions moves the oldest versions of the record to the newest page or, unless mayMerge, to a new one.
 func (h *handle) spillVersions(value *objectValue, mayMerge bool) error {
-	if !value.canSpill() {
-		return nil
-	}
 	// A page never spans the null version, so the versions on its two sides move separately.
 	spilled := value.Versions[keptVersionCount:]
 	if index := findVersionIndex(spilled, selector{IsNull: true}); index == len(spilled)-1 {

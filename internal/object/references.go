@@ -60,14 +60,7 @@ func (s *Service) ListReferences(key catalog.Key, record *register.Record) (Refe
 		collector.recordError(err)
 		collector.addVersions(versions)
 	}
-	for index := range value.Uploads {
-		id := value.Uploads[index].ID
-		collector.references.openUploads = append(collector.references.openUploads, id)
-		collector.recordError(h.scanParts(id, 0, func(stored *part) bool {
-			collector.addBlob(stored.Blob)
-			return true
-		}))
-	}
+	collector.addUploads(&value)
 	slices.SortFunc(collector.references.Blobs, func(a, b blob.Ref) int { return compareBlobID(a, b.ID) })
 	collector.references.isComplete = collector.firstErr == nil
 	return collector.references, collector.firstErr
@@ -100,6 +93,31 @@ func (c *referenceCollector) addVersions(versions []descriptor) {
 		}
 	}
 }
+
+// addUploads reads the parts of all open uploads in one scan.
+func (c *referenceCollector) addUploads(value *objectValue) {
+	for index := range value.UploadPages {
+		c.addBlob(value.UploadPages[index].Page.Blob)
+	}
+	uploads, err := c.handle.readAllUploads(value)
+	if c.recordError(err); len(uploads) == 0 {
+		return
+	}
+	ids := make([]catalog.UploadID, len(uploads))
+	for index := range uploads {
+		ids[index] = uploads[index].ID
+	}
+	slices.SortFunc(ids, compareUploadIDs)
+	c.references.openUploads = ids
+	c.recordError(c.handle.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *part) bool {
+		if _, isOpen := slices.BinarySearchFunc(ids, id, compareUploadIDs); isOpen {
+			c.addBlob(stored.Blob)
+		}
+		return true
+	}))
+}
+
+func compareUploadIDs(a, b catalog.UploadID) int { return bytes.Compare(a[:], b[:]) }
 
 func compareBlobID(ref blob.Ref, id blob.ID) int { return bytes.Compare(ref.ID[:], id[:]) }
 

@@ -1,13 +1,14 @@
 package object
 
 import (
+	"cmp"
 	"slices"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/register"
 )
 
-// maxPlannedVersionCount is the limit of versions of one key in one plan. The next pass plans the rest.
+// maxPlannedVersionCount is the limit of versions, and of uploads, of one key in one plan. The next pass plans the rest.
 const maxPlannedVersionCount = 1024
 
 // PlanRemovals returns the removals that are due for record, the chosen record of an object or part
@@ -35,8 +36,7 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 	}
 	planner.isPurging = isPurgeDue(h.bucket, planner.clock.clusterTime)
 	if planner.isPurging || h.bucket.State == catalog.BucketActive && h.configuration.Lifecycle != nil {
-		planner.planUploads()
-		err = planner.planVersions()
+		err = cmp.Or(planner.planUploads(), planner.planVersions())
 	}
 	return planner.removals, err
 }
@@ -49,9 +49,11 @@ func (s *Service) openPartKey(key catalog.Key) (h handle, isClosed bool, err err
 	if h, err = s.openKey(key.Owner()); err != nil {
 		return h, false, err
 	}
-	value, err := h.readValue()
 	id, _ := key.Part()
-	return h, err == nil && value.findUploadIndex(id) < 0, err
+	if _, err = h.readUpload(id); GetCode(err) == CodeNoSuchUpload {
+		return h, true, nil
+	}
+	return h, false, err
 }
 
 type removalPlanner struct {
@@ -65,9 +67,10 @@ type removalPlanner struct {
 	visitedCount, plannedCount int
 }
 
-func (p *removalPlanner) planUploads() {
-	for index := range p.value.Uploads {
-		upload := &p.value.Uploads[index]
+func (p *removalPlanner) planUploads() error {
+	uploads, err := p.readAllUploads(&p.value)
+	for index := 0; index < len(uploads) && len(p.removals) < maxPlannedVersionCount; index++ {
+		upload := &uploads[index]
 		check := p.clock.checkUploadAge(p.configuration.Lifecycle, p.key.Name(), upload)
 		if p.isPurging {
 			p.removals = append(p.removals, Removal{Kind: PurgeUpload, Key: p.key, Upload: upload.ID})
@@ -76,6 +79,7 @@ func (p *removalPlanner) planUploads() {
 			p.removals = append(p.removals, removal)
 		}
 	}
+	return err
 }
 
 // planVersions visits the pages from the oldest on, and the current version last.

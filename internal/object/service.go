@@ -45,6 +45,7 @@ type Service struct {
 	configurations configurationCache
 	smallBlobs     blobCache
 	pages          cache[blob.ID, *page]
+	uploadPages    cache[blob.ID, *uploadPage]
 	manifests      cache[blob.ID, *manifest]
 	// pagingLocks, selected by a hash of the key, keep local requests from rewriting one page at once.
 	pagingLocks [pagingLockCount]*sched.Semaphore

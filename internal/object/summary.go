@@ -14,7 +14,8 @@ type Summary struct {
 	// HasOtherVersions means that a delete marker or a noncurrent version exists, so that a
 	// listing of versions needs Service.ListVersions.
 	HasOtherVersions bool
-	// Uploads holds the open multipart uploads, oldest first.
+	// Uploads holds the newest open multipart uploads, oldest first. If Hidden.UploadCount is larger, a listing
+	// of uploads needs Service.ListUploads.
 	Uploads []UploadInfo
 	Hidden  HiddenUsage
 }
@@ -41,6 +42,10 @@ func (v *objectValue) sumHiddenUsage() HiddenUsage {
 	}
 	for index := range v.Uploads {
 		usage.PartByteCount += v.Uploads[index].PartByteCount
+	}
+	for index := range v.UploadPages {
+		usage.UploadCount += int64(v.UploadPages[index].Page.VersionCount)
+		usage.PartByteCount += v.UploadPages[index].Page.ByteCount
 	}
 	return usage
 }

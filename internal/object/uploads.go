@@ -3,6 +3,8 @@ package object
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
+	"io"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/checksum"
@@ -52,7 +54,7 @@ func (s *Service) AbortUpload(target Target, uploadID string) error {
 }
 
 func (h *handle) abortUpload(id catalog.UploadID) error {
-	_, err := h.commitBuffered(&mutation{key: h.key, command: command{AbortUpload: &uploadCommand{id}}})
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{AbortUpload: &uploadCommand{id}}})
 	return err
 }
 
@@ -69,15 +71,18 @@ func (s *Service) readOpenUpload(target Target, uploadID string) (handle, *openU
 	if err != nil {
 		return h, nil, err
 	}
+	upload, err := h.readUpload(id)
+	return h, upload, err
+}
+
+// readUpload returns CodeNoSuchUpload unless the upload is open.
+func (h *handle) readUpload(id catalog.UploadID) (*openUpload, error) {
 	value, err := h.readValue()
 	if err != nil {
-		return h, nil, err
+		return nil, err
 	}
-	index := value.findUploadIndex(id)
-	if index < 0 {
-		return h, nil, newNoSuchUploadError(id)
-	}
-	return h, &value.Uploads[index], nil
+	upload, _, err := h.findUpload(&value, id)
+	return upload, err
 }
 
 // UploadPart stores one part.
@@ -118,9 +123,27 @@ func checkPartNumber(partNumber int, code Code) error {
 	return nil
 }
 
+// partReader returns CodeNoSuchUpload in place of io.EOF if the upload has closed during the transfer. The check
+// precedes the commit, because a refused part must not become visible to a CompleteUpload.
+type partReader struct {
+	source io.Reader
+	handle *handle
+	upload catalog.UploadID
+}
+
+func (r *partReader) Read(destination []byte) (int, error) {
+	count, err := r.source.Read(destination)
+	if errors.Is(err, io.EOF) {
+		_, uploadErr := r.handle.readUpload(r.upload)
+		return count, cmp.Or(uploadErr, err)
+	}
+	return count, err
+}
+
 // putCountedPart is putPart followed by an update of the usage in the record of the key, which is
 // the only record that the listing index receives.
 func (h *handle) putCountedPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
+	payload.Reader = &partReader{source: payload.Reader, handle: h, upload: upload.ID}
 	stored, err := h.putPart(upload, partNumber, payload)
 	if err != nil || stored.Blob.Size == 0 {
 		return stored, err
@@ -159,11 +182,12 @@ func (s *Service) ListParts(target Target, uploadID string, selection PartPage) 
 	if abort, applies := h.configuration.Lifecycle.FindAbort(target.Name, output.InitiatedAt, s.maps.Current().Settings.LifecycleDay); applies {
 		output.Abort = &abort
 	}
-	if err := h.scanParts(upload.ID, selection.Marker, func(stored *part) bool { return output.addPart(stored, selection) }); err != nil {
+	addPart := func(_ catalog.UploadID, stored *part) bool { return output.addPart(stored, selection) }
+	if err := h.scanParts(upload.ID, upload.ID, selection.Marker, addPart); err != nil {
 		return ListPartsOutput{}, err
 	}
 	// The records of the parts are cleared after the upload closes, so the scan counts only if it is still open.
-	_, _, err = s.readOpenUpload(target, uploadID)
+	_, err = h.readUpload(upload.ID)
 	return output, err
 }
 
@@ -175,18 +199,20 @@ func (l *PartList) addPart(stored *part, selection PartPage) bool {
 	return !l.IsTruncated
 }
 
-// scanParts visits the parts of an upload with a number above marker, in order, until visit returns false.
-func (h *handle) scanParts(id catalog.UploadID, marker int, visit func(*part) bool) error {
+// scanParts visits the parts from above number marker of the upload first through the upload last, in order, until
+// visit returns false.
+func (h *handle) scanParts(first, last catalog.UploadID, marker int, visit func(catalog.UploadID, *part) bool) error {
 	placement, err := h.maps.Current().Locate(h.key)
 	if err != nil || marker >= MaxPartNumber {
 		return convertError(err, CodeServiceUnavailable)
 	}
-	lower, upper := catalog.MakePartKey(h.key, id, uint16(max(marker, 0)+1)), catalog.MakePartKey(h.key, id, MaxPartNumber+1)
+	lower, upper := catalog.MakePartKey(h.key, first, uint16(max(marker, 0)+1)), catalog.MakePartKey(h.key, last, MaxPartNumber+1)
 	return h.scanLiveRecords(placement.Partition, lower, upper, h.authorizer, func(entry register.Entry) (bool, error) {
 		var stored part
 		if err := decode(entry.Record.State.Value, &stored); err != nil {
 			return false, err
 		}
-		return visit(&stored), nil
+		id, _ := entry.Key.Part()
+		return visit(id, &stored), nil
 	})
 }

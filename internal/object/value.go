@@ -25,9 +25,13 @@ const (
 	// promotedVersionsSize is the size at which no further version returns from a page to the record.
 	promotedVersionsSize = 2 << 10
 
-	maxPageCount   = 256
-	maxUploadCount = 256
-	maxUploadsSize = 48 << 10
+	maxPageCount = 256
+	// At maxRecordUploadsSize, all uploads move to a page before the record takes another. From minSpilledUploadsSize
+	// on, they move when the record needs the room.
+	maxRecordUploadsSize  = 16 << 10
+	minSpilledUploadsSize = 4 << 10
+	// At this number of partCounter elements, a page of uploads is rewritten before the record takes another.
+	maxPartCounterCount = 256
 )
 
 func (v *objectValue) decodeState(state *register.State) error {
@@ -56,7 +60,7 @@ func (v *objectValue) encodeState() *register.State {
 	if !v.hasTrash() {
 		v.NullReplacedAt, v.DeletedRanges = 0, nil
 	}
-	state := &register.State{Value: encode(v), IsTombstone: len(v.Versions)+len(v.Uploads) == 0 && !v.hasTrash()}
+	state := &register.State{Value: encode(v), IsTombstone: len(v.Versions)+len(v.Uploads)+len(v.UploadPages) == 0 && !v.hasTrash()}
 	if current := v.findCurrent(); current != nil && current.isSmall() {
 		probeBlob := current.Blob.ID
 		state.ProbeBlob = &probeBlob
@@ -152,6 +156,18 @@ func (v *objectValue) isFull() bool {
 
 func (v *objectValue) isTrashFull() bool {
 	return sumSizes(v.Trash) >= maxRecordTrashSize
+}
+
+func (v *objectValue) areUploadsFull() bool { return sumSizes(v.Uploads) >= maxRecordUploadsSize }
+
+func (v *objectValue) canSpillUploads() bool { return sumSizes(v.Uploads) >= minSpilledUploadsSize }
+
+func (v *objectValue) arePartCountersFull() bool {
+	count := 0
+	for index := range v.UploadPages {
+		count += len(v.UploadPages[index].Counters)
+	}
+	return count >= maxPartCounterCount
 }
 
 func sumSizes[T any, P interface {

@@ -139,13 +139,19 @@ func TestLockOfPagedVersion(t *testing.T) {
 	})
 }
 
+func makeLargestAttributes() Attributes {
+	largest := Attributes{Headers: []Header{{"h", strings.Repeat("a", maxHeadersSize-1)}}}
+	for index := range maxTagCount {
+		largest.Tags = append(largest.Tags, Tag{Key: strconv.Itoa(index) + strings.Repeat("€", maxTagKeyLength-1), Value: strings.Repeat("€", maxTagValueLength)})
+	}
+	largest.ACL = make([]byte, maxACLSize)
+	return largest
+}
+
 func TestLargestAttributesFitInRecord(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
-		largest := Attributes{Headers: []Header{{"h", strings.Repeat("a", maxHeadersSize-1)}}}
-		for index := range maxTagCount {
-			largest.Tags = append(largest.Tags, Tag{Key: strconv.Itoa(index) + strings.Repeat("€", maxTagKeyLength-1), Value: strings.Repeat("€", maxTagValueLength)})
-		}
+		largest := makeLargestAttributes()
 		for range spillVersionCount {
 			f.putObject(nil)
 		}
