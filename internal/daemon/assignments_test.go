@@ -11,7 +11,8 @@ import (
 )
 
 // pauseHalfOfDaemons pauses those of the first positions, which include all record primaries.
-func (c *testCluster) pauseHalfOfDaemons() (paused []ring.NodeID) {
+func (c *testCluster) pauseHalfOfDaemons() {
+	var paused []ring.NodeID
 	for _, device := range c.getPlacement().Current[:min(len(c.getPlacement().Current), testNodeCount/2+1)] {
 		paused = append(paused, ring.NodeID(device))
 	}
@@ -23,7 +24,6 @@ func (c *testCluster) pauseHalfOfDaemons() (paused []ring.NodeID) {
 	for _, id := range paused {
 		c.daemons[id].Pause()
 	}
-	return paused
 }
 
 func TestSubstitutesRepairAndTakeCheckpoints(t *testing.T) {
