@@ -9,14 +9,18 @@ import (
 	"ringstore/internal/devcluster/devclustertest"
 )
 
-// testAdministration starts no daemon, so moves and purges stay in the state that a command gave them.
+// testAdministration stops the daemons after the first survey, so moves and purges stay in the state that a command gave them.
 func testAdministration(s *shell) {
-	cluster := devclustertest.Start(s, devcluster.Options{Executable: s.executable, NodeCount: 6, PartitionCount: 32, AreDaemonsStopped: true})
+	cluster := devclustertest.Start(s, devcluster.Options{Executable: s.executable, NodeCount: 6, PartitionCount: 32})
 	description := cluster.Describe()
 	s.environment = []string{"RINGSTORE_CONFIG=" + description.AdminConfigPath}
 	s.waitUntilHealthy()
 	s.requireJSON("status --check", "ring_epoch=1 nodes_up=6 nodes_down=0 moving_partitions=0 degraded_objects=0 refused_removals=0 findings.#=0")
 	s.requireOutput("status", "OK: data is safe")
+	s.requireJSON("node can-stop node-0", "can_stop=true obstacles.#=0")
+	for _, daemon := range cluster.Daemons() {
+		s.requireNoError(daemon.Stop())
+	}
 	checkTenantCommands(s, description.Endpoints[0])
 	checkRemovalCommands(s, devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey))
 	checkMembershipCommands(s)
@@ -54,7 +58,7 @@ func checkTenantCommands(s *shell, endpoint string) {
 	reader := connect(s.runJSON("key create dev --read-only --bucket hot", 0))
 	s.requireNoError(s.checkObject(reader, "hot"))
 	s.requireS3Error(s.putObject(reader, "hot"), "AccessDenied")
-	s.requireOutput("key list", "read-only   hot")
+	s.requireOutput("key list", "read-only  hot")
 	s.requireOutput("key list studio", "root")
 	appender := connect(s.runJSON("key create dev --append-only --bucket hot", 0))
 	s.requireS3Error(s.putObject(appender, "hot"), "AccessDenied")
@@ -73,7 +77,8 @@ func checkTenantCommands(s *shell, endpoint string) {
 
 func checkRemovalCommands(s *shell, client *s3.Client) {
 	s.requireJSON("removals pause", "applied=true")
-	s.runJSON("status --check", 1).requireValues("health=attention findings.0.code=removals_paused")
+	s.runJSON("status --check", 1).requireValues("health=attention")
+	s.requireOutput("status --json", `"code": "removals_paused"`)
 	s.requireOutput("removals resume", "running")
 	s.requireJSON("breaker reset dev --allow 10", "removals_paused=false cluster_breaker_tripped=false tripped_tenants.#=0")
 

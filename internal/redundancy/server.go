@@ -1,6 +1,7 @@
 package redundancy
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"ringstore/internal/catalog"
@@ -29,8 +30,10 @@ type Server struct {
 	progress    *progressStore
 	substitutes *substitutes
 	stopped     sched.Event
-	// inspectedRevisions holds the latest inspectionReport of each policy.
-	inspectedRevisions [ring.PolicyCount]atomic.Uint64
+
+	inspectionMutex sync.Mutex
+	// inspectedRevisions holds the highest inspectionReport of each policy.
+	inspectedRevisions [ring.PolicyCount]catalog.Revision
 
 	// drains belongs to an exclusive handler.
 	drains map[drainKey]*drainState

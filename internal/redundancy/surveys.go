@@ -1,7 +1,6 @@
 package redundancy
 
 import (
-	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -24,7 +23,10 @@ func (s *Server) handleInspection(report *inspectionReport) (*rpc.Empty, error) 
 	if count := s.replicas.Statistics().RecoveringCount; count > 0 {
 		return nil, rpc.Errorf(rpc.CodeConflict, "recovering_partitions=%d", count)
 	}
-	s.inspectedRevisions[report.Policy].Store(uint64(report.Revision))
+	s.inspectionMutex.Lock()
+	defer s.inspectionMutex.Unlock()
+	// The report of a daemon with an older catalog may arrive last, and the other daemon does not repeat its own.
+	s.inspectedRevisions[report.Policy] = max(s.inspectedRevisions[report.Policy], report.Revision)
 	return &rpc.Empty{}, nil
 }
 
@@ -34,9 +36,11 @@ func (s *Server) DescribeRepair() (state control.RepairState) {
 	state.MisplacedObjectCount = s.progress.getMisplacedCount()
 	m := s.environment.Maps.Current()
 	state.InspectedRevision = m.Revision
+	s.inspectionMutex.Lock()
+	defer s.inspectionMutex.Unlock()
 	for policy := range ring.Policy(ring.PolicyCount) {
 		if m.HasRing(policy) {
-			state.InspectedRevision = min(state.InspectedRevision, catalog.Revision(s.inspectedRevisions[policy].Load()))
+			state.InspectedRevision = min(state.InspectedRevision, s.inspectedRevisions[policy])
 		}
 	}
 	return state

@@ -1,0 +1,21 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/redundancy"
+	"ringstore/internal/ring"
+)
+
+func TestDelayedInspectionReportDoesNotLowerTheRevision(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.World.RunFor(5 * time.Second)
+	peer := c.NewPeer(makeDaemonPeer(1), nil)
+	err := c.runTask(peer.Process, func() error {
+		return redundancy.Client{Environment: peer.Environment, Node: 1}.ReportInspection(ring.Hot, 0)
+	})
+	if state := c.servers[1].DescribeRepair(); err != nil || state.InspectedRevision != c.Map().Revision {
+		t.Errorf("state=%+v error=%v, expected inspected_revision=%d", state, err, c.Map().Revision)
+	}
+}
