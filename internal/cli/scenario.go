@@ -70,9 +70,11 @@ violation.`
 	flags.StringVar(&options.Directory, "data-dir", "", "empty `DIR` that keeps the disks, logs and history.jsonl (default a temporary one)")
 	if s == scenario.Chaos {
 		flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults start")
+		flags.StringSliceVar(&options.Procedures, "procedures", scenario.ListProcedures(),
+			"comma-separated `NAMES` of the operator's procedures; if given, the run lasts until each has run, and '' selects none")
 	}
 	setScenarioAction(command, &options.Seed, &options.Rate, func(progress io.Writer) (*scenario.Report, error) {
-		options.Progress = progress
+		options.Progress, options.RunsAllProcedures = progress, flags.Changed("procedures")
 		return s.Run(command.Context(), options)
 	})
 	return command

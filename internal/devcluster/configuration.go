@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// DeviceName is the name of each node's only device, and of its directory in Process.DataDirectory.
+	// DeviceName is the name of each node's first device, and of its directory in Process.DataDirectory.
 	DeviceName   = "disk0"
 	deviceWeight = 100
 )
@@ -54,10 +54,14 @@ func (c *Cluster) getNodeThreadCount() int {
 }
 
 func (c *Cluster) newProcess(role rpc.Role, index int) *Process {
-	name := fmt.Sprintf("%v-%d", role, index)
+	return c.newNamedProcess(rpc.Peer{Role: role, ID: uint32(index + 1)}, fmt.Sprintf("%v-%d", role, index))
+}
+
+func (c *Cluster) newNamedProcess(peer rpc.Peer, name string) *Process {
+	role := peer.Role
 	p := &Process{
 		ProcessDescription: ProcessDescription{Name: name, Role: role.String(), LogPath: c.getPath("logs", name+".log")},
-		peer:               rpc.Peer{Role: role, ID: uint32(index + 1)},
+		peer:               peer,
 		lockPath:           c.getPath("locks", name),
 		cluster:            c,
 	}

@@ -27,16 +27,18 @@ const (
 	minImageAge = 3 * control.HeartbeatInterval
 )
 
-// Chaos injects rounds of random faults for Options.Duration.
+// Chaos injects rounds of random faults for Options.Duration. An operator runs a procedure after each.
 var Chaos = &Scenario{
-	Name: "chaos", Summary: "Inject random kills, pauses, network cuts, disk swaps and rebalances", DefaultNodeCount: devcluster.DefaultNodeCount,
+	Name: "chaos", Summary: "Inject random kills, pauses, network cuts, disk swaps and rebalances, and follow the runbooks",
+	DefaultNodeCount: devcluster.DefaultNodeCount,
+	prepare:          startOperator,
 	injectFaults: func(r *run) error {
 		c := &chaos{run: r}
 		err := r.runSteps(c.selectFaults, c.startRemovals)
-		for end := time.Now().Add(r.options.Duration); err == nil && time.Now().Before(end); {
-			err = c.runRound()
+		for end := time.Now().Add(r.options.Duration); err == nil && (time.Now().Before(end) || r.operator.hasRequiredProcedure()); {
+			err = c.runSteps(c.runRound, c.runProcedure)
 		}
-		return err
+		return errors.Join(err, r.operator.resumeDaemons())
 	},
 }
 
@@ -145,7 +147,9 @@ func (c *chaos) drawInjections() (injections []injection) {
 	}
 	faults := slices.DeleteFunc(slices.Clone(c.faults), func(f fault) bool { return f.losesData })
 	for _, h := range hosts[1 : 3+c.NodeCount/40] {
-		addInjection(faults[c.random.IntN(len(faults))], h.daemon)
+		if !slices.Contains(c.operator.suspended, h) {
+			addInjection(faults[c.random.IntN(len(faults))], h.daemon)
+		}
 	}
 	if c.random.IntN(2) == 0 {
 		addInjection(faults[c.random.IntN(len(faults))], c.cluster.Controllers()[c.random.IntN(devcluster.ControllerCount)])
@@ -168,6 +172,20 @@ func (c *chaos) startRebalance() error {
 	return c.changeWeights(append(weights, h.makeWeight(weight))...)
 }
 
+// runProcedure first restores the weights, so that a later rebalance cannot cancel a removal.
+func (c *chaos) runProcedure() error {
+	if !c.operator.hasProcedure() {
+		return nil
+	}
+	if h := c.reweighted; h != nil {
+		c.reweighted = nil
+		if err := c.changeWeights(h.makeWeight(fullWeight)); err != nil {
+			return err
+		}
+	}
+	return c.operator.runNextProcedure()
+}
+
 // runRound injects concurrent faults. A node that has lost data counts as faulty until it is repaired.
 func (c *chaos) runRound() error {
 	if c.roundCount++; c.roundCount%3 == 1 {
@@ -177,7 +195,8 @@ func (c *chaos) runRound() error {
 	}
 	injections := c.drawInjections()
 	if slices.ContainsFunc(injections, func(i injection) bool { return i.needsPreparedPeers }) {
-		err := history.ProcessEach(c.ctx, c.cluster.Processes(), func(_ context.Context, p *devcluster.Process) error { return netfault.PreparePeer(p.PID()) })
+		running := slices.DeleteFunc(c.cluster.Processes(), func(p *devcluster.Process) bool { return !p.IsRunning() })
+		err := history.ProcessEach(c.ctx, running, func(_ context.Context, p *devcluster.Process) error { return netfault.PreparePeer(p.PID()) })
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ const (
 	fullWeight  = 100
 )
 
-// host is a node with its only device and its daemon.
+// host is a node with its first device and its daemon.
 type host struct {
 	index        int
 	id           ring.NodeID
@@ -37,7 +37,8 @@ type host struct {
 }
 
 func (h host) makeWeight(weight int) control.DeviceWeight {
-	return control.DeviceWeight{Selector: control.DeviceSelector{Node: h.node.Name}, Weight: uint32(weight)}
+	selector := control.DeviceSelector{Node: h.node.Name, Device: devcluster.DeviceName}
+	return control.DeviceWeight{Selector: selector, Weight: uint32(weight)}
 }
 
 func (r *run) getMap() *catalog.Map { return r.administrator.Follower.Current() }
@@ -45,6 +46,9 @@ func (r *run) getMap() *catalog.Map { return r.administrator.Follower.Current() 
 func (r *run) listHosts() (hosts []host) {
 	m, daemons := r.getMap(), r.cluster.Daemons()
 	for index, node := range r.cluster.Nodes() {
+		if slices.Contains(r.removedNodes, node) {
+			continue
+		}
 		id := m.FindNodeByName(node.Name).ID
 		hosts = append(hosts, host{index, id, m.FindDeviceByName(id, devcluster.DeviceName).ID, node, daemons[index]})
 	}
@@ -158,7 +162,10 @@ func (r *run) waitUntilReady() error {
 
 func (r *run) waitForRepair() error {
 	return r.waitForStatus("redundancy is full", statusDelay, func(status *control.Status) bool {
-		isSilent := func(node control.NodeStatus) bool { return node.IsDown || !node.HasHeartbeat }
+		isSilent := func(node control.NodeStatus) bool {
+			isRemoved := slices.ContainsFunc(r.removedNodes, func(p *devcluster.Process) bool { return p.Name == node.Name })
+			return !isRemoved && (node.IsDown || !node.HasHeartbeat)
+		}
 		gauges := status.Statistics
 		return !slices.ContainsFunc(status.Nodes, isSilent) && gauges.RecoveringPartitionCount+gauges.ScanningPartitionCount+gauges.DegradedObjectCount == 0
 	})

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringstore/internal/devcluster"
 	"ringstore/internal/scenario/diskcheck"
 )
 
@@ -21,8 +20,30 @@ const (
 	stoppedDiskConcurrency = 16
 )
 
-func (r *run) openDisk(h host) (*diskcheck.Disk, error) {
-	return diskcheck.OpenDisk(filepath.Join(h.node.DataDirectory, devcluster.DeviceName), r.getMap().ClusterID, h.device)
+// openDisks returns the disks that it has opened, also with an error.
+func (r *run) openDisks(h host) (disks []*diskcheck.Disk, err error) {
+	m := r.getMap()
+	for _, name := range h.node.ListDevices() {
+		disk, err := diskcheck.OpenDisk(filepath.Join(h.node.DataDirectory, name), m.ClusterID, m.FindDeviceByName(h.id, name).ID)
+		if err != nil {
+			return disks, err
+		}
+		disks = append(disks, disk)
+	}
+	return disks, nil
+}
+
+func closeDisks(disks []*diskcheck.Disk) (err error) {
+	for _, d := range disks {
+		err = errors.Join(err, d.Close())
+	}
+	return err
+}
+
+// readDisks returns closed disks.
+func (r *run) readDisks(h host) ([]*diskcheck.Disk, error) {
+	disks, err := r.openDisks(h)
+	return disks, errors.Join(err, closeDisks(disks))
 }
 
 // runWhilePaused calls action while the disk of a node does not change.
@@ -38,10 +59,10 @@ func runWhilePaused(h host, action func() error) error {
 }
 
 // collectDisks returns the disks that it has opened, also with an error.
-func collectDisks(hosts []host, concurrency int, open func(host) (*diskcheck.Disk, error)) ([]*diskcheck.Disk, error) {
+func collectDisks(hosts []host, concurrency int, open func(host) ([]*diskcheck.Disk, error)) ([]*diskcheck.Disk, error) {
 	var group errgroup.Group
 	group.SetLimit(concurrency)
-	disks := make([]*diskcheck.Disk, len(hosts))
+	disks := make([][]*diskcheck.Disk, len(hosts))
 	for index, h := range hosts {
 		group.Go(func() (err error) {
 			disks[index], err = open(h)
@@ -49,22 +70,20 @@ func collectDisks(hosts []host, concurrency int, open func(host) (*diskcheck.Dis
 		})
 	}
 	err := group.Wait()
-	return slices.DeleteFunc(disks, func(d *diskcheck.Disk) bool { return d == nil }), err
+	return slices.Concat(disks...), err
 }
 
 // snapshotDisks pauses each node while it reads its disk. The results are closed.
 func (r *run) snapshotDisks(hosts ...host) ([]*diskcheck.Disk, error) {
-	return collectDisks(hosts, pausedDiskConcurrency, func(h host) (disk *diskcheck.Disk, err error) {
+	return collectDisks(hosts, pausedDiskConcurrency, func(h host) (disks []*diskcheck.Disk, err error) {
 		if err := r.ctx.Err(); err != nil {
 			return nil, err
 		}
 		err = runWhilePaused(h, func() (err error) {
-			if disk, err = r.openDisk(h); err != nil {
-				return err
-			}
-			return disk.Close()
+			disks, err = r.readDisks(h)
+			return err
 		})
-		return disk, err
+		return disks, err
 	})
 }
 
@@ -82,17 +101,14 @@ func (r *run) checkStoppedDisks() error {
 	}
 	r.addCount("refused_removals", int(status.RefusedRemovalCount))
 	r.logEvent("repair has finished at ring epoch %d; stopped every process", m.Epoch)
-	disks, err := collectDisks(r.listHosts(), stoppedDiskConcurrency, r.openDisk)
+	disks, err := collectDisks(r.listHosts(), stoppedDiskConcurrency, r.openDisks)
 	if err == nil {
 		summary := diskcheck.CheckDisks(m, disks, r.addViolation)
 		r.addCount("records_on_disk", summary.RecordCount)
 		r.addCount("verified_copies_on_disk", summary.CopyCount)
 		r.logEvent("read %d disks: %d object records reference %d verified copies", len(disks), summary.RecordCount, summary.CopyCount)
 	}
-	for _, d := range disks {
-		err = errors.Join(err, d.Close())
-	}
-	return err
+	return errors.Join(err, closeDisks(disks))
 }
 
 // restoreDiskImage restarts the node from the result of saveDiskImage, and deletes that.

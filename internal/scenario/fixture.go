@@ -57,6 +57,19 @@ type fixture struct {
 
 // writeFixture divides count objects among buckets. Unless primary is 0, it is a record primary of each.
 func (r *run) writeFixture(gateways history.Gateways, buckets []string, prefix string, count int, primary ring.DeviceID) (*fixture, error) {
+	f, err := r.planFixture(gateways, buckets, prefix, count, func(placement ring.Placement) bool {
+		return primary == 0 || slices.Contains(placement.Primaries(), primary)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, f.putObjects()
+}
+
+// planFixture names count objects whose placements isSelected accepts, and does not write them.
+func (r *run) planFixture(
+	gateways history.Gateways, buckets []string, prefix string, count int, isSelected func(ring.Placement) bool,
+) (*fixture, error) {
 	m, err := r.cluster.Admin.FetchMap(r.ctx)
 	if err != nil {
 		return nil, err
@@ -67,16 +80,20 @@ func (r *run) writeFixture(gateways history.Gateways, buckets []string, prefix s
 		if err != nil {
 			return nil, err
 		}
-		if number > 10*count*r.NodeCount {
-			return nil, fmt.Errorf("device=%d is a primary of too few of partitions=%d", primary, r.PartitionCount)
+		if number > 10*count*max(r.NodeCount, r.PartitionCount) {
+			return nil, fmt.Errorf("too few of partitions=%d suit the objects with prefix=%s", r.PartitionCount, prefix)
 		}
 		name := prefix + strconv.Itoa(number)
 		key := catalog.MakeObjectKey(bucket.ID, name)
-		if placement, _ := m.Locate(key); primary == 0 || slices.Contains(placement.Primaries(), primary) {
+		if placement, _ := m.Locate(key); isSelected(placement) {
 			f.objects = append(f.objects, fixtureObject{bucket.Name, name, key})
 		}
 	}
-	return f, f.sendRequests(func(ctx context.Context, client *s3.Client, o fixtureObject) error {
+	return f, nil
+}
+
+func (f *fixture) putObjects() error {
+	return f.sendRequests(func(ctx context.Context, client *s3.Client, o fixtureObject) error {
 		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: &o.bucket, Key: &o.name, Body: bytes.NewReader(o.makeBody()), IfNoneMatch: new("*")})
 		if history.GetErrorCode(err) == "PreconditionFailed" {
 			// An earlier attempt has taken effect.
@@ -103,17 +120,21 @@ func (f *fixture) deleteObjects() error {
 	})
 }
 
+// verifyBytes requires each object to be readable.
+func (f *fixture) verifyBytes() error {
+	return f.sendRequests(func(ctx context.Context, client *s3.Client, o fixtureObject) error {
+		body, err := o.readBody(ctx, client)
+		if err == nil && !bytes.Equal(body, o.makeBody()) {
+			detail := fmt.Sprintf("GET of bucket=%s key=%s has found=%v, and not the bytes of its PUT", o.bucket, o.name, body != nil)
+			f.run.addViolation("lost-object", detail)
+		}
+		return err
+	})
+}
+
 // verifyObjects requires each object to be readable and listed.
 func (f *fixture) verifyObjects() error {
-	return f.run.runSteps(func() error {
-		return f.sendRequests(func(ctx context.Context, client *s3.Client, o fixtureObject) error {
-			body, err := o.readBody(ctx, client)
-			if err == nil && !bytes.Equal(body, o.makeBody()) {
-				f.run.addViolation("lost-object", fmt.Sprintf("GET of bucket=%s key=%s has found=%v, and not the bytes of its PUT", o.bucket, o.name, body != nil))
-			}
-			return err
-		})
-	}, func() error {
+	return f.run.runSteps(f.verifyBytes, func() error {
 		f.run.logEvent("all %d objects in %v have the bytes of their PUT", len(f.objects), f.buckets)
 		return f.waitForListing(len(f.objects))
 	})

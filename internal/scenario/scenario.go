@@ -43,6 +43,10 @@ type Options struct {
 	Rate int
 	// Duration is the time during which Chaos starts faults.
 	Duration time.Duration
+	// Procedures holds the names of the operator's procedures that Chaos runs between its rounds.
+	Procedures []string
+	// RunsAllProcedures extends Duration until each of Procedures has run.
+	RunsAllProcedures bool
 	// Directory, if set, must be empty, and keeps the data, the logs and history.jsonl.
 	Directory string
 	// Executable is the ringstore binary. The default is the running one.
@@ -59,6 +63,8 @@ type Scenario struct {
 	removalDelay time.Duration
 	// spareNodeCount nodes must be able to leave the rings.
 	spareNodeCount int
+	// prepare, if set, runs before the clients start.
+	prepare func(*run) error
 	// injectFaults returns once it has healed all of its faults.
 	injectFaults func(*run) error
 }
@@ -72,8 +78,11 @@ type run struct {
 	cluster *devcluster.Cluster
 	// administrator follows the catalog.
 	administrator *config.Connection
-	// gateways has the index of cluster.Nodes.
+	// gateways has the index of cluster.Nodes, without the nodes that an operator adds.
 	gateways history.Gateways
+	// operator is set only in Chaos.
+	operator     *operator
+	removedNodes []*devcluster.Process
 }
 
 // Run starts a cluster, executes s and stops the cluster. The Report is never nil. The error is set after a
@@ -93,6 +102,9 @@ func (r *run) executeScenario(s *Scenario) (err error) {
 	}
 	if r.getObjectCount() < minObjectCount {
 		return fmt.Errorf("objects=%d is below %d", r.getObjectCount(), minObjectCount)
+	}
+	if err := checkProcedures(r.options.Procedures); err != nil {
+		return err
 	}
 	var historyPath string
 	if r.options.Directory == "" {
@@ -115,6 +127,11 @@ func (r *run) executeScenario(s *Scenario) (err error) {
 	}
 	description := r.cluster.Describe()
 	r.gateways = history.NewGateways(description.Endpoints, description.Region, description.AccessKey, description.SecretKey)
+	if s.prepare != nil {
+		if err := s.prepare(r); err != nil {
+			return err
+		}
+	}
 	load := history.Options{Gateways: r.gateways, ClientCount: clientCount, Rate: r.options.Rate, Seed: r.Seed}
 	if err := r.runUnderLoad(r.ctx, load, historyPath, func() error { return s.injectFaults(r) }); err != nil {
 		return err
@@ -136,7 +153,8 @@ func (r *run) startCluster(s *Scenario) (err error) {
 	defer cancel()
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: r.options.Directory, Executable: r.options.Executable, NodeCount: r.NodeCount, PartitionCount: r.PartitionCount,
-		Settings: []string{"checkpoint-interval=" + r.getCheckpointInterval().String()},
+		SpareNodeCount: maxAddedNodeCount,
+		Settings:       []string{"checkpoint-interval=" + r.getCheckpointInterval().String()},
 		// Go listens with Multipath TCP by default, which lacks the socket options of package netfault.
 		Environment: []string{"GODEBUG=multipathtcp=0"},
 		EditConfig: func(_ string, file config.File) {
