@@ -46,5 +46,7 @@ func TestScenarios(t *testing.T) {
 			}
 		})
 	}
-	t.Run("chaos", func(t *testing.T) { expectPass(t, "", "acknowledged_writes", "chaos", "--duration=20s", "--procedures=") })
+	t.Run("chaos", func(t *testing.T) {
+		expectPass(t, "", "acknowledged_writes", "chaos", "--duration=20s", "--procedures=")
+	})
 }

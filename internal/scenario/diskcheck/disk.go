@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 
 	"ringstore/internal/blob"
 	"ringstore/internal/register"
@@ -12,6 +13,9 @@ import (
 	"ringstore/internal/storage"
 	"ringstore/internal/version"
 )
+
+// latestIncarnation keeps a Disk from refusing reads as a superseded process would.
+const latestIncarnation = math.MaxUint32
 
 // Copy is a stored replica or fragment.
 type Copy struct {
@@ -40,7 +44,7 @@ func OpenDisk(directory, clusterID string, id ring.DeviceID) (*Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open directory=%q: %w", directory, err)
 	}
-	d := &Disk{ID: id, store: store, blobs: blob.NewDevice(id, 1, store)}
+	d := &Disk{ID: id, store: store, blobs: blob.NewDevice(id, latestIncarnation, store)}
 	var recordsErr, checkpointsErr error
 	d.Records, recordsErr = register.ReadStoredRecords(store)
 	d.checkpoints, checkpointsErr = register.ReadStoredCheckpoints(store)
