@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/control"
+	"ringstore/internal/object"
 	"ringstore/internal/redundancy"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -186,4 +188,35 @@ func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
 		c.waitUntil("drain", c.isDrainReported)
 		c.waitForHealth(redundancy.Complete)
 	})
+}
+
+// The key has a lost version and an open upload. The parts must move, although they cannot be listed at first.
+func TestLostVersionDoesNotExcuseUnlistedParts(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold)
+	c.putObjects(1)
+	c.corruptFirstObject(5)
+	c.requireSuccess(func() error {
+		target := c.makeTarget("key-0000")
+		upload, err := c.objects.CreateUpload(object.CreateUploadInput{Target: target})
+		if err == nil {
+			part := object.UploadPartInput{Target: target, UploadID: upload.UploadID, PartNumber: 1, Payload: makePayload(make([]byte, 1000))}
+			_, err = c.objects.UploadPart(part)
+		}
+		return err
+	})
+	c.waitForHealth(redundancy.Lost)
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+		if method.Name != "register.scan" {
+			return 0, false
+		}
+		lower := reflect.ValueOf(message).Elem().FieldByName("Lower")
+		return 0, lower.IsValid() && catalog.Key(lower.String()).Kind() == catalog.KindPart
+	}
+	c.removeDevice(11)
+	if c.World.RunFor(5 * time.Minute); c.isMoveReported() {
+		t.Fatal("the move was reported while the parts of the key were unknown")
+	}
+	c.Network.Intercept = nil
+	c.World.RunFor(time.Minute)
+	c.waitUntil("move", c.isMoveReported)
 }

@@ -35,6 +35,8 @@ func (v Verdict) String() string {
 type References struct {
 	// Blobs is ordered by ID, and holds no empty blob.
 	Blobs []blob.Ref
+	// Unreadable holds the page or manifest that each failure has concerned, or a zero ID for a failure of another kind.
+	Unreadable []blob.ID
 
 	record      *register.Record
 	openUploads []catalog.UploadID
@@ -57,7 +59,7 @@ func (s *Service) ListReferences(key catalog.Key, record *register.Record) (Refe
 	for _, ref := range slices.Concat(value.Pages, value.TrashPages) {
 		collector.addBlob(ref.Blob)
 		versions, err := h.readPage(ref)
-		collector.recordError(err)
+		collector.recordError(ref.Blob.ID, err)
 		collector.addVersions(versions)
 	}
 	collector.addUploads(&value)
@@ -72,7 +74,11 @@ type referenceCollector struct {
 	firstErr   error
 }
 
-func (c *referenceCollector) recordError(err error) { c.firstErr = cmp.Or(c.firstErr, err) }
+func (c *referenceCollector) recordError(source blob.ID, err error) {
+	if err != nil {
+		c.firstErr, c.references.Unreadable = cmp.Or(c.firstErr, err), append(c.references.Unreadable, source)
+	}
+}
 
 func (c *referenceCollector) addBlob(ref blob.Ref) {
 	if ref.Size > 0 {
@@ -87,7 +93,7 @@ func (c *referenceCollector) addVersions(versions []descriptor) {
 			continue
 		}
 		parts, err := c.handle.readVersionParts(&versions[index])
-		c.recordError(err)
+		c.recordError(versions[index].Blob.ID, err)
 		for partIndex := range parts {
 			c.addBlob(parts[partIndex].Blob)
 		}
@@ -96,11 +102,15 @@ func (c *referenceCollector) addVersions(versions []descriptor) {
 
 // addUploads reads the parts of all open uploads in one scan.
 func (c *referenceCollector) addUploads(value *objectValue) {
+	var uploads []openUpload
 	for index := range value.UploadPages {
-		c.addBlob(value.UploadPages[index].Page.Blob)
+		ref := &value.UploadPages[index]
+		c.addBlob(ref.Page.Blob)
+		paged, err := c.handle.readUploadPage(ref)
+		c.recordError(ref.Page.Blob.ID, err)
+		uploads = append(uploads, paged...)
 	}
-	uploads, err := c.handle.readAllUploads(value)
-	if c.recordError(err); len(uploads) == 0 {
+	if uploads = append(uploads, value.Uploads...); len(uploads) == 0 {
 		return
 	}
 	ids := make([]catalog.UploadID, len(uploads))
@@ -109,7 +119,7 @@ func (c *referenceCollector) addUploads(value *objectValue) {
 	}
 	slices.SortFunc(ids, compareUploadIDs)
 	c.references.openUploads = ids
-	c.recordError(c.handle.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *part) bool {
+	c.recordError(blob.ID{}, c.handle.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *part) bool {
 		if _, isOpen := slices.BinarySearchFunc(ids, id, compareUploadIDs); isOpen {
 			c.addBlob(stored.Blob)
 		}

@@ -131,7 +131,7 @@ func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.En
 		entry := entries[index]
 		listed, err := i.listReferences(entry)
 		objects = append(objects, Object{
-			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err,
+			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err, unreadable: listed.Unreadable,
 		})
 		for _, ref := range listed.Blobs {
 			references = append(references, blob.Reference{Owner: entry.Key, Ref: ref})

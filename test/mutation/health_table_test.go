@@ -15,6 +15,7 @@ var healthGroups = []mutationGroup{
 		{"findings-of-substitute-stay", "daemon/repair_backlog.go", "isForeign && loaded.isUnfinished()", "isForeign && false"},
 		{"inspection-after-event", "daemon/repair_changes.go", "return found && differsFrom", "return found && false && differsFrom"},
 		{"move-evidence-is-complete", "redundancy/moves.go", "if !state.hasIncompleteObjects {", "if true {"},
+		{"lost-blob-excuses-only-itself", "redundancy/moves.go", "return !isLost[id]", "return false"},
 	}},
 	{[]string{"internal/admin"}, []mutation{
 		{"status-needs-new-heartbeat", "admin/redundancy.go", "node.HeartbeatAge >= maxAge", "false"},
