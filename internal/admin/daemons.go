@@ -74,6 +74,10 @@ type RemovalQuery struct {
 type RemovalLog struct {
 	Entries     []RemovalEntry `json:"entries"`
 	SilentNodes []string       `json:"silent_nodes"`
+	// CompleteSince is the time after which no node that answered has dropped an entry, or nil if none ever has.
+	CompleteSince *time.Time `json:"complete_since"`
+	// ClassCompleteSince holds that time for each of the fence.LogClasses that has dropped entries.
+	ClassCompleteSince map[string]time.Time `json:"complete_since_by_class"`
 }
 
 // RemovalEntry is a fence.Entry with names in place of IDs.
@@ -106,19 +110,35 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 	if err != nil {
 		return nil, err
 	}
-	log := &RemovalLog{Entries: []RemovalEntry{}, SilentNodes: []string{}}
-	nodes, lists, errs := queryFences(connection.Environment, query.Node, func(node fence.Client) ([]fence.Entry, error) { return node.QueryLog(resolved) })
+	log := &RemovalLog{Entries: []RemovalEntry{}, SilentNodes: []string{}, ClassCompleteSince: map[string]time.Time{}}
+	nodes, pages, errs := queryFences(connection.Environment, query.Node, func(node fence.Client) (*fence.LogPage, error) {
+		return node.QueryLog(resolved)
+	})
 	for index, node := range nodes {
 		if errs[index] != nil {
 			log.SilentNodes = append(log.SilentNodes, node.Name)
+			continue
 		}
-		for _, entry := range lists[index] {
+		log.mergeCompleteSince(pages[index])
+		for _, entry := range pages[index].Entries {
 			log.Entries = append(log.Entries, describeRemovalEntry(m, node, entry))
 		}
 		slices.SortStableFunc(log.Entries, func(a, b RemovalEntry) int { return a.Time.Compare(b.Time) })
 		log.Entries = slices.Delete(log.Entries, 0, max(len(log.Entries)-query.Limit, 0))
 	}
 	return log, nil
+}
+
+func (l *RemovalLog) mergeCompleteSince(page *fence.LogPage) {
+	for index, class := range fence.LogClasses {
+		since := time.UnixMilli(page.CompleteSince[index]).UTC()
+		if page.CompleteSince[index] == 0 || !since.After(l.ClassCompleteSince[class]) {
+			continue
+		}
+		if l.ClassCompleteSince[class] = since; l.CompleteSince == nil || since.After(*l.CompleteSince) {
+			l.CompleteSince = &since
+		}
+	}
 }
 
 // resolveNames selects the newest bucket with the name, which may be deleted or purged.

@@ -39,7 +39,7 @@ func (c *Client) GetRemovals(ctx context.Context) (Removals, error) {
 	return describeRemovals(status, m), nil
 }
 
-// ResetBreaker closes the breaker of a tenant, or that of the cluster if tenantName is empty. The next
+// ResetBreaker closes the breaker of a tenant, or every breaker if tenantName is empty. The next
 // allowance removals count against no breaker.
 func (c *Client) ResetBreaker(ctx context.Context, tenantName string, allowance int64) error {
 	_, tenant, err := c.fetchTenantFilter(ctx, tenantName)
@@ -49,12 +49,15 @@ func (c *Client) ResetBreaker(ctx context.Context, tenantName string, allowance 
 	return err
 }
 
-// PurgePlan is what a purge order, or its cancellation, would affect.
+// PurgePlan is what a purge order would affect.
 type PurgePlan struct {
 	// Selector holds IDs, so it never selects a bucket that takes one of the names later.
 	Selector    control.PurgeSelector `json:"-"`
-	Buckets     []Bucket              `json:"buckets"`
+	Buckets     []BucketUsage         `json:"buckets"`
 	GracePeriod string                `json:"grace_period"`
+	// ObjectCount and ByteCount cover all versions and open uploads of the Buckets that have no Error.
+	ObjectCount int64 `json:"objects"`
+	ByteCount   int64 `json:"bytes"`
 }
 
 // PlanPurge resolves exactly one of bucketName and tenantName. It changes nothing.
@@ -66,7 +69,18 @@ func (c *Client) PlanPurge(ctx context.Context, bucketName, tenantName string) (
 	buckets := describeBuckets(m, func(bucket *catalog.Bucket) bool {
 		return bucket.ID == selector.Bucket || bucket.Tenant == selector.Tenant
 	})
-	return PurgePlan{selector, buckets, m.Settings.PurgeGrace.String()}, nil
+	plan := PurgePlan{Selector: selector, GracePeriod: m.Settings.PurgeGrace.String()}
+	plan.Buckets, err = c.measureBuckets(ctx, buckets)
+	for _, bucket := range plan.Buckets {
+		plan.ObjectCount, plan.ByteCount = plan.ObjectCount+bucket.SumObjects(), plan.ByteCount+bucket.SumBytes()
+	}
+	return plan, err
+}
+
+// SelectPurge resolves exactly one of bucketName and tenantName, and asks no node.
+func (c *Client) SelectPurge(ctx context.Context, bucketName, tenantName string) (control.PurgeSelector, error) {
+	_, selector, err := c.resolveSelector(ctx, bucketName, tenantName)
+	return selector, err
 }
 
 // resolveSelector returns the current Map and the ID of exactly one of bucketName and tenantName.

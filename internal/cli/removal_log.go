@@ -39,8 +39,14 @@ func writeRemovalLog(writer io.Writer, log *admin.RemovalLog) {
 		writeRow(writer, entry.Time.Format(time.RFC3339), entry.Node, entry.Action, entry.Reason, entry.Bucket,
 			selectText(entry.Key == "", "", strconv.Quote(entry.Key)), entry.Epoch, entry.LeaseToken, strings.TrimSpace(evidence))
 	}
+	var reaches []string
+	for _, class := range fence.LogClasses {
+		since, hasDropped := log.ClassCompleteSince[class]
+		reaches = append(reaches, class+" "+selectText(hasDropped, "since "+since.Format(time.RFC3339), "complete"))
+	}
+	fmt.Fprintf(writer, "\nHow far back the log reaches: %s.\n", strings.Join(reaches, ", "))
 	if len(log.SilentNodes) > 0 {
-		fmt.Fprintln(writer, "\nThese nodes did not answer:", strings.Join(log.SilentNodes, ", "))
+		fmt.Fprintln(writer, "These nodes did not answer:", strings.Join(log.SilentNodes, ", "))
 	}
 }
 

@@ -27,13 +27,13 @@ func newRemovalsCommand() *cobra.Command {
 
 func newBreakerCommand() *cobra.Command {
 	var allowance int64
-	reset := newAdminCommand("reset [TENANT]", "Close the breaker of a tenant, or that of the cluster", func(in *invocation) error {
+	reset := newAdminCommand("reset [TENANT]", "Close the breaker of a tenant, or every breaker", func(in *invocation) error {
 		if err := in.client.ResetBreaker(in.Context(), in.Flags().Arg(0), allowance); err != nil {
 			return err
 		}
 		return showBreakers(in)
 	})
-	reset.Flags().Int64Var(&allowance, "allow", 0, "`count` of further removals that trip no breaker, for an intended large purge")
+	reset.Flags().Int64Var(&allowance, "allow", 0, "`count` of further removals of any size that trip no breaker")
 	return newGroupCommand("breaker", "Show and reset the circuit breakers that stop mass removals",
 		newAdminCommand("show", "Show the state of the breakers", showBreakers), reset)
 }
@@ -53,10 +53,8 @@ func showBreakers(in *invocation) error {
 
 func newPurgeCommand() *cobra.Command {
 	return newGroupCommand("purge", "Destroy a bucket or all buckets of a tenant, after a grace period",
-		addConfirmationFlags(newPurgePlanCommand("order", "Refuse clients now, and remove every object after the grace period", orderPurge)),
-		newPurgePlanCommand("cancel", "Make purging buckets active again", func(in *invocation, plan admin.PurgePlan, name string) error {
-			return in.applyChange(control.AdminChange{CancelPurge: &plan.Selector}, "Canceled the purge of "+name+". Objects that were already removed are in the trash.")
-		}),
+		newPurgeOrderCommand(),
+		newSelectorCommand("cancel", "Make purging buckets active again", cancelPurge),
 		newAdminCommand("list", "List the buckets under a purge order", func(in *invocation) error {
 			buckets, err := in.client.ListBuckets(in.Context(), "")
 			if err != nil {
@@ -83,26 +81,43 @@ func newSelectorCommand(use, summary string, run func(in *invocation, bucketName
 	return command
 }
 
-func newPurgePlanCommand(use, summary string, run func(in *invocation, plan admin.PurgePlan, name string) error) *cobra.Command {
-	return newSelectorCommand(use, summary, func(in *invocation, bucketName, tenantName string) error {
+func cancelPurge(in *invocation, bucketName, tenantName string) error {
+	selector, err := in.client.SelectPurge(in.Context(), bucketName, tenantName)
+	if err != nil {
+		return err
+	}
+	message := "Canceled the purge of " + cmp.Or(bucketName, tenantName) + ". Objects that were already removed are in the trash."
+	return in.applyChange(control.AdminChange{CancelPurge: &selector}, message)
+}
+
+func newPurgeOrderCommand() *cobra.Command {
+	var isAllowed bool
+	const summary = "Refuse clients now, and remove every object after the grace period"
+	command := newSelectorCommand("order", summary, func(in *invocation, bucketName, tenantName string) error {
 		plan, err := in.client.PlanPurge(in.Context(), bucketName, tenantName)
 		if err != nil {
 			return err
 		}
-		return run(in, plan, cmp.Or(bucketName, tenantName))
+		plan.Selector.IsAllowed = isAllowed
+		writePlan := func(writer io.Writer) { writePurgePlan(writer, plan) }
+		result, err := in.commitConfirmedChange(control.AdminChange{OrderPurge: &plan.Selector}, cmp.Or(bucketName, tenantName), writePlan)
+		if err != nil {
+			return err
+		}
+		return in.printOutcome(result, plan, writePlan, "The purge is ordered. `ringstore purge cancel` stops it.")
 	})
+	command.Flags().BoolVar(&isAllowed, "allow", false, "let this purge finish without counting against the breakers")
+	return addConfirmationFlags(command)
 }
 
-func orderPurge(in *invocation, plan admin.PurgePlan, name string) error {
-	writePlan := func(writer io.Writer) {
-		fmt.Fprintf(writer, "The purge closes these buckets to clients at once, and destroys ALL their objects after %s:\n", plan.GracePeriod)
-		for _, bucket := range plan.Buckets {
-			fmt.Fprintf(writer, "  %s\tbucket ID %d\ttenant %s\n", bucket.Name, bucket.ID, bucket.TenantName)
-		}
+func writePurgePlan(writer io.Writer, plan admin.PurgePlan) {
+	fmt.Fprintf(writer, "The purge closes these buckets to clients at once, and destroys ALL their objects after %s:\n", plan.GracePeriod)
+	for _, bucket := range plan.Buckets {
+		size := fmt.Sprintf("%d objects\t%s", bucket.SumObjects(), formatBytes(bucket.SumBytes()))
+		size = selectText(bucket.Error == "", size, "size unknown, not in the total: "+bucket.Error)
+		fmt.Fprintf(writer, "  %s\tbucket ID %d\ttenant %s\t%s\n", bucket.Name, bucket.ID, bucket.TenantName, size)
 	}
-	result, err := in.commitConfirmedChange(control.AdminChange{OrderPurge: &plan.Selector}, name, writePlan)
-	if err != nil {
-		return err
-	}
-	return in.printOutcome(result, plan, writePlan, "The purge is ordered. `ringstore purge cancel` stops it.")
+	fmt.Fprintf(writer, "In total: %d objects, %s, with noncurrent versions and open uploads.\n", plan.ObjectCount, formatBytes(plan.ByteCount))
+	fmt.Fprintln(writer, selectText(plan.Selector.IsAllowed, "NO circuit breaker counts this purge.",
+		"The circuit breakers count this purge, and stop it at their limit. Pass --allow to let it finish."))
 }

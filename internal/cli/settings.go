@@ -72,7 +72,7 @@ func stepClusterTime(in *invocation) error {
 	}
 	writePlan := func(writer io.Writer) {
 		clocks.writeText(writer)
-		fmt.Fprintf(writer, "\nA step of up to %v cannot be undone. Locks, retention and grace periods that end within it EXPIRE.\n", step)
+		fmt.Fprintf(writer, "\nA step of up to %v cannot be undone. It shortens no lock, age, grace period or retention.\n", step)
 	}
 	result, err := in.commitConfirmedChange(control.AdminChange{StepClusterTime: step}, in.arguments[0], writePlan)
 	if err != nil {

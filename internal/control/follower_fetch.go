@@ -148,8 +148,24 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 				return err
 			}
 		}
-		if f.Current().Revision >= reply.Revision && (isClockSet || f.isConnected.Load()) {
+		if f.Current().Revision < reply.Revision {
+			continue
+		}
+		f.advanceClusterTime(time.UnixMilli(reply.ClusterTime))
+		if isClockSet || f.isConnected.Load() {
 			return nil
+		}
+	}
+}
+
+// advanceClusterTime must follow the publication of the Map that holds the time gaps through clusterTime.
+func (f *Follower) advanceClusterTime(clusterTime time.Time) {
+	for {
+		previous := f.clock.Load()
+		sample := *previous
+		sample.clusterTime = clusterTime
+		if !clusterTime.After(previous.clusterTime) || f.clock.CompareAndSwap(previous, &sample) {
+			return
 		}
 	}
 }
@@ -161,9 +177,6 @@ func (f *Follower) updateClock(reply *PollReply, sentAt time.Time) bool {
 	for {
 		previous := f.clock.Load()
 		sample := *previous
-		if clusterTime := time.UnixMilli(reply.ClusterTime); clusterTime.After(sample.clusterTime) {
-			sample.clusterTime = clusterTime
-		}
 		if isPrompt {
 			sample.referenceTime, sample.receivedAt = time.UnixMilli(reply.ReferenceTime), now
 		}

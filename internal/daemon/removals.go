@@ -25,7 +25,7 @@ const (
 var removalJobs = map[string][]fence.Job{
 	config.RoleReplicator: {
 		fence.JobRetirements, fence.JobGarbage, fence.JobSurplusReplicas, fence.JobSweep, fence.JobTrash,
-		fence.JobRecords, fence.JobParts, fence.JobCleanup, fence.JobObjectCounts,
+		fence.JobRecords, fence.JobParts, fence.JobCleanup, fence.JobObjectCounts, fence.JobLog,
 	},
 	config.RoleReconstructor: {fence.JobSurplusFragments},
 	config.RoleAuditor:       {fence.JobAudit},

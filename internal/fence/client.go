@@ -52,11 +52,7 @@ func (c Client) GetStatus() (*NodeStatus, error) {
 	return callNode(c, statusMethod, &rpc.Empty{}, queryTimeout)
 }
 
-// QueryLog returns the newest matching entries, oldest first. It requires the administrator's role.
-func (c Client) QueryLog(query LogQuery) ([]Entry, error) {
-	reply, err := callNode(c, logMethod, &query, workTimeout)
-	if err != nil {
-		return nil, err
-	}
-	return reply.Entries, nil
+// QueryLog may read all logs of the node. It requires the administrator's role.
+func (c Client) QueryLog(query LogQuery) (*LogPage, error) {
+	return callNode(c, logMethod, &query, jobTimeout)
 }

@@ -336,9 +336,9 @@ func callAsAdministrator[Output any](c *testCluster, id ring.NodeID, call func(f
 func (c *testCluster) queryLog(action fence.Action, reason fence.Reason) (entries []fence.Entry) {
 	for _, node := range c.Nodes {
 		if !node.Process.IsPaused() {
-			entries = append(entries, callAsAdministrator(c, node.ID, func(client fence.Client) ([]fence.Entry, error) {
+			entries = append(entries, callAsAdministrator(c, node.ID, func(client fence.Client) (*fence.LogPage, error) {
 				return client.QueryLog(fence.LogQuery{Action: action, Reason: reason, Limit: fence.MaxLogLimit})
-			})...)
+			}).Entries...)
 		}
 	}
 	return entries

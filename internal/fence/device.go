@@ -18,14 +18,20 @@ import (
 
 // After storage.PrefixFence, a device holds, with big-endian integers:
 //
-//	'h' log(1) slot(4)                   format(1) next_sequence
-//	'l' log(1) slot(4)                   format(1) Entry...
+//	'd' log(1)                           format(1) time of the newest dropped Entry
+//	'l' log(1) 0xff offset(8)            format(1) Entry...
 //	'p' job                              format(1) progress
 //	'q' blob_storage_key                 format(1) quarantinedCopy
 //	't' queue(1) trashed_at(8) random(8) format(1) Target
+//
+// Earlier releases wrote numbered slots, which stay until JobLog drops them:
+//
+//	'h' log(1) slot(4)                   format(1) next_sequence
+//	'l' log(1) slot(4)                   format(1) Entry...
 const (
 	formatVersion = 1
 
+	logDroppedTag = 'd'
 	logHeadTag    = 'h'
 	logTag        = 'l'
 	progressTag   = 'p'

@@ -1,32 +1,29 @@
 package fence
 
 import (
-	"cmp"
 	"encoding/binary"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
-
-	"github.com/tinylib/msgp/msgp"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/object"
 	"ringstore/internal/register"
-	"ringstore/internal/rpc"
 	"ringstore/internal/storage"
 )
 
 const (
-	// MaxLogLimit is the limit of LogQuery.Limit.
-	MaxLogLimit = 4096
 	// A slot takes no further entry once it has logSlotSize bytes.
 	logSlotSize = 4 << 10
 	// maxTextLength bounds the fields of an Entry that a request can choose.
 	maxTextLength = 2048
+	// offsetMarker precedes the offset in the key of a slot. It sorts after the numbered slots of earlier
+	// releases, which are therefore the oldest part of their log.
+	offsetMarker = 0xff
+	slotKeySize  = 12
 )
 
-// A device has one circular log for each class of entries, so that frequent ones never displace rare ones.
+// A device has one log for each class of entries, so that frequent ones never displace rare ones.
 const (
 	routineLog = iota
 	surplusLog
@@ -35,11 +32,15 @@ const (
 	logCount
 )
 
-var logSlotCounts = [logCount]uint64{routineLog: 1024, surplusLog: 1024, destructiveLog: 8192, incidentLog: 4096}
+// LogClasses names the logs of a device, in the order of LogPage.CompleteSince.
+var LogClasses = [logCount]string{routineLog: "routine", surplusLog: "surplus", destructiveLog: "destructive", incidentLog: "incidents"}
 
+// removalLog addresses each slot by the number of bytes that its log has received before it.
 type removalLog struct {
-	mutex         sync.Mutex
-	nextSequences [logCount]uint64
+	mutex       sync.Mutex
+	nextOffsets [logCount]uint64
+	// trimmedOffsets holds an offset below which each log has no slot, or 0.
+	trimmedOffsets [logCount]uint64
 }
 
 func selectLog(entry *Entry) int {
@@ -56,25 +57,42 @@ func selectLog(entry *Entry) int {
 	return destructiveLog
 }
 
-// loadLog finds the highest sequence of any slot, because batches may commit out of the order of their slots.
+func makeSlotKey(log int, offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeKey(logTag, byte(log), offsetMarker), offset)
+}
+
+// parseSlotOffset returns 0 for a numbered slot.
+func parseSlotOffset(key []byte) uint64 {
+	if len(key) != slotKeySize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(key[slotKeySize-8:])
+}
+
 func (d *device) loadLog() error {
-	return d.iterateValues(makeKey(logHeadTag), makeKey(logHeadTag, logCount), func(key, value []byte) (bool, error) {
-		body, err := removeFormatVersion(value)
+	for log := range logCount {
+		iterator, err := d.store.NewIterator(makeKey(logTag, byte(log)), makeKey(logTag, byte(log+1)))
 		if err != nil {
-			return false, err
+			return err
 		}
-		next, _, err := msgp.ReadUint64Bytes(body)
-		log := key[len(makeKey(logHeadTag))]
-		d.log.nextSequences[log] = max(d.log.nextSequences[log], next)
-		return true, err
-	})
+		if iterator.SeekGE(makeKey(logTag, byte(log))) {
+			d.log.trimmedOffsets[log] = parseSlotOffset(iterator.Key())
+		}
+		if iterator.Last() {
+			d.log.nextOffsets[log] = parseSlotOffset(iterator.Key()) + uint64(slotKeySize+len(iterator.Value()))
+		}
+		if err := iterator.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func truncateText[Text ~string](text Text) Text { return text[:min(len(text), maxTextLength)] }
 
 // appendLog adds entries to batch, so that they are durable exactly if their removals are. It never blocks.
 func (d *device) appendLog(batch *storage.Batch, entries []Entry) {
-	d.encodeSlots(entries, func(log int, contents []byte) { d.log.allocateSlot(log).setContents(batch, contents) })
+	d.encodeSlots(entries, func(log int, contents []byte) { d.log.appendSlot(batch, log, contents) })
 }
 
 // encodeSlots calls store with the contents of each slot that entries need.
@@ -104,31 +122,35 @@ func (d *device) encodeSlots(entries []Entry, store func(log int, contents []byt
 }
 
 type logSlot struct {
-	log      int
-	sequence uint64
+	log int
+	key []byte
 }
 
-func (l *removalLog) allocateSlot(log int) logSlot {
+func (l *removalLog) appendSlot(batch *storage.Batch, log int, contents []byte) logSlot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.nextSequences[log]++
-	return logSlot{log, l.nextSequences[log] - 1}
+	slot := logSlot{log: log, key: makeSlotKey(log, l.nextOffsets[log])}
+	l.nextOffsets[log] += uint64(slotKeySize + len(contents))
+	batch.Set(slot.key, contents)
+	return slot
 }
 
-// isOverwritten reports whether the log has wrapped around since slot was allocated.
-func (l *removalLog) isOverwritten(slot logSlot) bool {
+func (l *removalLog) getNextOffset(log int) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.nextSequences[slot.log]-slot.sequence > logSlotCounts[slot.log]
+	return l.nextOffsets[log]
 }
 
-func (s logSlot) makeKey(tag byte) []byte {
-	return binary.BigEndian.AppendUint32(makeKey(tag, byte(s.log)), uint32(s.sequence%logSlotCounts[s.log]))
+func (l *removalLog) getTrimmedOffset(log int) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.trimmedOffsets[log]
 }
 
-func (s logSlot) setContents(batch *storage.Batch, contents []byte) {
-	batch.Set(s.makeKey(logTag), contents)
-	batch.Set(s.makeKey(logHeadTag), msgp.AppendUint64([]byte{formatVersion}, s.sequence+1))
+func (l *removalLog) setTrimmedOffset(log int, offset uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.trimmedOffsets[log] = offset
 }
 
 func (d *device) commitWithLog(batch *storage.Batch, entries []Entry) error {
@@ -153,54 +175,4 @@ func (s *Server) writeLog(entries []Entry) {
 			slog.Error("no device has stored entries of the removal log", "entry_count", len(chunk), "error", err)
 		}
 	}
-}
-
-// Validate checks Limit and Action.
-func (q *LogQuery) Validate() error {
-	if q.Limit < 1 || q.Limit > MaxLogLimit {
-		return rpc.Errorf(rpc.CodeInvalid, "limit=%d is outside [1, %d]", q.Limit, MaxLogLimit)
-	}
-	actions := []Action{ActionTrashed, ActionRemoved, ActionRestored, ActionRefused, ActionQuarantined, ActionRebuilt, ActionUnknown}
-	if q.Action != "" && !slices.Contains(actions, q.Action) {
-		return rpc.Errorf(rpc.CodeInvalid, "unknown action=%.64q: expected one of %v", q.Action, actions)
-	}
-	return nil
-}
-
-func (q *LogQuery) matchesEntry(entry *Entry) bool {
-	return (q.Bucket == 0 || q.Bucket == entry.Bucket) && (q.Action == "" || q.Action == entry.Action) &&
-		(q.Reason == "" || q.Reason == entry.Reason) && strings.HasPrefix(string(entry.Key), string(q.Key))
-}
-
-func selectNewest(entries []Entry, limit int) []Entry {
-	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) })
-	return slices.Delete(entries, 0, max(len(entries)-limit, 0))
-}
-
-// handleQueryLog fails only if it can read no device.
-func (s *Server) handleQueryLog(_ rpc.Peer, query *LogQuery) (*entryList, error) {
-	if err := query.Validate(); err != nil {
-		return nil, err
-	}
-	var entries []Entry
-	errs := make([]error, len(s.devices))
-	for index, d := range s.devices {
-		errs[index] = d.iterateValues(makeKey(logTag), makeKey(logTag+1), func(_, value []byte) (bool, error) {
-			body, err := removeFormatVersion(value)
-			for len(body) > 0 && err == nil {
-				var entry Entry
-				if body, err = entry.UnmarshalMsg(body); err == nil && query.matchesEntry(&entry) {
-					entries = append(entries, entry)
-				}
-			}
-			if len(entries) >= 2*MaxLogLimit {
-				entries = selectNewest(entries, query.Limit)
-			}
-			return true, err
-		})
-	}
-	if !slices.Contains(errs, nil) {
-		return nil, errs[0]
-	}
-	return &entryList{selectNewest(entries, query.Limit)}, nil
 }

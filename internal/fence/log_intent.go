@@ -20,9 +20,7 @@ func (s *Server) writeIntent(entries []Entry) (intent *logIntent, err error) {
 		batch := &storage.Batch{UsesReserve: true}
 		intent = &logIntent{device: d}
 		d.encodeSlots(entries, func(log int, contents []byte) {
-			slot := d.log.allocateSlot(log)
-			slot.setContents(batch, contents)
-			intent.slots = append(intent.slots, slot)
+			intent.slots = append(intent.slots, d.log.appendSlot(batch, log, contents))
 		})
 		if err = storage.CommitAndWait(d.Runtime, d.store, batch); err == nil {
 			return intent, nil
@@ -34,17 +32,17 @@ func (s *Server) writeIntent(entries []Entry) (intent *logIntent, err error) {
 // replaceEntries atomically replaces the entries of the intent with outcomes, in the same slots if possible.
 func (i *logIntent) replaceEntries(outcomes []Entry) error {
 	d, batch := i.device, &storage.Batch{UsesReserve: true}
-	unused := slices.DeleteFunc(i.slots, d.log.isOverwritten)
+	unused := i.slots
 	d.encodeSlots(outcomes, func(log int, contents []byte) {
 		if index := slices.IndexFunc(unused, func(slot logSlot) bool { return slot.log == log }); index >= 0 {
-			unused[index].setContents(batch, contents)
+			batch.Set(unused[index].key, contents)
 			unused = slices.Delete(unused, index, index+1)
 		} else {
-			d.log.allocateSlot(log).setContents(batch, contents)
+			d.log.appendSlot(batch, log, contents)
 		}
 	})
 	for _, slot := range unused {
-		batch.Delete(slot.makeKey(logTag))
+		batch.Delete(slot.key)
 	}
 	err := storage.CommitAndWait(d.Runtime, d.store, batch)
 	if err == nil {

@@ -12,14 +12,14 @@ import (
 func TestRestartReusesNoSlotThatWasCommittedOutOfOrder(t *testing.T) {
 	d := &device{store: memstore.New(sched.System{}, memstore.Options{})}
 	var first, second storage.Batch
-	d.log.allocateSlot(destructiveLog).setContents(&first, []byte{formatVersion})
-	d.log.allocateSlot(destructiveLog).setContents(&second, []byte{formatVersion})
+	d.log.appendSlot(&first, destructiveLog, []byte{formatVersion})
+	d.log.appendSlot(&second, destructiveLog, []byte{formatVersion})
 	testutil.RequireNoError(t, storage.CommitAndWait(sched.System{}, d.store, &second))
 	testutil.RequireNoError(t, storage.CommitAndWait(sched.System{}, d.store, &first))
 
 	restarted := &device{store: d.store}
 	testutil.RequireNoError(t, restarted.loadLog())
-	if slot := restarted.log.allocateSlot(destructiveLog); slot.sequence != 2 {
-		t.Errorf("sequence=%d, expected 2", slot.sequence)
+	if offset, expected := restarted.log.getNextOffset(destructiveLog), d.log.getNextOffset(destructiveLog); offset != expected {
+		t.Errorf("next_offset=%d, expected %d", offset, expected)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple Target Plan Request Result JobStatus DaemonStatus NodeStatus Entry LogQuery entryList jobList planRequest retirementList restoreRequest RestoreResult progress quarantinedCopy
+//msgp:vartuple Target Plan Request Result JobStatus DaemonStatus NodeStatus Entry LogQuery LogPage jobList planRequest retirementList restoreRequest RestoreResult progress quarantinedCopy
 //msgp:limit arrays:65536 maps:16
 
 var (
@@ -20,7 +20,7 @@ var (
 	removeMethod      = rpc.NewMethod[Request, Result](rpc.FenceMethods+3, "fence.remove", rpc.RoleDaemon)
 	retirementsMethod = rpc.NewMethod[retirementList, rpc.Empty](rpc.FenceMethods+4, "fence.add_retirements", rpc.RoleNode)
 	statusMethod      = rpc.NewMethod[rpc.Empty, NodeStatus](rpc.FenceMethods+5, "fence.get_status", rpc.RoleAdmin)
-	logMethod         = rpc.NewMethod[LogQuery, entryList](rpc.FenceMethods+6, "fence.query_log", rpc.RoleAdmin)
+	logMethod         = rpc.NewMethod[LogQuery, LogPage](rpc.FenceMethods+6, "fence.query_log", rpc.RoleAdmin)
 	restoreMethod     = rpc.NewMethod[restoreRequest, RestoreResult](rpc.FenceMethods+7, "fence.restore", rpc.RoleAdmin)
 )
 
@@ -48,6 +48,7 @@ const (
 const (
 	JobRetirements  Job = "retirements"
 	JobObjectCounts Job = "object-counts"
+	JobLog          Job = "log"
 	JobAudit        Job = "audit"
 )
 
@@ -197,7 +198,14 @@ type RestoreResult struct {
 	DueRuleID string
 }
 
-type entryList struct{ Entries []Entry }
+// LogPage is the result of a LogQuery.
+type LogPage struct {
+	// Entries holds the newest matching entries, oldest first.
+	Entries []Entry
+	// CompleteSince holds, for each of the LogClasses, the time in Unix milliseconds after which no device has
+	// dropped an entry, or 0 if none ever has.
+	CompleteSince [4]int64
+}
 
 type jobList struct{ Jobs []Job }
 

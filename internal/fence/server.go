@@ -121,6 +121,7 @@ func NewServer(dependencies Dependencies) (*Server, error) {
 		s.newDeviceJob(JobCleanup, versions, cleanupRules.newPlanner),
 		s.newDeviceJob(JobExpiry, versions, expiryRules.newPlanner),
 		s.newDeviceJob(JobPurge, versions, purgeRules.newPlanner),
+		s.newDeviceJob(JobLog, nil, newLogTrimmer),
 		s.newDeviceJob(JobAudit, nil, newQuarantine, newAuditor),
 	}
 	for _, j := range s.jobs {

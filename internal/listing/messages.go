@@ -15,6 +15,7 @@ import (
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleDaemon
 	readerRoles = writerRoles | rpc.RoleGateway
+	usageRoles  = readerRoles | rpc.RoleAdmin
 	// maxListLength is the array limit of the decoders in this file.
 	maxListLength = 4096
 	// maxBatchBytes is the size at which a batch of entries is closed.
@@ -24,10 +25,10 @@ const (
 var (
 	feedMethod           = rpc.NewMethod[feedRequest, feedReply](rpc.ListingMethods, "listing.feed", writerRoles)
 	scanMethod           = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+1, "listing.scan", readerRoles)
-	usageMethod          = rpc.NewMethod[shardRequest, usageReply](rpc.ListingMethods+2, "listing.usage", readerRoles)
+	usageMethod          = rpc.NewMethod[shardRequest, usageReply](rpc.ListingMethods+2, "listing.usage", usageRoles)
 	createMethod         = rpc.NewMethod[createRequest, createReply](rpc.ListingMethods+3, "listing.create", writerRoles)
 	putBoundaryMethod    = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+4, "listing.put_boundary", writerRoles)
-	getBoundariesMethod  = rpc.NewMethod[boundaryRequest, boundaryReply](rpc.ListingMethods+5, "listing.get_boundaries", readerRoles)
+	getBoundariesMethod  = rpc.NewMethod[boundaryRequest, boundaryReply](rpc.ListingMethods+5, "listing.get_boundaries", usageRoles)
 	dropMethod           = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+6, "listing.drop", writerRoles)
 	handoverMethod       = rpc.NewMethod[handoverRequest, handoverReply](rpc.ListingMethods+7, "listing.handover", rpc.RoleNode)
 	repairMethod         = rpc.NewMethod[repairRequest, repairReply](rpc.ListingMethods+8, "listing.repair", writerRoles)

@@ -192,11 +192,11 @@ func (s *staleReconstructor) startRebalance() error {
 func (s *staleReconstructor) countStaleRequests(h host) (refusedCount, removedCount int, err error) {
 	for _, query := range []fence.LogQuery{{Action: fence.ActionRefused}, {Action: fence.ActionTrashed, Reason: fence.ReasonSurplus}} {
 		query.Limit = fence.MaxLogLimit
-		entries, err := s.makeFenceClient(h).QueryLog(query)
+		page, err := s.makeFenceClient(h).QueryLog(query)
 		if err != nil {
 			return 0, 0, err
 		}
-		for _, entry := range entries {
+		for _, entry := range page.Entries {
 			switch {
 			case entry.Epoch > s.held.epoch || entry.Time < s.held.pausedAt:
 			case entry.Action == fence.ActionTrashed:

@@ -40,7 +40,7 @@ var restrictedNames = map[string][]string{
 	// Only removeRecordLocked deletes a record. The others delete entries of their own indexes.
 	"Delete": {
 		"register/replica.go:removeRecordLocked", "register/replica.go:putRecordLocked", "register/replica_checkpoint.go:pruneChanges",
-		"redundancy/progress_store.go", "fence/trash.go", "fence/audit.go", "fence/log_intent.go", "storage/",
+		"redundancy/progress_store.go", "fence/trash.go", "fence/audit.go", "fence/log_intent.go", "fence/log_trim.go", "storage/",
 	},
 }
 
