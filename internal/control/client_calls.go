@@ -63,12 +63,13 @@ func (c *Client) ChangeBucket(change BucketChange) (*ChangeReply, error) {
 // StartDevices issues a new incarnation to each device. The node persists the incarnations, then
 // calls ConfirmDevices, and only then lets the devices vote. Unless current is nil, the request fails
 // with rpc.CodeConflict if another process has confirmed an incarnation that current lacks.
-func (c *Client) StartDevices(current *catalog.Map, devices []DevicePosition) (*StartReply, error) {
-	request := &StartRequest{ID: c.makeRequestID(), Devices: devices}
-	for index := 0; current != nil && index < len(devices); index++ {
-		request.Known = append(request.Known, current.FindDevice(devices[index].Device).Incarnation)
+// It sets request.ID and request.Known.
+func (c *Client) StartDevices(current *catalog.Map, request StartRequest) (*StartReply, error) {
+	request.ID, request.Known = c.makeRequestID(), nil
+	for index := 0; current != nil && index < len(request.Devices); index++ {
+		request.Known = append(request.Known, current.FindDevice(request.Devices[index].Device).Incarnation)
 	}
-	return callLeader(c, StartDevicesMethod, request, changeAttemptTimeout)
+	return callLeader(c, StartDevicesMethod, &request, changeAttemptTimeout)
 }
 
 // ConfirmDevices records the positions of devices that have persisted their new incarnations. A

@@ -35,7 +35,16 @@ type StartRequest struct {
 	Devices []DevicePosition
 	// Known, unless it is empty, holds the incarnation of each of Devices in the catalog of the caller.
 	Known []catalog.Incarnation
+	// Stopped holds the devices on whose disks the previous incarnation has recorded its stop.
+	Stopped []ring.DeviceID
+	// Damaged holds the devices that know that they have lost data, whatever their positions are.
+	Damaged []ring.DeviceID
+	// Witnessed is as in a Heartbeat.
+	Witnessed []DevicePosition
 }
+
+// PositionAnnouncement gives another node the durable positions of the caller's devices.
+type PositionAnnouncement struct{ Devices []DevicePosition }
 
 // StartedDevice is the controller's answer for one device.
 type StartedDevice struct {
@@ -102,6 +111,8 @@ type Heartbeat struct {
 	Statistics Statistics
 	Probes     []PeerProbe
 	Repair     RepairState
+	// Witnessed holds the positions that other nodes have announced to this one.
+	Witnessed []DevicePosition
 }
 
 // HeartbeatReply grants a CatalogLease, which counts once the node has Revision.

@@ -4,6 +4,7 @@ package control
 
 import (
 	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -517,8 +518,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -552,6 +553,14 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Repair")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
+	for za0003 := range z.Witnessed {
+		o, err = z.Witnessed[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed", za0003)
+			return
+		}
 	}
 	return
 }
@@ -665,6 +674,31 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed")
+			return
+		}
+		if zb0005 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Witnessed) >= int(zb0005) {
+			z.Witnessed = (z.Witnessed)[:zb0005]
+		} else {
+			z.Witnessed = make([]DevicePosition, zb0005)
+		}
+		for za0003 := range z.Witnessed {
+			bts, err = z.Witnessed[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -687,7 +721,10 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0002 := range z.Probes {
 		s += 1 + z.Probes[za0002].Node.Msgsize() + msgp.DurationSize
 	}
-	s += z.Repair.Msgsize()
+	s += z.Repair.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Witnessed {
+		s += z.Witnessed[za0003].Msgsize()
+	}
 	return
 }
 
@@ -1041,6 +1078,89 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Position) Msgsize() (s int) {
 	s = 1 + z.Incarnation.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PositionAnnouncement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Devices"
+	o = append(o, 0x81, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+	for za0001 := range z.Devices {
+		o, err = z.Devices[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PositionAnnouncement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zc76a82f1limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Devices":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices")
+				return
+			}
+			if zb0002 > zc76a82f1limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Devices) >= int(zb0002) {
+				z.Devices = (z.Devices)[:zb0002]
+			} else {
+				z.Devices = make([]DevicePosition, zb0002)
+			}
+			for za0001 := range z.Devices {
+				bts, err = z.Devices[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Devices", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PositionAnnouncement) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Devices {
+		s += z.Devices[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1829,9 +1949,9 @@ func (z *StartReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StartRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1854,6 +1974,36 @@ func (z *StartRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Known[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Known", za0002)
+			return
+		}
+	}
+	// string "Stopped"
+	o = append(o, 0xa7, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stopped)))
+	for za0003 := range z.Stopped {
+		o, err = z.Stopped[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stopped", za0003)
+			return
+		}
+	}
+	// string "Damaged"
+	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0004 := range z.Damaged {
+		o, err = z.Damaged[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged", za0004)
+			return
+		}
+	}
+	// string "Witnessed"
+	o = append(o, 0xa9, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
+	for za0005 := range z.Witnessed {
+		o, err = z.Witnessed[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed", za0005)
 			return
 		}
 	}
@@ -1934,6 +2084,75 @@ func (z *StartRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Stopped":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stopped")
+				return
+			}
+			if zb0004 > zc76a82f1limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Stopped) >= int(zb0004) {
+				z.Stopped = (z.Stopped)[:zb0004]
+			} else {
+				z.Stopped = make([]ring.DeviceID, zb0004)
+			}
+			for za0003 := range z.Stopped {
+				bts, err = z.Stopped[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stopped", za0003)
+					return
+				}
+			}
+		case "Damaged":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+			if zb0005 > zc76a82f1limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Damaged) >= int(zb0005) {
+				z.Damaged = (z.Damaged)[:zb0005]
+			} else {
+				z.Damaged = make([]ring.DeviceID, zb0005)
+			}
+			for za0004 := range z.Damaged {
+				bts, err = z.Damaged[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damaged", za0004)
+					return
+				}
+			}
+		case "Witnessed":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed")
+				return
+			}
+			if zb0006 > zc76a82f1limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Witnessed) >= int(zb0006) {
+				z.Witnessed = (z.Witnessed)[:zb0006]
+			} else {
+				z.Witnessed = make([]DevicePosition, zb0006)
+			}
+			for za0005 := range z.Witnessed {
+				bts, err = z.Witnessed[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Witnessed", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1955,6 +2174,18 @@ func (z *StartRequest) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Known {
 		s += z.Known[za0002].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Stopped {
+		s += z.Stopped[za0003].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Damaged {
+		s += z.Damaged[za0004].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0005 := range z.Witnessed {
+		s += z.Witnessed[za0005].Msgsize()
 	}
 	return
 }

@@ -192,7 +192,7 @@ type testNode struct {
 func (c *testCluster) startNode(id int, found control.Position) *testNode {
 	node, device := &testNode{Follower: c.startFollower(rpc.NodePeer(ring.NodeID(id)))}, ring.DeviceID(id)
 	client := node.Client().WithTimeout(testTimeout)
-	reply, err := client.StartDevices(nil, []control.DevicePosition{{Device: device, Position: found}})
+	reply, err := client.StartDevices(nil, control.StartRequest{Devices: []control.DevicePosition{{Device: device, Position: found}}})
 	testutil.RequireNoError(c.t, err)
 	node.started = reply.Devices[0]
 	testutil.RequireNoError(c.t, client.ConfirmDevices([]control.DevicePosition{{Device: device, Position: control.Position{Incarnation: node.started.Incarnation}}}))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringstore/internal/control"
+	"ringstore/internal/controller/monitor"
 	"ringstore/internal/controller/state"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -11,8 +12,13 @@ import (
 
 func (l *leader) startDevices(caller rpc.Peer, request *control.StartRequest) (*control.StartReply, error) {
 	node := ring.NodeID(caller.ID)
-	observed := accessState(l, func(s *state.State) []control.DevicePosition { return l.monitor.ListNewPositions(s, node) })
-	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: &state.Start{Found: request.Devices, Observed: observed, Known: request.Known}})
+	l.updateMonitor(func(*state.State) { l.monitor.RecordWitnessed(node, request.Witnessed) })
+	// The wait fails only at the end of the term, and then so does the proposal.
+	l.waitUntil(2*monitor.WitnessTimeout, func() bool {
+		return accessState(l, func(s *state.State) bool { return l.monitor.MayStart(s.Map(), request, time.Now()) })
+	})
+	start := accessState(l, func(s *state.State) *state.Start { return l.monitor.PlanStart(s, node, request) })
+	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: start})
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,8 @@ func BenchmarkScale(b *testing.B) {
 					followers[index] = c.startFollower(rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(index + 1)})
 					return
 				}
-				_, err := c.newClient(rpc.NodePeer(ring.NodeID(index+1))).StartDevices(nil, []control.DevicePosition{{Device: ring.DeviceID(index + 1)}})
+				request := control.StartRequest{Devices: []control.DevicePosition{{Device: ring.DeviceID(index + 1)}}}
+				_, err := c.newClient(rpc.NodePeer(ring.NodeID(index+1))).StartDevices(nil, request)
 				testutil.RequireNoError(b, err)
 			})
 			measureCluster(b, c, followers)

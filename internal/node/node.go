@@ -25,6 +25,9 @@ const replyFlushDelay = 50 * time.Millisecond
 // Run serves the devices of settings, and S3 if settings.HasGateway, until ctx ends. allowEmpty
 // permits formatting an empty device directory.
 func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error) {
+	if err := checkNeverSuperseded(settings.StateDirectory); err != nil {
+		return err
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.RPCAddress)
 	if err != nil {
 		return fmt.Errorf("listen on rpc_address: %w", err)
@@ -34,21 +37,34 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
+	closeConnection := sync.OnceFunc(connection.Close)
+	defer closeConnection()
 	devices, err := openDevices(connection, settings.Devices, allowEmpty)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, devices.close()) }()
-	if err := devices.start(ctx, connection); err != nil {
+	disks, err := devices.start(ctx, connection)
+	if err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go stopWhenSuperseded(ctx, connection.Follower, disks, settings.StateDirectory, stop)
+	defer func() {
+		closeConnection()
+		if cause := context.Cause(ctx); errors.Is(cause, ErrSuperseded) {
+			err = errors.Join(err, cause)
+		} else if err := disks.MarkStopped(); err != nil {
+			slog.Warn("could not record the stop, so the next start causes a survey", "error", err)
+		}
+	}()
 
 	c, mux := newClients(connection, settings.S3), rpc.NewMux()
 	c.blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
 	services, err := NewServices(fence.Dependencies{
 		Environment: connection.Environment, Controller: connection.Client, Blobs: c.blobs, Records: c.records, Objects: c.objects,
-		Disks: devices.listDisks(), GetUsage: c.listings.GetUsage,
+		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
 	}, &object.Machine{}, listing.ServerOptions{}, mux)
 	if err != nil {
 		return err
@@ -56,6 +72,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	defer services.Close()
 	records := services.Records
 	connection.Follower.RegisterHandlers(mux)
+	disks.Register(mux)
 	prober := control.NewProber(connection.Endpoint, connection.Follower)
 	defer monitor{connection, devices, records, services.Repairs, services.Feeder}.start(ctx, mux)()
 
@@ -71,11 +88,11 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	go reportFinishedRebuilds(ctx, connection)
 	go limitHeapGrowth(ctx)
 	go connection.Follower.RunHeartbeat(func() control.Heartbeat {
-		heartbeat := services.MakeHeartbeat(devices.listHeartbeats())
+		heartbeat := services.MakeHeartbeat(disks)
 		heartbeat.Probes = prober.Probe(ctx)
 		return heartbeat
 	})
-	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(devices))
+	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(disks.Disks))
 	if !settings.HasGateway {
 		<-ctx.Done()
 		return nil

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"ringstore/internal/blob"
 	"ringstore/internal/control"
 	"ringstore/internal/fence"
@@ -19,13 +17,12 @@ type Services struct {
 	Feeder  *listing.Feeder
 	Repairs *redundancy.Server
 	shards  *listing.Server
-	disks   []register.Disk
 }
 
 // NewServices adds all handlers to mux. It sets d.Replicas and d.IsSubstitute. The caller starts
 // Records once mux is served, and must Close the result.
 func NewServices(d fence.Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux) (_ *Services, err error) {
-	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records), disks: d.Disks}
+	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records)}
 	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, s.Feeder); err != nil {
 		return nil, err
 	}
@@ -50,16 +47,12 @@ func NewServices(d fence.Dependencies, machine register.Machine, shardOptions li
 	return s, nil
 }
 
-// MakeHeartbeat returns the node's heartbeat, for which it completes devices.
-func (s *Services) MakeHeartbeat(devices []control.DeviceHeartbeat) control.Heartbeat {
-	for _, disk := range s.disks {
-		if index := slices.IndexFunc(devices, func(device control.DeviceHeartbeat) bool { return device.Device == disk.ID }); index >= 0 {
-			devices[index].CorruptCopyCount = disk.Blobs.CountCorruptions()
-		}
-	}
-	statistics := s.Repairs.Statistics()
-	statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
-	return control.Heartbeat{Devices: devices, Statistics: statistics, Repair: s.Repairs.DescribeRepair()}
+// MakeHeartbeat returns the node's heartbeat. The caller repeats it every control.HeartbeatInterval.
+func (s *Services) MakeHeartbeat(disks *DiskSet) control.Heartbeat {
+	heartbeat := disks.makeHeartbeat()
+	heartbeat.Statistics, heartbeat.Repair = s.Repairs.Statistics(), s.Repairs.DescribeRepair()
+	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
+	return heartbeat
 }
 
 // Close stops the search for substitute daemons, the listing shards and the feed.

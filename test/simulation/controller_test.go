@@ -227,7 +227,9 @@ func (l *leader) waitForNodes(result state.Result, err error) (*control.ChangeRe
 }
 
 func (l *leader) startDevices(node ring.NodeID, request *control.StartRequest) (*control.StartReply, error) {
-	start := &state.Start{Found: request.Devices, Observed: l.monitor.ListNewPositions(l.state, node), Known: request.Known}
+	l.monitor.RecordWitnessed(node, request.Witnessed)
+	waitUntil(l.process, 2*monitor.WitnessTimeout, func() bool { return l.monitor.MayStart(l.state.Map(), request, l.process.Now()) })
+	start := l.monitor.PlanStart(l.state, node, request)
 	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: start})
 	if err == nil {
 		l.monitor.RecordStart(node, l.process.Now())

@@ -43,6 +43,7 @@ func (f *faultSet) listFaults() []sim.Fault {
 	}
 	return []sim.Fault{
 		{Name: "crash_node", Weight: 6, Inject: onHost(f.crashNode)},
+		{Name: "stop_node", Weight: 4, Inject: onHost(func(h *host) bool { h.stopNode(); return f.crashNode(h) })},
 		{Name: "crash_daemon", Weight: 2, Inject: onHost(f.crashDaemon)},
 		{Name: "crash_gateway", Weight: 2, Inject: f.crashGateway},
 		{Name: "cut_power", Weight: 1, Inject: f.cutPower},

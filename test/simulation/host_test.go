@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/config"
 	"ringstore/internal/control"
@@ -18,12 +17,13 @@ import (
 	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
+	"ringstore/internal/sched"
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testutil"
 )
 
-var incarnationKey = []byte{storage.PrefixNode, 'i'}
+var incarnationKey, stoppedKey = []byte{storage.PrefixNode, 'i'}, []byte{storage.PrefixNode, 's'}
 
 // disk is the medium of one device.
 type disk struct {
@@ -106,6 +106,30 @@ func (h *host) killNode() {
 	}
 }
 
+// inlineRuntime makes a Store commit before Commit returns.
+type inlineRuntime struct{ sched.System }
+
+func (inlineRuntime) Go(task func()) { task() }
+
+// stopNode is killNode, after which the disks are as node.DiskSet.MarkStopped leaves them.
+func (h *host) stopNode() {
+	isServing := h.services != nil
+	h.killNode()
+	if !isServing {
+		return
+	}
+	for _, d := range h.attached {
+		d.store = memstore.Open(inlineRuntime{}, d.store.Snapshot(), memstore.Options{})
+		batch := new(storage.Batch)
+		if incarnation := testutil.MustSucceed(d.store.Get(incarnationKey)); incarnation != nil {
+			batch.Set(stoppedKey, incarnation)
+		}
+		if err := d.store.Commit(batch, func(error) {}); err != nil {
+			h.reportViolation("record the stop of device=%d: %v", d.device, err)
+		}
+	}
+}
+
 func (h *host) cutPower() {
 	h.killNode()
 	h.daemon.Kill()
@@ -176,57 +200,27 @@ func readPosition(store *memstore.Store) control.Position {
 	return position
 }
 
-func listPositions(opened []*disk) (positions []control.DevicePosition) {
-	for _, d := range opened {
-		positions = append(positions, control.DevicePosition{Device: d.device, Position: readPosition(d.store)})
+func (h *host) runNode(f *follower, attached []*disk) {
+	var opened []register.Disk
+	for _, d := range attached {
+		opened = append(opened, register.Disk{ID: d.device, Store: d.store})
 	}
-	return positions
-}
-
-// startDisks obtains, persists and confirms the incarnations.
-func startDisks(f *follower, opened []*disk) (disks []register.Disk, err error) {
-	reply, err := f.controller.StartDevices(f.current, listPositions(opened))
-	if err != nil {
-		return nil, err
-	}
-	if !waitUntil(f, time.Minute, func() bool { return f.current.Revision >= reply.Revision }) {
-		return nil, fmt.Errorf("revision=%d did not arrive", reply.Revision)
-	}
-	for index, d := range opened {
-		started, batch := reply.Devices[index], &storage.Batch{UsesReserve: true}
-		batch.Set(incarnationKey, binary.BigEndian.AppendUint32(nil, uint32(started.Incarnation)))
-		if err := storage.CommitAndWait(f, d.store, batch); err != nil {
-			return nil, err
-		}
-		disks = append(disks, register.Disk{
-			ID: d.device, Incarnation: started.Incarnation, IsNew: started.IsFirst,
-			Store: d.store, Blobs: blob.NewDevice(d.device, started.Incarnation, d.store),
-		})
-	}
-	return disks, f.controller.ConfirmDevices(listPositions(opened))
-}
-
-func (h *host) runNode(f *follower, opened []*disk) {
-	disks, err := startDisks(f, opened)
-	for ; err != nil; disks, err = startDisks(f, opened) {
+	disks, err := node.StartDisks(f.getEnvironment(), f.controller, opened)
+	for ; err != nil; disks, err = node.StartDisks(f.getEnvironment(), f.controller, opened) {
 		f.Sleep(time.Second)
 	}
 	c, mux := h.newClients(f), rpc.NewMux()
 	c.blobs.LocalNode = h.id
 	h.services = testutil.MustSucceed(node.NewServices(fence.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
-		Disks: disks, GetUsage: c.listings.GetUsage,
+		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))
 	control.PollMethod.Handle(mux, f.answerPeer)
+	disks.Register(mux)
 	f.endpoint.Serve(mux)
 	h.services.Records.Start()
 	for ; ; f.Sleep(control.HeartbeatInterval) {
-		var devices []control.DeviceHeartbeat
-		for _, d := range opened {
-			device := control.DeviceHeartbeat{Device: d.device, Position: readPosition(d.store), IsOffline: d.store.Status().IsOffline}
-			devices = append(devices, device)
-		}
-		heartbeat := new(h.services.MakeHeartbeat(devices))
+		heartbeat := new(h.services.MakeHeartbeat(disks))
 		heartbeat.Revision = f.current.Revision
 		sentAt := f.Now()
 		control.HeartbeatMethod.Send(f.endpoint, control.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(control.HeartbeatInterval), func(reply *control.HeartbeatReply, err error) {

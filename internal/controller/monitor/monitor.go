@@ -21,6 +21,9 @@ type Monitor struct {
 	Permits Permits
 
 	nodes map[ring.NodeID]observation
+	// witnessed holds the positions of other nodes that each node has last reported, possibly none.
+	witnessed map[ring.NodeID][]control.DevicePosition
+	electedAt time.Time
 	// lateAt holds the latest time at which each node was up and had missed heartbeats.
 	lateAt map[ring.NodeID]time.Time
 	// downAt holds the time since which this leader has seen each device down.
@@ -47,6 +50,8 @@ func New(now time.Time) *Monitor {
 	return &Monitor{
 		Permits:        newPermits(now),
 		nodes:          map[ring.NodeID]observation{},
+		witnessed:      map[ring.NodeID][]control.DevicePosition{},
+		electedAt:      now,
 		lateAt:         map[ring.NodeID]time.Time{},
 		downAt:         map[ring.DeviceID]time.Time{},
 		renewals:       map[uint64]time.Time{},
@@ -77,6 +82,7 @@ func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *c
 		}
 	}
 	m.nodes[node] = observation{now, m.nodes[node].revision, heartbeat}
+	m.RecordWitnessed(node, heartbeat.Witnessed)
 	m.RecordRevision(node, min(heartbeat.Revision, s.Map().Revision))
 	// The lease runs from a time before the start of any later term, whose leader waits for it to lapse.
 	leaseDuration := max(0, m.confirmedAt.Add(control.CatalogLeaseDuration).Sub(now))
@@ -86,18 +92,6 @@ func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *c
 // RecordStart notes that node has received new incarnations.
 func (m *Monitor) RecordStart(node ring.NodeID, now time.Time) {
 	m.nodes[node] = observation{seenAt: now, revision: m.nodes[node].revision}
-}
-
-// ListNewPositions returns the positions of the last heartbeat of node that s has not recorded.
-func (m *Monitor) ListNewPositions(s *state.State, node ring.NodeID) (positions []control.DevicePosition) {
-	if heartbeat := m.nodes[node].heartbeat; heartbeat != nil {
-		for _, entry := range heartbeat.Devices {
-			if position := (control.DevicePosition{Device: entry.Device, Position: entry.Position}); s.IsNewPosition(position) {
-				positions = append(positions, position)
-			}
-		}
-	}
-	return positions
 }
 
 // RenewLease extends lease if it is live.

@@ -57,9 +57,7 @@ func (m *Monitor) PlanTick(s *state.State, now time.Time, timeLimit int64) *stat
 	m.tickedAt, tick.OverdueDevices = now, m.listOverdueDevices(s.Map(), now)
 	tick.ClusterTime = min(timeLimit, s.ClusterTime()+(elapsed+elapsed/slewDivisor).Milliseconds())
 	tick.Slew = time.Duration(max(tick.ClusterTime-s.ClusterTime(), 0))*time.Millisecond - elapsed
-	for node := range s.Map().AllNodes() {
-		tick.Positions = append(tick.Positions, m.ListNewPositions(s, node.ID)...)
-	}
+	tick.Positions = m.listNewPositions(s, func(ring.DeviceID) bool { return true })
 	return tick
 }
 

@@ -54,10 +54,11 @@ type Initialization struct {
 type Start struct {
 	// Found holds the positions on the disks.
 	Found []control.DevicePosition
-	// Observed holds the positions of the node's last heartbeat, which no Tick may have recorded yet.
+	// Observed holds reported positions, of any devices, that no Tick may have recorded yet.
 	Observed []control.DevicePosition
-	// Known is control.StartRequest.Known.
-	Known []catalog.Incarnation
+	// Known, Stopped and Damaged are those of the control.StartRequest.
+	Known            []catalog.Incarnation
+	Stopped, Damaged []ring.DeviceID
 }
 
 // Report is the part of a control.Report that is replicated.

@@ -1063,9 +1063,9 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Start) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Found"
-	o = append(o, 0x83, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
+	o = append(o, 0x85, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Found)))
 	for za0001 := range z.Found {
 		o, err = z.Found[za0001].MarshalMsg(o)
@@ -1091,6 +1091,26 @@ func (z *Start) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Known[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Known", za0003)
+			return
+		}
+	}
+	// string "Stopped"
+	o = append(o, 0xa7, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stopped)))
+	for za0004 := range z.Stopped {
+		o, err = z.Stopped[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stopped", za0004)
+			return
+		}
+	}
+	// string "Damaged"
+	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0005 := range z.Damaged {
+		o, err = z.Damaged[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged", za0005)
 			return
 		}
 	}
@@ -1172,6 +1192,44 @@ func (z *Start) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Stopped":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stopped")
+				return
+			}
+			if cap(z.Stopped) >= int(zb0005) {
+				z.Stopped = (z.Stopped)[:zb0005]
+			} else {
+				z.Stopped = make([]ring.DeviceID, zb0005)
+			}
+			for za0004 := range z.Stopped {
+				bts, err = z.Stopped[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stopped", za0004)
+					return
+				}
+			}
+		case "Damaged":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+			if cap(z.Damaged) >= int(zb0006) {
+				z.Damaged = (z.Damaged)[:zb0006]
+			} else {
+				z.Damaged = make([]ring.DeviceID, zb0006)
+			}
+			for za0005 := range z.Damaged {
+				bts, err = z.Damaged[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damaged", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1197,6 +1255,14 @@ func (z *Start) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0003 := range z.Known {
 		s += z.Known[za0003].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Stopped {
+		s += z.Stopped[za0004].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Damaged {
+		s += z.Damaged[za0005].Msgsize()
 	}
 	return
 }

@@ -43,21 +43,6 @@ func (t *transaction) checkOwnership(devices []control.DevicePosition) error {
 	return nil
 }
 
-// IsNewPosition reports whether entry is of the device's current incarnation and above its recorded position.
-func (s *State) IsNewPosition(entry control.DevicePosition) bool {
-	device := s.current.FindDevice(entry.Device)
-	return device != nil && device.Incarnation > 0 && device.Incarnation == entry.Position.Incarnation &&
-		entry.Position.Compare(s.ledger.Positions[entry.Device]) > 0
-}
-
-func (s *State) recordPositions(entries []control.DevicePosition) {
-	for _, entry := range entries {
-		if s.IsNewPosition(entry) {
-			s.ledger.Positions[entry.Device] = entry.Position
-		}
-	}
-}
-
 func (t *transaction) startDevices(start *Start) error {
 	if err := t.checkOwnership(start.Found); err != nil {
 		return err
@@ -70,27 +55,36 @@ func (t *transaction) startDevices(start *Start) error {
 		}
 	}
 	t.recordPositions(start.Observed)
-	delta := t.editCatalog()
+	delta, e := t.editCatalog(), t.newMembershipEditor()
+	t.markRevealedLosses(e, start.Observed)
 	for _, found := range start.Found {
-		device := *t.current.Devices[found.Device]
+		device := *e.Devices[found.Device]
 		started := t.issueIncarnation(&device, found.Position)
+		started.HasLostData = started.HasLostData || !started.IsFirst && slices.Contains(start.Damaged, device.ID)
 		device.Incarnation, device.IsOffline, device.OfflineSince = started.Incarnation, false, 0
+		// Positions are reported once a second, so only a recorded stop shows that the disk has all that it acknowledged.
+		if started.HasLostData || !started.IsFirst && !slices.Contains(start.Stopped, device.ID) {
+			device.UncleanIncarnation, device.UncleanRevision = started.Incarnation, delta.Revision
+			t.ledger.UncleanStarts[device.ID] = uncleanStart{Found: found.Position, Incarnation: started.Incarnation}
+		}
 		if started.HasLostData {
 			device.LostIncarnation = started.Incarnation
+			delete(t.ledger.UncleanStarts, device.ID)
 		}
-		delta.Devices = append(delta.Devices, &device)
+		e.Devices[device.ID] = &device
 		t.result.Started = append(t.result.Started, started)
 	}
 	node := *t.current.Nodes[t.command.Node]
 	// A device that its node could not start stays down, from the time at which the node went down.
-	for _, device := range t.current.ListNodeDevices(node.ID) {
+	for _, device := range e.ListNodeDevices(node.ID) {
 		isStarted := slices.ContainsFunc(start.Found, func(found control.DevicePosition) bool { return found.Device == device.ID })
 		if node.IsDown && !isStarted && !device.IsOffline {
 			offline := *device
 			offline.IsOffline, offline.OfflineSince = true, node.DownSince
-			delta.Devices = append(delta.Devices, &offline)
+			e.Devices[device.ID] = &offline
 		}
 	}
+	delta.Devices = listReplaced(t.current.Devices, e.Devices)
 	node.IsDown, node.DownSince = false, 0
 	delta.Nodes = []*catalog.Node{&node}
 	return nil

@@ -44,6 +44,8 @@ type ledger struct {
 
 	// Positions holds the highest position that each device has reported as durable.
 	Positions map[ring.DeviceID]control.Position
+	// UncleanStarts holds the latest start of each device that followed a crash and has shown no loss.
+	UncleanStarts map[ring.DeviceID]uncleanStart
 	// UnlistedEpochs holds the ring epoch at which each device last left its last list.
 	UnlistedEpochs map[ring.DeviceID]ring.Epoch
 	Holds          Holds
@@ -93,6 +95,7 @@ func New() *State {
 		current: catalog.NewMap(),
 		ledger: ledger{
 			Positions:       map[ring.DeviceID]control.Position{},
+			UncleanStarts:   map[ring.DeviceID]uncleanStart{},
 			UnlistedEpochs:  map[ring.DeviceID]ring.Epoch{},
 			RetirementTimes: map[ring.NodeID]int64{},
 			Leases:          map[ring.NodeID][]control.Lease{},

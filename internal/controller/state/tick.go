@@ -24,6 +24,7 @@ func (t *transaction) applyTick(tick *Tick) {
 	t.cancelAbandonedDeletions()
 
 	e := t.newMembershipEditor()
+	t.markRevealedLosses(e, tick.Positions)
 	e.markNodes(tick.DownNodes, liveness{isDown: true})
 	e.markNodes(tick.UnreachableNodes, liveness{isDown: true, isUnreachable: true})
 	e.markNodes(tick.UpNodes, liveness{})
