@@ -35,6 +35,9 @@ The evidence needs no hash. The placement epoch fixes the list and loss generati
 - **Counts are the maximum of the ledger and the nodes' gauges.** Checkpoints must continue without controllers, so the node still stores
   what its daemon has found. Putting every count into Raft would make the temporary owner of a short outage hand its partitions back with
   counts whose keys nobody knows, which forces a scan.
+- **Only the process that has counted may lower a count.** The first version let any daemon of the reporting node lower it to what that node
+  had stored. The simulation with cloned nodes found a false `ok`: a superseded process had stored the count, so the real node had none.
+- **The inspected revision only rises.** A delayed report replaced a newer one in about 2% of the simulated runbooks, and the health stayed at `attention`.
 
 ## The suspected loss in the move's verification
 

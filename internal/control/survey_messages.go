@@ -36,9 +36,10 @@ type Survey struct {
 	Sequence uint32
 	// SurveyedAt is a cluster time in Unix milliseconds.
 	SurveyedAt int64
-	// Incomplete is kept up to date by Node. It stays when the evidence becomes obsolete, until the next result.
+	// Incomplete is kept up to date by Writer. It stays when the evidence becomes obsolete, until the next result.
 	Incomplete IncompleteCounts
-	Node       ring.NodeID
+	// Writer identifies the daemon process that has counted Incomplete, and holds the keys of those objects.
+	Writer uint64
 	// IsOfNextList means that the verification of a move has found every copy on the next list.
 	IsOfNextList bool
 	// IsRequested means that an administrator has asked for a new survey.
@@ -69,7 +70,7 @@ const (
 	SurveyFinished SurveyReportKind = iota + 1
 	// SurveyOfNextListFinished is the result of the verification of a move. It ignores Sequence.
 	SurveyOfNextListFinished
-	// SurveyCountsChanged replaces only Incomplete.
+	// SurveyCountsChanged replaces only Incomplete and Writer.
 	SurveyCountsChanged
 )
 

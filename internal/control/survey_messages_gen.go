@@ -316,11 +316,7 @@ func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Incomplete.Misplaced)
 	o = msgp.AppendInt64(o, z.Incomplete.Degraded)
 	o = msgp.AppendInt64(o, z.Incomplete.Lost)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
+	o = msgp.AppendUint64(o, z.Writer)
 	o = msgp.AppendBool(o, z.IsOfNextList)
 	o = msgp.AppendBool(o, z.IsRequested)
 	return
@@ -409,9 +405,9 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Node.UnmarshalMsg(bts)
+		z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Node")
+			err = msgp.WrapError(err, "Writer")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -447,7 +443,7 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Survey) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Node.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

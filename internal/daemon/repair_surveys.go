@@ -77,11 +77,6 @@ func (j *surveysJob) updateOwned(m *catalog.Map) {
 }
 
 func (j *surveysJob) exchangeSurveys(exchange control.SurveyExchange) error {
-	// The node must hold the counts before the controllers do, because a later daemon reports from those of the node.
-	err := j.backlog.save()
-	if err != nil {
-		return err
-	}
 	surveys, err := j.backlog.exchangeSurveys(exchange)
 	for index, survey := range surveys {
 		j.recorded[exchange.Queries[index]] = survey
@@ -99,8 +94,8 @@ func (j *surveysJob) orderScans(m *catalog.Map) {
 
 // digestMissingSurvey identifies the survey that placement needs, or returns 0 if it needs none. A move has its own.
 func (j *surveysJob) digestMissingSurvey(m *catalog.Map, placement ring.Placement, survey control.Survey) uint64 {
-	// Only the node that has found incomplete objects knows their keys.
-	hasForeignCounts := survey.Incomplete != (control.IncompleteCounts{}) && survey.Node != j.options.Node
+	// Only the process that has found incomplete objects knows their keys. What a node has stored proves no repair.
+	hasForeignCounts := survey.Incomplete != (control.IncompleteCounts{}) && survey.Writer != j.backlog.writer
 	isPeriodicDue := isSurveyOld(m, placement.Partition, survey, j.environment.Maps.ClusterTime()) &&
 		!slices.ContainsFunc(placement.BlobPrimaries(), m.IsDeviceDown)
 	isNeeded := !survey.IsCurrent(m, placement) || survey.IsRequested || hasForeignCounts || isPeriodicDue
@@ -127,16 +122,15 @@ func (j *surveysJob) makeReport(m *catalog.Map, placement ring.Placement) contro
 	}
 	counts := control.IncompleteCounts(progress.Incomplete)
 	report := control.SurveyReport{Partition: placement.Partition, Survey: control.Survey{
-		Epoch: placement.Epoch, LossSum: control.ComputeLossSum(m, placement), Sequence: survey.Sequence, Incomplete: counts,
+		Epoch: placement.Epoch, LossSum: control.ComputeLossSum(m, placement), Sequence: survey.Sequence,
+		Incomplete: counts, Writer: j.backlog.writer,
 	}}
 	hasCounts := survey.Incomplete != (control.IncompleteCounts{})
-	// Without current evidence, the node may have lost the progress from which it has reported.
-	isUpdate := hasCounts && counts != survey.Incomplete && survey.IsCurrent(m, placement)
 	switch digest := j.digestMissingSurvey(m, placement, survey); {
 	case digest != 0 && digest == progress.SurveyDigest && progress.Cursor == "":
 		report.Kind = control.SurveyFinished
-	case hasCounts && survey.Node != j.options.Node:
-	case isUpdate || counts.Lost > survey.Incomplete.Lost:
+	case hasCounts && survey.Writer != j.backlog.writer:
+	case hasCounts && counts != survey.Incomplete || counts.Lost > survey.Incomplete.Lost:
 		report.Kind = control.SurveyCountsChanged
 	}
 	return report

@@ -133,3 +133,15 @@ func TestPageOfEarlierScanDoesNotAdvanceSurvey(t *testing.T) {
 		t.Errorf("progress=%+v, expected a scan at its first page", progress)
 	}
 }
+
+// The node that has stored the count may have been a superseded process, so its absence does not show a repair.
+func TestRecordedCountFallsOnlyThroughRepair(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putObjects(3)
+	c.waitForCheckpoint()
+	c.deleteFirstCopy()
+	c.surveys[c.policy][0].Incomplete.Degraded = 1
+	c.restartDaemons()
+	c.waitForStatistics(control.Statistics{})
+	c.requireHealth(redundancy.Complete)
+}

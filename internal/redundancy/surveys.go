@@ -1,7 +1,10 @@
 package redundancy
 
 import (
+	"slices"
+
 	"ringstore/internal/control"
+	"ringstore/internal/register"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 )
@@ -15,10 +18,16 @@ func (s *Server) handleExchangeSurveys(request *surveyRequest) (*control.SurveyL
 	return s.reporter.ExchangeSurveys(&request.Exchange)
 }
 
-// handleInspection refuses while a replica recovers, because the work list omits its partition until then.
+// handleInspection refuses while a replica recovers, because the work list omits its partition until then. It also refuses
+// unless this process serves the devices at the revision, because the daemon reports each revision only once.
 func (s *Server) handleInspection(report *inspectionReport) (*rpc.Empty, error) {
 	if report.Policy >= ring.PolicyCount {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "unknown policy=%d", report.Policy)
+	}
+	m := s.environment.Maps.Current()
+	isSuperseded := slices.ContainsFunc(s.disks, func(disk register.Disk) bool { return m.FindDevice(disk.ID).Incarnation > disk.Incarnation })
+	if isSuperseded || report.Revision > m.Revision {
+		return nil, rpc.Errorf(rpc.CodeConflict, "report_revision=%d revision=%d is_superseded=%v", report.Revision, m.Revision, isSuperseded)
 	}
 	if count := s.replicas.Statistics().RecoveringCount; count > 0 {
 		return nil, rpc.Errorf(rpc.CodeConflict, "recovering_partitions=%d", count)

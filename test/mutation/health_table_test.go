@@ -11,6 +11,7 @@ var healthGroups = []mutationGroup{
 	}},
 	{[]string{"internal/daemon"}, []mutation{
 		{"survey-waits-for-scan", "daemon/repair_surveys.go", ` && progress.Cursor == ""`, ""},
+		{"foreign-count-needs-survey", "daemon/repair_surveys.go", " || hasForeignCounts", " || false && hasForeignCounts"},
 		{"survey-ignores-earlier-page", "daemon/repair_backlog.go", "if entry.isRestarted {", "if false {"},
 		{"findings-of-substitute-stay", "daemon/repair_backlog.go", "isForeign && loaded.isUnfinished()", "isForeign && false"},
 		{"inspection-after-event", "daemon/repair_changes.go", "return found && differsFrom", "return found && false && differsFrom"},

@@ -47,7 +47,7 @@ func (t *SurveyTable) ApplyReports(m *catalog.Map, node ring.NodeID, reports []c
 		}
 		_, isPrimary := FindReportedPlacement(m, node, control.PartitionEpoch{Partition: report.Partition, Epoch: report.Survey.Epoch})
 		if isPrimary && report.Survey.IsCurrent(m, placement) {
-			applySurveyResult(survey, report, node, clusterTime)
+			applySurveyResult(survey, report, clusterTime)
 		}
 	}
 }
@@ -61,17 +61,18 @@ func applySurveyRequest(survey *control.Survey, kind control.SurveyReportKind) {
 	}
 }
 
-func applySurveyResult(survey *control.Survey, report control.SurveyReport, node ring.NodeID, clusterTime int64) {
+func applySurveyResult(survey *control.Survey, report control.SurveyReport, clusterTime int64) {
 	isOfNextList, reported := report.Kind == control.SurveyOfNextListFinished, report.Survey
 	if reported.Sequence != survey.Sequence && !isOfNextList {
 		return
 	}
 	if report.Kind == control.SurveyCountsChanged {
-		survey.Incomplete, survey.Node = reported.Incomplete, node
+		survey.Incomplete, survey.Writer = reported.Incomplete, reported.Writer
 	} else if report.Kind == control.SurveyFinished || isOfNextList {
 		*survey = control.Survey{
 			Epoch: reported.Epoch, LossSum: reported.LossSum, Sequence: survey.Sequence + 1, SurveyedAt: clusterTime,
-			Incomplete: reported.Incomplete, Node: node, IsOfNextList: isOfNextList, IsRequested: isOfNextList && survey.IsRequested,
+			Incomplete: reported.Incomplete, Writer: reported.Writer, IsOfNextList: isOfNextList,
+			IsRequested: isOfNextList && survey.IsRequested,
 		}
 	}
 }
