@@ -124,6 +124,21 @@ func (m *Map) GetTrashCutoff(bucket *Bucket, clusterTime time.Time) time.Time {
 	return gaps.Subtract(clusterTime, m.Settings.TrashRetention)
 }
 
+// GetLatestGapTime returns the highest cluster time that the gaps and freezes show to have been reached.
+func (m *Map) GetLatestGapTime() (latest int64) {
+	gaps := slices.Clone(m.TimeGaps)
+	for _, freeze := range m.TrashFreezes {
+		gaps = append(gaps, freeze.Gaps...)
+	}
+	for _, gap := range gaps {
+		latest = max(latest, gap.Start)
+		if gap.End != openGapEnd {
+			latest = max(latest, gap.End)
+		}
+	}
+	return latest
+}
+
 func (m *Map) applyTimeGaps(delta *Delta) {
 	if len(delta.TimeGaps) > 0 {
 		m.TimeGaps = delta.TimeGaps

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -33,6 +34,8 @@ type admission struct {
 	startedAt time.Time
 	// requiredIndex is 0 until a leader has confirmed an entry.
 	requiredIndex uint64
+	// leaderGroupID is the group of that leader.
+	leaderGroupID uint64
 }
 
 // advance takes one step, given a probe of this controller that is newer than those of its peers.
@@ -56,8 +59,11 @@ func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error
 		a.logger.Info("caught up; voting", "applied_index", own.AppliedIndex)
 		return a.store.SetUint64([]byte(dataLossKey), 0)
 	case a.requiredIndex == 0 && a.confirmLeader(peers, &next):
+		if err := a.store.joinGroup(a.leaderGroupID); err != nil {
+			return err
+		}
 	case own.Log.Index == 0 && !own.HasLostData && len(peers) == a.controllerCount()-1:
-		return a.bootstrap()
+		return a.bootstrap(peers)
 	default:
 		mayOmit := time.Since(a.startedAt) >= omissionDelayFactor*a.options.ElectionTimeout
 		if next.minLog, next.mayVote = decideElection(own, peers, a.controllerCount(), mayOmit); !next.mayVote {
@@ -102,21 +108,35 @@ func (a *admission) confirmLeader(peers map[uint32]*probeReply, next *gate) bool
 		}
 		position, err := confirmLeaderMethod.Call(sched.System{}, a.endpoint, control.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(2*probeTimeout))
 		if err == nil {
-			a.requiredIndex, next.minTerm = position.Index, max(next.minTerm, position.Term)
+			a.requiredIndex, a.leaderGroupID, next.minTerm = position.Index, peer.GroupID, max(next.minTerm, position.Term)
 			return true
 		}
 	}
 	return false
 }
 
-// bootstrap requires that every controller has answered, and that none has more than the first entry.
-func (a *admission) bootstrap() error {
-	var configuration raft.Configuration
-	for index := range a.controllerCount() {
+func makeRaftConfiguration(controllerCount int) (configuration raft.Configuration) {
+	for index := range controllerCount {
 		id := formatServerID(uint32(index + 1))
 		configuration.Servers = append(configuration.Servers, raft.Server{ID: id, Address: raft.ServerAddress(id)})
 	}
-	if err := a.raft.BootstrapCluster(configuration).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
+	return configuration
+}
+
+// bootstrap requires that every controller has answered, and that none has more than the first entry.
+// The first controller chooses the identity of the group, unless another one has it already.
+func (a *admission) bootstrap(peers map[uint32]*probeReply) error {
+	groupID := a.store.getGroupID()
+	for _, peer := range peers {
+		groupID = cmp.Or(groupID, peer.GroupID)
+	}
+	if groupID == 0 && a.id != 1 {
+		return nil
+	}
+	if err := a.store.joinGroup(cmp.Or(groupID, generateGroupID())); err != nil {
+		return err
+	}
+	if err := a.raft.BootstrapCluster(makeRaftConfiguration(a.controllerCount())).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
 		return err
 	}
 	// An earlier attempt stored a term but no entry. The entry arrives from the first leader.

@@ -1,40 +1,52 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
 	"ringstore/internal/enrollment"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
 
-// serveCredentials registers the handlers that need the authority. None of them needs a leader, except
-// for the join of a node.
+// identityCheckTimeout is below the timeout of a client's attempt.
+const identityCheckTimeout = 1500 * time.Millisecond
+
+// serveCredentials registers the handlers that need the authority. Every controller serves them.
 func (c *controller) serveCredentials(mux *rpc.Mux) {
 	authority, leaderClient := c.options.Authority, control.NewClient(sched.System{}, c.endpoint, c.controllerCount())
-	server := &enrollment.Server{Authority: authority, Controllers: c.options.ControllerAddresses, AdmitNode: leaderClient.AdmitNode, Logger: c.logger}
+	server := &enrollment.Server{
+		Authority: authority, Controllers: c.options.ControllerAddresses, AdmitNode: leaderClient.AdmitNode, Logger: c.logger,
+		CheckCreator: func(creator rpc.Peer) error { return c.checkIdentity(leaderClient, creator) },
+	}
+	checkMayIssue := func(caller rpc.Peer) error {
+		return cmp.Or(c.checkAuthority(), c.checkIdentity(leaderClient.WithTimeout(identityCheckTimeout), caller))
+	}
 	c.endpoint.HandleJoins(server.ServeJoin)
 	control.RenewCertificateMethod.Handle(mux, func(caller rpc.Peer, request *control.RenewalRequest) (*control.RenewalReply, error) {
-		if err := c.checkMayIssue(); err != nil {
+		if err := checkMayIssue(caller); err != nil {
 			return nil, err
 		}
 		certificate, err := authority.Sign(caller, request.PublicKey)
 		return &control.RenewalReply{Certificate: certificate}, err
 	})
-	control.CreateTokenMethod.Handle(mux, func(_ rpc.Peer, spec *control.TokenSpec) (*control.CreatedToken, error) {
-		if err := c.checkMayIssue(); err != nil {
+	control.CreateTokenMethod.Handle(mux, func(caller rpc.Peer, spec *control.TokenSpec) (*control.CreatedToken, error) {
+		if err := checkMayIssue(caller); err != nil {
 			return nil, err
 		}
-		created, err := server.Tokens.CreateToken(*spec, time.Now())
+		created, err := server.Tokens.CreateToken(*spec, caller, time.Now())
 		if err == nil {
 			created.ControllerID = c.id
-			c.logger.Info("join token created", "token_id", created.Status.ID, "role", spec.Role, "max_uses", spec.MaxUseCount, "lifetime", spec.Lifetime)
+			c.logger.Info("join token created", "token_id", created.Status.ID, "creator", caller.String(), "role", spec.Role,
+				"max_uses", spec.MaxUseCount, "lifetime", spec.Lifetime)
 		}
 		return created, err
 	})
 	control.ListTokensMethod.Handle(mux, func(rpc.Peer, *rpc.Empty) (*control.TokenList, error) {
+		server.Tokens.RevokeByCreator(c.machine.getMap().IsRevoked)
 		return &control.TokenList{Tokens: server.Tokens.ListTokens(time.Now())}, nil
 	})
 	control.RevokeTokenMethod.Handle(mux, func(_ rpc.Peer, request *control.TokenRevocation) (*control.TokenList, error) {
@@ -42,8 +54,29 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 	})
 }
 
-// checkMayIssue keeps a holder of a replaced authority's key from obtaining a certificate of the new one.
-func (c *controller) checkMayIssue() error {
+// checkIdentity asks the leader whether peer is revoked, because this controller may not have applied the
+// revocation. Blank controllers have no leader yet, and must admit each other and the administrator who restores them.
+func (c *controller) checkIdentity(leaderClient *control.Client, peer rpc.Peer) error {
+	if c.isBlank.Load() && c.machine.getMap().Revision == 0 {
+		return nil
+	}
+	err := leaderClient.CheckIdentity(peer)
+	if rpc.GetCode(err) == rpc.CodeUnavailable {
+		return rpc.Errorf(rpc.CodeNotLeader, "credentials are issued only while a majority of the controllers confirms that %v is not revoked", peer)
+	}
+	return err
+}
+
+func (l *leader) answerIdentityQuery(_ rpc.Peer, query *control.IdentityQuery) (*rpc.Empty, error) {
+	peer, err := rpc.ParsePeer(query.Identity)
+	if err := cmp.Or(err, l.confirmations.Run(), l.checkTrusted()); err != nil {
+		return nil, err
+	}
+	return &rpc.Empty{}, state.CheckNotRevoked(l.machine.getMap(), peer)
+}
+
+// checkAuthority keeps a holder of a replaced authority's key from obtaining a certificate of the new one.
+func (c *controller) checkAuthority() error {
 	if c.options.Credentials.IsReplacingAuthority() {
 		return rpc.Errorf(rpc.CodeConflict, "controller_id=%d trusts two certificate authorities: finish their replacement first", c.id)
 	}

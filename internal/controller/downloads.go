@@ -81,10 +81,13 @@ func (d *download) readChunk(offset int) (*control.SnapshotReply, error) {
 }
 
 func (l *leader) fetchSnapshot(caller rpc.Peer, request *control.SnapshotRequest) (*control.SnapshotReply, error) {
+	if err := l.checkTrusted(); err != nil {
+		return nil, err
+	}
 	kind, current := completeCatalog, l.machine.getMap()
-	encode := func() []byte { return current.Snapshot().Encode() }
+	encode := func() []byte { return current.Snapshot().Append(nil) }
 	if !control.MayReadAccessKeys(caller.Role) {
-		kind, encode = catalogWithoutKeys, func() []byte { return current.Snapshot().WithoutAccessKeys().Encode() }
+		kind, encode = catalogWithoutKeys, func() []byte { return current.Snapshot().WithoutAccessKeys().Append(nil) }
 	}
 	if request.Offset != 0 {
 		return l.downloads.continueDownload(kind, request)

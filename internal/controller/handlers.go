@@ -4,6 +4,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringstore/internal/control"
+	"ringstore/internal/controller/state"
 	"ringstore/internal/rpc"
 )
 
@@ -13,6 +14,8 @@ const maxConcurrentCallCount = 4096
 func (c *controller) newMux() *rpc.Mux {
 	mux := rpc.NewMux()
 	probeMethod.Handle(mux, c.answerProbe)
+	listDigestsMethod.Handle(mux, c.listDigests)
+	handleOnLeader(c, mux, control.CheckIdentityMethod, (*leader).answerIdentityQuery)
 	handleOnLeader(c, mux, confirmLeaderMethod, (*leader).confirmPosition)
 
 	control.PollMethod.HandleAsync(mux, func(caller rpc.Peer, request *control.PollRequest, respond func(*control.PollReply, error)) {
@@ -53,6 +56,10 @@ func handleOnLeader[Request, Reply rpc.Message](c *controller, mux *rpc.Mux, met
 		l := c.leader.Load()
 		if l == nil {
 			return reply, c.makeRedirect()
+		}
+		// The endpoint may have checked the caller before this controller had applied its log.
+		if err := state.CheckNotRevoked(c.machine.getMap(), caller); err != nil {
+			return reply, err
 		}
 		if !slots.TryAcquire(1) {
 			return reply, rpc.Errorf(rpc.CodeOverloaded, "%s has call_count=%d in progress", method.Name, maxConcurrentCallCount)

@@ -27,8 +27,8 @@ func (l *leader) changeBucket(_ rpc.Peer, change *control.BucketChange) (*contro
 	return l.waitForNodes(result)
 }
 
-func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.ChangeReply, error) {
-	command, propose := state.Command{ID: change.ID, Administer: change}, l.propose
+func (l *leader) administer(caller rpc.Peer, change *control.AdminChange) (*control.ChangeReply, error) {
+	command, propose := state.Command{ID: change.ID, Administrator: caller.String(), Administer: change}, l.propose
 	if change.Initialize != nil {
 		command = state.Command{ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()}}
 		if err := cmp.Or(l.restoration.checkNoOffers(), binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
@@ -93,6 +93,7 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
 func (l *leader) describeCluster() *control.Status {
 	status := accessState(l, func(s *state.State) *control.Status { return l.monitor.Describe(s, time.Now()) })
 	status.LeaderID, status.ReferenceTime, status.Controllers = l.id, l.getReferenceTime(), l.describeControllers()
+	status.IsStateDisputed, status.OutdatedProcesses = l.isStateDisputed(), l.listOutdatedProcesses()
 	counts := l.progress.Load().counts
 	status.MovingPartitionCount, status.HeldPartitionCount = max(status.JointPartitionCount, counts.MovingCount), counts.HeldCount
 	return status

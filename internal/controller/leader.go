@@ -34,6 +34,7 @@ type leader struct {
 	polls         pollQueue
 	downloads     downloadCache
 	restoration   restoration
+	followers     followerSet
 
 	// membershipMutex orders the changes that add nodes, so that each is judged with those before it.
 	membershipMutex sync.Mutex
@@ -67,6 +68,10 @@ func (c *controller) runLeader(ctx context.Context) {
 			return
 		}
 	}
+	// Nothing is served from a state that no other controller has confirmed or disputed.
+	if !l.compareStates() {
+		return
+	}
 	l.term, l.monitor = first.position.Term, monitor.New(time.Now())
 	l.progress.Store(new(rebalanceProgress))
 	l.confirmations = control.NewCoalescer(minConfirmInterval, func() error {
@@ -78,6 +83,8 @@ func (c *controller) runLeader(ctx context.Context) {
 	// These may outlive the term while they plan a ring. Command.Term voids what they then propose.
 	go l.runRebalancer()
 	go l.runTicks()
+	go l.runComparisons()
+	go l.runActivation()
 	l.servePolls()
 	c.leader.Store(nil)
 	c.logger.Info("no longer leading the controllers", "term", l.term)
@@ -107,15 +114,26 @@ func (l *leader) appendEntry(data []byte) (*outcome, error) {
 	return nil, l.makeRedirect()
 }
 
-func (l *leader) propose(command state.Command) (state.Result, error) {
+func (l *leader) appendCommand(command state.Command) (*outcome, error) {
 	command.Term, command.ReferenceTime = l.term, l.getReferenceTime()
 	data, err := command.Encode()
 	if err != nil {
-		return state.Result{}, err
+		return nil, err
 	}
 	response, err := l.appendEntry(data)
-	if err != nil || errors.Is(response.err, raft.ErrLeadershipLost) {
-		return state.Result{}, l.makeRedirect()
+	if err == nil && errors.Is(response.err, raft.ErrLeadershipLost) {
+		return nil, l.makeRedirect()
+	}
+	return response, err
+}
+
+func (l *leader) propose(command state.Command) (state.Result, error) {
+	if err := l.checkTrusted(); err != nil {
+		return state.Result{}, err
+	}
+	response, err := l.appendCommand(command)
+	if err != nil {
+		return state.Result{}, err
 	}
 	if response.delta != nil {
 		logDelta(l.logger, response.previous, response.delta)

@@ -34,6 +34,8 @@ func (c *controller) collectMetrics(samples telemetry.Samples) {
 }
 
 func collectStatusMetrics(samples telemetry.Samples, status *control.Status) {
+	samples.AddFlag("cluster_halted", "Whether the controllers refuse changes because their state is lost or disputed.", status.IsHalted())
+	samples.AddGauge("cluster_version", "Active cluster version.", float64(status.ClusterVersion))
 	samples.AddGauge("cluster_ring_epoch", "Current ring epoch.", float64(status.Epoch))
 	samples.AddGauge("cluster_nodes_up", "Nodes that send heartbeats.", float64(status.UpNodeCount))
 	samples.AddGauge("cluster_nodes_down", "Nodes that are marked down and still needed.", float64(status.DownNodeCount))

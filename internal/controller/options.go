@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringstore/internal/pki"
+	"ringstore/internal/rpc"
 )
 
 // Options configures one controller.
@@ -36,6 +37,8 @@ type Options struct {
 	// Raft takes a snapshot at most every snapshotInterval, after snapshotThreshold entries.
 	snapshotInterval  time.Duration
 	snapshotThreshold uint64
+	// supportedVersion defaults to rpc.SupportedClusterVersion.
+	supportedVersion rpc.ClusterVersion
 	// readWallClock, if set, replaces time.Now in probe replies.
 	readWallClock func() time.Time
 }

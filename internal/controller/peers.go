@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -84,9 +86,10 @@ func (c *controller) describeControllers() (controllers []control.ControllerStat
 	for index, address := range c.options.ControllerAddresses {
 		id := uint32(index + 1)
 		entry := c.peers.entries[id]
+		isForeign := entry.isReachable && entry.reply.GroupID != 0 && entry.reply.GroupID != c.store.getGroupID()
 		controllers = append(controllers, control.ControllerStatus{
-			ID: id, Address: address, IsReachable: entry.isReachable, IsVoter: entry.isReachable && entry.reply.IsAdmitted,
-			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median),
+			ID: id, Address: address, IsReachable: entry.isReachable, IsVoter: entry.isReachable && entry.reply.IsAdmitted && !isForeign,
+			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median), IsForeign: isForeign,
 		})
 	}
 	return controllers
@@ -103,17 +106,19 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 	if index := getStatistic("last_snapshot_index"); index > log.Index {
 		log = logPosition{getStatistic("last_snapshot_term"), index}
 	}
-	callerIndex, indexErr := c.store.getCounter(makeAppliedIndexKey(caller.ID))
-	dataLoss, lossErr := c.store.getCounter(dataLossKey)
+	l := c.leader.Load()
 	return &probeReply{
 		WallClock: c.readWallClock().UnixMilli(), Term: getStatistic("term"), Log: log, AppliedIndex: getStatistic("applied_index"),
-		CallerAppliedIndex: callerIndex, IsLeader: c.leader.Load() != nil, IsAdmitted: c.isAdmitted.Load(), HasLostData: dataLoss != 0,
-	}, cmp.Or(indexErr, lossErr)
+		CallerAppliedIndex: c.store.getCounter(makeAppliedIndexKey(caller.ID)), IsLeader: l != nil, IsAdmitted: c.isAdmitted.Load(),
+		HasLostData: c.store.getCounter(dataLossKey) != 0, GroupID: c.store.getGroupID(),
+		IsFollowed: l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
+	}, nil
 }
 
-// probePeers returns the replies of the other controllers by ID, and records how far their logs reach.
+// probePeers returns the replies of the other controllers by ID, and records how far the logs of the group reach.
 func (c *controller) probePeers() (map[uint32]*probeReply, error) {
-	results, deadline := make([]*probeReply, c.controllerCount()), time.Now().Add(probeTimeout)
+	results, failures := make([]*probeReply, c.controllerCount()), make([]error, c.controllerCount())
+	deadline := time.Now().Add(probeTimeout)
 	sched.ForEach(sched.System{}, len(results), len(results), func(index int) {
 		id := uint32(index + 1)
 		if id == c.id {
@@ -124,36 +129,57 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 		if err == nil && time.Now().Before(deadline) {
 			results[index] = reply
 		}
+		failures[index] = err
 		if c.peers.record(id, results[index]) {
-			c.logger.Warn("the reachability of a controller changed", "controller_id", id, "is_reachable", results[index] != nil, "error", err)
+			c.logger.Warn("the reachability of a controller changed",
+				"address", c.options.ControllerAddresses[index], "is_reachable", results[index] != nil, "error", err)
 		}
 	})
-	replies := map[uint32]*probeReply{}
+	replies, groupID := map[uint32]*probeReply{}, c.store.getGroupID()
 	for index, reply := range results {
-		if id := uint32(index + 1); reply != nil {
-			replies[id] = reply
+		// Only a cluster version that this release lacks makes a controller refuse another.
+		if rpc.GetCode(failures[index]) == rpc.CodeForbidden {
+			return nil, failures[index]
+		}
+		if reply == nil {
+			continue
+		}
+		id := uint32(index + 1)
+		replies[id] = reply
+		if reply.GroupID == groupID {
 			if err := c.store.raiseCounter(makeAppliedIndexKey(id), reply.AppliedIndex); err != nil {
-				return nil, err
+				return nil, fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
 			}
 		}
 	}
 	return replies, nil
 }
 
-// watchPeers probes the other controllers until ctx ends or the disk fails.
+// watchPeers probes the other controllers until ctx ends or this one cannot continue.
 func (c *controller) watchPeers(ctx context.Context) error {
 	admission := admission{controller: c, startedAt: time.Now()}
 	for interval := time.Duration(0); sched.SleepContext(ctx, interval); {
+		c.requestDigests()
 		peers, probeErr := c.probePeers()
 		own, err := c.answerProbe(c.endpoint.Peer(), nil)
-		c.peers.record(c.id, own)
-		interval, err = c.options.ElectionTimeout, cmp.Or(probeErr, err)
-		if err == nil && !own.IsAdmitted {
-			interval, err = c.options.ElectionTimeout/5, admission.advance(own, peers)
+		if err := cmp.Or(probeErr, err, c.store.checkIntact(), c.machine.checkVersion(), c.checkNotOutvoted()); err != nil {
+			return err
 		}
+		c.peers.record(c.id, own)
+		c.isBlank.Store(isBlank(own) && !slices.ContainsFunc(slices.Collect(maps.Values(peers)), func(p *probeReply) bool { return !isBlank(p) }))
+		members, err := selectGroupMembers(own, peers)
 		if err != nil {
-			return fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
+			return err
+		}
+		interval = c.options.ElectionTimeout
+		if !own.IsAdmitted {
+			interval /= 5
+			if err := admission.advance(own, members); err != nil {
+				return fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
+			}
 		}
 	}
 	return nil
 }
+
+func isBlank(probe *probeReply) bool { return probe.Log.Index <= bootstrapIndex && !probe.HasLostData }

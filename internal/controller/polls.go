@@ -43,11 +43,18 @@ func (l *leader) startPoll(caller rpc.Peer, request *control.PollRequest, respon
 		respond(nil, rpc.Errorf(rpc.CodeConflict, "the catalog of %v belongs to another initialization of cluster_id=%q", caller, current.ClusterID))
 		return
 	}
-	if caller.Role == rpc.RoleNode && request.Revision <= current.Revision {
-		l.updateMonitor(func(*state.State) { l.monitor.RecordRevision(ring.NodeID(caller.ID), request.Revision) })
+	poll := heldPoll{role: caller.Role, revision: request.Revision, receivedAt: time.Now(), respond: respond}
+	if !current.Contains(request.Revision, request.Hash) {
+		go l.answerUnknownRevision(caller, state.HeldCatalog{Revision: request.Revision, Hash: request.Hash}, poll)
+		return
 	}
-	poll := heldPoll{caller.Role, request.Revision, time.Now(), respond}
-	if request.IsLinearizable || request.Revision > current.Revision {
+	if node := ring.NodeID(caller.ID); caller.Role == rpc.RoleNode {
+		l.updateMonitor(func(*state.State) { l.monitor.RecordRevision(node, request.Revision) })
+		if request.Revision == current.Revision {
+			l.followers.add(node)
+		}
+	}
+	if request.IsLinearizable {
 		go l.answerAfterConfirmation(poll)
 	} else if !l.holdPoll(poll) {
 		l.answerPolls(poll)
@@ -55,9 +62,26 @@ func (l *leader) startPoll(caller rpc.Peer, request *control.PollRequest, respon
 }
 
 func (l *leader) answerAfterConfirmation(poll heldPoll) {
+	if err := l.confirmations.Run(); err != nil {
+		poll.respond(nil, err)
+		return
+	}
+	l.answerPolls(poll)
+}
+
+// answerUnknownRevision first commits an entry, because a later leader may have issued held. Only the catalog of a
+// node, which has acted on it, stops the controllers.
+func (l *leader) answerUnknownRevision(caller rpc.Peer, held state.HeldCatalog, poll heldPoll) {
 	err := l.confirmations.Run()
-	if revision := l.machine.getMap().Revision; err == nil && poll.revision > revision {
-		err = rpc.Errorf(rpc.CodeConflict, "follower_revision=%d is above controller_revision=%d: the controllers have lost state and must be restored", poll.revision, revision)
+	if current := l.machine.getMap(); err == nil && !current.Contains(held.Revision, held.Hash) {
+		err = rpc.Errorf(rpc.CodeConflict, "%v holds a catalog revision=%d that is not in the history of controller_revision=%d",
+			caller, held.Revision, current.Revision)
+		if caller.Role == rpc.RoleNode {
+			_, err = l.propose(state.Command{Node: ring.NodeID(caller.ID), Fork: &held})
+			if err == nil {
+				l.logger.Error("refusing all changes and permits", "reason", l.checkTrusted())
+			}
+		}
 	}
 	if err != nil {
 		poll.respond(nil, err)
@@ -122,9 +146,13 @@ func (l *leader) answerPolls(polls ...heldPoll) {
 		return control.PollReply{Revision: s.Map().Revision, ClusterTime: s.ClusterTime()}
 	})
 	common.ReferenceTime = l.getReferenceTime()
+	refusal := l.checkTrusted()
+	if l.lifetime.Err() != nil {
+		refusal = l.makeRedirect()
+	}
 	for _, poll := range polls {
-		if l.lifetime.Err() != nil {
-			poll.respond(nil, l.makeRedirect())
+		if refusal != nil {
+			poll.respond(nil, refusal)
 			continue
 		}
 		reply := common

@@ -31,7 +31,21 @@ type probeReply struct {
 	IsAdmitted         bool
 	// HasLostData means that the controller started with an old or empty disk and has not caught up.
 	HasLostData bool
+	GroupID     uint64
+	// IsFollowed means that the controller leads, and that most nodes hold its catalog.
+	IsFollowed bool
 }
 
 // confirmLeaderMethod returns the position of an entry that the leader committed after the call began.
 var confirmLeaderMethod = rpc.NewMethod[rpc.Empty, logPosition](control.FirstInternalMethod+1, "controller.confirm_leader", rpc.RoleController)
+
+var listDigestsMethod = rpc.NewMethod[rpc.Empty, digestList](control.FirstInternalMethod+2, "controller.list_digests", rpc.RoleController)
+
+// digestList holds the latest digests of one controller, in order of index.
+type digestList struct {
+	GroupID uint64
+	Digests []stateDigest
+}
+
+// stateDigest is the state.Snapshot.Digest after the log entry with Index.
+type stateDigest struct{ Index, Value uint64 }

@@ -7,6 +7,118 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *digestList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "GroupID"
+	o = append(o, 0x82, 0xa7, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.GroupID)
+	// string "Digests"
+	o = append(o, 0xa7, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
+	for za0001 := range z.Digests {
+		// map header, size 2
+		// string "Index"
+		o = append(o, 0x82, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+		o = msgp.AppendUint64(o, z.Digests[za0001].Index)
+		// string "Value"
+		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+		o = msgp.AppendUint64(o, z.Digests[za0001].Value)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *digestList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "GroupID":
+			z.GroupID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GroupID")
+				return
+			}
+		case "Digests":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Digests")
+				return
+			}
+			if cap(z.Digests) >= int(zb0002) {
+				z.Digests = (z.Digests)[:zb0002]
+			} else {
+				z.Digests = make([]stateDigest, zb0002)
+			}
+			for za0001 := range z.Digests {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Digests", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Digests", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Index":
+						z.Digests[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Digests", za0001, "Index")
+							return
+						}
+					case "Value":
+						z.Digests[za0001].Value, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Digests", za0001, "Value")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Digests", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *digestList) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Digests) * (13 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z logPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -70,9 +182,9 @@ func (z logPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "WallClock"
-	o = append(o, 0x88, 0xa9, 0x57, 0x61, 0x6c, 0x6c, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+	o = append(o, 0x8a, 0xa9, 0x57, 0x61, 0x6c, 0x6c, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendInt64(o, z.WallClock)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -101,6 +213,12 @@ func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HasLostData"
 	o = append(o, 0xab, 0x48, 0x61, 0x73, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x61, 0x74, 0x61)
 	o = msgp.AppendBool(o, z.HasLostData)
+	// string "GroupID"
+	o = append(o, 0xa7, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.GroupID)
+	// string "IsFollowed"
+	o = append(o, 0xaa, 0x49, 0x73, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsFollowed)
 	return
 }
 
@@ -199,6 +317,18 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasLostData")
 				return
 			}
+		case "GroupID":
+			z.GroupID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GroupID")
+				return
+			}
+		case "IsFollowed":
+			z.IsFollowed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsFollowed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -213,6 +343,67 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize
+	s = 1 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z stateDigest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Index"
+	o = append(o, 0x82, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint64(o, z.Index)
+	// string "Value"
+	o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+	o = msgp.AppendUint64(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *stateDigest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		case "Value":
+			z.Value, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z stateDigest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }

@@ -36,6 +36,8 @@ func (l *leader) runRebalancer() {
 			continue
 		}
 		switch hasChanged, err := l.advanceRings(&planner, input); {
+		case err != nil && l.checkTrusted() != nil:
+			delay = minEpochInterval
 		case err != nil && l.lifetime.Err() == nil:
 			l.logger.Error("could not change the rings", "revision", input.Map.Revision, "error", err)
 			fallthrough

@@ -1,12 +1,16 @@
 package controller
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
+	"ringstore/internal/controller/monitor"
 	"ringstore/internal/controller/state"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
@@ -28,16 +32,19 @@ type restoration struct {
 	mutex   sync.Mutex
 	offers  map[ring.NodeID]control.PollRequest
 	uploads map[rpc.Role][]byte
-	// backup and newest are nil until an administrator has uploaded a backup.
+	// backup and branches are empty until an administrator has uploaded a backup.
 	backup []byte
-	newest *catalog.Map
+	// branches holds the collected catalogs that no other one contains. There are several after a fork.
+	branches []*catalog.Map
 	// uploader is the only node that may upload, until uploadDeadline.
 	uploader       rpc.Peer
 	uploadDeadline time.Time
 }
 
+// isNewerLocked reports whether offer names a catalog of the backup's cluster that no branch contains.
 func (r *restoration) isNewerLocked(offer control.PollRequest) bool {
-	return r.newest != nil && offer.Fingerprint == r.newest.Fingerprint() && offer.Revision > r.newest.Revision
+	return len(r.branches) > 0 && offer.Fingerprint == r.branches[0].Fingerprint() &&
+		!slices.ContainsFunc(r.branches, func(branch *catalog.Map) bool { return branch.Contains(offer.Revision, offer.Hash) })
 }
 
 // recordOffer answers the poll of a follower that has a catalog although the controllers have none.
@@ -107,7 +114,7 @@ func (r *restoration) adoptBackupLocked(data []byte, clusterID string) error {
 	if backup.Map().ClusterID != clusterID {
 		return rpc.Errorf(rpc.CodeInvalid, "the backup has cluster_id=%q, expected %q", backup.Map().ClusterID, clusterID)
 	}
-	r.backup, r.newest = data, backup.Map()
+	r.backup, r.branches = data, []*catalog.Map{backup.Map()}
 	return nil
 }
 
@@ -117,50 +124,115 @@ func (r *restoration) adoptCatalogLocked(data []byte) error {
 	if err != nil {
 		return rpc.Errorf(rpc.CodeInvalid, "invalid catalog: %v", err)
 	}
-	if r.isNewerLocked(control.PollRequest{Revision: uploaded.Revision, Fingerprint: uploaded.Fingerprint()}) {
-		r.newest = uploaded
+	if r.isNewerLocked(control.PollRequest{Revision: uploaded.Revision, Hash: uploaded.Hash(), Fingerprint: uploaded.Fingerprint()}) {
+		isContained := func(branch *catalog.Map) bool { return uploaded.Contains(branch.Revision, branch.Hash()) }
+		r.branches = append(slices.DeleteFunc(r.branches, isContained), uploaded)
 	}
 	return nil
 }
 
-// checkComplete returns an error if some node may hold a newer catalog than the one collected.
+// listDivergentNodesLocked returns the nodes that hold changes which branch lacks.
+func (r *restoration) listDivergentNodesLocked(branch *catalog.Map) (nodes []ring.NodeID) {
+	for node, offer := range r.offers {
+		if offer.Fingerprint == branch.Fingerprint() && !branch.Contains(offer.Revision, offer.Hash) {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// selectBranchLocked prefers the history of the most nodes to a higher revision, which controllers that had lost
+// state may have reached on their own.
+func (r *restoration) selectBranchLocked() *catalog.Map {
+	return slices.MinFunc(r.branches, func(a, b *catalog.Map) int {
+		return cmp.Or(len(r.listDivergentNodesLocked(a))-len(r.listDivergentNodesLocked(b)), cmp.Compare(b.Revision, a.Revision))
+	})
+}
+
+// checkComplete returns an error if some node holds, or may hold, a change that the selected catalog lacks.
 func (r *restoration) checkComplete() (isUploading bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.newest == nil {
+	if len(r.branches) == 0 {
 		return false, nil
 	}
 	for node, offer := range r.offers {
 		if r.isNewerLocked(offer) {
-			return time.Now().Before(r.uploadDeadline), rpc.Errorf(rpc.CodeConflict, "node_id=%d has not uploaded revision=%d; try again", node, offer.Revision)
+			err = rpc.Errorf(rpc.CodeConflict, "node_id=%d has not uploaded revision=%d; try again", node, offer.Revision)
+			return time.Now().Before(r.uploadDeadline), err
 		}
 	}
-	var missingNames []string
-	for node := range r.newest.AllNodes() {
-		if !node.IsDown && r.offers[node.ID].Fingerprint != r.newest.Fingerprint() {
-			missingNames = append(missingNames, node.Name)
-		}
+	selected := r.selectBranchLocked()
+	if nodes := r.listDivergentNodesLocked(selected); len(nodes) > 0 {
+		return false, rpc.Errorf(rpc.CodeConflict, "the catalog has forked: node_count=%d nodes (%s) hold changes that revision=%d of "+
+			"the others lacks; force the restore to discard those changes", len(nodes), formatNodes(selected, nodes), selected.Revision)
 	}
-	if count := len(missingNames); count > 0 {
-		return false, rpc.Errorf(rpc.CodeConflict, "node_count=%d nodes have not reported their catalog (%s): start them, or force the restore", count, strings.Join(missingNames[:min(count, maxReportedNames)], ", "))
+	if nodes := r.listRequiredNodesLocked(selected); len(nodes) > 0 {
+		return false, rpc.Errorf(rpc.CodeConflict, "node_count=%d nodes have not reported their catalog (%s): start them, or force the restore",
+			len(nodes), formatNodes(selected, nodes))
 	}
 	return false, nil
 }
 
-func (r *restoration) encodeState() ([]byte, error) {
+// listRequiredNodesLocked returns the silent nodes without which a restore may lose changes. A node that m lists as
+// down may have returned since, so it is dispensable only while the silent nodes hold no quorum.
+func (r *restoration) listRequiredNodesLocked(m *catalog.Map) []ring.NodeID {
+	isSilent := func(node *catalog.Node) bool {
+		return !node.IsRevoked && r.offers[node.ID].Fingerprint != m.Fingerprint()
+	}
+	var silentDevices []ring.DeviceID
+	for device := range m.AllDevices() {
+		if isSilent(m.Nodes[device.Node]) {
+			silentDevices = append(silentDevices, device.ID)
+		}
+	}
+	areAllRequired := !m.HasRing(ring.Hot) || new(monitor.QuorumFinder).ContainsQuorum(m, silentDevices)
+	var required []ring.NodeID
+	for node := range m.AllNodes() {
+		if isSilent(node) && (areAllRequired || !node.IsDown) {
+			required = append(required, node.ID)
+		}
+	}
+	return required
+}
+
+func formatNodes(m *catalog.Map, ids []ring.NodeID) string {
+	var names []string
+	for _, id := range ids[:min(len(ids), maxReportedNames)] {
+		name := fmt.Sprint(rpc.NodePeer(id))
+		if node := m.FindNode(id); node != nil {
+			name = node.Name
+		}
+		names = append(names, name)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (r *restoration) encodeState(caller rpc.Peer) ([]byte, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.backup == nil {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "this leader has not received the backup; try again")
 	}
+	selected := r.selectBranchLocked()
+	if err := state.CheckNotRevoked(selected, caller); err != nil {
+		return nil, err
+	}
 	backup, err := state.Decode(r.backup)
 	if err != nil {
 		return nil, err
 	}
-	return state.PrepareRestore(backup, r.newest)
+	// With the backup's time, what is trashed next would age by the backup's age at the next step.
+	for _, offer := range r.offers {
+		if offer.Fingerprint == selected.Fingerprint() {
+			backup.RaiseClusterTime(offer.ClusterTime)
+		}
+	}
+	return state.PrepareRestore(backup, selected)
 }
 
-func (l *leader) restoreBackup(_ rpc.Peer, request *control.RestoreRequest) (*control.ChangeReply, error) {
+func (l *leader) restoreBackup(caller rpc.Peer, request *control.RestoreRequest) (*control.ChangeReply, error) {
 	// The full wait gives nodes that the backup lacks time to poll, and lets earlier permits lapse.
 	startedAt := time.Now()
 	var incompleteErr error
@@ -175,7 +247,7 @@ func (l *leader) restoreBackup(_ rpc.Peer, request *control.RestoreRequest) (*co
 	if incompleteErr != nil && !request.IsForced {
 		return nil, incompleteErr
 	}
-	encoded, err := l.restoration.encodeState()
+	encoded, err := l.restoration.encodeState(caller)
 	if err != nil {
 		return nil, err
 	}

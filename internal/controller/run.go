@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -29,6 +30,9 @@ type controller struct {
 	machine   *stateMachine
 	raft      *raft.Raft
 	peers     peerTable
+	digests   digestTable
+	// isBlank means that neither this controller nor one that it reaches has a log, so none can know a revocation.
+	isBlank atomic.Bool
 	// isAdmitted means that the controller has caught up with a leader since it started.
 	isAdmitted atomic.Bool
 	// leader is nil unless the controller leads and has applied the entries of all earlier terms.
@@ -38,22 +42,46 @@ type controller struct {
 // Run serves as one controller until ctx ends, and then returns nil. Controllers that all have empty
 // disks form a new Raft group, whose catalog an administrator then initializes or restores.
 func Run(ctx context.Context, options Options) error {
-	listener, err := options.listen()
-	if err != nil {
-		return err
+	options.ElectionTimeout, options.Logger = cmp.Or(options.ElectionTimeout, defaultElectionTimeout), cmp.Or(options.Logger, slog.Default())
+	options.supportedVersion = cmp.Or(options.supportedVersion, rpc.SupportedClusterVersion)
+	for {
+		listener, err := options.listen()
+		if err != nil {
+			return err
+		}
+		options.Listener, options.ListenAddress = nil, listener.Addr().String()
+		if isQuarantined, err := serveDirectory(ctx, options, listener); err != nil || !isQuarantined {
+			return err
+		}
 	}
+}
+
+// serveDirectory returns early, after it has emptied the data directory, if the state there proves unusable.
+func serveDirectory(ctx context.Context, options Options, listener net.Listener) (isQuarantined bool, err error) {
 	defer listener.Close()
-	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, defaultElectionTimeout)
-	c := &controller{options: options, id: options.Credentials.Peer().ID, logger: cmp.Or(options.Logger, slog.Default()), machine: newStateMachine()}
-	if c.store, err = openRaftStore(options, c.logger); err != nil {
-		return err
+	store, err := openRaftStore(options, options.Logger)
+	if err != nil {
+		return false, err
 	}
-	defer c.store.Close()
+	defer store.Close()
+	c := &controller{
+		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, store: store, machine: newStateMachine(options.supportedVersion),
+	}
+	err = c.serve(ctx, listener)
+	if errors.Is(err, errLostDisk) {
+		return true, store.quarantine(err)
+	}
+	return false, err
+}
+
+func (c *controller) serve(ctx context.Context, listener net.Listener) error {
+	options := c.options
 	c.endpoint = rpc.NewEndpoint(options.Credentials, func(peer rpc.Peer) (string, bool) {
 		return control.ResolveController(options.ControllerAddresses, peer)
 	})
 	defer c.endpoint.Close()
 	c.endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return c.machine.getMap().IsRevoked(peer) })
+	c.endpoint.SetClusterVersions(options.supportedVersion, func() rpc.ClusterVersion { return c.machine.getMap().ClusterVersion })
 
 	// The controller outlives ctx by the time that it takes to transfer leadership.
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -78,7 +106,9 @@ func Run(ctx context.Context, options Options) error {
 	})()
 	tasks.Go(func() { c.watchLeadership(lifetime) })
 	tasks.Go(func() { c.watchClockSkew(lifetime) })
-	err = c.watchPeers(lifetime)
+	tasks.Go(func() { c.computeDigests(lifetime) })
+	tasks.Go(func() { c.limitLogSize(lifetime) })
+	err := c.watchPeers(lifetime)
 	stop()
 	tasks.Wait()
 	return cmp.Or(err, c.raft.Shutdown().Error())
@@ -109,7 +139,7 @@ func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error
 	config.SnapshotThreshold = cmp.Or(c.options.snapshotThreshold, 4096)
 	config.TrailingLogs = config.SnapshotThreshold / 2
 	config.BatchApplyCh = true
-	c.transport = newGatedTransport(ctx, c.endpoint, address, config.Logger)
+	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.getGroupID, config.Logger)
 	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.snapshots, c.transport)
 	c.transport.owner.Store(c.raft)
 	return err

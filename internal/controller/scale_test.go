@@ -40,7 +40,8 @@ func BenchmarkScale(b *testing.B) {
 		b.Run(fmt.Sprintf("nodes=%d/partitions=%d/buckets=%d", size.nodeCount, size.partitionCount, size.bucketCount), func(b *testing.B) {
 			c := startCluster(b, 3, func(*Options) {})
 			c.waitForVoters(1, 2, 3)
-			b.ReportMetric(measureMilliseconds(func() { c.initialize(size.nodeCount, size.partitionCount, "node-down-after=1h") }), "initialize-ms")
+			settings := []string{"node-down-after=1h", "tenant-bucket-limit=1000000", "tenant-catalog-bytes=1000000000"}
+			b.ReportMetric(measureMilliseconds(func() { c.initialize(size.nodeCount, size.partitionCount, settings...) }), "initialize-ms")
 			b.ReportMetric(1000*float64(size.bucketCount)/measureMilliseconds(func() {
 				sched.ForEach(sched.System{}, size.bucketCount, 256, func(index int) { c.createBucket(fmt.Sprint("existing-", index)) })
 			}), "buckets/s")

@@ -237,7 +237,7 @@ func TestRestoreUploadsAgainToNewLeader(t *testing.T) {
 		c.stopControllers(1)
 		c.startControllers(1)
 	})}
-	_, err = control.NewClient(sched.System{}, transport, 1).WithTimeout(testTimeout).Restore(backup, false)
+	_, err = control.NewClient(sched.System{}, transport, 1).WithTimeout(testTimeout).Restore(backup, true)
 	testutil.RequireNoError(t, err)
 	c.requireBucket("first")
 }

@@ -60,11 +60,11 @@ type gatedTransport struct {
 	admitted chan raft.RPC
 }
 
-func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, logger hclog.Logger) *gatedTransport {
+func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64, logger hclog.Logger) *gatedTransport {
 	t := &gatedTransport{lifetime: ctx, admitted: make(chan raft.RPC)}
 	t.gate.Store(new(gate))
 	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream: &streamLayer{endpoint.ListenStreams(address), ctx, endpoint},
+		Stream: &streamLayer{Listener: endpoint.ListenStreams(address), lifetime: ctx, endpoint: endpoint, getGroupID: getGroupID},
 		Logger: logger, MaxPool: 3, MaxRPCsInFlight: 1, Timeout: raftCallTimeout,
 	})
 	go t.forwardCalls()
@@ -153,26 +153,37 @@ func (t *gatedTransport) AppendEntries(id raft.ServerID, target raft.ServerAddre
 
 type streamLayer struct {
 	net.Listener
-	lifetime context.Context
-	endpoint *rpc.Endpoint
+	lifetime   context.Context
+	endpoint   *rpc.Endpoint
+	getGroupID func() uint64
 }
 
 // Dial implements raft.StreamLayer.
 func (s *streamLayer) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(s.lifetime, timeout)
 	defer cancel()
-	return s.closeAtShutdown(s.endpoint.DialStream(ctx, control.ControllerPeer(parseServerID(string(address)))))
-}
-
-// Accept implements net.Listener.
-func (s *streamLayer) Accept() (net.Conn, error) { return s.closeAtShutdown(s.Listener.Accept()) }
-
-// closeAtShutdown keeps a call to a paused controller from delaying Raft's shutdown.
-func (s *streamLayer) closeAtShutdown(connection net.Conn, err error) (net.Conn, error) {
+	connection, err := s.endpoint.DialStream(ctx, control.ControllerPeer(parseServerID(string(address))))
 	if err != nil {
 		return nil, err
 	}
-	return &stream{connection, context.AfterFunc(s.lifetime, func() { _ = connection.Close() })}, nil
+	if err := announceGroup(connection, s.getGroupID()); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return s.closeAtShutdown(connection), nil
+}
+
+// Accept implements net.Listener.
+func (s *streamLayer) Accept() (net.Conn, error) {
+	connection, err := s.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return s.closeAtShutdown(newCheckedStream(connection, s.getGroupID)), nil
+}
+
+// closeAtShutdown keeps a call to a paused controller from delaying Raft's shutdown.
+func (s *streamLayer) closeAtShutdown(connection net.Conn) net.Conn {
+	return &stream{Conn: connection, unregister: context.AfterFunc(s.lifetime, func() { _ = connection.Close() })}
 }
 
 type stream struct {

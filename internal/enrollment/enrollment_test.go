@@ -25,6 +25,7 @@ func startServer(t *testing.T, spec control.TokenSpec, createdAt time.Time) (*Se
 	credentials, listener := testutil.MustSucceed(authority.Issue(control.ControllerPeer(1))), testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
 	var lastID atomic.Uint32
 	server := &Server{Authority: authority, Controllers: []string{listener.Addr().String()}, Logger: slog.New(slog.DiscardHandler)}
+	server.CheckCreator = func(rpc.Peer) error { return nil }
 	server.AdmitNode = func(admission control.NodeAdmission) (*control.NodeSpec, error) {
 		if admission.Node.Name == "duplicate" {
 			return nil, rpc.Errorf(rpc.CodeConflict, "the node exists")
@@ -36,7 +37,7 @@ func startServer(t *testing.T, spec control.TokenSpec, createdAt time.Time) (*Se
 	endpoint.HandleJoins(server.ServeJoin)
 	endpoint.Serve(listener, rpc.NewMux())
 	spec.Lifetime = time.Hour
-	return server, Token{credentials.AuthorityFingerprint(), testutil.MustSucceed(server.Tokens.CreateToken(spec, createdAt)).Secret, server.Controllers[0]}
+	return server, Token{credentials.AuthorityFingerprint(), testutil.MustSucceed(server.Tokens.CreateToken(spec, rpc.Peer{Role: rpc.RoleAdmin}, createdAt)).Secret, server.Controllers[0]}
 }
 
 func joinCluster(t *testing.T, token Token, role rpc.Role, name string) (*Membership, error) {

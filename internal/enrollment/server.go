@@ -3,6 +3,7 @@ package enrollment
 import (
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -24,8 +25,10 @@ type Server struct {
 	Controllers []string
 	// AdmitNode commits a node, and returns its spec with its ID.
 	AdmitNode func(control.NodeAdmission) (*control.NodeSpec, error)
-	Logger    *slog.Logger
-	Tokens    TokenStore
+	// CheckCreator fails unless the creator of a token is known not to be revoked.
+	CheckCreator func(rpc.Peer) error
+	Logger       *slog.Logger
+	Tokens       TokenStore
 
 	joinCount atomic.Int64
 }
@@ -56,6 +59,13 @@ func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, 
 	if received.Role == rpc.RoleNode {
 		holder = received.Node.Name
 	}
+	creator, err := s.Tokens.getCreator(received.Secret)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.CheckCreator(creator); err != nil {
+		return nil, fmt.Errorf("check the creator of the token: %w", err)
+	}
 	admission, release, err := s.Tokens.reserveUse(received.Secret, received.Application, holder, time.Now())
 	if err != nil {
 		return nil, err
@@ -75,7 +85,7 @@ func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, 
 	if received.Role == rpc.RoleController {
 		outgoing.AuthorityKey = authorityKey
 	}
-	logger.Info("host joined", "identity", rpc.Peer{Role: received.Role, ID: id}.String())
+	logger.Info("host joined", "identity", rpc.Peer{Role: received.Role, ID: id}.String(), "token_creator", creator.String())
 	return outgoing, nil
 }
 

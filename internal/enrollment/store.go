@@ -29,7 +29,8 @@ type TokenStore struct {
 }
 
 type storedToken struct {
-	status control.TokenStatus
+	status  control.TokenStatus
+	creator rpc.Peer
 	// attemptCounts holds, for each holder, the joins that are running or may have succeeded.
 	attemptCounts map[string]int
 }
@@ -53,7 +54,7 @@ func (s *TokenStore) removeExpiredLocked(now time.Time) {
 }
 
 // CreateToken adds a token with a random secret.
-func (s *TokenStore) CreateToken(spec control.TokenSpec, now time.Time) (*control.CreatedToken, error) {
+func (s *TokenStore) CreateToken(spec control.TokenSpec, creator rpc.Peer, now time.Time) (*control.CreatedToken, error) {
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
@@ -65,11 +66,13 @@ func (s *TokenStore) CreateToken(spec control.TokenSpec, now time.Time) (*contro
 	secret := make([]byte, secretSize)
 	rand.Read(secret)
 	digest := sha256.Sum256(secret)
-	status := control.TokenStatus{ID: hex.EncodeToString(digest[:tokenIDSize]), TokenSpec: spec, ExpiresAt: now.Add(spec.Lifetime)}
+	status := control.TokenStatus{
+		ID: hex.EncodeToString(digest[:tokenIDSize]), TokenSpec: spec, Creator: creator.String(), ExpiresAt: now.Add(spec.Lifetime),
+	}
 	if s.tokens == nil {
 		s.tokens = map[[sha256.Size]byte]*storedToken{}
 	}
-	s.tokens[digest] = &storedToken{status, map[string]int{}}
+	s.tokens[digest] = &storedToken{status: status, creator: creator, attemptCounts: map[string]int{}}
 	return &control.CreatedToken{Status: status, Secret: secret}, nil
 }
 
@@ -99,13 +102,32 @@ func (s *TokenStore) RevokeToken(id string) (revoked []control.TokenStatus) {
 	return revoked
 }
 
+// RevokeByCreator deletes the tokens whose creator satisfies isRevoked.
+func (s *TokenStore) RevokeByCreator(isRevoked func(rpc.Peer) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.tokens, func(_ [sha256.Size]byte, token *storedToken) bool { return isRevoked(token.creator) })
+}
+
+var errUnknownToken = rpc.Errorf(rpc.CodeForbidden,
+	"the token has expired, was revoked, or is older than the controller's last start; create another")
+
+func (s *TokenStore) getCreator(secret []byte) (rpc.Peer, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if token := s.tokens[sha256.Sum256(secret)]; token != nil {
+		return token.creator, nil
+	}
+	return rpc.Peer{}, errUnknownToken
+}
+
 // reserveUse takes one use of a token, unless holder already has one. release undoes that.
 func (s *TokenStore) reserveUse(secret []byte, application Application, holder string, now time.Time) (admission control.NodeAdmission, release func(), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	token := s.tokens[sha256.Sum256(secret)]
 	if token == nil || !now.Before(token.status.ExpiresAt) {
-		return admission, nil, rpc.Errorf(rpc.CodeForbidden, "the token has expired, was revoked, or is older than the controller's last start; create another")
+		return admission, nil, errUnknownToken
 	}
 	spec := token.status.TokenSpec
 	admission = control.NodeAdmission{Node: application.Node, IsExisting: spec.NodeName != "", IsRepeated: token.attemptCounts[holder] > 0}

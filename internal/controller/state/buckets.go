@@ -33,10 +33,7 @@ func (t *transaction) changeBucket(change *control.BucketChange) error {
 }
 
 func checkConfigurations(configurations map[string][]byte) error {
-	size := 0
-	for name, document := range configurations {
-		size += len(name) + len(document)
-	}
+	size := measureDocuments(configurations)
 	if len(configurations) > maxDocumentCount || size > maxConfigurationSize {
 		return rpc.Errorf(rpc.CodeInvalid, "bucket configuration with document_count=%d size=%d exceeds %d documents or %d bytes", len(configurations), size, maxDocumentCount, maxConfigurationSize)
 	}
@@ -53,11 +50,15 @@ func (t *transaction) createBucket(creation *control.BucketCreation) error {
 	if !t.current.HasRing(creation.Policy) {
 		return rpc.Errorf(rpc.CodeInvalid, "policy=%d has no ring: it is unknown or the cluster has too few nodes", creation.Policy)
 	}
-	t.ledger.LastBucket++
-	t.putBucket(&catalog.Bucket{
-		ID: t.ledger.LastBucket, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
+	bucket := &catalog.Bucket{
+		ID: t.ledger.LastBucket + 1, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
 		CreatedAt: t.command.ReferenceTime, StateSince: t.ledger.ClusterTime, Configurations: creation.Configurations,
-	})
+	}
+	if err := t.checkCatalogLimits(bucket); err != nil {
+		return err
+	}
+	t.ledger.LastBucket++
+	t.putBucket(bucket)
 	return nil
 }
 
@@ -74,6 +75,9 @@ func (t *transaction) setBucketState(bucket *catalog.Bucket, state catalog.Bucke
 	updated.State, updated.StateSince, updated.PurgeAfter = state, t.ledger.ClusterTime, 0
 	if state == catalog.BucketPurging {
 		updated.PurgeAfter = t.ledger.ClusterTime + t.current.Settings.PurgeGrace.Milliseconds()
+	}
+	if updated.IsFinished() {
+		updated.Configurations = nil
 	}
 	delete(t.ledger.Purges, bucket.ID)
 	t.putBucket(&updated)
@@ -108,7 +112,7 @@ func (t *transaction) configureBucket(configuration *control.BucketConfiguration
 	}
 	t.putBucket(&updated)
 	t.result.IsRestricting = true
-	return checkConfigurations(updated.Configurations)
+	return cmp.Or(checkConfigurations(updated.Configurations), t.checkCatalogLimits(&updated))
 }
 
 func (t *transaction) transitionBucket(transition *control.BucketTransition) error {

@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -file command.go -io=false -tests=false
 //msgp:vartuple TenantObjectCount
 
-const commandFormatVersion = 1
+const commandFormatVersion = 2
 
 // Command is one entry of the replicated log. It holds at most one operation, with every clock
 // reading and random value that the operation needs.
@@ -24,6 +24,8 @@ type Command struct {
 	Term uint64
 	// Node is the calling node, or the node of the calling daemon.
 	Node ring.NodeID
+	// Administrator is the caller of Administer, in the form ROLE-ID.
+	Administrator string `msg:",omitempty"`
 	// ReferenceTime is in Unix milliseconds.
 	ReferenceTime int64
 
@@ -39,8 +41,20 @@ type Command struct {
 	Permit       *control.PermitRequest  `msg:",omitempty"`
 	Tick         *Tick                   `msg:",omitempty"`
 	Epoch        *EpochChange            `msg:",omitempty"`
+	// Fork is the catalog of Node, which the leader has not found in its history.
+	Fork *HeldCatalog `msg:",omitempty"`
+	// ActivateVersion is an rpc.ClusterVersion that all processes support.
+	ActivateVersion uint8 `msg:",omitempty"`
+	// ComputeDigest makes each controller hash its state. It is not for State.Apply.
+	ComputeDigest bool `msg:",omitempty"`
 	// Restore holds an encoded State, which replaces one that is not initialized.
 	Restore []byte `msg:",omitempty"`
+}
+
+// HeldCatalog identifies the catalog that a process holds.
+type HeldCatalog struct {
+	Revision catalog.Revision
+	Hash     uint64
 }
 
 // Initialization creates the catalog.

@@ -14,60 +14,76 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
-	if z.Initialize == nil {
+	if z.Administrator == "" {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x8
 	}
-	if z.Administer == nil {
+	if z.Initialize == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.AdmitNode == nil {
+	if z.Administer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.ChangeBucket == nil {
+	if z.AdmitNode == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Start == nil {
+	if z.ChangeBucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Confirm == nil {
+	if z.Start == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Report == nil {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Surveys == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.AcquireLease == nil {
+	if z.Surveys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Permit == nil {
+	if z.AcquireLease == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Tick == nil {
+	if z.Permit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Epoch == nil {
+	if z.Tick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Restore == nil {
+	if z.Epoch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Fork == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.ActivateVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.ComputeDigest == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -91,10 +107,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Node")
 			return
 		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Administrator"
+			o = append(o, 0xad, 0x41, 0x64, 0x6d, 0x69, 0x6e, 0x69, 0x73, 0x74, 0x72, 0x61, 0x74, 0x6f, 0x72)
+			o = msgp.AppendString(o, z.Administrator)
+		}
 		// string "ReferenceTime"
 		o = append(o, 0xad, 0x52, 0x65, 0x66, 0x65, 0x72, 0x65, 0x6e, 0x63, 0x65, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendInt64(o, z.ReferenceTime)
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Initialize"
 			o = append(o, 0xaa, 0x49, 0x6e, 0x69, 0x74, 0x69, 0x61, 0x6c, 0x69, 0x7a, 0x65)
 			if z.Initialize == nil {
@@ -107,7 +128,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Administer"
 			o = append(o, 0xaa, 0x41, 0x64, 0x6d, 0x69, 0x6e, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Administer == nil {
@@ -120,7 +141,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "AdmitNode"
 			o = append(o, 0xa9, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x4e, 0x6f, 0x64, 0x65)
 			if z.AdmitNode == nil {
@@ -133,7 +154,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "ChangeBucket"
 			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.ChangeBucket == nil {
@@ -146,7 +167,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Start"
 			o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
 			if z.Start == nil {
@@ -159,7 +180,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -172,7 +193,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -185,7 +206,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Surveys"
 			o = append(o, 0xa7, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Surveys)))
@@ -197,7 +218,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "AcquireLease"
 			o = append(o, 0xac, 0x41, 0x63, 0x71, 0x75, 0x69, 0x72, 0x65, 0x4c, 0x65, 0x61, 0x73, 0x65)
 			if z.AcquireLease == nil {
@@ -210,7 +231,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Permit"
 			o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x74)
 			if z.Permit == nil {
@@ -223,7 +244,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Tick"
 			o = append(o, 0xa4, 0x54, 0x69, 0x63, 0x6b)
 			if z.Tick == nil {
@@ -236,7 +257,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			if z.Epoch == nil {
@@ -249,7 +270,36 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Fork"
+			o = append(o, 0xa4, 0x46, 0x6f, 0x72, 0x6b)
+			if z.Fork == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Revision"
+				o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+				o, err = z.Fork.Revision.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Fork", "Revision")
+					return
+				}
+				// string "Hash"
+				o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+				o = msgp.AppendUint64(o, z.Fork.Hash)
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "ActivateVersion"
+			o = append(o, 0xaf, 0x41, 0x63, 0x74, 0x69, 0x76, 0x61, 0x74, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint8(o, z.ActivateVersion)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "ComputeDigest"
+			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.ComputeDigest)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
@@ -292,6 +342,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Node.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Administrator":
+			z.Administrator, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Administrator")
 				return
 			}
 		case "ReferenceTime":
@@ -506,6 +562,64 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Fork":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Fork = nil
+			} else {
+				if z.Fork == nil {
+					z.Fork = new(HeldCatalog)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fork")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Fork")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Revision":
+						bts, err = z.Fork.Revision.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fork", "Revision")
+							return
+						}
+					case "Hash":
+						z.Fork.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fork", "Hash")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fork")
+							return
+						}
+					}
+				}
+			}
+		case "ActivateVersion":
+			z.ActivateVersion, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ActivateVersion")
+				return
+			}
+		case "ComputeDigest":
+			z.ComputeDigest, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ComputeDigest")
+				return
+			}
 		case "Restore":
 			z.Restore, bts, err = msgp.ReadBytesBytes(bts, z.Restore)
 			if err != nil {
@@ -526,7 +640,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 5 + z.Node.Msgsize() + 14 + msgp.Int64Size + 11
+	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 5 + z.Node.Msgsize() + 14 + msgp.StringPrefixSize + len(z.Administrator) + 14 + msgp.Int64Size + 11
 	if z.Initialize == nil {
 		s += msgp.NilSize
 	} else {
@@ -596,7 +710,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Epoch.Msgsize()
 	}
-	s += 8 + msgp.BytesPrefixSize + len(z.Restore)
+	s += 5
+	if z.Fork == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 9 + z.Fork.Revision.Msgsize() + 5 + msgp.Uint64Size
+	}
+	s += 16 + msgp.Uint8Size + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore)
 	return
 }
 
@@ -737,6 +857,71 @@ func (z *EpochChange) Msgsize() (s int) {
 	for za0002 := range z.RingChanges {
 		s += z.RingChanges[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HeldCatalog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Revision"
+	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	// string "Hash"
+	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendUint64(o, z.Hash)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HeldCatalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Revision":
+			bts, err = z.Revision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+		case "Hash":
+			z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HeldCatalog) Msgsize() (s int) {
+	s = 1 + 9 + z.Revision.Msgsize() + 5 + msgp.Uint64Size
 	return
 }
 

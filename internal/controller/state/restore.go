@@ -24,6 +24,7 @@ func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
 	snapshot, ledger := newest.Snapshot(), &backup.ledger
 	snapshot.Revision += revisionGap
 	snapshot.Epoch += epochGap
+	snapshot.Hashes = nil
 	snapshot.AreRemovalsPaused = new(true)
 	restored, err := catalog.NewMapFromSnapshot(snapshot)
 	if err != nil {
@@ -37,6 +38,7 @@ func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
 	for _, bucket := range snapshot.Buckets {
 		ledger.LastBucket, ledger.ClusterTime = max(ledger.LastBucket, bucket.ID), max(ledger.ClusterTime, bucket.StateSince)
 	}
+	backup.RaiseClusterTime(restored.GetLatestGapTime())
 	for _, device := range snapshot.Devices {
 		ledger.IncarnationFloor = max(ledger.IncarnationFloor, device.Incarnation)
 		ledger.UnlistedEpochs[device.ID] = restored.Epoch
@@ -47,7 +49,9 @@ func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
 	ledger.LastBucket += entityIDGap
 	ledger.IncarnationFloor += incarnationGap
 	ledger.LastLeaseToken = max(ledger.LastLeaseToken, uint64(restored.Revision)<<leaseTokenShift)
-	ledger.CachedResults = nil
+	ledger.CachedResults, ledger.ForkEvidence = nil, ""
+	// A survey of the backup may have been refuted since.
+	ledger.Surveys = SurveyTable{}
 	clear(ledger.Leases)
 	clear(ledger.Purges)
 	ledger.revokeAllowances()
@@ -63,5 +67,10 @@ func (t *transaction) restore(encoded []byte) error {
 		return rpc.Errorf(rpc.CodeInvalid, "restore: %v", err)
 	}
 	*t.State = *restored
+	// The new revision starts a chain that no other restore of this backup shares.
+	t.editCatalog()
+	if t.current.ClusterVersion == 0 {
+		t.migrateFormat1()
+	}
 	return nil
 }

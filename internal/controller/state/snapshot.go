@@ -6,12 +6,13 @@ import (
 	"encoding/gob"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"ringstore/internal/catalog"
 )
 
 // An encoded State is version(1) ledger(gob) catalog_snapshot crc32(4). The checksum covers all before it.
-const snapshotFormatVersion = 1
+const snapshotFormatVersion = 2
 
 // Snapshot is an immutable copy of a State.
 type Snapshot struct {
@@ -30,17 +31,17 @@ func (s *State) Snapshot() Snapshot {
 
 // Encode returns the form in which Raft snapshots and backups hold the state.
 func (s Snapshot) Encode() []byte {
-	encoded := append(append([]byte{snapshotFormatVersion}, s.ledger...), s.catalog.Snapshot().Encode()...)
+	encoded := s.catalog.Snapshot().Append(append([]byte{snapshotFormatVersion}, s.ledger...))
 	return binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 }
 
-// Decode is the inverse of Snapshot.Encode.
+// Decode is the inverse of Snapshot.Encode. It migrates a state of format 1.
 func Decode(encoded []byte) (*State, error) {
 	bodySize := len(encoded) - crc32.Size
 	if bodySize < 1 || crc32.ChecksumIEEE(encoded[:bodySize]) != binary.LittleEndian.Uint32(encoded[bodySize:]) {
 		return nil, fmt.Errorf("decode controller state: checksum mismatch with size=%d", len(encoded))
 	}
-	if encoded[0] != snapshotFormatVersion {
+	if encoded[0] != snapshotFormatVersion && encoded[0] != format1Version {
 		return nil, fmt.Errorf("decode controller state: unknown format_version=%d", encoded[0])
 	}
 	s, body := New(), bytes.NewBuffer(encoded[1:bodySize])
@@ -56,11 +57,18 @@ func Decode(encoded []byte) (*State, error) {
 	for bucket := range s.current.AllBucketsByName() {
 		s.indexBuckets(bucket)
 	}
+	s.countCatalogUsage(catalog.NewMap(), slices.Collect(s.current.AllBuckets()))
 	for _, cached := range s.ledger.CachedResults {
 		s.results[cached.ID] = cached.Result
 	}
 	for _, counts := range s.ledger.ObjectCounts {
 		s.addObjectCounts(counts, 1)
 	}
-	return s, nil
+	if encoded[0] == format1Version && s.IsInitialized() {
+		t := transaction{State: s, command: new(Command)}
+		t.migrateFormat1()
+		t.extendChain()
+		err = s.commit(t.delta)
+	}
+	return s, err
 }

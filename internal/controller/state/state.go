@@ -26,6 +26,7 @@ type State struct {
 	placementCounts map[ring.DeviceID]int
 	deletingBuckets map[catalog.BucketID]bool
 	storedVolumes   map[catalog.TenantID]volume
+	catalogUsage    map[catalog.TenantID]catalogUsage
 	// deviceRevision is at or above the revision of the last change of a node or device, or 0 before the first commit
 	// of this process. It may differ between controllers, and no command depends on it.
 	deviceRevision catalog.Revision
@@ -67,6 +68,11 @@ type ledger struct {
 
 	Surveys SurveyTable
 
+	// RevokedKeys holds the IDs of the access keys that have been revoked.
+	RevokedKeys map[string]bool
+	// ForkEvidence is empty until a node has shown a catalog that this state never had.
+	ForkEvidence string
+
 	// CachedResults is ordered by age.
 	CachedResults []cachedResult
 }
@@ -101,11 +107,13 @@ func New() *State {
 			Leases:          map[ring.NodeID][]control.Lease{},
 			Breakers:        map[catalog.TenantID]breaker{},
 			ObjectCounts:    map[ring.NodeID][]TenantObjectCount{},
+			RevokedKeys:     map[string]bool{},
 			Purges:          map[catalog.BucketID]*purgeProgress{},
 			AllowedPurges:   map[catalog.BucketID]bool{},
 		},
 		results:         map[control.RequestID]Result{},
 		placementCounts: map[ring.DeviceID]int{},
+		catalogUsage:    map[catalog.TenantID]catalogUsage{},
 		deletingBuckets: map[catalog.BucketID]bool{},
 		storedVolumes:   map[catalog.TenantID]volume{},
 	}
@@ -153,6 +161,9 @@ func (t *transaction) editCatalog() *catalog.Delta {
 // one revision. A refused command changes nothing, except that a refused permit is counted and may
 // trip a breaker.
 func (s *State) Apply(command *Command) (Result, *catalog.Delta, error) {
+	if err := s.CheckHistory(); err != nil {
+		return Result{}, nil, err
+	}
 	if result, found := s.results[command.ID]; found {
 		return result, nil, nil
 	}
@@ -162,6 +173,7 @@ func (s *State) Apply(command *Command) (Result, *catalog.Delta, error) {
 		return Result{}, nil, refusal
 	}
 	if t.delta != nil {
+		t.extendChain()
 		if err := s.commit(t.delta); err != nil {
 			return Result{}, nil, err
 		}
@@ -189,7 +201,16 @@ func (t *transaction) execute() error {
 		return nil
 	case !t.IsInitialized():
 		return ErrNotInitialized
+	case c.Fork != nil:
+		t.recordFork(c.Fork)
+		return nil
+	case c.ActivateVersion != 0:
+		t.activateVersion(c.ActivateVersion)
+		return nil
 	case c.Administer != nil:
+		if err := t.checkAdministrator(); err != nil {
+			return err
+		}
 		return t.administer(c.Administer)
 	case c.ChangeBucket != nil:
 		return t.changeBucket(c.ChangeBucket)
@@ -220,6 +241,7 @@ func (s *State) commit(delta *catalog.Delta) error {
 	}
 	s.current = next
 	s.indexBuckets(delta.Buckets...)
+	s.countCatalogUsage(previous, delta.Buckets)
 	s.updateEvidence(previous, delta)
 	if delta.Epoch != 0 {
 		s.countPlacements(previous)

@@ -12,6 +12,7 @@ func (s *State) Describe() *control.Status {
 	m := s.current
 	status := &control.Status{
 		ClusterID: m.ClusterID, Revision: m.Revision, Epoch: m.Epoch, ClusterTime: s.ledger.ClusterTime,
+		ClusterVersion: uint8(m.ClusterVersion), ForkEvidence: s.ledger.ForkEvidence,
 		HasHeldMoves:            s.ledger.Holds.IsAll || len(s.ledger.Holds.Partitions) > 0,
 		AreRemovalsPaused:       m.AreRemovalsPaused,
 		RefusedRemovalCount:     s.ledger.RefusedRemovalCount,

@@ -85,9 +85,15 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 
 func (t *transaction) revokeAccessKey(id string) error {
 	accessKey := t.current.FindAccessKey(id)
+	if accessKey == nil && t.ledger.RevokedKeys[id] {
+		// The caller may not have learned that the first revocation is in force.
+		t.result.IsRestricting = true
+		return nil
+	}
 	if accessKey == nil {
 		return rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
 	}
+	t.ledger.RevokedKeys[id] = true
 	t.editCatalog().RevokedAccessKeys = []string{id}
 	t.restrictTenant(new(*t.current.FindTenant(accessKey.Tenant)))
 	return nil

@@ -1,0 +1,106 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"syscall"
+
+	"github.com/hashicorp/raft"
+)
+
+const (
+	snapshotDirectoryName = "snapshots"
+	retainedSnapshotCount = 2
+)
+
+// snapshotStore adds a check of the metadata to the library's store, whose checksum covers only the state.
+type snapshotStore struct {
+	*raft.FileSnapshotStore
+	directory        string
+	recordCorruption func(error)
+}
+
+// snapshotName is the name of a snapshot's directory, which repeats its position.
+type snapshotName struct {
+	logPosition
+	createdAt int64
+}
+
+func (n snapshotName) String() string { return fmt.Sprintf("%d-%d-%d", n.Term, n.Index, n.createdAt) }
+
+// findNewest returns the zero value if there is no snapshot. Unlike List, it includes those without readable metadata.
+func (s *snapshotStore) findNewest() (newest snapshotName, err error) {
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		var name snapshotName
+		_, parseErr := fmt.Sscanf(entry.Name(), "%d-%d-%d", &name.Term, &name.Index, &name.createdAt)
+		isComplete := parseErr == nil && !strings.HasSuffix(entry.Name(), ".tmp")
+		if isComplete && cmp.Or(name.compare(newest.logPosition), cmp.Compare(name.createdAt, newest.createdAt)) > 0 {
+			newest = name
+		}
+	}
+	return newest, err
+}
+
+// verifyNewest returns the index of the snapshot that Raft will load, or 0 if there is none.
+func (s *snapshotStore) verifyNewest() (uint64, error) {
+	name, err := s.findNewest()
+	if err != nil || name.Index == 0 {
+		return 0, err
+	}
+	listed, err := s.List()
+	if err != nil {
+		return 0, err
+	}
+	_, reader, err := s.openVerified(name.String())
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("%w: %w", errLostDisk, err)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if len(listed) == 0 || listed[0].ID != name.String() {
+		err = fmt.Errorf("%w: the metadata of an older snapshot in directory=%q is corrupt", errLostDisk, s.directory)
+	}
+	return name.Index, errors.Join(err, reader.Close())
+}
+
+// Open implements raft.SnapshotStore.
+func (s *snapshotStore) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
+	meta, reader, err := s.openVerified(id)
+	s.recordCorruption(err)
+	return meta, reader, err
+}
+
+func (s *snapshotStore) openVerified(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
+	info, err := os.Stat(filepath.Join(s.directory, id, "state.bin"))
+	if err != nil {
+		return nil, nil, err
+	}
+	meta, reader, err := s.FileSnapshotStore.Open(id)
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return nil, nil, err
+	}
+	if err == nil && !isMetadataConsistent(meta, id, info.Size()) {
+		err = errors.Join(errors.New("the metadata is inconsistent"), reader.Close())
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: snapshot=%q in directory=%q: %w", errLostDisk, id, s.directory, err)
+	}
+	return meta, reader, nil
+}
+
+// isMetadataConsistent checks every field that Raft uses against a second source. The membership never changes.
+func isMetadataConsistent(meta *raft.SnapshotMeta, id string, size int64) bool {
+	serverCount := len(meta.Configuration.Servers)
+	return meta.Version == raft.SnapshotVersionMax && meta.ID == id && strings.HasPrefix(id, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) &&
+		meta.Size == size && meta.ConfigurationIndex == bootstrapIndex &&
+		serverCount%2 == 1 && reflect.DeepEqual(meta.Configuration, makeRaftConfiguration(serverCount))
+}
