@@ -46,7 +46,7 @@ type Origin struct {
 	// Birth is a version of the partition observed before the upload began.
 	Birth version.Version
 	Class Class
-	// CreatedAt is the reference time of the upload's start, in Unix milliseconds.
+	// CreatedAt is the catalog.Environment.GetStampTime of the upload's start, in Unix milliseconds.
 	CreatedAt int64
 	// Upload is the multipart upload of which the blob is a part, or nil.
 	Upload *catalog.UploadID

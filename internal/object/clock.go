@@ -42,21 +42,26 @@ type dueCheck struct {
 	applies, isDue bool
 }
 
+// finishCheck delays DueAt by the gaps since start, so that the breakers do not take that delay for a backlog.
+func (c clock) finishCheck(check dueCheck, start time.Time) dueCheck {
+	check.DueAt = check.DueAt.Add(c.clusterTime.Sub(c.getTimeSince(start)))
+	check.isDue = check.applies && !c.clusterTime.Before(check.DueAt)
+	return check
+}
+
 func (c clock) checkVersionAge(rules *lifecycle.Configuration, version lifecycle.Version) (check dueCheck) {
 	start := version.NoncurrentSince
 	if start.IsZero() {
 		start = version.ModifiedAt
 	}
 	check.Expiration, check.applies = rules.FindExpiration(version, c.m.Settings.LifecycleDay)
-	check.isDue = check.applies && !c.getTimeSince(start).Before(check.DueAt)
-	return check
+	return c.finishCheck(check, start)
 }
 
 func (c clock) checkUploadAge(rules *lifecycle.Configuration, name string, upload *openUpload) (check dueCheck) {
 	start := convertTimestamp(upload.Timestamp)
 	check.Expiration, check.applies = rules.FindAbort(name, start, c.m.Settings.LifecycleDay)
-	check.isDue = check.applies && !c.getTimeSince(start).Before(check.DueAt)
-	return check
+	return c.finishCheck(check, start)
 }
 
 // getTrashCutoff returns the newest TrashedAt in bucket whose retention has passed.

@@ -157,14 +157,13 @@ func (l *leader) recordAbandoned(key catalog.Key, request *abandonRequest) (isAb
 		if key.Kind() == catalog.KindPart && request.Origin.Birth.Less(version.Max(history.DiscardedThrough, history.AcknowledgedThrough)) {
 			return nil
 		}
-		now := environment.Maps.ReferenceTime()
 		if p.Record.State.IsTombstone {
 			// The evidence must outlive the blob.
-			p.Record.WrittenAt = now.UnixMilli()
+			p.Record.WrittenAt = environment.GetStampTime()
 		}
 		history.addWrite(AppliedWrite{
 			ID: request.ID, Version: version.Version{Ballot: l.ballot, Sequence: l.server.sequence.Add(1)},
-			AppliedAt: uint32(now.Unix()), Class: request.Origin.Class, Result: abandonedResult,
+			AppliedAt: uint32(environment.Maps.ReferenceTime().Unix()), Class: request.Origin.Class, Result: abandonedResult,
 		}, environment.Maps.Current().Settings.OrphanAge)
 		p.Record.History, isAbandoned = history, true
 		return l.proposeAll([]proposal{p}, true, true)

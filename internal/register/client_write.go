@@ -28,7 +28,7 @@ func (c *Client) Begin(key catalog.Key, class blob.Class) (Write, error) {
 		}
 		birth, err := observe(m, placement, observeRequest{}, retry.makeAttemptDeadline())
 		if err == nil {
-			write := Write{Key: key, Origin: blob.Origin{Birth: birth, Class: class, CreatedAt: c.environment.Maps.ReferenceTime().UnixMilli()}}
+			write := Write{Key: key, Origin: blob.Origin{Birth: birth, Class: class, CreatedAt: c.environment.GetStampTime()}}
 			binary.BigEndian.PutUint64(write.ID[:], c.environment.Runtime.Uint64())
 			binary.BigEndian.PutUint64(write.ID[8:], c.environment.Runtime.Uint64())
 			return write, nil

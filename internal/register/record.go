@@ -27,7 +27,7 @@ type State struct {
 type Record struct {
 	Version version.Version
 	State   State
-	// WrittenAt is the reference time of the last change, in Unix milliseconds.
+	// WrittenAt is the catalog.Environment.GetStampTime of the last change, in Unix milliseconds.
 	WrittenAt int64
 	// Attached holds the inline blobs that travel in the Accept of this record.
 	Attached []blob.ID

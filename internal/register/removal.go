@@ -50,7 +50,7 @@ func (d *device) makeReclaimCutoff(m *catalog.Map, clusterTime time.Time) int64 
 	if d.Store.Status().IsUnderDiskPressure {
 		retention = min(retention, pressureTombstoneRetention)
 	}
-	return clusterTime.Add(-retention).UnixMilli()
+	return m.TimeGaps.Subtract(clusterTime, retention).UnixMilli()
 }
 
 // FindReclaimed returns the highest tombstone that a primary of placement has reclaimed. Only a node

@@ -160,7 +160,7 @@ func (l *leader) makeReproposal(key catalog.Key, v view) (proposal, error) {
 			record.Attached = nil
 		}
 		if v.record == nil {
-			record.WrittenAt = l.server.environment.Maps.ReferenceTime().UnixMilli()
+			record.WrittenAt = l.server.environment.GetStampTime()
 		}
 		blobs, err := l.fetchInlineBlobs(key, record.Attached)
 		if err == nil {

@@ -257,7 +257,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if outcome.FreesSpace {
 		d.freeingGrowth += max(len(outcome.Next.Value)-len(d.record.State.Value), 0)
 	}
-	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, input.ReferenceTime.UnixMilli(), true
+	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, max(input.ReferenceTime.UnixMilli(), input.ClusterTime.UnixMilli()), true
 	if update.Inline != nil {
 		d.blobs = append(d.blobs, update.Inline)
 	}
