@@ -11,7 +11,7 @@ again without that version. On a full device 801 of 924 deletes were refused, be
 |---|---|
 | Rewrite each page once for each DeleteObjects | Not built. Single DELETE requests, expiry and purge still rewrite up to 128 KiB for each version, and a full device must admit blobs from its reserve. |
 | A bitmap of removed indexes in the page's reference | Chosen. No removal writes a blob. The record grows by at most 190 bytes for each page. |
-| The bitmap, and one update for up to 256 versions of DeleteObjects | Chosen too. 1,000 deletes need fewer than 100 updates. |
+| The bitmap, and one update for up to 256 versions of DeleteObjects | Chosen too. On five local nodes, 10,000 deletes took 0.74 s and the nodes wrote 36 MB (one run). |
 
 ## Consequences
 

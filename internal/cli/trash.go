@@ -23,7 +23,7 @@ func newTrashCommand() *cobra.Command {
 	list.Flags().StringVar(&prefix, "prefix", "", "list only the keys that start with this `text`")
 	list.Flags().IntVar(&limit, "limit", defaultTrashLimit, "`count` of versions to print; the totals cover all")
 
-	restore := newAdminCommand("restore BUCKET [KEY]", "Undo the expiries and purges of a key, a prefix or a bucket", func(in *invocation) error {
+	restore := newAdminCommand("restore BUCKET [KEY]", "Undo expiries and purges of a key, prefix or bucket", func(in *invocation) error {
 		return restoreTrash(in, admin.TrashSelector{Bucket: in.Flags().Arg(0), Key: in.Flags().Arg(1), Prefix: prefix})
 	})
 	restore.Flags().Bool("all", false, "restore every key of the bucket")
@@ -80,7 +80,7 @@ func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 	return errors.Join(err, printResult(in.Command, result, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Restored %d versions.\n", result.RestoredCount)
 		if result.SkippedCount > 0 {
-			fmt.Fprintf(writer, "%d versions stay in the trash, because clients have overwritten or deleted them since.\n", result.SkippedCount)
+			fmt.Fprintf(writer, "%d versions stay in the trash, because of later writes or deletes by clients.\n", result.SkippedCount)
 		}
 		for _, message := range result.Errors {
 			fmt.Fprintln(writer, message)

@@ -75,8 +75,8 @@ func (s *Service) deletePagedVersions(deletions []*Deletion) {
 	_, err = h.commitBuffered(m)
 	for index, deletion := range batch {
 		if err == nil {
-			deletion.Output = DeleteOutput{VersionID: deletion.Input.VersionID, IsDeleteMarker: m.command.DeletePaged[index].Page.Version.IsDeleteMarker}
-			deletion.isDone = true
+			version := m.command.DeletePaged[index].Page.Version
+			deletion.Output, deletion.isDone = DeleteOutput{VersionID: deletion.Input.VersionID, IsDeleteMarker: version.IsDeleteMarker}, true
 		} else if GetCode(err) == CodeServiceUnavailable {
 			deletion.Err = err
 		}
@@ -99,7 +99,8 @@ func (h *handle) planPagedDeletion(value *objectValue, input *DeleteInput) *page
 	}
 	// The other attributes would only enlarge the command.
 	version.Attributes, paged.Version = Attributes{Lock: version.Attributes.Lock}, &version
-	return &pagedDeletion{Delete: deleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}, Page: *paged}
+	request := deleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
+	return &pagedDeletion{Delete: request, Page: *paged}
 }
 
 // jointAuthorizer permits an update only while the authorizer of each of its deletions does. All belong to one request.

@@ -155,7 +155,7 @@ func modifyObject(modify func(u *update) error) operation {
 			// The record can spill even without a version that this command has added.
 			return nil, &Error{Code: codeNeedsSpill}
 		default:
-			return nil, newError(CodeInvalidRequest, "the metadata of the key would have size=%d, and the limit is %d bytes; delete versions",
+			return nil, newError(CodeInvalidRequest, "the metadata of the key would have size=%d, above the limit of %d bytes",
 				len(next.Value), register.MaxValueSize)
 		}
 	}

@@ -20,7 +20,7 @@ func (u *update) createUpload() error {
 	}
 	switch {
 	case len(u.value.UploadPages) >= maxPageCount:
-		return newError(CodeInvalidRequest, "the key has reached its limit of %d pages of open uploads; complete or abort some", maxPageCount)
+		return newError(CodeInvalidRequest, "the open uploads of the key fill the limit of %d pages; complete or abort some", maxPageCount)
 	case u.value.areUploadsFull():
 		return &Error{Code: codeNeedsSpill}
 	}
@@ -122,7 +122,8 @@ func (u *update) movePagedUploads() error {
 			return conflict
 		}
 		// While the number of uploads is constant, that of bytes only grows.
-		if current := value.UploadPages[pageIndex].Page; current.VersionCount != replaced.VersionCount || current.ByteCount != replaced.ByteCount {
+		current := value.UploadPages[pageIndex].Page
+		if current.VersionCount != replaced.VersionCount || current.ByteCount != replaced.ByteCount {
 			return conflict
 		}
 		u.retireBlob(replaced.Blob)
@@ -134,10 +135,12 @@ func (u *update) movePagedUploads() error {
 			return conflict
 		}
 		byteCount := value.Uploads[0].PartByteCount
-		if byteCount != spilled.PartByteCount {
-			added.Counters = append(added.Counters, partCounter{Index: added.Page.VersionCount, ByteCount: byteCount - spilled.PartByteCount})
+		if growth := byteCount - spilled.PartByteCount; growth != 0 {
+			added.Counters = append(added.Counters, partCounter{Index: added.Page.VersionCount, ByteCount: growth})
 		}
-		added.Page.VersionCount, added.Page.ByteCount, value.Uploads = added.Page.VersionCount+1, added.Page.ByteCount+byteCount, value.Uploads[1:]
+		added.Page.VersionCount++
+		added.Page.ByteCount += byteCount
+		value.Uploads = value.Uploads[1:]
 	}
 	if added.Page.VersionCount == 0 {
 		return rpc.Errorf(rpc.CodeInvalid, "command for key=%v stores an empty page of uploads", u.input.Key)

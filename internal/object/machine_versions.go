@@ -234,8 +234,8 @@ func (u *update) editVersion() error {
 		return newError(CodeSlowDown, "the tags or the ACL of the version changed during the request")
 	}
 	if edit.SetsRetention {
-		current := target.version.Attributes.Lock.Retention
-		if err := current.checkChange(edit.Attributes.Lock.Retention, u.getClock().getLockTime(target.version), edit.BypassGovernance); err != nil {
+		current, now := target.version.Attributes.Lock.Retention, u.getClock().getLockTime(target.version)
+		if err := current.checkChange(edit.Attributes.Lock.Retention, now, edit.BypassGovernance); err != nil {
 			return err
 		}
 	}

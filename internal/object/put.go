@@ -118,7 +118,8 @@ func (h *handle) commitStreamed(m *mutation, payload *Payload, prefix []byte, re
 	m.command.setDigests(&computed)
 	applied, err := decodeResult(h.sendCommand(write, m, upload))
 	if GetCode(err) == codeNeedsSpill {
-		return result{}, cmp.Or(h.resolveRefusal(m, codeNeedsSpill, 0), error(newError(CodeSlowDown, "the key receives too many versions at once")))
+		err = newError(CodeSlowDown, "the key receives too many versions at once")
+		return result{}, cmp.Or(h.resolveRefusal(m, codeNeedsSpill, 0), err)
 	}
 	h.spillIfRequested(applied)
 	return applied, err

@@ -82,7 +82,8 @@ func (h *handle) findDueRule(version *descriptor, newerCount int, isOnlyVersion 
 
 // commitRestore writes all pages of the key anew.
 func (h *handle) commitRestore(value *objectValue, plan *restorePlan) error {
-	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions, Trash: slices.Concat(plan.superseded, plan.due)}
+	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions}
+	request.Trash = slices.Concat(plan.superseded, plan.due)
 	var pages, trashPages [][]descriptor
 	if len(plan.versions) > spillVersionCount || len(plan.versions) > keptVersionCount && sumSizes(plan.versions) > spillVersionsSize {
 		request.Versions = slices.Clone(plan.versions[:keptVersionCount])

@@ -82,7 +82,8 @@ func (f *fixture) runSteps(steps string, ids *[]VersionID) {
 			f.updateBucket(setVersioning(VersioningSuspended))
 		case "put":
 			attributes := Attributes{ACL: []byte("acl"), Tags: []Tag{{Key: "tag"}}, Headers: []Header{{Name: "name", Value: "value"}}}
-			output, err := f.gateway.Put(PutInput{Target: f.target, Payload: makePayload([]byte(strconv.Itoa(len(*ids)))), Attributes: attributes})
+			payload := makePayload([]byte(strconv.Itoa(len(*ids))))
+			output, err := f.gateway.Put(PutInput{Target: f.target, Payload: payload, Attributes: attributes})
 			checkCode(f.t, err, "")
 			*ids = append(*ids, output.VersionID)
 		case "delete":

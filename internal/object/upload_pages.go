@@ -111,7 +111,7 @@ func (h *handle) commitUploadPage(replaced *uploadPageRef, spilled []openUpload)
 		if err != nil {
 			return err
 		}
-		request.Replaced, contents = &replaced.Page, append(older, spilled...)
+		request.Replaced, contents = &replaced.Page, slices.Concat(older, spilled)
 	}
 	m := &mutation{key: h.key, command: command{RepageUploads: request}, data: encode(&uploadPage{contents}), blobRef: &request.Added}
 	return h.commitPage(m)

@@ -19,7 +19,8 @@ func (f *fixture) checkUploads(expected []string, partByteCount int) {
 	f.t.Helper()
 	uploads, err := f.gateway.ListUploads(f.target)
 	checkCode(f.t, err, "")
-	checkEqual(f.t, "lists_uploads", slices.EqualFunc(uploads, expected, func(u UploadInfo, id string) bool { return u.UploadID == id }), true)
+	hasID := func(upload UploadInfo, id string) bool { return upload.UploadID == id }
+	checkEqual(f.t, "lists_uploads", slices.EqualFunc(uploads, expected, hasID), true)
 	usage := new(f.readValue()).sumHiddenUsage()
 	checkEqual(f.t, "usage", [...]int64{usage.UploadCount, usage.PartByteCount}, [...]int64{int64(len(expected)), int64(partByteCount)})
 }
@@ -131,7 +132,8 @@ func TestPartThatEndsAfterItsUploadIsRefused(t *testing.T) {
 					}
 				}
 				reader := io.MultiReader(bytes.NewReader(data[:size/2]), callbackReader(closeUpload), bytes.NewReader(data[size/2:]))
-				_, err := f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: id, PartNumber: 2, Payload: Payload{Reader: reader, Size: int64(size)}})
+				payload := Payload{Reader: reader, Size: int64(size)}
+				_, err := f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: id, PartNumber: 2, Payload: payload})
 				checkCode(t, err, CodeNoSuchUpload)
 				checkEqual(t, "cleared_part_count", f.executeRemovals()[ClearPart], 1)
 			}

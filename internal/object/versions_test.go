@@ -142,7 +142,8 @@ func TestLockOfPagedVersion(t *testing.T) {
 func makeLargestAttributes() Attributes {
 	largest := Attributes{Headers: []Header{{"h", strings.Repeat("a", maxHeadersSize-1)}}}
 	for index := range maxTagCount {
-		largest.Tags = append(largest.Tags, Tag{Key: strconv.Itoa(index) + strings.Repeat("€", maxTagKeyLength-1), Value: strings.Repeat("€", maxTagValueLength)})
+		key := strconv.Itoa(index) + strings.Repeat("€", maxTagKeyLength-1)
+		largest.Tags = append(largest.Tags, Tag{Key: key, Value: strings.Repeat("€", maxTagValueLength)})
 	}
 	largest.ACL = make([]byte, maxACLSize)
 	return largest
