@@ -73,7 +73,7 @@ func (o *operator) replaceDisksOf(hosts []host) error {
 			return err
 		}
 	}
-	return o.waitUntilReady()
+	return nil
 }
 
 // waitForDrain is `ringstore node progress --wait`, which must end with a message that contains expected.

@@ -33,7 +33,7 @@ func (o *operator) stopNode(h *host) {
 
 func (o *operator) destroyDisk(d *disk, image *memstore.Snapshot) {
 	d.replaceDisk(image)
-	o.observer.recordLoss(d)
+	o.observer.recordChange()
 }
 
 // replaceDisks loses disks of one or two nodes at once, which a safe status promises to survive.
@@ -228,7 +228,6 @@ func (o *operator) cloneNode() bool {
 		o.devices[d.device-1] = d
 		o.disks.removeDevice(d.device, true)
 		o.disks.loadImage(d.device, d.store)
-		o.observer.recordLoss(d)
 	}
 	address := control.NodeAddress{Node: clone.getName(), Address: fmt.Sprintf("clone-%d.invalid:1", o.getMap().Revision)}
 	o.requireChange(control.AdminChange{ChangeMembership: &control.MembershipChange{Readdress: []control.NodeAddress{address}}})

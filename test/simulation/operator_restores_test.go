@@ -65,6 +65,8 @@ func (o *operator) writeVersions() (keys []catalog.Key) {
 	for index := range 3 {
 		keys = append(keys, catalog.MakeObjectKey(bucket, fmt.Sprint(expiringPrefix, index)))
 	}
+	// The purge of an empty bucket would finish before its cancellation.
+	o.client.runTask(func() { o.client.requireCode(o.client.putObject(keys[0], 100, object.PutInput{}), "") })
 	states := []object.Versioning{object.Unversioned, object.VersioningEnabled, object.VersioningSuspended}
 	for _, versioning := range states[:1+o.world.Random.IntN(len(states))] {
 		if versioning != object.Unversioned {
@@ -72,7 +74,7 @@ func (o *operator) writeVersions() (keys []catalog.Key) {
 		}
 		o.client.runTask(func() {
 			for range 1 + o.world.Random.IntN(8) {
-				if key := sim.DrawElement(o.world, keys...); o.world.DrawBool(0.8) {
+				if key := sim.DrawElement(o.world, keys...); key == keys[0] || o.world.DrawBool(0.7) {
 					o.client.putObject(key, 100, object.PutInput{})
 				} else {
 					o.client.deleteObject(key, "")

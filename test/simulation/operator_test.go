@@ -44,6 +44,7 @@ var procedures = []procedure{
 	{name: "remove_dead_node", run: (*operator).removeDeadNode},
 	{name: "reweight_node", run: (*operator).reweightNode},
 	{name: "restart_nodes", run: (*operator).restartNodes},
+	{name: "stop_nodes", run: (*operator).stopNodes},
 	{name: "suspend_daemons", run: (*operator).suspendDaemons},
 	{name: "clone_node", run: (*operator).cloneNode},
 	{name: "roll_back_disk", run: (*operator).rollBackDisk},
@@ -53,7 +54,7 @@ var procedures = []procedure{
 }
 
 // pendingProcedures find violations that are not fixed yet.
-var pendingProcedures = strings.Fields("replace_disks reuse_node_name suspend_daemons clone_node roll_back_disk restore_trash recover_lost_quorum")
+var pendingProcedures = strings.Fields("roll_back_disk")
 
 // transientFaults destroy no data and change no membership, so they need no gate.
 var transientFaults = strings.Fields(`
@@ -75,7 +76,7 @@ func TestOperator(t *testing.T) {
 		required = append(required, "procedure."+p.name)
 	}
 	if *selectedProcedures == "" {
-		required = append(required, "verdict.safe_to_switch_off", "verdict.safe_to_detach")
+		required = append(required, "verdict.safe_to_switch_off", "verdict.safe_to_detach", "verdict.can_stop")
 	} else if *selectedProcedures != "all" && len(required)-1 != len(strings.Split(*selectedProcedures, ",")) {
 		t.Fatalf("procedures=%q has an unknown name", *selectedProcedures)
 	}
@@ -201,14 +202,14 @@ func (o *operator) waitForProgress(nodeName string) (progress admin.Progress) {
 	return progress
 }
 
-// administer sends change to the controllers. It ends the
-// transient faults first, so that a refusal is the only reason for false.
+// administer sends change to the controllers. It ends the transient faults first,
+// so that a refusal is the only reason for false.
 func (o *operator) administer(change control.AdminChange) bool {
 	o.Heal()
-	o.observer.changeCount++
+	o.observer.recordChange()
 	var err error
 	isFinished := o.admin.Run(progressTimeout, func() { _, err = o.admin.controller.WithTimeout(time.Minute).Administer(change) })
-	o.observer.changeCount++
+	o.observer.recordChange()
 	o.Tracef("administer change=%+v error=%v", change, err)
 	if !isFinished {
 		o.reportViolation("the controllers did not answer change=%+v", change)

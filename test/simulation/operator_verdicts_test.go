@@ -10,15 +10,13 @@ import (
 	"ringstore/internal/admin"
 	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
+	"ringstore/internal/control"
 	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/sched"
 )
 
 const statusInterval = 300 * time.Millisecond
-
-// toleratedFindings do not keep the operator from the next procedure, because they deny no redundancy.
-var toleratedFindings = []string{"removals_paused"}
 
 // observer runs `ringstore status` and `ringstore node progress` all the time, and compares every verdict
 // of safety with the disks.
@@ -29,13 +27,13 @@ type observer struct {
 	requestCount, answeredCount, safeCount int
 	// changeCount rises with each loss of a disk and each change by the operator. A verdict that overlaps one is void.
 	changeCount int
-	// unreported holds the lost disks whose nodes have not started since.
-	unreported []*disk
-	isStopped  bool
+	// since is the time of the latest change, on the clock of the administrator.
+	since     time.Time
+	isStopped bool
 }
 
 func startObserver(c *cluster) *observer {
-	o := &observer{cluster: c}
+	o := &observer{cluster: c, since: c.admin.Now()}
 	c.admin.Go(func() {
 		for !o.isStopped {
 			o.requestReport()
@@ -45,33 +43,32 @@ func startObserver(c *cluster) *observer {
 	return o
 }
 
-func (o *observer) recordLoss(d *disk) {
+// recordChange voids the verdicts in progress. Like a new command, the next needs newer heartbeats.
+func (o *observer) recordChange() {
 	o.changeCount++
-	o.unreported = append(o.unreported, d)
+	o.since = o.admin.Now()
 }
 
-// areLossesKnowable is false from the loss of a disk until its node has started again or is marked down.
-func (o *observer) areLossesKnowable() bool {
-	o.unreported = slices.DeleteFunc(o.unreported, func(d *disk) bool { return d.owner.services != nil })
-	return !slices.ContainsFunc(o.unreported, func(d *disk) bool { return !o.getMap().IsDeviceDown(d.device) })
-}
-
-func claimsSafety(report *admin.Report) bool {
-	return !slices.ContainsFunc(report.Findings, func(finding admin.Finding) bool {
-		isTolerated := finding.Severity == admin.HealthAttention && slices.Contains(toleratedFindings, finding.Code)
-		return finding.Severity != admin.HealthOK && !isTolerated
-	})
+// fetchStatus runs in a task. It returns nil unless the controllers answer and the catalog of o.admin is as new.
+func (o *observer) fetchStatus(since time.Time) *control.Status {
+	maxAge := o.admin.Now().Sub(since)
+	status, err := o.admin.controller.GetStatus()
+	if err != nil {
+		return nil
+	}
+	admin.DiscardOldHeartbeats(status, maxAge)
+	o.admin.RequestRevision(status.Revision, rpc.Peer{})
+	if !waitUntil(o.admin, 5*time.Second, func() bool { return o.admin.current.Revision >= status.Revision }) {
+		return nil
+	}
+	return status
 }
 
 func (o *observer) requestReport() {
 	o.requestCount++
-	changeCount, wereLossesKnowable := o.changeCount, o.areLossesKnowable()
-	status, err := o.admin.controller.GetStatus()
-	if err != nil {
-		return
-	}
-	o.admin.RequestRevision(status.Revision, rpc.Peer{})
-	if !waitUntil(o.admin, 5*time.Second, func() bool { return o.admin.current.Revision >= status.Revision }) {
+	changeCount := o.changeCount
+	status := o.fetchStatus(o.since)
+	if status == nil {
 		return
 	}
 	report := admin.BuildReport(o.admin.getEnvironment(), status)
@@ -84,11 +81,11 @@ func (o *observer) requestReport() {
 		return
 	}
 	o.checkProgressVerdicts()
-	if claimsSafety(report) && wereLossesKnowable && o.areLossesKnowable() {
+	if report.Health == admin.HealthOK {
 		o.safeCount = o.requestCount
 		o.Counts["verdict.safe"]++
 		if err := o.disks.checkCopies(0, false); err != nil {
-			o.reportViolation("status says health=%v, but %w", report.Health, err)
+			o.reportViolation("status says ok, but %w", err)
 		}
 	}
 }
