@@ -10,6 +10,13 @@ import (
 
 // applier turns durable frames into index changes. Commits and recovery share it.
 type applier struct {
+	*environment
+	index     *index
+	segments  *segmentTable
+	space     *spaceAccount
+	blobFiles *blobFiles
+
+	// The remaining fields are guarded by index.applyMutex.
 	checkpoint checkpoint
 	batch      *pebble.Batch
 	stamps     stampFilter
@@ -17,7 +24,7 @@ type applier struct {
 	iterator *pebble.Iterator
 	// blobEntries holds the entries that the current frame has changed, nil for a deleted one.
 	blobEntries      map[string][]byte
-	liveByteDeltas   map[uint64]int64
+	segmentChanges   map[uint64]segmentChange
 	deletedBlobFiles []uint64
 	deadLocations    []location
 	// key and value are scratch space.
@@ -31,80 +38,54 @@ func getLiveBytes(key []byte, address location) int64 {
 }
 
 // applyFrame makes a durable frame visible. The caller holds applyMutex.
-func (d *Device) applyFrame(header *frameHeader, frame []byte) error {
+func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	// After a failure the index may lack an earlier frame, so its checkpoint must not advance.
-	if err := d.getFailure(); err != nil {
+	if err := a.life.getFailure(); err != nil {
 		return err
 	}
-	a := &d.index.applier
-	if a.blobEntries == nil {
-		a.blobEntries, a.liveByteDeltas = map[string][]byte{}, map[uint64]int64{}
-	}
 	clear(a.blobEntries)
-	clear(a.liveByteDeltas)
 	a.deletedBlobFiles, a.deadLocations = a.deletedBlobFiles[:0], a.deadLocations[:0]
-	if a.batch = d.index.overlay; a.batch == nil {
-		a.batch = d.index.database.NewBatch()
+	if a.batch = a.index.overlay; a.batch == nil {
+		a.batch = a.index.database.NewBatch()
 		defer a.batch.Close()
 	}
 	data, operations := splitFrame(frame, header)
-	err := decodeOperations(operations, func(operation loggedOperation) error { return d.applyOperation(operation, data) })
+	err := decodeOperations(operations, func(operation loggedOperation) error { return a.applyOperation(operation, data) })
 	if err := errors.Join(err, a.closeIterator()); err != nil {
 		return err
 	}
-	if err := d.writeCheckpoint(header); err != nil {
+	if err := a.writeCheckpoint(header); err != nil {
 		return err
 	}
-	if d.index.overlay == nil {
+	if a.index.overlay == nil {
 		if err := a.batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
 	}
-	d.index.cache.appliedFrameCount.Add(1)
+	a.index.cache.appliedFrameCount.Add(1)
 	// Files become removable only now that no new lookup can return them.
-	d.index.sequence.Store(header.sequence)
-	d.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
-	d.segments.recordFrame(header, a.liveByteDeltas, a.deadLocations)
-	d.files.queueRemovals(a.deletedBlobFiles)
+	a.index.sequence.Store(header.sequence)
+	a.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
+	a.segments.recordFrame(header, a.segmentChanges, a.deadLocations)
+	clear(a.segmentChanges)
+	a.blobFiles.queueRemovals(a.deletedBlobFiles)
 	return nil
 }
 
-func (d *Device) writeCheckpoint(header *frameHeader) error {
-	a := &d.index.applier
-	for segmentID, delta := range a.liveByteDeltas {
-		a.key = appendNumberKey(a.key[:0], segmentKeyPrefix, segmentID)
-		var err error
-		if liveBytes := d.segments.getSegment(segmentID).liveBytes + delta; liveBytes == 0 {
-			err = a.batch.Delete(a.key, nil)
-		} else {
-			a.value = byteOrder.AppendUint64(a.value[:0], uint64(liveBytes))
-			err = a.batch.Set(a.key, a.value, nil)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	a.checkpoint.position, a.checkpoint.checksum = header.position, header.checksum
-	a.checkpoint.flushedID = d.segments.flushedID.Load()
-	a.key, a.value = append(a.key[:0], checkpointKey...), appendCheckpoint(a.value[:0], &a.checkpoint)
-	return a.batch.Set(a.key, a.value, nil)
-}
-
-func (d *Device) applyOperation(operation loggedOperation, frameData []byte) error {
-	a := &d.index.applier
+func (a *applier) applyOperation(operation loggedOperation, frameData []byte) error {
 	switch operation.kind {
 	case OperationSet:
 		if isRecordKey(operation.key) {
-			d.index.records.addKeyLocked(operation.key)
+			a.index.records.addKeyLocked(operation.key)
 		}
-		d.index.cache.stageValue(operation.key, operation.value)
+		a.index.cache.stageValue(operation.key, operation.value)
 		return a.batch.Set(operation.key, operation.value, nil)
 	case OperationDelete:
-		d.index.cache.stageValue(operation.key, nil)
+		a.index.cache.stageValue(operation.key, nil)
 		return a.batch.Delete(operation.key, nil)
 	}
 	if address := operation.location; address.isInline {
-		if int64(address.offset)+int64(address.size) > int64(len(frameData)) {
+		if address.getEnd() > int64(len(frameData)) {
 			return fmt.Errorf("%w: inline blob with offset=%d size=%d is outside its frame", ErrCorrupt, address.offset, address.size)
 		}
 		operation.inlineData, operation.location.offset = frameData[address.offset:][:address.size], 0
@@ -113,8 +94,8 @@ func (d *Device) applyOperation(operation loggedOperation, frameData []byte) err
 	a.checkpoint.maxStamp = max(a.checkpoint.maxStamp, operation.stamp)
 	if isNew := a.stamps.addKey(operation.key, operation.stamp); !isNew && !isChanged {
 		a.key = appendBlobKey(a.key[:0], operation.key)
-		err := d.retryWhileExhausted(func() (err error) {
-			previous, err = d.index.lookUpPrevious(a.key, operation.kind)
+		err := a.space.retryWhileExhausted(func() (err error) {
+			previous, err = a.lookUpPrevious(a.key, operation.kind)
 			return err
 		})
 		if err != nil {
@@ -136,7 +117,7 @@ func (d *Device) applyOperation(operation loggedOperation, frameData []byte) err
 	}
 	a.blobEntries[string(operation.key)] = next
 	a.key = appendBlobKey(a.key[:0], operation.key)
-	d.index.cache.stageValue(a.key, next)
+	a.index.cache.stageValue(a.key, next)
 	if next == nil {
 		return a.batch.Delete(a.key, nil)
 	}
@@ -146,13 +127,12 @@ func (d *Device) applyOperation(operation loggedOperation, frameData []byte) err
 // lookUpPrevious returns the entry that an operation of kind changes. A put uses the Bloom filters of the
 // last level, which Pebble's Get skips, so that storing a new blob reads no data block. The keys of a removal
 // ascend, so each seek continues from the previous one. Those of relocations have no order.
-func (i *index) lookUpPrevious(key []byte, kind OperationKind) (value []byte, err error) {
+func (a *applier) lookUpPrevious(key []byte, kind OperationKind) (value []byte, err error) {
 	if kind == operationRelocateBlob {
-		return i.readValue(key)
+		return a.index.readValue(key)
 	}
-	a := &i.applier
 	if a.iterator == nil {
-		if a.iterator, err = i.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		if a.iterator, err = a.index.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
 			return nil, err
 		}
 	}
@@ -216,13 +196,18 @@ func (a *applier) countBlob(key, entry []byte, sign int64) error {
 		return nil
 	}
 	if address.isInSegment() {
-		a.liveByteDeltas[address.id] += sign * getLiveBytes(key, address)
+		change := a.segmentChanges[address.id]
+		change.liveBytes += sign * getLiveBytes(key, address)
 		if sign < 0 {
 			a.deadLocations = append(a.deadLocations, address)
+		} else {
+			change.requiredBytes = max(change.requiredBytes, address.getEnd())
 		}
+		a.segmentChanges[address.id] = change
 		return nil
 	}
 	a.checkpoint.blobFileBytes += sign * int64(address.size)
+	a.checkpoint.paddedFileBytes += sign * roundUpToBlock(int64(address.size))
 	a.key = appendNumberKey(a.key[:0], blobFileKeyPrefix, address.id)
 	if sign < 0 {
 		a.deletedBlobFiles = append(a.deletedBlobFiles, address.id)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"time"
 
 	"ringstore/internal/sched"
@@ -80,4 +81,57 @@ func CommitAndWait(runtime sched.Runtime, store Store, batch *Batch) error {
 	}
 	signal.Wait(time.Time{})
 	return commitErr
+}
+
+type queuedBatch struct {
+	operations []Operation
+	done       func(error)
+	// dataBytes counts the blob bytes that go into the log. size bounds all bytes that do.
+	dataBytes, size int
+	// blobFileBytes counts the bytes in prepared files, whose space PrepareBlob has reserved.
+	blobFileBytes int
+	hasBlobFiles  bool
+	// share is the part of the write-ahead log that the batch may use.
+	share int64
+	// isInternal marks a batch of the device itself, which Status.Sequence does not count.
+	isInternal bool
+	// isSeal asks for a frame even without operations. Such a frame proves to recovery that the
+	// frame before it was durable, so that damage to that one is not mistaken for a torn write.
+	isSeal bool
+}
+
+func measureBatch(operations []Operation, done func(error)) queuedBatch {
+	batch := queuedBatch{operations: operations, done: done, share: ordinaryShare}
+	for i := range operations {
+		operation := &operations[i]
+		batch.size += maxOperationOverhead + len(operation.Key) + len(operation.Value)
+		if usesBlobFile(operation) {
+			batch.hasBlobFiles = true
+			batch.blobFileBytes += operation.Blob.FileSize
+		} else if hasLocation(operation.Kind) {
+			batch.dataBytes += len(operation.Blob.Data)
+		}
+	}
+	batch.size += batch.dataBytes
+	return batch
+}
+
+func usesBlobFile(operation *Operation) bool {
+	return operation.Kind == OperationPutBlob && operation.Blob.FileID != 0
+}
+
+// Validate returns the error with which every Store refuses b, or nil.
+func (b *Batch) Validate() error { return validateBatch(new(measureBatch(b.Operations, nil))) }
+
+func validateBatch(batch *queuedBatch) error {
+	if batch.size > MaxBatchBytes {
+		return fmt.Errorf("%w: batch size=%d exceeds the limit of %d bytes", ErrInvalid, batch.size, MaxBatchBytes)
+	}
+	for i := range batch.operations {
+		operation := &batch.operations[i]
+		if !isValidClientOperation(operation.Kind, operation.Key) {
+			return fmt.Errorf("%w: operation has kind=%d key=%q", ErrInvalid, operation.Kind, operation.Key)
+		}
+	}
+	return nil
 }

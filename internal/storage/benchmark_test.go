@@ -105,10 +105,13 @@ func reportReads(b *testing.B, device *Device, objectCount, readCount int) {
 }
 
 func BenchmarkCommit(b *testing.B) {
-	for name, depth := range map[string]int{"serial": 1, "grouped": 64} {
+	for name, load := range map[string]struct{ blobBytes, depth int }{
+		"serial": {blobBytes: 4096, depth: 1}, "grouped": {blobBytes: 4096, depth: 64}, "eight": {blobBytes: 24 << 10, depth: 8},
+		"medium": {blobBytes: 256 << 10, depth: 1}, "bulk": {blobBytes: 256 << 10, depth: 16},
+	} {
 		b.Run(name, func(b *testing.B) {
 			device := openTemporaryDevice(b)
-			reportCPU(b, "cpu-µs/op", b.N, func() { storeObjects(b, device, b.N, 4096, depth) })
+			reportCPU(b, "cpu-µs/op", b.N, func() { storeObjects(b, device, b.N, load.blobBytes, load.depth) })
 		})
 	}
 }

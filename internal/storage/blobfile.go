@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"ringstore/internal/rpc"
 )
 
 // Consecutive IDs share a directory, so that concurrent writers share its syncs.
@@ -33,6 +31,10 @@ type preparedFile struct {
 
 // blobFiles tracks the files of large blobs that the index does not name.
 type blobFiles struct {
+	*environment
+	space   *spaceAccount
+	index   *index
+	handles *handleCache
 	// firstDirectoryID is the first directory of this process. Files in earlier directories can
 	// never be committed anymore, so those that the index does not name are garbage.
 	firstDirectoryID uint64
@@ -47,52 +49,47 @@ type blobFiles struct {
 	changed chan struct{}
 }
 
-func (d *Device) getBlobDirectoryPath(directoryID uint64) string {
-	return d.fs.PathJoin(d.options.Directory, blobDirectoryName, formatID(directoryID))
+func (f *blobFiles) load(maxFileID uint64) error {
+	directoryIDs, err := f.paths.listIDs(f.paths.getPath(blobDirectoryName), "")
+	f.firstDirectoryID = slices.Max(append(directoryIDs, maxFileID/filesPerDirectory)) + 1
+	f.nextID = f.firstDirectoryID * filesPerDirectory
+	f.prepared = map[uint64]preparedFile{}
+	f.writer = newDirectWriter()
+	return wrapMissing(err)
 }
 
-func (d *Device) loadBlobFiles() error {
-	directoryIDs, err := d.listIDs(d.getPath(blobDirectoryName), "")
-	d.files.firstDirectoryID = slices.Max(append(directoryIDs, d.index.applier.checkpoint.maxBlobFileID/filesPerDirectory)) + 1
-	d.files.nextID = d.files.firstDirectoryID * filesPerDirectory
-	d.files.prepared = map[uint64]preparedFile{}
-	d.files.writer = newDirectWriter()
-	return err
-}
-
-// PrepareBlob implements Store. A file that is not committed within a minute is removed, and Commit
-// then refuses it. Each result can be committed once.
-func (d *Device) PrepareBlob(data []byte) (PreparedBlob, error) {
-	if !d.beginUse() {
+// prepareBlob is Store.PrepareBlob.
+func (f *blobFiles) prepareBlob(data []byte) (PreparedBlob, error) {
+	if !f.life.beginUse() {
 		return PreparedBlob{}, ErrOffline
 	}
-	defer d.endUse()
+	defer f.life.endUse()
 	switch {
-	case d.options.ReadOnly:
-		return PreparedBlob{}, errReadOnly
+	case f.options.ReadOnly:
+		return PreparedBlob{}, ErrReadOnly
 	case len(data) > MaxBatchBytes:
-		return PreparedBlob{}, rpc.Errorf(rpc.CodeInvalid, "blob size=%d exceeds the limit of %d bytes", len(data), MaxBatchBytes)
-	case len(data) < d.options.tuning.fileThresholdBytes:
+		return PreparedBlob{}, fmt.Errorf("%w: blob size=%d exceeds the limit of %d bytes", ErrInvalid, len(data), MaxBatchBytes)
+	case len(data) < f.options.tuning.fileThresholdBytes:
 		return PreparedBlob{Data: data}, nil
 	}
-	if err := d.reserveSpace(int64(len(data)), false); err != nil {
+	if err := f.space.reserveOrdinary(int64(len(data))); err != nil {
 		return PreparedBlob{}, err
 	}
-	fileID, directory := d.files.allocateFile()
-	err := d.writeBlobFile(fileID, directory, data)
+	fileID, directory := f.allocateFile()
+	err := f.writeBlobFile(fileID, directory, data)
 	if err == nil {
-		d.files.setExpiry(fileID, len(data), time.Now().Add(d.options.tuning.preparedFileTimeout))
+		f.setExpiry(fileID, len(data), time.Now().Add(f.options.tuning.preparedFileTimeout))
 		return PreparedBlob{FileID: fileID, FileSize: len(data)}, nil
 	}
-	d.files.setExpiry(fileID, len(data), time.Now())
+	f.setExpiry(fileID, len(data), time.Now())
 	switch {
 	case isOutOfSpace(err):
-		d.recordOutOfSpace()
+		f.space.recordOutOfSpace()
 		return PreparedBlob{}, ErrNoSpace
 	case isResourceExhausted(err):
 		return PreparedBlob{}, fmt.Errorf("%w: %w", ErrOverloaded, err)
 	}
-	return PreparedBlob{}, d.fail(fmt.Errorf("write blob file: %w", err))
+	return PreparedBlob{}, f.life.fail(fmt.Errorf("write blob file: %w", err))
 }
 
 func (f *blobFiles) allocateFile() (uint64, *blobDirectory) {
@@ -123,7 +120,7 @@ func (f *blobFiles) claimPrepared(operations []Operation) error {
 	for i := range operations {
 		if blob := operations[i].Blob; usesBlobFile(&operations[i]) {
 			if file := f.prepared[blob.FileID]; file.size == 0 || file.size != blob.FileSize || slices.Contains(fileIDs, blob.FileID) {
-				return rpc.Errorf(rpc.CodeConflict, "prepared blob file_id=%d has expired or is already committed", blob.FileID)
+				return fmt.Errorf("%w: file_id=%d", ErrBlobExpired, blob.FileID)
 			}
 			fileIDs = append(fileIDs, blob.FileID)
 		}
@@ -134,26 +131,26 @@ func (f *blobFiles) claimPrepared(operations []Operation) error {
 	return nil
 }
 
-func (d *Device) writeBlobFile(fileID uint64, directory *blobDirectory, data []byte) error {
-	if err := d.createBlobDirectory(directory); err != nil {
+func (f *blobFiles) writeBlobFile(fileID uint64, directory *blobDirectory, data []byte) error {
+	if err := f.createBlobDirectory(directory); err != nil {
 		return err
 	}
-	path := d.getFilePath(fileName{isBlobFile: true, id: fileID})
-	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	path := f.paths.getFilePath(fileName{isBlobFile: true, id: fileID})
+	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	createdCount := directory.createdCount.Add(1)
-	if err = d.files.writer.writeFile(file, data); err == nil {
+	if err = f.writer.writeFile(file, data); err == nil {
 		err = wrapSyncError(file.Sync(), path)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return d.syncBlobDirectory(directory, createdCount)
+	return f.syncBlobDirectory(directory, createdCount)
 }
 
-func (d *Device) createBlobDirectory(directory *blobDirectory) error {
+func (f *blobFiles) createBlobDirectory(directory *blobDirectory) error {
 	if directory.createdCount.Load() > 0 {
 		return nil
 	}
@@ -162,23 +159,23 @@ func (d *Device) createBlobDirectory(directory *blobDirectory) error {
 	if directory.exists {
 		return nil
 	}
-	if err := d.fs.MkdirAll(d.getBlobDirectoryPath(directory.id), 0o700); err != nil {
+	if err := f.fs.MkdirAll(f.paths.getBlobDirectoryPath(directory.id), 0o700); err != nil {
 		return err
 	}
-	err := d.syncSharedDirectory(d.getPath(blobDirectoryName))
+	err := f.syncSharedDirectory(f.paths.getPath(blobDirectoryName))
 	directory.exists = err == nil
 	return err
 }
 
 // syncBlobDirectory returns once the entries of the first createdCount files are durable.
-func (d *Device) syncBlobDirectory(directory *blobDirectory, createdCount uint64) error {
+func (f *blobFiles) syncBlobDirectory(directory *blobDirectory, createdCount uint64) error {
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	if directory.syncedCount >= createdCount {
 		return nil
 	}
 	createdCount = directory.createdCount.Load()
-	err := d.syncSharedDirectory(d.getBlobDirectoryPath(directory.id))
+	err := f.syncSharedDirectory(f.paths.getBlobDirectoryPath(directory.id))
 	if err == nil {
 		directory.syncedCount = createdCount
 	}
@@ -187,10 +184,10 @@ func (d *Device) syncBlobDirectory(directory *blobDirectory, createdCount uint64
 
 // syncSharedDirectory records a failure before the caller unlocks the directory, because the next
 // writer's sync could succeed without having written anything.
-func (d *Device) syncSharedDirectory(path string) error {
-	err := d.syncDirectory(path)
+func (f *blobFiles) syncSharedDirectory(path string) error {
+	err := f.paths.syncDirectory(path)
 	if err != nil && !isResourceExhausted(err) {
-		return d.fail(err)
+		return f.life.fail(err)
 	}
 	return err
 }

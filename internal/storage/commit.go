@@ -3,9 +3,6 @@ package storage
 import (
 	"sync"
 	"time"
-
-	"ringstore/internal/buffer"
-	"ringstore/internal/rpc"
 )
 
 // MaxBatchBytes is the limit of the encoded size of a Batch.
@@ -18,240 +15,275 @@ const (
 	maxGroupBytes = 4 << 20
 )
 
-var errReadOnly = rpc.Errorf(rpc.CodeForbidden, "device is open read-only")
-
-type queuedBatch struct {
-	operations []Operation
-	done       func(error)
-	// dataBytes counts the blob bytes that go into the log. size bounds all bytes that do.
-	dataBytes, size int
-	// blobFileBytes counts the bytes in prepared files, whose space PrepareBlob has reserved.
-	blobFileBytes int
-	hasBlobFiles  bool
-	// isSeal asks for a frame even without operations. Such a frame proves to recovery that the
-	// frame before it was durable, so that damage to that one is not mistaken for a torn write.
-	isSeal bool
-}
-
-// commitQueue feeds two workers that take turns: one writes and syncs a group while the other
+// committer queues batches for two workers that take turns: one writes a group while the other
 // applies the previous group. A group stays on one goroutine from its write to its callbacks.
-type commitQueue struct {
+type committer struct {
+	*environment
+	log       *logWriter
+	applier   *applier
+	index     *index
+	space     *spaceAccount
+	segments  *segmentTable
+	blobFiles *blobFiles
+
 	mutex       sync.Mutex
 	changed     sync.Cond
 	batches     []queuedBatch
 	queuedBytes int
-	isWriting   bool
-	sealTimer   *time.Timer
+	// writingBytes is the size of the group of the worker that has set isWriting.
+	writingBytes int
+	isWriting    bool
+	// hasAdmittedBatch is set by the first batch of a caller, which stores the incarnation of a starting node.
+	hasAdmittedBatch bool
+	sealTimer        *time.Timer
 	// window belongs to the worker that has set isWriting.
 	window commitWindow
-	// applyMutex is taken before isWriting is cleared, which keeps groups in log order.
-	applyMutex sync.Mutex
 }
 
-func measureBatch(operations []Operation, done func(error)) queuedBatch {
-	batch := queuedBatch{operations: operations, done: done}
-	for i := range operations {
-		operation := &operations[i]
-		batch.size += maxOperationOverhead + len(operation.Key) + len(operation.Value)
-		if usesBlobFile(operation) {
-			batch.hasBlobFiles = true
-			batch.blobFileBytes += operation.Blob.FileSize
-		} else if hasLocation(operation.Kind) {
-			batch.dataBytes += len(operation.Blob.Data)
-		}
-	}
-	batch.size += batch.dataBytes
-	return batch
-}
-
-func usesBlobFile(operation *Operation) bool {
-	return operation.Kind == OperationPutBlob && operation.Blob.FileID != 0
-}
-
-// Validate returns the error with which every Store refuses b, or nil.
-func (b *Batch) Validate() error { return validateBatch(new(measureBatch(b.Operations, nil))) }
-
-func validateBatch(batch *queuedBatch) error {
-	if batch.size > MaxBatchBytes {
-		return rpc.Errorf(rpc.CodeInvalid, "batch size=%d exceeds the limit of %d bytes", batch.size, MaxBatchBytes)
-	}
-	for i := range batch.operations {
-		operation := &batch.operations[i]
-		if !isValidClientOperation(operation.Kind, operation.Key) {
-			return rpc.Errorf(rpc.CodeInvalid, "invalid operation: kind=%d key=%q", operation.Kind, operation.Key)
-		}
-	}
-	return nil
-}
-
-// Commit implements Store. Keys of the key-value space must start with a byte other than zero.
-func (d *Device) Commit(batch *Batch, done func(error)) error {
-	if d.isStopped() {
+// commit is Store.Commit.
+func (c *committer) commit(batch *Batch, done func(error)) error {
+	if c.life.isStopped() {
 		return ErrOffline
 	}
-	if d.options.ReadOnly {
-		return errReadOnly
+	if c.options.ReadOnly {
+		return ErrReadOnly
 	}
 	queued := measureBatch(batch.Operations, done)
 	if err := validateBatch(&queued); err != nil {
 		return err
 	}
-	if queued.size > 0 {
-		if err := d.reserveSpace(int64(queued.size), batch.UsesReserve); err != nil {
+	if batch.UsesReserve {
+		queued.share = reserveShare
+		if queued.dataBytes > 0 && int64(queued.size) > c.space.getReserveQuota(c.space.measure()) {
+			return ErrNoSpace
+		}
+	}
+	return c.admitBatch(queued)
+}
+
+// commitInternal commits operations of the device itself, which may use the reserve, and waits for them.
+func (c *committer) commitInternal(operations []Operation) error {
+	result := make(chan error, 1)
+	queued := measureBatch(operations, func(err error) { result <- err })
+	queued.share, queued.isInternal = reserveShare, true
+	if err := c.admitBatch(queued); err != nil {
+		return err
+	}
+	return <-result
+}
+
+// admitBatch reserves the space of batch and queues it. It refuses a batch that would wait for space,
+// because that would block the batches that free some.
+func (c *committer) admitBatch(batch queuedBatch) (err error) {
+	size := int64(batch.size)
+	var estimate spaceEstimate
+	if batch.share == reserveShare {
+		estimate = c.space.measure()
+		c.space.reservedBytes.Add(size)
+	} else if size > 0 {
+		if err := c.space.reserveOrdinary(size); err != nil {
 			return err
 		}
 	}
-	err := d.enqueueBatch(queued)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isFirstBatch := !batch.isInternal && size > 0 && !c.hasAdmittedBatch
+	if isFirstBatch && batch.share == reserveShare {
+		batch.share = startupShare
+	}
+	if size > 0 && batch.share != ordinaryShare && size > c.getWritableBytesLocked(estimate, batch.share) {
+		err = ErrNoSpace
+	} else {
+		err = c.enqueueLocked(batch)
+	}
 	if err != nil {
-		d.space.reservedBytes.Add(-int64(queued.size))
+		c.space.reservedBytes.Add(-size)
+	} else if isFirstBatch {
+		c.hasAdmittedBatch = true
 	}
 	return err
 }
 
-// enqueueBatch passes the space reservation of batch to the commit workers, unless it fails.
-func (d *Device) enqueueBatch(batch queuedBatch) error {
-	q := &d.queue
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if d.isStopped() {
+// getWritableBytes returns the size of the largest batch that commitInternal would admit.
+func (c *committer) getWritableBytes(estimate spaceEstimate) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getWritableBytesLocked(estimate, reserveShare)
+}
+
+func (c *committer) getWritableBytesLocked(estimate spaceEstimate, share int64) int64 {
+	return c.log.getWritableBytes(estimate, share, int64(c.queuedBytes+c.writingBytes))
+}
+
+func (c *committer) enqueueLocked(batch queuedBatch) error {
+	if c.life.isStopped() {
 		return ErrOffline
 	}
-	if len(q.batches) >= maxQueuedBatchCount || q.queuedBytes >= maxQueuedBytes {
+	if len(c.batches) >= maxQueuedBatchCount || c.queuedBytes >= maxQueuedBytes {
 		return ErrOverloaded
 	}
 	if batch.hasBlobFiles {
-		if err := d.files.claimPrepared(batch.operations); err != nil {
+		if err := c.blobFiles.claimPrepared(batch.operations); err != nil {
 			return err
 		}
 	}
-	q.batches = append(q.batches, batch)
-	q.queuedBytes += batch.size
-	if !q.isWriting && len(q.batches) == 1 {
-		q.changed.Signal()
+	c.batches = append(c.batches, batch)
+	c.queuedBytes += batch.size
+	if !c.isWriting && len(c.batches) == 1 {
+		c.changed.Signal()
 	}
 	return nil
 }
 
-func (d *Device) requestSeal() {
-	if !d.options.ReadOnly {
+func (c *committer) requestSeal() {
+	if !c.options.ReadOnly {
 		// A stopped device writes nothing, and a full queue is followed by another seal.
-		_ = d.enqueueBatch(queuedBatch{isSeal: true, done: func(error) {}})
+		_ = c.admitBatch(queuedBatch{isSeal: true, share: ordinaryShare, done: func(error) {}})
 	}
 }
 
-func (d *Device) scheduleSeal() { d.queue.sealTimer.Reset(d.options.tuning.sealDelay) }
+func (c *committer) scheduleSeal() { c.sealTimer.Reset(c.options.tuning.sealDelay) }
 
-func (d *Device) startCommitWorkers() {
-	d.queue.sealTimer = time.AfterFunc(d.options.tuning.sealDelay, d.requestSeal)
+// runWorkers returns once the device has stopped and the queue is empty.
+func (c *committer) runWorkers() {
+	var workers sync.WaitGroup
 	for range 2 {
-		d.workers.Go(func() {
+		workers.Go(func() {
 			var group []queuedBatch
-			for group = d.takeGroup(group); len(group) > 0; group = d.takeGroup(group) {
-				d.commitGroup(group)
+			for group = c.takeGroup(group); len(group) > 0; group = c.takeGroup(group) {
+				c.commitGroup(group)
 				clear(group)
 			}
 		})
 	}
+	<-c.life.stopped
+	c.mutex.Lock()
+	c.changed.Broadcast()
+	c.mutex.Unlock()
+	workers.Wait()
+	c.sealTimer.Stop()
 }
 
 // takeGroup waits for batches and sets isWriting. It returns none once the device has stopped and
 // the queue is empty. It reuses the memory of spare.
-func (d *Device) takeGroup(spare []queuedBatch) []queuedBatch {
-	q := &d.queue
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for q.isWriting || len(q.batches) == 0 {
-		if len(q.batches) == 0 && d.isStopped() {
-			q.changed.Broadcast()
+func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.isWriting || len(c.batches) == 0 {
+		if len(c.batches) == 0 && c.life.isStopped() {
+			c.changed.Broadcast()
 			return nil
 		}
-		q.changed.Wait()
+		c.changed.Wait()
 	}
-	q.isWriting = true
-	if q.queuedBytes > 0 && q.queuedBytes < maxDelayedBytes {
-		q.mutex.Unlock()
-		q.window.waitForBatches()
-		q.mutex.Lock()
+	c.isWriting = true
+	if c.queuedBytes > 0 && c.queuedBytes < maxDelayedBytes {
+		c.mutex.Unlock()
+		c.window.waitForBatches()
+		c.mutex.Lock()
 	}
 	count, groupBytes := 0, 0
-	for count < len(q.batches) && groupBytes < maxGroupBytes {
-		groupBytes += q.batches[count].size
+	for count < len(c.batches) && groupBytes < maxGroupBytes {
+		groupBytes += c.batches[count].size
 		count++
 		// A seal starts a new frame, because it vouches only for earlier frames.
-		if count < len(q.batches) && q.batches[count].isSeal {
+		if count < len(c.batches) && c.batches[count].isSeal {
 			break
 		}
 	}
-	q.window.machineWindow.RecordBatch(count)
-	group := q.batches[:count]
-	rest := q.batches[count:]
-	q.batches = spare[:0]
-	q.batches = append(q.batches, rest...)
+	c.window.machineWindow.RecordBatch(count)
+	group := c.batches[:count]
+	rest := c.batches[count:]
+	c.batches = spare[:0]
+	c.batches = append(c.batches, rest...)
 	clear(rest)
-	q.queuedBytes -= groupBytes
+	c.queuedBytes, c.writingBytes = c.queuedBytes-groupBytes, groupBytes
 	return group
 }
 
-func (d *Device) commitGroup(group []queuedBatch) {
-	var header frameHeader
-	var encoded []byte
+func (c *committer) commitGroup(group []queuedBatch) {
+	header, class := frameHeader{kind: frameKindGroup}, frameClass{}
 	groupBytes, blobFileBytes := 0, 0
 	for i := range group {
-		blobFileBytes += group[i].blobFileBytes
-		groupBytes += group[i].size
-		header.dataBytes += uint32(group[i].dataBytes)
-	}
-	needsFrame := groupBytes > 0 || group[0].isSeal
-	err := d.getFailure()
-	if err == nil && needsFrame {
-		frame := buffer.Get(frameHeaderBytes + groupBytes)
-		defer frame.Release()
-		startedAt := time.Now()
-		encoded, err = d.writeGroup(group, frame.Data, &header)
-		if observe := d.options.ObserveCommit; observe != nil && err == nil {
-			observe(time.Since(startedAt), len(encoded)-frameHeaderBytes+blobFileBytes)
+		batch := &group[i]
+		blobFileBytes += batch.blobFileBytes
+		groupBytes += batch.size
+		header.dataBytes += uint32(batch.dataBytes)
+		if class.share = max(class.share, batch.share); batch.share == ordinaryShare {
+			class.ordinaryBytes += batch.size
 		}
+	}
+	// A seal never waits for space, and never takes that of the batches that use the reserve.
+	isSeal := group[0].isSeal
+	needsFrame := groupBytes > 0 || isSeal && c.log.fitsWAL(blockBytes, frameClass{share: ordinaryShare})
+	var frame frameBuffer
+	err := c.life.getFailure()
+	if err == nil && needsFrame {
+		frame = newFrameBuffer(groupBytes)
+		defer frame.memory.Release()
+		startedAt := time.Now()
+		err = c.writeGroup(group, &frame, &header, class)
+		if observe := c.options.ObserveCommit; observe != nil && err == nil {
+			observe(time.Since(startedAt), len(frame.data)-frameHeaderBytes+blobFileBytes)
+		}
+	} else if err == nil && isSeal {
+		err = c.log.recordEnd()
 	}
 	if err != nil {
 		// The failure is recorded before the other worker can write the next frame.
-		_ = d.fail(err)
+		_ = c.life.fail(err)
+	} else if isSeal {
+		c.log.requestWriteBehind()
 	}
 
-	q := &d.queue
-	q.applyMutex.Lock()
-	defer q.applyMutex.Unlock()
-	q.mutex.Lock()
-	q.isWriting = false
-	if len(q.batches) > 0 {
-		q.changed.Signal()
+	// Taking applyMutex before isWriting is cleared keeps groups in log order.
+	c.index.applyMutex.Lock()
+	defer c.index.applyMutex.Unlock()
+	c.mutex.Lock()
+	c.isWriting, c.writingBytes = false, 0
+	if len(c.batches) > 0 {
+		c.changed.Signal()
 	}
-	q.mutex.Unlock()
+	c.mutex.Unlock()
 
-	if err = d.getFailure(); err == nil && needsFrame {
-		err = d.applyFrame(&header, encoded)
+	if err = c.life.getFailure(); err == nil && needsFrame {
+		err = c.applier.applyFrame(&header, frame.data)
 	}
-	d.space.reservedBytes.Add(-int64(groupBytes + blobFileBytes))
+	c.space.reservedBytes.Add(-int64(groupBytes + blobFileBytes))
 	if err != nil {
-		err = d.fail(err)
+		err = c.life.fail(err)
 	} else if groupBytes > 0 {
-		d.scheduleSeal()
+		c.scheduleSeal()
 	}
 	for i := range group {
 		group[i].done(err)
 	}
 }
 
-// writeGroup encodes group into frame, makes it durable and returns the part of frame that it has used.
-func (d *Device) writeGroup(group []queuedBatch, frame []byte, header *frameHeader) ([]byte, error) {
-	if err := d.rotateSegmentIfFull(); err != nil {
-		return nil, err
+// appendEmptyFrame writes and applies a frame without operations.
+func (c *committer) appendEmptyFrame(kind frameKind, share int64) error {
+	header, frame := frameHeader{kind: kind}, newFrameBuffer(0)
+	defer frame.memory.Release()
+	if err := c.log.appendFrame(frame, &header, frameClass{share: share}); err != nil {
+		return err
 	}
-	header.kind = frameKindGroup
+	c.index.applyMutex.Lock()
+	defer c.index.applyMutex.Unlock()
+	return c.applier.applyFrame(&header, frame.data)
+}
+
+// writeGroup encodes group into buffer and makes it durable.
+func (c *committer) writeGroup(group []queuedBatch, buffer *frameBuffer, header *frameHeader, class frameClass) error {
+	if c.log.position.offset >= c.segments.getTargetBytes() {
+		if err := c.appendEmptyFrame(frameKindSegmentEnd, class.share); err != nil {
+			return err
+		}
+	}
 	dataOffset := frameHeaderBytes
-	frame = frame[:frameHeaderBytes+int(header.dataBytes)]
+	frame := buffer.data[:frameHeaderBytes+int(header.dataBytes)]
 	for _, batch := range group {
-		if len(batch.operations) > 0 && isClientOperation(batch.operations[0].Kind) {
-			d.log.sequence++
+		if len(batch.operations) > 0 && !batch.isInternal {
+			c.log.sequence++
 		}
 		for i := range batch.operations {
 			operation := &batch.operations[i]
@@ -260,19 +292,21 @@ func (d *Device) writeGroup(group []queuedBatch, frame []byte, header *frameHead
 				address.fileName = fileName{isBlobFile: true, id: operation.Blob.FileID}
 				address.size = uint32(operation.Blob.FileSize)
 			} else if hasLocation(operation.Kind) {
-				address = d.locateLoggedBlob(dataOffset, len(operation.Blob.Data))
+				address = c.locateLoggedBlob(dataOffset, len(operation.Blob.Data))
 				dataOffset += copy(frame[dataOffset:], operation.Blob.Data)
 			}
 			frame = appendOperation(frame, operation, address)
 		}
 	}
-	return frame, d.writeFrame(frame, header)
+	buffer.data = frame
+	return c.log.appendFrame(*buffer, header, class)
 }
 
 // locateLoggedBlob returns the location of size bytes at frameOffset in the next frame.
-func (d *Device) locateLoggedBlob(frameOffset, size int) location {
-	if size <= d.options.tuning.maxInlineBytes {
+func (c *committer) locateLoggedBlob(frameOffset, size int) location {
+	if size <= c.options.tuning.maxInlineBytes {
 		return location{isInline: true, offset: uint32(frameOffset - frameHeaderBytes), size: uint32(size)}
 	}
-	return location{fileName: fileName{id: d.log.position.segmentID}, offset: uint32(d.log.position.offset) + uint32(frameOffset), size: uint32(size)}
+	position := c.log.position.add(int64(frameOffset))
+	return location{fileName: fileName{id: position.segmentID}, offset: uint32(position.offset), size: uint32(size)}
 }

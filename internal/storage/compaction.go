@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -19,41 +18,23 @@ const (
 
 // compactor reclaims segments. One goroutine owns it.
 type compactor struct {
-	*Device
+	*environment
+	index     *index
+	segments  *segmentTable
+	files     *segmentFiles
+	handles   *handleCache
+	space     *spaceAccount
+	committer *committer
+
 	relocations     []Operation
 	relocationBytes int
 	isThrottled     bool
 	workStart       time.Time
 }
 
-// runMaintenance repeats step while it has work, and then whenever changed is signalled.
-func (d *Device) runMaintenance(name string, changed <-chan struct{}, step func() (hasWorked bool, err error)) {
-	for {
-		hasWorked, err := step()
-		if err != nil && !errors.Is(err, ErrOffline) && !errors.Is(err, ErrOverloaded) {
-			_ = d.fail(fmt.Errorf("%s: %w", name, err))
-		}
-		if d.isStopped() {
-			return
-		}
-		if hasWorked && err == nil {
-			continue
-		}
-		if !d.sleep(d.options.tuning.maintenanceInterval) {
-			return
-		}
-		if err == nil {
-			select {
-			case <-changed:
-			case <-d.stopped:
-				return
-			}
-		}
-	}
-}
-
 func (c *compactor) runStep() (hasWorked bool, err error) {
-	space, survey := c.measureSpace(), c.segments.surveySegments()
+	c.space.adjustReserve()
+	space, survey := c.space.measure(), c.segments.surveySegments()
 	divisor := int64(garbageDivisor)
 	if space.isUnderPressure() {
 		divisor = garbageDivisorUnderPressure
@@ -63,8 +44,8 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 	switch {
 	case len(survey.emptyIDs) > 0:
 		return true, c.removeSegments(survey.emptyIDs)
-	case survey.garbageBytes > max(survey.fileBytes/divisor, c.getSegmentTargetBytes()/4) &&
-		survey.sparsest.liveBytes < c.getWritableBytes(space, false):
+	case survey.garbageBytes > max(survey.fileBytes/divisor, c.segments.getTargetBytes()/4) &&
+		survey.sparsest.liveBytes < c.committer.getWritableBytes(space):
 		c.isThrottled = !space.isUnderPressure() && survey.garbageBytes < survey.fileBytes*2/3
 		return true, c.compactSegment(survey.sparsestID)
 	}
@@ -74,13 +55,13 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 // removeSegments needs no sync: a segment that reappears after a crash is still empty.
 func (c *compactor) removeSegments(segmentIDs []uint64) error {
 	for _, segmentID := range segmentIDs {
-		if err := c.removeFile(fileName{id: segmentID}); err != nil {
+		if err := c.handles.removeFile(fileName{id: segmentID}); err != nil {
 			return err
 		}
 		c.segments.removeSegment(segmentID)
 	}
 	// The segment target has shrunk, and the seal ends an active segment that now exceeds it.
-	c.scheduleSeal()
+	c.committer.scheduleSeal()
 	return nil
 }
 
@@ -108,9 +89,9 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 	deadOffsets := slices.Sorted(slices.Values(entry.deadOffsets))
 	for position := (logPosition{segmentID: segmentID}); position.segmentID == segmentID; {
 		var operations []byte
-		header, err := c.readFrameHeader(position)
+		header, err := c.files.readFrameHeader(position)
 		if err == nil {
-			operations, err = c.readOperations(&header)
+			operations, err = c.files.readOperations(&header)
 		}
 		if err != nil {
 			c.options.Logger.Warn("segment is damaged", "position", position, "error", err)
@@ -126,7 +107,7 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 			if !entry.isTracked {
 				indexed, err := c.index.readValue(appendBlobKey(nil, operation.key))
 				if indexed == nil || decodeLocation(indexed) != operation.location {
-					return c.handleIndexError(err)
+					return c.index.handleError(err)
 				}
 			}
 			return c.relocateBlob(operation.key, operation.location)
@@ -143,20 +124,20 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 func (c *compactor) relocateIndexedBlobs(segmentID uint64) error {
 	var relocateErr error
 	err := c.index.scan([]byte(blobKeyPrefix), []byte(blobKeyLimit), func(key, entry []byte) bool {
-		if c.isStopped() {
+		if c.life.isStopped() {
 			relocateErr = ErrOffline
 		} else if address := decodeLocation(entry); address.fileName == (fileName{id: segmentID}) {
 			relocateErr = c.relocateBlob(key[len(blobKeyPrefix):], address)
 		}
 		return relocateErr == nil
 	})
-	return errors.Join(c.handleIndexError(err), relocateErr)
+	return errors.Join(c.index.handleError(err), relocateErr)
 }
 
 // relocateBlob skips a blob that cannot be read. Its segment stays until the blob is replaced.
 func (c *compactor) relocateBlob(key []byte, address location) error {
 	data := make([]byte, address.size)
-	switch err := c.readLog(logPosition{address.id, int64(address.offset)}, data); {
+	switch err := c.files.readAt(logPosition{segmentID: address.id, offset: int64(address.offset)}, data); {
 	case isResourceExhausted(err):
 		return ErrOverloaded
 	case err == nil:
@@ -177,22 +158,14 @@ func (c *compactor) commitRelocations() error {
 	if len(c.relocations) == 0 {
 		return nil
 	}
-	result := make(chan error, 1)
-	batch := measureBatch(c.relocations, func(err error) { result <- err })
+	relocations := c.relocations
 	c.relocations, c.relocationBytes = nil, 0
-	// A frame that waited for space would block the batches that free it.
-	if int64(batch.size) > c.getWritableBytes(c.measureSpace(), false) {
+	if err := c.committer.commitInternal(relocations); errors.Is(err, ErrNoSpace) {
 		return ErrOverloaded
-	}
-	c.space.reservedBytes.Add(int64(batch.size))
-	if err := c.enqueueBatch(batch); err != nil {
-		c.space.reservedBytes.Add(-int64(batch.size))
+	} else if err != nil {
 		return err
 	}
-	if err := <-result; err != nil {
-		return err
-	}
-	if c.isThrottled && !c.sleep(min(time.Since(c.workStart), time.Second)) {
+	if c.isThrottled && !c.life.sleep(min(time.Since(c.workStart), time.Second)) {
 		return ErrOffline
 	}
 	c.workStart = time.Now()

@@ -27,9 +27,9 @@ func buildClosedDevice(t testing.TB) *faultFS {
 	return filesystem
 }
 
-// verifyDamagedDevice accepts an error, or a prefix of at least minSequence batches whose keys,
-// values and headers are exact. The checksums of blob bytes belong to package blob, so up to
-// damagedBitCount of their bits may differ.
+// verifyDamagedDevice accepts an error, a reported loss, or a prefix of at least minSequence batches.
+// Its keys, values and headers must be exact. The checksums of blob bytes belong to package blob,
+// so up to damagedBitCount of their bits may differ.
 func verifyDamagedDevice(filesystem *faultFS, minSequence, damagedBitCount int) error {
 	options := buildFaultOptions(filesystem)
 	options.AllowEmpty = false
@@ -41,7 +41,7 @@ func verifyDamagedDevice(filesystem *faultFS, minSequence, damagedBitCount int) 
 	state, readErr := readContents(device)
 	sequence := int(device.Status().Sequence)
 	expected := expectedContents[sequence]
-	if sequence < minSequence || readErr == nil && len(state) != len(expected) {
+	if !device.Status().HasLostData && (sequence < minSequence || readErr == nil && len(state) != len(expected)) {
 		return fmt.Errorf("undetected loss: sequence=%d entry_count=%d", sequence, len(state))
 	}
 	for name, value := range state {
@@ -131,16 +131,12 @@ func FuzzLogRecovery(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offset uint16, patch []byte, isTruncated bool) {
 		filesystem := original.clone()
 		segment := filesystem.findInode(firstSegmentPath)
-		start, minSequence := int(offset)%len(segment.data), len(workloadBatches)
+		start := int(offset) % len(segment.data)
 		end := start + copy(segment.data[start:], patch)
-		// Damage that includes the last frame cannot be told from a torn write.
-		if isTruncated || end > strings.LastIndex(string(segment.durableData), frameMagic) {
-			minSequence = 0
-		}
 		if isTruncated {
 			segment.data = segment.data[:end]
 		}
-		testutil.RequireNoError(t, verifyDamagedDevice(filesystem, minSequence, 8*len(patch)))
+		testutil.RequireNoError(t, verifyDamagedDevice(filesystem, len(workloadBatches), 8*len(patch)))
 	})
 }
 

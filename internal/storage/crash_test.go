@@ -160,27 +160,32 @@ func TestErrorAtEveryCall(t *testing.T) {
 }
 
 func TestTwoTornWritesDoNotRestoreDroppedBatch(t *testing.T) {
-	const sharedSector = 1
-	filesystem := newFaultFS()
-	for _, key := range []string{"dropped", "second"} {
-		options := buildFaultOptions(filesystem)
-		options.tuning.sealDelay = time.Hour
-		device, current := openDevice(t, options), filesystem
-		current.runLocked(func() {
-			current.intercept = func(call, name string) error {
-				if call == "sync" && name == firstSegmentPath && filesystem == current {
-					filesystem = current.cloneAfterPowerLoss(func(sector int) bool { return (sector == sharedSector) == (key == "second") })
+	for path, maxWALFrameBytes := range map[string]int{firstSegmentPath: 0, walPath: 1 << 20} {
+		filesystem := newFaultFS()
+		for _, key := range []string{"dropped", "second"} {
+			options := buildFaultOptions(filesystem)
+			options.tuning.sealDelay, options.tuning.maxWALFrameBytes = time.Hour, maxWALFrameBytes
+			device, current := openDevice(t, options), filesystem
+			testutil.RequireNoError(t, waitUntil("the recovered records are freed", func() bool { return device.wal.getUsedBytes() == 0 }))
+			current.runLocked(func() {
+				current.intercept = func(call, name string) error {
+					if call == "sync" && name == path && filesystem == current {
+						// Both writes have the same bytes in the second sector of their block.
+						filesystem = current.cloneAfterPowerLoss(func(sector int) bool {
+							return (sector%(blockBytes/sectorBytes) == 1) == (key == "second")
+						})
+					}
+					return nil
 				}
-				return nil
-			}
-		})
-		testutil.RequireNoError(t, errors.Join(putBlob(device, key, bytes.Repeat([]byte{1}, 3*sectorBytes)), device.Close()))
+			})
+			testutil.RequireNoError(t, errors.Join(putBlob(device, key, bytes.Repeat([]byte{1}, 3*sectorBytes)), device.Close()))
+		}
+		device := openDevice(t, buildFaultOptions(filesystem))
+		if status := device.Status(); status.Sequence != 0 || status.HasLostData {
+			t.Errorf("path=%s: status=%+v after two torn writes, expected sequence 0 and no loss", path, status)
+		}
+		testutil.RequireNoError(t, device.Close())
 	}
-	device := openDevice(t, buildFaultOptions(filesystem))
-	if sequence := device.Status().Sequence; sequence != 0 {
-		t.Errorf("sequence=%d after two torn writes, expected 0", sequence)
-	}
-	testutil.RequireNoError(t, device.Close())
 }
 
 func TestFailedIndexFlushKeepsSegments(t *testing.T) {
@@ -213,8 +218,8 @@ func TestFailedIndexFlushKeepsSegments(t *testing.T) {
 func TestIndexFlushDoesNotCountAfterRecordedFailure(t *testing.T) {
 	device := openDevice(t, buildFaultOptions(newFaultFS()))
 	defer device.Close()
-	device.failure.Store(new(error(syscall.EIO)))
-	if device.flushIndex(firstSegmentID) == nil {
-		t.Error("flushIndex() = nil, expected an error")
+	device.life.failure.Store(new(error(syscall.EIO)))
+	if device.index.flush(firstSegmentID) == nil {
+		t.Error("flush() = nil, expected an error")
 	}
 }

@@ -1,22 +1,10 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
-
-const (
-	defaultCacheBytes = 32 << 20
-	// stoppedBit is set in Device.useCount once the device refuses new calls.
-	stoppedBit = 1 << 62
 )
 
 // Errors of Open.
@@ -25,86 +13,25 @@ var (
 	ErrEmptyDirectory = errors.New("directory is empty or missing (check that its disk is mounted)")
 	// ErrWrongIdentity means that the directory belongs to another cluster or device.
 	ErrWrongIdentity = errors.New("directory belongs to another device")
-	// ErrCorrupt means that opening the device could lose acknowledged batches.
+	// ErrCorrupt means that the identity or the index is damaged, or does not match the log.
 	ErrCorrupt = errors.New("device is corrupt")
 )
 
-// Options configures Open.
-type Options struct {
-	// Directory holds the device.
-	Directory string
-	// IndexDirectory holds the index. The default is Directory.
-	IndexDirectory string
-	// ClusterID and DeviceID are recorded when the device is formatted and must match afterwards.
-	ClusterID string
-	DeviceID  uint32
-	// AllowEmpty permits formatting an empty or missing Directory.
-	AllowEmpty bool
-	// ReadOnly opens a stopped device or a copy without locking or changing it. An empty ClusterID
-	// then accepts any identity.
-	ReadOnly bool
-	// CapacityBytes limits the disk space of the device. Zero leaves only the filesystem's limit.
-	CapacityBytes uint64
-	// CacheBytes bounds each of the index's block cache and value cache, which grow with use. The
-	// default is 32 MiB. A large index adds up to 10 times as much for its filters and index blocks.
-	CacheBytes int64
-	// FS defaults to the operating system's filesystem.
-	FS vfs.FS
-	// Logger defaults to slog.Default.
-	Logger *slog.Logger
-	// ObserveCommit, if set, receives the time to write and sync each group of batches, and its size.
-	ObserveCommit func(duration time.Duration, byteCount int)
-	// ObserveProgress, if set, is called as Open completes disk operations, which tells a slow disk from a hung one.
-	ObserveProgress func()
-
-	tuning tuning
-}
-
-// tuning holds the constants that tests reduce to reach every code path with little data.
-type tuning struct {
-	minSegmentBytes     int64
-	minUnflushedBytes   int64
-	maxInlineBytes      int
-	fileThresholdBytes  int
-	sealDelay           time.Duration
-	maintenanceInterval time.Duration
-	preparedFileTimeout time.Duration
-}
-
-var defaultTuning = tuning{
-	minSegmentBytes:     4 << 20,
-	minUnflushedBytes:   64 << 20,
-	maxInlineBytes:      256,
-	fileThresholdBytes:  512 << 10,
-	sealDelay:           time.Second,
-	maintenanceInterval: 100 * time.Millisecond,
-	preparedFileTimeout: time.Minute,
-}
-
-// Device is the Store on a disk: a segment log, files for large blobs, and an index over both.
+// Device is the Store on a disk. It connects the parts that do the work, and starts and stops them.
 type Device struct {
-	options Options
-	fs      vfs.FS
-	// salt keys the checksums of log frames, so that the bytes of a blob cannot pass for a frame.
-	salt uint64
-	lock io.Closer
+	*environment
+	directory    directoryLock
+	segments     *segmentTable
+	space        *spaceAccount
+	handles      *handleCache
+	index        *index
+	blobFiles    *blobFiles
+	segmentFiles *segmentFiles
+	wal          *writeAheadLog
+	log          *logWriter
+	applier      *applier
+	committer    *committer
 
-	index    index
-	log      logWriter
-	queue    commitQueue
-	segments segmentTable
-	files    blobFiles
-	handles  handleCache
-	space    spaceAccount
-
-	// useCount counts the calls and iterators that use the index, plus stoppedBit.
-	useCount atomic.Int64
-	unused   chan struct{}
-	isOpen   atomic.Bool
-	// failure is the first error that took the device offline. Nothing is written after it is set.
-	failure  atomic.Pointer[error]
-	stopOnce sync.Once
-	stopped  chan struct{}
 	workers  sync.WaitGroup
 	released chan struct{}
 	// closeOnce runs the body of Close and remembers its result.
@@ -113,161 +40,213 @@ type Device struct {
 
 var _ Store = (*Device)(nil)
 
-// Open opens or formats the device in options.Directory and replays the tail of its log.
+// newDevice does no I/O. Each part depends only on parts that precede it.
+func newDevice(e *environment) *Device {
+	d := &Device{environment: e, directory: directoryLock{environment: e}, released: make(chan struct{})}
+	d.segments = &segmentTable{environment: e, compactionSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1)}
+	d.space = &spaceAccount{environment: e, segments: d.segments, reserve: reserveFile{environment: e}}
+	d.handles = &handleCache{environment: e}
+	d.index = &index{environment: e, space: d.space, segments: d.segments}
+	d.index.cache.resetSlots(minCacheSlotCount, e.options.CacheBytes)
+	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
+	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles}
+	d.wal = &writeAheadLog{environment: e, space: d.space}
+	d.log = &logWriter{
+		environment: e, wal: d.wal, files: d.segmentFiles, segments: d.segments, space: d.space, writeBehindSignal: make(chan struct{}, 1),
+	}
+	d.applier = &applier{
+		environment: e, index: d.index, segments: d.segments, space: d.space, blobFiles: d.blobFiles,
+		blobEntries: map[string][]byte{}, segmentChanges: map[uint64]segmentChange{},
+	}
+	d.committer = &committer{
+		environment: e, log: d.log, applier: d.applier, index: d.index, space: d.space, segments: d.segments, blobFiles: d.blobFiles,
+	}
+	d.committer.changed.L = &d.committer.mutex
+	return d
+}
+
+func (d *Device) newCompactor() *compactor {
+	return &compactor{
+		environment: d.environment, index: d.index, segments: d.segments, files: d.segmentFiles, handles: d.handles,
+		space: d.space, committer: d.committer,
+	}
+}
+
+// Open opens, upgrades or formats the device in options.Directory and replays the tail of its log.
+// A device that has lost files or frames opens with what is left, and sets Status.HasLostData.
 func Open(options Options) (*Device, error) {
-	options.IndexDirectory = cmp.Or(options.IndexDirectory, options.Directory)
-	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
-	options.Logger = cmp.Or(options.Logger, slog.Default()).With("directory", options.Directory)
-	options.tuning = cmp.Or(options.tuning, defaultTuning)
-	if options.ObserveProgress == nil {
-		options.ObserveProgress = func() {}
-	}
-	d := &Device{
-		options:  options,
-		fs:       cmp.Or(options.FS, vfs.Default),
-		unused:   make(chan struct{}, 1),
-		stopped:  make(chan struct{}),
-		released: make(chan struct{}),
-	}
-	d.queue.changed.L = &d.queue.mutex
-	d.segments.compactionSignal, d.segments.flushSignal = make(chan struct{}, 1), make(chan struct{}, 1)
-	d.files.changed = make(chan struct{}, 1)
-	d.index.cache.resetSlots(minCacheSlotCount, d.options.CacheBytes)
+	d := newDevice(newEnvironment(options))
 	err := d.load()
-	if failure := d.getFailure(); failure != nil {
+	if failure := d.life.getFailure(); failure != nil {
 		err = failure
 	}
 	if err != nil {
-		d.stop()
+		d.life.stop()
 		d.releaseResources()
-		return nil, fmt.Errorf("open device: directory=%q: %w", options.Directory, errors.Join(err, d.unlock()))
+		return nil, fmt.Errorf("open device: directory=%q: %w", options.Directory, errors.Join(err, d.directory.unlock()))
 	}
-	d.isOpen.Store(true)
+	d.life.isOpen.Store(true)
 	d.closeOnce = sync.OnceValue(func() error {
-		d.requestSeal()
-		d.stop()
+		d.committer.requestSeal()
+		d.life.stop()
 		<-d.released
-		return errors.Join(d.getFailure(), d.unlock())
+		return errors.Join(d.life.getFailure(), d.directory.unlock())
 	})
 	if !options.ReadOnly {
-		d.index.scheduler.enableCompactions()
-		d.startCommitWorkers()
-		d.workers.Go(func() { d.runMaintenance("flush index", d.segments.flushSignal, d.runFlushStep) })
-		d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, (&compactor{Device: d}).runStep) })
-		d.workers.Go(d.runFileCollection)
+		d.startMaintenance()
 	}
 	go func() {
-		<-d.stopped
+		<-d.life.stopped
 		d.releaseResources()
 	}()
 	return d, nil
 }
 
 func (d *Device) load() error {
-	if err := d.loadIdentity(); err != nil {
+	stored, err := d.directory.loadIdentity()
+	if err != nil {
 		return err
 	}
-	if err := d.openIndex(false); err != nil {
+	if !d.options.ReadOnly {
+		d.space.reserve.load()
+	}
+	if err := d.index.open(false); err != nil {
 		return err
 	}
-	if err := d.loadIndexState(); err != nil {
+	if err := d.applier.loadState(); err != nil {
 		return err
 	}
-	if err := d.loadSegmentSizes(); err != nil {
+	recovery := logRecovery{environment: d.environment, wal: d.wal, files: d.segmentFiles, log: d.log, segments: d.segments, applier: d.applier}
+	if err := recovery.run(stored); err != nil {
 		return err
 	}
-	if err := d.replayLog(); err != nil {
+	if !d.options.ReadOnly {
+		if err := d.blobFiles.load(d.applier.checkpoint.maxBlobFileID); err != nil {
+			return err
+		}
+		// startMaintenance schedules the first seal.
+		d.committer.sealTimer = time.AfterFunc(time.Hour, d.committer.requestSeal)
+		d.workers.Go(d.committer.runWorkers)
+	}
+	return (&blobCheck{
+		environment: d.environment, index: d.index, applier: d.applier, segments: d.segments, committer: d.committer,
+		segmentBytes: recovery.presentBytes,
+	}).run()
+}
+
+// writeEmptyState makes the log and the index of a new device durable, and closes them.
+func (d *Device) writeEmptyState() (err error) {
+	defer func() { err = errors.Join(err, d.log.close(false), d.index.close(), d.life.getFailure()) }()
+	if err := d.wal.createFile(false); err != nil {
 		return err
 	}
-	if d.options.ReadOnly {
-		return nil
+	if err := d.index.open(true); err != nil {
+		return err
 	}
-	return d.loadBlobFiles()
+	d.log.position = logPosition{segmentID: firstSegmentID}
+	if err := d.committer.appendEmptyFrame(frameKindGroup, ordinaryShare); err != nil {
+		return err
+	}
+	if err := d.log.writeBehind(); err != nil {
+		return err
+	}
+	return d.index.database.Flush()
+}
+
+func (d *Device) startMaintenance() {
+	estimate := d.space.measure()
+	if d.space.openedBytes = estimate.usedBytes; estimate.quotaBytes < 0 {
+		d.options.Logger.Warn("device is above its capacity and refuses new data",
+			"used_bytes", estimate.usedBytes, "capacity_bytes", d.options.CapacityBytes)
+	}
+	d.index.scheduler.enableCompactions()
+	d.committer.scheduleSeal()
+	if d.wal.getUsedBytes() > 0 {
+		notify(d.log.writeBehindSignal)
+	}
+	d.workers.Go(d.log.runWriteBehind)
+	d.workers.Go(func() { d.runMaintenance("flush index", d.segments.flushSignal, d.index.runFlushStep) })
+	d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, d.newCompactor().runStep) })
+	d.workers.Go(d.blobFiles.runCollection)
+}
+
+// runMaintenance repeats step while it has work, and then whenever changed is signalled.
+func (d *Device) runMaintenance(name string, changed <-chan struct{}, step func() (hasWorked bool, err error)) {
+	for {
+		hasWorked, err := step()
+		if err != nil && !errors.Is(err, ErrOffline) && !errors.Is(err, ErrOverloaded) {
+			_ = d.life.fail(fmt.Errorf("%s: %w", name, err))
+		}
+		if d.life.isStopped() {
+			return
+		}
+		if hasWorked && err == nil {
+			continue
+		}
+		if !d.life.sleep(d.options.tuning.maintenanceInterval) {
+			return
+		}
+		if err == nil && !d.life.waitForSignal(changed) {
+			return
+		}
+	}
 }
 
 // Close completes the queued batches, waits for open iterators and unlocks the directory. It
 // returns the error that took the device offline, if any. Further calls return the same result.
 func (d *Device) Close() error { return d.closeOnce() }
 
-// beginUse reports whether the index is open. If so, it stays open until endUse.
-func (d *Device) beginUse() bool {
-	if d.useCount.Add(1)&stoppedBit != 0 {
-		d.endUse()
-		return false
-	}
-	return true
-}
-
-func (d *Device) endUse() {
-	if d.useCount.Add(-1) == stoppedBit {
-		notify(d.unused)
-	}
-}
-
-func (d *Device) isStopped() bool { return d.useCount.Load()&stoppedBit != 0 }
-
-func (d *Device) stop() {
-	d.stopOnce.Do(func() {
-		d.queue.mutex.Lock()
-		d.useCount.Or(stoppedBit)
-		d.queue.mutex.Unlock()
-		d.queue.changed.Broadcast()
-		close(d.stopped)
-	})
-}
-
-// fail takes the device offline and returns ErrOffline. The caller must not hold queue.mutex.
-func (d *Device) fail(cause error) error {
-	if d.failure.CompareAndSwap(nil, &cause) {
-		d.options.Logger.Error("device is offline", "error", cause)
-	}
-	d.stop()
-	return ErrOffline
-}
-
-func (d *Device) getFailure() error {
-	if failure := d.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
-}
-
-// releaseResources runs once, after stop. It keeps the directory lock.
+// releaseResources runs once, after the device has stopped. It keeps the directory lock.
 func (d *Device) releaseResources() {
 	d.workers.Wait()
-	for d.useCount.Load() != stoppedBit {
-		<-d.unused
-	}
-	if d.queue.sealTimer != nil {
-		d.queue.sealTimer.Stop()
-	}
+	d.life.waitUntilUnused()
 	d.handles.closeAll()
-	if err := errors.Join(d.log.closeSegment(), d.index.close()); err != nil {
-		_ = d.fail(err) // Close reports the cause.
+	if err := errors.Join(d.log.close(d.life.isOpen.Load() && !d.options.ReadOnly), d.index.close()); err != nil {
+		_ = d.life.fail(err) // Close reports the cause.
 	}
+	d.space.reserve.close()
 	close(d.released)
 }
 
-func (d *Device) unlock() error {
-	if d.lock == nil {
+// PrepareBlob implements Store. A file that is not committed within a minute is removed, and Commit
+// then refuses it. Each result can be committed once.
+func (d *Device) PrepareBlob(data []byte) (PreparedBlob, error) { return d.blobFiles.prepareBlob(data) }
+
+// Commit implements Store. Keys of the key-value space must start with a byte other than zero.
+func (d *Device) Commit(batch *Batch, done func(error)) error { return d.committer.commit(batch, done) }
+
+// Status implements Store. FreeBytes excludes the reserve.
+func (d *Device) Status() Status {
+	estimate := d.space.measure()
+	return Status{
+		Sequence:            d.index.sequence.Load(),
+		UsedBytes:           uint64(estimate.usedBytes),
+		FreeBytes:           uint64(max(estimate.getFreeBytes(), 0)),
+		IsFull:              estimate.getFreeBytes() <= 0,
+		IsOffline:           d.life.isStopped(),
+		IsUnderDiskPressure: estimate.isUnderPressure(),
+		HasLostData:         d.wal.hasLostData.Load(),
+	}
+}
+
+// AcknowledgeLoss durably clears Status.HasLostData. Call it once the cluster has durably recorded the loss.
+func (d *Device) AcknowledgeLoss() error {
+	if !d.life.beginUse() {
+		return ErrOffline
+	}
+	defer d.life.endUse()
+	switch {
+	case d.options.ReadOnly:
+		return ErrReadOnly
+	case !d.wal.hasLostData.Load():
 		return nil
 	}
-	return d.lock.Close()
+	return d.wal.setDataLoss(false)
 }
 
-// sleep returns false if the device stops before duration has passed.
-func (d *Device) sleep(duration time.Duration) bool {
-	select {
-	case <-d.stopped:
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+// VerifyIndex reads every table of the index from the filesystem and checks its block checksums.
+// Corruption takes the device offline. It calls throttle with the size of each table before it
+// reads the table, and returns early if throttle returns false.
+func (d *Device) VerifyIndex(throttle func(byteCount int) bool) error {
+	return d.index.verifyTables(throttle)
 }

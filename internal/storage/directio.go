@@ -1,13 +1,32 @@
 package storage
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"reflect"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const (
-	directIOAlignment = 4096
+	// blockBytes is the alignment of direct I/O, and the most that a torn write is assumed to damage around itself.
+	blockBytes = 4096
 	// stagingBytes takes a replica of 4 MiB with its block checksums in one write.
-	stagingBytes       = 4<<20 + directIOAlignment
+	stagingBytes       = 4<<20 + blockBytes
 	stagingBufferCount = 3
 )
+
+// errNotWritten means that an asyncWriter has not written all bytes, and that a blocking write should follow.
+var errNotWritten = errors.New("asynchronous write was refused or short")
+
+func roundUpToBlock(size int64) int64 { return (size + blockBytes - 1) &^ (blockBytes - 1) }
+
+// alignToBlock returns the part of memory that starts at a multiple of blockBytes.
+func alignToBlock(memory []byte) []byte {
+	return memory[-reflect.ValueOf(&memory[0]).Pointer()%blockBytes:]
+}
+
+// allocateBlocks returns size zero bytes that are aligned for direct I/O.
+func allocateBlocks(size int64) []byte { return alignToBlock(make([]byte, size+blockBytes))[:size] }
 
 // stagingBuffer has no data until its first use. data is valid only while the stagingBuffer is reachable.
 type stagingBuffer struct{ data []byte }
@@ -33,12 +52,11 @@ func (w directWriter) writeFile(file vfs.File, data []byte) error {
 	staging := <-w.idleBuffers
 	defer func() { w.idleBuffers <- staging }()
 	if staging.data == nil && !staging.mapHugePages() {
-		// The Go allocator aligns an allocation of this size to a page.
-		staging.data = make([]byte, stagingBytes)
+		staging.data = allocateBlocks(stagingBytes)
 	}
 	for offset := 0; offset < len(data); offset += stagingBytes {
 		length := copy(staging.data, data[offset:])
-		paddedLength := (length + directIOAlignment - 1) &^ (directIOAlignment - 1)
+		paddedLength := roundUpToBlock(int64(length))
 		clear(staging.data[length:paddedLength])
 		if _, err := file.WriteAt(staging.data[:paddedLength], int64(offset)); err != nil {
 			return err

@@ -10,11 +10,14 @@ import (
 
 const hugePageBytes = 2 << 20
 
-// enableDirectIO is a hint. A filesystem that refuses it takes the same writes through its cache.
-func enableDirectIO(file vfs.File) {
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+// enableDirectIO reports whether it has set O_DIRECT. A filesystem that refuses it takes the same writes through its cache.
+func enableDirectIO(file vfs.File) bool {
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd {
+		return false
 	}
+	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
 }
 
 // mapHugePages reports whether it has set b.data. A kernel without transparent huge pages supplies ordinary ones.

@@ -5,6 +5,19 @@ package storage
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // enableDirectIO does nothing, because only Linux has O_DIRECT with the expected alignment.
-func enableDirectIO(vfs.File) {}
+func enableDirectIO(vfs.File) bool { return false }
 
 func (*stagingBuffer) mapHugePages() bool { return false }
+
+// asyncWriter exists only on Linux. Elsewhere a commit blocks its thread.
+type asyncWriter struct{}
+
+func newAsyncWriter(vfs.File) *asyncWriter { return nil }
+
+func (*asyncWriter) writeDurably([]byte, int64) error { return errNotWritten }
+
+func (*asyncWriter) close() {}
+
+func enableCachedReads(vfs.File) uintptr { return vfs.InvalidFd }
+
+func readCached(uintptr, []byte, int64) bool { return false }

@@ -16,9 +16,9 @@ import (
 func TestDirectWriterPadsWithZeros(t *testing.T) {
 	writer, directory := newDirectWriter(), t.TempDir()
 	var group sync.WaitGroup
-	for index, size := range []int{2*stagingBytes + 1, stagingBytes, stagingBytes - 1, 1<<20 + 128, directIOAlignment + 1, directIOAlignment, 1} {
+	for index, size := range []int{2*stagingBytes + 1, stagingBytes, stagingBytes - 1, 1<<20 + 128, blockBytes + 1, blockBytes, 1} {
 		group.Go(func() {
-			expected := make([]byte, (size+directIOAlignment-1)/directIOAlignment*directIOAlignment)
+			expected := make([]byte, (size+blockBytes-1)/blockBytes*blockBytes)
 			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(expected[:size])
 			path := filepath.Join(directory, strconv.Itoa(size))
 			file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)

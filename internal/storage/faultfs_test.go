@@ -26,9 +26,11 @@ func (c directoryChange) applyTo(entries map[string]*inode) {
 
 // inode holds the cached and the durable state of a file, or of a directory if entries is not nil.
 type inode struct {
-	data, durableData       []byte
-	dirtySectors            []int
-	preallocatedBytes       int
+	data, durableData []byte
+	dirtySectors      []int
+	preallocatedBytes int
+	// truncatedSize is the lowest size that a truncation has set since the last sync, plus one, or 0.
+	truncatedSize           int
 	entries, durableEntries map[string]*inode
 	unsyncedChanges         []directoryChange
 }
@@ -44,8 +46,12 @@ func extendBytes(data []byte, length int) []byte {
 // persist makes the selected dirty sectors or directory changes durable. A removal or rename
 // persists only if all earlier changes of its directory do.
 func (n *inode) persist(isSelected func(index int) bool) {
+	if n.truncatedSize > 0 && isSelected(0) {
+		n.durableData = n.durableData[:min(n.truncatedSize-1, len(n.durableData))]
+	}
+	n.truncatedSize = 0
 	for _, sector := range n.dirtySectors {
-		if start, end := sector*sectorBytes, min((sector+1)*sectorBytes, len(n.data)); isSelected(sector) {
+		if start, end := sector*sectorBytes, min((sector+1)*sectorBytes, len(n.data)); start < end && isSelected(sector) {
 			n.durableData = extendBytes(n.durableData, end)
 			copy(n.durableData[start:], n.data[start:end])
 		}
@@ -85,7 +91,8 @@ func (n *inode) clone(clones map[*inode]*inode) *inode {
 	}
 	clones[n] = &inode{
 		data: bytes.Clone(n.data), durableData: bytes.Clone(n.durableData), dirtySectors: slices.Clone(n.dirtySectors),
-		preallocatedBytes: n.preallocatedBytes, entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
+		preallocatedBytes: n.preallocatedBytes, truncatedSize: n.truncatedSize,
+		entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
 	}
 	for _, change := range n.unsyncedChanges {
 		clones[n].unsyncedChanges = append(clones[n].unsyncedChanges, cloneEntries(change))
@@ -108,6 +115,8 @@ type faultFS struct {
 	mutex         sync.Mutex
 	root          *inode
 	capacityBytes int
+	// hasHiddenQuota makes GetDiskUsage ignore capacityBytes.
+	hasHiddenQuota bool
 	// intercept runs under mutex before each call that changes state, and may fail it.
 	intercept func(call, name string) error
 	// unreadablePrefix selects the files whose reads return EIO, unless it is empty.
@@ -251,6 +260,9 @@ func (f *faultFS) Stat(name string) (vfs.FileInfo, error) {
 func (f *faultFS) GetDiskUsage(string) (usage vfs.DiskUsage, _ error) {
 	f.runLocked(func() {
 		usage.TotalBytes, usage.UsedBytes = uint64(f.capacityBytes), uint64(f.countUsedBytes())
+		if f.hasHiddenQuota {
+			usage.TotalBytes = 1 << 40
+		}
 		usage.AvailBytes = usage.TotalBytes - min(usage.UsedBytes, usage.TotalBytes)
 	})
 	return usage, nil
@@ -323,11 +335,17 @@ func (f *faultFile) Preallocate(offset, length int64) error {
 	})
 }
 
-// Truncate is durable at once, which is the worst case for a size that is too small.
+// Truncate may or may not persist without a sync, unless it extends the file over allocated blocks.
 func (f *faultFile) Truncate(size int64) error {
 	return f.fs.runChange("truncate", f.name, func() error {
 		n := f.node
-		n.data, n.durableData, n.preallocatedBytes = extendBytes(n.data, int(size))[:size], n.durableData[:min(int(size), len(n.durableData))], 0
+		if int(size) <= n.preallocatedBytes {
+			n.durableData = extendBytes(n.durableData, int(size))
+		}
+		if n.truncatedSize == 0 || int(size) < n.truncatedSize {
+			n.truncatedSize = int(size) + 1
+		}
+		n.data, n.preallocatedBytes = extendBytes(n.data, int(size))[:size], 0
 		return nil
 	})
 }

@@ -1,16 +1,16 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 
 	"github.com/zeebo/xxh3"
 )
 
-// A frame is the unit of one write and one sync: a header, the bytes of its blobs, and its encoded
+// A frame is the unit of one durable write: a header, the bytes of its blobs, and its encoded
 // operations. docs/storage.md gives the byte layout.
 const (
 	frameMagic       = "RSL\x01"
@@ -44,6 +44,14 @@ type logPosition struct {
 	offset    int64
 }
 
+func (p logPosition) add(byteCount int64) logPosition {
+	return logPosition{segmentID: p.segmentID, offset: p.offset + byteCount}
+}
+
+func (p logPosition) compare(other logPosition) int {
+	return cmp.Or(cmp.Compare(p.segmentID, other.segmentID), cmp.Compare(p.offset, other.offset))
+}
+
 func (p logPosition) String() string {
 	return fmt.Sprintf("segment=%d offset=%d", p.segmentID, p.offset)
 }
@@ -70,6 +78,8 @@ const (
 )
 
 func (l location) isInSegment() bool { return !l.isBlobFile && !l.isInline }
+
+func (l location) getEnd() int64 { return int64(l.offset) + int64(l.size) }
 
 func appendLocation(encoded []byte, address location) []byte {
 	kind := locationKindSegment
@@ -109,7 +119,7 @@ func (h *frameHeader) getNextPosition() logPosition {
 	if h.kind == frameKindSegmentEnd {
 		return logPosition{segmentID: h.position.segmentID + 1}
 	}
-	return logPosition{segmentID: h.position.segmentID, offset: h.position.offset + h.getSize()}
+	return h.position.add(h.getSize())
 }
 
 // computeHeaderChecksum binds a header to its device and position.
@@ -166,39 +176,14 @@ func decodeFrameHeader(encoded []byte, salt uint64, position logPosition) (frame
 	return header, nil
 }
 
-func (d *Device) readFrameHeader(position logPosition) (frameHeader, error) {
-	encoded := make([]byte, frameHeaderBytes)
-	if err := d.readLog(position, encoded); err != nil {
-		return frameHeader{}, err
+// isWholeFrame reports whether frame is exactly one frame of position, and passes all checksums.
+func isWholeFrame(frame []byte, salt uint64, position logPosition) bool {
+	header, err := decodeFrameHeader(frame, salt, position)
+	if err != nil || header.getSize() != int64(len(frame)) {
+		return false
 	}
-	return decodeFrameHeader(encoded, d.salt, position)
-}
-
-// readOperations returns the verified, encoded operations of a frame.
-func (d *Device) readOperations(header *frameHeader) ([]byte, error) {
-	operations := make([]byte, header.operationBytes)
-	position := header.position
-	position.offset += frameHeaderBytes + int64(header.dataBytes)
-	if err := d.readLog(position, operations); err != nil {
-		return nil, err
-	}
-	if xxh3.Hash(operations) != header.operationChecksum {
-		return nil, errInvalidFrame
-	}
-	return operations, nil
-}
-
-// readLog fills data. It returns errInvalidFrame if the segment is too short.
-func (d *Device) readLog(position logPosition, data []byte) error {
-	handle, err := d.acquireHandle(fileName{id: position.segmentID})
-	if err != nil {
-		return err
-	}
-	defer handle.release()
-	if err = handle.readAt(data, position.offset); errors.Is(err, io.EOF) {
-		return errInvalidFrame
-	}
-	return err
+	data, operations := splitFrame(frame, &header)
+	return xxh3.Hash(data) == header.dataChecksum && xxh3.Hash(operations) == header.operationChecksum
 }
 
 // loggedOperation is an Operation whose blob bytes have a location.

@@ -7,11 +7,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const maxCachedHandleCount = 512
+const (
+	maxCachedHandleCount = 512
+	// maxCachedReadBytes bounds the time for which a raw system call keeps its processor.
+	maxCachedReadBytes = 128 << 10
+	// With maxBlockedReadCount reads in progress the disk's queue may be full, and even a cached page can start a read-ahead.
+	maxBlockedReadCount = 16
+)
 
 // fileHandle is an open file that stays readable after its removal, until the last release.
 type fileHandle struct {
-	file           vfs.File
+	file vfs.File
+	// descriptor is vfs.InvalidFd if readCached cannot be used.
+	descriptor     uintptr
+	cache          *handleCache
 	referenceCount atomic.Int32
 }
 
@@ -21,16 +30,27 @@ func (h *fileHandle) release() {
 	}
 }
 
+// readAt serves cached bytes without involving the scheduler. Other reads block only their own thread.
 func (h *fileHandle) readAt(data []byte, offset int64) error {
 	if len(data) == 0 {
 		return nil
 	}
+	blockedCount := &h.cache.blockedReadCount
+	mayBeCached := h.descriptor != vfs.InvalidFd && len(data) <= maxCachedReadBytes && blockedCount.Load() < maxBlockedReadCount
+	if mayBeCached && readCached(h.descriptor, data, offset) {
+		return nil
+	}
+	blockedCount.Add(1)
+	defer blockedCount.Add(-1)
 	_, err := h.file.ReadAt(data, offset)
 	return err
 }
 
 // handleCache keeps segments and blob files open. It holds one reference to each handle.
 type handleCache struct {
+	*environment
+	blockedReadCount atomic.Int32
+
 	mutex   sync.RWMutex
 	handles map[fileName]*fileHandle
 	// removalCount keeps a file that was removed while it was being opened out of the cache, where
@@ -38,8 +58,7 @@ type handleCache struct {
 	removalCount uint64
 }
 
-func (d *Device) acquireHandle(name fileName) (*fileHandle, error) {
-	c := &d.handles
+func (c *handleCache) acquire(name fileName) (*fileHandle, error) {
 	c.mutex.RLock()
 	handle, removalCount := c.handles[name], c.removalCount
 	if handle != nil {
@@ -49,11 +68,11 @@ func (d *Device) acquireHandle(name fileName) (*fileHandle, error) {
 	if handle != nil {
 		return handle, nil
 	}
-	file, err := d.fs.Open(d.getFilePath(name))
+	file, err := c.fs.Open(c.paths.getFilePath(name))
 	if err != nil {
 		return nil, err
 	}
-	handle = &fileHandle{file: file}
+	handle = &fileHandle{file: file, descriptor: enableCachedReads(file), cache: c}
 	handle.referenceCount.Store(1)
 	if evicted := c.insertHandle(name, handle, removalCount); evicted != nil {
 		evicted.release()
@@ -84,9 +103,8 @@ func (c *handleCache) insertHandle(name fileName, handle *fileHandle, removalCou
 }
 
 // removeFile unlinks a file that the index no longer names. Only this function removes blob bytes.
-func (d *Device) removeFile(name fileName) error {
-	err := ignoreMissing(d.fs.Remove(d.getFilePath(name)))
-	c := &d.handles
+func (c *handleCache) removeFile(name fileName) error {
+	err := ignoreMissing(c.fs.Remove(c.paths.getFilePath(name)))
 	c.mutex.Lock()
 	handle := c.handles[name]
 	delete(c.handles, name)

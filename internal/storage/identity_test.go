@@ -66,8 +66,8 @@ func TestReadOnlyOpenChangesNothing(t *testing.T) {
 	options.ReadOnly, options.ClusterID = true, ""
 	device := openDevice(t, options)
 	expectContents(t, device, expectedContents[len(workloadBatches)])
-	if err := deleteBlobWithReserve(device, "permanent0"); !errors.Is(err, errReadOnly) {
-		t.Errorf("Commit() = %v, expected errReadOnly", err)
+	if err := deleteBlobWithReserve(device, "permanent0"); !errors.Is(err, ErrReadOnly) {
+		t.Errorf("Commit() = %v, expected ErrReadOnly", err)
 	}
 	testutil.RequireNoError(t, device.Close())
 }

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -18,11 +20,10 @@ const (
 	blobKeyPrefix     = "\x00b"
 	blobKeyLimit      = "\x00c"
 	blobFileKeyPrefix = "\x00f"
+	blobFileKeyLimit  = "\x00g"
 	segmentKeyPrefix  = "\x00s"
 	segmentKeyLimit   = "\x00t"
 	checkpointKey     = "\x00z"
-
-	checkpointBytes = 56
 )
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] != 0 }
@@ -35,40 +36,11 @@ func appendNumberKey(encoded []byte, prefix string, id uint64) []byte {
 	return byteOrder.AppendUint64(append(encoded, prefix...), id)
 }
 
-// checkpoint is written in the same Pebble batch as the effects of each frame. Pebble has no log of
-// its own here, so after a crash it holds some earlier checkpoint with exactly the effects up to it.
-type checkpoint struct {
-	// position and checksum identify the last applied frame.
-	position logPosition
-	checksum uint64
-	// blobFileBytes is the size of all committed blob files, and maxBlobFileID the highest ID ever committed.
-	blobFileBytes int64
-	maxBlobFileID uint64
-	// maxStamp is the highest PreparedBlob.Stamp ever committed.
-	maxStamp uint64
-	// flushedID is segmentTable.flushedID. It holds even if this checkpoint is only in the page cache.
-	flushedID uint64
-}
-
-func appendCheckpoint(encoded []byte, c *checkpoint) []byte {
-	for _, field := range [...]uint64{c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes), c.maxBlobFileID, c.maxStamp, c.flushedID} {
-		encoded = byteOrder.AppendUint64(encoded, field)
-	}
-	return encoded
-}
-
-func decodeCheckpoint(encoded []byte) checkpoint {
-	return checkpoint{
-		position:      logPosition{segmentID: byteOrder.Uint64(encoded), offset: int64(byteOrder.Uint64(encoded[8:]))},
-		checksum:      byteOrder.Uint64(encoded[16:]),
-		blobFileBytes: int64(byteOrder.Uint64(encoded[24:])),
-		maxBlobFileID: byteOrder.Uint64(encoded[32:]),
-		maxStamp:      byteOrder.Uint64(encoded[40:]),
-		flushedID:     byteOrder.Uint64(encoded[48:]),
-	}
-}
-
+// index is the Pebble database of a device, with its caches.
 type index struct {
+	*environment
+	space    *spaceAccount
+	segments *segmentTable
 	database *pebble.DB
 	// overlay holds the replayed tail of the log on a read-only device, and is never committed.
 	overlay *pebble.Batch
@@ -80,15 +52,15 @@ type index struct {
 	records   recordFilter
 	deferred  deferredWrites
 	scheduler *indexScheduler
-	// applier is guarded by commitQueue.applyMutex.
-	applier applier
+	// applyMutex is held while a frame is applied.
+	applyMutex sync.Mutex
 }
 
-func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
+func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          indexFS{FS: d.fs, device: d},
-		Logger:                      indexLogger{d},
-		ReadOnly:                    d.options.ReadOnly,
+		FS:                          indexFS{FS: i.fs, index: i},
+		Logger:                      indexLogger{index: i},
+		ReadOnly:                    i.options.ReadOnly,
 		ErrorIfNotExists:            !isNew,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -103,11 +75,15 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 		MaxManifestFileSize:        1 << 20,
 		MaxOpenFiles:               4096,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = d.handleIndexError(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.handleIndexError(info.Details) },
-			FlushEnd:        func(pebble.FlushInfo) { d.segments.notifyChange() },
-			TableDeleted:    func(pebble.TableDeleteInfo) { d.segments.notifyChange() },
+			BackgroundError: func(err error) { _ = i.handleError(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = i.handleError(info.Details) },
+			FlushEnd:        func(pebble.FlushInfo) { i.segments.notifyChange() },
+			TableDeleted:    func(pebble.TableDeleteInfo) { i.segments.notifyChange() },
 		},
+	}
+	if i.space.measure().availableBytes < 4*memtableBytes {
+		// The replay must not wait for a flush. What a full device admits is bounded by its reserve.
+		options.MemTableStopWritesThreshold = 32
 	}
 	options.Experimental.LevelMultiplier = 5
 	options.Experimental.L0CompactionConcurrency = 5
@@ -128,62 +104,45 @@ func (d *Device) buildPebbleOptions(isNew bool) *pebble.Options {
 	return options
 }
 
-func (d *Device) openIndex(isNew bool) error {
-	d.index.blocks = newBlockCache(d.options.CacheBytes)
-	defer d.index.blocks.cache.Unref()
-	options := d.buildPebbleOptions(isNew)
-	d.index.scheduler = newIndexScheduler()
-	options.Cache, options.Experimental.CompactionScheduler = d.index.blocks.cache, d.index.scheduler
-	d.index.deferred.isAllowed.Store(!isNew)
-	database, err := pebble.Open(d.getIndexPath(), options)
-	d.index.deferred.isAllowed.Store(false)
-	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+func (i *index) open(isNew bool) error {
+	i.blocks = newBlockCache(i.options.CacheBytes)
+	defer i.blocks.cache.Unref()
+	options := i.buildPebbleOptions(isNew)
+	i.scheduler = newIndexScheduler()
+	options.Cache, options.Experimental.CompactionScheduler = i.blocks.cache, i.scheduler
+	i.deferred.isAllowed.Store(!isNew)
+	database, err := pebble.Open(i.paths.getIndexPath(), options)
+	i.deferred.isAllowed.Store(false)
+	// Pebble reports a missing or truncated table with an error of no particular type.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	if err != nil {
 		return fmt.Errorf("open index: %w", err)
 	}
-	d.index.database, d.index.reader = database, database
-	if d.options.ReadOnly {
-		d.index.overlay = database.NewIndexedBatch()
-		d.index.reader = d.index.overlay
+	i.database, i.reader = database, database
+	if i.options.ReadOnly {
+		i.overlay = database.NewIndexedBatch()
+		i.reader = i.overlay
 	}
-	d.measureIndex()
+	i.measure()
 	return nil
 }
 
-func (d *Device) measureIndex() {
-	metrics := d.index.database.Metrics()
-	d.space.indexBytes.Store(int64(metrics.DiskSpaceUsage()))
-	d.index.blocks.fitToIndex(metrics.Total().TablesSize)
+func (i *index) measure() {
+	metrics := i.database.Metrics()
+	i.space.indexBytes.Store(int64(metrics.DiskSpaceUsage()))
+	i.blocks.fitToIndex(metrics.Total().TablesSize)
 }
 
 func (i *index) close() error {
+	defer i.deferred.discard()
 	database := i.database
 	if database == nil {
 		return nil
 	}
 	i.database = nil
 	return database.Close()
-}
-
-// loadIndexState reads the checkpoint and the live bytes of each segment.
-func (d *Device) loadIndexState() error {
-	encoded, err := d.index.readValue([]byte(checkpointKey))
-	if err != nil {
-		return err
-	}
-	if len(encoded) != checkpointBytes {
-		return fmt.Errorf("%w: index checkpoint has length=%d, expected %d", ErrCorrupt, len(encoded), checkpointBytes)
-	}
-	d.index.applier.checkpoint = decodeCheckpoint(encoded)
-	d.index.applier.stamps.floor = d.index.applier.checkpoint.maxStamp
-	d.segments.flushedID.Store(d.index.applier.checkpoint.flushedID)
-	d.space.blobFileBytes.Store(d.index.applier.checkpoint.blobFileBytes)
-	return d.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
-		d.segments.addLiveBytes(byteOrder.Uint64(key[len(segmentKeyPrefix):]), int64(byteOrder.Uint64(value)))
-		return true
-	})
 }
 
 // readValue returns a copy of the value of key, or nil if there is none.
@@ -210,26 +169,26 @@ func (i *index) scan(lower, upper []byte, visit func(key, value []byte) bool) er
 	return iterator.Close()
 }
 
-// handleIndexError takes the device offline unless err is nil or can pass by itself.
-func (d *Device) handleIndexError(err error) error {
+// handleError takes the device offline unless err is nil or can pass by itself.
+func (i *index) handleError(err error) error {
 	if err == nil {
 		return nil
 	}
 	if isResourceExhausted(err) {
 		return fmt.Errorf("%w: %w", ErrOverloaded, err)
 	}
-	return d.fail(fmt.Errorf("index: %w", err))
+	return i.life.fail(fmt.Errorf("index: %w", err))
 }
 
-type indexLogger struct{ device *Device }
+type indexLogger struct{ index *index }
 
 func (indexLogger) Infof(string, ...any) {}
 
 func (l indexLogger) Errorf(format string, arguments ...any) {
-	l.device.options.Logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
+	l.index.options.Logger.Warn("index error", "error", fmt.Sprintf(format, arguments...))
 }
 
 // Fatalf returns, unlike Pebble's default. indexFS discards whatever Pebble writes afterwards.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
-	_ = l.device.handleIndexError(fmt.Errorf(format, arguments...))
+	_ = l.index.handleError(fmt.Errorf(format, arguments...))
 }

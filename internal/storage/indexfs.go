@@ -2,10 +2,10 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +19,7 @@ import (
 // the failed call, from which Pebble can recover.
 type indexFS struct {
 	vfs.FS
-	device *Device
+	index *index
 }
 
 // deferredWrites lets Pebble open on a full filesystem, although it writes a manifest and its options,
@@ -31,6 +31,16 @@ type deferredWrites struct {
 	isAllowed atomic.Bool
 	mutex     sync.Mutex
 	writes    []func() error
+	// closingFiles holds the files whose Close is among writes.
+	closingFiles []*indexFile
+}
+
+// discard drops the queued writes after Pebble has closed, and closes their files.
+func (w *deferredWrites) discard() {
+	for _, file := range w.closingFiles {
+		_ = file.File.Close() // The next Open recovers as from a crash.
+	}
+	w.writes, w.closingFiles = nil, nil
 }
 
 // deferWrite returns false if the caller must run write. Otherwise write is queued or has returned err.
@@ -50,55 +60,83 @@ func (w *deferredWrites) deferWrite(write func() error) (isHandled bool, err err
 }
 
 // completeDeferredWrites returns once the queue is empty or the device has failed.
-func (d *Device) completeDeferredWrites() {
-	w := &d.index.deferred
-	d.recordIndexWriteError(d.retryWhileExhausted(func() error {
+func (i *index) completeDeferredWrites() {
+	w := &i.deferred
+	i.recordWriteError(i.space.retryWithReserve(func() error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		for ; len(w.writes) > 0 && d.getFailure() == nil; w.writes = w.writes[1:] {
+		for ; len(w.writes) > 0 && i.life.getFailure() == nil; w.writes = w.writes[1:] {
 			err := w.writes[0]()
 			if isResourceExhausted(err) {
 				return err
 			}
-			d.recordIndexWriteError(err)
+			i.recordWriteError(err)
 		}
 		return nil
 	}))
 }
 
-func (d *Device) recordIndexWriteError(err error) {
+func (i *index) recordWriteError(err error) {
 	if err != nil {
-		_ = d.fail(fmt.Errorf("write index: %w", err))
+		_ = i.life.fail(fmt.Errorf("write index: %w", err))
 	}
 }
 
-func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
+// indexWriteKind decides what a write does on a full filesystem.
+type indexWriteKind uint8
 
-// runIndexWrite may return before write has run, unless isTableWrite is set.
-func (d *Device) runIndexWrite(isTableWrite bool, write func() error) {
-	if isTableWrite {
-		d.completeDeferredWrites()
+const (
+	// metadataWrite may be deferred, and draws on the reserve file.
+	metadataWrite indexWriteKind = iota
+	// flushWrite draws on the reserve file, because no segment can be removed without it.
+	flushWrite
+	// compactionWrite only waits. It could use up the reserve file before it frees its inputs.
+	compactionWrite
+)
+
+func classifyIndexFile(name string, category vfs.DiskWriteCategory) indexWriteKind {
+	switch {
+	case !strings.HasSuffix(name, ".sst"):
+		return metadataWrite
+	case category == "pebble-memtable-flush":
+		return flushWrite
 	}
-	if d.options.ReadOnly || d.getFailure() != nil {
+	return compactionWrite
+}
+
+// runWrite may return before a metadataWrite has run.
+func (i *index) runWrite(kind indexWriteKind, write func() error) {
+	if kind != metadataWrite {
+		i.completeDeferredWrites()
+	}
+	if i.options.ReadOnly || i.life.getFailure() != nil {
 		return
 	}
 	var isHandled bool
 	var err error
-	if !isTableWrite {
-		isHandled, err = d.index.deferred.deferWrite(write)
+	if kind == metadataWrite {
+		isHandled, err = i.deferred.deferWrite(write)
 	}
-	if !isHandled {
-		err = d.retryWhileExhausted(write)
+	if kind == compactionWrite {
+		err = i.space.retryWhileExhausted(write)
+	} else if !isHandled {
+		err = i.space.retryWithReserve(write)
 	}
-	d.recordIndexWriteError(err)
+	i.recordWriteError(err)
+}
+
+// Stat reports progress, because Pebble calls it for each table while it opens.
+func (f indexFS) Stat(name string) (vfs.FileInfo, error) {
+	defer f.index.options.ObserveProgress()
+	return f.FS.Stat(name)
 }
 
 func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	result := &indexFile{File: vfs.NewMemFile(nil), device: f.device, name: name}
-	f.device.runIndexWrite(isTableName(name), func() error {
+	result := &indexFile{File: vfs.NewMemFile(nil), index: f.index, name: name, kind: classifyIndexFile(name, category)}
+	f.index.runWrite(result.kind, func() error {
 		// Pebble creates a manifest and the marker that names it with no directory sync in between.
 		if strings.HasPrefix(f.PathBase(name), "marker.") {
-			if err := f.device.syncDirectory(f.PathDir(name)); err != nil {
+			if err := f.index.paths.syncDirectory(f.PathDir(name)); err != nil {
 				return err
 			}
 		}
@@ -116,16 +154,16 @@ func (f indexFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &indexFile{File: directory, device: f.device, name: name}, nil
+	return &indexFile{File: directory, index: f.index, name: name}, nil
 }
 
 func (f indexFS) Remove(name string) error {
-	f.device.runIndexWrite(false, func() error { return ignoreMissing(f.FS.Remove(name)) })
+	f.index.runWrite(metadataWrite, func() error { return ignoreMissing(f.FS.Remove(name)) })
 	return nil
 }
 
 func (f indexFS) Rename(oldName, newName string) error {
-	f.device.runIndexWrite(false, func() error { return f.FS.Rename(oldName, newName) })
+	f.index.runWrite(metadataWrite, func() error { return f.FS.Rename(oldName, newName) })
 	return nil
 }
 
@@ -133,7 +171,7 @@ func (f indexFS) Rename(oldName, newName string) error {
 func (indexFS) MkdirAll(string, fs.FileMode) error { return nil }
 
 func (f indexFS) Lock(name string) (io.Closer, error) {
-	if f.device.options.ReadOnly {
+	if f.index.options.ReadOnly {
 		return io.NopCloser(nil), nil
 	}
 	return f.FS.Lock(name)
@@ -141,25 +179,19 @@ func (f indexFS) Lock(name string) (io.Closer, error) {
 
 func (f indexFS) Unwrap() vfs.FS { return f.FS }
 
-func ignoreMissing(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
 type indexFile struct {
 	vfs.File
-	device *Device
-	name   string
+	index *index
+	name  string
+	kind  indexWriteKind
 }
 
 func (f *indexFile) Write(data []byte) (int, error) {
-	remaining, isTable := data, isTableName(f.name)
-	if !isTable {
+	remaining := data
+	if f.kind == metadataWrite {
 		remaining = bytes.Clone(data)
 	}
-	f.device.runIndexWrite(isTable, func() error {
+	f.index.runWrite(f.kind, func() error {
 		writtenBytes, err := f.File.Write(remaining)
 		remaining = remaining[writtenBytes:]
 		return err
@@ -168,7 +200,7 @@ func (f *indexFile) Write(data []byte) (int, error) {
 }
 
 func (f *indexFile) runSync(syncFile func(vfs.File) error) error {
-	f.device.runIndexWrite(isTableName(f.name), func() error { return wrapSyncError(syncFile(f.File), f.name) })
+	f.index.runWrite(f.kind, func() error { return wrapSyncError(syncFile(f.File), f.name) })
 	return nil
 }
 
@@ -185,16 +217,21 @@ func (f *indexFile) SyncTo(length int64) (isFullSync bool, _ error) {
 // Preallocate does nothing. Pebble would reserve a memtable's size for its unused log.
 func (*indexFile) Preallocate(int64, int64) error { return nil }
 
-// Close follows the deferred writes of the file. If they never run, garbage collection closes it.
+// Close follows the deferred writes of the file.
 func (f *indexFile) Close() error {
+	w := &f.index.deferred
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	closeFile := func() error {
+		w.closingFiles = slices.DeleteFunc(w.closingFiles, func(other *indexFile) bool { return other == f })
 		if err := f.File.Close(); err != nil {
-			_ = f.device.fail(fmt.Errorf("close %q: %w", f.name, err))
+			_ = f.index.life.fail(fmt.Errorf("close %q: %w", f.name, err))
 		}
 		return nil
 	}
-	if isHandled, _ := f.device.index.deferred.deferWrite(closeFile); isHandled {
-		return nil
+	if isQueueEmpty := len(w.writes) == 0; isQueueEmpty {
+		return closeFile()
 	}
-	return closeFile()
+	w.writes, w.closingFiles = append(w.writes, closeFile), append(w.closingFiles, f)
+	return nil
 }

@@ -1,152 +1,138 @@
 package storage
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"errors"
+	"time"
 )
 
+const firstSegmentID = 1
+
+// The shares of the write-ahead log, in sixteenths. The segments normally catch up long before
+// ordinaryShare is used, so the rest is still free when the filesystem fills.
 const (
-	firstSegmentID = 1
-	// A sync that only overwrites blocks needs no inode update and takes about 60% of the time of
-	// one that appends (journal/storage-log.md). A small frame that extends its segment therefore
-	// also writes zeros behind itself. For large frames the doubled bytes would cost more.
-	maxPaddedFrameBytes = 64 << 10
-	maxPaddedMeanBytes  = 32 << 10
-	minPaddingBytes     = 16 << 10
-	maxPaddingBytes     = 512 << 10
+	writeBehindShare = 4
+	ordinaryShare    = 8
+	reserveShare     = 15
+	startupShare     = 16
 )
 
-var zeros [maxPaddingBytes]byte
+// frameClass describes the batches of a frame, which decides how much of the write-ahead log it may use.
+type frameClass struct {
+	// ordinaryBytes is the size of the batches that may not use the reserve.
+	ordinaryBytes int
+	// share applies to the whole frame.
+	share int64
+}
 
-// logWriter is the end of the log. Only the commit worker that has set commitQueue.isWriting uses it.
+// logWriter is the end of the log. Only the commit worker that has set committer.isWriting appends to it.
 //
-// Invariant: a frame is written only after the previous frame is synced. Any valid frame header
-// therefore proves that all earlier frames were durable.
+// Invariant: a frame is written only after the previous frame is durable. Any valid header of a frame or
+// a record therefore proves that all earlier frames were durable.
 type logWriter struct {
-	file      vfs.File
-	position  logPosition
-	fileBytes int64
-	// allocatedBytes is the end of the headroom.
-	allocatedBytes int64
-	sequence       uint64
-	// paddingBytes doubles with each use, so that a device with few writes stays small.
-	paddingBytes int64
-	// meanFrameBytes predicts the size of the frames that would overwrite the padding.
-	meanFrameBytes int
+	*environment
+	wal      *writeAheadLog
+	files    *segmentFiles
+	segments *segmentTable
+	space    *spaceAccount
+
+	position logPosition
+	sequence uint64
+	// lastRequestTime and requestedHead are the time and the head of the ring at the last requestWriteBehind.
+	lastRequestTime   time.Time
+	requestedHead     int64
+	writeBehindSignal chan struct{}
 }
 
-func (w *logWriter) startSegment(file vfs.File, position logPosition, fileBytes int64) {
-	w.file, w.position, w.fileBytes = file, position, fileBytes
+func (w *logWriter) getShareBytes(share int64) int64 { return w.wal.getRingBytes() * share / 16 }
+
+func (w *logWriter) fitsWAL(frameBytes int, class frameClass) bool {
+	return w.wal.hasSpaceFor(frameBytes, w.getShareBytes(class.share)) &&
+		(class.ordinaryBytes == 0 || w.wal.hasSpaceFor(class.ordinaryBytes, w.getShareBytes(ordinaryShare)))
 }
 
-func (w *logWriter) closeSegment() error {
-	file := w.file
-	if file == nil {
-		return nil
+// getWritableBytes returns the size of the batches that the log can take in share without waiting for space.
+// uncommittedBytes belongs to batches that were admitted before.
+func (w *logWriter) getWritableBytes(estimate spaceEstimate, share, uncommittedBytes int64) int64 {
+	// Records are padded, a segment may end, and a record skips at most its own size at the end of the ring.
+	const overheadBytes = 8 * blockBytes
+	walBytes := (w.getShareBytes(share)-w.wal.getUsedBytes()-overheadBytes)/2 - uncommittedBytes
+	if w.wal.getUsedBytes() > w.getShareBytes(ordinaryShare) {
+		// The segments are not catching up, so another program may be taking what the reserve releases.
+		return max(walBytes, estimate.availableBytes)
 	}
-	w.file = nil
-	return file.Close()
+	return max(walBytes, estimate.availableBytes+estimate.reserveFileBytes)
 }
 
-// createSegment durably creates an empty segment.
-func (d *Device) createSegment(segmentID uint64) (file vfs.File, err error) {
-	err = d.retryWhileExhausted(func() (err error) {
-		file, err = d.fs.Create(d.getFilePath(fileName{id: segmentID}), vfs.WriteCategoryUnspecified)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := d.retryWhileExhausted(func() error { return d.syncDirectory(d.getPath(logDirectoryName)) }); err != nil {
-		_ = file.Close() // The file is empty.
-		return nil, err
-	}
-	return file, nil
-}
-
-// rotateSegmentIfFull creates the next segment before it ends the current one, so that recovery can
-// tell a lost segment from one that was never created.
-func (d *Device) rotateSegmentIfFull() error {
-	if d.log.position.offset < d.getSegmentTargetBytes() {
-		return nil
-	}
-	// On a full filesystem the log stays in the segment that owns the headroom.
-	if d.space.headroomBytes.Load() > 0 && d.measureSpace().availableBytes <= 0 {
-		return nil
-	}
-	file, err := d.createSegment(d.log.position.segmentID + 1)
-	if err != nil {
-		return err
-	}
-	if err = d.appendEmptyFrame(frameKindSegmentEnd); err == nil {
-		d.log.allocatedBytes = d.moveHeadroom(file)
-		err = d.log.closeSegment()
-	}
-	if err != nil {
-		_ = file.Close() // The file is empty.
-		return err
-	}
-	d.log.startSegment(file, d.log.position, 0)
-	return nil
-}
-
-// appendEmptyFrame writes and applies a frame without operations.
-func (d *Device) appendEmptyFrame(kind frameKind) error {
-	header, frame := frameHeader{kind: kind}, make([]byte, frameHeaderBytes)
-	if err := d.writeFrame(frame, &header); err != nil {
-		return err
-	}
-	d.queue.applyMutex.Lock()
-	defer d.queue.applyMutex.Unlock()
-	return d.applyFrame(&header, frame)
-}
-
-// writeFrame completes header and makes frame durable at the end of the log.
-func (d *Device) writeFrame(frame []byte, header *frameHeader) error {
-	w := &d.log
+// appendFrame completes header and makes frame durable at the end of the log. A large frame goes straight to its
+// segment, because writing it twice would cost more than the sync, unless the filesystem may have no space for it.
+func (w *logWriter) appendFrame(frame frameBuffer, header *frameHeader, class frameClass) error {
 	header.position, header.sequence = w.position, w.sequence
-	finishFrame(frame, header, d.salt)
-	if err := d.writeAt(w.file, frame, w.position.offset); err != nil {
-		return err
-	}
-	w.meanFrameBytes += (len(frame) - w.meanFrameBytes) / 16
-	if end := w.position.offset + int64(len(frame)); end > w.fileBytes {
-		w.fileBytes = end
-		if header.operationBytes > 0 && len(frame) <= maxPaddedFrameBytes && w.meanFrameBytes <= maxPaddedMeanBytes {
-			if err := d.padSegment(); err != nil {
-				return err
-			}
+	finishFrame(frame.data, header, w.salt)
+	next := header.getNextPosition()
+	prefersWAL := len(frame.data) <= w.options.tuning.maxWALFrameBytes || w.space.measure().getFreeBytes() <= 0
+	needsWriteBehind := header.kind == frameKindSegmentEnd
+	if prefersWAL && w.fitsWAL(len(frame.data), class) {
+		if err := w.wal.appendRecord(frame, w.position); err != nil {
+			return err
 		}
-		d.segments.setFileBytes(w.position.segmentID, w.fileBytes)
-		d.extendHeadroom()
+		w.files.addPending(w.position, frame.data, logMark{position: next, walHead: w.wal.head.Load()})
+	} else {
+		if _, err := w.files.writePending(pendingChunk{position: w.position, data: frame.data}); err != nil {
+			return err
+		}
+		w.files.setEnd(logMark{position: next, walHead: w.wal.head.Load()})
+		// Only a header can show later that the segment has lost this frame.
+		needsWriteBehind = needsWriteBehind || time.Since(w.lastRequestTime) > w.options.tuning.sealDelay
 	}
-	if err := w.file.SyncData(); err != nil {
-		return wrapSyncError(err, d.getFilePath(fileName{id: w.position.segmentID}))
-	}
-	w.position = header.getNextPosition()
-	if header.kind == frameKindGroup {
-		d.publishHeadroom()
+	w.segments.setFileBytes(w.position.segmentID, w.position.offset+int64(len(frame.data)))
+	w.position = next
+	if needsWriteBehind || w.wal.head.Load()-w.requestedHead >= w.getShareBytes(writeBehindShare) {
+		w.requestWriteBehind()
 	}
 	return nil
 }
 
-func (d *Device) padSegment() error {
-	w := &d.log
-	w.paddingBytes = min(max(2*w.paddingBytes, minPaddingBytes), maxPaddingBytes)
-	length := min(w.paddingBytes, d.getSegmentTargetBytes()-w.fileBytes)
-	if length <= 0 || d.space.isUnderPressure.Load() {
-		return nil
-	}
-	writtenBytes, err := w.file.WriteAt(zeros[:length], w.fileBytes)
-	w.fileBytes += int64(writtenBytes)
-	if isResourceExhausted(err) {
-		return nil
-	}
-	return err
+func (w *logWriter) requestWriteBehind() {
+	w.lastRequestTime, w.requestedHead = time.Now(), w.wal.head.Load()
+	notify(w.writeBehindSignal)
 }
 
-func (d *Device) writeAt(file vfs.File, data []byte, offset int64) error {
-	return d.retryWhileExhausted(func() error {
-		_, err := file.WriteAt(data, offset)
+func (w *logWriter) runWriteBehind() {
+	for w.life.waitForSignal(w.writeBehindSignal) && w.writeBehind() == nil {
+	}
+}
+
+// writeBehind syncs the pending frames to their segments and frees their records. If it fails, the device has stopped.
+func (w *logWriter) writeBehind() error {
+	synced, err := w.files.writePending(pendingChunk{})
+	if err != nil {
 		return err
-	})
+	}
+	if err := w.wal.updateHeader(func(header *walHeader) {
+		w.describeLog(header)
+		header.synced = synced.position
+	}); err != nil {
+		return err
+	}
+	w.wal.tail.Store(synced.walHead)
+	w.segments.setSyncedID(synced.position.segmentID)
+	return nil
+}
+
+func (w *logWriter) describeLog(header *walHeader) {
+	header.durableEnd, header.flushedID = w.files.getEnd().position, max(header.flushedID, w.segments.flushedID.Load())
+}
+
+// recordEnd states in a header that all frames so far were durable. It needs no space.
+func (w *logWriter) recordEnd() error { return w.wal.updateHeader(w.describeLog) }
+
+// close leaves the pending frames in the write-ahead log if the filesystem is full.
+func (w *logWriter) close(isOpen bool) error {
+	var err error
+	if isOpen && w.life.getFailure() == nil {
+		if err = w.writeBehind(); isResourceExhausted(err) {
+			err = w.recordEnd()
+		}
+	}
+	return errors.Join(err, w.files.closeSegment(), w.wal.close())
 }

@@ -1,37 +1,36 @@
 package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"ringstore/internal/buffer"
 )
 
 var keyPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Get implements Store.
 func (d *Device) Get(key []byte) ([]byte, error) {
-	if !d.beginUse() {
+	if !d.life.beginUse() {
 		return nil, ErrOffline
 	}
-	defer d.endUse()
+	defer d.life.endUse()
 	if !isClientKey(key) {
 		return nil, nil
 	}
 	if isRecordKey(key) {
-		return d.lookUpRecord(key)
+		return d.index.lookUpRecord(key)
 	}
-	return d.lookUpCached(key)
+	return d.index.lookUpCached(key)
 }
 
 type deviceIterator struct {
 	*pebble.Iterator
-	device *Device
+	index *index
 }
 
 var firstClientKey = []byte{1}
@@ -52,15 +51,15 @@ func (d *Device) NewIterator(lower, upper []byte) (Iterator, error) {
 }
 
 func (d *Device) openIterator(lower, upper []byte) (*deviceIterator, error) {
-	if !d.beginUse() {
+	if !d.life.beginUse() {
 		return nil, ErrOffline
 	}
 	iterator, err := d.index.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		d.endUse()
-		return nil, d.handleIndexError(err)
+		d.life.endUse()
+		return nil, d.index.handleError(err)
 	}
-	return &deviceIterator{Iterator: iterator, device: d}, nil
+	return &deviceIterator{Iterator: iterator, index: d.index}, nil
 }
 
 // Close may be called again, and then does nothing.
@@ -70,8 +69,8 @@ func (i *deviceIterator) Close() error {
 		return nil
 	}
 	i.Iterator = nil
-	defer i.device.endUse()
-	if err := i.device.handleIndexError(iterator.Close()); err != nil || i.device.getFailure() == nil {
+	defer i.index.life.endUse()
+	if err := i.index.handleError(iterator.Close()); err != nil || i.index.life.getFailure() == nil {
 		return err
 	}
 	// A seek clears the error of the previous move, but corruption has also stopped the device.
@@ -126,15 +125,15 @@ func (d *Device) lookUpBlob(key []byte) ([]byte, error) {
 	indexKey := keyPool.Get().(*[]byte)
 	defer keyPool.Put(indexKey)
 	*indexKey = appendBlobKey((*indexKey)[:0], key)
-	return d.lookUpCached(*indexKey)
+	return d.index.lookUpCached(*indexKey)
 }
 
 // ReadBlob implements Store. It calls allocate at most once.
 func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
-	if !d.beginUse() {
+	if !d.life.beginUse() {
 		return nil, 0, ErrOffline
 	}
-	defer d.endUse()
+	defer d.life.endUse()
 	var missing location
 	for {
 		entry, err := d.lookUpBlob(key)
@@ -149,9 +148,16 @@ func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte
 		if allocate == nil {
 			return header, size, nil
 		}
+		// inMemory starts with the bytes of an inline blob, or of one in a pending frame.
+		inMemory := inlineData
+		if address.isInSegment() {
+			var memory *buffer.Buffer
+			inMemory, memory = d.segmentFiles.acquirePending(logPosition{segmentID: address.id, offset: int64(address.offset)})
+			defer memory.Release()
+		}
 		var handle *fileHandle
-		if !address.isInline {
-			handle, err = d.acquireHandle(address.fileName)
+		if !address.isInline && inMemory == nil {
+			handle, err = d.handles.acquire(address.fileName)
 			if errors.Is(err, fs.ErrNotExist) && address != missing {
 				// The blob may have been relocated, replaced or deleted since the lookup.
 				missing = address
@@ -166,8 +172,8 @@ func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte
 		case len(data) == 0:
 		case offset < 0 || offset > size-len(data):
 			return nil, 0, fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), size)
-		case address.isInline:
-			copy(data, inlineData[offset:])
+		case handle == nil:
+			copy(data, inMemory[offset:size])
 		default:
 			if err := handle.readAt(data, int64(address.offset)+int64(offset)); err != nil {
 				return nil, 0, wrapBlobReadError(key, err)
@@ -183,50 +189,4 @@ func wrapBlobReadError(key []byte, err error) error {
 		kind = ErrOverloaded
 	}
 	return fmt.Errorf("%w: key=%x: %w", kind, key, err)
-}
-
-// VerifyIndex reads every table of the index from the filesystem and checks its block checksums.
-// Corruption takes the device offline. It calls throttle with the size of each table before it
-// reads the table, and returns early if throttle returns false.
-func (d *Device) VerifyIndex(throttle func(byteCount int) bool) error {
-	if !d.beginUse() {
-		return ErrOffline
-	}
-	levels, err := d.index.database.SSTables()
-	d.endUse()
-	if err != nil {
-		return d.handleIndexError(err)
-	}
-	options := d.buildPebbleOptions(false)
-	options.EnsureDefaults()
-	for _, table := range slices.Concat(levels...) {
-		if !throttle(int(table.Size)) {
-			return nil
-		}
-		if d.isStopped() {
-			return ErrOffline
-		}
-		path := d.fs.PathJoin(d.getIndexPath(), table.BackingSSTNum.String()+".sst")
-		// Pebble may have compacted the table away since it was listed.
-		if err := ignoreMissing(d.verifyTable(path, options.MakeReaderOptions())); err != nil {
-			return d.handleIndexError(fmt.Errorf("verify %q: %w", path, err))
-		}
-	}
-	return nil
-}
-
-func (d *Device) verifyTable(path string, options sstable.ReaderOptions) error {
-	file, err := d.fs.Open(path)
-	if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, options)
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }

@@ -58,7 +58,7 @@ func (f *bloomFilter) mayContain(key []byte) bool {
 //
 // Invariant: current holds every key with PrefixRecord that the index has, or that it is applying.
 type recordFilter struct {
-	// current and next are replaced under commitQueue.applyMutex. next is the filter that is being built.
+	// current and next are replaced under index.applyMutex. next is the filter that is being built.
 	current atomic.Pointer[bloomFilter]
 	next    *bloomFilter
 	// partial is set while a filter is built, which takes a minute at 15 million records.
@@ -92,20 +92,20 @@ func (r *recordFilter) addKeyLocked(key []byte) {
 }
 
 // lookUpRecord is lookUpCached for a key with PrefixRecord. It starts a rebuild of a missing or full filter.
-func (d *Device) lookUpRecord(key []byte) ([]byte, error) {
-	r := &d.index.records
+func (i *index) lookUpRecord(key []byte) ([]byte, error) {
+	r := &i.records
 	filter := r.current.Load()
 	var value []byte
 	var err error
 	if filter.mayContain(key) && r.partial.Load().mayContain(key) {
-		value, err = d.lookUpCached(key)
+		value, err = i.lookUpCached(key)
 	}
-	needsRebuild := value == nil && !d.options.ReadOnly && (filter == nil || filter.freeCount.Load() < 0)
-	if needsRebuild && r.absentCount.Add(1) == filterTriggerCount && d.beginUse() {
+	needsRebuild := value == nil && !i.options.ReadOnly && (filter == nil || filter.freeCount.Load() < 0)
+	if needsRebuild && r.absentCount.Add(1) == filterTriggerCount && i.life.beginUse() {
 		go func() {
-			defer d.endUse()
+			defer i.life.endUse()
 			// The previous filter stays valid, and later lookups start the next attempt.
-			_ = d.handleIndexError(d.rebuildRecordFilter())
+			_ = i.handleError(i.rebuildRecordFilter())
 			r.absentCount.Store(0)
 		}()
 	}
@@ -114,24 +114,24 @@ func (d *Device) lookUpRecord(key []byte) ([]byte, error) {
 
 // rebuildRecordFilter builds a filter for twice the stored records, within twice Options.CacheBytes.
 // The applier adds the keys of later frames, and the scan those of all earlier ones.
-func (d *Device) rebuildRecordFilter() error {
-	r := &d.index.records
+func (i *index) rebuildRecordFilter() error {
+	r := &i.records
 	lower, upper := []byte{PrefixRecord}, []byte{PrefixRecord + 1}
-	recordBytes, err := d.index.database.EstimateDiskUsage(lower, upper)
+	recordBytes, err := i.database.EstimateDiskUsage(lower, upper)
 	if err != nil {
 		return err
 	}
 	capacity := 2 * max(int64(recordBytes/minRecordTableBytes), r.scannedCount, minFilterKeyCount)
-	filter := &bloomFilter{words: make([]atomic.Uint64, 1+min(capacity/keysPerFilterWord, d.options.CacheBytes/4))}
-	d.queue.applyMutex.Lock()
+	filter := &bloomFilter{words: make([]atomic.Uint64, 1+min(capacity/keysPerFilterWord, i.options.CacheBytes/4))}
+	i.applyMutex.Lock()
 	r.next = filter
-	d.queue.applyMutex.Unlock()
+	i.applyMutex.Unlock()
 
 	var scannedCount int64
-	for lower != nil && err == nil && !d.isStopped() {
+	for lower != nil && err == nil && !i.life.isStopped() {
 		start := lower
 		lower = nil
-		err = d.index.scan(start, upper, func(key, _ []byte) bool {
+		err = i.scan(start, upper, func(key, _ []byte) bool {
 			filter.addKey(key)
 			if scannedCount++; scannedCount%filterScanKeyCount == 0 {
 				lower = bytes.Clone(key)
@@ -144,8 +144,8 @@ func (d *Device) rebuildRecordFilter() error {
 	}
 	filter.freeCount.Add(capacity)
 
-	d.queue.applyMutex.Lock()
-	defer d.queue.applyMutex.Unlock()
+	i.applyMutex.Lock()
+	defer i.applyMutex.Unlock()
 	// After a failed scan, the applier no longer adds keys to filter.
 	r.partial.Store(nil)
 	if r.next = nil; lower == nil && err == nil {

@@ -35,7 +35,7 @@ func TestRecordFilterHoldsRecordsStoredBeforeDuringAndAfterRebuild(t *testing.T)
 	testutil.RequireNoError(t, storeRecords(device, 0, storedCount))
 	for round := range 3 {
 		var rebuild errgroup.Group
-		rebuild.Go(device.rebuildRecordFilter)
+		rebuild.Go(device.index.rebuildRecordFilter)
 		for batchIndex := range 40 {
 			if batchIndex == 39 {
 				testutil.RequireNoError(t, rebuild.Wait())
@@ -84,7 +84,7 @@ func TestRecordsAreFoundWhileFilterIsPartial(t *testing.T) {
 	defer device.Close()
 	testutil.RequireNoError(t, storeRecords(device, 0, storedCount))
 	var rebuild errgroup.Group
-	rebuild.Go(device.rebuildRecordFilter)
+	rebuild.Go(device.index.rebuildRecordFilter)
 	for count := 0; count < storedCount && device.index.records.current.Load() == nil; count++ {
 		index := count * stride % storedCount
 		if value, err := device.Get(makeObjectKey(PrefixRecord, index)); value == nil {

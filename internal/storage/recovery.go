@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 )
 
@@ -17,49 +18,155 @@ type recoveredFrame struct {
 	encoded []byte
 }
 
-// replayLog applies the frames after the index's checkpoint and prepares the log for appending.
-func (d *Device) replayLog() error {
-	start := d.index.applier.checkpoint
-	header, err := d.readFrameHeader(start.position)
-	if errors.Is(err, errInvalidFrame) || errors.Is(err, fs.ErrNotExist) || err == nil && header.checksum != start.checksum {
-		return fmt.Errorf("%w: the log lacks the frame at %v that the index applied last", ErrCorrupt, start.position)
+// logRecovery applies the frames after the index's checkpoint and prepares the log for appending. A log that
+// ends before a frame that was durable is cut there, which gives an older state of the device, and reports the loss.
+type logRecovery struct {
+	*environment
+	wal      *writeAheadLog
+	files    *segmentFiles
+	log      *logWriter
+	segments *segmentTable
+	applier  *applier
+
+	records []walRecord
+	// diskBytes has the size of each segment's file, and presentBytes adds the pending frames that adjoin it.
+	diskBytes, presentBytes map[uint64]int64
+	// damage describes why the log ends early, or is nil.
+	damage error
+}
+
+// run also upgrades a device whose stored identity has an earlier format.
+func (r *logRecovery) run(stored identity) error {
+	if err := r.loadSegmentSizes(); err != nil {
+		return err
 	}
+	hasWAL, err := r.loadWAL()
 	if err != nil {
 		return err
 	}
-	d.index.sequence.Store(header.sequence)
-	d.segments.recordFrame(&header, nil, nil)
+	// This check precedes every change, because it also finds a wrong salt and the index of another device.
+	start, err := r.readCheckpointFrame()
+	if err != nil {
+		return err
+	}
+	if err := r.prepareWAL(stored, hasWAL); err != nil {
+		return err
+	}
+	end, err := r.replayFrames(start.getNextPosition())
+	if err != nil {
+		return err
+	}
+	if r.damage != nil {
+		if err := r.reportDamage(start.position); err != nil {
+			return err
+		}
+	}
+	return r.resumeLog(end)
+}
 
-	// Each frame is applied only after the next was read: the last one may not be durable yet.
-	position := header.getNextPosition()
-	frame, err := d.recoverFrame(position)
+func (r *logRecovery) loadSegmentSizes() error {
+	segmentIDs, err := r.paths.listIDs(r.paths.getPath(logDirectoryName), segmentSuffix)
+	if err != nil {
+		return wrapMissing(err)
+	}
+	r.diskBytes = map[uint64]int64{}
+	for _, segmentID := range segmentIDs {
+		info, err := r.fs.Stat(r.paths.getFilePath(fileName{id: segmentID}))
+		if err != nil {
+			return err
+		}
+		r.options.ObserveProgress()
+		r.diskBytes[segmentID] = info.Size()
+		r.segments.setFileBytes(segmentID, info.Size())
+	}
+	r.presentBytes = maps.Clone(r.diskBytes)
+	return nil
+}
+
+// loadWAL makes the frame of each whole record pending.
+func (r *logRecovery) loadWAL() (isIntact bool, err error) {
+	r.records, isIntact, err = r.wal.loadRecords()
+	for _, record := range r.records {
+		frame, segmentID := record.getFrame(), record.position.segmentID
+		if !isWholeFrame(frame, r.salt, record.position) {
+			continue
+		}
+		r.files.addPending(record.position, frame, logMark{})
+		end := record.position.offset + int64(len(frame))
+		r.segments.setFileBytes(segmentID, max(end, r.diskBytes[segmentID]))
+		if presentBytes := r.presentBytes[segmentID]; record.position.offset <= presentBytes {
+			r.presentBytes[segmentID] = max(presentBytes, end)
+		}
+	}
+	return isIntact, err
+}
+
+func (r *logRecovery) readCheckpointFrame() (frameHeader, error) {
+	start := r.applier.checkpoint
+	header, err := r.files.readFrameHeader(start.position)
+	if errors.Is(err, errInvalidFrame) || errors.Is(err, fs.ErrNotExist) || err == nil && header.checksum != start.checksum {
+		return header, fmt.Errorf("%w: the log lacks the frame at %v that the index applied last", ErrCorrupt, start.position)
+	}
+	if err == nil {
+		r.applier.index.sequence.Store(header.sequence)
+		r.segments.recordFrame(&header, nil, nil)
+	}
+	return header, err
+}
+
+// prepareWAL creates a write-ahead log if there is none, and makes its last record durable before that is applied.
+func (r *logRecovery) prepareWAL(stored identity, hasWAL bool) error {
+	hasLostWAL := !hasWAL && stored.FormatVersion > formatVersionWithoutWAL
+	if hasLostWAL {
+		r.options.Logger.Error("device has lost data: the write-ahead log is missing or damaged", "path", r.paths.getPath(walName))
+		r.wal.hasLostData.Store(true)
+	}
+	if r.options.ReadOnly {
+		return nil
+	}
+	var err error
+	if !hasWAL {
+		err = r.wal.createFile(hasLostWAL)
+	} else if len(r.records) > 0 {
+		err = r.wal.rewriteRecord(r.records[len(r.records)-1])
+	}
+	if err != nil || stored.FormatVersion == formatVersion {
+		return err
+	}
+	// Nothing so far is lost to the previous release, which refuses the device from here on.
+	stored.FormatVersion = formatVersion
+	return r.paths.replaceFile(identityName, stored.encode())
+}
+
+// replayFrames returns the end of the log. It applies each frame only after it has read the next,
+// because the last one may not be durable yet.
+func (r *logRecovery) replayFrames(position logPosition) (logPosition, error) {
+	frame, err := r.recoverFrame(position)
 	for err == nil && frame != nil {
 		position = frame.header.getNextPosition()
 		var next *recoveredFrame
-		if next, err = d.recoverFrame(position); err == nil {
-			err = d.replayFrame(frame, next == nil)
+		if next, err = r.recoverFrame(position); err == nil && next == nil {
+			err = r.rewriteFrame(frame)
+		}
+		if err == nil {
+			err = r.applier.applyFrame(&frame.header, frame.encoded)
 		}
 		frame = next
 	}
-	if err != nil || d.options.ReadOnly {
-		return err
-	}
-	return d.resumeLog(position)
+	return position, err
 }
 
 // recoverFrame returns the frame at position, or nil if the log ends there.
-func (d *Device) recoverFrame(position logPosition) (*recoveredFrame, error) {
-	d.options.ObserveProgress()
+func (r *logRecovery) recoverFrame(position logPosition) (*recoveredFrame, error) {
+	r.options.ObserveProgress()
 	var encoded []byte
-	header, err := d.readFrameHeader(position)
+	header, err := r.files.readFrameHeader(position)
 	if err == nil {
 		encoded = make([]byte, header.getSize())
-		err = d.readLog(position, encoded)
+		err = r.files.readAt(position, encoded)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: segment=%d is missing", ErrCorrupt, position.segmentID)
-	}
-	if err != nil && !errors.Is(err, errInvalidFrame) {
+	isMissing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isMissing && !errors.Is(err, errInvalidFrame) {
 		return nil, err
 	}
 	hasOperations := false
@@ -67,30 +174,46 @@ func (d *Device) recoverFrame(position logPosition) (*recoveredFrame, error) {
 		data, operations := splitFrame(encoded, &header)
 		hasOperations = xxh3.Hash(operations) == header.operationChecksum
 		if hasOperations && xxh3.Hash(data) == header.dataChecksum {
-			return &recoveredFrame{header, encoded}, nil
+			return &recoveredFrame{header: header, encoded: encoded}, nil
 		}
 	}
-	wasDurable, err := d.hasFrameAfter(position)
+	wasDurable, err := r.wasFrameDurable(position, isMissing)
 	if err != nil || !wasDurable {
 		return nil, err
 	}
 	if !hasOperations {
-		return nil, fmt.Errorf("%w: the frame at %v is damaged and is not the last one", ErrCorrupt, position)
+		r.damage = fmt.Errorf("the durable frame at %v is missing or damaged", position)
+		return nil, nil
 	}
 	// Blobs carry block checksums of their own, so only the damaged blob is lost.
-	d.options.Logger.Warn("log frame holds a corrupt blob", "position", position)
-	return &recoveredFrame{header, encoded}, nil
+	r.options.Logger.Warn("log frame holds a corrupt blob", "position", position)
+	return &recoveredFrame{header: header, encoded: encoded}, nil
 }
 
-// hasFrameAfter reports whether any frame was written after the one at position.
-func (d *Device) hasFrameAfter(position logPosition) (bool, error) {
-	if d.segments.hasBytesAfter(position.segmentID) {
+// wasFrameDurable reports whether anything shows that the invalid frame at position is not a torn write.
+func (r *logRecovery) wasFrameDurable(position logPosition, isSegmentMissing bool) (bool, error) {
+	durableEnd := r.wal.header.durableEnd
+	// Format 3 created each segment before the log reached it.
+	if durableEnd.compare(position) > 0 || isSegmentMissing && durableEnd == (logPosition{}) {
 		return true, nil
 	}
-	fileBytes := d.segments.getSegment(position.segmentID).fileBytes
-	for start := position.offset + 1; start < fileBytes; start += scanChunkBytes {
-		chunk := make([]byte, min(scanChunkBytes+frameHeaderBytes, fileBytes-start))
-		if err := d.readLog(logPosition{position.segmentID, start}, chunk); err != nil {
+	if slices.ContainsFunc(r.records, func(record walRecord) bool { return record.position.compare(position) > 0 }) {
+		return true, nil
+	}
+	for segmentID, diskBytes := range r.diskBytes {
+		if segmentID > position.segmentID && diskBytes > 0 {
+			return true, nil
+		}
+	}
+	return r.hasFrameAfter(position)
+}
+
+// hasFrameAfter searches the rest of a segment's file for the header of a frame.
+func (r *logRecovery) hasFrameAfter(position logPosition) (bool, error) {
+	diskBytes := r.diskBytes[position.segmentID]
+	for start := position.add(1); start.offset < diskBytes; start = start.add(scanChunkBytes) {
+		chunk := make([]byte, min(scanChunkBytes+frameHeaderBytes, diskBytes-start.offset))
+		if err := r.files.readFile(start, chunk); err != nil {
 			return false, err
 		}
 		for offset := 0; ; offset++ {
@@ -99,7 +222,7 @@ func (d *Device) hasFrameAfter(position logPosition) (bool, error) {
 				break
 			}
 			offset += distance
-			if _, err := decodeFrameHeader(chunk[offset:], d.salt, logPosition{position.segmentID, start + int64(offset)}); err == nil {
+			if _, err := decodeFrameHeader(chunk[offset:], r.salt, start.add(int64(offset))); err == nil {
 				return true, nil
 			}
 		}
@@ -107,49 +230,53 @@ func (d *Device) hasFrameAfter(position logPosition) (bool, error) {
 	return false, nil
 }
 
-func (d *Device) replayFrame(frame *recoveredFrame, isLast bool) error {
-	if isLast && !d.options.ReadOnly {
-		// The frame may exist only in the page cache. A sync alone would not do: after a failed
-		// sync, Linux keeps the pages readable but marks them clean.
-		if err := d.rewriteFrame(frame); err != nil {
+// rewriteFrame makes a frame durable that only a segment holds, possibly only in the page cache. A sync
+// alone would not do: after a failed sync, Linux keeps the pages readable but marks them clean.
+func (r *logRecovery) rewriteFrame(frame *recoveredFrame) error {
+	_, memory := r.files.acquirePending(frame.header.position)
+	if memory.Release(); memory != nil || r.options.ReadOnly {
+		return nil
+	}
+	return r.files.writeChunks([]pendingChunk{{position: frame.header.position, data: frame.encoded}})
+}
+
+// reportDamage refuses an index that is older than the log: the right index may still exist, and
+// cutting the log would remove the blobs that it names.
+func (r *logRecovery) reportDamage(checkpoint logPosition) error {
+	if flushedID := r.wal.header.flushedID; checkpoint.segmentID < flushedID {
+		return fmt.Errorf("%w: the index is at %v but had reached segment=%d, and %w", ErrCorrupt, checkpoint, flushedID, r.damage)
+	}
+	r.options.Logger.Error("device has lost data: the log is cut", "error", r.damage)
+	return r.wal.setDataLoss(true)
+}
+
+// resumeLog erases everything from end on, so that the remains of a torn frame cannot combine with a later
+// torn write into a batch that this recovery has dropped.
+func (r *logRecovery) resumeLog(end logPosition) error {
+	if r.options.ReadOnly {
+		return nil
+	}
+	r.files.dropPendingFrom(end)
+	for _, segmentID := range r.segments.listSegmentsAfter(end.segmentID) {
+		if err := r.files.handles.removeFile(fileName{id: segmentID}); err != nil {
+			return err
+		}
+		r.segments.removeSegment(segmentID)
+	}
+	if err := r.paths.syncDirectory(r.paths.getPath(logDirectoryName)); err != nil {
+		return err
+	}
+	if diskBytes, exists := r.diskBytes[end.segmentID]; exists {
+		if err := r.files.truncateSegment(logPosition{segmentID: end.segmentID, offset: min(diskBytes, end.offset)}); err != nil {
 			return err
 		}
 	}
-	return d.applyFrame(&frame.header, frame.encoded)
-}
-
-func (d *Device) openSegmentForWriting(segmentID uint64) (vfs.File, error) {
-	return d.fs.OpenReadWrite(d.getFilePath(fileName{id: segmentID}), vfs.WriteCategoryUnspecified)
-}
-
-func (d *Device) rewriteFrame(frame *recoveredFrame) error {
-	position := frame.header.position
-	file, err := d.openSegmentForWriting(position.segmentID)
-	if err != nil {
+	if err := r.wal.resumeAt(r.records, end); err != nil {
 		return err
 	}
-	defer file.Close()
-	if err := d.writeAt(file, frame.encoded, position.offset); err != nil {
-		return err
-	}
-	return file.SyncData()
-}
-
-// resumeLog erases a torn frame at position, so that its remains cannot combine with a later torn
-// write into a batch that this recovery has dropped.
-func (d *Device) resumeLog(position logPosition) error {
-	file, err := d.openSegmentForWriting(position.segmentID)
-	if err != nil {
-		return err
-	}
-	fileBytes := d.segments.getSegment(position.segmentID).fileBytes
-	d.log.startSegment(file, position, fileBytes)
-	d.log.sequence = d.index.sequence.Load()
-	d.loadHeadroom()
-	for offset := position.offset; offset < fileBytes; offset += int64(len(zeros)) {
-		if err := d.writeAt(file, zeros[:min(int64(len(zeros)), fileBytes-offset)], offset); err != nil {
-			return err
-		}
-	}
-	return file.SyncData()
+	r.segments.setFileBytes(end.segmentID, end.offset)
+	r.segments.setSyncedID(r.wal.header.synced.segmentID)
+	r.files.setEnd(logMark{position: end, walHead: r.wal.head.Load()})
+	r.log.position, r.log.sequence = end, r.applier.index.sequence.Load()
+	return nil
 }

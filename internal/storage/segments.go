@@ -1,15 +1,13 @@
 package storage
 
 import (
-	"fmt"
-	"strconv"
-	"strings"
+	"math"
 	"sync"
 	"sync/atomic"
 )
 
 const (
-	segmentSuffix   = ".log"
+	minSegmentBytes = 16 << 10
 	maxSegmentBytes = 64 << 20
 	// minSegmentCount is the number of segments into which a limited capacity is divided at least.
 	minSegmentCount = 64
@@ -17,8 +15,21 @@ const (
 	trackedSegmentCount = 64
 )
 
+const unknownRequiredBytes = math.MaxInt64
+
+// segmentChange is the effect of one frame on a segment.
+type segmentChange struct{ liveBytes, requiredBytes int64 }
+
+func (s *segment) applyChange(change segmentChange) {
+	s.liveBytes += change.liveBytes
+	s.requiredBytes = max(s.requiredBytes, change.requiredBytes)
+}
+
 type segment struct {
+	// fileBytes includes the pending frames.
 	fileBytes, liveBytes int64
+	// requiredBytes is a size below which the file may have lost a live blob, or unknownRequiredBytes.
+	requiredBytes int64
 	// unreadableBytes is the value of liveBytes when compaction last failed to empty the segment.
 	unreadableBytes int64
 	// If isTracked, deadOffsets lists every blob of the segment that the index no longer names, which
@@ -29,6 +40,7 @@ type segment struct {
 
 // segmentTable tracks how much of each segment is live.
 type segmentTable struct {
+	*environment
 	mutex    sync.Mutex
 	segments map[uint64]segment
 	// appliedID is the segment of the last applied frame. Earlier segments never gain live bytes.
@@ -37,7 +49,9 @@ type segmentTable struct {
 	isIdle    bool
 	fileBytes atomic.Int64
 	// flushedID is a segment that the durable checkpoint has reached. No replay needs an earlier one.
-	flushedID                     atomic.Uint64
+	flushedID atomic.Uint64
+	// syncedID is a segment before which no frame is pending.
+	syncedID                      atomic.Uint64
 	compactionSignal, flushSignal chan struct{}
 }
 
@@ -46,48 +60,11 @@ func (t *segmentTable) notifyChange() {
 	notify(t.flushSignal)
 }
 
-func (d *Device) getFilePath(name fileName) string {
-	if name.isBlobFile {
-		return d.fs.PathJoin(d.getBlobDirectoryPath(name.id/filesPerDirectory), formatID(name.id))
-	}
-	return d.fs.PathJoin(d.options.Directory, logDirectoryName, formatID(name.id)+segmentSuffix)
-}
-
-func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
-
-// listIDs returns the IDs of the entries of directory that are named by formatID and suffix.
-func (d *Device) listIDs(directory, suffix string) ([]uint64, error) {
-	names, err := d.fs.List(directory)
-	var ids []uint64
-	for _, name := range names {
-		if id, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 64); err == nil && name == formatID(id)+suffix {
-			ids = append(ids, id)
-		}
-	}
-	return ids, err
-}
-
-func (d *Device) loadSegmentSizes() error {
-	segmentIDs, err := d.listIDs(d.getPath(logDirectoryName), segmentSuffix)
-	if err != nil {
-		return err
-	}
-	for _, segmentID := range segmentIDs {
-		info, err := d.fs.Stat(d.getFilePath(fileName{id: segmentID}))
-		if err != nil {
-			return err
-		}
-		d.options.ObserveProgress()
-		d.segments.setFileBytes(segmentID, info.Size())
-	}
-	return nil
-}
-
-// getSegmentTargetBytes grows with the log, because the active segment's garbage cannot be reclaimed.
-func (d *Device) getSegmentTargetBytes() int64 {
-	target := min(max(d.segments.fileBytes.Load()/16, d.options.tuning.minSegmentBytes), maxSegmentBytes)
-	if capacity := int64(d.options.CapacityBytes); capacity > 0 {
-		return min(target, max(capacity/minSegmentCount, minPaddingBytes))
+// getTargetBytes grows with the log, because the active segment's garbage cannot be reclaimed.
+func (t *segmentTable) getTargetBytes() int64 {
+	target := min(max(t.fileBytes.Load()/16, t.options.tuning.minSegmentBytes), maxSegmentBytes)
+	if capacity := int64(t.options.CapacityBytes); capacity > 0 {
+		return min(target, max(capacity/minSegmentCount, minSegmentBytes))
 	}
 	return target
 }
@@ -115,8 +92,14 @@ func (t *segmentTable) setFileBytes(segmentID uint64, fileBytes int64) {
 	t.updateSegment(segmentID, func(entry *segment) { entry.fileBytes = fileBytes })
 }
 
-func (t *segmentTable) addLiveBytes(segmentID uint64, delta int64) {
-	t.updateSegment(segmentID, func(entry *segment) { entry.liveBytes += delta })
+func (t *segmentTable) applyChange(segmentID uint64, change segmentChange) {
+	t.updateSegment(segmentID, func(entry *segment) { entry.applyChange(change) })
+}
+
+func (t *segmentTable) setSyncedID(segmentID uint64) {
+	if t.syncedID.Swap(segmentID) != segmentID {
+		t.notifyChange()
+	}
 }
 
 func (t *segmentTable) removeSegment(segmentID uint64) {
@@ -127,10 +110,10 @@ func (t *segmentTable) removeSegment(segmentID uint64) {
 }
 
 // recordFrame accounts for a frame that the index has applied.
-func (t *segmentTable) recordFrame(header *frameHeader, liveByteDeltas map[uint64]int64, deadLocations []location) {
+func (t *segmentTable) recordFrame(header *frameHeader, changes map[uint64]segmentChange, deadLocations []location) {
 	hasNewGarbage := false
-	for segmentID, delta := range liveByteDeltas {
-		t.addLiveBytes(segmentID, delta)
+	for segmentID, change := range changes {
+		t.applyChange(segmentID, change)
 		hasNewGarbage = hasNewGarbage || segmentID != header.position.segmentID
 	}
 	t.mutex.Lock()
@@ -162,15 +145,28 @@ func (t *segmentTable) trackDeadBlobsLocked(frame logPosition, deadLocations []l
 	}
 }
 
-func (t *segmentTable) hasBytesAfter(segmentID uint64) bool {
+// listSegmentsAfter(0) lists all segments.
+func (t *segmentTable) listSegmentsAfter(segmentID uint64) (ids []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id := range t.segments {
+		if id > segmentID {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// hasRequiredBytes reports whether presentBytes covers every segment that has a live blob.
+func (t *segmentTable) hasRequiredBytes(presentBytes map[uint64]int64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id, entry := range t.segments {
-		if id > segmentID && entry.fileBytes > 0 {
-			return true
+		if entry.liveBytes > 0 && presentBytes[id] < entry.requiredBytes {
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // segmentSurvey summarizes the segments before appliedID.
@@ -178,7 +174,7 @@ type segmentSurvey struct {
 	appliedID uint64
 	isIdle    bool
 	// unflushedBytes is the size of the segments that recovery may still replay. The remaining
-	// fields describe the others.
+	// fields describe the others, once they have no pending frame.
 	unflushedBytes          int64
 	fileBytes, garbageBytes int64
 	emptyIDs                []uint64
@@ -189,13 +185,14 @@ type segmentSurvey struct {
 func (t *segmentTable) surveySegments() segmentSurvey {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	flushedID := t.flushedID.Load()
+	flushedID, syncedID := t.flushedID.Load(), t.syncedID.Load()
 	survey := segmentSurvey{appliedID: t.appliedID, isIdle: t.isIdle}
 	for id, entry := range t.segments {
 		switch {
 		case id >= t.appliedID:
 		case id >= flushedID:
 			survey.unflushedBytes += entry.fileBytes
+		case id >= syncedID:
 		case entry.liveBytes == 0:
 			survey.emptyIDs = append(survey.emptyIDs, id)
 		case entry.liveBytes != entry.unreadableBytes:

@@ -19,14 +19,17 @@ const (
 
 // spaceAccount estimates the free space without a system call per batch.
 type spaceAccount struct {
+	*environment
+	segments *segmentTable
+	reserve  reserveFile
 	// reservedBytes belongs to admitted writes that no other counter includes yet.
-	reservedBytes   atomic.Int64
-	blobFileBytes   atomic.Int64
-	indexBytes      atomic.Int64
-	isUnderPressure atomic.Bool
-	headroomBytes   atomic.Int64
-	// openedSequence is the sequence at the end of Open.
-	openedSequence uint64
+	reservedBytes atomic.Int64
+	blobFileBytes atomic.Int64
+	indexBytes    atomic.Int64
+	// pendingBytes is the size of the frames that the segments' files do not hold yet.
+	pendingBytes atomic.Int64
+	// openedBytes is the used space at the end of Open.
+	openedBytes int64
 
 	mutex sync.Mutex
 	// The filesystem had totalBytes and availableBytes at sampleTime, when the device had written sampleBytes.
@@ -41,63 +44,70 @@ type spaceEstimate struct {
 	usedBytes, totalBytes int64
 	// availableBytes is free in the filesystem, and quotaBytes is free below Options.CapacityBytes.
 	availableBytes, quotaBytes int64
+	reserveFileBytes           int64
 }
 
 func getReserveBytes(totalBytes int64) int64 { return min(totalBytes/8, maxReserveBytes) }
 
 // getFreeBytes returns the space above the reserve, which is negative once the reserve is in use.
 func (e spaceEstimate) getFreeBytes() int64 {
-	return min(e.availableBytes, e.quotaBytes) - getReserveBytes(e.totalBytes)
+	return min(e.availableBytes+e.reserveFileBytes, e.quotaBytes) - getReserveBytes(e.totalBytes)
 }
 
 func (e spaceEstimate) isUnderPressure() bool { return e.getFreeBytes() < e.totalBytes/10 }
 
-func (d *Device) measureSpace() spaceEstimate {
-	s := &d.space
+func (s *spaceAccount) measure() spaceEstimate {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	writtenBytes := d.segments.fileBytes.Load() + s.blobFileBytes.Load() + s.indexBytes.Load()
-	isNewSample := time.Since(s.sampleTime) >= d.options.tuning.maintenanceInterval
+	writtenBytes := s.segments.fileBytes.Load() + s.blobFileBytes.Load() + s.indexBytes.Load()
+	isNewSample := time.Since(s.sampleTime) >= s.options.tuning.maintenanceInterval
 	if isNewSample {
-		s.sampleTime, s.sampleBytes = time.Now(), writtenBytes
-		s.totalBytes, s.availableBytes = d.sampleFilesystems()
-		if time.Since(s.outOfSpaceTime) < d.options.tuning.maintenanceInterval {
+		s.sampleTime, s.sampleBytes = time.Now(), writtenBytes-s.pendingBytes.Load()
+		s.totalBytes, s.availableBytes = s.sampleFilesystems()
+		if time.Since(s.outOfSpaceTime) < s.options.tuning.maintenanceInterval {
 			s.availableBytes = 0
 		}
 	}
 	usedBytes := writtenBytes + s.reservedBytes.Load()
 	estimate := spaceEstimate{
-		usedBytes:      usedBytes,
-		totalBytes:     s.totalBytes,
-		availableBytes: s.availableBytes - max(usedBytes-s.sampleBytes, 0),
-		quotaBytes:     math.MaxInt64,
+		usedBytes:        usedBytes,
+		totalBytes:       s.totalBytes,
+		availableBytes:   s.availableBytes - max(usedBytes-s.sampleBytes, 0),
+		quotaBytes:       math.MaxInt64,
+		reserveFileBytes: s.reserve.sizeBytes.Load(),
 	}
-	if capacity := int64(d.options.CapacityBytes); capacity > 0 {
+	if capacity := int64(s.options.CapacityBytes); capacity > 0 {
 		estimate.totalBytes, estimate.quotaBytes = min(s.totalBytes, capacity), capacity-usedBytes
 	}
-	if isNewSample {
-		s.isUnderPressure.Store(estimate.isUnderPressure())
-		if estimate.isUnderPressure() {
-			d.segments.notifyChange()
-		}
+	if isNewSample && (estimate.isUnderPressure() || s.reserve.getNextSize(estimate) != estimate.reserveFileBytes) {
+		s.segments.notifyChange()
 	}
 	return estimate
 }
 
+// adjustReserve refills the reserve file as far as the free space allows.
+func (s *spaceAccount) adjustReserve() {
+	if s.reserve.adjustSize(s.measure()) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.sampleTime = time.Time{}
+	}
+}
+
 // sampleFilesystems reports a filesystem that cannot be measured as full. A nearly full filesystem
 // of the index limits the device too.
-func (d *Device) sampleFilesystems() (totalBytes, availableBytes int64) {
-	usage, err := d.fs.GetDiskUsage(d.options.Directory)
+func (s *spaceAccount) sampleFilesystems() (totalBytes, availableBytes int64) {
+	usage, err := s.fs.GetDiskUsage(s.options.Directory)
 	totalBytes = getUsableBytes(usage)
-	if err == nil && d.options.IndexDirectory != d.options.Directory {
+	if err == nil && s.options.IndexDirectory != s.options.Directory {
 		var indexUsage vfs.DiskUsage
-		indexUsage, err = d.fs.GetDiskUsage(d.options.IndexDirectory)
+		indexUsage, err = s.fs.GetDiskUsage(s.options.IndexDirectory)
 		if int64(indexUsage.AvailBytes) < getReserveBytes(getUsableBytes(indexUsage)) {
 			usage.AvailBytes = min(usage.AvailBytes, indexUsage.AvailBytes, uint64(getReserveBytes(totalBytes)))
 		}
 	}
 	if err != nil {
-		return d.space.totalBytes, 0
+		return s.totalBytes, 0
 	}
 	return totalBytes, int64(usage.AvailBytes)
 }
@@ -105,33 +115,20 @@ func (d *Device) sampleFilesystems() (totalBytes, availableBytes int64) {
 // getUsableBytes excludes the blocks that the filesystem reserves, as df does for its percentage.
 func getUsableBytes(usage vfs.DiskUsage) int64 { return int64(usage.UsedBytes + usage.AvailBytes) }
 
-// reserveSpace adds size to reservedBytes or returns ErrNoSpace. An ordinary write needs a device
+// reserveOrdinary adds size to reservedBytes or returns ErrNoSpace. An ordinary write needs a device
 // that is not full, and may overshoot into half of the reserve.
-func (d *Device) reserveSpace(size int64, usesReserve bool) error {
-	estimate := d.measureSpace()
-	hasSpace := estimate.getFreeBytes() > max(size-getReserveBytes(estimate.totalBytes)/2, 0)
-	if usesReserve {
-		isFirstBatch := d.index.sequence.Load() == d.space.openedSequence
-		hasSpace = size <= min(d.getWritableBytes(estimate, isFirstBatch), estimate.quotaBytes)
-	}
-	if !hasSpace {
+func (s *spaceAccount) reserveOrdinary(size int64) error {
+	if estimate := s.measure(); estimate.getFreeBytes() <= max(size-getReserveBytes(estimate.totalBytes)/2, 0) {
 		return ErrNoSpace
 	}
-	d.space.reservedBytes.Add(size)
+	s.reservedBytes.Add(size)
 	return nil
 }
 
-// Status implements Store. FreeBytes excludes the reserve.
-func (d *Device) Status() Status {
-	estimate := d.measureSpace()
-	return Status{
-		Sequence:            d.index.sequence.Load(),
-		UsedBytes:           uint64(estimate.usedBytes),
-		FreeBytes:           uint64(max(estimate.getFreeBytes(), 0)),
-		IsFull:              estimate.getFreeBytes() <= 0,
-		IsOffline:           d.isStopped(),
-		IsUnderDiskPressure: estimate.isUnderPressure(),
-	}
+// getReserveQuota returns the blob bytes that Options.CapacityBytes leaves to batches that use the reserve.
+// A device that opened above its capacity has a whole reserve too.
+func (s *spaceAccount) getReserveQuota(estimate spaceEstimate) int64 {
+	return max(estimate.quotaBytes, s.openedBytes+getReserveBytes(estimate.totalBytes)-estimate.usedBytes)
 }
 
 func isOutOfSpace(err error) bool {
@@ -144,29 +141,44 @@ func isResourceExhausted(err error) bool {
 }
 
 // recordOutOfSpace marks the filesystem as full for at least one maintenanceInterval.
-func (d *Device) recordOutOfSpace() {
-	d.space.mutex.Lock()
-	defer d.space.mutex.Unlock()
-	d.space.outOfSpaceTime, d.space.availableBytes = time.Now(), 0
+func (s *spaceAccount) recordOutOfSpace() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outOfSpaceTime, s.availableBytes = time.Now(), 0
 }
 
 // retryWhileExhausted repeats a write that cannot be refused anymore until it has the resources,
 // fails otherwise, or the device stops.
-func (d *Device) retryWhileExhausted(write func() error) error {
+func (s *spaceAccount) retryWhileExhausted(write func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := write()
 		if !isResourceExhausted(err) {
 			return err
 		}
 		if isOutOfSpace(err) {
-			d.recordOutOfSpace()
+			s.recordOutOfSpace()
 		}
 		// Nothing can stop a device that is still opening, so Open reports the error instead.
-		if !d.isOpen.Load() && attempt >= maxOpenAttemptCount {
-			return err
+		if !s.life.isOpen.Load() {
+			if s.options.ObserveProgress(); attempt >= maxOpenAttemptCount {
+				return err
+			}
 		}
-		if !d.sleep(d.options.tuning.maintenanceInterval) {
+		if !s.life.sleep(s.options.tuning.maintenanceInterval) {
 			return write()
 		}
 	}
+}
+
+// retryWithReserve is retryWhileExhausted for a write that the freeing of space depends on. It first
+// releases as much of the reserve file as write needs.
+func (s *spaceAccount) retryWithReserve(write func() error) error {
+	return s.retryWhileExhausted(func() error {
+		err := write()
+		for isOutOfSpace(err) && s.reserve.releaseStep() {
+			s.recordOutOfSpace()
+			err = write()
+		}
+		return err
+	})
 }

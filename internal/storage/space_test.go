@@ -31,12 +31,24 @@ func deleteBlobWithReserve(device *Device, key string) error {
 	return CommitAndWait(sched.System{}, device, &batch)
 }
 
+// countDataBytes returns the used space without the write-ahead log and the reserve file.
+func countDataBytes(filesystem *faultFS) (dataBytes int) {
+	filesystem.runLocked(func() {
+		filesystem.root.visitFiles("", func(name string, file *inode) {
+			if name != walPath && name != testDirectory+"/"+reserveName {
+				dataBytes += len(file.data)
+			}
+		})
+	})
+	return dataBytes
+}
+
 func TestChurnKeepsSpaceBounded(t *testing.T) {
-	const keyCount, blobBytes, liveBytes = 200, 16 << 10, 200 * 16 << 10
+	const keyCount, blobBytes, liveBytes, walBytes = 200, 16 << 10, 200 * 16 << 10, 64 << 10
 	for name, limits := range map[string]struct{ filesystemBytes, capacityBytes, fileThresholdBytes int }{
 		"large disk":       {1 << 40, 0, 1 << 20},
 		"blob files":       {1 << 40, 0, blobBytes},
-		"nearly full disk": {(liveBytes*11/10 + minHeadroomBytes) * 8 / 7, 0, 1 << 20},
+		"nearly full disk": {(liveBytes*11/10 + walBytes) * 8 / 7, 0, 1 << 20},
 		"nearly at quota":  {1 << 40, liveBytes * 11 / 10 * 8 / 7, 1 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,8 +84,7 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 				testutil.RequireNoError(t, err)
 			}
 			testutil.RequireNoError(t, waitUntil("used bytes are below twice the live bytes", func() bool {
-				usage, _ := filesystem.GetDiskUsage("")
-				return usage.UsedBytes < 2*liveBytes+minHeadroomBytes
+				return countDataBytes(filesystem) < 2*liveBytes
 			}))
 			isFinished.Store(true)
 			testutil.RequireNoError(t, errors.Join(reader.Wait(), device.Close()))
@@ -98,11 +109,11 @@ func TestCompactionSelectsOnlyLiveBlobs(t *testing.T) {
 	for _, key := range []string{"replaced", "deleted", "kept", "replaced"} {
 		testutil.RequireNoError(t, putBlob(device, key, []byte("data")))
 	}
-	outdated := compactor{Device: device}
+	outdated := device.newCompactor()
 	testutil.RequireNoError(t, errors.Join(putBlob(device, "inline", []byte{1}),
 		outdated.relocateLoggedBlobs(segmentID), deleteBlobWithReserve(device, "deleted"), outdated.commitRelocations()))
 	for _, isTracked := range []bool{true, false} {
-		c := compactor{Device: device}
+		c := device.newCompactor()
 		testutil.RequireNoError(t, c.relocateLoggedBlobs(segmentID))
 		var keys []string
 		for _, relocation := range c.relocations {
@@ -141,7 +152,7 @@ func TestFullDiskRefusesWritesAndServesReads(t *testing.T) {
 	expectContents(t, device, expected)
 	testutil.RequireNoError(t, device.Close())
 
-	// Another program takes the reserve, so that only the headroom is left for the restart.
+	// Another program takes the reserve, so that only the write-ahead log is left for the restart.
 	filesystem.capacityBytes = filesystem.countUsedBytes()
 	device = openDevice(t, buildFaultOptions(filesystem))
 	filesystem.runLocked(func() { filesystem.capacityBytes = 1 })
@@ -167,7 +178,7 @@ func TestUncommittedBlobFileIsRemoved(t *testing.T) {
 			device = openDevice(t, options)
 		}
 		testutil.RequireNoError(t, waitUntil("the file is removed", func() bool {
-			exists, _ := device.hasPath(device.getFilePath(fileName{isBlobFile: true, id: blob.FileID}))
+			exists, _ := device.paths.hasPath(device.paths.getFilePath(fileName{isBlobFile: true, id: blob.FileID}))
 			return !exists
 		}))
 		var batch Batch

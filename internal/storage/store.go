@@ -16,6 +16,12 @@ var (
 	ErrBlobNotFound = rpc.Errorf(rpc.CodeNotFound, "blob not found")
 	// ErrBlobUnreadable means that the index names bytes that are missing or cannot be read.
 	ErrBlobUnreadable = rpc.Errorf(rpc.CodeCorrupt, "blob is unreadable")
+	// ErrBlobExpired refuses a batch whose prepared blob has expired or is already committed.
+	ErrBlobExpired = rpc.Errorf(rpc.CodeConflict, "prepared blob has expired or is already committed")
+	// ErrInvalid refuses a malformed or oversized batch or blob.
+	ErrInvalid = rpc.Errorf(rpc.CodeInvalid, "invalid write")
+	// ErrReadOnly refuses a write to a device that is open read-only.
+	ErrReadOnly = rpc.Errorf(rpc.CodeForbidden, "device is open read-only")
 )
 
 // The first byte of a key in the key-value space names its owner.
@@ -77,4 +83,7 @@ type Status struct {
 	FreeBytes           uint64
 	IsFull, IsOffline   bool
 	IsUnderDiskPressure bool
+	// HasLostData means that the device lacks, or may lack, something that it has acknowledged, whatever its Sequence.
+	// It stays set, also across restarts, until Device.AcknowledgeLoss.
+	HasLostData bool
 }

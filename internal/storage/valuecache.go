@@ -41,7 +41,7 @@ type cacheTable struct {
 // Invariant: the cached keys of a frame are hidden from before the index applies it until after, and a
 // lookup that began before the index had applied it cannot fill their slots. Frames therefore stay atomic.
 type valueCache struct {
-	// table is replaced only under commitQueue.applyMutex.
+	// table is replaced only under index.applyMutex.
 	table             atomic.Pointer[cacheTable]
 	appliedFrameCount atomic.Uint64
 	missCount         atomic.Int64
@@ -86,8 +86,8 @@ func (c *valueCache) stageValue(key, value []byte) {
 }
 
 // lookUpCached returns a copy of the value of a non-empty index key, or nil if there is none.
-func (d *Device) lookUpCached(key []byte) ([]byte, error) {
-	c := &d.index.cache
+func (i *index) lookUpCached(key []byte) ([]byte, error) {
+	c := &i.cache
 	table := c.table.Load()
 	slot := table.lockSlot(key)
 	appliedFrameCount := c.appliedFrameCount.Load()
@@ -97,24 +97,24 @@ func (d *Device) lookUpCached(key []byte) ([]byte, error) {
 	}
 	slot.mutex.Unlock()
 
-	value, err := d.index.readValue(key)
+	value, err := i.readValue(key)
 	if err != nil || len(key)+len(value) > maxCacheEntryBytes {
-		return value, d.handleIndexError(err)
+		return value, i.handleError(err)
 	}
 	slot.mutex.Lock()
 	if slot.frameNumber <= appliedFrameCount {
 		table.fillSlot(slot, key, value, 0)
 	}
 	slot.mutex.Unlock()
-	d.recordCacheMiss()
+	i.recordCacheMiss()
 	return value, nil
 }
 
-func (d *Device) recordCacheMiss() {
-	c := &d.index.cache
+func (i *index) recordCacheMiss() {
+	c := &i.cache
 	nextSlotCount := 2 * int64(len(c.table.Load().slots))
-	if nextSlotCount*meanCacheSlotBytes <= d.options.CacheBytes && c.missCount.Add(1) > nextSlotCount/8 && d.queue.applyMutex.TryLock() {
-		defer d.queue.applyMutex.Unlock()
-		c.resetSlots(int(nextSlotCount), d.options.CacheBytes)
+	if nextSlotCount*meanCacheSlotBytes <= i.options.CacheBytes && c.missCount.Add(1) > nextSlotCount/8 && i.applyMutex.TryLock() {
+		defer i.applyMutex.Unlock()
+		c.resetSlots(int(nextSlotCount), i.options.CacheBytes)
 	}
 }

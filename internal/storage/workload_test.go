@@ -15,6 +15,7 @@ import (
 const (
 	testDirectory    = "/data/device"
 	firstSegmentPath = testDirectory + "/log/0000000000000001.log"
+	walPath          = testDirectory + "/" + walName
 )
 
 func buildFaultOptions(filesystem *faultFS) Options {
@@ -22,6 +23,8 @@ func buildFaultOptions(filesystem *faultFS) Options {
 		Directory: testDirectory, IndexDirectory: "/flash", ClusterID: "cluster", DeviceID: 1, AllowEmpty: true,
 		FS: filesystem, Logger: slog.New(slog.DiscardHandler),
 		tuning: tuning{
+			// The workload wraps the ring twice, and its larger frames go straight to their segments.
+			walBytes: 64 << 10, maxWALFrameBytes: 2000, reserveStepBytes: 4 << 10,
 			minSegmentBytes: 4 << 10, maxInlineBytes: 3, fileThresholdBytes: 2000,
 			sealDelay: 20 * time.Millisecond, maintenanceInterval: time.Millisecond, preparedFileTimeout: time.Minute,
 		},
@@ -148,6 +151,9 @@ func verifyRecovery(filesystem *faultFS, acknowledgedCount *atomic.Uint64) error
 	sequence := device.Status().Sequence
 	minSequence := acknowledgedCount.Swap(sequence)
 	state, err := readContents(device)
+	if device.Status().HasLostData {
+		err = errors.Join(err, errors.New("the device reports a loss"))
+	}
 	if err == nil && (sequence < minSequence || !maps.Equal(state, expectedContents[sequence])) {
 		err = fmt.Errorf("wrong contents: sequence=%d acknowledged_count=%d", sequence, minSequence)
 	}

@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+)
+
+const (
+	droppedBlobsPerBatch = 1024
+	// progressEntryCount is the number of index entries between two reports of progress.
+	progressEntryCount = 4096
+)
+
+// blobCheck finds the blobs whose files are missing or too short while a device opens. It reports the loss
+// and removes their index entries, so that no inventory counts a copy that cannot be read.
+type blobCheck struct {
+	*environment
+	index     *index
+	applier   *applier
+	segments  *segmentTable
+	committer *committer
+	// segmentBytes has the number of bytes that are present from the start of each segment.
+	segmentBytes map[uint64]int64
+
+	lostCount int
+	dropped   []Operation
+}
+
+// run reads the blob entries only if the sizes of the files differ from those that the index has recorded.
+// Format 3 recorded none.
+func (c *blobCheck) run() error {
+	if isExpected, err := c.hasExpectedSizes(); err != nil || isExpected {
+		return err
+	}
+	requiredBytes := map[uint64]int64{}
+	var paddedFileBytes int64
+	var visitErr error
+	entryCount := 0
+	err := c.index.scan([]byte(blobKeyPrefix), []byte(blobKeyLimit), func(key, entry []byte) bool {
+		if entryCount++; entryCount%progressEntryCount == 0 {
+			c.options.ObserveProgress()
+		}
+		address := decodeLocation(entry)
+		end, presentBytes := address.getEnd(), c.segmentBytes[address.id]
+		if address.isBlobFile {
+			presentBytes, visitErr = c.measureBlobFile(address.id)
+		}
+		switch {
+		case visitErr != nil || address.isInline:
+		case end > presentBytes:
+			visitErr = c.dropBlob(key[len(blobKeyPrefix):], address)
+		case address.isBlobFile:
+			paddedFileBytes += presentBytes
+		default:
+			requiredBytes[address.id] = max(requiredBytes[address.id], end)
+		}
+		return visitErr == nil
+	})
+	if err := errors.Join(err, visitErr); err != nil {
+		return err
+	}
+	if c.lostCount > 0 {
+		c.options.Logger.Error("device has lost data: files are missing or truncated", "lost_blob_count", c.lostCount)
+	}
+	if c.options.ReadOnly {
+		return nil
+	}
+	if err := c.commitDropped(); err != nil {
+		return err
+	}
+	c.applier.setExpectedSizes(requiredBytes, paddedFileBytes)
+	if c.lostCount == 0 {
+		return nil
+	}
+	// New frames must adjoin the file of the active segment, or the next check would take them for lost.
+	return c.committer.log.writeBehind()
+}
+
+func (c *blobCheck) hasExpectedSizes() (bool, error) {
+	var paddedFileBytes int64
+	var statErr error
+	err := c.index.scan([]byte(blobFileKeyPrefix), []byte(blobFileKeyLimit), func(key, _ []byte) bool {
+		var size int64
+		size, statErr = c.measureBlobFile(byteOrder.Uint64(key[len(blobFileKeyPrefix):]))
+		paddedFileBytes += size
+		return statErr == nil
+	})
+	isExpected := paddedFileBytes == c.applier.checkpoint.paddedFileBytes && c.segments.hasRequiredBytes(c.segmentBytes)
+	// An index of format 3 has no paddedFileBytes, which also the loss of all files would match.
+	return isExpected && paddedFileBytes >= c.applier.checkpoint.blobFileBytes, errors.Join(err, statErr)
+}
+
+// measureBlobFile returns 0 for a missing file.
+func (c *blobCheck) measureBlobFile(fileID uint64) (int64, error) {
+	info, err := c.fs.Stat(c.paths.getFilePath(fileName{isBlobFile: true, id: fileID}))
+	c.options.ObserveProgress()
+	if err != nil {
+		return 0, ignoreMissing(err)
+	}
+	return info.Size(), nil
+}
+
+func (c *blobCheck) dropBlob(key []byte, address location) error {
+	if c.lostCount++; c.lostCount == 1 {
+		c.options.Logger.Error("a file of the device is missing or truncated", "path", c.paths.getFilePath(address.fileName))
+		if err := c.committer.log.wal.setDataLoss(true); err != nil {
+			return err
+		}
+	}
+	if c.options.ReadOnly {
+		return nil
+	}
+	if c.dropped = append(c.dropped, Operation{Kind: OperationDeleteBlob, Key: bytes.Clone(key)}); len(c.dropped) < droppedBlobsPerBatch {
+		return nil
+	}
+	return c.commitDropped()
+}
+
+func (c *blobCheck) commitDropped() error {
+	operations := c.dropped
+	c.dropped = nil
+	defer c.options.ObserveProgress()
+	return c.committer.commitInternal(operations)
+}

@@ -1,0 +1,107 @@
+package storage
+
+import "fmt"
+
+const (
+	// Format 3 had no checkpoint.paddedFileBytes.
+	checkpointBytes, format3CheckpointBytes = 64, 56
+)
+
+// checkpoint is written in the same Pebble batch as the effects of each frame. Pebble has no log of
+// its own here, so after a crash it holds some earlier checkpoint with exactly the effects up to it.
+type checkpoint struct {
+	// position and checksum identify the last applied frame.
+	position logPosition
+	checksum uint64
+	// blobFileBytes is the size of all committed blob files, and maxBlobFileID the highest ID ever committed.
+	blobFileBytes int64
+	maxBlobFileID uint64
+	// maxStamp is the highest PreparedBlob.Stamp ever committed.
+	maxStamp uint64
+	// flushedID is segmentTable.flushedID. It holds even if this checkpoint is only in the page cache.
+	flushedID uint64
+	// paddedFileBytes is blobFileBytes with the padding, which is what the sizes of the files add up to.
+	paddedFileBytes int64
+}
+
+func appendCheckpoint(encoded []byte, c *checkpoint) []byte {
+	for _, field := range [...]uint64{
+		c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes),
+		c.maxBlobFileID, c.maxStamp, c.flushedID, uint64(c.paddedFileBytes),
+	} {
+		encoded = byteOrder.AppendUint64(encoded, field)
+	}
+	return encoded
+}
+
+func decodeCheckpoint(encoded []byte) checkpoint {
+	return checkpoint{
+		position:        decodePosition(encoded),
+		checksum:        byteOrder.Uint64(encoded[16:]),
+		blobFileBytes:   int64(byteOrder.Uint64(encoded[24:])),
+		maxBlobFileID:   byteOrder.Uint64(encoded[32:]),
+		maxStamp:        byteOrder.Uint64(encoded[40:]),
+		flushedID:       byteOrder.Uint64(encoded[48:]),
+		paddedFileBytes: int64(byteOrder.Uint64(encoded[56:])),
+	}
+}
+
+// loadState reads the checkpoint and the state of each segment.
+func (a *applier) loadState() error {
+	encoded, err := a.index.readValue([]byte(checkpointKey))
+	if err != nil {
+		return err
+	}
+	if len(encoded) == format3CheckpointBytes {
+		encoded = append(encoded, make([]byte, checkpointBytes-format3CheckpointBytes)...)
+	}
+	if len(encoded) != checkpointBytes {
+		return fmt.Errorf("%w: index checkpoint has length=%d, expected %d", ErrCorrupt, len(encoded), checkpointBytes)
+	}
+	a.checkpoint = decodeCheckpoint(encoded)
+	a.stamps.floor = a.checkpoint.maxStamp
+	a.segments.flushedID.Store(a.checkpoint.flushedID)
+	a.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
+	return a.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
+		state := segmentChange{liveBytes: int64(byteOrder.Uint64(value)), requiredBytes: unknownRequiredBytes}
+		// Format 3 stored only liveBytes.
+		if len(value) > 8 {
+			state.requiredBytes = int64(byteOrder.Uint64(value[8:]))
+		}
+		a.segments.applyChange(byteOrder.Uint64(key[len(segmentKeyPrefix):]), state)
+		return true
+	})
+}
+
+// setExpectedSizes replaces the sizes that blobCheck compares. The next frame stores them.
+func (a *applier) setExpectedSizes(requiredBytes map[uint64]int64, paddedFileBytes int64) {
+	a.index.applyMutex.Lock()
+	defer a.index.applyMutex.Unlock()
+	a.checkpoint.paddedFileBytes = paddedFileBytes
+	for _, segmentID := range a.segments.listSegmentsAfter(0) {
+		a.segments.updateSegment(segmentID, func(entry *segment) { entry.requiredBytes = requiredBytes[segmentID] })
+		a.segmentChanges[segmentID] = segmentChange{}
+	}
+}
+
+// writeCheckpoint adds the state after the frame of header to the current batch.
+func (a *applier) writeCheckpoint(header *frameHeader) error {
+	for segmentID, change := range a.segmentChanges {
+		a.key = appendNumberKey(a.key[:0], segmentKeyPrefix, segmentID)
+		entry := a.segments.getSegment(segmentID)
+		var err error
+		if entry.applyChange(change); entry.liveBytes == 0 {
+			err = a.batch.Delete(a.key, nil)
+		} else {
+			a.value = byteOrder.AppendUint64(byteOrder.AppendUint64(a.value[:0], uint64(entry.liveBytes)), uint64(entry.requiredBytes))
+			err = a.batch.Set(a.key, a.value, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	a.checkpoint.position, a.checkpoint.checksum = header.position, header.checksum
+	a.checkpoint.flushedID = a.segments.flushedID.Load()
+	a.key, a.value = append(a.key[:0], checkpointKey...), appendCheckpoint(a.value[:0], &a.checkpoint)
+	return a.batch.Set(a.key, a.value, nil)
+}

@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const defaultCacheBytes = 32 << 20
+
+// Options configures Open.
+type Options struct {
+	// Directory holds the device.
+	Directory string
+	// IndexDirectory holds the index. The default is Directory.
+	IndexDirectory string
+	// ClusterID and DeviceID are recorded when the device is formatted and must match afterwards.
+	ClusterID string
+	DeviceID  uint32
+	// AllowEmpty permits formatting an empty or missing Directory.
+	AllowEmpty bool
+	// ReadOnly opens a stopped device or a copy without locking or changing it. An empty ClusterID
+	// then accepts any identity.
+	ReadOnly bool
+	// CapacityBytes limits the disk space of the device, apart from its write-ahead log. Zero leaves only the filesystem's limit.
+	CapacityBytes uint64
+	// CacheBytes bounds each of the index's block cache and value cache, which grow with use. The
+	// default is 32 MiB. A large index adds up to 10 times as much for its filters and index blocks.
+	CacheBytes int64
+	// FS defaults to the operating system's filesystem.
+	FS vfs.FS
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// ObserveCommit, if set, receives the time to write and sync each group of batches, and its size.
+	ObserveCommit func(duration time.Duration, byteCount int)
+	// ObserveProgress, if set, is called as Open completes disk operations, which tells a slow disk from a hung one.
+	ObserveProgress func()
+
+	tuning tuning
+}
+
+// tuning holds the constants that tests reduce to reach every code path with little data.
+type tuning struct {
+	walBytes            int64
+	maxWALFrameBytes    int
+	reserveStepBytes    int64
+	minSegmentBytes     int64
+	minUnflushedBytes   int64
+	maxInlineBytes      int
+	fileThresholdBytes  int
+	sealDelay           time.Duration
+	maintenanceInterval time.Duration
+	preparedFileTimeout time.Duration
+}
+
+var defaultTuning = tuning{
+	walBytes:            8 << 20,
+	maxWALFrameBytes:    512 << 10,
+	reserveStepBytes:    1 << 20,
+	minSegmentBytes:     4 << 20,
+	minUnflushedBytes:   64 << 20,
+	maxInlineBytes:      256,
+	fileThresholdBytes:  512 << 10,
+	sealDelay:           time.Second,
+	maintenanceInterval: 100 * time.Millisecond,
+	preparedFileTimeout: time.Minute,
+}
+
+func newEnvironment(options Options) *environment {
+	options.IndexDirectory = cmp.Or(options.IndexDirectory, options.Directory)
+	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default()).With("directory", options.Directory)
+	options.tuning = cmp.Or(options.tuning, defaultTuning)
+	if options.ObserveProgress == nil {
+		options.ObserveProgress = func() {}
+	}
+	filesystem := cmp.Or(options.FS, vfs.Default)
+	return &environment{
+		options: options,
+		fs:      filesystem,
+		paths:   layout{fs: filesystem, directory: options.Directory, indexDirectory: options.IndexDirectory},
+		life:    lifecycle{logger: options.Logger, unused: make(chan struct{}, 1), stopped: make(chan struct{})},
+	}
+}

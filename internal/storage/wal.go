@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// minWALBytes applies to a device that is smaller than walsPerDevice times tuning.walBytes.
+	minWALBytes   = 256 << 10
+	walsPerDevice = 16
+)
+
+// writeAheadLog is a file of a fixed size whose blocks are all written, so that a commit allocates nothing
+// and is one disk write. Its first and last blocks hold walHeader in turn. The blocks between them are a
+// ring of records, each a copy of a frame that the segments do not durably hold yet.
+//
+// Invariant: a record is overwritten only after a header states that the segments are synced past its frame.
+type writeAheadLog struct {
+	*environment
+	space     *spaceAccount
+	file      vfs.File
+	fileBytes int64
+	// asyncWriter is nil if the file or the kernel does not support one.
+	asyncWriter *asyncWriter
+	// head and tail are ring offsets, which never wrap. The records between them are live.
+	head, tail  atomic.Int64
+	hasLostData atomic.Bool
+
+	headerMutex sync.Mutex
+	header      walHeader
+}
+
+func (w *writeAheadLog) getRingBytes() int64 { return w.fileBytes - 2*blockBytes }
+
+func (w *writeAheadLog) getUsedBytes() int64 { return w.head.Load() - w.tail.Load() }
+
+func (w *writeAheadLog) getFileOffset(ringOffset int64) int64 {
+	return blockBytes + ringOffset%w.getRingBytes()
+}
+
+func (w *writeAheadLog) getHeaderOffset(generation uint64) int64 {
+	return int64(generation%2) * (w.fileBytes - blockBytes)
+}
+
+// placeRecord returns the ring offsets of the next record, which never spans the end of the file.
+func (w *writeAheadLog) placeRecord(frameBytes int) (start, end int64) {
+	start, size := w.head.Load(), roundUpToBlock(walRecordHeaderBytes+int64(frameBytes))
+	if remainingBytes := w.getRingBytes() - start%w.getRingBytes(); size > remainingBytes {
+		start += remainingBytes
+	}
+	return start, start + size
+}
+
+// hasSpaceFor reports whether the live records take at most limitBytes after that of a frame is added.
+func (w *writeAheadLog) hasSpaceFor(frameBytes int, limitBytes int64) bool {
+	_, end := w.placeRecord(frameBytes)
+	return end-w.tail.Load() <= limitBytes
+}
+
+// appendRecord makes frame durable. The caller has checked hasSpaceFor, and is the only writer.
+func (w *writeAheadLog) appendRecord(frame frameBuffer, position logPosition) error {
+	start, end := w.placeRecord(len(frame.data))
+	record := frame.record[:end-start]
+	clear(record[walRecordHeaderBytes+len(frame.data):])
+	encodeWALRecordHeader(record, walRecord{ringOffset: start, position: position, frameBytes: len(frame.data)}, w.salt)
+	err := w.space.retryWithReserve(func() error {
+		if w.asyncWriter != nil {
+			if err := w.asyncWriter.writeDurably(record, w.getFileOffset(start)); !errors.Is(err, errNotWritten) {
+				return err
+			}
+		}
+		return w.writeAndSync(record, w.getFileOffset(start))
+	})
+	if err != nil {
+		return fmt.Errorf("write %q: %w", w.paths.getPath(walName), err)
+	}
+	w.head.Store(end)
+	return nil
+}
+
+func (w *writeAheadLog) writeAndSync(blocks []byte, offset int64) error {
+	if _, err := w.file.WriteAt(blocks, offset); err != nil {
+		return err
+	}
+	return wrapSyncError(w.file.SyncData(), w.paths.getPath(walName))
+}
+
+// writeBlocks takes the device offline if it fails.
+func (w *writeAheadLog) writeBlocks(blocks []byte, offset int64) error {
+	if w.life.getFailure() != nil {
+		return ErrOffline
+	}
+	if err := w.space.retryWithReserve(func() error { return w.writeAndSync(blocks, offset) }); err != nil {
+		return w.life.fail(fmt.Errorf("write %q: %w", w.paths.getPath(walName), err))
+	}
+	return nil
+}
+
+// updateHeader writes the older of the two headers, so that a torn write leaves the newer one.
+func (w *writeAheadLog) updateHeader(update func(*walHeader)) error {
+	w.headerMutex.Lock()
+	defer w.headerMutex.Unlock()
+	update(&w.header)
+	w.header.generation++
+	block := allocateBlocks(blockBytes)
+	encodeWALHeader(block, &w.header, w.salt)
+	return w.writeBlocks(block, w.getHeaderOffset(w.header.generation))
+}
+
+// setDataLoss writes both headers, so that one damaged block does not undo it.
+func (w *writeAheadLog) setDataLoss(hasLostData bool) error {
+	for i := 0; i < 2 && !w.options.ReadOnly; i++ {
+		if err := w.updateHeader(func(header *walHeader) { header.hasLostData = hasLostData }); err != nil {
+			return err
+		}
+	}
+	w.hasLostData.Store(hasLostData)
+	return nil
+}
+
+// createFile replaces the file with an empty one.
+func (w *writeAheadLog) createFile(hasLostData bool) error {
+	if err := w.close(); err != nil {
+		return err
+	}
+	w.fileBytes = min(w.options.tuning.walBytes, max(roundUpToBlock(w.space.measure().totalBytes/walsPerDevice), minWALBytes))
+	w.header = walHeader{fileBytes: w.fileBytes, hasLostData: hasLostData}
+	w.hasLostData.Store(hasLostData)
+	image := allocateBlocks(w.fileBytes)
+	for generation := range uint64(2) {
+		w.header.generation = generation
+		encodeWALHeader(image[w.getHeaderOffset(generation):], &w.header, w.salt)
+	}
+	if err := w.paths.replaceFile(walName, image); err != nil {
+		return fmt.Errorf("create the write-ahead log of size=%d: %w", w.fileBytes, err)
+	}
+	return w.openFile()
+}
+
+func (w *writeAheadLog) openFile() (err error) {
+	path := w.paths.getPath(walName)
+	if w.options.ReadOnly {
+		w.file, err = w.fs.Open(path)
+		return err
+	}
+	if w.file, err = w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil && enableDirectIO(w.file) {
+		w.asyncWriter = newAsyncWriter(w.file)
+	}
+	return err
+}
+
+// loadRecords returns the live records in the order of their writes, torn ones included. isIntact is
+// false if the file is missing, has another size than it was created with, or has no valid header.
+func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err error) {
+	info, err := w.fs.Stat(w.paths.getPath(walName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	if w.fileBytes = info.Size(); w.fileBytes%blockBytes != 0 || w.fileBytes <= 2*blockBytes || w.fileBytes > maxWALBytes {
+		return nil, false, nil
+	}
+	if err := w.openFile(); err != nil {
+		return nil, false, err
+	}
+	image := allocateBlocks(w.fileBytes)
+	if _, err := w.file.ReadAt(image, 0); err != nil {
+		return nil, false, fmt.Errorf("read %q: %w", w.paths.getPath(walName), err)
+	}
+	for slot := range uint64(2) {
+		header, isValid := decodeWALHeader(image[w.getHeaderOffset(slot):], w.salt)
+		if isValid && header.fileBytes == w.fileBytes && (!isIntact || header.generation > w.header.generation) {
+			w.header, isIntact = header, true
+		}
+	}
+	if !isIntact {
+		return nil, false, nil
+	}
+	w.hasLostData.Store(w.header.hasLostData)
+	ringEnd := w.fileBytes - blockBytes
+	for offset := int64(blockBytes); offset < ringEnd; offset += blockBytes {
+		if record, isValid := decodeWALRecord(image[offset:ringEnd], w.salt); isValid && w.getFileOffset(record.ringOffset) == offset {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, func(a, b walRecord) int { return cmp.Compare(a.ringOffset, b.ringOffset) })
+	if len(records) > 0 {
+		w.head.Store(records[len(records)-1].getRingEnd())
+	}
+	// The remains of earlier laps precede the synced position, unless the newer header is damaged.
+	return slices.DeleteFunc(records, func(record walRecord) bool {
+		return record.position.compare(w.header.synced) < 0 || record.ringOffset < w.head.Load()-w.getRingBytes()
+	}), true, nil
+}
+
+// rewriteRecord makes a loaded record durable, which a killed process may have left in a cache.
+func (w *writeAheadLog) rewriteRecord(record walRecord) error {
+	return w.writeBlocks(record.blocks, w.getFileOffset(record.ringOffset))
+}
+
+// resumeAt erases the records from end on, so that no later recovery takes them for frames of the new log.
+func (w *writeAheadLog) resumeAt(records []walRecord, end logPosition) error {
+	w.tail.Store(w.head.Load())
+	for _, record := range slices.Backward(records) {
+		if record.position.compare(end) < 0 {
+			w.tail.Store(record.ringOffset)
+		} else if err := w.writeBlocks(allocateBlocks(blockBytes), w.getFileOffset(record.ringOffset)); err != nil {
+			return err
+		}
+	}
+	return w.updateHeader(func(header *walHeader) {
+		if header.durableEnd = end; header.synced.compare(end) > 0 {
+			header.synced = end
+		}
+	})
+}
+
+func (w *writeAheadLog) close() error {
+	if w.asyncWriter != nil {
+		w.asyncWriter.close()
+	}
+	file := w.file
+	if w.file, w.asyncWriter = nil, nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
