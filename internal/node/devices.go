@@ -39,6 +39,12 @@ func (s *deviceSet) start(ctx context.Context, connection *config.Connection) (*
 		}
 		return !isStarted
 	})
+	// The controllers have recorded each loss. A device that fails here is offline, and reports its loss again.
+	for _, d := range *s {
+		if err := d.store.AcknowledgeLoss(); err != nil {
+			slog.Error("cannot acknowledge the loss of data", "directory", d.directory, "error", err)
+		}
+	}
 	return disks, nil
 }
 

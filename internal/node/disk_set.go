@@ -64,6 +64,9 @@ func StartDisks(environment catalog.Environment, controller *control.Client, ope
 		if disk.isStopped {
 			request.Stopped = append(request.Stopped, disk.ID)
 		}
+		if disk.Store.Status().HasLostData {
+			request.Damaged = append(request.Damaged, disk.ID)
+		}
 	}
 	request.Devices, request.Witnessed = listPositions(s.Disks), s.witness.listPositions()
 	reply, err := controller.StartDevices(environment.Maps.Current(), request)
@@ -77,7 +80,7 @@ func StartDisks(environment catalog.Environment, controller *control.Client, ope
 		disk := &s.Disks[index]
 		disk.Incarnation, disk.IsNew, disk.Blobs = started.Incarnation, started.IsFirst, blob.NewDevice(disk.ID, started.Incarnation, disk.Store)
 		if started.HasLostData {
-			slog.Warn("the disk is empty or old, and will be repaired from other nodes", "device", disk.ID)
+			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
 		}
 	}
 	if s.Disks, err = s.storeIncarnations(incarnationKey); err != nil {
