@@ -24,8 +24,9 @@ type deviceSet []*device
 func (s *deviceSet) start(ctx context.Context, connection *config.Connection) (*DiskSet, error) {
 	opened := mapDevices(*s, func(d *device) register.Disk { return d.Disk })
 	disks, err := StartDisks(connection.Environment, connection.Client, opened)
-	for ; rpc.GetCode(err) == rpc.CodeUnavailable && ctx.Err() == nil; disks, err = StartDisks(connection.Environment, connection.Client, opened) {
+	for rpc.GetCode(err) == rpc.CodeUnavailable && ctx.Err() == nil {
 		slog.Warn("waiting for the controllers")
+		disks, err = StartDisks(connection.Environment, connection.Client, opened)
 	}
 	if err != nil {
 		return nil, err

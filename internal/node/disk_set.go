@@ -78,7 +78,8 @@ func StartDisks(environment catalog.Environment, controller *control.Client, ope
 	}
 	for index, started := range reply.Devices {
 		disk := &s.Disks[index]
-		disk.Incarnation, disk.IsNew, disk.Blobs = started.Incarnation, started.IsFirst, blob.NewDevice(disk.ID, started.Incarnation, disk.Store)
+		disk.Incarnation, disk.IsNew = started.Incarnation, started.IsFirst
+		disk.Blobs = blob.NewDevice(disk.ID, started.Incarnation, disk.Store)
 		if started.HasLostData {
 			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
 		}

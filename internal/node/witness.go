@@ -127,7 +127,8 @@ func (w *witness) listRecipients(m *catalog.Map, self ring.NodeID) (recipients [
 	for step := range witnessCount {
 		for offset := range nodes {
 			node := nodes[(selfIndex+1+step*len(nodes)/witnessCount+offset)%len(nodes)]
-			if node.ID != self && !node.IsDown && !slices.Contains(recipients, node.ID) && !w.environment.Transport.IsSuspected(rpc.NodePeer(node.ID)) {
+			isCandidate := node.ID != self && !node.IsDown && !slices.Contains(recipients, node.ID)
+			if isCandidate && !w.environment.Transport.IsSuspected(rpc.NodePeer(node.ID)) {
 				recipients = append(recipients, node.ID)
 				break
 			}

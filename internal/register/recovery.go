@@ -157,7 +157,8 @@ func (s *Server) recoverVoters(d destination) error {
 	var announced []deviceIncarnation
 	for _, status := range statuses {
 		if status.reply.IsRecovering && status.reply.Incarnation > d.m.FindDevice(status.device).Incarnation {
-			return rpc.Errorf(rpc.CodeConflict, "revision=%d lacks incarnation=%d of device=%d", d.m.Revision, status.reply.Incarnation, status.device)
+			return rpc.Errorf(rpc.CodeConflict, "revision=%d lacks incarnation=%d of device=%d",
+				d.m.Revision, status.reply.Incarnation, status.device)
 		}
 		if status.reply.IsRecovering {
 			targets, announced = append(targets, status), append(announced, deviceIncarnation{status.device, status.reply.Incarnation})
@@ -187,7 +188,9 @@ func (s *Server) recoverVoters(d destination) error {
 	surveyed, _ := makeSurvey(promises)
 	_, err = CallDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
-		return &prepareRequest{Header: h, Incarnations: l.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses)}
+		return &prepareRequest{
+			Header: h, Incarnations: l.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
+		}
 	})
 	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)

@@ -76,7 +76,8 @@ func (f *keyFixture) readKeys(prefix string, timeout time.Duration) []string {
 	var group sync.WaitGroup
 	for index := range bodies {
 		group.Go(func() {
-			output, err := f.client.GetObject(ctx, &s3.GetObjectInput{Bucket: new(devcluster.HotBucket), Key: new(fmt.Sprint(prefix, index))})
+			input := &s3.GetObjectInput{Bucket: new(devcluster.HotBucket), Key: new(fmt.Sprint(prefix, index))}
+			output, err := f.client.GetObject(ctx, input)
 			if _, isAbsent := errors.AsType[*types.NoSuchKey](err); isAbsent {
 				bodies[index] = absentBody
 			} else if err == nil {
@@ -251,10 +252,11 @@ func TestVotersThatMissedRebuildChangeNothing(t *testing.T) {
 
 	f.requireNoError(applyToAll(omitted, (*devcluster.Process).Start))
 	f.waitUntilHealthy()
+	expectedBodies := map[string]string{"kept": absentBody, "overwritten": "new", "deleted": absentBody, "created": "new"}
 	// Without two of the rebuilt nodes, every quorum contains both that have returned.
 	for _, absent := range [][]*devcluster.Process{nil, erased[1:]} {
 		f.requireNoError(applyToAll(absent, (*devcluster.Process).Kill))
-		for prefix, expected := range map[string]string{"kept": absentBody, "overwritten": "new", "deleted": absentBody, "created": "new"} {
+		for prefix, expected := range expectedBodies {
 			f.requireBodies(prefix, expected)
 		}
 	}

@@ -21,7 +21,7 @@ type mutationGroup struct {
 	mutations []mutation
 }
 
-var groups = slices.Concat(registerGroups, removalGroups, requestGroups, accessGroups, controllerGroups, storageGroups, healthGroups)
+var groups = slices.Concat(registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups, storageGroups, healthGroups)
 
 func (m mutation) getPath() string { return filepath.Join(moduleDirectory, "internal", m.file) }
 

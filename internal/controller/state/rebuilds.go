@@ -34,7 +34,8 @@ func (t *transaction) orderRebuild(request *control.RebuildRequest) error {
 		case index > 0 && entry.Partition == requested[index-1].Partition:
 			return rpc.Errorf(rpc.CodeInvalid, "partition=%v is listed twice", entry.Partition)
 		case placement.Epoch != entry.Epoch:
-			return rpc.Errorf(rpc.CodeConflict, "partition=%v has placement_epoch=%d, not %d", entry.Partition, placement.Epoch, entry.Epoch)
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v has placement_epoch=%d, not %d",
+				entry.Partition, placement.Epoch, entry.Epoch)
 		}
 		if open := t.current.FindRebuildOrder(placement); open != nil {
 			replaced := *open
@@ -42,10 +43,12 @@ func (t *transaction) orderRebuild(request *control.RebuildRequest) error {
 			delta.RebuildOrders = append(delta.RebuildOrders, &replaced)
 		}
 		delta.RebuildOrders = append(delta.RebuildOrders, &catalog.RebuildOrder{
-			Revision: delta.Revision, Partition: entry.Partition, Epoch: delta.Epoch, OrderedAt: t.ledger.ClusterTime, Reason: request.Reason,
+			Revision: delta.Revision, Partition: entry.Partition, Epoch: delta.Epoch,
+			OrderedAt: t.ledger.ClusterTime, Reason: request.Reason,
 		})
 		policy := entry.Partition.Policy()
-		changes[policy] = append(changes[policy], ring.Change{Index: entry.Partition.Index(), Current: placement.Current, Next: placement.Next})
+		unchanged := ring.Change{Index: entry.Partition.Index(), Current: placement.Current, Next: placement.Next}
+		changes[policy] = append(changes[policy], unchanged)
 	}
 	for policy, policyChanges := range changes {
 		if policyChanges != nil {
