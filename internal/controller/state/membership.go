@@ -105,8 +105,17 @@ func (e *membershipEditor) removeDevices(selector control.DeviceSelector) error 
 }
 
 func (e *membershipEditor) reweightDevices(change control.DeviceWeight) error {
+	node, err := e.getNode(change.Selector.Node)
+	if err != nil {
+		return err
+	}
+	isNodeRemoved := e.isRemoved(node)
 	return e.updateDevices(change.Selector, func(device *catalog.Device) {
 		e.setRevoked(device.Node, false)
+		// A change to a whole node does not bring back a device that was retired by itself, or that is detached.
+		if change.Selector.Device == "" && device.IsRemoved && (!isNodeRemoved || device.IsOffline) {
+			return
+		}
 		device.Weight, device.IsRemoved = change.Weight, false
 		device.IsDrained = device.IsDrained && !device.IsAssignable()
 	})
