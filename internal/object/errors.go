@@ -110,12 +110,12 @@ func convertCommitError(err error) error {
 // convertError turns a failure of a lower layer into an *Error, which has transientCode unless the
 // failure is an overload or permanent. It returns any other error unchanged.
 func convertError(err error, transientCode Code) error {
-	cause, found := errors.AsType[*rpc.Error](err)
+	cause, found := rpc.FindCode(err)
 	if !found {
 		return err
 	}
 	code := transientCode
-	switch cause.Code {
+	switch cause {
 	case rpc.CodeOverloaded:
 		code = CodeSlowDown
 	case rpc.CodeInvalid, rpc.CodeForbidden:

@@ -61,22 +61,30 @@ func Errorf(code Code, format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// ToError returns an *Error with the text of err, and the code of the first *Error in its chain or
-// else CodeInternal.
+// FindCode returns the code of the first *Error in the chain of err, or else that of an error of a device.
+func FindCode(err error) (code Code, found bool) {
+	if inner, found := errors.AsType[*Error](err); found {
+		return inner.Code, true
+	}
+	code = findStorageCode(err)
+	return code, code != 0
+}
+
+// ToError returns an *Error with the text of err, and the code that GetCode returns.
 func ToError(err error) *Error {
 	if inner, found := errors.AsType[*Error](err); found {
 		return &Error{Code: inner.Code, Message: err.Error(), Revision: inner.Revision}
 	}
-	return &Error{Code: CodeInternal, Message: err.Error()}
+	return &Error{Code: GetCode(err), Message: err.Error()}
 }
 
-// GetCode returns the code that ToError assigns to err, or 0 if err is nil.
+// GetCode returns the code that FindCode finds or else CodeInternal, or 0 if err is nil.
 func GetCode(err error) Code {
 	if err == nil {
 		return 0
 	}
-	if inner, found := errors.AsType[*Error](err); found {
-		return inner.Code
+	if code, found := FindCode(err); found {
+		return code
 	}
 	return CodeInternal
 }

@@ -35,6 +35,7 @@ func runCommand(name string, arguments ...string) error {
 }
 
 func mountLoopFilesystem(t *testing.T, size string) *loopFilesystem {
+	t.Parallel()
 	f := &loopFilesystem{t: t, imagePath: filepath.Join(t.TempDir(), "image"), directory: t.TempDir()}
 	if err := errors.Join(runCommand("mkfs.ext4", "-q", "-b", "4096", "-m", "0", f.imagePath, size), f.mount()); err != nil {
 		t.Skip("the test needs mkfs.ext4 and the right to mount a loop device: ", err)

@@ -2,26 +2,18 @@
 // space of blobs, changed together by atomic batches.
 package storage
 
-import "ringstore/internal/rpc"
+import "ringstore/internal/storage/storageerr"
 
-// Errors of a Store.
+// Errors of a Store, which package storageerr describes.
 var (
-	// ErrNoSpace refuses a batch because the disk is full. Reads continue.
-	ErrNoSpace = rpc.Errorf(rpc.CodeNoSpace, "device is full")
-	// ErrOverloaded refuses a batch because the commit queue is full.
-	ErrOverloaded = rpc.Errorf(rpc.CodeOverloaded, "device commit queue is full")
-	// ErrOffline refuses every call after a failed write or sync, index corruption, or Close.
-	ErrOffline = rpc.Errorf(rpc.CodeNoSpace, "device is offline")
-	// ErrBlobNotFound means that the blob space has no such key.
-	ErrBlobNotFound = rpc.Errorf(rpc.CodeNotFound, "blob not found")
-	// ErrBlobUnreadable means that the index names bytes that are missing or cannot be read.
-	ErrBlobUnreadable = rpc.Errorf(rpc.CodeCorrupt, "blob is unreadable")
-	// ErrBlobExpired refuses a batch whose prepared blob has expired or is already committed.
-	ErrBlobExpired = rpc.Errorf(rpc.CodeConflict, "prepared blob has expired or is already committed")
-	// ErrInvalid refuses a malformed or oversized batch or blob.
-	ErrInvalid = rpc.Errorf(rpc.CodeInvalid, "invalid write")
-	// ErrReadOnly refuses a write to a device that is open read-only.
-	ErrReadOnly = rpc.Errorf(rpc.CodeForbidden, "device is open read-only")
+	ErrNoSpace        = storageerr.ErrNoSpace
+	ErrOverloaded     = storageerr.ErrOverloaded
+	ErrOffline        = storageerr.ErrOffline
+	ErrBlobNotFound   = storageerr.ErrBlobNotFound
+	ErrBlobUnreadable = storageerr.ErrBlobUnreadable
+	ErrBlobExpired    = storageerr.ErrBlobExpired
+	ErrInvalid        = storageerr.ErrInvalid
+	ErrReadOnly       = storageerr.ErrReadOnly
 )
 
 // The first byte of a key in the key-value space names its owner.
