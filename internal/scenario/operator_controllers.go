@@ -157,13 +157,12 @@ func (o *operator) rollBackControllers() error {
 	if err != nil {
 		return err
 	}
-	f, err := o.writeObjects(marker)
+	f, err := o.planWitnesses(marker)
 	if err != nil {
 		return err
 	}
-	o.witnesses.addFixture(f)
 	controllers := o.cluster.Controllers()
-	err = o.runSteps(planEach((*devcluster.Process).Kill, controllers...), planEach(func(p *devcluster.Process) error {
+	err = o.runSteps(f.putObjects, planEach((*devcluster.Process).Kill, controllers...), planEach(func(p *devcluster.Process) error {
 		image := images[slices.Index(controllers, p)]
 		return errors.Join(p.ReplaceDataDirectory(image), os.RemoveAll(image), p.Start())
 	}, controllers...))
@@ -194,7 +193,8 @@ func (o *operator) restoreControllers() error {
 func (o *operator) restoreBackup() error {
 	controllers := o.cluster.Controllers()
 	waitForLeader := func() error {
-		_, err := o.waitForDocument("the controllers are empty", func(status *statusDocument) bool { return status.hasFinding("not_initialized") })
+		isEmpty := func(status *statusDocument) bool { return status.hasFinding("not_initialized") }
+		_, err := o.waitForDocument("the controllers are empty", isEmpty)
 		return err
 	}
 	stepTime := func() error {

@@ -12,7 +12,6 @@ import (
 
 	"ringstore/internal/admin"
 	"ringstore/internal/devcluster"
-	"ringstore/internal/ring"
 	"ringstore/internal/sched"
 )
 
@@ -41,7 +40,8 @@ func (o *operator) planReconfiguration(h host, names []string) func() error {
 
 func (o *operator) addDisk(h host) error {
 	name := o.makeName("disk")
-	return o.runSteps(o.planCommand("device", "add", h.node.Name, name), o.planReconfiguration(h, append(h.node.ListDevices(), name)), o.fetchMap)
+	names := append(h.node.ListDevices(), name)
+	return o.runSteps(o.planCommand("device", "add", h.node.Name, name), o.planReconfiguration(h, names), o.fetchMap)
 }
 
 func (o *operator) fetchMap() error {
@@ -235,11 +235,10 @@ func (o *operator) cloneNode() (err error) {
 func (o *operator) rollBackDisk() error {
 	h, controllers := o.drawHosts()[0], o.cluster.Controllers()[1:]
 	// The fixture needs the controllers only to find its buckets.
-	f, err := o.planFixture(o.gateways, defaultBuckets, o.makeName("witness")+"/", o.getObjectCount()/8, func(ring.Placement) bool { return true })
+	f, err := o.planWitnesses(defaultBuckets...)
 	if err != nil {
 		return err
 	}
-	o.witnesses.addFixture(f)
 	var image string
 	return o.runSteps(planEach((*devcluster.Process).Kill, controllers...), o.planSleep(time.Second), func() (err error) {
 		image, err = o.saveDiskImage(h)

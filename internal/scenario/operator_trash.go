@@ -116,7 +116,8 @@ func (o *operator) checkVersions(bucket string, expected []listedVersion) error 
 		}
 	}
 	if !slices.Equal(actual, expected) {
-		o.addViolation("inexact-restore", fmt.Sprintf("bucket=%s lists versions=%.500s, expected %.500s", bucket, fmt.Sprint(actual), fmt.Sprint(expected)))
+		detail := fmt.Sprintf("bucket=%s lists versions=%.500s, expected %.500s", bucket, fmt.Sprint(actual), fmt.Sprint(expected))
+		o.addViolation("inexact-restore", detail)
 	}
 	return nil
 }

@@ -27,16 +27,21 @@ func (w *witnesses) addFixture(f *fixture) {
 	}
 }
 
-func (o *operator) writeObjects(buckets ...string) (*fixture, error) {
-	return o.writeFixture(o.gateways, buckets, o.makeName("witness")+"/", o.getObjectCount()/8, 0)
-}
-
-func (o *operator) addWitnesses() error {
-	f, err := o.writeObjects(defaultBuckets...)
+// planWitnesses returns new witnesses, which the caller must write before the next verdict.
+func (o *operator) planWitnesses(buckets ...string) (*fixture, error) {
+	f, err := o.planFixture(o.gateways, buckets, o.makeName("witness")+"/", o.getObjectCount()/8, func(ring.Placement) bool { return true })
 	if err == nil {
 		o.witnesses.addFixture(f)
 	}
-	return err
+	return f, err
+}
+
+func (o *operator) addWitnesses() error {
+	f, err := o.planWitnesses(defaultBuckets...)
+	if err != nil {
+		return err
+	}
+	return f.putObjects()
 }
 
 // statusDocument is the output of `ringstore status --json`.

@@ -109,6 +109,8 @@ func (o *operator) orderRebuilds() error {
 // read after that must stay when the others return.
 func (o *operator) recoverLostQuorum() bool {
 	o.healFaults()
+	o.Stop()
+	o.runUntil(progressTimeout, o.checkWorkersReturned)
 	o.history.checkLinearizability()
 	o.disks.isSuspended = true
 	bucket := o.createBucket("rebuilt", nil)

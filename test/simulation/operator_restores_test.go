@@ -62,7 +62,7 @@ func (o *operator) configureBucket(id catalog.BucketID, name string, document []
 // writeVersions fills a new bucket under a random sequence of versioning states.
 func (o *operator) writeVersions() (keys []catalog.Key) {
 	bucket := o.createBucket(fmt.Sprint("restored-", o.getMap().Revision), nil)
-	for index := range 3 {
+	for index := range 4 {
 		keys = append(keys, catalog.MakeObjectKey(bucket, fmt.Sprint(expiringPrefix, index)))
 	}
 	// The purge of an empty bucket would finish before its cancellation.
@@ -113,17 +113,32 @@ func (o *operator) removeByMistake(bucket catalog.BucketID) {
 	}
 }
 
-// restoreTrash requires that a restore is the inverse of a removal.
+// rewriteKey writes or deletes key, and returns its ETag or "".
+func (o *operator) rewriteKey(key catalog.Key) (etag string) {
+	o.client.runTask(func() {
+		if o.world.DrawBool(0.7) {
+			etag = o.client.requireCode(o.client.putObject(key, 100, object.PutInput{}), "").added.etag
+		}
+		if etag == "" || o.world.DrawBool(0.5) {
+			etag = o.client.requireCode(o.client.deleteObject(key, ""), "").added.etag
+		}
+	})
+	return etag
+}
+
+// restoreTrash requires that a restore is the inverse of a removal, and that a later write of a client wins.
 func (o *operator) restoreTrash() bool {
 	o.healFaults()
 	retention := o.getMap().Settings.TrashRetention
 	o.requireChange(control.AdminChange{ChangeSettings: []string{"trash-retention=1h"}})
 	keys := o.writeVersions()
-	expected := o.listAllVersions(keys)
+	unchanged, rewritten := keys[:len(keys)-1], keys[len(keys)-1]
+	expected := o.listAllVersions(unchanged)
 	o.removeByMistake(keys[0].Bucket())
-	if !slices.Equal(o.listAllVersions(keys), expected) {
+	if !slices.Equal(o.listAllVersions(unchanged), expected) {
 		o.Counts["trash.changed_bucket"]++
 	}
+	expectedETag := o.rewriteKey(rewritten)
 	for _, key := range keys {
 		client := fence.Client{Environment: o.admin.getEnvironment(), Node: o.drawHosts()[0].id}
 		var err error
@@ -131,7 +146,10 @@ func (o *operator) restoreTrash() bool {
 			o.reportViolation("the restore of key=%v has not succeeded: error=%v", key, err)
 		}
 	}
-	actual := o.listAllVersions(keys)
+	if current := append(o.listAllVersions([]catalog.Key{rewritten}), modelVersion{})[0]; current.etag != expectedETag {
+		o.reportViolation("trash restore made version=%v of key=%v current, expected the client's etag=%q", current, rewritten, expectedETag)
+	}
+	actual := o.listAllVersions(unchanged)
 	for _, version := range expected {
 		if version.etag != "" && !slices.ContainsFunc(actual, func(other modelVersion) bool { return other.etag == version.etag }) {
 			o.reportViolation("trash restore lost version=%v: versions=%v, expected %v", version, actual, expected)

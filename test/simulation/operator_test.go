@@ -77,6 +77,7 @@ func TestOperator(t *testing.T) {
 	}
 	if *selectedProcedures == "" {
 		required = append(required, "verdict.safe_to_switch_off", "verdict.safe_to_detach", "verdict.can_stop")
+		required = append(required, "trash.changed_bucket", "rebuild.order")
 	} else if *selectedProcedures != "all" && len(required)-1 != len(strings.Split(*selectedProcedures, ",")) {
 		t.Fatalf("procedures=%q has an unknown name", *selectedProcedures)
 	}
