@@ -140,6 +140,13 @@ groups:
 
   - name: ringstore-service
     rules:
+      - alert: RingstoreControllersHalted
+        expr: max by (job) (ringstore_cluster_halted) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The controllers have lost state or disagree, and refuse changes and removals.
+          action: Run `ringstore status`.
       - alert: RingstoreNoControllerLeader
         expr: count by (job) (up{job=~"ringstore.*"}) unless on (job) ringstore_controller_leader == 1
         for: 1m
