@@ -47,9 +47,9 @@ type device struct {
 	store  storage.Store
 	copies *blob.Device
 	log    removalLog
-	// garbage holds the retired blobs that coordinators have named.
-	garbage nameQueue
-	marks   [ring.PolicyCount]*markedPartitions
+	// These queues hold the retired blobs that coordinators have named.
+	garbage, urgentGarbage nameQueue
+	marks                  [ring.PolicyCount]*markedPartitions
 	// pressureEndsAt belongs to JobTrash.
 	pressureEndsAt time.Time
 }

@@ -213,7 +213,11 @@ type planRequest struct{ Job Job }
 
 // retirementList names retired blobs. A zero ID stands for any blob of its owner, and a Target
 // without Blobs for any blob of its partition.
-type retirementList struct{ Targets []Target }
+type retirementList struct {
+	Targets []Target
+	// IsUrgent is set for the blobs of failed streamed writes.
+	IsUrgent bool
+}
 
 type restoreRequest struct {
 	Key       catalog.Key

@@ -1559,8 +1559,8 @@ func (z *restoreRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *retirementList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Targets)))
 	for za0001 := range z.Targets {
 		o, err = z.Targets[za0001].MarshalMsg(o)
@@ -1569,6 +1569,7 @@ func (z *retirementList) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsUrgent)
 	return
 }
 
@@ -1606,6 +1607,14 @@ func (z *retirementList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUrgent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1624,5 +1633,6 @@ func (z *retirementList) Msgsize() (s int) {
 	for za0001 := range z.Targets {
 		s += z.Targets[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

@@ -27,6 +27,8 @@ const (
 	minPacedBatchCount = 32
 	// pressureBatchDelay is the longest time for which retirements accumulate under disk pressure.
 	pressureBatchDelay = 500 * time.Millisecond
+	// urgentBatchDelay lets the last extents of a failed upload arrive.
+	urgentBatchDelay = 2 * time.Second
 )
 
 // nameQueue collects names by partition, so that one read of records covers many. Beyond maxQueueSize it
@@ -107,8 +109,13 @@ func (s *Server) recordRetirement(partition ring.PartitionID, key catalog.Key, r
 	}
 }
 
-func (s *Server) recordAbandonment(partition ring.PartitionID, name blob.Name) {
-	s.abandonments.addNames(partition, s.Runtime.Now(), name)
+// recordAbandonment makes a streamed blob urgent, because it may have filled the primaries and then the handoffs.
+func (s *Server) recordAbandonment(partition ring.PartitionID, name blob.Name, class blob.Class) {
+	queue := &s.retirements
+	if class == blob.Streamed {
+		queue = &s.abandonments
+	}
+	queue.addNames(partition, s.Runtime.Now(), name)
 }
 
 // makeBatchCutoff returns the start of the newest batch that has accumulated for long enough.
@@ -139,8 +146,8 @@ func (f *forwarder) listReturnedDevices(m *catalog.Map) []ring.DeviceID {
 }
 
 func (f *forwarder) isDue(m *catalog.Map) bool {
-	cutoff := f.makeBatchCutoff(m.Settings.CheckpointInterval / 4)
-	return f.retirements.isDue(cutoff) || f.abandonments.isDue(cutoff) || len(f.listReturnedDevices(m)) > 0
+	return f.retirements.isDue(f.makeBatchCutoff(m.Settings.CheckpointInterval/4)) || f.abandonments.isDue(f.Runtime.Now()) ||
+		len(f.listReturnedDevices(m)) > 0
 }
 
 func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
@@ -151,44 +158,47 @@ func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 		}
 		delete(f.missed, id)
 	}
+	f.forwardQueue(m, plan, &f.abandonments, map[ring.DeviceID][]Target{})
+	f.forwardQueue(m, plan, &f.retirements, messages)
+	return nil
+}
+
+// forwardQueue sends messages and the names of queue.
+func (f *forwarder) forwardQueue(m *catalog.Map, plan *pendingPlan, queue *nameQueue, messages map[ring.DeviceID][]Target) {
+	isUrgent := queue == &f.abandonments
 	for now := f.Runtime.Now(); plan.Cost < maxForwardSize; {
-		batch := f.abandonments.popBatch(now)
-		isAbandoned := batch != nil
-		if !isAbandoned {
-			batch = f.retirements.popBatch(now)
-		}
+		batch := queue.popBatch(now)
 		if batch == nil {
 			break
 		}
 		if plan.Cost += batch.size; batch.hasOverflowed {
 			batch.names = nil
 		}
-		for _, id := range f.listHolders(m, batch.partition, isAbandoned) {
+		for _, id := range f.listHolders(m, batch.partition, isUrgent) {
 			messages[id] = append(messages[id], Target{id, batch.partition, batch.names})
 		}
 	}
-	f.sendMessages(m, messages)
-	return nil
+	f.sendMessages(m, messages, isUrgent)
 }
 
-// listHolders omits the handoffs of a healthy partition, which inspect all of their copies anyway. That is too
-// late for an abandoned blob, which may have filled the primaries and then the handoffs.
-func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID, isAbandoned bool) ring.List {
+// listHolders omits the handoffs of a healthy partition, which inspect all of their copies anyway, unless isUrgent.
+func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID, isUrgent bool) ring.List {
 	placement, _ := m.FindPlacement(partition)
-	if isAbandoned || placement.IsJoint() || !f.areBlobPrimariesReachable(m, placement) {
+	if isUrgent || placement.IsJoint() || !f.areBlobPrimariesReachable(m, placement) {
 		return placement.Devices()
 	}
 	return placement.BlobPrimaries()
 }
 
-func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Target) {
+func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Target, isUrgent bool) {
 	ids := slices.Sorted(maps.Keys(messages))
 	unsent := make([][]Target, len(ids))
 	sched.ForEach(f.Runtime, len(ids), forwardConcurrency, func(index int) {
 		client, targets := Client{f.Environment, m.FindDevice(ids[index]).Node}, messages[ids[index]]
 		for len(targets) > 0 && f.IsReachable(m, ids[index]) {
 			count := min(len(targets), planSize)
-			if _, err := callNode(client, retirementsMethod, &retirementList{targets[:count]}, queryTimeout); err != nil {
+			list := &retirementList{Targets: targets[:count], IsUrgent: isUrgent}
+			if _, err := callNode(client, retirementsMethod, list, queryTimeout); err != nil {
 				break
 			}
 			targets = targets[count:]
@@ -211,6 +221,8 @@ func (s *Server) handleRetirements(_ rpc.Peer, list *retirementList) (*rpc.Empty
 			return nil, err
 		case len(target.Blobs) == 0:
 			d.markPartition(target.Partition)
+		case list.IsUrgent:
+			d.urgentGarbage.addNames(target.Partition, now, target.Blobs...)
 		default:
 			d.garbage.addNames(target.Partition, now, target.Blobs...)
 		}
@@ -237,17 +249,23 @@ func (p *garbagePlanner) isOverdue(m *catalog.Map) bool {
 }
 
 func (p *garbagePlanner) isDue(m *catalog.Map) bool {
+	if p.urgentGarbage.isDue(p.makeBatchCutoff(urgentBatchDelay)) {
+		return true
+	}
 	return p.isOverdue(m) || !p.Runtime.Now().Before(p.nextPlanAt) && p.garbage.isDue(p.makeBatchCutoff(p.getBatchDelay(m)))
 }
 
 func (p *garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 	plan.retired, plan.finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
-	// Taking younger batches too keeps the permits few.
-	cutoff := p.makeBatchCutoff(p.getBatchDelay(m) * 3 / 4)
-	pacedCount := max(p.garbage.countBatches()/pacedPlanCount, minPacedBatchCount)
-	p.nextPlanAt = p.Runtime.Now().Add(p.getBatchDelay(m) / (2 * pacedPlanCount))
+	queue, cutoff, pacedCount := &p.urgentGarbage, p.makeBatchCutoff(urgentBatchDelay), planTargetCount
+	if !queue.isDue(cutoff) {
+		// Taking younger batches too keeps the permits few.
+		queue, cutoff = &p.garbage, p.makeBatchCutoff(p.getBatchDelay(m)*3/4)
+		pacedCount = max(p.garbage.countBatches()/pacedPlanCount, minPacedBatchCount)
+		p.nextPlanAt = p.Runtime.Now().Add(p.getBatchDelay(m) / (2 * pacedPlanCount))
+	}
 	for nameCount := 0; nameCount < planSize && len(plan.Targets) < planTargetCount && (len(plan.Targets) < pacedCount || p.isOverdue(m)); {
-		batch := p.garbage.popBatch(cutoff)
+		batch := queue.popBatch(cutoff)
 		if batch == nil {
 			break
 		}

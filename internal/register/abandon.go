@@ -104,7 +104,7 @@ func (c *Client) sendAbandoned(write Write) error {
 
 // RegisterAbandonment adds the handler of Client.Abandon to mux. retire receives the blob of each write that a
 // chosen record shows as abandoned, and must not block.
-func (s *Server) RegisterAbandonment(mux *rpc.Mux, retire func(ring.PartitionID, blob.Name)) {
+func (s *Server) RegisterAbandonment(mux *rpc.Mux, retire func(ring.PartitionID, blob.Name, blob.Class)) {
 	abandonMethod.Handle(mux, func(caller rpc.Peer, request *abandonRequest) (*rpc.Empty, error) {
 		return &rpc.Empty{}, s.abandonWrite(caller, request, retire)
 	})
@@ -112,7 +112,7 @@ func (s *Server) RegisterAbandonment(mux *rpc.Mux, retire func(ring.PartitionID,
 
 // abandonWrite takes no fact from its caller: it adds the ID to the history of the key unless that write has
 // been applied, and no update applies an ID of the history. Unlike a fence, that fails no other upload.
-func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire func(ring.PartitionID, blob.Name)) error {
+func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire func(ring.PartitionID, blob.Name, blob.Class)) error {
 	l, err := s.findLeader(caller, request.Route)
 	if err != nil {
 		return err
@@ -131,7 +131,7 @@ func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire f
 		isAbandoned, err = l.recordAbandoned(owner, request)
 	}
 	if isAbandoned {
-		retire(l.placement.Partition, blob.Name{Owner: owner, ID: request.ID})
+		retire(l.placement.Partition, blob.Name{Owner: owner, ID: request.ID}, request.Origin.Class)
 	}
 	return err
 }
