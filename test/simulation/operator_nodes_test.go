@@ -27,7 +27,7 @@ func (o *operator) stopNode(h *host) {
 	if services := h.services; services != nil {
 		h.node.Run(time.Second, services.Records.Resign)
 	}
-	h.killNode()
+	h.stopNode()
 	o.network.ResetConnections(rpc.NodePeer(h.id))
 }
 

@@ -54,7 +54,7 @@ var procedures = []procedure{
 }
 
 // pendingProcedures find violations that are not fixed yet.
-var pendingProcedures = strings.Fields("roll_back_disk")
+var pendingProcedures = strings.Fields("")
 
 // transientFaults destroy no data and change no membership, so they need no gate.
 var transientFaults = strings.Fields(`
