@@ -88,7 +88,12 @@ func checkRemovalCommands(s *shell, client *s3.Client) {
 	s.requireJSON("breaker reset dev --allow 10", "removals_paused=false cluster_breaker_tripped=false tripped_tenants.#=0")
 
 	s.requireFailure("settings set purge-grace=1s colour=red", 1, `unknown setting "colour"`)
-	s.requireJSON("purge order --tenant dev --dry-run", "applied=false plan.buckets.#=1 plan.grace_period=72h0m0s")
+	s.requireJSON("purge order --tenant dev --dry-run", "applied=false plan.buckets.#=1 plan.grace_period=72h0m0s plan.objects=1")
+	s.requireOutput("purge order --bucket hot --dry-run --allow", "NO circuit breaker")
+	s.requireJSON("usage", "tenants.#=2 tenants.0.hot.objects=1 total.hot.objects=1 total.cold.objects=0 buckets.0.objects=1 failed_buckets=0")
+	s.requireJSON("usage studio", "tenants.#=1 total.hot.bytes=0")
+	s.requireFailure("usage absent", 1, `tenant="absent" does not exist`)
+	s.requireOutput("removals log", "routine complete")
 	s.requireJSON("settings set purge-grace=5h", "applied=true")
 	s.requireFailure("purge order --yes", 2, "exactly one")
 	s.requireFailure("purge order --yes --bucket= --tenant dev", 2, "exactly one")
