@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -223,13 +225,34 @@ func (w *workload) listBucket(g *gateway, key catalog.Key) {
 	}
 }
 
+// restoreKey deletes the lifecycle rule for the duration of the restore, which the rule would otherwise prevent.
 func (w *workload) restoreKey(_ *gateway, key catalog.Key) {
 	client := fence.Client{Environment: w.admin.getEnvironment(), Node: sim.DrawElement(w.world, w.hosts...).id}
 	if w.getMap().FindBucket(key.Bucket()).Name != transientBucket {
 		key = catalog.MakeObjectKey(key.Bucket(), fmt.Sprint(expiringPrefix, w.world.Random.IntN(2)))
 	}
-	// The history sees the writes of the node, whatever the reply is.
-	w.admin.Go(func() { _, _ = client.Restore(key, w.world.DrawBool(0.7)) })
+	w.admin.Go(func() {
+		if rules := w.getMap().FindBucket(key.Bucket()).Configurations[object.LifecycleDocument]; rules != nil {
+			w.configureLifecycle(key.Bucket(), nil)
+			defer w.configureLifecycle(key.Bucket(), rules)
+		}
+		// The history sees the writes of the node, whatever the reply is.
+		_, _ = client.Restore(key, w.world.DrawBool(0.7))
+	})
+}
+
+// configureLifecycle repeats the change until the controllers have committed it. A nil document deletes the rules.
+func (w *workload) configureLifecycle(id catalog.BucketID, document []byte) {
+	// A fault may skip days, so no timeout applies.
+	waitUntil(w.admin, math.MaxInt64, func() bool {
+		bucket := w.getMap().FindBucket(id)
+		if bytes.Equal(bucket.Configurations[object.LifecycleDocument], document) {
+			return true
+		}
+		change := &control.BucketConfiguration{Bucket: id, IfRevision: bucket.Revision, Name: object.LifecycleDocument, Document: document}
+		_, err := w.admin.controller.ChangeBucket(control.BucketChange{Configure: change})
+		return err == nil
+	})
 }
 
 // changeBucket ignores failures: the checks follow the changes that the controllers commit.
