@@ -44,6 +44,9 @@ func TestRepeatedStartsOnFullFilesystem(t *testing.T) {
 	filler := make([]byte, 8000)
 	for incarnation := range 20 {
 		device = openDevice(t, buildFullOptions(filesystem))
+		if device.Status().HasLostData {
+			t.Fatalf("incarnation=%d: the device reports a loss", incarnation)
+		}
 		err := setValueWithReserve(device, "incarnation", fmt.Append(nil, incarnation))
 		testutil.RequireNoError(t, err)
 		for err == nil {
@@ -258,4 +261,20 @@ func TestDeviceAboveCapacityStartsAndDeletes(t *testing.T) {
 	}
 	testutil.RequireNoError(t, waitUntil("writes resume", func() bool { return putBlob(device, "accepted", []byte("data")) == nil }))
 	testutil.RequireNoError(t, device.Close())
+}
+
+func TestOrdinaryWritesLeaveHalfOfWALWhileSegmentsLag(t *testing.T) {
+	options := buildFaultOptions(newFaultFS())
+	options.tuning.sealDelay = time.Hour
+	device := openDevice(t, options)
+	defer device.Close()
+	device.segmentFiles.writeMutex.Lock()
+	defer device.segmentFiles.writeMutex.Unlock()
+	for key := 0; device.log.fitsWAL(blockBytes/2, frameClass{ordinaryBytes: blockBytes / 2, share: reserveShare}); key++ {
+		testutil.RequireNoError(t, putBlob(device, fmt.Sprint(key), []byte{1}))
+	}
+	if usedBytes := device.wal.getUsedBytes(); usedBytes > options.tuning.walBytes/2 {
+		t.Fatalf("ordinary writes have taken used_bytes=%d of the write-ahead log", usedBytes)
+	}
+	testutil.RequireNoError(t, deleteBlobWithReserve(device, "0"))
 }

@@ -303,3 +303,36 @@ func TestIndexThatIsOlderThanLogIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMissingBlobFileAmongManyIsReported(t *testing.T) {
+	filesystem := newFaultFS()
+	device := openDevice(t, buildFaultOptions(filesystem))
+	for key := range 10 {
+		testutil.RequireNoError(t, putBlob(device, fmt.Sprint(key), make([]byte, 2000)))
+	}
+	testutil.RequireNoError(t, device.Close())
+	name := device.paths.getFilePath(fileName{isBlobFile: true, id: device.blobFiles.nextID - 5})
+	device = openDevice(t, buildFaultOptions(damageFile(filesystem, name, nil)))
+	defer device.Close()
+	if state, err := readContents(device); err != nil || len(state) != 2*9 || !device.Status().HasLostData {
+		t.Errorf("readContents() = %d entries, %v, status=%+v, expected 9 blobs and a loss", len(state), err, device.Status())
+	}
+}
+
+func TestSegmentSuppliesFrameOfDamagedRecord(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildFullOptions(filesystem)
+	options.tuning.sealDelay = time.Hour
+	device, value := openDevice(t, options), []byte("the value")
+	testutil.RequireNoError(t, setValueWithReserve(device, "key", value))
+	testutil.MustSucceed(device.segmentFiles.writePending(pendingChunk{}))
+	var image *faultFS
+	filesystem.runLocked(func() { image = filesystem.clone() })
+	testutil.RequireNoError(t, device.Close())
+	device = openDevice(t, buildFaultOptions(damageFile(image, walPath, func(data []byte) []byte {
+		data[bytes.Index(data, value)] ^= 1
+		return data
+	})))
+	defer device.Close()
+	expectContents(t, device, contents{"value key": string(value)})
+}

@@ -57,7 +57,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	walBytes:            8 << 20,
-	maxWALFrameBytes:    512 << 10,
+	maxWALFrameBytes:    128 << 10,
 	reserveStepBytes:    1 << 20,
 	minSegmentBytes:     4 << 20,
 	minUnflushedBytes:   64 << 20,
