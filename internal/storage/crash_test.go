@@ -223,3 +223,24 @@ func TestIndexFlushDoesNotCountAfterRecordedFailure(t *testing.T) {
 		t.Error("flush() = nil, expected an error")
 	}
 }
+
+// After a failed sync the record is readable but not durable. Recovery makes it visible, so it must stay.
+func TestRecoveredRecordIsDurableBeforeItsSegment(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildFullOptions(filesystem)
+	options.tuning.sealDelay = time.Hour
+	device := openDevice(t, options)
+	filesystem.runLocked(func() {
+		filesystem.intercept = func(call, _ string) error { return map[string]error{"sync": syscall.EIO}[call] }
+	})
+	if setValueWithReserve(device, "key", []byte("value")) == nil || device.Close() == nil {
+		t.Fatal("the device has ignored a failed sync")
+	}
+	filesystem.intercept, filesystem.capacityBytes = nil, 1
+	for range 2 {
+		device = openDevice(t, buildFullOptions(filesystem))
+		expectContents(t, device, contents{"value key": "value"})
+		closeFullDevice(t, device)
+		filesystem = filesystem.cloneAfterPowerLoss(selectNone)
+	}
+}
