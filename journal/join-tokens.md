@@ -49,3 +49,10 @@ At first all gateways had the ID 0, as did all administrators. None could be rev
 
 That check needed the controller's catalog without a lock. The first version published the catalog whenever a command
 returned a delta. A restore returns none, so `status` hung after it. The end-to-end deployment test found this.
+
+## A controller without a quorum
+
+A restarted controller has not applied its log, so alone it knew no revocation and issued a token to a revoked administrator.
+Reading the unapplied entries would not help a controller that was down during the revocation. Issuing now asks the leader,
+and so does each join, about the token's creator. Only controllers that are empty, and reach no other that has state, still issue
+alone: that is how a cluster is first formed, and how an administrator joins to restore it.

@@ -1,13 +1,16 @@
 package control
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"ringstore/internal/catalog"
 	"ringstore/internal/catalog/catalogtest"
+	"ringstore/internal/testutil"
 )
 
 func TestSavedRevisionIsSynced(t *testing.T) {
@@ -65,5 +68,41 @@ func TestRestartsOnFullFilesystemAppendToCatalog(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+	}
+}
+
+func TestFlippedByteNeverAltersTheLoadedCatalog(t *testing.T) {
+	stored, first := catalogFile{directory: t.TempDir()}, catalogtest.NewMap(catalogtest.Options{})
+	defer stored.close()
+	delta := catalog.Delta{Revision: first.Revision + 1, AreRemovalsPaused: new(true)}
+	testutil.RequireNoError(t, stored.save(first, nil))
+	testutil.RequireNoError(t, stored.save(catalogtest.Apply(first, delta), [][]byte{delta.Encode()}))
+	path := filepath.Join(stored.directory, catalogFileName)
+	intact := testutil.MustSucceed(os.ReadFile(path))
+	for offset := range intact {
+		damaged := bytes.Clone(intact)
+		damaged[offset] ^= 1
+		testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
+		loaded, err := (&catalogFile{directory: stored.directory}).load()
+		if err != nil || loaded.Revision != 0 && !bytes.Equal(loaded.Snapshot().Encode(), first.Snapshot().Encode()) {
+			t.Fatalf("offset=%d: error=%v, expected no catalog or the one before the damage", offset, err)
+		}
+	}
+}
+
+func TestCatalogFileOfFormat1IsLoadedAndRewritten(t *testing.T) {
+	stored, m := catalogFile{directory: t.TempDir()}, catalogtest.NewMap(catalogtest.Options{})
+	defer stored.close()
+	path, body := filepath.Join(stored.directory, catalogFileName), m.Snapshot().Encode()
+	body[0] = 1
+	testutil.RequireNoError(t, os.WriteFile(path, append(appendFrameHeader([]byte{1}, body), body...), 0o600))
+	if loaded := testutil.MustSucceed(stored.load()); loaded.Revision != m.Revision {
+		t.Fatalf("revision=%d, expected %d", loaded.Revision, m.Revision)
+	}
+	delta := catalog.Delta{Revision: m.Revision + 1}
+	testutil.RequireNoError(t, stored.save(catalogtest.Apply(m, delta), [][]byte{delta.Encode()}))
+	version, loaded := testutil.MustSucceed(os.ReadFile(path))[0], testutil.MustSucceed(stored.load())
+	if version != catalogFileVersion || loaded.Revision != delta.Revision {
+		t.Errorf("version=%d revision=%d, expected %d and %d", version, loaded.Revision, catalogFileVersion, delta.Revision)
 	}
 }

@@ -34,6 +34,8 @@ type PollReply struct {
 	Revision catalog.Revision
 	// Deltas holds encoded, consecutive deltas. It is empty if the caller is current or needs a snapshot.
 	Deltas [][]byte
+	// OmittedCount is the number of deltas between those and Revision, for which the caller polls again.
+	OmittedCount int
 	// ClusterTime and ReferenceTime are in Unix milliseconds.
 	ClusterTime   int64
 	ReferenceTime int64

@@ -699,8 +699,8 @@ func (z *ChangeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -710,6 +710,7 @@ func (z *PollReply) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Deltas {
 		o = msgp.AppendBytes(o, z.Deltas[za0001])
 	}
+	o = msgp.AppendInt(o, z.OmittedCount)
 	o = msgp.AppendInt64(o, z.ClusterTime)
 	o = msgp.AppendInt64(o, z.ReferenceTime)
 	o = msgp.AppendDuration(o, z.WaitDuration)
@@ -775,6 +776,14 @@ func (z *PollReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OmittedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmittedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.ClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ClusterTime")
@@ -825,7 +834,7 @@ func (z *PollReply) Msgsize() (s int) {
 	for za0001 := range z.Deltas {
 		s += msgp.BytesPrefixSize + len(z.Deltas[za0001])
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
+	s += msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

@@ -58,7 +58,8 @@ func (c *Client) RevokeToken(id string) (tokens []TokenStatus, silentAddresses [
 	return collectTokens(c, RevokeTokenMethod, &TokenRevocation{id})
 }
 
-func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *TokenList], request Request) (tokens []TokenStatus, silentAddresses []string) {
+func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *TokenList],
+	request Request) (tokens []TokenStatus, silentAddresses []string) {
 	for id := uint32(1); id <= c.controllerCount; id++ {
 		if reply, err := method.Call(c.runtime, c.transport, ControllerPeer(id), request, c.runtime.Now().Add(changeAttemptTimeout)); err == nil {
 			tokens = append(tokens, reply.Tokens...)

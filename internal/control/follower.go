@@ -215,11 +215,11 @@ func applyEncodedDelta(m *catalog.Map, encoded []byte) (*catalog.Map, *catalog.D
 func (f *Follower) applyDeltas(reply *PollReply) error {
 	f.publishMutex.Lock()
 	defer f.publishMutex.Unlock()
-	m := f.Current()
-	if reply.Revision <= m.Revision || reply.Revision-m.Revision > catalog.Revision(len(reply.Deltas)) {
+	m, last := f.Current(), reply.Revision-catalog.Revision(reply.OmittedCount)
+	if last <= m.Revision || last-m.Revision > catalog.Revision(len(reply.Deltas)) {
 		return nil
 	}
-	deltas := reply.Deltas[len(reply.Deltas)-int(reply.Revision-m.Revision):]
+	deltas := reply.Deltas[len(reply.Deltas)-int(last-m.Revision):]
 	for _, encoded := range deltas {
 		next, delta, err := applyEncodedDelta(m, encoded)
 		if err != nil {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -58,8 +59,9 @@ func (f *Follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
 // spreads while the controllers are down.
 func (f *Follower) RegisterHandlers(mux *rpc.Mux) {
 	fetchPeerDeltasMethod.HandleAsync(mux, func(caller rpc.Peer, request *PollRequest, respond func(*PollReply, error)) {
-		revision := f.Current().Revision
-		respond(&PollReply{Revision: revision, Deltas: f.history.ListDeltas(request.Revision, revision, caller.Role)}, nil)
+		reply := &PollReply{Revision: f.Current().Revision}
+		f.history.FillReply(reply, request.Revision, caller.Role)
+		respond(reply, nil)
 	})
 }
 
@@ -117,13 +119,15 @@ func (f *Follower) followLeader() {
 	}
 }
 
-// pollLeader makes one request to the leader and catches up with the revision of its reply.
+// pollLeader catches up with the revision of the leader's first reply.
 func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration) error {
+	var target *PollReply
 	for {
 		m, sentAt := f.Current(), time.Now()
 		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))
 		request := &PollRequest{
-			Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint(), Hash: m.Hash(), ClusterTime: f.ClusterTime().UnixMilli(),
+			Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint(), Hash: m.Hash(),
+			ClusterTime: f.ClusterTime().UnixMilli(),
 		}
 		failures := controllerFailures{}
 		reply, err := tryControllers(f.client, PollMethod, request, attemptTimeout, deadline, failures)
@@ -139,19 +143,20 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 			}
 			continue
 		}
+		target = cmp.Or(target, reply)
 		isClockSet := f.updateClock(reply, sentAt)
 		if err := f.applyDeltas(reply); err != nil {
 			return err
 		}
-		if f.Current().Revision < reply.Revision {
+		if f.Current().Revision < reply.Revision && len(reply.Deltas) == 0 {
 			if err := f.fetchSnapshot(); err != nil {
 				return err
 			}
 		}
-		if f.Current().Revision < reply.Revision {
+		if f.Current().Revision < target.Revision {
 			continue
 		}
-		f.advanceClusterTime(time.UnixMilli(reply.ClusterTime))
+		f.advanceClusterTime(time.UnixMilli(target.ClusterTime))
 		if isClockSet || f.isConnected.Load() {
 			return nil
 		}

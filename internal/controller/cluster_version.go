@@ -23,7 +23,8 @@ func (l *leader) listPeerVersions(m *catalog.Map) map[rpc.Peer]rpc.ClusterVersio
 		versions[control.ControllerPeer(uint32(index+1))] = m.ClusterVersion
 	}
 	for device := range m.AllDevices() {
-		if peer := m.DevicePeer(device.ID); device.Incarnation > 0 && !(device.IsRemoved && device.IsDrained) && !m.IsRevoked(peer) {
+		peer, hasLeft := m.DevicePeer(device.ID), device.IsRemoved && device.IsDrained
+		if device.Incarnation > 0 && !hasLeft && !m.IsRevoked(peer) {
 			versions[peer] = m.ClusterVersion
 		}
 	}

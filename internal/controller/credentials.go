@@ -62,7 +62,8 @@ func (c *controller) checkIdentity(leaderClient *control.Client, peer rpc.Peer) 
 	}
 	err := leaderClient.CheckIdentity(peer)
 	if rpc.GetCode(err) == rpc.CodeUnavailable {
-		return rpc.Errorf(rpc.CodeNotLeader, "credentials are issued only while a majority of the controllers confirms that %v is not revoked", peer)
+		return rpc.Errorf(rpc.CodeNotLeader,
+			"credentials are issued only while a majority of the controllers confirms that %v is not revoked", peer)
 	}
 	return err
 }

@@ -93,7 +93,7 @@ func TestLargeEntriesDoNotAccumulateInTheLog(t *testing.T) {
 	c.initialize(5, 16)
 	reply := c.createBucket("photos")
 	for range maxLogGrowth>>20 + 1 {
-		change := control.BucketConfiguration{Bucket: reply.Bucket, IfRevision: reply.Revision, Name: "lifecycle", Document: make([]byte, 1<<20)}
+		change := control.BucketConfiguration{Bucket: reply.Bucket, IfRevision: reply.Revision, Name: "a", Document: make([]byte, 1<<20)}
 		reply = testutil.MustSucceed(c.admin.ChangeBucket(control.BucketChange{Configure: &change}))
 	}
 	testutil.WaitUntil(t, testTimeout, "the log was compacted", func() bool {

@@ -28,7 +28,8 @@ func (c *testCluster) createBucketWithRule() {
 
 func (c *testCluster) requireRule() {
 	c.t.Helper()
-	if rule := c.startFollower(rpc.Peer{Role: rpc.RoleGateway}).Current().FindBucketByName("footage").Configurations["lifecycle"]; string(rule) != "render-2019/" {
+	m := c.startFollower(rpc.Peer{Role: rpc.RoleGateway}).Current()
+	if rule := m.FindBucketByName("footage").Configurations["lifecycle"]; string(rule) != "render-2019/" {
 		c.t.Fatalf("the leader serves rule=%q", rule)
 	}
 }
@@ -64,7 +65,8 @@ func (c *testCluster) copyDisks(ids ...uint32) (revert func()) {
 	return func() {
 		c.eraseControllers(ids...)
 		for _, id := range ids {
-			testutil.RequireNoError(c.t, os.CopyFS(c.getDirectory(control.ControllerPeer(id)), os.DirFS(filepath.Join(images, fmt.Sprint(id)))))
+			image := os.DirFS(filepath.Join(images, fmt.Sprint(id)))
+			testutil.RequireNoError(c.t, os.CopyFS(c.getDirectory(control.ControllerPeer(id)), image))
 		}
 	}
 }
@@ -76,8 +78,8 @@ func TestFlippedBitInLogIsNeverServed(t *testing.T) {
 	c.createBucketWithRule()
 	c.waitForReplication()
 	c.stopControllers(1)
-	flipCount := 0
-	testutil.RequireNoError(t, filepath.WalkDir(c.getDirectory(control.ControllerPeer(1)), func(path string, entry fs.DirEntry, err error) error {
+	flipCount, directory := 0, c.getDirectory(control.ControllerPeer(1))
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -137,8 +139,9 @@ func TestRolledBackControllersRefuseChangesUntilRestored(t *testing.T) {
 			c.eraseControllers(1, 2, 3)
 			c.startControllers(1, 2, 3)
 			restored := testutil.MustSucceed(c.admin.Restore(backup, false))
-			m := testutil.MustSucceed(followers[0].WaitUntil(t.Context(), func(m *catalog.Map) bool { return m.Revision >= restored.Revision }))
-			if bucket := m.FindBucket(footage.Bucket); bucket == nil || bucket.Name != "footage" || c.createBucket("scratch").Bucket <= footage.Bucket {
+			isRestored := func(m *catalog.Map) bool { return m.Revision >= restored.Revision }
+			bucket := testutil.MustSucceed(followers[0].WaitUntil(t.Context(), isRestored)).FindBucket(footage.Bucket)
+			if bucket == nil || bucket.Name != "footage" || c.createBucket("scratch").Bucket <= footage.Bucket {
 				t.Errorf("bucket_id=%d is %+v after the restore, expected footage", footage.Bucket, bucket)
 			}
 		})
@@ -210,7 +213,9 @@ func TestRestoreKeepsTheClusterTimeOfTheNodes(t *testing.T) {
 	c.initialize(5, 16)
 	nodes := c.startNodes(5)
 	backup, backupTime := testutil.MustSucceed(c.admin.Backup()), time.UnixMilli(c.getStatus().ClusterTime)
-	testutil.WaitUntil(t, testTimeout, "cluster time advanced", func() bool { return nodes[1].ClusterTime().Sub(backupTime) > 3*time.Second })
+	testutil.WaitUntil(t, testTimeout, "cluster time advanced", func() bool {
+		return nodes[1].ClusterTime().Sub(backupTime) > 3*time.Second
+	})
 	c.eraseControllers(1)
 	expected := nodes[1].ClusterTime().UnixMilli()
 	c.startControllers(1)

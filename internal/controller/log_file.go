@@ -104,7 +104,8 @@ func makeLogContents(file *os.File) logContents {
 
 func (c *logContents) readAt(offset, size, limit int64) ([]byte, error) {
 	if offset+size > limit {
-		return nil, fmt.Errorf("%w: path=%q has size=%d at offset=%d, beyond committed_size=%d", errLostDisk, c.file.Name(), size, offset, limit)
+		return nil, fmt.Errorf("%w: path=%q has size=%d at offset=%d, beyond committed_size=%d",
+			errLostDisk, c.file.Name(), size, offset, limit)
 	}
 	data := make([]byte, size)
 	_, err := c.file.ReadAt(data, offset)

@@ -63,7 +63,8 @@ func (m *stateMachine) getMap() *catalog.Map { return m.published.Load() }
 // checkVersion fails once the state has a cluster version whose commands this release cannot apply.
 func (m *stateMachine) checkVersion() error {
 	if active := m.getMap().ClusterVersion; active > m.supportedVersion {
-		return fmt.Errorf("this controller supports cluster_version=%d, but cluster_version=%d is active: upgrade it", m.supportedVersion, active)
+		return fmt.Errorf("this controller supports cluster_version=%d, but cluster_version=%d is active: upgrade it",
+			m.supportedVersion, active)
 	}
 	return nil
 }

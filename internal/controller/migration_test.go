@@ -44,7 +44,8 @@ func (c *testCluster) writeFormat1Directory(id uint32, entries []format1Entry, s
 	snapshots := testutil.MustSucceed(raft.NewFileSnapshotStore(directory, retainedSnapshotCount, io.Discard))
 	database := testutil.MustSucceed(raftboltdb.NewBoltStore(filepath.Join(directory, format1LogName)))
 	defer database.Close()
-	logs := []*raft.Log{{Index: bootstrapIndex, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(makeRaftConfiguration(3))}}
+	membership := raft.EncodeConfiguration(makeRaftConfiguration(3))
+	logs := []*raft.Log{{Index: bootstrapIndex, Term: 1, Type: raft.LogConfiguration, Data: membership}}
 	for position, entry := range entries {
 		logs = append(logs, &raft.Log{Index: uint64(position + 2), Term: entry.Term, Data: entry.Data})
 	}

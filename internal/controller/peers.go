@@ -166,7 +166,7 @@ func (c *controller) watchPeers(ctx context.Context) error {
 			return err
 		}
 		c.peers.record(c.id, own)
-		c.isBlank.Store(isBlank(own) && !slices.ContainsFunc(slices.Collect(maps.Values(peers)), func(p *probeReply) bool { return !isBlank(p) }))
+		c.isBlank.Store(!hasState(own) && !slices.ContainsFunc(slices.Collect(maps.Values(peers)), hasState))
 		members, err := selectGroupMembers(own, peers)
 		if err != nil {
 			return err
@@ -182,4 +182,5 @@ func (c *controller) watchPeers(ctx context.Context) error {
 	return nil
 }
 
-func isBlank(probe *probeReply) bool { return probe.Log.Index <= bootstrapIndex && !probe.HasLostData }
+// hasState reports whether a controller holds, or has held, more than the first entry.
+func hasState(probe *probeReply) bool { return probe.Log.Index > bootstrapIndex || probe.HasLostData }

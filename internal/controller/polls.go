@@ -156,7 +156,8 @@ func (l *leader) answerPolls(polls ...heldPoll) {
 			continue
 		}
 		reply := common
-		reply.Deltas, reply.WaitDuration = l.machine.history.ListDeltas(poll.revision, reply.Revision, poll.role), time.Since(poll.receivedAt)
+		l.machine.history.FillReply(&reply, poll.revision, poll.role)
+		reply.WaitDuration = time.Since(poll.receivedAt)
 		poll.respond(&reply, nil)
 	}
 }

@@ -157,7 +157,8 @@ func (s *raftStore) loadAndVerify() error {
 // data. Raft is not running. The log never disappears, so a crash meanwhile is not taken for a missing mount.
 func (s *raftStore) quarantine(reason error) error {
 	target := s.getPath(quarantineDirectoryName)
-	s.logger.Error("treating the data directory as a lost disk; catching up from the other controllers", "reason", reason, "moved_to", target)
+	s.logger.Error("treating the data directory as a lost disk; catching up from the other controllers",
+		"reason", reason, "moved_to", target)
 	if err := errors.Join(os.RemoveAll(target), os.Mkdir(target, 0o700)); err != nil {
 		return err
 	}

@@ -79,7 +79,8 @@ func TestEveryFlippedByteIsDetectedOrHarmless(t *testing.T) {
 			store := &raftStore{logFile: newLogFile(store.path), snapshots: store.snapshots}
 			store.syncFile = func(*os.File) error { return nil }
 			err := store.loadAndVerify()
-			if err == nil && (path == store.path || !reflect.DeepEqual(describeStore(store), expected)) || err != nil && !errors.Is(err, errLostDisk) {
+			isHarmless := err == nil && path != store.path && reflect.DeepEqual(describeStore(store), expected)
+			if !isHarmless && !errors.Is(err, errLostDisk) {
 				t.Fatalf("path=%q offset=%d: error=%v, expected a lost disk or unchanged contents", path, offset, err)
 			}
 			store.close()

@@ -169,7 +169,8 @@ func (r *restoration) checkComplete() (isUploading bool, err error) {
 			"the others lacks; force the restore to discard those changes", len(nodes), formatNodes(selected, nodes), selected.Revision)
 	}
 	if nodes := r.listRequiredNodesLocked(selected); len(nodes) > 0 {
-		return false, rpc.Errorf(rpc.CodeConflict, "node_count=%d nodes have not reported their catalog (%s): start them, or force the restore",
+		return false, rpc.Errorf(rpc.CodeConflict,
+			"node_count=%d nodes have not reported their catalog (%s): start them, or force the restore",
 			len(nodes), formatNodes(selected, nodes))
 	}
 	return false, nil

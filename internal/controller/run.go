@@ -65,7 +65,8 @@ func serveDirectory(ctx context.Context, options Options, listener net.Listener)
 	}
 	defer store.Close()
 	c := &controller{
-		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, store: store, machine: newStateMachine(options.supportedVersion),
+		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, store: store,
+		machine: newStateMachine(options.supportedVersion),
 	}
 	err = c.serve(ctx, listener)
 	if errors.Is(err, errLostDisk) {

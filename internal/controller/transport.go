@@ -60,7 +60,8 @@ type gatedTransport struct {
 	admitted chan raft.RPC
 }
 
-func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64, logger hclog.Logger) *gatedTransport {
+func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64,
+	logger hclog.Logger) *gatedTransport {
 	t := &gatedTransport{lifetime: ctx, admitted: make(chan raft.RPC)}
 	t.gate.Store(new(gate))
 	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{

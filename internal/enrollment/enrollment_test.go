@@ -37,7 +37,8 @@ func startServer(t *testing.T, spec control.TokenSpec, createdAt time.Time) (*Se
 	endpoint.HandleJoins(server.ServeJoin)
 	endpoint.Serve(listener, rpc.NewMux())
 	spec.Lifetime = time.Hour
-	return server, Token{credentials.AuthorityFingerprint(), testutil.MustSucceed(server.Tokens.CreateToken(spec, rpc.Peer{Role: rpc.RoleAdmin}, createdAt)).Secret, server.Controllers[0]}
+	created := testutil.MustSucceed(server.Tokens.CreateToken(spec, rpc.Peer{Role: rpc.RoleAdmin}, createdAt))
+	return server, Token{Authority: credentials.AuthorityFingerprint(), Secret: created.Secret, ControllerAddress: server.Controllers[0]}
 }
 
 func joinCluster(t *testing.T, token Token, role rpc.Role, name string) (*Membership, error) {

@@ -68,8 +68,9 @@ func New() *State {
 	return &State{
 		current: catalog.NewMap(), isCached: map[requestID]bool{}, placementCounts: map[ring.DeviceID]int{},
 		ledger: ledger{
-			Positions: map[ring.DeviceID]position{}, UnlistedEpochs: map[ring.DeviceID]ring.Epoch{}, RetirementTimes: map[ring.NodeID]int64{},
-			Leases: map[ring.NodeID][]lease{}, Breakers: map[catalog.TenantID]breaker{},
+			Positions: map[ring.DeviceID]position{}, UnlistedEpochs: map[ring.DeviceID]ring.Epoch{},
+			RetirementTimes: map[ring.NodeID]int64{},
+			Leases:          map[ring.NodeID][]lease{}, Breakers: map[catalog.TenantID]breaker{},
 			ObjectCounts: map[ring.NodeID][]tenantObjectCount{}, Purges: map[catalog.BucketID]*purgeProgress{},
 		},
 	}

@@ -63,7 +63,9 @@ func (s *State) changeEpoch(change *epochChange) error {
 
 // containsDevice reports whether a device of list is unknown or satisfies isMatch.
 func (s *State) containsDevice(list ring.List, isMatch func(*catalog.Device) bool) bool {
-	return slices.ContainsFunc(list, func(id ring.DeviceID) bool { return s.current.FindDevice(id) == nil || isMatch(s.current.Devices[id]) })
+	return slices.ContainsFunc(list, func(id ring.DeviceID) bool {
+		return s.current.FindDevice(id) == nil || isMatch(s.current.Devices[id])
+	})
 }
 
 func (s *State) countPlacements(previous *catalog.Map) {
@@ -103,9 +105,10 @@ func (s *State) findRebuildOrder(rebuilt partitionEpoch) *catalog.RebuildOrder {
 func (s *State) orderRebuild(request *rebuildRequest) error {
 	placement, found := s.current.FindPlacement(request.Partition)
 	delta := s.editCatalog()
-	delta.RebuildOrders = []*catalog.RebuildOrder{
-		{Revision: delta.Revision, Partition: request.Partition, Epoch: request.Epoch, OrderedAt: s.ledger.ClusterTime, Reason: request.Reason},
-	}
+	delta.RebuildOrders = []*catalog.RebuildOrder{{
+		Revision: delta.Revision, Partition: request.Partition, Epoch: request.Epoch,
+		OrderedAt: s.ledger.ClusterTime, Reason: request.Reason,
+	}}
 	return require(found && placement.Epoch == request.Epoch && strings.TrimSpace(request.Reason) != "" && len(request.Reason) <= 1024 &&
 		s.findRebuildOrder(partitionEpoch{Partition: request.Partition, Epoch: request.Epoch}) == nil)
 }

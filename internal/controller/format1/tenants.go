@@ -10,8 +10,8 @@ import (
 )
 
 func (s *State) administer(change *adminChange, now int64) error {
-	setPaused := func(isPaused bool) error {
-		s.editCatalog().AreRemovalsPaused = &isPaused
+	setPaused := func(bool) error {
+		s.editCatalog().AreRemovalsPaused = &change.PauseRemovals
 		return nil
 	}
 	return executeSelected(
@@ -33,7 +33,7 @@ func (s *State) administer(change *adminChange, now int64) error {
 		bindOperation(change.AbortMoves, s.abortMoves),
 		bindOperation(change.ResumeMoves, func(bool) error { return s.setHolds(holds{}) }),
 		bindOperation(change.PauseRemovals, setPaused),
-		bindOperation(change.ResumeRemovals, func(bool) error { return setPaused(false) }),
+		bindOperation(change.ResumeRemovals, setPaused),
 		bindOperation(change.ResetBreaker, s.resetBreaker),
 		bindOperation(change.OrderPurge, func(selector *purgeSelector) error { return s.setPurgeState(selector, catalog.BucketPurging) }),
 		bindOperation(change.CancelPurge, func(selector *purgeSelector) error { return s.setPurgeState(selector, catalog.BucketActive) }),

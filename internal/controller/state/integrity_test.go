@@ -70,12 +70,14 @@ func TestTenantLimitsBoundTheCatalog(t *testing.T) {
 	}
 	configure := func(id catalog.BucketID, size int, expected rpc.Code) {
 		t.Helper()
-		document := control.BucketConfiguration{Bucket: id, IfRevision: d.Map().FindBucket(id).Revision, Name: "a", Document: make([]byte, size)}
+		revision := d.Map().FindBucket(id).Revision
+		document := control.BucketConfiguration{Bucket: id, IfRevision: revision, Name: "a", Document: make([]byte, size)}
 		change(control.BucketChange{Configure: &document}, expected)
 	}
 	deleteBucket := func(id catalog.BucketID) {
 		for _, next := range []catalog.BucketState{catalog.BucketDeleting, catalog.BucketDeleted} {
-			change(control.BucketChange{SetState: &control.BucketTransition{Bucket: id, IfRevision: d.Map().FindBucket(id).Revision, State: next}}, 0)
+			transition := control.BucketTransition{Bucket: id, IfRevision: d.Map().FindBucket(id).Revision, State: next}
+			change(control.BucketChange{SetState: &transition}, 0)
 		}
 	}
 	creation := control.BucketChange{Create: &control.BucketCreation{Tenant: 1, Name: "third"}}
@@ -99,7 +101,8 @@ func TestKeyRevocationIsRepeatable(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 16)
 	first := d.Administer(control.AdminChange{RevokeAccessKey: "first"}, 0)
 	d.Restart()
-	if repeated := d.Administer(control.AdminChange{RevokeAccessKey: "first"}, 0); !repeated.IsRestricting || repeated.Revision < first.Revision {
+	repeated := d.Administer(control.AdminChange{RevokeAccessKey: "first"}, 0)
+	if !repeated.IsRestricting || repeated.Revision < first.Revision {
 		t.Errorf("result=%+v, expected a wait for revision=%d", repeated, first.Revision)
 	}
 	d.Administer(control.AdminChange{RevokeAccessKey: "mistyped"}, rpc.CodeNotFound)

@@ -55,7 +55,8 @@ func (s *State) checkCatalogLimits(updated *catalog.Bucket) error {
 		return rpc.Errorf(rpc.CodeNoSpace, "the tenant has bucket_count=%d, and the setting tenant-bucket-limit is %d",
 			before.bucketCount, settings.TenantBucketLimit)
 	case after.byteCount > max(before.byteCount, settings.TenantCatalogBytes):
-		return rpc.Errorf(rpc.CodeNoSpace, "the tenant's buckets and their documents would have size=%d, and the setting tenant-catalog-bytes is %d",
+		return rpc.Errorf(rpc.CodeNoSpace,
+			"the tenant's buckets and their documents would have size=%d, and the setting tenant-catalog-bytes is %d",
 			after.byteCount, settings.TenantCatalogBytes)
 	}
 	return nil
