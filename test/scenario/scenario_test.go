@@ -46,6 +46,9 @@ func TestScenarios(t *testing.T) {
 			}
 		})
 	}
+	t.Run("chaos-operator", func(t *testing.T) {
+		expectPass(t, "", "verdicts_checked_on_disk", "chaos", "--duration=2s", "--procedures=suspend_daemons,clone_node,roll_back_controllers")
+	})
 	t.Run("chaos", func(t *testing.T) {
 		expectPass(t, "", "acknowledged_writes", "chaos", "--duration=20s", "--procedures=")
 	})

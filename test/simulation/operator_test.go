@@ -53,9 +53,6 @@ var procedures = []procedure{
 	{name: lastProcedure, run: (*operator).recoverLostQuorum},
 }
 
-// pendingProcedures find violations that are not fixed yet.
-var pendingProcedures = strings.Fields("")
-
 // transientFaults destroy no data and change no membership, so they need no gate.
 var transientFaults = strings.Fields(`
 	crash_node crash_daemon crash_gateway cut_power pause_node pause_daemon pause_gateway pause_controller pause_for_days
@@ -63,10 +60,7 @@ var transientFaults = strings.Fields(`
 
 func listEnabledProcedures() []procedure {
 	return slices.DeleteFunc(slices.Clone(procedures), func(p procedure) bool {
-		if *selectedProcedures == "" {
-			return slices.Contains(pendingProcedures, p.name)
-		}
-		return *selectedProcedures != "all" && !slices.Contains(strings.Split(*selectedProcedures, ","), p.name)
+		return *selectedProcedures != "" && !slices.Contains(strings.Split(*selectedProcedures, ","), p.name)
 	})
 }
 
@@ -78,7 +72,7 @@ func TestOperator(t *testing.T) {
 	if *selectedProcedures == "" {
 		required = append(required, "verdict.safe_to_switch_off", "verdict.safe_to_detach", "verdict.can_stop")
 		required = append(required, "trash.changed_bucket", "rebuild.order")
-	} else if *selectedProcedures != "all" && len(required)-1 != len(strings.Split(*selectedProcedures, ",")) {
+	} else if len(required)-1 != len(strings.Split(*selectedProcedures, ",")) {
 		t.Fatalf("procedures=%q has an unknown name", *selectedProcedures)
 	}
 	simtest.RunSeeds(t, defaultOperatorSeedCount, runOperator, required...)
