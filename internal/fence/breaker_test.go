@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/blob"
 	"ringstore/internal/catalog"
 	"ringstore/internal/control"
 	"ringstore/internal/controller/state"
 	"ringstore/internal/fence"
 	"ringstore/internal/object"
+	"ringstore/internal/register"
 )
 
 func (c *testCluster) countEmptiedKeys() int {
@@ -84,5 +86,23 @@ func TestTimeGapShortensNoRetentionOfABlob(t *testing.T) {
 		c.World.RunFor(time.Minute)
 		c.requireNoError(c.sendRequest(holder, holder, c.makeRequest(holder, fence.JobTrash)))
 		requireEqual(c, "copy_count", len(c.listCopies(holder)), 0)
+	})
+}
+
+func TestTimeGapAgesNoTombstoneOrOrphan(t *testing.T) {
+	runForPolicies(t, func(c *testCluster) {
+		c.changeSettings("tombstone-retention=3m", "orphan-age=3m", "trash-retention=1s")
+		c.putObjects(1)
+		c.deleteObjects()
+		key := catalog.MakeObjectKey(c.bucket, "orphan")
+		write := callGateway(c, func() (register.Write, error) { return c.gateway.Records.Begin(key, blob.Streamed) })
+		callGateway(c, func() (*blob.Upload, error) {
+			return c.gateway.Blobs.UploadBytes(key, write.ID, write.Origin, make([]byte, 100_000))
+		})
+		c.World.RunFor(5 * time.Minute)
+		c.requireCommand(state.Command{Tick: &state.Tick{Slew: 5 * time.Minute}})
+		c.startDaemons()
+		c.requireStableInventory(c.makeInventory(1, 0, 1))
+		c.waitUntil("the orphan is gone", func() bool { return c.readInventory().liveCount == 0 })
 	})
 }
