@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"ringstore/internal/control"
 	"ringstore/internal/redundancy"
 	"ringstore/internal/ring"
+	"ringstore/internal/testutil"
 )
 
 // pauseHalfOfDaemons pauses those of the first positions, which include all record primaries.
@@ -107,4 +109,17 @@ func TestResumedDaemonKeepsTheFindingsOfItsSubstitute(t *testing.T) {
 		c.Restart(id)
 	}
 	c.waitForHealth(redundancy.Complete)
+}
+
+// The node owns no partition, so no report of its daemon would meet the replaced token.
+func TestDaemonWithoutPartitionsContinuesTheWorkOfItsSubstitute(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	id := c.getNodeID(2)
+	peer := c.NewPeer(makeDaemonPeer(id), nil)
+	testutil.RequireNoError(t, c.runTask(peer.Process, func() error {
+		node := redundancy.Client{Environment: peer.Environment, Node: id}
+		_, token, err := node.LoadProgress(ring.Hot)
+		return cmp.Or(err, node.SaveProgress([]redundancy.Progress{{Partition: c.partition, Cursor: redundancy.FirstCursor}}, token))
+	}))
+	c.waitForStatistics(control.Statistics{})
 }

@@ -41,6 +41,10 @@ func (j *surveysJob) runPass() (hasMore bool, err error) {
 	if isRefreshDue {
 		j.refreshAt = now.Add(min(max(m.Settings.CheckpointInterval/3, minSurveyRefreshInterval), maxSurveyRefreshInterval))
 	}
+	if isRefreshDue && len(j.owned) == 0 {
+		// An empty exchange still shows whether a substitute has stored progress, which this daemon must load.
+		return false, j.exchangeSurveys(control.SurveyExchange{})
+	}
 	// After a failure the job continues with the surveys that it knows, so that repair does not wait for the controllers.
 	for batch := range slices.Chunk(j.owned, control.MaxSurveyListLength) {
 		var exchange control.SurveyExchange

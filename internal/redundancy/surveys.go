@@ -15,6 +15,9 @@ func (s *Server) handleExchangeSurveys(request *surveyRequest) (*control.SurveyL
 	if err := s.progress.checkToken(request.Policy, request.Token); err != nil {
 		return nil, err
 	}
+	if len(request.Exchange.Reports)+len(request.Exchange.Queries) == 0 {
+		return &control.SurveyList{}, nil
+	}
 	return s.reporter.ExchangeSurveys(&request.Exchange)
 }
 
