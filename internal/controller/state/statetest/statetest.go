@@ -17,6 +17,12 @@ import (
 // StartTime is the cluster time of a new Driver, in Unix milliseconds.
 const StartTime = 1_700_000_000_000
 
+// Execute replays each command from a snapshot while the state is this small.
+const (
+	maxReplayedPartitionCount = 64
+	maxReplayedRevision       = 200
+)
+
 // Driver applies commands to a State. Node i has the name "node-i" and the single device i.
 type Driver struct {
 	*state.State
@@ -58,9 +64,27 @@ func (d *Driver) Execute(command state.Command, expected rpc.Code) state.Result 
 	d.requireCode(err, 0)
 	decoded, err := state.DecodeCommand(encoded)
 	d.requireCode(err, 0)
+	before := d.Snapshot()
 	result, _, err := d.Apply(decoded)
 	d.requireCode(err, expected)
+	if d.PartitionCount() <= maxReplayedPartitionCount && d.Map().Revision <= maxReplayedRevision {
+		d.requireSameReplay(before, encoded)
+	}
 	return result
+}
+
+// requireSameReplay checks that a controller that has restarted from before reaches the same digest. One that did
+// not would discard its state.
+func (d *Driver) requireSameReplay(before state.Snapshot, encodedCommand []byte) {
+	d.t.Helper()
+	replica, err := state.Decode(before.Encode())
+	d.requireCode(err, 0)
+	command, err := state.DecodeCommand(encodedCommand)
+	d.requireCode(err, 0)
+	_, _, err = replica.Apply(command)
+	if replica.Snapshot().Digest() != d.Snapshot().Digest() {
+		d.t.Fatalf("command=%+v gives another state after a restart: error=%v", command, err)
+	}
 }
 
 func (d *Driver) requireCode(err error, expected rpc.Code) {
