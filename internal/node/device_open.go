@@ -17,6 +17,9 @@ import (
 // diskStallTimeout is the time without a completed disk operation after which a node starts without a device.
 const diskStallTimeout = 15 * time.Second
 
+// stallIntervalCount waits make up a stall timeout. A pause of the process ends only one, so it costs no healthy disk.
+const stallIntervalCount = 15
+
 // deviceOpener opens the devices of one node.
 type deviceOpener struct {
 	catalogMap   *catalog.Map
@@ -80,12 +83,17 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 			slog.Warn("a hung disk answers again; restart the node to use it", "directory", setting.Directory, "error", err)
 		}
 	}()
-	for {
+	for silentCount := 0; ; {
 		select {
 		case result := <-opened:
 			return result
 		case <-progress:
-		case <-time.After(o.stallTimeout):
+			silentCount = 0
+		case <-time.After(o.stallTimeout / stallIntervalCount):
+			silentCount++
+			if silentCount < stallIntervalCount {
+				continue
+			}
 			close(abandoned)
 			paths := fmt.Sprintf("directory=%q", setting.Directory)
 			if setting.IndexDirectory != "" {

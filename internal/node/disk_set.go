@@ -107,7 +107,15 @@ func mapDisks[Result any](runtime sched.Runtime, disks []register.Disk, process 
 		err      error
 		finished sched.Event
 	}
-	calls, deadline := make([]call, len(disks)), runtime.Now().Add(diskStallTimeout)
+	calls, remainingCount := make([]call, len(disks)), stallIntervalCount
+	waitForCall := func(c *call) bool {
+		for ; remainingCount > 0; remainingCount-- {
+			if c.finished.Wait(runtime, runtime.Now().Add(diskStallTimeout/stallIntervalCount)) {
+				return true
+			}
+		}
+		return c.finished.Wait(runtime, runtime.Now())
+	}
 	for index := range calls {
 		runtime.Go(func() {
 			calls[index].result, calls[index].err = process(disks[index])
@@ -118,7 +126,7 @@ func mapDisks[Result any](runtime sched.Runtime, disks []register.Disk, process 
 	var errs []error
 	for index := range calls {
 		switch c := &calls[index]; {
-		case !c.finished.Wait(runtime, deadline):
+		case !waitForCall(c):
 			errs = append(errs, fmt.Errorf("device=%d has not answered for %v", disks[index].ID, diskStallTimeout))
 		case c.err != nil:
 			errs = append(errs, fmt.Errorf("device=%d: %w", disks[index].ID, c.err))
