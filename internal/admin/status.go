@@ -206,9 +206,11 @@ func (r *Report) assessControls(m *catalog.Map) {
 	removals := describeRemovals(r.Status, m)
 	const breakerAction = "review the lifecycle rules and `ringstore purge list`, then run `ringstore breaker reset`"
 	if removals.IsClusterBreakerTripped {
-		r.addFinding(HealthAttention, "cluster_breaker", "the cluster's circuit breaker has stopped expiry and purges", breakerAction)
+		r.addFinding(HealthAttention, "cluster_breaker",
+			"the cluster's circuit breaker has stopped expiry and purges, and frozen the trash", breakerAction)
 	}
-	r.addNames(HealthAttention, "tenant_breakers", "tenants whose circuit breaker has stopped expiry and purges", removals.TrippedTenants, breakerAction)
+	r.addNames(HealthAttention, "tenant_breakers",
+		"tenants whose circuit breaker has stopped expiry and purges, and frozen the trash", removals.TrippedTenants, breakerAction)
 	if removals.ArePaused {
 		r.addFinding(HealthAttention, "removals_paused", "removals are paused, so no space is freed", "run `ringstore removals resume`")
 	}

@@ -40,6 +40,8 @@ type TrashedVersion struct {
 	TrashedBy string    `json:"trashed_by"`
 	TrashedAt time.Time `json:"trashed_at"`
 	KeptUntil time.Time `json:"kept_until"`
+	// IsFrozen means that a tripped breaker keeps the version beyond KeptUntil.
+	IsFrozen bool `json:"frozen"`
 }
 
 // TrashListing holds the totals of a selection, and its first versions in the order of their keys.
@@ -145,7 +147,7 @@ func (c *Client) ListTrash(ctx context.Context, selector TrashSelector, limit in
 	if err != nil {
 		return nil, err
 	}
-	listing, retention := &TrashListing{Versions: []TrashedVersion{}}, s.environment.Maps.Current().Settings.TrashRetention
+	listing, m := &TrashListing{Versions: []TrashedVersion{}}, s.environment.Maps.Current()
 	truncateListing := func() {
 		slices.SortStableFunc(listing.Versions, func(a, b TrashedVersion) int { return cmp.Compare(a.Key, b.Key) })
 		listing.Versions = listing.Versions[:min(len(listing.Versions), limit)]
@@ -154,11 +156,13 @@ func (c *Client) ListTrash(ctx context.Context, selector TrashSelector, limit in
 	return listing, s.visitKeys(ctx, reportProgress, func(key catalog.Key, trash []object.TrashedVersion) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		bucket := m.FindBucket(key.Bucket())
 		for _, v := range trash {
 			listing.VersionCount, listing.ByteCount = listing.VersionCount+1, listing.ByteCount+v.Size
 			listing.Versions = append(listing.Versions, TrashedVersion{
 				Key: key.Name(), VersionID: v.VersionID, IsDeleteMarker: v.IsDeleteMarker, WasAdded: v.WasAdded, Size: v.Size,
-				TrashedBy: v.TrashedBy.String(), TrashedAt: v.TrashedAt.UTC(), KeptUntil: v.TrashedAt.Add(retention).UTC(),
+				TrashedBy: v.TrashedBy.String(), TrashedAt: v.TrashedAt.UTC(),
+				KeptUntil: m.GetTrashExpiry(bucket, v.TrashedAt).UTC(), IsFrozen: m.IsTrashFrozen(bucket),
 			})
 		}
 		if len(listing.Versions)/2 > limit {

@@ -113,15 +113,36 @@ func (m *Map) MakeBreakerToggle(tenant TenantID, clusterTime int64) TrashFreeze 
 // have outlived its retention. The retention does not run while a breaker of the bucket is tripped.
 // clusterTime must have been read before m.
 func (m *Map) GetTrashCutoff(bucket *Bucket, clusterTime time.Time) time.Time {
-	if m.IsBreakerTripped(bucket.Tenant) || m.IsBreakerTripped(AllTenants) {
+	if m.IsTrashFrozen(bucket) {
 		return time.Time{}
 	}
+	return m.listTrashGaps(bucket).Subtract(clusterTime, m.Settings.TrashRetention)
+}
+
+// IsTrashFrozen reports whether a breaker of bucket is tripped.
+func (m *Map) IsTrashFrozen(bucket *Bucket) bool {
+	return m.IsBreakerTripped(bucket.Tenant) || m.IsBreakerTripped(AllTenants)
+}
+
+// GetTrashExpiry returns the earliest cluster time at which a version of bucket leaves the trash. Later gaps,
+// and a freeze that has not ended, delay it.
+func (m *Map) GetTrashExpiry(bucket *Bucket, trashedAt time.Time) time.Time {
+	expiry := trashedAt.Add(m.Settings.TrashRetention)
+	for _, gap := range m.listTrashGaps(bucket) {
+		if gap.End != openGapEnd && gap.Start < expiry.UnixMilli() {
+			expiry = expiry.Add(TimeGaps{gap}.SumSince(trashedAt))
+		}
+	}
+	return expiry
+}
+
+func (m *Map) listTrashGaps(bucket *Bucket) TimeGaps {
 	gaps := m.TimeGaps
 	if len(m.TrashFreezes) > 0 {
 		gaps = slices.Concat(gaps, m.findTrashFreezeGaps(bucket.Tenant), m.findTrashFreezeGaps(AllTenants))
 		slices.SortFunc(gaps, func(a, b TimeGap) int { return cmp.Compare(a.End, b.End) })
 	}
-	return gaps.Subtract(clusterTime, m.Settings.TrashRetention)
+	return gaps
 }
 
 // GetLatestGapTime returns the highest cluster time that the gaps and freezes show to have been reached.

@@ -56,6 +56,9 @@ func TestTrashRetentionDoesNotRunWhileABreakerIsTripped(t *testing.T) {
 	toggle(1, time.Hour+2*retention)
 	requireExpiry(bucket, 3*retention-time.Millisecond, false)
 	requireExpiry(bucket, 3*retention, true)
+	if expiry := m.GetTrashExpiry(bucket, start); !expiry.Equal(start.Add(3 * retention)) {
+		t.Fatalf("expiry=%v, expected three retentions after %v", expiry, start)
+	}
 	toggle(catalog.AllTenants, 3*retention)
 	requireExpiry(other, 10*retention, false)
 }
