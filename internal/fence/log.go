@@ -49,7 +49,8 @@ func selectLog(entry *Entry) int {
 		return incidentLog
 	}
 	switch entry.Reason {
-	case ReasonGarbage, ReasonAbandoned, ReasonFinishedBucket, Reason(register.ReasonTombstone), Reason(register.ReasonSurplus), Reason(object.ClearPart.String()):
+	case ReasonGarbage, ReasonAbandoned, ReasonFinishedBucket,
+		Reason(register.ReasonTombstone), Reason(register.ReasonSurplus), Reason(object.ClearPart.String()):
 		return routineLog
 	case ReasonSurplus:
 		return surplusLog

@@ -27,7 +27,8 @@ func newLogFixture(t *testing.T) *logFixture {
 	f := &logFixture{t: t}
 	f.Cluster = registertest.NewCluster(registertest.Options{OnStart: func(node *registertest.Node) {
 		if node.ID == 1 {
-			f.server = testutil.MustSucceed(NewServer(Dependencies{Environment: node.Environment, Replicas: node.Server, Disks: []register.Disk{node.Disk}}))
+			dependencies := Dependencies{Environment: node.Environment, Replicas: node.Server, Disks: []register.Disk{node.Disk}}
+			f.server = testutil.MustSucceed(NewServer(dependencies))
 		}
 	}})
 	t.Cleanup(f.Close)
@@ -93,7 +94,8 @@ func TestLogKeepsEntriesUntilItsByteLimitOrRetention(t *testing.T) {
 	if size := count * (slotKeySize + len(encodeValue(&oldest))); size > 2<<20 || size < 2<<20-2000 {
 		t.Fatalf("size=%d, expected half of 4 MiB", size)
 	}
-	if since := page.CompleteSince[routineLog]; oldest.Key != makeLogKey(f.entryCount-uint64(count)+1) || since >= oldest.Time || since < oldest.Time-100 {
+	since := page.CompleteSince[routineLog]
+	if oldest.Key != makeLogKey(f.entryCount-uint64(count)+1) || since >= oldest.Time || since < oldest.Time-100 {
 		t.Fatalf("oldest=%+v complete_since=%d, expected the newest %d entries and the time of their predecessor", oldest, since, count)
 	}
 	if refusals := f.queryLog(LogQuery{Action: ActionRefused}).Entries; len(refusals) != 1 || len(refusals[0].Detail) != maxTextLength {

@@ -30,9 +30,13 @@ func TestUsageIsExportedWhileTheNodeCountsTheBucket(t *testing.T) {
 		Revision: m.Revision + 1, Tenants: []*catalog.Tenant{{ID: 99, Name: "studio"}},
 		Buckets: []*catalog.Bucket{{ID: 99, Name: "billed", Tenant: 99, Policy: ring.Hot}},
 	}))
-	exportUsage(m, 99, &listing.Usage{ObjectCount: 1, ByteCount: 2, NoncurrentCount: 3, NoncurrentByteCount: 4, UploadCount: 5, PartByteCount: 6})
+	exportUsage(m, 99, &listing.Usage{
+		ObjectCount: 1, ByteCount: 2, NoncurrentCount: 3, NoncurrentByteCount: 4, UploadCount: 5, PartByteCount: 6,
+	})
 	values := readBucketGauges("billed")
-	for index, kind := range []string{"objects current", "bytes current", "objects noncurrent", "bytes noncurrent", "objects upload", "bytes upload"} {
+	for index, kind := range []string{
+		"objects current", "bytes current", "objects noncurrent", "bytes noncurrent", "objects upload", "bytes upload",
+	} {
 		if value := values["ringstore_bucket_"+kind+" hot studio"]; value != float64(index+1) {
 			t.Errorf("%s=%v, expected %d", kind, value, index+1)
 		}

@@ -123,7 +123,8 @@ func TestRestoreKeepsBreakersTrippedAndRenewsNoAllowance(t *testing.T) {
 func TestSkippedTimeShortensNoGraceOrRetention(t *testing.T) {
 	skips := map[string]func(f breakerFixture){
 		"step": func(f breakerFixture) {
-			step := state.Command{ReferenceTime: f.ClusterTime() + (40 * day).Milliseconds(), Administer: &control.AdminChange{StepClusterTime: 40 * day}}
+			step := state.Command{Administer: &control.AdminChange{StepClusterTime: 40 * day}}
+			step.ReferenceTime = f.ClusterTime() + (40 * day).Milliseconds()
 			f.Execute(step, 0)
 			f.AdvanceTime(3*day - time.Minute)
 		},
