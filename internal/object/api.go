@@ -22,6 +22,9 @@ const (
 	MaxPageSize = 1000
 )
 
+// DefaultChecksumAlgorithm is the checksum that S3 stores if the client names none.
+const DefaultChecksumAlgorithm = checksum.CRC64NVME
+
 // Target names an object, and the authorization under which a request accesses it.
 type Target struct {
 	Bucket catalog.BucketID
@@ -167,6 +170,8 @@ type CopyInput struct {
 	// Attributes.Lock and Attributes.ACL always.
 	Attributes                    Attributes
 	ReplacesHeaders, ReplacesTags bool
+	// SetsStorageClass only permits the copy of an object onto itself.
+	SetsStorageClass bool
 	// ChecksumAlgorithm is checksum.None to keep the algorithm of the source.
 	ChecksumAlgorithm checksum.Algorithm
 	Conditions        WriteConditions

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/md5"
 	"encoding/hex"
+	"slices"
 	"strings"
 
 	"ringstore/internal/blob"
@@ -93,9 +94,13 @@ func (h *handle) completeOpenUpload(upload *openUpload, input *CompleteUploadInp
 			return PutOutput{}, newError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes", parts[index].Number, size, h.minPartSize)
 		}
 	}
-	// An upload that declared no checksum gets one only if this request states one.
+	// An upload that declared no checksum gets the one that this request states, or else the default.
 	algorithm := cmp.Or(upload.ChecksumAlgorithm, input.Checksum.Algorithm)
 	checksumType := cmp.Or(upload.ChecksumType, input.ChecksumType, input.Checksum.Type())
+	lacksDefault := func(stored part) bool { return stored.findDigest(DefaultChecksumAlgorithm) == nil }
+	if algorithm == checksum.None && checksumType != checksum.Composite && !slices.ContainsFunc(parts, lacksDefault) {
+		algorithm, checksumType = DefaultChecksumAlgorithm, checksum.FullObject
+	}
 	version, err := makeMultipartVersion(upload.ID, parts, algorithm, checksumType)
 	if err != nil {
 		return PutOutput{}, err
@@ -175,11 +180,12 @@ func makeMultipartVersion(id catalog.UploadID, parts []part, algorithm checksum.
 	partChecksums := make([]checksum.Part, len(parts))
 	for index := range parts {
 		stored := &parts[index]
-		if algorithm != checksum.None && stored.Checksum.Algorithm != algorithm {
+		digest := stored.findDigest(algorithm)
+		if algorithm != checksum.None && digest == nil {
 			return version, newError(CodeInvalidRequest, "part_number=%d has no %v checksum", stored.Number, algorithm)
 		}
 		version.Size += int64(stored.Blob.Size)
-		partChecksums[index] = checksum.Part{Digest: stored.Checksum.Digest, Size: int64(stored.Blob.Size)}
+		partChecksums[index] = checksum.Part{Digest: digest, Size: int64(stored.Blob.Size)}
 	}
 	if algorithm == checksum.None {
 		return version, nil
@@ -208,6 +214,9 @@ func (i *CompleteUploadInput) checkExpectations(version *descriptor) error {
 
 // commitManifest writes the manifest of parts, and applies put if they all still meet the write rule.
 func (h *handle) commitManifest(put *putCommand, upload *openUpload, parts []part) (PutOutput, error) {
+	for index := range parts {
+		parts[index].CRCs = nil
+	}
 	m := &mutation{key: h.key, command: command{Put: put}, blobRef: &put.Version.Blob, data: encode(&manifest{parts})}
 	m.referenced = make([]blob.Ref, 0, len(parts))
 	for index := range parts {

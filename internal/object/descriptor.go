@@ -51,7 +51,10 @@ func checkReadable(version *descriptor, s selector) error {
 	case version.IsDeleteMarker && isCurrent:
 		return &Error{Code: CodeNoSuchKey, Message: "the current version is a delete marker", DeleteMarker: version.formatID()}
 	case version.IsDeleteMarker:
-		return &Error{Code: CodeMethodNotAllowed, Message: "the version is a delete marker", DeleteMarker: version.formatID()}
+		return &Error{
+			Code: CodeMethodNotAllowed, Message: "the version is a delete marker",
+			DeleteMarker: version.formatID(), DeleteMarkerCreatedAt: convertTimestamp(version.Timestamp).Unix(),
+		}
 	}
 	return nil
 }

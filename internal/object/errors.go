@@ -26,6 +26,7 @@ const (
 	CodeInvalidArgument               Code = "InvalidArgument"
 	CodeInvalidBucketState            Code = "InvalidBucketState"
 	CodeInvalidPart                   Code = "InvalidPart"
+	CodeInvalidPartNumber             Code = "InvalidPartNumber"
 	CodeInvalidPartOrder              Code = "InvalidPartOrder"
 	CodeInvalidRange                  Code = "InvalidRange"
 	CodeInvalidRequest                Code = "InvalidRequest"
@@ -60,7 +61,7 @@ func (c Code) HTTPStatus() int {
 		return 409
 	case CodePreconditionFailed:
 		return 412
-	case CodeInvalidRange:
+	case CodeInvalidPartNumber, CodeInvalidRange:
 		return 416
 	case CodeInternalError:
 		return 500
@@ -80,6 +81,8 @@ type Error struct {
 	DeleteMarker VersionID
 	// ObjectSize is set with CodeInvalidRange.
 	ObjectSize int64
+	// DeleteMarkerCreatedAt, in Unix seconds, is set if the request named DeleteMarker by its ID.
+	DeleteMarkerCreatedAt int64
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -37,12 +37,13 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Error) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, string(z.Code))
 	o = msgp.AppendString(o, z.Message)
 	o = msgp.AppendString(o, string(z.DeleteMarker))
 	o = msgp.AppendInt64(o, z.ObjectSize)
+	o = msgp.AppendInt64(o, z.DeleteMarkerCreatedAt)
 	return
 }
 
@@ -95,6 +96,14 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeleteMarkerCreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeleteMarkerCreatedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -109,6 +118,6 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Error) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.DeleteMarker)) + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.DeleteMarker)) + msgp.Int64Size + msgp.Int64Size
 	return
 }

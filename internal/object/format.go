@@ -128,6 +128,9 @@ type part struct {
 	MD5       [16]byte
 	Checksum  checksum.Value
 	Blob      blob.Ref
+	// CRCs holds a checksum for each of crcAlgorithms if the upload declared no algorithm, because CompleteUpload may
+	// state any of them. It is empty in a manifest and in format version 1.
+	CRCs []checksum.Value
 }
 
 // manifest is an immutable blob with the parts of a completed upload, in order.

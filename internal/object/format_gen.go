@@ -4,6 +4,7 @@ package object
 
 import (
 	"ringstore/internal/catalog"
+	"ringstore/internal/checksum"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -1003,8 +1004,8 @@ func (z *pageRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *part) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt(o, z.Number)
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendBytes(o, (z.MD5)[:])
@@ -1017,6 +1018,14 @@ func (z *part) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CRCs)))
+	for za0002 := range z.CRCs {
+		o, err = z.CRCs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CRCs", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1070,6 +1079,31 @@ func (z *part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CRCs")
+			return
+		}
+		if zb0002 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CRCs) >= int(zb0002) {
+			z.CRCs = (z.CRCs)[:zb0002]
+		} else {
+			z.CRCs = make([]checksum.Value, zb0002)
+		}
+		for za0002 := range z.CRCs {
+			bts, err = z.CRCs[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CRCs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1084,7 +1118,10 @@ func (z *part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *part) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Checksum.Msgsize() + z.Blob.Msgsize()
+	s = 1 + msgp.IntSize + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.Checksum.Msgsize() + z.Blob.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.CRCs {
+		s += z.CRCs[za0002].Msgsize()
+	}
 	return
 }
 

@@ -164,7 +164,7 @@ func (h *handle) makeGetOutput(version *descriptor, input *GetInput) (output Get
 	switch {
 	case input.PartNumber != 0:
 		err = h.selectPart(version, input.PartNumber, &output)
-	case input.Range != nil:
+	case input.Range != nil && !input.Range.isSuffixOfEmptyObject(version.Size):
 		output.IsPartial = true
 		output.Offset, output.Length, err = input.Range.resolveBounds(version.Size)
 	default:
@@ -179,7 +179,7 @@ func (h *handle) selectPart(version *descriptor, partNumber int, output *GetOutp
 		return err
 	}
 	if partNumber < 1 || partNumber > len(parts) {
-		return newError(CodeInvalidPart, "part_number=%d is outside [1, %d]", partNumber, len(parts))
+		return newError(CodeInvalidPartNumber, "part_number=%d is outside [1, %d]", partNumber, len(parts))
 	}
 	for index := range partNumber - 1 {
 		output.Offset += int64(parts[index].Blob.Size)
@@ -190,6 +190,9 @@ func (h *handle) selectPart(version *descriptor, partNumber int, output *GetOutp
 	output.IsPartial = output.Length > 0
 	return nil
 }
+
+// isSuffixOfEmptyObject reports the one satisfiable range that Content-Range cannot express (RFC 9110, section 14.1.2).
+func (r *Range) isSuffixOfEmptyObject(size int64) bool { return size == 0 && r.First < 0 && r.Last > 0 }
 
 func (r *Range) resolveBounds(size int64) (offset, length int64, err error) {
 	first, last := r.First, size-1

@@ -179,6 +179,8 @@ func (u *update) deleteVersion() error {
 		if err := request.Conditions.check(target.version); err != nil {
 			return err
 		}
+	} else if request.Selector == (selector{}) && request.Conditions.IfMatch != "" {
+		return checkReadable(nil, request.Selector)
 	}
 	u.noteClientDeletion(request, target.version != nil)
 	u.freesSpace = request.Selector != selector{} || u.configuration.Versioning == Unversioned

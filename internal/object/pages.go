@@ -68,7 +68,7 @@ func (h *handle) readAllVersions(inline []descriptor, pages []pageRef) ([]descri
 // readVersionParts returns the manifest's parts or, for any other version, its bytes as one part.
 func (h *handle) readVersionParts(version *descriptor) ([]part, error) {
 	if version.PartCount == 0 {
-		return []part{{1, version.Timestamp, version.MD5, version.Checksum, version.Blob}}, nil
+		return []part{{Number: 1, Timestamp: version.Timestamp, MD5: version.MD5, Checksum: version.Checksum, Blob: version.Blob}}, nil
 	}
 	decoded, err := readMetadataBlob(h, &h.manifests, version.Blob)
 	if err != nil {

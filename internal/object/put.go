@@ -147,8 +147,8 @@ func (s *Service) Copy(input CopyInput) (CopyOutput, error) {
 	}
 	defer reader.releaseBuffer()
 	isSelfCopy := input.Source.Bucket == input.Bucket && input.Source.Name == input.Name && input.Source.VersionID == ""
-	if isSelfCopy && !input.ReplacesHeaders && input.ChecksumAlgorithm == checksum.None {
-		return CopyOutput{}, newError(CodeInvalidRequest, "a copy of an object onto itself must replace its metadata or its checksum")
+	if isSelfCopy && !input.ReplacesHeaders && !input.SetsStorageClass && input.ChecksumAlgorithm == checksum.None {
+		return CopyOutput{}, newError(CodeInvalidRequest, "a copy onto its source must replace the metadata, storage class or checksum")
 	}
 	attributes := input.Attributes
 	if !input.ReplacesHeaders {
@@ -157,7 +157,7 @@ func (s *Service) Copy(input CopyInput) (CopyOutput, error) {
 	if !input.ReplacesTags {
 		attributes.Tags = source.Tags
 	}
-	payload := reader.makePayload(cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm))
+	payload := reader.makePayload(cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm, DefaultChecksumAlgorithm))
 	output, err := h.putVersion(&putCommand{Version: descriptor{Attributes: attributes}, Conditions: input.Conditions}, &payload)
 	return CopyOutput{output, source.VersionID}, err
 }

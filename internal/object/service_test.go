@@ -101,7 +101,7 @@ func TestRangesAndReadConditions(t *testing.T) {
 		}{
 			{GetInput{Range: &Range{10, -1}}, CodeInvalidRange, false},
 			{GetInput{Range: &Range{-1, 0}}, CodeInvalidRange, false},
-			{GetInput{PartNumber: 2}, CodeInvalidPart, false},
+			{GetInput{PartNumber: 2}, CodeInvalidPartNumber, false},
 			{GetInput{VersionID: "malformed"}, CodeInvalidArgument, false},
 			{GetInput{Conditions: ReadConditions{IfMatch: "other"}}, CodePreconditionFailed, false},
 			{GetInput{Conditions: ReadConditions{IfUnmodifiedSince: earlier}}, CodePreconditionFailed, false},

@@ -166,6 +166,9 @@ func (h *handle) putPart(upload *openUpload, partNumber int, payload Payload) (*
 		return nil, newError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm, upload.ChecksumAlgorithm)
 	}
 	stored := &part{Number: partNumber}
+	if upload.ChecksumAlgorithm == checksum.None {
+		payload.Reader = newCRCReader(payload.Reader, stored)
+	}
 	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))
 	applied, err := h.commitPayload(&mutation{key: key, command: command{PutPart: stored}, blobRef: &stored.Blob}, &payload)
 	stored.Timestamp = applied.Timestamp

@@ -11,7 +11,14 @@ import (
 	"ringstore/internal/sigv4"
 )
 
-const storageClass = "STANDARD"
+const (
+	storageClassHeader = "x-amz-storage-class"
+	// storageClass is what every object reports. Its bucket selects the storage policy.
+	storageClass = "STANDARD"
+)
+
+// acceptedStorageClasses are those of S3 whose objects can be read without a restore.
+var acceptedStorageClasses = []string{storageClass, "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
 
 // standardHeaders lists the headers besides user metadata that are stored with an object.
 var standardHeaders = [...]struct{ name, wireName, overrideParameter, defaultValue string }{
@@ -47,8 +54,9 @@ func (c *call) parseTagsAndLock() error {
 
 // parseAttributes returns what the headers state about a new object, if the requester may set it.
 func (c *call) parseAttributes() (attributes object.Attributes, err error) {
-	if class := c.header("x-amz-storage-class"); class != "" && class != storageClass {
-		return attributes, newError("InvalidStorageClass", "x-amz-storage-class is %.64q, expected %s. The bucket selects the storage policy.", class, storageClass)
+	if class := c.header(storageClassHeader); class != "" && !slices.Contains(acceptedStorageClasses, class) {
+		return attributes, newError("InvalidStorageClass", "%s is %.64q, expected one of %v. The bucket selects the storage policy.",
+			storageClassHeader, class, acceptedStorageClasses)
 	}
 	attributes.Headers, attributes.Tags, attributes.Lock = collectStoredHeaders(c.request.Headers), c.requestTags, c.requestLock
 	if len(attributes.Tags) > 0 {

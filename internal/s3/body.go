@@ -192,7 +192,7 @@ func (c *call) admitPayload() (object.Payload, error) {
 	if payload.Size == object.UnknownSize {
 		payload.Reader = &quotaReader{call: c, source: payload.Reader}
 	}
-	return payload, c.ReserveMemory(payload.Size)
+	return payload, c.reserveBuffers(object.EstimatePutMemory(c.bucket.Policy, payload.Size))
 }
 
 // readDocument sets c.document to the verified body.
@@ -209,7 +209,7 @@ func (c *call) readDocument() error {
 		if payload.Size != object.UnknownSize {
 			limit = payload.Size
 		}
-		if err := c.ReserveMemory(documentMemoryFactor * limit); err != nil {
+		if err := c.reserveBuffers(documentMemoryFactor * limit); err != nil {
 			return err
 		}
 		if c.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {

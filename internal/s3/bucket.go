@@ -79,15 +79,16 @@ func (c *call) commitBucketChange(change control.BucketChange) (*control.ChangeR
 	return reply, err
 }
 
-// parseStoragePolicy returns the policy that the LocationConstraint of CreateBucket selects.
-func (c *call) parseStoragePolicy() (ring.Policy, error) {
+// parseBucketCreation returns nil for a request without a body.
+func (c *call) parseBucketCreation() (*element, error) {
 	if len(c.document) == 0 {
-		return ring.Hot, nil
+		return nil, nil
 	}
-	root, err := parseXML(c.document, bucketCreationShape, "CreateBucketConfiguration")
-	if err != nil {
-		return ring.Hot, err
-	}
+	return parseXML(c.document, bucketCreationShape, "CreateBucketConfiguration")
+}
+
+// parseStoragePolicy returns the policy that the LocationConstraint of CreateBucket selects.
+func (c *call) parseStoragePolicy(root *element) (ring.Policy, error) {
 	switch location := root.getToken("LocationConstraint"); {
 	case location == "" || location == "hot" || location == c.catalog.Region:
 		return ring.Hot, nil
@@ -99,8 +100,8 @@ func (c *call) parseStoragePolicy() (ring.Policy, error) {
 	return ring.Cold, nil
 }
 
-// parseInitialDocuments returns the configuration that the headers of CreateBucket state.
-func (c *call) parseInitialDocuments() (map[string][]byte, error) {
+// parseInitialDocuments returns the configuration that CreateBucket states.
+func (c *call) parseInitialDocuments(root *element) (map[string][]byte, error) {
 	hasLock, lockErr := parseBoolean(c.request.Headers, "x-amz-bucket-object-lock-enabled")
 	acl, err := c.parseACLHeaders(c.tenant())
 	documents := map[string][]byte{}
@@ -113,13 +114,18 @@ func (c *call) parseInitialDocuments() (map[string][]byte, error) {
 	if ownership, found := c.request.Headers.Find("x-amz-object-ownership"); found && err == nil {
 		documents[ownershipDocument], err = encodeOwnership(ownership, acl, c.tenant())
 	}
-	return documents, cmp.Or(lockErr, err)
+	tags := parseTagElements(root.findChild("Tags").findChildren("Tag"))
+	if len(tags) > 0 {
+		documents[taggingDocument] = formatTagging(tags).finish()
+	}
+	return documents, cmp.Or(lockErr, err, object.ValidateTags(tags, maxBucketTags))
 }
 
 func (c *call) createBucket() error {
-	policy, policyErr := c.parseStoragePolicy()
-	documents, documentsErr := c.parseInitialDocuments()
-	if err := cmp.Or(validateBucketName(c.bucketName), policyErr, documentsErr); err != nil {
+	root, rootErr := c.parseBucketCreation()
+	policy, policyErr := c.parseStoragePolicy(root)
+	documents, documentsErr := c.parseInitialDocuments(root)
+	if err := cmp.Or(validateBucketName(c.bucketName), rootErr, policyErr, documentsErr); err != nil {
 		return err
 	}
 	creation := &control.BucketCreation{Tenant: c.tenant(), Name: c.bucketName, Policy: policy, Configurations: documents}

@@ -62,7 +62,7 @@ func makeDocumentReader(name string, absenceCode object.Code) func(*call) error 
 	return func(c *call) error {
 		document, found := c.bucket.Configurations[name]
 		if !found {
-			return newError(absenceCode, "The bucket has no %s configuration.", name)
+			return newAbsenceError(name, absenceCode)
 		}
 		return c.sendXML(200, &xmlWriter{data: document})
 	}

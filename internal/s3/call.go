@@ -18,8 +18,6 @@ import (
 
 const (
 	maxKeyLength = 1024
-	// maxReservation is the memory that one transfer holds at most, whatever its size.
-	maxReservation = 24 << 20
 	// maxUnreservedSize is the size up to which the limit on requests also bounds their memory.
 	maxUnreservedSize = 16 << 10
 	// maxScheduledSize is the largest transfer that holds a slot. The duration of a larger one depends on its size.
@@ -63,6 +61,8 @@ type call struct {
 	// commonHeaderCount is the number of leading responseHeaders that an error response keeps.
 	commonHeaderCount int
 	hasResponded      bool
+	// isKeptAlive means that the status 200, the headers and the XML declaration were sent before the result was known.
+	isKeptAlive bool
 	// status and sentBytes are kept for recordResult.
 	status    int
 	sentBytes int64
@@ -143,12 +143,15 @@ func (c *call) header(name string) string { return c.request.Headers.Get(name) }
 
 func (c *call) parameter(name string) string { return c.request.Query.Get(name) }
 
-// ReserveMemory admits a transfer of size bytes, which is negative if it is unknown. It replaces an earlier reservation.
+// ReserveMemory admits a download of size bytes.
 func (c *call) ReserveMemory(size int64) error {
+	return c.reserveBuffers(object.EstimateGetMemory(c.bucket.Policy, size))
+}
+
+// reserveBuffers admits a request that buffers size bytes. It replaces an earlier reservation.
+func (c *call) reserveBuffers(size int64) error {
 	c.releaseMemory()
-	if size < 0 || size > maxReservation {
-		size = maxReservation
-	}
+	size = min(size, c.handler.maxBufferedBytes)
 	if size <= maxUnreservedSize {
 		return nil
 	}
@@ -199,7 +202,11 @@ func (c *call) setHeader(name, value string) {
 func (c *call) send(status int, body []byte) error {
 	c.releaseSlot(true)
 	c.hasResponded, c.status, c.sentBytes = true, status, int64(len(body))
-	c.exchange.StartResponse(status, c.responseHeaders)
+	if c.isKeptAlive {
+		body = body[len(xmlDeclaration):]
+	} else {
+		c.exchange.StartResponse(status, c.responseHeaders)
+	}
 	_, err := c.exchange.Write(body)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"ringstore/internal/object"
 	"ringstore/internal/rpc"
@@ -25,6 +26,9 @@ var statusByCode = map[object.Code]int{
 	"NoSuchPublicAccessBlockConfiguration": 404,
 	"OwnershipControlsNotFoundError":       404,
 	"NoSuchTagSet":                         404,
+	codeNoEncryption:                       404,
+	codeNoReplication:                      404,
+	codeNoWebsite:                          404,
 	"ObjectLockConfigurationNotFoundError": 404,
 	"BucketAlreadyExists":                  409,
 	"BucketAlreadyOwnedByYou":              409,
@@ -85,6 +89,10 @@ func (c *call) sendError(err error) error {
 	if failure.DeleteMarker != "" {
 		c.setHeader("x-amz-delete-marker", "true")
 		c.setHeader(versionIDHeader, string(failure.DeleteMarker))
+	}
+	if failure.DeleteMarkerCreatedAt != 0 {
+		c.setHeader("Last-Modified", formatHTTPTime(time.Unix(failure.DeleteMarkerCreatedAt, 0)))
+		c.setHeader("Allow", "DELETE")
 	}
 	if failure.Code == object.CodeInvalidRange {
 		c.setHeader("Content-Range", "bytes */"+strconv.FormatInt(failure.ObjectSize, 10))

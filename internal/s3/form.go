@@ -120,8 +120,10 @@ func (c *call) authenticateForm() error {
 
 func (c *call) convertFormFields() error {
 	// The form's signature covers no header, so no header may affect the object.
-	if err := (&operation{name: "PostObject"}).checkHeaders(c.request.Headers); err != nil {
-		return err
+	for _, header := range c.request.Headers {
+		if isSignificantHeader(header.Name) && !slices.Contains(commonHeaders, header.Name) {
+			return newError(codeNotImplemented, "The header %.64q is not implemented for PostObject. Send it as a form field.", header.Name)
+		}
 	}
 	c.request.Headers = slices.DeleteFunc(c.request.Headers, func(header sigv4.Field) bool { return isStoredHeader(header.Name) })
 	for _, field := range c.form.fields {

@@ -54,6 +54,11 @@ func TestGateway(t *testing.T) {
 		"revoked-configuration": testRevocationDuringConfiguration, "revoked-deletion": testRevocationDuringBucketDeletion,
 		"root-key": testOnlyRootKeyIsExempt, "bucket-keys": testBucketKeys, "append-only": testAppendOnlyKey, "prefix-keys": testPrefixKey,
 		"absent-principals": testAbsentPrincipals, "stored-policies": testUnvalidatedPolicies,
+		"ignored-fields": testIgnoredFields, "ignored-conditions": testIgnoredFieldsSatisfyNoCondition,
+		"absent-features": testAbsentFeatures, "downloads": testDownloadReservation,
+		"transition-size": testTransitionSize, "storage-classes": testStorageClasses, "default-checksum": testDefaultChecksum,
+		"undeclared-checksum": testUndeclaredChecksum, "many-uploads": testManyOpenUploads, "creation-tags": testCreationTags,
+		"absent-targets": testAbsentTargets, "ranges": testRanges, "copy-keep-alive": testCopyKeepAlive,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions, "part-quotas": testQuotaCountsParts,
 	} {
 		t.Run(name, func(t *testing.T) {

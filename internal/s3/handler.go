@@ -53,11 +53,13 @@ type Dependencies struct {
 type Limits struct {
 	// MaxRequests bounds the requests in progress. The default is 4,096.
 	MaxRequests int64
-	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is 2 GiB, and
-	// the minimum is the reservation of one large transfer.
+	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is 2 GiB.
+	// A transfer that needs more runs alone.
 	MaxBufferedBytes int64
 	// MaxWait is how long a request waits for capacity before it gets SlowDown. The default is 20 s.
 	MaxWait time.Duration
+	// MaxSilence is how long the client of a copy receives nothing. The default is 20 s, below the read timeouts of the SDKs.
+	MaxSilence time.Duration
 }
 
 // Handler serves the S3 API. It is safe for concurrent use.
@@ -70,7 +72,9 @@ type Handler struct {
 	logger     *slog.Logger
 	accessLog  *accesslog.Log
 	// domains is lowercase, longest first.
-	domains []string
+	domains          []string
+	maxBufferedBytes int64
+	maxSilence       time.Duration
 
 	verifier         sigv4.Verifier
 	requests, memory *limiter
@@ -84,7 +88,7 @@ type Handler struct {
 // NewHandler returns a Handler. It needs no shutdown.
 func NewHandler(dependencies Dependencies) *Handler {
 	limits := dependencies.Limits
-	maxWait := cmp.Or(limits.MaxWait, 20*time.Second)
+	maxWait, maxBufferedBytes := cmp.Or(limits.MaxWait, 20*time.Second), cmp.Or(limits.MaxBufferedBytes, 2<<30)
 	var domains []string
 	for _, domain := range dependencies.Domains {
 		domains = append(domains, strings.ToLower(domain))
@@ -93,8 +97,9 @@ func NewHandler(dependencies Dependencies) *Handler {
 	return &Handler{
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady, logger: cmp.Or(dependencies.Logger, slog.Default()),
-		requests:   newLimiter(cmp.Or(limits.MaxRequests, 4096), maxWait),
-		memory:     newLimiter(max(cmp.Or(limits.MaxBufferedBytes, 2<<30), maxReservation), maxWait),
+		requests: newLimiter(cmp.Or(limits.MaxRequests, 4096), maxWait),
+		memory:   newLimiter(maxBufferedBytes, maxWait), maxBufferedBytes: maxBufferedBytes,
+		maxSilence: cmp.Or(limits.MaxSilence, 20*time.Second),
 		domains:    domains,
 		accessLog:  dependencies.AccessLog,
 		sharings:   otter.Must(&otter.Options[catalog.BucketID, *sharing]{MaximumSize: maxCachedSharings}),

@@ -9,6 +9,21 @@ import (
 	"ringstore/internal/object/lifecycle"
 )
 
+// No rule has a transition, so this header has no effect. It is stored because Terraform waits until a read returns it.
+const (
+	transitionSizeHeader  = "x-amz-transition-default-minimum-object-size"
+	defaultTransitionSize = "all_storage_classes_128K"
+	variedTransitionSize  = "varies_by_storage_class"
+)
+
+func (c *call) setTransitionSizeHeader(configuration *lifecycle.Configuration) {
+	if configuration.HasVariedTransitionSize {
+		c.setHeader(transitionSizeHeader, variedTransitionSize)
+	} else {
+		c.setHeader(transitionSizeHeader, defaultTransitionSize)
+	}
+}
+
 func parseLifecycle(document []byte) (*lifecycle.Configuration, error) {
 	root, err := parseXML(document, lifecycleShape, "LifecycleConfiguration", "BucketLifecycleConfiguration")
 	if err != nil {
@@ -82,10 +97,16 @@ func (c *call) putBucketLifecycle() error {
 	if err != nil {
 		return err
 	}
+	transitionSize := cmp.Or(c.header(transitionSizeHeader), defaultTransitionSize)
+	if transitionSize != defaultTransitionSize && transitionSize != variedTransitionSize {
+		return newArgumentError(transitionSizeHeader, transitionSize, defaultTransitionSize+" or "+variedTransitionSize)
+	}
+	configuration.HasVariedTransitionSize = transitionSize == variedTransitionSize
 	document, err := object.EncodeLifecycle(configuration)
 	if err != nil {
 		return err
 	}
+	c.setTransitionSizeHeader(configuration)
 	return c.storeDocument(200, object.LifecycleDocument, document)
 }
 
@@ -97,6 +118,7 @@ func (c *call) getBucketLifecycle() error {
 	if configuration.Lifecycle == nil {
 		return newError("NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 	}
+	c.setTransitionSizeHeader(configuration.Lifecycle)
 	writer := newResultWriter("LifecycleConfiguration")
 	for index := range configuration.Lifecycle.Rules {
 		writer.addLifecycleRule(&configuration.Lifecycle.Rules[index])

@@ -73,7 +73,8 @@ func (c *call) uploadPartCopy() (err error) {
 	if input.Source, err = c.admitCopySource(input.Range); err != nil {
 		return err
 	}
-	output, err := c.handler.objects.UploadPartCopy(input)
+	var output object.UploadPartCopyOutput
+	c.runWithKeepAlive(func() { output, err = c.handler.objects.UploadPartCopy(input) })
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ func (c *call) storeObject() (output object.PutOutput, err error) {
 	if err != nil {
 		return output, err
 	}
+	payload.Checksum.Algorithm = cmp.Or(payload.Checksum.Algorithm, object.DefaultChecksumAlgorithm)
 	output, err = c.handler.objects.Put(object.PutInput{Target: c.target(), Payload: payload, Attributes: attributes, Conditions: conditions})
 	if err != nil {
 		return output, err
@@ -92,7 +93,7 @@ func (c *call) admitCopySource(byteRange *object.Range) (source object.CopySourc
 	if err := c.checkQuotas(size); err != nil {
 		return source, err
 	}
-	return source, c.ReserveMemory(size)
+	return source, c.reserveBuffers(object.EstimateCopyMemory(bucket.Policy, c.bucket.Policy, size))
 }
 
 // parseDirective reports whether the header name says REPLACE.
@@ -105,7 +106,7 @@ func (c *call) parseDirective(name string) (bool, error) {
 }
 
 func (c *call) copyObject() (err error) {
-	input := object.CopyInput{Target: c.target()}
+	input := object.CopyInput{Target: c.target(), SetsStorageClass: c.header(storageClassHeader) != ""}
 	var errs [5]error
 	input.Attributes, errs[0] = c.parseAttributes()
 	input.Conditions, errs[1] = c.parseWriteConditions()
@@ -125,13 +126,18 @@ func (c *call) copyObject() (err error) {
 	if input.Source, err = c.admitCopySource(nil); err != nil {
 		return err
 	}
-	output, err := c.handler.objects.Copy(input)
+	var output object.CopyOutput
+	c.runWithKeepAlive(func() { output, err = c.handler.objects.Copy(input) })
 	if err != nil {
 		return err
 	}
 	c.reportVersion(&output.PutOutput)
 	c.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
 	writer := newResultWriter("CopyObjectResult")
+	if c.isKeptAlive {
+		// The commit assigns the ID, after the headers were sent.
+		writer.addOptionalText("VersionId", string(output.VersionID))
+	}
 	writer.addTime("LastModified", output.LastModified)
 	writer.addPutOutput(&output.PutOutput)
 	return c.sendXML(200, writer)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"ringstore/internal/object"
+	"ringstore/internal/ring"
 	"ringstore/internal/sigv4"
 	"ringstore/internal/testutil"
 )
@@ -74,12 +76,23 @@ func (f *fixture) checkBucketEmpty() {
 
 func testUnimplemented(f *fixture) {
 	f.send("PUT", "/key", "original").expect("200")
-	for _, target := range []string{"?website", "?encryption", "?replication", "?unknown", "/key?torrent", "/key?restore", "/key?unknown"} {
+	for _, target := range []string{"?inventory", "?metrics&id=a", "/key?torrent", "/key?restore"} {
 		for _, method := range []string{"GET", "PUT", "POST", "DELETE"} {
 			f.send(method, target, "").expect("501 NotImplemented")
 		}
 	}
-	for _, header := range []string{"x-amz-server-side-encryption: AES256", "x-amz-write-offset-bytes: 8", "content-range: bytes 0-2/8", "if-unmodified-since: x"} {
+	for _, target := range []string{
+		"?website", "?encryption", "?replication", "?unknown", "/key?unknown", "/key?versionid=a", "/key?policy=a",
+	} {
+		for _, method := range []string{"PUT", "POST", "DELETE"} {
+			f.send(method, target, "").expect("501 NotImplemented")
+		}
+	}
+	f.send("PUT", "/key", "", copySourceHeader+": "+f.bucket+"/key", copySourceHeader+"-range: bytes=0-1").expect("501 NotImplemented")
+	for _, header := range []string{
+		"x-amz-server-side-encryption: AES256", "x-amz-write-offset-bytes: 8", "content-range: bytes 0-2/8", "if-unmodified-since: x",
+		"x-amz-checksum-sha512: a", "x-amz-object-lock-event-hold: ON", "x-amz-if-match-size: 1", "x-amz-website-redirect-location: /a",
+	} {
 		f.send("PUT", "/key", "new", header).expect("501 NotImplemented")
 	}
 	f.send("PUT", "/key?partNumber=1", "new").expect("501 NotImplemented")
@@ -157,7 +170,7 @@ func testSlowClients(f *fixture) {
 func testAdmission(f *fixture) {
 	other := f.withNewTenant("other").withBucket("admission-other")
 	other.send("PUT", "", "").expect("200")
-	for _, limits := range []Limits{{MaxRequests: 4}, {MaxBufferedBytes: 4 * maxReservation}} {
+	for _, limits := range []Limits{{MaxRequests: 4}, {MaxBufferedBytes: 4 * object.EstimatePutMemory(ring.Hot, 1<<30)}} {
 		limits.MaxWait = 500 * time.Millisecond
 		f.dependencies.Limits = limits
 		f.startServer(ServerOptions{})

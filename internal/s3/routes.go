@@ -2,11 +2,9 @@ package s3
 
 import (
 	"slices"
-	"strings"
 
 	"ringstore/internal/object"
 	"ringstore/internal/s3/access"
-	"ringstore/internal/sigv4"
 )
 
 // resourceKind is what the path of a request names.
@@ -20,8 +18,7 @@ const (
 	formResource
 )
 
-// operation is one S3 call. A request that has a parameter or a significant header which its
-// operation does not list is refused, so nothing that a client asks for is ignored.
+// operation is one S3 call. filterRequest refuses or removes the parameters and significant headers that it does not list.
 type operation struct {
 	name     string
 	resource resourceKind
@@ -61,7 +58,7 @@ var (
 	// bucket charges the requester, and x-amz-te only offers an encoding of the response.
 	commonHeaders = []string{
 		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te",
-		expectedOwnerHeader, "x-amz-request-payer",
+		expectedOwnerHeader, "x-amz-request-payer", "content-md5",
 	}
 	payloadHeaders = []string{
 		"x-amz-decoded-content-length", "x-amz-trailer", "x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm",
@@ -150,6 +147,20 @@ var operations = []operation{
 		handle: makeDocumentReader(publicBlockDocument, "NoSuchPublicAccessBlockConfiguration")},
 	{name: "GetBucketOwnershipControls", resource: bucketResource, method: "GET", subresource: "ownershipControls", action: "GetBucketOwnershipControls",
 		handle: makeDocumentReader(ownershipDocument, "OwnershipControlsNotFoundError")},
+	{name: "GetBucketEncryption", resource: bucketResource, method: "GET", subresource: "encryption", action: "GetEncryptionConfiguration",
+		handle: makeAbsenceReader("encryption", codeNoEncryption)},
+	{name: "GetBucketReplication", resource: bucketResource, method: "GET", subresource: "replication",
+		action: "GetReplicationConfiguration", handle: makeAbsenceReader("replication", codeNoReplication)},
+	{name: "GetBucketWebsite", resource: bucketResource, method: "GET", subresource: "website", action: "GetBucketWebsite",
+		handle: makeAbsenceReader("website", codeNoWebsite)},
+	{name: "GetBucketLogging", resource: bucketResource, method: "GET", subresource: "logging", action: "GetBucketLogging",
+		handle: makeEmptyReader("BucketLoggingStatus")},
+	{name: "GetBucketNotificationConfiguration", resource: bucketResource, method: "GET", subresource: "notification",
+		action: "GetBucketNotification", handle: makeEmptyReader("NotificationConfiguration")},
+	{name: "GetBucketAccelerateConfiguration", resource: bucketResource, method: "GET", subresource: "accelerate",
+		action: "GetAccelerateConfiguration", handle: makeEmptyReader("AccelerateConfiguration")},
+	{name: "GetBucketRequestPayment", resource: bucketResource, method: "GET", subresource: "requestPayment",
+		action: "GetBucketRequestPayment", handle: (*call).getRequestPayment},
 	{name: "ListMultipartUploads", resource: bucketResource, method: "GET", subresource: "uploads", action: "ListBucketMultipartUploads", handle: (*call).listUploads,
 		parameters: []string{"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
 	{name: "ListObjectVersions", resource: bucketResource, method: "GET", subresource: "versions", action: "ListBucketVersions", handle: (*call).listVersions,
@@ -165,7 +176,7 @@ var operations = []operation{
 	{name: "PutBucketTagging", resource: bucketResource, method: "PUT", subresource: "tagging", action: "PutBucketTagging", handle: (*call).putBucketTagging,
 		maxDocumentSize: smallDocumentSize},
 	{name: "PutBucketLifecycleConfiguration", resource: bucketResource, method: "PUT", subresource: "lifecycle", action: "PutLifecycleConfiguration", handle: (*call).putBucketLifecycle,
-		maxDocumentSize: largeDocumentSize},
+		headers: []string{transitionSizeHeader}, maxDocumentSize: largeDocumentSize},
 	{name: "PutObjectLockConfiguration", resource: bucketResource, method: "PUT", subresource: "object-lock", action: "PutBucketObjectLockConfiguration", handle: (*call).putLockConfiguration,
 		maxDocumentSize: smallDocumentSize},
 	{name: "PutBucketAcl", resource: bucketResource, method: "PUT", subresource: "acl", action: "PutBucketAcl", handle: (*call).putBucketACL,
@@ -218,62 +229,11 @@ func (c *call) route() error {
 			(candidate.subresource == "" || c.request.Query.Has(candidate.subresource)) &&
 			(!candidate.isCopy || c.request.Headers.Has(copySourceHeader)) {
 			c.operation = candidate
-			if err := candidate.checkParameters(c.request.Query); err != nil {
-				return err
-			}
-			return candidate.checkHeaders(c.request.Headers)
+			return candidate.filterRequest(&c.request)
 		}
 	}
 	if c.request.Method == "POST" && resource != serviceResource {
 		return newError(codeNotImplemented, "This POST operation is not implemented.")
 	}
 	return newError(object.CodeMethodNotAllowed, "The method %.16q is not allowed on this resource.", c.request.Method)
-}
-
-func (o *operation) checkParameters(query sigv4.Fields) error {
-	for index, parameter := range query {
-		switch name := parameter.Name; {
-		case query[:index].Has(name):
-			return newError(object.CodeInvalidArgument, "The query parameter %.64q is repeated.", name)
-		case name != "" && name == o.subresource, slices.Contains(o.parameters, name):
-		case sigv4.IsSignatureParameter(name), sigv4.IsHeaderParameter(name):
-		case o.method == "GET" && (name == "bucket" || name == "key" || name == "etag"):
-			// The redirect after a POST upload appends these for the page that it loads.
-		case strings.HasPrefix(name, "x-"):
-			// S3 leaves these names, such as the SDKs' x-id, to clients.
-		default:
-			return newError(codeNotImplemented, "The query parameter or subresource %.64q is not implemented for %s.", name, o.name)
-		}
-	}
-	return nil
-}
-
-// isSignificantHeader reports whether the header name can change the meaning of a request.
-func isSignificantHeader(name string) bool {
-	return strings.HasPrefix(name, "x-amz-") || strings.HasPrefix(name, "if-") || name == "range" || name == "content-range" || name == "content-md5"
-}
-
-func (o *operation) checkHeaders(headers sigv4.Fields) error {
-	hasBody := o.streamsBody || o.maxDocumentSize > 0
-	for index, header := range headers {
-		name := header.Name
-		if !isSignificantHeader(name) {
-			continue
-		}
-		if strings.HasPrefix(name, metadataPrefix) {
-			name = metadataPrefix
-		}
-		isList := name == metadataPrefix || name == "x-amz-object-attributes"
-		switch {
-		case !isList && headers[:index].Has(name):
-			return newError(object.CodeInvalidArgument, "The header %.64q is repeated.", name)
-		case slices.Contains(commonHeaders, name), slices.Contains(o.headers, name), name == "content-md5":
-		case hasBody && slices.Contains(payloadHeaders, name):
-		case name == "x-amz-security-token":
-			return newError("InvalidToken", "Temporary credentials are not supported.")
-		default:
-			return newError(codeNotImplemented, "The header %.64q is not implemented for %s.", header.Name, o.name)
-		}
-	}
-	return nil
 }

@@ -60,6 +60,7 @@ var (
 	booleanShape   = makeValueShape("true or false", strconv.ParseBool)
 	timeShape      = makeValueShape("an RFC 3339 time", parseXMLTime)
 	tagShape       = makeStructure(makeRequired("Key", textShape), makeRequired("Value", textShape))
+	tagListShape   = makeStructure(makeList("Tag", tagShape, 0, unlimitedCount))
 )
 
 // The request documents of the S3 model, without the members that are not implemented. They also
@@ -73,7 +74,7 @@ var (
 		makeOptional("Quiet", booleanShape),
 	)
 	completionShape = makeStructure(makeList("Part", makePartShape(), 1, object.MaxPartNumber))
-	taggingShape    = makeStructure(makeRequired("TagSet", makeStructure(makeList("Tag", tagShape, 0, unlimitedCount))))
+	taggingShape    = makeStructure(makeRequired("TagSet", tagListShape))
 
 	retentionShape         = makeStructure(makeOptional("Mode", tokenShape), makeOptional("RetainUntilDate", timeShape))
 	legalHoldShape         = makeStructure(makeRequired("Status", tokenShape))
@@ -84,7 +85,7 @@ var (
 		)))),
 	)
 
-	bucketCreationShape = makeStructure(makeOptional("LocationConstraint", textShape))
+	bucketCreationShape = makeStructure(makeOptional("LocationConstraint", textShape), makeOptional("Tags", tagListShape))
 	versioningShape     = makeStructure(makeRequired("Status", tokenShape), makeOptional("MfaDelete", tokenShape))
 	ownershipShape      = makeStructure(makeRequired("Rule", makeStructure(makeRequired("ObjectOwnership", tokenShape))))
 	publicBlockShape    = makeNonEmptyStructure(

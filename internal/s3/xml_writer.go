@@ -9,7 +9,10 @@ import (
 	"ringstore/internal/catalog"
 )
 
-const s3Namespace = ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
+const (
+	xmlDeclaration = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
+	s3Namespace    = ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`
+)
 
 // xmlWriter builds a response. encoding/xml is not used because it replaces the control characters of keys.
 type xmlWriter struct {
@@ -18,7 +21,7 @@ type xmlWriter struct {
 }
 
 func newXMLWriter(root, attributes string) *xmlWriter {
-	writer := &xmlWriter{append(make([]byte, 0, 1024), `<?xml version="1.0" encoding="UTF-8"?>`+"\n"...), make([]string, 0, 4)}
+	writer := &xmlWriter{append(make([]byte, 0, 1024), xmlDeclaration...), make([]string, 0, 4)}
 	writer.openElementWithAttributes(root, attributes)
 	return writer
 }

@@ -38,7 +38,7 @@ func TestFindExpiration(t *testing.T) {
 		{"marker above older versions", Rule{ExpiredObjectDeleteMarker: true}, marker, 0},
 		{"only marker", Rule{ExpiredObjectDeleteMarker: true}, onlyMarker, 2},
 	} {
-		configuration := &Configuration{[]Rule{testCase.rule}}
+		configuration := &Configuration{Rules: []Rule{testCase.rule}}
 		if _, applies := configuration.FindExpiration(testCase.version, day); applies {
 			t.Errorf("%s: a disabled rule applies", testCase.name)
 		}
@@ -51,7 +51,7 @@ func TestFindExpiration(t *testing.T) {
 }
 
 func TestFindAbortSelectsEarliestRule(t *testing.T) {
-	configuration := &Configuration{[]Rule{
+	configuration := &Configuration{Rules: []Rule{
 		{ID: "late", IsEnabled: true, AbortUploadDays: 9},
 		{ID: "early", IsEnabled: true, AbortUploadDays: 2},
 		{ID: "other", IsEnabled: true, AbortUploadDays: 1, Filter: Filter{Prefix: "b"}},
@@ -62,7 +62,7 @@ func TestFindAbortSelectsEarliestRule(t *testing.T) {
 }
 
 func TestValidate(t *testing.T) {
-	if err := (&Configuration{[]Rule{{ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 1}}}).Validate(); err != nil {
+	if err := (&Configuration{Rules: []Rule{{ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 1}}}).Validate(); err != nil {
 		t.Error(err)
 	}
 	for name, rules := range map[string][]Rule{
@@ -76,7 +76,7 @@ func TestValidate(t *testing.T) {
 		"abort with tag":   {{AbortUploadDays: 1, Filter: Filter{Tags: []Tag{{"a", "b"}}}}},
 		"empty size range": {{ExpirationDays: 1, Filter: Filter{SizeGreaterThan: new(int64(5)), SizeLessThan: new(int64(5))}}},
 	} {
-		if (&Configuration{rules}).Validate() == nil {
+		if (&Configuration{Rules: rules}).Validate() == nil {
 			t.Errorf("%s: Validate succeeded", name)
 		}
 	}

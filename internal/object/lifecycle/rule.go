@@ -24,6 +24,8 @@ const (
 // Configuration is the lifecycle document of a bucket.
 type Configuration struct {
 	Rules []Rule
+	// HasVariedTransitionSize is S3's TransitionDefaultMinimumObjectSize=varies_by_storage_class. It affects no rule.
+	HasVariedTransitionSize bool
 }
 
 // Rule applies its actions to the versions that match Filter. A zero action field is absent, so

@@ -15,9 +15,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Rules"
-	o = append(o, 0x81, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
+	o = append(o, 0x82, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
 		o, err = z.Rules[za0001].MarshalMsg(o)
@@ -26,6 +26,9 @@ func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "HasVariedTransitionSize"
+	o = append(o, 0xb7, 0x48, 0x61, 0x73, 0x56, 0x61, 0x72, 0x69, 0x65, 0x64, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x69, 0x7a, 0x65)
+	o = msgp.AppendBool(o, z.HasVariedTransitionSize)
 	return
 }
 
@@ -74,6 +77,12 @@ func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "HasVariedTransitionSize":
+			z.HasVariedTransitionSize, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasVariedTransitionSize")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -92,6 +101,7 @@ func (z *Configuration) Msgsize() (s int) {
 	for za0001 := range z.Rules {
 		s += z.Rules[za0001].Msgsize()
 	}
+	s += 24 + msgp.BoolSize
 	return
 }
 

@@ -14,6 +14,8 @@ var (
 		DeleteObject DeleteObjectTagging DeleteObjectVersion DeleteObjectVersionTagging
 		GetBucketAcl GetBucketCORS GetBucketLocation GetBucketObjectLockConfiguration GetBucketOwnershipControls GetBucketPolicy
 		GetBucketPolicyStatus GetBucketPublicAccessBlock GetBucketTagging GetBucketUsage GetBucketVersioning GetLifecycleConfiguration
+		GetAccelerateConfiguration GetBucketLogging GetBucketNotification GetBucketRequestPayment GetBucketWebsite
+		GetEncryptionConfiguration GetReplicationConfiguration
 		GetObject GetObjectAcl GetObjectLegalHold GetObjectRetention GetObjectTagging GetObjectVersion GetObjectVersionAcl GetObjectVersionTagging
 		ListAllMyBuckets ListBucket ListBucketMultipartUploads ListBucketVersions ListMultipartUploadParts
 		PutBucketAcl PutBucketCORS PutBucketObjectLockConfiguration PutBucketOwnershipControls PutBucketPolicy
@@ -22,9 +24,7 @@ var (
 
 	// unimplementedActions belong to operations of Amazon S3 that are refused for everyone, so a Deny of one holds.
 	unimplementedActions = splitNames(`
-		DeleteBucketWebsite GetBucketLogging GetBucketNotification GetBucketRequestPayment GetBucketWebsite
-		GetAccelerateConfiguration GetAnalyticsConfiguration GetEncryptionConfiguration GetIntelligentTieringConfiguration
-		GetInventoryConfiguration GetMetricsConfiguration GetReplicationConfiguration
+		DeleteBucketWebsite GetAnalyticsConfiguration GetIntelligentTieringConfiguration GetInventoryConfiguration GetMetricsConfiguration
 		GetObjectTorrent GetObjectVersionForReplication GetObjectVersionTorrent
 		PutBucketLogging PutBucketNotification PutBucketRequestPayment PutBucketWebsite
 		PutAccelerateConfiguration PutAnalyticsConfiguration PutEncryptionConfiguration PutIntelligentTieringConfiguration

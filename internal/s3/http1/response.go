@@ -2,6 +2,7 @@ package http1
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -32,7 +33,9 @@ type response struct {
 	unsentHeaders sigv4.Fields
 	// unsentBytes is the part of Content-Length that has not been written.
 	unsentBytes int64
-	writeErr    error
+	// isUnsized means that the body is chunked or, for HTTP/1.0, ends with the connection.
+	isUnsized bool
+	writeErr  error
 }
 
 // StartResponse sets the head of the response, which the first Write sends. headers must not change until
@@ -46,11 +49,32 @@ func (e *Exchange) StartResponse(status int, headers sigv4.Fields) {
 	}
 }
 
+// StartUnsizedResponse is StartResponse for a small body of unknown length, which ends when the handler returns.
+func (e *Exchange) StartUnsizedResponse(status int, headers sigv4.Fields) {
+	e.StartResponse(status, headers)
+	e.isUnsized, e.isLast, e.writeErr = true, e.isLast || e.isHTTP10, nil
+}
+
+func (e *Exchange) isChunkedResponse() bool { return e.isUnsized && !e.isHTTP10 }
+
 // Write sends the head if it is unsent, and then data, without buffering.
 func (e *Exchange) Write(data []byte) (int, error) {
-	if e.unsentBytes -= int64(len(data)); e.writeErr == nil && e.unsentBytes < 0 {
+	framed := data
+	if !e.isUnsized {
+		e.unsentBytes -= int64(len(data))
+	} else if e.isChunkedResponse() && len(data) > 0 {
+		framed = fmt.Appendf(nil, "%x\r\n%s\r\n", len(data), data)
+	}
+	if e.writeErr == nil && e.unsentBytes < 0 {
 		e.writeErr = errBodyTooLong
 	}
+	if err := e.writeFramed(framed); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (e *Exchange) writeFramed(data []byte) error {
 	rest := data
 	if e.writeErr == nil && e.unsentStatus != 0 {
 		if len(data) <= maxJoinedSize {
@@ -61,10 +85,7 @@ func (e *Exchange) Write(data []byte) (int, error) {
 	if e.writeErr == nil && len(rest) > 0 {
 		e.writeErr = e.connection.writeBytes(rest)
 	}
-	if e.writeErr != nil {
-		return 0, e.writeErr
-	}
-	return len(data), nil
+	return e.writeErr
 }
 
 func (e *Exchange) writeHead(body []byte) error {
@@ -77,6 +98,9 @@ func (e *Exchange) writeHead(body []byte) error {
 		if isValidField(field) {
 			head = appendField(head, field.Name, field.Value)
 		}
+	}
+	if e.isChunkedResponse() {
+		head = appendField(head, "Transfer-Encoding", "chunked")
 	}
 	if e.isLast {
 		head = appendField(head, "Connection", "close")
@@ -93,8 +117,11 @@ func appendField(head []byte, name, value string) []byte {
 
 // finishResponse reports whether a whole response has been sent.
 func (e *Exchange) finishResponse() bool {
-	_, err := e.Write(nil)
-	return e.hasStarted && err == nil && e.unsentBytes == 0
+	var lastChunk []byte
+	if e.isChunkedResponse() {
+		lastChunk = []byte("0\r\n\r\n")
+	}
+	return e.writeFramed(lastChunk) == nil && e.hasStarted && e.unsentBytes == 0
 }
 
 func (e *Exchange) refuse(refusal *protocolError) {

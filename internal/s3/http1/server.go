@@ -146,6 +146,7 @@ func (c *connection) run() {
 		if value := recover(); value != nil {
 			s.Logger.Error("http: handler panicked", "remote_address", c.remoteAddress, "value", value, "stack", string(debug.Stack()))
 		}
+		c.socket.credit.waitUntilSent(s.StallTimeout)
 		_ = c.stream.Close()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -40,6 +40,11 @@ func handleTestRequest(e *Exchange) {
 	switch e.RawPath {
 	case "/refuse":
 		sendText(e, 403, "refused")
+	case "/unsized":
+		e.StartUnsizedResponse(200, nil)
+		for _, text := range []string{"a", "", "bc"} {
+			_, _ = io.WriteString(e, text)
+		}
 	case "/panic":
 		panic("test")
 	case "/short", "/long-body":
@@ -114,6 +119,8 @@ const putHead = "PUT / HTTP/1.1\r\nHost: h\r\n"
 var framingTests = map[string]string{
 	"GET /a/../b%2F?c=d HTTP/1.1\r\nhOsT:\th \r\n\r\n":         "200 /a/../b%2Fc=d|200 /next",
 	"GET http://h/a?b HTTP/1.1\r\nHost: other\r\n\r\n":         "200 /ab|200 /next",
+	"GET /unsized HTTP/1.1\r\nHost: h\r\n\r\n":                 "200 abc|200 /next",
+	"GET /unsized HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n":  "200 abc",
 	"GET / HTTP/1.0\r\n\r\n":                                   "200 /",
 	"GET / HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n":         "200 /|200 /next",
 	putHead + "Connection: a, Close\r\n\r\n":                   "200 /",
@@ -223,7 +230,7 @@ func TestStalledRequests(t *testing.T) {
 
 func TestStalledResponse(t *testing.T) {
 	failures := make(chan error, 1)
-	client := startServer(t, &Server{StallTimeout: 5 * shortTimeout, Handle: func(e *Exchange) {
+	client := startServer(t, &Server{StallTimeout: shortTimeout, Handle: func(e *Exchange) {
 		e.StartResponse(200, sigv4.Fields{{Name: "Content-Length", Value: "999999999999"}})
 		var err error
 		for chunk := make([]byte, 1<<20); err == nil; {

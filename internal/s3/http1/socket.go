@@ -21,6 +21,7 @@ const minProgressBytes = 8 << 10
 type socket struct {
 	*net.TCPConn
 	input, output direction
+	credit        deliveryCredit
 	// batch, if not nil, collects the writes.
 	batch *buffer.Buffer
 }
@@ -35,6 +36,8 @@ type direction struct {
 	setDeadline func(time.Time) error
 	// attempt is attemptTransfer, bound once.
 	attempt func(descriptor uintptr) bool
+	// mayExtend, if not nil, reports whether to add renewal to a budget that is spent.
+	mayExtend func() bool
 
 	// budget is the remaining time to wait. If renewal is not zero, it replaces budget after each minProgressBytes.
 	budget, renewal time.Duration
@@ -63,6 +66,7 @@ func newSocket(accepted net.Conn, stallTimeout time.Duration) (*socket, error) {
 		output:  direction{transfer: rawio.Write, poll: raw.Write, setDeadline: tcp.SetWriteDeadline, budget: stallTimeout, renewal: stallTimeout},
 	}
 	s.input.attempt, s.output.attempt = s.input.attemptTransfer, s.output.attemptTransfer
+	s.credit.raw, s.output.mayExtend = raw, s.credit.spendCredit
 	return s, nil
 }
 
@@ -97,7 +101,7 @@ func (s *socket) Write(data []byte) (total int, err error) {
 func (d *direction) transferOnce(data []byte) (int, error) {
 	d.data, d.byteCount, d.waitingSince = data, 0, time.Time{}
 	err := d.poll(d.attempt)
-	for errors.Is(err, os.ErrDeadlineExceeded) && (d.waitingSince.IsZero() || time.Since(d.waitingSince) < d.budget) {
+	for errors.Is(err, os.ErrDeadlineExceeded) && (d.waitingSince.IsZero() || time.Since(d.waitingSince) < d.budget || d.extendBudget()) {
 		d.deadline = time.Time{}
 		if err = d.setDeadline(d.deadline); err == nil {
 			err = d.poll(d.attempt)
@@ -112,6 +116,14 @@ func (d *direction) transferOnce(data []byte) (int, error) {
 		d.budget -= time.Since(d.waitingSince)
 	}
 	return d.byteCount, err
+}
+
+func (d *direction) extendBudget() bool {
+	if d.mayExtend == nil || !d.mayExtend() {
+		return false
+	}
+	d.budget += d.renewal
+	return true
 }
 
 // attemptTransfer returns false to wait until the descriptor is ready.

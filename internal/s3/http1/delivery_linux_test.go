@@ -1,0 +1,32 @@
+package http1
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The client reads twice the minimum, which frees too little of the send buffer to make the socket writable.
+func TestSlowDownloadAboveMinimumRate(t *testing.T) {
+	const bodySize, slowReadCount = 16 << 20, 20
+	body := strings.Repeat("a", bodySize)
+	client := startServer(t, &Server{StallTimeout: shortTimeout, Handle: func(e *Exchange) { sendText(e, 200, body) }})()
+	_, _ = io.WriteString(client, nextRequest)
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	for range slowReadCount {
+		if _, err := io.CopyN(io.Discard, response.Body, 2*minProgressBytes); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(shortTimeout)
+	}
+	if byteCount, err := io.Copy(io.Discard, response.Body); err != nil {
+		t.Errorf("the body ended after byte_count=%d more: %v", byteCount, err)
+	}
+}
