@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"slices"
 	"time"
 
 	"ringstore/internal/catalog"
@@ -21,16 +22,19 @@ const (
 	handoverRetention = time.Minute
 )
 
-// collectHandovers asks the other primaries, because only they can have coordinated the shard.
+// collectHandovers asks the other primaries, and a coordinator that a move has just taken off the list.
 func (s *shard) collectHandovers() error {
 	placement, err := s.server.Maps.Current().Locate(s.key.makeHeaderKey())
 	if err != nil {
 		return err
 	}
-	primaries := placement.Primaries()
-	return sched.TryEach(s.runtime, len(primaries), len(primaries), func(index int) error {
-		for offset := 0; primaries[index] != s.ballot.Device; {
-			updates := s.fetchHandover(placement, primaries[index], offset)
+	devices := placement.Primaries()
+	if former := s.leader.FormerCoordinator(); former != 0 && !slices.Contains(devices, former) {
+		devices = append(slices.Clip(devices), former)
+	}
+	return sched.TryEach(s.runtime, len(devices), len(devices), func(index int) error {
+		for offset := 0; devices[index] != s.ballot.Device; {
+			updates := s.fetchHandover(placement, devices[index], offset)
 			if err := validateUpdates(updates); err != nil || len(updates) == 0 {
 				return err
 			}

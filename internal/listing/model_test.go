@@ -99,6 +99,8 @@ type modelLeader struct {
 
 func (l modelLeader) IsCurrent() bool { return l.partition.latest.Ballot == l.ballot }
 
+func (l modelLeader) FormerCoordinator() ring.DeviceID { return 0 }
+
 func (l modelLeader) checkBallot() error {
 	if !l.IsCurrent() {
 		return rpc.Errorf(rpc.CodeNotLeader, "ballot=%v has ended", l.ballot)

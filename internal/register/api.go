@@ -23,6 +23,8 @@ type Input struct {
 	Command []byte
 	// Current is the latest state. An absent key is a tombstone without a Value.
 	Current State
+	// WrittenAt is the Record.WrittenAt of Current.
+	WrittenAt int64
 	// Version lies between the versions of the current and the next record. Several commands may share one.
 	Version version.Version
 	// Map is at least as new as the revision under which the command was authorized.
@@ -145,6 +147,9 @@ type Leader interface {
 	Observe() version.Version
 	// IsCurrent reports whether the ballot is not known to have ended. It never blocks.
 	IsCurrent() bool
+	// FormerCoordinator returns the last coordinator of an earlier placement epoch if this device has succeeded it
+	// recently, and otherwise 0. It may have left the list. FormerCoordinator never blocks.
+	FormerCoordinator() ring.DeviceID
 	// Modify updates at most MaxBatchSize distinct keys with one round of proposals, each key on
 	// its own. modify receives the latest chosen record of keys[index], where an absent key is a
 	// tombstone with the zero Version and inherited History bounds, and returns the next state or

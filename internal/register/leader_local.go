@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringstore/internal/catalog"
+	"ringstore/internal/ring"
 	"ringstore/internal/rpc"
 	"ringstore/internal/version"
 )
@@ -12,6 +13,14 @@ import (
 
 // Observe implements Leader.
 func (l *leader) Observe() version.Version { return l.observeVersion() }
+
+// FormerCoordinator implements Leader.
+func (l *leader) FormerCoordinator() ring.DeviceID {
+	if latest := l.replica.succession.Load(); latest != nil && l.server.environment.Runtime.Now().Before(latest.expiresAt) {
+		return latest.formerCoordinator
+	}
+	return 0
+}
 
 // Modify implements Leader.
 func (l *leader) Modify(keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State) error {

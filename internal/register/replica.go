@@ -32,6 +32,8 @@ type replica struct {
 	leader  atomic.Pointer[leader]
 	// lastMerged is the ballot of this replica that has merged last.
 	lastMerged atomic.Pointer[leader]
+	// succession is set by the first ballot of this replica in a placement epoch.
+	succession atomic.Pointer[succession]
 	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
 	isMaintaining atomic.Bool
 	// feedLock guards droppedThrough, which is at or above every change that the Feed has reported dropped.

@@ -228,7 +228,10 @@ func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	}):
 		update.reply.Status = statusMissingCopies
 	default:
-		input := Input{update.Key, update.Command, d.record.State, d.version, m, clusterTime, now, update.caller}
+		input := Input{
+			Key: update.Key, Command: update.Command, Current: d.record.State, WrittenAt: d.record.WrittenAt, Version: d.version,
+			Map: m, ClusterTime: clusterTime, ReferenceTime: now, Caller: update.caller,
+		}
 		if err := d.applyCommand(l.server.machine, input, update); err != nil {
 			return err
 		}
