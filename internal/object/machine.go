@@ -141,7 +141,7 @@ var (
 // modifyObject returns the operation that runs modify on update.value.
 func modifyObject(modify func(u *update) error) operation {
 	return func(u *update) (*register.State, error) {
-		if err := u.value.decodeState(&u.input.Current); err != nil {
+		if err := u.value.decodeRecord(&register.Record{State: u.input.Current, WrittenAt: u.input.WrittenAt}); err != nil {
 			return nil, err
 		}
 		canSpillUploads := u.value.canSpillUploads()

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/catalog"
 	"ringstore/internal/catalog/catalogtest"
 	"ringstore/internal/object/lifecycle"
+	"ringstore/internal/register"
 	"ringstore/internal/sched"
 )
 
@@ -265,20 +266,29 @@ func TestMachineRefusesRestoreOfChangedKey(t *testing.T) {
 
 func TestRestoreOfFormatVersion1(t *testing.T) {
 	null := descriptor{Timestamp: 10, IsNull: true, Size: 1, Blob: blob.Ref{Size: 1}, TrashedAt: 1, TrashedBy: ExpireVersion}
+	withID := null
+	withID.IsNull = false
 	for name, testCase := range map[string]struct {
 		value         objectValue
+		writtenAt     int64
 		restoredCount int
 	}{
-		"no later write":          {objectValue{LastTimestamp: 10}, 1},
-		"overwritten and deleted": {objectValue{LastTimestamp: 20}, 0},
-		"later version":           {objectValue{LastTimestamp: 20, Versions: []descriptor{{Timestamp: 20}}}, 1},
-		"later upload":            {objectValue{LastTimestamp: 20, Uploads: []openUpload{{Timestamp: 20}}}, 1},
+		"no later write":          {objectValue{LastTimestamp: 10}, 3000, 1},
+		"overwritten and deleted": {objectValue{LastTimestamp: 20}, 3000, 0},
+		"deleted":                 {objectValue{LastTimestamp: 10}, 60_000, 0},
+		"deleted by ID":           {objectValue{LastTimestamp: 10, Trash: []descriptor{withID}}, 60_000, 0},
+		"version with an ID":      {objectValue{LastTimestamp: 10, Trash: []descriptor{withID}}, 3000, 1},
+		"later version":           {objectValue{LastTimestamp: 20, Versions: []descriptor{{Timestamp: 20}}}, 60_000, 1},
+		"upload before expiry":    {objectValue{LastTimestamp: 20, Uploads: []openUpload{{Timestamp: 20}}}, 3000, 1},
+		"deleted before upload":   {objectValue{LastTimestamp: 20, Uploads: []openUpload{{Timestamp: 20}}}, 60_000, 0},
 	} {
-		testCase.value.Trash = []descriptor{null}
-		state := testCase.value.encodeState()
-		state.Value[0] = 1
+		if testCase.value.Trash == nil {
+			testCase.value.Trash = []descriptor{null}
+		}
+		record := &register.Record{State: *testCase.value.encodeState(), WrittenAt: testCase.writtenAt}
+		record.State.Value[0] = 1
 		var value objectValue
-		checkCode(t, value.decodeState(state), "")
+		checkCode(t, value.decodeRecord(record), "")
 		planner := restorePlanner{
 			value: &value, versions: value.Versions, trash: value.Trash,
 			findDueRule: func(*descriptor, int, bool) (string, bool) { return "", false },
