@@ -93,7 +93,8 @@ func (t *transaction) startDevices(start *Start) error {
 func (s *State) issueIncarnation(device *catalog.Device, found control.Position) control.StartedDevice {
 	recorded := s.ledger.Positions[device.ID]
 	if recorded.Incarnation == 0 && max(found.Incarnation, device.Incarnation) <= 1 {
-		return control.StartedDevice{Incarnation: 1, IsFirst: true}
+		// Two copies of a new node may start at once, so no incarnation is issued twice.
+		return control.StartedDevice{Incarnation: device.Incarnation + 1, IsFirst: true}
 	}
 	// A disk that persisted the incarnation of a loss and then stopped is above its recorded position,
 	// so the loss is reported again until that incarnation is confirmed.

@@ -33,14 +33,14 @@ func TestIncarnations(t *testing.T) {
 		isConfirmed      bool
 	}{
 		{"first start", 0, 0, control.StartedDevice{Incarnation: 1, IsFirst: true}, false},
-		{"first start again", 1, 0, control.StartedDevice{Incarnation: 1, IsFirst: true}, true},
-		{"intact", 1, 10, control.StartedDevice{Incarnation: 2}, false},
-		{"stopped before it persisted the incarnation", 1, 10, control.StartedDevice{Incarnation: 3}, true},
-		{"image of an earlier incarnation", 1, 99, control.StartedDevice{Incarnation: 4, HasLostData: true}, false},
-		{"stopped before it confirmed the loss", 4, 99, control.StartedDevice{Incarnation: 5, HasLostData: true}, true},
-		{"rollback within an incarnation", 5, 9, control.StartedDevice{Incarnation: 6, HasLostData: true}, true},
-		{"empty", 0, 0, control.StartedDevice{Incarnation: 7, HasLostData: true}, true},
-		{"intact after a loss", 7, 11, control.StartedDevice{Incarnation: 8}, true},
+		{"first start again", 1, 0, control.StartedDevice{Incarnation: 2, IsFirst: true}, true},
+		{"intact", 2, 10, control.StartedDevice{Incarnation: 3}, false},
+		{"stopped before it persisted the incarnation", 2, 10, control.StartedDevice{Incarnation: 4}, true},
+		{"image of an earlier incarnation", 2, 99, control.StartedDevice{Incarnation: 5, HasLostData: true}, false},
+		{"stopped before it confirmed the loss", 5, 99, control.StartedDevice{Incarnation: 6, HasLostData: true}, true},
+		{"rollback within an incarnation", 6, 9, control.StartedDevice{Incarnation: 7, HasLostData: true}, true},
+		{"empty", 0, 0, control.StartedDevice{Incarnation: 8, HasLostData: true}, true},
+		{"intact after a loss", 8, 11, control.StartedDevice{Incarnation: 9}, true},
 	}
 	for _, step := range steps {
 		started := d.StartDevice(6, control.Position{Incarnation: step.foundIncarnation, Sequence: step.foundSequence})
@@ -52,13 +52,22 @@ func TestIncarnations(t *testing.T) {
 		}
 		d.Restart()
 	}
-	if lost := d.Map().Devices[6].LostIncarnation; lost != 7 {
-		t.Errorf("lost_incarnation=%d, expected 7", lost)
+	if lost := d.Map().Devices[6].LostIncarnation; lost != 8 {
+		t.Errorf("lost_incarnation=%d, expected 8", lost)
 	}
-	superseded := []control.DevicePosition{{Device: 6, Position: control.Position{Incarnation: 7}}}
+	superseded := []control.DevicePosition{{Device: 6, Position: control.Position{Incarnation: 8}}}
 	d.Execute(state.Command{Node: 6, Confirm: &control.ConfirmRequest{Devices: superseded}}, rpc.CodeConflict)
 	d.Execute(state.Command{Node: 1, Start: &state.Start{Found: superseded}}, rpc.CodeForbidden)
 	d.Execute(state.Command{Node: 99, Start: &state.Start{}}, rpc.CodeForbidden)
+}
+
+func TestOneOfTwoSimultaneousFirstStartsIsConfirmed(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	d.ChangeMembership(control.MembershipChange{AddNodes: []control.NodeSpec{statetest.MakeNodeSpec(6)}}, 0)
+	first, second := d.StartDevice(6, control.Position{}), d.StartDevice(6, control.Position{})
+	d.ConfirmDevice(6, second.Incarnation, 10)
+	superseded := []control.DevicePosition{{Device: 6, Position: control.Position{Incarnation: first.Incarnation}}}
+	d.Execute(state.Command{Node: 6, Confirm: &control.ConfirmRequest{Devices: superseded}}, rpc.CodeConflict)
 }
 
 func TestMembershipChangeIsAtomic(t *testing.T) {
