@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"ringstore/internal/cli"
+	"ringstore/internal/app/cli"
 )
 
 func main() { os.Exit(cli.Run(os.Args[1:])) }

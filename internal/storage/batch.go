@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"ringstore/internal/sched"
+	"ringstore/internal/base/sched"
 )
 
 // OperationKind selects the effect of an Operation. The values are part of the log format.

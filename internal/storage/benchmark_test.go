@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringstore/internal/sched"
-	"ringstore/internal/testutil"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/testing/testutil"
 )
 
 func openDevice(t testing.TB, options Options) *Device {

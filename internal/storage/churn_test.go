@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringstore/internal/sched"
-	"ringstore/internal/testutil"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/testing/testutil"
 )
 
 // BenchmarkChurn replaces uniformly chosen 4 KiB blobs as fast as the device accepts them.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/sched"
+	"ringstore/internal/base/sched"
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
 )

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 // crashPoint is the state of the filesystem before one call.

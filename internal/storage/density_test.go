@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 var densityObjectCount = flag.Int("density-objects", 1_500_000, "objects that BenchmarkDensity stores")

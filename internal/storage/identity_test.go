@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 func TestOpenRefusesWrongDirectory(t *testing.T) {

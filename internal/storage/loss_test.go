@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 // buildUncompactedDevice returns the whole workload in several segments, with half of it in index tables.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ringstore/internal/rawio"
-	"ringstore/internal/sched"
-	"ringstore/internal/testutil"
+	"ringstore/internal/base/rawio"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/testing/testutil"
 )
 
 // BenchmarkPaced pauses after each commit or read, as a node at an ordinary rate does. Then waking threads is most of the cost.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"ringstore/internal/buffer"
+	"ringstore/internal/base/buffer"
 )
 
 var keyPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"ringstore/internal/buffer"
+	"ringstore/internal/base/buffer"
 )
 
 const pendingChunkBytes = 256 << 10

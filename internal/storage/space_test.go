@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringstore/internal/sched"
-	"ringstore/internal/testutil"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/testing/testutil"
 )
 
 func expectContents(t *testing.T, device *Device, expected contents) {

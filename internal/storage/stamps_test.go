@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"ringstore/internal/sched"
-	"ringstore/internal/testutil"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/testing/testutil"
 )
 
 // A repeated put that is taken for a first one leaves the replaced bytes counted as live.

@@ -2,7 +2,7 @@
 // space of blobs, changed together by atomic batches.
 package storage
 
-import "ringstore/internal/storage/storageerr"
+import "ringstore/internal/base/storageerr"
 
 // Errors of a Store, which package storageerr describes.
 var (

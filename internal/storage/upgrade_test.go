@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 // loadFormat3Devices returns states that release 20e8039 left while it ran workloadBatches: three during the sync

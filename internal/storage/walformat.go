@@ -3,7 +3,7 @@ package storage
 import (
 	"github.com/zeebo/xxh3"
 
-	"ringstore/internal/buffer"
+	"ringstore/internal/base/buffer"
 )
 
 // docs/storage.md gives the byte layout of the write-ahead log.

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"ringstore/internal/cpuload"
+	"ringstore/internal/base/cpuload"
 )
 
 const (

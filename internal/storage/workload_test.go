@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringstore/internal/sched"
+	"ringstore/internal/base/sched"
 )
 
 const (

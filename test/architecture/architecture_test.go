@@ -15,32 +15,29 @@ import (
 
 const sourceDirectory = "../../internal"
 
-// layers lists the top-level packages from the lowest layer up. A package imports none of a higher layer.
-var layers = []string{
-	"guard sched buffer rawio cpuload version ring catalog control config storage rpc pki sigv4 checksum telemetry accesslog activity enrollment sim testutil",
-	"blob register",
-	"object listing redundancy fence",
-	"s3 daemon node controller admin",
-	"cli devcluster bench scenario console",
-}
+// layers lists the directories of sourceDirectory from the lowest layer up. A package imports none of a higher layer.
+var layers = []string{"base", "transport", "cluster", "testing", "storage", "replication", "domain", "service", "tools", "app"}
+
+// withoutStorage lists the services that must not open a disk.
+var withoutStorage = []string{"service/s3/", "service/daemon/"}
 
 // restrictedNames maps each identifier that can destroy data to the only packages, files or functions that use it.
 var restrictedNames = map[string][]string{
-	"DeleteBlob":             {"fence/blob_removal.go:buildRemoval"},
-	"SetBlobHeader":          {"fence/blob_removal.go:setTrashedAt"},
-	"CommitRemoval":          {"fence/blob_removal.go:commitRemoval"},
-	"ExecuteRecordRemoval":   {"fence/records.go:commitRecordRemoval"},
-	"ExecuteRemoval":         {"fence/versions.go:executeVersion"},
-	"RaiseFence":             {"fence/blob_removal.go:raiseFences"},
+	"DeleteBlob":             {"domain/removal/blob_removal.go:buildRemoval"},
+	"SetBlobHeader":          {"domain/removal/blob_removal.go:setTrashedAt"},
+	"CommitRemoval":          {"domain/removal/blob_removal.go:commitRemoval"},
+	"ExecuteRecordRemoval":   {"domain/removal/records.go:commitRecordRemoval"},
+	"ExecuteRemoval":         {"domain/removal/versions.go:executeVersion"},
+	"RaiseFence":             {"domain/removal/blob_removal.go:raiseFences"},
 	"OperationDelete":        {"storage/"},
 	"OperationDeleteBlob":    {"storage/"},
 	"OperationSetBlobHeader": {"storage/"},
 	// An Install replaces the records of a replica with those of a later checkpoint.
-	"removeRecordLocked": {"register/removal.go:ExecuteRecordRemoval", "register/replica_checkpoint.go:switchPartLocked"},
+	"removeRecordLocked": {"replication/register/removal.go:ExecuteRecordRemoval", "replication/register/replica_checkpoint.go:switchPartLocked"},
 	// Only removeRecordLocked deletes a record. The others delete entries of their own indexes.
 	"Delete": {
-		"register/replica.go:removeRecordLocked", "register/replica.go:putRecordLocked", "register/replica_checkpoint.go:pruneChanges",
-		"redundancy/progress_store.go", "fence/trash.go", "fence/audit.go", "fence/log_intent.go", "fence/log_trim.go", "storage/",
+		"replication/register/replica.go:removeRecordLocked", "replication/register/replica.go:putRecordLocked", "replication/register/replica_checkpoint.go:pruneChanges",
+		"domain/repair/progress_store.go", "domain/removal/trash.go", "domain/removal/audit.go", "domain/removal/log_intent.go", "domain/removal/log_trim.go", "storage/",
 	},
 }
 
@@ -59,39 +56,36 @@ func parseSources(t *testing.T) map[string]*ast.File {
 	return files
 }
 
-func getTopLevelPackage(name string) string { return strings.Split(name, "/")[0] }
+func getLayer(name string) string { return strings.Split(name, "/")[0] }
 
-func listInternalImports(file *ast.File) (packages []string) {
+func listImportedLayers(file *ast.File) (importedLayers []string) {
 	for _, imported := range file.Imports {
 		if name, isInternal := strings.CutPrefix(strings.Trim(imported.Path.Value, `"`), "ringstore/internal/"); isInternal {
-			packages = append(packages, getTopLevelPackage(name))
+			importedLayers = append(importedLayers, getLayer(name))
 		}
 	}
-	return packages
-}
-
-func findLayer(packageName string) int {
-	return slices.IndexFunc(layers, func(layer string) bool { return slices.Contains(strings.Fields(layer), packageName) })
+	return importedLayers
 }
 
 func TestImportsFollowTheLayers(t *testing.T) {
 	for name, file := range parseSources(t) {
-		importer := getTopLevelPackage(name)
-		if findLayer(importer) < 0 {
-			t.Fatalf("layers lacks package=%s", importer)
+		importer := getLayer(name)
+		if slices.Index(layers, importer) < 0 {
+			t.Fatalf("layers lacks directory=%s", importer)
 		}
-		for _, imported := range listInternalImports(file) {
-			if findLayer(imported) > findLayer(importer) || imported == "storage" && (importer == "s3" || importer == "daemon") {
-				t.Errorf("%s may not import package=%s", name, imported)
+		isWithoutStorage := slices.ContainsFunc(withoutStorage, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+		for _, imported := range listImportedLayers(file) {
+			if slices.Index(layers, imported) > slices.Index(layers, importer) || imported == "storage" && isWithoutStorage {
+				t.Errorf("%s may not import layer=%s", name, imported)
 			}
 		}
 	}
 }
 
-func TestOnlyTheFenceRemovesData(t *testing.T) {
+func TestOnlyPackageRemovalDestroysData(t *testing.T) {
 	files, canBuildBatch, isUsed := parseSources(t), map[string]bool{}, map[string]bool{}
 	for name, file := range files {
-		if slices.Contains(listInternalImports(file), "storage") {
+		if slices.Contains(listImportedLayers(file), "storage") {
 			canBuildBatch[path.Dir(name)] = true
 		}
 	}

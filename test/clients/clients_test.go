@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 var clientTests = map[string]func(*fixture){

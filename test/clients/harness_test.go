@@ -25,10 +25,10 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/config"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 const (

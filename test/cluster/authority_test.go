@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/bench"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/pki"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/tools/bench"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/transport/pki"
 )
 
 func TestAuthorityIsReplacedWithoutClientError(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ringstore/internal/bench"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/bench"
+	"ringstore/internal/tools/devcluster"
 )
 
 // The nodes stop in order and their logs are whole, so only the devices can tell that something is missing.

@@ -8,10 +8,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"ringstore/internal/config"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/fence"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 func TestOversizedPutLeavesNoDeviceFull(t *testing.T) {
@@ -37,7 +37,7 @@ func TestOversizedPutLeavesNoDeviceFull(t *testing.T) {
 		t.Fatal("a PUT of twice the capacity of a device succeeded")
 	}
 	h.waitUntil("a PUT succeeds", func() bool { return putObject(1) == nil })
-	h.waitForLogEntry(fence.ActionRemoved, fence.ReasonAbandoned)
+	h.waitForLogEntry(removal.ActionRemoved, removal.ReasonAbandoned)
 	h.waitUntil("all devices are empty", func() bool { return h.countDevicesBelow(capacityBytes/8) == 5 })
 	h.requireNoError(putObject(capacityBytes / 2))
 }

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/bench"
-	"ringstore/internal/devcluster"
+	"ringstore/internal/tools/bench"
+	"ringstore/internal/tools/devcluster"
 )
 
 func applyToAll(processes []*devcluster.Process, action func(*devcluster.Process) error) (err error) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/bench"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/bench"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 // harness is a cluster with both policies, and a load generator that verifies every answer.

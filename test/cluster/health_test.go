@@ -3,8 +3,8 @@ package cluster_test
 import (
 	"testing"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/devcluster"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/tools/devcluster"
 )
 
 func TestDisksAreReplacedByTheRunbookWhileMostDaemonsArePaused(t *testing.T) {

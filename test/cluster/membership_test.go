@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/control"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/testutil"
 )
 
 func hasFinding(report *admin.Report, code string) bool {
@@ -38,11 +38,11 @@ func TestNodeThatNoPeerReachesIsNotHealthy(t *testing.T) {
 
 func TestDisproportionateJoinAwaitsApproval(t *testing.T) {
 	h := startRunbookHarness(t, nil)
-	var change control.MembershipChange
+	var change controlapi.MembershipChange
 	for index, node := range h.Nodes() {
-		change.Rezone = append(change.Rezone, control.NodeZone{Node: node.Name, Zone: fmt.Sprint("rack", index%2)})
+		change.Rezone = append(change.Rezone, controlapi.NodeZone{Node: node.Name, Zone: fmt.Sprint("rack", index%2)})
 	}
-	testutil.MustSucceed(h.Admin.Administer(control.AdminChange{ChangeMembership: &change}))
+	testutil.MustSucceed(h.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change}))
 	h.runCommand("ring progress --wait", 0, "0 partitions to move")
 
 	// A third zone must hold a voter of every partition, whatever its weight.

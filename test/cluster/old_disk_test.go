@@ -20,13 +20,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/catalog"
-	"ringstore/internal/config"
-	"ringstore/internal/control"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 const (
@@ -131,7 +131,7 @@ func (f *keyFixture) rollBackDuringOutage(write func(), others ...*devcluster.Pr
 	image := f.copyRunningNode(node)
 	write()
 	// Checkpoints take the writes out of the change index, and peers record the positions.
-	time.Sleep(5 * control.HeartbeatInterval)
+	time.Sleep(5 * controlapi.HeartbeatInterval)
 	f.requireNoError(applyToAll(append(others, node), (*devcluster.Process).Kill))
 	f.requireNoError(node.ReplaceDataDirectory(image))
 	f.requireNoError(applyToAll(append(f.Controllers(), node), (*devcluster.Process).Start))

@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/bench"
-	"ringstore/internal/catalog"
-	"ringstore/internal/config"
-	"ringstore/internal/control"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/fence"
-	"ringstore/internal/register"
-	"ringstore/internal/ring"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/tools/bench"
+	"ringstore/internal/tools/devcluster"
 )
 
 func (h *harness) waitUntil(description string, isDone func() bool) {
@@ -26,7 +26,7 @@ func (h *harness) waitUntil(description string, isDone func() bool) {
 	}
 }
 
-func (h *harness) waitForLogEntry(action fence.Action, reason fence.Reason) {
+func (h *harness) waitForLogEntry(action removal.Action, reason removal.Reason) {
 	h.t.Helper()
 	h.waitUntil("the log has action="+string(action)+" reason="+string(reason), func() bool {
 		log, err := h.Admin.QueryRemovalLog(h.t.Context(), admin.RemovalQuery{Action: action, Reason: reason, Limit: 1})
@@ -41,10 +41,10 @@ func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
 	node := h.Nodes()[0]
 	h.runLoad(node.Kill)
 	h.runLoad(node.Start)
-	h.waitForLogEntry(fence.ActionRemoved, fence.ReasonGarbage)
+	h.waitForLogEntry(removal.ActionRemoved, removal.ReasonGarbage)
 	h.runLoad(nil)
-	for _, reason := range []fence.Reason{fence.ReasonSurplus, fence.Reason(register.ReasonSurplus), fence.Reason(register.ReasonTombstone)} {
-		h.waitForLogEntry(fence.ActionRemoved, reason)
+	for _, reason := range []removal.Reason{removal.ReasonSurplus, removal.Reason(register.ReasonSurplus), removal.Reason(register.ReasonTombstone)} {
+		h.waitForLogEntry(removal.ActionRemoved, reason)
 	}
 	h.waitUntil("every object is on its primaries", func() bool {
 		result, err := h.Admin.VerifyCluster(t.Context(), 100, func(int, int) {})
@@ -62,14 +62,14 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	h := startHarness(t, devcluster.Options{Settings: settings}, nil)
 	m, err := h.Admin.FetchMap(t.Context())
 	h.requireNoError(err)
-	administerBuckets := func(makeChange func(*control.PurgeSelector) control.AdminChange) {
+	administerBuckets := func(makeChange func(*controlapi.PurgeSelector) controlapi.AdminChange) {
 		for bucket := range m.AllBuckets() {
-			_, err := h.Admin.Administer(makeChange(&control.PurgeSelector{Bucket: bucket.ID}))
+			_, err := h.Admin.Administer(makeChange(&controlapi.PurgeSelector{Bucket: bucket.ID}))
 			h.requireNoError(err)
 		}
 	}
-	makeOrder := func(selector *control.PurgeSelector) control.AdminChange {
-		return control.AdminChange{OrderPurge: selector}
+	makeOrder := func(selector *controlapi.PurgeSelector) controlapi.AdminChange {
+		return controlapi.AdminChange{OrderPurge: selector}
 	}
 	administerBuckets(makeOrder)
 	h.waitUntil("the breaker trips", func() bool {
@@ -77,9 +77,9 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 		h.requireNoError(err)
 		return removals.IsClusterBreakerTripped
 	})
-	h.waitForLogEntry(fence.ActionTrashed, "")
-	administerBuckets(func(selector *control.PurgeSelector) control.AdminChange {
-		return control.AdminChange{CancelPurge: selector}
+	h.waitForLogEntry(removal.ActionTrashed, "")
+	administerBuckets(func(selector *controlapi.PurgeSelector) controlapi.AdminChange {
+		return controlapi.AdminChange{CancelPurge: selector}
 	})
 	restoredCount := 0
 	for bucket := range m.AllBuckets() {
@@ -95,7 +95,7 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	h.verifyObjects()
 
 	h.requireNoError(h.Admin.ResetBreaker(t.Context(), "", 1000))
-	_, err = h.Admin.Administer(control.AdminChange{ChangeSettings: []string{"trash-retention=1s"}})
+	_, err = h.Admin.Administer(controlapi.AdminChange{ChangeSettings: []string{"trash-retention=1s"}})
 	h.requireNoError(err)
 	administerBuckets(makeOrder)
 	for bucket := range m.AllBuckets() {

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/bench"
-	"ringstore/internal/catalog"
-	"ringstore/internal/devcluster"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/tools/bench"
+	"ringstore/internal/tools/devcluster"
 )
 
 const commandTimeout = 2 * time.Minute

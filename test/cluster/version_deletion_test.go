@@ -9,10 +9,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"ringstore/internal/config"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 func TestVersionsAreDeletedOnFullDisks(t *testing.T) {

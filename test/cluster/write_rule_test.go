@@ -16,8 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 // multipartSize exceeds the default threshold of the transfer manager.

@@ -21,10 +21,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 const descriptionName = "contents.txt"

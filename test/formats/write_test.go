@@ -13,10 +13,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
 const (

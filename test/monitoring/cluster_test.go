@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/config"
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/pki"
-	"ringstore/internal/rpc"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
 )
 
 var (

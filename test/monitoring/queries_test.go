@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 const (

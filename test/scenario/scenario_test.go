@@ -7,9 +7,9 @@ import (
 	"os/exec"
 	"testing"
 
-	"ringstore/internal/devcluster"
-	"ringstore/internal/devcluster/devclustertest"
-	"ringstore/internal/scenario"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
+	"ringstore/internal/tools/scenario"
 )
 
 func runScenario(t *testing.T, executable, removedGuard string, arguments ...string) (report *scenario.Report, exitCode int) {

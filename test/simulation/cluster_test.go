@@ -5,20 +5,20 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/blob"
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/controller/state"
-	"ringstore/internal/controller/state/statetest"
-	"ringstore/internal/listing"
-	"ringstore/internal/object"
-	"ringstore/internal/register"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sched"
-	"ringstore/internal/sim"
-	"ringstore/internal/sim/simtest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/service/controller/state/statetest"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 const tenantID catalog.TenantID = 1
@@ -85,12 +85,12 @@ func newCluster(world *sim.World, options clusterOptions) *cluster {
 	c.disks, c.history = newDiskOracle(c), newHistory(c)
 	spec := statetest.MakeClusterSpec(options.policy.MinListLength()+options.spareNodeCount, options.partitionCount, options.settings...)
 	for index := range spec.Nodes[:options.secondDiskCount] {
-		spec.Nodes[index].Devices = append(spec.Nodes[index].Devices, control.DeviceSpec{Name: "second", Weight: 1})
+		spec.Nodes[index].Devices = append(spec.Nodes[index].Devices, controlapi.DeviceSpec{Name: "second", Weight: 1})
 	}
 	testutil.MustSucceed(c.controllers.applyCommand(state.Command{
 		Initialize: &state.Initialization{Spec: spec, ClusterID: "simulation", HashSecret: [2]uint64{world.Random.Uint64(), 1}},
 	}))
-	c.applyChange(control.AdminChange{CreateTenant: &control.TenantCreation{Name: "test", AccessKey: catalog.AccessKey{ID: "test", Secret: "test-secret"}}})
+	c.applyChange(controlapi.AdminChange{CreateTenant: &controlapi.TenantCreation{Name: "test", AccessKey: catalog.AccessKey{ID: "test", Secret: "test-secret"}}})
 	c.controllers.startLeader(1)
 	c.admin = c.startFollower(rpc.Peer{Role: rpc.RoleAdmin, ID: 1}, func(*follower) {})
 	c.runUntil(time.Minute, c.checkNodesAreActive)
@@ -102,14 +102,14 @@ func (c *cluster) getMap() *catalog.Map { return c.controllers.state.Map() }
 func (c *cluster) getClusterTime() int64 { return c.controllers.state.ClusterTime() }
 
 // applyChange commits change without a request, and reports whether it was accepted.
-func (c *cluster) applyChange(change control.AdminChange) bool {
+func (c *cluster) applyChange(change controlapi.AdminChange) bool {
 	_, err := c.controllers.applyCommand(state.Command{Administer: &change})
 	return err == nil
 }
 
 func (c *cluster) createBucket(name string, configurations map[string][]byte) catalog.BucketID {
-	creation := &control.BucketCreation{Tenant: tenantID, Name: name, Policy: c.options.policy, Configurations: configurations}
-	return testutil.MustSucceed(c.controllers.applyCommand(state.Command{ChangeBucket: &control.BucketChange{Create: creation}})).Bucket
+	creation := &controlapi.BucketCreation{Tenant: tenantID, Name: name, Policy: c.options.policy, Configurations: configurations}
+	return testutil.MustSucceed(c.controllers.applyCommand(state.Command{ChangeBucket: &controlapi.BucketChange{Create: creation}})).Bucket
 }
 
 func (c *cluster) reportViolation(format string, arguments ...any) {

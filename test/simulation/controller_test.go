@@ -4,16 +4,16 @@ import (
 	"sort"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/controller/monitor"
-	"ringstore/internal/controller/scheduler"
-	"ringstore/internal/controller/state"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sched"
-	"ringstore/internal/sim"
-	"ringstore/internal/testutil"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/service/controller/scheduler"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 const controllerCount = 3
@@ -72,35 +72,35 @@ type leader struct {
 func (c *controllers) startLeader(id uint32) {
 	process, mux := c.world.NewProcess(), rpc.NewMux()
 	l := &leader{controllers: c, id: id, process: process, state: c.state, monitor: monitor.New(process.Now()), changed: new(sched.Event)}
-	control.PollMethod.Handle(mux, l.answerPoll)
-	control.AdministerMethod.Handle(mux, l.administer)
-	control.GetStatusMethod.Handle(mux, l.getStatus)
-	control.ChangeBucketMethod.Handle(mux, func(_ rpc.Peer, change *control.BucketChange) (*control.ChangeReply, error) {
+	controlapi.PollMethod.Handle(mux, l.answerPoll)
+	controlapi.AdministerMethod.Handle(mux, l.administer)
+	controlapi.GetStatusMethod.Handle(mux, l.getStatus)
+	controlapi.ChangeBucketMethod.Handle(mux, func(_ rpc.Peer, change *controlapi.BucketChange) (*controlapi.ChangeReply, error) {
 		return l.waitForNodes(l.propose(state.Command{ID: change.ID, ChangeBucket: change}))
 	})
-	handleNode(mux, control.StartDevicesMethod, l.startDevices)
-	handleNode(mux, control.ReportMethod, l.recordReport)
-	control.ExchangeSurveysMethod.Handle(mux, l.exchangeSurveys)
-	handleNode(mux, control.RequestPermitMethod, l.grantPermit)
-	handleNode(mux, control.ConfirmDevicesMethod, func(node ring.NodeID, request *control.ConfirmRequest) (*rpc.Empty, error) {
+	handleNode(mux, controlapi.StartDevicesMethod, l.startDevices)
+	handleNode(mux, controlapi.ReportMethod, l.recordReport)
+	controlapi.ExchangeSurveysMethod.Handle(mux, l.exchangeSurveys)
+	handleNode(mux, controlapi.RequestPermitMethod, l.grantPermit)
+	handleNode(mux, controlapi.ConfirmDevicesMethod, func(node ring.NodeID, request *controlapi.ConfirmRequest) (*rpc.Empty, error) {
 		_, err := l.propose(state.Command{Node: node, Confirm: request})
 		return &rpc.Empty{}, err
 	})
-	handleNode(mux, control.HeartbeatMethod, func(node ring.NodeID, heartbeat *control.Heartbeat) (*control.HeartbeatReply, error) {
+	handleNode(mux, controlapi.HeartbeatMethod, func(node ring.NodeID, heartbeat *controlapi.Heartbeat) (*controlapi.HeartbeatReply, error) {
 		return l.monitor.RecordHeartbeat(l.state, node, heartbeat, process.Now())
 	})
-	handleNode(mux, control.AcquireLeaseMethod, func(node ring.NodeID, request *control.LeaseRequest) (*control.Lease, error) {
+	handleNode(mux, controlapi.AcquireLeaseMethod, func(node ring.NodeID, request *controlapi.LeaseRequest) (*controlapi.Lease, error) {
 		result, err := l.propose(state.Command{ID: request.ID, Node: node, AcquireLease: request})
-		return &control.Lease{Node: node, Name: request.Name, Token: result.LeaseToken}, err
+		return &controlapi.Lease{Node: node, Name: request.Name, Token: result.LeaseToken}, err
 	})
-	handleNode(mux, control.RenewLeaseMethod, func(_ ring.NodeID, lease *control.Lease) (*rpc.Empty, error) {
+	handleNode(mux, controlapi.RenewLeaseMethod, func(_ ring.NodeID, lease *controlapi.Lease) (*rpc.Empty, error) {
 		return &rpc.Empty{}, l.monitor.RenewLease(l.state, *lease, process.Now())
 	})
-	handleNode(mux, control.ReturnPermitMethod, func(_ ring.NodeID, request *control.PermitReturn) (*rpc.Empty, error) {
+	handleNode(mux, controlapi.ReturnPermitMethod, func(_ ring.NodeID, request *controlapi.PermitReturn) (*rpc.Empty, error) {
 		l.monitor.Permits.Return(request.ID)
 		return &rpc.Empty{}, nil
 	})
-	c.network.NewEndpoint(process, control.ControllerPeer(id), mux)
+	c.network.NewEndpoint(process, controlapi.ControllerPeer(id), mux)
 	process.Go(l.runTicks)
 	process.Go(l.runRebalancer)
 	c.leader = l
@@ -126,7 +126,7 @@ func (c *controllers) deposeLeader() bool {
 // confirmTerm takes the time of one round to a quorum.
 func (l *leader) confirmTerm() error {
 	if l.process.Sleep(sched.Jitter(l.process, time.Millisecond)); l.controllers.leader != l {
-		return control.MakeRedirect(l.id, 0)
+		return controlapi.MakeRedirect(l.id, 0)
 	}
 	return nil
 }
@@ -148,7 +148,7 @@ func (l *leader) proposeWithoutPermits(command state.Command) (state.Result, err
 	defer l.monitor.Permits.Resume()
 	areSettled := func() bool { return l.state.Map().Epoch == 0 || l.monitor.Permits.AreSettled(l.process.Now()) }
 	if !waitUntil(l.process, 2*monitor.PermitLapseDuration, areSettled) {
-		return state.Result{}, control.MakeRedirect(l.id, 0)
+		return state.Result{}, controlapi.MakeRedirect(l.id, 0)
 	}
 	return l.propose(command)
 }
@@ -177,7 +177,7 @@ func (l *leader) runRebalancer() {
 	}
 }
 
-func (l *leader) answerPoll(caller rpc.Peer, request *control.PollRequest) (*control.PollReply, error) {
+func (l *leader) answerPoll(caller rpc.Peer, request *controlapi.PollRequest) (*controlapi.PollReply, error) {
 	receivedAt, revision := l.process.Now(), l.state.Map().Revision
 	if caller.Role == rpc.RoleNode && request.Revision <= revision {
 		l.monitor.RecordRevision(ring.NodeID(caller.ID), request.Revision)
@@ -187,15 +187,15 @@ func (l *leader) answerPoll(caller rpc.Peer, request *control.PollRequest) (*con
 			return nil, err
 		}
 	} else if request.Revision == revision {
-		l.changed.Wait(l.process, receivedAt.Add(control.MaxPollWait))
+		l.changed.Wait(l.process, receivedAt.Add(controlapi.MaxPollWait))
 	}
-	return &control.PollReply{
+	return &controlapi.PollReply{
 		Revision: l.state.Map().Revision, ClusterTime: l.state.ClusterTime(),
 		ReferenceTime: l.controllers.getReferenceTime(), WaitDuration: l.process.Now().Sub(receivedAt),
 	}, nil
 }
 
-func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.ChangeReply, error) {
+func (l *leader) administer(_ rpc.Peer, change *controlapi.AdminChange) (*controlapi.ChangeReply, error) {
 	propose := l.propose
 	if change.PauseRemovals || change.CancelPurge != nil || change.OrderRebuild != nil {
 		propose = l.proposeWithoutPermits
@@ -203,7 +203,7 @@ func (l *leader) administer(_ rpc.Peer, change *control.AdminChange) (*control.C
 	return l.waitForNodes(propose(state.Command{ID: change.ID, Administer: change}))
 }
 
-func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
+func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*controlapi.Status, error) {
 	if err := l.confirmTerm(); err != nil {
 		return nil, err
 	}
@@ -213,7 +213,7 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*control.Status, error) {
 	return status, nil
 }
 
-func (l *leader) waitForNodes(result state.Result, err error) (*control.ChangeReply, error) {
+func (l *leader) waitForNodes(result state.Result, err error) (*controlapi.ChangeReply, error) {
 	committedAt, isRestricting := l.process.Now(), err == nil && result.IsRestricting
 	isPending := isRestricting && !waitUntil(l.process, monitor.EnforcementTimeout, func() bool {
 		m := l.state.Map()
@@ -223,10 +223,10 @@ func (l *leader) waitForNodes(result state.Result, err error) (*control.ChangeRe
 	if isRestricting && !isPending {
 		l.controllers.enforcedRevision = max(l.controllers.enforcedRevision, result.Revision)
 	}
-	return &control.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, err
+	return &controlapi.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, err
 }
 
-func (l *leader) startDevices(node ring.NodeID, request *control.StartRequest) (*control.StartReply, error) {
+func (l *leader) startDevices(node ring.NodeID, request *controlapi.StartRequest) (*controlapi.StartReply, error) {
 	l.monitor.RecordWitnessed(node, request.Witnessed)
 	waitUntil(l.process, 2*monitor.WitnessTimeout, func() bool { return l.monitor.MayStart(l.state.Map(), request, l.process.Now()) })
 	start := l.monitor.PlanStart(l.state, node, request)
@@ -234,18 +234,18 @@ func (l *leader) startDevices(node ring.NodeID, request *control.StartRequest) (
 	if err == nil {
 		l.monitor.RecordStart(node, l.process.Now())
 	}
-	return &control.StartReply{Revision: result.Revision, Devices: result.Started}, err
+	return &controlapi.StartReply{Revision: result.Revision, Devices: result.Started}, err
 }
 
-func (l *leader) recordReport(node ring.NodeID, report *control.Report) (_ *control.ChangeReply, err error) {
+func (l *leader) recordReport(node ring.NodeID, report *controlapi.Report) (_ *controlapi.ChangeReply, err error) {
 	l.monitor.RecordFinishedMoves(l.state.Map(), node, report.FinishedMoves)
 	if reduced := l.state.ReduceReport(node, report); reduced != nil {
 		_, err = l.propose(state.Command{Node: node, Report: reduced})
 	}
-	return &control.ChangeReply{Revision: l.state.Map().Revision}, err
+	return &controlapi.ChangeReply{Revision: l.state.Map().Revision}, err
 }
 
-func (l *leader) grantPermit(node ring.NodeID, request *control.PermitRequest) (*rpc.Empty, error) {
+func (l *leader) grantPermit(node ring.NodeID, request *controlapi.PermitRequest) (*rpc.Empty, error) {
 	err := l.monitor.Permits.Reserve(request.ID, l.process.Now())
 	if err == nil {
 		if _, err = l.propose(state.Command{Node: node, Permit: request}); err != nil {
@@ -256,7 +256,7 @@ func (l *leader) grantPermit(node ring.NodeID, request *control.PermitRequest) (
 	return &rpc.Empty{}, err
 }
 
-func (l *leader) exchangeSurveys(caller rpc.Peer, exchange *control.SurveyExchange) (*control.SurveyList, error) {
+func (l *leader) exchangeSurveys(caller rpc.Peer, exchange *controlapi.SurveyExchange) (*controlapi.SurveyList, error) {
 	if len(exchange.Reports) > 0 {
 		if _, err := l.propose(state.MakeSurveyCommand(caller, exchange.Reports)); err != nil {
 			return nil, err

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/object"
-	"ringstore/internal/ring"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/testing/testutil"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 	progressTimeout = 2 * time.Minute
 	repairTimeout   = 5 * time.Minute
 	// clockSynchronizationDelay covers the poll that corrects the reference time after a clock has jumped.
-	clockSynchronizationDelay = control.MaxPollWait + time.Second
+	clockSynchronizationDelay = controlapi.MaxPollWait + time.Second
 	// skipInterval is the time between two skips to the next audit and the end of all backoffs.
 	skipInterval = 15 * time.Second
 	skipDuration = 72 * time.Hour

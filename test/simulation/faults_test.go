@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/control"
-	"ringstore/internal/controller/state/statetest"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sim"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/storage/memstore"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/transport/rpc"
 )
 
 // faultSet holds the faults of a random run.
@@ -176,7 +176,7 @@ func (f *faultSet) restoreOldDisk(h *host) bool {
 	if image == nil || h.services == nil {
 		return false
 	}
-	next := control.DevicePosition{Device: h.device, Position: readPosition(memstore.Open(nil, image, memstore.Options{}))}
+	next := controlapi.DevicePosition{Device: h.device, Position: readPosition(memstore.Open(nil, image, memstore.Options{}))}
 	next.Position.Sequence++
 	return !f.controllers.state.IsNewPosition(next) && f.loseDisk(h, image)
 }
@@ -239,30 +239,30 @@ func (f *faultSet) corruptCopy() bool {
 	return f.devices[device-1].corruptCopy(fragment)
 }
 
-func (f *faultSet) changeMembership(change control.MembershipChange) bool {
-	return f.controllers.leader != nil && f.applyChange(control.AdminChange{ChangeMembership: &change})
+func (f *faultSet) changeMembership(change controlapi.MembershipChange) bool {
+	return f.controllers.leader != nil && f.applyChange(controlapi.AdminChange{ChangeMembership: &change})
 }
 
-func (h *host) makeSelector() control.DeviceSelector {
-	return control.DeviceSelector{Node: h.getMap().FindNode(h.id).Name}
+func (h *host) makeSelector() controlapi.DeviceSelector {
+	return controlapi.DeviceSelector{Node: h.getMap().FindNode(h.id).Name}
 }
 
 func (f *faultSet) reweightDevice(h *host) bool {
-	return f.changeMembership(control.MembershipChange{Reweight: []control.DeviceWeight{{Selector: h.makeSelector(), Weight: sim.DrawElement[uint32](f.world, 1, 4, 16)}}})
+	return f.changeMembership(controlapi.MembershipChange{Reweight: []controlapi.DeviceWeight{{Selector: h.makeSelector(), Weight: sim.DrawElement[uint32](f.world, 1, 4, 16)}}})
 }
 
 func (f *faultSet) removeNode(h *host) bool {
-	return f.hasSpareNode(h) && f.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{h.makeSelector()}})
+	return f.hasSpareNode(h) && f.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{h.makeSelector()}})
 }
 
 func (f *faultSet) addNode() bool {
-	return len(f.devices)+1 < maxDeviceCount && f.changeMembership(control.MembershipChange{AddNodes: []control.NodeSpec{statetest.MakeNodeSpec(len(f.hosts) + 1)}})
+	return len(f.devices)+1 < maxDeviceCount && f.changeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(len(f.hosts) + 1)}})
 }
 
 func (f *faultSet) abortMoves() bool {
 	if f.controllers.leader == nil || f.getMap().Rings[f.options.policy].JointCount() == 0 {
 		return false
 	}
-	f.ScheduleUndo(func() { f.applyChange(control.AdminChange{ResumeMoves: true}) })
-	return f.applyChange(control.AdminChange{AbortMoves: &control.MoveAbort{IsAll: true}})
+	f.ScheduleUndo(func() { f.applyChange(controlapi.AdminChange{ResumeMoves: true}) })
+	return f.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}})
 }

@@ -3,18 +3,18 @@ package simulation
 import (
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sim"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/transport/rpc"
 )
 
-// follower is one run of a process with its catalog.Source. It replaces control.Follower, which uses
+// follower is one run of a process with its catalog.Source. It replaces controlapi.Follower, which uses
 // goroutines, and learns revisions and times over the simulated network as that does.
 type follower struct {
 	*sim.Process
 	endpoint    *sim.Endpoint
-	controller  *control.Client
+	controller  *controlapi.Client
 	controllers *controllers
 
 	current         *catalog.Map
@@ -22,7 +22,7 @@ type follower struct {
 	referenceOffset time.Duration
 	leaderID        uint32
 	isFetching      bool
-	lease           control.CatalogLease
+	lease           controlapi.CatalogLease
 }
 
 // startFollower starts a process, which calls run once it has the current catalog.
@@ -30,7 +30,7 @@ func (c *cluster) startFollower(peer rpc.Peer, run func(*follower)) *follower {
 	f := &follower{Process: c.world.NewProcess(), controllers: c.controllers, current: c.controllers.revisions[0], leaderID: 1}
 	f.ShiftClock(c.world.DrawDuration(2*c.options.maxClockError) - c.options.maxClockError)
 	f.endpoint = c.network.NewEndpoint(f.Process, peer, nil)
-	f.controller = control.NewClient(f.Process, f.endpoint, controllerCount)
+	f.controller = controlapi.NewClient(f.Process, f.endpoint, controllerCount)
 	f.Go(func() {
 		for isStarted, isConnected := false, false; ; {
 			if isConnected = f.pollLeader(!isConnected); !isConnected {
@@ -51,11 +51,11 @@ func (f *follower) getEnvironment() catalog.Environment {
 // pollLeader reports whether a leader answered promptly enough to set the reference time.
 func (f *follower) pollLeader(isLinearizable bool) bool {
 	sentAt, id := f.Now(), f.leaderID
-	request, timeout := &control.PollRequest{Revision: f.current.Revision, IsLinearizable: isLinearizable}, time.Second
+	request, timeout := &controlapi.PollRequest{Revision: f.current.Revision, IsLinearizable: isLinearizable}, time.Second
 	if !isLinearizable {
-		timeout += control.MaxPollWait
+		timeout += controlapi.MaxPollWait
 	}
-	reply, err := control.PollMethod.Call(f, f.endpoint, control.ControllerPeer(id), request, sentAt.Add(timeout))
+	reply, err := controlapi.PollMethod.Call(f, f.endpoint, controlapi.ControllerPeer(id), request, sentAt.Add(timeout))
 	if err != nil {
 		f.leaderID = id%controllerCount + 1
 		return false
@@ -72,8 +72,8 @@ func (f *follower) advanceRevision(revision catalog.Revision) {
 	f.current = f.controllers.listRevisions(max(revision, f.current.Revision))[0]
 }
 
-func (f *follower) answerPeer(rpc.Peer, *control.PollRequest) (*control.PollReply, error) {
-	return &control.PollReply{Revision: f.current.Revision}, nil
+func (f *follower) answerPeer(rpc.Peer, *controlapi.PollRequest) (*controlapi.PollReply, error) {
+	return &controlapi.PollReply{Revision: f.current.Revision}, nil
 }
 
 func (f *follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
@@ -83,7 +83,7 @@ func (f *follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
 	f.isFetching = true
 	f.Go(func() {
 		if holder.Role == rpc.RoleNode {
-			if reply, err := control.PollMethod.Call(f, f.endpoint, holder, &control.PollRequest{}, f.Now().Add(time.Second)); err == nil {
+			if reply, err := controlapi.PollMethod.Call(f, f.endpoint, holder, &controlapi.PollRequest{}, f.Now().Add(time.Second)); err == nil {
 				f.advanceRevision(reply.Revision)
 			}
 		}

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/listing"
-	"ringstore/internal/object"
-	"ringstore/internal/rpc"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // gateway issues operations and records them in the history. Its methods run in its tasks.
@@ -212,8 +212,8 @@ func (g *gateway) emptyKey(key catalog.Key) {
 	}
 }
 
-func (g *gateway) setBucketState(id catalog.BucketID, revision catalog.Revision, state catalog.BucketState) (*control.ChangeReply, error) {
-	return g.controller.ChangeBucket(control.BucketChange{SetState: &control.BucketTransition{Bucket: id, IfRevision: revision, State: state}})
+func (g *gateway) setBucketState(id catalog.BucketID, revision catalog.Revision, state catalog.BucketState) (*controlapi.ChangeReply, error) {
+	return g.controller.ChangeBucket(controlapi.BucketChange{SetState: &controlapi.BucketTransition{Bucket: id, IfRevision: revision, State: state}})
 }
 
 // deleteBucket has the steps of DeleteBucket in package s3, and reports whether it succeeded.

@@ -11,12 +11,12 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"ringstore/internal/blob"
-	"ringstore/internal/catalog"
-	"ringstore/internal/object"
-	"ringstore/internal/register"
-	"ringstore/internal/testutil"
-	"ringstore/internal/version"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/testing/testutil"
 )
 
 // expiringPrefix starts the only names to which lifecycle rules apply.

@@ -7,20 +7,20 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/config"
-	"ringstore/internal/control"
-	"ringstore/internal/daemon"
-	"ringstore/internal/fence"
-	"ringstore/internal/listing"
-	"ringstore/internal/node"
-	"ringstore/internal/register"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sched"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/service/daemon"
+	"ringstore/internal/service/node"
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 var incarnationKey, stoppedKey = []byte{storage.PrefixNode, 'i'}, []byte{storage.PrefixNode, 's'}
@@ -191,8 +191,8 @@ func (c *cluster) checkNodesAreActive() error {
 	return nil
 }
 
-func readPosition(store *memstore.Store) control.Position {
-	position := control.Position{Sequence: store.Status().Sequence}
+func readPosition(store *memstore.Store) controlapi.Position {
+	position := controlapi.Position{Sequence: store.Status().Sequence}
 	// An offline store has no readable incarnation.
 	if encoded, _ := store.Get(incarnationKey); encoded != nil {
 		position.Incarnation = catalog.Incarnation(binary.BigEndian.Uint32(encoded))
@@ -211,19 +211,19 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	}
 	c, mux := h.newClients(f), rpc.NewMux()
 	c.blobs.LocalNode = h.id
-	h.services = testutil.MustSucceed(node.NewServices(fence.Dependencies{
+	h.services = testutil.MustSucceed(node.NewServices(removal.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
 		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))
-	control.PollMethod.Handle(mux, f.answerPeer)
+	controlapi.PollMethod.Handle(mux, f.answerPeer)
 	disks.Register(mux)
 	f.endpoint.Serve(mux)
 	h.services.Records.Start()
-	for ; ; f.Sleep(control.HeartbeatInterval) {
+	for ; ; f.Sleep(controlapi.HeartbeatInterval) {
 		heartbeat := new(h.services.MakeHeartbeat(disks))
 		heartbeat.Revision = f.current.Revision
 		sentAt := f.Now()
-		control.HeartbeatMethod.Send(f.endpoint, control.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(control.HeartbeatInterval), func(reply *control.HeartbeatReply, err error) {
+		controlapi.HeartbeatMethod.Send(f.endpoint, controlapi.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(controlapi.HeartbeatInterval), func(reply *controlapi.HeartbeatReply, err error) {
 			if err == nil {
 				f.lease.Renew(reply, sentAt, f.current.Revision)
 			}

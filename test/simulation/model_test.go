@@ -6,8 +6,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/object"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
 )
 
 type operationKind string

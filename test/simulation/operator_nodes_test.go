@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/control"
-	"ringstore/internal/controller/state/statetest"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sim"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/storage/memstore"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/transport/rpc"
 )
 
 // minImageAge is the age from which the fault model requires that an old disk is recognized.
@@ -18,8 +18,8 @@ const minImageAge = 5 * time.Second
 
 func (h *host) getName() string { return h.getMap().FindNode(h.id).Name }
 
-func (o *operator) editMembers(change control.MembershipChange) bool {
-	return o.administer(control.AdminChange{ChangeMembership: &change})
+func (o *operator) editMembers(change controlapi.MembershipChange) bool {
+	return o.administer(controlapi.AdminChange{ChangeMembership: &change})
 }
 
 // stopNode has the effect of SIGTERM.
@@ -50,8 +50,8 @@ func (o *operator) replaceDisks() bool {
 
 func (o *operator) addSecondDisk() bool {
 	h, name := o.drawHosts()[0], fmt.Sprint("added-", len(o.devices)+1)
-	addition := control.DeviceWeight{Selector: control.DeviceSelector{Node: h.getName(), Device: name}, Weight: 1}
-	if len(o.devices)+1 >= maxDeviceCount || !o.editMembers(control.MembershipChange{AddDevices: []control.DeviceWeight{addition}}) {
+	addition := controlapi.DeviceWeight{Selector: controlapi.DeviceSelector{Node: h.getName(), Device: name}, Weight: 1}
+	if len(o.devices)+1 >= maxDeviceCount || !o.editMembers(controlapi.MembershipChange{AddDevices: []controlapi.DeviceWeight{addition}}) {
 		return false
 	}
 	o.stopNode(h)
@@ -68,8 +68,8 @@ func (o *operator) retireDisk() bool {
 	}
 	h := hosts[0]
 	d := sim.DrawElement(o.world, h.attached...)
-	selector := control.DeviceSelector{Node: h.getName(), Device: o.getMap().FindDevice(d.device).Name}
-	if !o.editMembers(control.MembershipChange{Remove: []control.DeviceSelector{selector}}) {
+	selector := controlapi.DeviceSelector{Node: h.getName(), Device: o.getMap().FindDevice(d.device).Name}
+	if !o.editMembers(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{selector}}) {
 		return false
 	}
 	for o.violation == nil && !isSafeToDetach(o.waitForProgress(h.getName())) {
@@ -94,7 +94,7 @@ func (o *operator) joinNode() bool { return o.joinNamedNode(fmt.Sprint("node-", 
 func (o *operator) joinNamedNode(name string) bool {
 	spec := statetest.MakeNodeSpec(len(o.hosts) + 1)
 	spec.Name = name
-	if !o.hasRoomForNode() || !o.editMembers(control.MembershipChange{AddNodes: []control.NodeSpec{spec}}) {
+	if !o.hasRoomForNode() || !o.editMembers(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{spec}}) {
 		return false
 	}
 	o.waitForProgress("")
@@ -102,7 +102,7 @@ func (o *operator) joinNamedNode(name string) bool {
 }
 
 func (o *operator) orderRemoval(h *host) bool {
-	return o.editMembers(control.MembershipChange{Remove: []control.DeviceSelector{h.makeSelector()}})
+	return o.editMembers(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{h.makeSelector()}})
 }
 
 // retireNode sometimes cancels the removal instead of finishing it.
@@ -161,10 +161,10 @@ func (o *operator) reweightNode() bool { return o.setWeight(o.drawHosts()[0]) }
 
 // setWeight does not wait for the moves, so that the next procedure meets them.
 func (o *operator) setWeight(h *host) bool {
-	var change control.MembershipChange
+	var change controlapi.MembershipChange
 	for _, d := range h.attached {
-		selector := control.DeviceSelector{Node: h.getName(), Device: o.getMap().FindDevice(d.device).Name}
-		change.Reweight = append(change.Reweight, control.DeviceWeight{Selector: selector, Weight: sim.DrawElement[uint32](o.world, 1, 4, 16)})
+		selector := controlapi.DeviceSelector{Node: h.getName(), Device: o.getMap().FindDevice(d.device).Name}
+		change.Reweight = append(change.Reweight, controlapi.DeviceWeight{Selector: selector, Weight: sim.DrawElement[uint32](o.world, 1, 4, 16)})
 	}
 	return o.editMembers(change)
 }
@@ -229,8 +229,8 @@ func (o *operator) cloneNode() bool {
 		o.disks.removeDevice(d.device, true)
 		o.disks.loadImage(d.device, d.store)
 	}
-	address := control.NodeAddress{Node: clone.getName(), Address: fmt.Sprintf("clone-%d.invalid:1", o.getMap().Revision)}
-	o.requireChange(control.AdminChange{ChangeMembership: &control.MembershipChange{Readdress: []control.NodeAddress{address}}})
+	address := controlapi.NodeAddress{Node: clone.getName(), Address: fmt.Sprintf("clone-%d.invalid:1", o.getMap().Revision)}
+	o.requireChange(controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{Readdress: []controlapi.NodeAddress{address}}})
 	return true
 }
 

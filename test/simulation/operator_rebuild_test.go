@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/object"
-	"ringstore/internal/sim"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/sim"
 )
 
 const (
@@ -93,8 +93,8 @@ func (o *operator) orderRebuilds() error {
 	o.admin.Run(progressTimeout, func() { partitions = admin.FindLostQuorums(o.admin.getEnvironment(), o.observer.report.Status) })
 	for _, partition := range partitions {
 		// A refused order is repeated at the next call.
-		ordered := []control.PartitionEpoch{{Partition: partition.ID, Epoch: partition.Epoch}}
-		if o.administer(control.AdminChange{OrderRebuild: &control.RebuildRequest{Partitions: ordered, Reason: "test"}}) {
+		ordered := []controlapi.PartitionEpoch{{Partition: partition.ID, Epoch: partition.Epoch}}
+		if o.administer(controlapi.AdminChange{OrderRebuild: &controlapi.RebuildRequest{Partitions: ordered, Reason: "test"}}) {
 			o.Counts["rebuild.order"]++
 		}
 	}

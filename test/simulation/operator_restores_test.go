@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/controller/state"
-	"ringstore/internal/fence"
-	"ringstore/internal/object"
-	"ringstore/internal/object/lifecycle"
-	"ringstore/internal/sim"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/testutil"
 )
 
 // stopLeader begins an outage of the controllers, which startLeader ends.
@@ -41,19 +41,19 @@ func (o *operator) restoreControllers() bool {
 	testutil.MustSucceed(o.controllers.applyCommand(state.Command{Restore: encoded}))
 	o.controllers.revisions = append(o.controllers.revisions, o.getMap())
 	// The history judges locks by the controllers' time, so the step precedes the first request.
-	o.applyChange(control.AdminChange{StepClusterTime: time.Duration(clusterTime-o.getClusterTime()) * time.Millisecond})
+	o.applyChange(controlapi.AdminChange{StepClusterTime: time.Duration(clusterTime-o.getClusterTime()) * time.Millisecond})
 	o.controllers.startLeader(1)
 	o.runLoad(o.world.DrawDuration(4 * o.TimeScale))
-	o.requireChange(control.AdminChange{ResumeRemovals: true})
+	o.requireChange(controlapi.AdminChange{ResumeRemovals: true})
 	return true
 }
 
 func (o *operator) configureBucket(id catalog.BucketID, name string, document []byte) {
-	configuration := &control.BucketConfiguration{Bucket: id, Name: name, Document: document}
+	configuration := &controlapi.BucketConfiguration{Bucket: id, Name: name, Document: document}
 	o.client.runTask(func() {
 		configuration.IfRevision = o.getMap().FindBucket(id).Revision
-		_, err := o.client.controller.ChangeBucket(control.BucketChange{Configure: configuration})
-		if err != nil && !errors.Is(err, control.ErrNotInForce) {
+		_, err := o.client.controller.ChangeBucket(controlapi.BucketChange{Configure: configuration})
+		if err != nil && !errors.Is(err, controlapi.ErrNotInForce) {
 			o.reportViolation("configure bucket_id=%d name=%s: %w", id, name, err)
 		}
 	})
@@ -98,16 +98,16 @@ func (o *operator) listAllVersions(keys []catalog.Key) (versions []modelVersion)
 func (o *operator) removeByMistake(bucket catalog.BucketID) {
 	isPurge := o.world.DrawBool(0.5)
 	if isPurge {
-		o.requireChange(control.AdminChange{OrderPurge: &control.PurgeSelector{Bucket: bucket}})
+		o.requireChange(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: bucket}})
 	} else {
 		rule := lifecycle.Rule{ID: "mistake", IsEnabled: true, ExpirationDays: o.world.Random.Int32N(2), NoncurrentDays: 1}
 		document := testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
 		o.configureBucket(bucket, object.LifecycleDocument, document)
 	}
 	o.world.RunFor(o.world.DrawDuration(15 * time.Second))
-	o.requireChange(control.AdminChange{PauseRemovals: true})
+	o.requireChange(controlapi.AdminChange{PauseRemovals: true})
 	if isPurge {
-		o.requireChange(control.AdminChange{CancelPurge: &control.PurgeSelector{Bucket: bucket}})
+		o.requireChange(controlapi.AdminChange{CancelPurge: &controlapi.PurgeSelector{Bucket: bucket}})
 	} else {
 		o.configureBucket(bucket, object.LifecycleDocument, nil)
 	}
@@ -130,7 +130,7 @@ func (o *operator) rewriteKey(key catalog.Key) (etag string) {
 func (o *operator) restoreTrash() bool {
 	o.healFaults()
 	retention := o.getMap().Settings.TrashRetention
-	o.requireChange(control.AdminChange{ChangeSettings: []string{"trash-retention=1h"}})
+	o.requireChange(controlapi.AdminChange{ChangeSettings: []string{"trash-retention=1h"}})
 	keys := o.writeVersions()
 	unchanged, rewritten := keys[:len(keys)-1], keys[len(keys)-1]
 	expected := o.listAllVersions(unchanged)
@@ -140,7 +140,7 @@ func (o *operator) restoreTrash() bool {
 	}
 	expectedETag := o.rewriteKey(rewritten)
 	for _, key := range keys {
-		client := fence.Client{Environment: o.admin.getEnvironment(), Node: o.drawHosts()[0].id}
+		client := removal.Client{Environment: o.admin.getEnvironment(), Node: o.drawHosts()[0].id}
 		var err error
 		if !o.admin.Run(progressTimeout, func() { _, err = client.Restore(key, false) }) || err != nil {
 			o.reportViolation("the restore of key=%v has not succeeded: error=%v", key, err)
@@ -164,7 +164,7 @@ func (o *operator) restoreTrash() bool {
 			o.client.emptyKey(key)
 		}
 	})
-	o.requireChange(control.AdminChange{ResumeRemovals: true})
-	o.requireChange(control.AdminChange{ChangeSettings: []string{fmt.Sprint("trash-retention=", retention)}})
+	o.requireChange(controlapi.AdminChange{ResumeRemovals: true})
+	o.requireChange(controlapi.AdminChange{ChangeSettings: []string{fmt.Sprint("trash-retention=", retention)}})
 	return true
 }

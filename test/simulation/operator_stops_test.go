@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/blob"
-	"ringstore/internal/sim"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/sim"
 )
 
 // stopAttemptCount is the number of times that the operator asks `ringstore node can-stop` in one procedure.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/control"
-	"ringstore/internal/sim"
-	"ringstore/internal/sim/simtest"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/sim/simtest"
 )
 
 const (
@@ -199,7 +199,7 @@ func (o *operator) waitForProgress(nodeName string) (progress admin.Progress) {
 
 // administer sends change to the controllers. It ends the transient faults first,
 // so that a refusal is the only reason for false.
-func (o *operator) administer(change control.AdminChange) bool {
+func (o *operator) administer(change controlapi.AdminChange) bool {
 	o.Heal()
 	o.observer.recordChange()
 	var err error
@@ -209,10 +209,10 @@ func (o *operator) administer(change control.AdminChange) bool {
 	if !isFinished {
 		o.reportViolation("the controllers did not answer change=%+v", change)
 	}
-	return isFinished && (err == nil || errors.Is(err, control.ErrNotInForce))
+	return isFinished && (err == nil || errors.Is(err, controlapi.ErrNotInForce))
 }
 
-func (o *operator) requireChange(change control.AdminChange) {
+func (o *operator) requireChange(change controlapi.AdminChange) {
 	if !o.administer(change) {
 		o.reportViolation("the controllers refused change=%+v", change)
 	}

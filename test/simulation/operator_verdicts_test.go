@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"ringstore/internal/admin"
-	"ringstore/internal/blob"
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sched"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/transport/rpc"
 )
 
 const statusInterval = 300 * time.Millisecond
@@ -50,7 +50,7 @@ func (o *observer) recordChange() {
 }
 
 // fetchStatus runs in a task. It returns nil unless the controllers answer and the catalog of o.admin is as new.
-func (o *observer) fetchStatus(since time.Time) *control.Status {
+func (o *observer) fetchStatus(since time.Time) *controlapi.Status {
 	maxAge := o.admin.Now().Sub(since)
 	status, err := o.admin.controller.GetStatus()
 	if err != nil {

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"ringstore/internal/blob"
-	"ringstore/internal/catalog"
-	"ringstore/internal/object"
-	"ringstore/internal/ring"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage"
-	"ringstore/internal/testutil"
+	"ringstore/internal/testing/testutil"
 )
 
 // Offsets and sizes in the stored form of a copy.

@@ -6,14 +6,14 @@ import (
 	"math/bits"
 	"slices"
 
-	"ringstore/internal/blob"
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/register"
-	"ringstore/internal/ring"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
-	"ringstore/internal/testutil"
-	"ringstore/internal/version"
+	"ringstore/internal/testing/testutil"
 )
 
 // deviceSet is a bit set of the device IDs below maxDeviceCount.
@@ -48,7 +48,7 @@ func (s deviceSet) String() string { return fmt.Sprint(s.listDevices()) }
 // a check fails only if the store itself has written too few copies or removed one too many.
 type diskOracle struct {
 	*cluster
-	placements map[control.PartitionEpoch]ring.Placement
+	placements map[controlapi.PartitionEpoch]ring.Placement
 	keys       map[catalog.Key]*storedKey
 	blobs      map[blob.ID]*storedBlob
 	// keyList and blobList give the maps a deterministic order.
@@ -73,13 +73,13 @@ type storedKey struct {
 
 type proposal struct {
 	record    *register.Record
-	placement control.PartitionEpoch
+	placement controlapi.PartitionEpoch
 	// acceptors holds the devices that have ever held record.
 	acceptors deviceSet
 }
 
 func newDiskOracle(c *cluster) *diskOracle {
-	return &diskOracle{cluster: c, placements: map[control.PartitionEpoch]ring.Placement{}, keys: map[catalog.Key]*storedKey{}, blobs: map[blob.ID]*storedBlob{}}
+	return &diskOracle{cluster: c, placements: map[controlapi.PartitionEpoch]ring.Placement{}, keys: map[catalog.Key]*storedKey{}, blobs: map[blob.ID]*storedBlob{}}
 }
 
 func (o *diskOracle) getKey(key catalog.Key) *storedKey {
@@ -158,7 +158,7 @@ func (o *diskOracle) observeRecord(device ring.DeviceID, storageKey, value []byt
 			record.State.Value, record.History = slices.Clone(record.State.Value), &register.History{}
 			testutil.MustSucceed(record.History.UnmarshalMsg(encodedHistory))
 			index = len(k.proposals)
-			k.proposals = append(k.proposals, &proposal{record: record, placement: control.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch}})
+			k.proposals = append(k.proposals, &proposal{record: record, placement: controlapi.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch}})
 		}
 		if k.proposals[index].acceptors |= makeDeviceSet(device); o.evaluateProposals(k) {
 			return k
@@ -184,9 +184,9 @@ func (o *diskOracle) evaluateProposals(k *storedKey) bool {
 
 // observePlacement lets a quorum of the list that a move leaves in place choose a proposal of that move.
 func (o *diskOracle) observePlacement(before, after ring.Placement) {
-	o.placements[control.PartitionEpoch{Partition: after.Partition, Epoch: after.Epoch}] = after
+	o.placements[controlapi.PartitionEpoch{Partition: after.Partition, Epoch: after.Epoch}] = after
 	if before.IsJoint() {
-		o.placements[control.PartitionEpoch{Partition: before.Partition, Epoch: before.Epoch}] = ring.Placement{Partition: after.Partition, Current: after.Current}
+		o.placements[controlapi.PartitionEpoch{Partition: before.Partition, Epoch: before.Epoch}] = ring.Placement{Partition: after.Partition, Current: after.Current}
 		for _, k := range o.keyList {
 			if o.evaluateProposals(k) {
 				o.checkDurability(k)

@@ -8,15 +8,15 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/controller/scheduler"
-	"ringstore/internal/controller/state"
-	"ringstore/internal/controller/state/statetest"
-	"ringstore/internal/object"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/controller/scheduler"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/service/controller/state/statetest"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // The tests of this file repeat bugs that random seeds found. Any change to the code renumbers those seeds.
@@ -96,8 +96,8 @@ func TestReadDoesNotReturnVersionThatDeleteBucketMissed(t *testing.T) {
 	})
 }
 
-func (s *scenario) changeMembership(change control.MembershipChange) {
-	if !s.applyChange(control.AdminChange{ChangeMembership: &change}) {
+func (s *scenario) changeMembership(change controlapi.MembershipChange) {
+	if !s.applyChange(controlapi.AdminChange{ChangeMembership: &change}) {
 		s.t.Fatalf("change=%+v was refused", change)
 	}
 }
@@ -135,11 +135,11 @@ func TestRepairContinuesAfterAbortedMove(t *testing.T) {
 				return 0, isDropped && from.Role == rpc.RoleDaemon
 			}
 			s.world.RunFor(2 * time.Minute)
-			s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{emptied.makeSelector()}})
+			s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{emptied.makeSelector()}})
 			s.waitForPlacement(ring.Placement.IsJoint)
 			s.dropRequests("redundancy.finish_moves")
 			s.world.RunFor(2 * time.Minute)
-			s.applyChange(control.AdminChange{AbortMoves: &control.MoveAbort{IsAll: true}})
+			s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}})
 			s.waitForPlacement(func(placement ring.Placement) bool {
 				return !placement.IsJoint() && placement.Current[2] == emptied.device
 			})
@@ -157,7 +157,7 @@ func TestRemovedNodeReturnsWithLastReplica(t *testing.T) {
 	s.findHost(0).corruptCopy(replicas)
 	s.findHost(1).corruptCopy(replicas)
 	s.runTask(func() { s.getObject(s.key, "", 0) })
-	s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{removed.makeSelector()}})
+	s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{removed.makeSelector()}})
 	s.waitForPlacement(func(placement ring.Placement) bool { return !slices.Contains(placement.Devices(), removed.device) })
 	removed.restorePower()
 	s.runUntil(repairTimeout, func() error { return cmp.Or(s.checkRingsAreSettled(), s.disks.checkRedundancy(true)) })
@@ -167,10 +167,10 @@ func TestRemovedNodeReturnsWithLastReplica(t *testing.T) {
 func TestNewRingOmitsNodeRemovedAfterItsPlan(t *testing.T) {
 	s := newScenario(t, ring.Hot)
 	for len(s.hosts) < ring.Cold.MinListLength() {
-		s.changeMembership(control.MembershipChange{AddNodes: []control.NodeSpec{statetest.MakeNodeSpec(len(s.hosts) + 1)}})
+		s.changeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(len(s.hosts) + 1)}})
 	}
 	planned := testutil.MustSucceed(new(scheduler.Scheduler).SelectChanges(scheduler.Input{Map: s.getMap(), PartitionCount: s.options.partitionCount}))
-	s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{s.hosts[0].makeSelector()}})
+	s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.hosts[0].makeSelector()}})
 	if _, err := s.cluster.controllers.applyCommand(state.Command{Epoch: planned}); rpc.GetCode(err) != rpc.CodeConflict {
 		t.Errorf("error=%v, expected a conflict", err)
 	}
@@ -193,7 +193,7 @@ func TestMoveRepeatsLostRequest(t *testing.T) {
 	s := newScenario(t, ring.Hot)
 	s.putCheckpointedObject()
 	s.dropRequests("redundancy.finish_moves")
-	s.changeMembership(control.MembershipChange{Remove: []control.DeviceSelector{s.findHost(2).makeSelector()}})
+	s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.findHost(2).makeSelector()}})
 	s.waitForPlacement(ring.Placement.IsJoint)
 	s.world.RunFor(5 * time.Second)
 	s.network.Intercept = nil

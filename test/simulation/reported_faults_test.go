@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/object"
-	"ringstore/internal/ring"
-	"ringstore/internal/rpc"
-	"ringstore/internal/sim"
-	"ringstore/internal/sim/simtest"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // The tests of this file reproduce faults that have lost data in other object stores. All checks of the

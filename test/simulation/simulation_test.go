@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/ring"
-	"ringstore/internal/sim"
-	"ringstore/internal/sim/simtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/sim/simtest"
 )
 
 const (

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/catalog"
-	"ringstore/internal/control"
-	"ringstore/internal/fence"
-	"ringstore/internal/object"
-	"ringstore/internal/object/lifecycle"
-	"ringstore/internal/sim"
-	"ringstore/internal/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/testutil"
 )
 
 const (
@@ -118,8 +118,8 @@ func (w *workload) runAction(g *gateway) {
 		return
 	}
 	// Another gateway may have created it.
-	_, _ = g.controller.ChangeBucket(control.BucketChange{
-		Create: &control.BucketCreation{Tenant: tenantID, Name: name, Policy: w.options.policy, Configurations: w.drawConfigurations(name)},
+	_, _ = g.controller.ChangeBucket(controlapi.BucketChange{
+		Create: &controlapi.BucketCreation{Tenant: tenantID, Name: name, Policy: w.options.policy, Configurations: w.drawConfigurations(name)},
 	})
 }
 
@@ -227,7 +227,7 @@ func (w *workload) listBucket(g *gateway, key catalog.Key) {
 
 // restoreKey deletes the lifecycle rule for the duration of the restore, which the rule would otherwise prevent.
 func (w *workload) restoreKey(_ *gateway, key catalog.Key) {
-	client := fence.Client{Environment: w.admin.getEnvironment(), Node: sim.DrawElement(w.world, w.hosts...).id}
+	client := removal.Client{Environment: w.admin.getEnvironment(), Node: sim.DrawElement(w.world, w.hosts...).id}
 	if w.getMap().FindBucket(key.Bucket()).Name != transientBucket {
 		key = catalog.MakeObjectKey(key.Bucket(), fmt.Sprint(expiringPrefix, w.world.Random.IntN(2)))
 	}
@@ -249,8 +249,8 @@ func (w *workload) configureLifecycle(id catalog.BucketID, document []byte) {
 		if bytes.Equal(bucket.Configurations[object.LifecycleDocument], document) {
 			return true
 		}
-		change := &control.BucketConfiguration{Bucket: id, IfRevision: bucket.Revision, Name: object.LifecycleDocument, Document: document}
-		_, err := w.admin.controller.ChangeBucket(control.BucketChange{Configure: change})
+		change := &controlapi.BucketConfiguration{Bucket: id, IfRevision: bucket.Revision, Name: object.LifecycleDocument, Document: document}
+		_, err := w.admin.controller.ChangeBucket(controlapi.BucketChange{Configure: change})
 		return err == nil
 	})
 }
@@ -260,19 +260,19 @@ func (w *workload) changeBucket(g *gateway, key catalog.Key) {
 	switch bucket := g.current.FindBucket(key.Bucket()); {
 	case bucket.Name == versionedBucket && !hasObjectLock(g, key):
 		document := testutil.MustSucceed(new(object.Configuration).EncodeVersioning(sim.DrawElement(w.world, object.VersioningEnabled, object.VersioningSuspended)))
-		_, _ = g.controller.ChangeBucket(control.BucketChange{
-			Configure: &control.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.VersioningDocument, Document: document},
+		_, _ = g.controller.ChangeBucket(controlapi.BucketChange{
+			Configure: &controlapi.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.VersioningDocument, Document: document},
 		})
 	case bucket.Name != transientBucket:
 	case bucket.State == catalog.BucketPurging:
 		if w.world.DrawBool(0.5) {
 			w.admin.Go(func() {
-				_, _ = w.admin.controller.Administer(control.AdminChange{CancelPurge: &control.PurgeSelector{Bucket: bucket.ID}})
+				_, _ = w.admin.controller.Administer(controlapi.AdminChange{CancelPurge: &controlapi.PurgeSelector{Bucket: bucket.ID}})
 			})
 		}
 	case w.world.DrawBool(0.15):
 		w.admin.Go(func() {
-			_, _ = w.admin.controller.Administer(control.AdminChange{OrderPurge: &control.PurgeSelector{Bucket: bucket.ID}})
+			_, _ = w.admin.controller.Administer(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: bucket.ID}})
 		})
 	default:
 		for index := range 2 {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"ringstore/internal/sched"
+	"ringstore/internal/base/sched"
 	"ringstore/internal/storage"
 )
 

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
+)
+
+func listNodeSubcommands() []*cobra.Command {
+	return []*cobra.Command{
+		newAdminCommand("list", "List the nodes with their state and usage", listNodes),
+		addDryRunFlag(addNodeSpecFlags(newAdminCommand("add "+nodeArgumentSyntax+"...", "Add nodes and write their credentials and configuration", func(in *invocation) error {
+			return in.addNodes("", in.arguments)
+		}))),
+		addDryRunFlag(addNodeSpecFlags(newAdminCommand("replace OLD_NAME "+nodeArgumentSyntax, "Add a node with the zone and devices of another, and remove that one", func(in *invocation) error {
+			return in.addNodes(in.arguments[0], in.arguments[1:])
+		}))),
+		newMembershipCommand("remove NAME...", "Start moving all partitions away from nodes", func(names []string, change *controlapi.MembershipChange) error {
+			for _, name := range names {
+				change.Remove = append(change.Remove, controlapi.DeviceSelector{Node: name})
+			}
+			return nil
+		}),
+		addConfirmationFlags(newAdminCommand("revoke NAME", "Remove a lost or compromised node, and refuse its credentials at once", revokeNode)),
+		newMembershipCommand("reweight NAME WEIGHT", "Set the weight of every device of a node; this also cancels its removal", func(arguments []string, change *controlapi.MembershipChange) error {
+			return addReweight(change, controlapi.DeviceSelector{Node: arguments[0]}, arguments[1])
+		}),
+		newAdminCommand("set-address NAME HOST:PORT", "Change the address at which other processes reach a node", func(in *invocation) error {
+			if err := config.CheckAddress(in.arguments[1]); err != nil {
+				return usageError{err}
+			}
+			change := controlapi.MembershipChange{Readdress: []controlapi.NodeAddress{{Node: in.arguments[0], Address: in.arguments[1]}}}
+			return in.applyChange(controlapi.AdminChange{ChangeMembership: &change}, "The address of "+in.arguments[0]+" is "+in.arguments[1]+".")
+		}),
+		newMembershipCommand("set-zone NAME ZONE", "Correct the zone of a node", func(arguments []string, change *controlapi.MembershipChange) error {
+			change.Rezone = []controlapi.NodeZone{{Node: arguments[0], Zone: arguments[1]}}
+			return nil
+		}),
+		newMembershipCommand("approve NAME...", "Let nodes that await approval receive partitions", func(names []string, change *controlapi.MembershipChange) error {
+			change.Approve = names
+			return nil
+		}),
+		newCanStopCommand(),
+		newProgressCommand("progress NAME", "Show how far a node is drained and whether it is safe to switch off"),
+	}
+}
+
+func revokeNode(in *invocation) error {
+	change := controlapi.MembershipChange{Revoke: in.arguments}
+	preview, err := in.client.PreviewMembership(change)
+	if err != nil {
+		return err
+	}
+	writePlan := func(writer io.Writer) {
+		fmt.Fprintf(writer, "%s will be disconnected like a failed node. Its copies must be rebuilt from the other nodes.\n\n", in.arguments[0])
+		writePreview(writer, preview)
+	}
+	result, err := in.commitConfirmedChange(controlapi.AdminChange{ChangeMembership: &change}, in.arguments[0], writePlan)
+	if err != nil {
+		return err
+	}
+	return in.printOutcome(result, preview, writePlan, "Revoked. If the host is compromised, replace all S3 keys: it has a copy of them.")
+}
+
+func addReweight(change *controlapi.MembershipChange, selector controlapi.DeviceSelector, weightText string) error {
+	weight, err := parseWeight(weightText)
+	change.Reweight = append(change.Reweight, controlapi.DeviceWeight{Selector: selector, Weight: weight})
+	return err
+}
+
+func listNodes(in *invocation) error {
+	status, err := in.client.GetStatus()
+	if err != nil {
+		return err
+	}
+	return printList(in.Command, "nodes", append(status.Nodes, status.PendingNodes...), "NODE\tID\tZONE\tADDRESS\tSTATE\tWEIGHT\tPARTITIONS\tSPACE", func(node controlapi.NodeStatus) []any {
+		total := sumDevices(node.Devices)
+		return []any{node.Name, node.ID, node.Zone, node.Address, selectText(status.Revision == 0, "joined", describeNodeState(node)), total.Weight, total.PartitionCount, formatUsage(total)}
+	})
+}
+
+func describeNodeState(node controlapi.NodeStatus) string {
+	state := selectText(node.IsDown, "down", "up")
+	switch {
+	case node.IsRevoked:
+		return "revoked" + selectText(node.IsSafeToSwitchOff, ", safe to switch off", ", not drained")
+	case node.AwaitsApproval:
+		return state + ", awaits approval"
+	case node.IsUnreachable:
+		return "down, unreachable from its peers"
+	case node.IsSafeToSwitchOff:
+		return state + ", safe to switch off"
+	case !slices.ContainsFunc(node.Devices, func(device controlapi.DeviceStatus) bool { return !device.IsRemoved }):
+		return state + ", removed, not drained"
+	case node.Statistics.RecoveringPartitionCount > 0:
+		return state + ", recovering"
+	}
+	return state
+}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/admin"
+)
+
+func newRemovalsCommand() *cobra.Command {
+	return newGroupCommand("removals", "Show, pause and resume the removals by daemons",
+		newRemovalLogCommand(),
+		newAdminCommand("pause", "Stop every removal by daemons; client requests and repair continue", func(in *invocation) error {
+			return in.applyChange(controlapi.AdminChange{PauseRemovals: true}, "Removals are paused. No space is freed until `ringstore removals resume`.")
+		}),
+		newAdminCommand("resume", "Let daemons remove data again", func(in *invocation) error {
+			return in.applyChange(controlapi.AdminChange{ResumeRemovals: true}, "Removals are running.")
+		}),
+	)
+}
+
+func newBreakerCommand() *cobra.Command {
+	var allowance int64
+	reset := newAdminCommand("reset [TENANT]", "Close the breaker of a tenant, or every breaker", func(in *invocation) error {
+		if err := in.client.ResetBreaker(in.Context(), in.Flags().Arg(0), allowance); err != nil {
+			return err
+		}
+		return showBreakers(in)
+	})
+	reset.Flags().Int64Var(&allowance, "allow", 0, "`count` of further removals of any size that trip no breaker")
+	return newGroupCommand("breaker", "Show and reset the circuit breakers that stop mass removals",
+		newAdminCommand("show", "Show the state of the breakers", showBreakers), reset)
+}
+
+func showBreakers(in *invocation) error {
+	removals, err := in.client.GetRemovals(in.Context())
+	if err != nil {
+		return err
+	}
+	return printResult(in.Command, removals, func(writer io.Writer) {
+		writeRow(writer, "Cluster breaker", selectText(removals.IsClusterBreakerTripped, "TRIPPED", "not tripped"))
+		writeRow(writer, "Tripped tenants", cmp.Or(strings.Join(removals.TrippedTenants, ", "), "none"))
+		writeRow(writer, "Removals", selectText(removals.ArePaused, "paused", "not paused"))
+		writeRow(writer, "Refused removals", removals.RefusedCount)
+	})
+}
+
+func newPurgeCommand() *cobra.Command {
+	return newGroupCommand("purge", "Destroy a bucket or all buckets of a tenant, after a grace period",
+		newPurgeOrderCommand(),
+		newSelectorCommand("cancel", "Make purging buckets active again", cancelPurge),
+		newAdminCommand("list", "List the buckets under a purge order", func(in *invocation) error {
+			buckets, err := in.client.ListBuckets(in.Context(), "")
+			if err != nil {
+				return err
+			}
+			buckets = slices.DeleteFunc(buckets, func(bucket admin.Bucket) bool { return bucket.PurgeAfter.IsZero() })
+			return printList(in.Command, "buckets", buckets, bucketHeader, listBucketCells)
+		}),
+	)
+}
+
+// newSelectorCommand returns a command that takes exactly one of --bucket and --tenant.
+func newSelectorCommand(use, summary string, run func(in *invocation, bucketName, tenantName string) error) *cobra.Command {
+	var bucketName, tenantName string
+	command := newAdminCommand(use, summary, func(in *invocation) error {
+		// An unset shell variable in --bucket must not widen the selection to the tenant.
+		if in.Flags().Changed("bucket") == in.Flags().Changed("tenant") {
+			return newUsageError("pass exactly one of --bucket and --tenant")
+		}
+		return run(in, bucketName, tenantName)
+	})
+	command.Flags().StringVar(&bucketName, "bucket", "", "`name` of one bucket")
+	command.Flags().StringVar(&tenantName, "tenant", "", "`name` of a tenant, for all of its buckets together")
+	return command
+}
+
+func cancelPurge(in *invocation, bucketName, tenantName string) error {
+	selector, err := in.client.SelectPurge(in.Context(), bucketName, tenantName)
+	if err != nil {
+		return err
+	}
+	message := "Canceled the purge of " + cmp.Or(bucketName, tenantName) + ". Objects that were already removed are in the trash."
+	return in.applyChange(controlapi.AdminChange{CancelPurge: &selector}, message)
+}
+
+func newPurgeOrderCommand() *cobra.Command {
+	var isAllowed bool
+	const summary = "Refuse clients now, and remove every object after the grace period"
+	command := newSelectorCommand("order", summary, func(in *invocation, bucketName, tenantName string) error {
+		plan, err := in.client.PlanPurge(in.Context(), bucketName, tenantName)
+		if err != nil {
+			return err
+		}
+		plan.Selector.IsAllowed = isAllowed
+		writePlan := func(writer io.Writer) { writePurgePlan(writer, plan) }
+		result, err := in.commitConfirmedChange(controlapi.AdminChange{OrderPurge: &plan.Selector}, cmp.Or(bucketName, tenantName), writePlan)
+		if err != nil {
+			return err
+		}
+		return in.printOutcome(result, plan, writePlan, "The purge is ordered. `ringstore purge cancel` stops it.")
+	})
+	command.Flags().BoolVar(&isAllowed, "allow", false, "let this purge finish without counting against the breakers")
+	return addConfirmationFlags(command)
+}
+
+func writePurgePlan(writer io.Writer, plan admin.PurgePlan) {
+	fmt.Fprintf(writer, "The purge closes these buckets to clients at once, and destroys ALL their objects after %s:\n", plan.GracePeriod)
+	for _, bucket := range plan.Buckets {
+		size := fmt.Sprintf("%d objects\t%s", bucket.SumObjects(), formatBytes(bucket.SumBytes()))
+		size = selectText(bucket.Error == "", size, "size unknown, not in the total: "+bucket.Error)
+		fmt.Fprintf(writer, "  %s\tbucket ID %d\ttenant %s\t%s\n", bucket.Name, bucket.ID, bucket.TenantName, size)
+	}
+	fmt.Fprintf(writer, "In total: %d objects, %s, with noncurrent versions and open uploads.\n", plan.ObjectCount, formatBytes(plan.ByteCount))
+	fmt.Fprintln(writer, selectText(plan.Selector.IsAllowed, "NO circuit breaker counts this purge.",
+		"The circuit breakers count this purge, and stop it at their limit. Pass --allow to let it finish."))
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/service/controller"
+	"ringstore/internal/service/daemon"
+	"ringstore/internal/service/node"
+)
+
+func addAllowEmptyFlag(command *cobra.Command, allowEmpty *bool) {
+	command.Flags().BoolVar(allowEmpty, "allow-empty", false, "format an empty or missing data directory; without it, that is taken for a missing mount")
+}
+
+func newControllerCommand() *cobra.Command {
+	var file config.Controller
+	var allowEmpty bool
+	command := newProcessCommand("controller", "Run a controller, or back up and restore the controllers' state", &file, &file.Process, func(ctx context.Context) error {
+		credentials, authority, err := file.LoadIdentity()
+		if err != nil {
+			return err
+		}
+		return controller.Run(ctx, controller.Options{
+			Credentials: credentials, Authority: authority, ControllerAddresses: file.Controllers, ListenAddress: file.RPCAddress,
+			DataDirectory: file.DataDirectory, AllowEmpty: config.ConsumeEmptyMarker(file.DataDirectory) || allowEmpty, Logger: slog.Default(),
+		})
+	})
+	addAllowEmptyFlag(command, &allowEmpty)
+	command.AddCommand(newBackupCommand(), newRestoreCommand())
+	return command
+}
+
+func newNodeCommand() *cobra.Command {
+	var file config.Node
+	var allowEmpty bool
+	command := newProcessCommand("node", "Run a storage node, or list, add and remove nodes", &file, &file.Process, func(ctx context.Context) error {
+		return node.Run(ctx, file, allowEmpty)
+	})
+	addAllowEmptyFlag(command, &allowEmpty)
+	command.AddCommand(listNodeSubcommands()...)
+	return command
+}
+
+func newGatewayCommand() *cobra.Command {
+	var file config.Gateway
+	return newProcessCommand("gateway", "Run a stateless S3 front end", &file, &file.Process, func(ctx context.Context) error {
+		return node.RunGateway(ctx, file)
+	})
+}
+
+func newDaemonCommand() *cobra.Command {
+	var file config.Daemon
+	command := newProcessCommand("daemon", "Run the background roles of one node", &file, &file.Process, func(ctx context.Context) error {
+		return daemon.Run(ctx, file)
+	})
+	command.AddCommand(newDaemonListCommand(), newRebuildIndexCommand())
+	return command
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	bucketHeader = "BUCKET\tID\tTENANT\tPOLICY\tSTATE"
+	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS\tPREFIXES"
+)
+
+func newTenantCommand() *cobra.Command {
+	return newGroupCommand("tenant", "Create and list tenants",
+		newAdminCommand("create NAME", "Create a tenant and its root key", func(in *invocation) error {
+			return in.printNewKey(in.client.AddTenant(in.arguments[0]))
+		}),
+		newAdminCommand("list", "List the tenants", func(in *invocation) error {
+			tenants, err := in.client.ListTenants(in.Context())
+			if err != nil {
+				return err
+			}
+			return printList(in.Command, "tenants", tenants, "TENANT\tID\tBUCKETS\tKEYS\tSTATE", func(tenant admin.Tenant) []any {
+				return []any{tenant.Name, tenant.ID, tenant.BucketCount, tenant.KeyCount, selectText(tenant.IsPurging, "purging", "active")}
+			})
+		}),
+	)
+}
+
+func newKeyCommand() *cobra.Command {
+	var scope admin.KeyScope
+	create := newAdminCommand("create TENANT", "Create an access key", func(in *invocation) error {
+		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], scope))
+	})
+	create.Flags().BoolVar(&scope.IsReadOnly, "read-only", false, "permit only operations that change nothing")
+	create.Flags().BoolVar(&scope.IsAppendOnly, "append-only", false, "permit only reads and the creation of objects that do not exist")
+	create.Flags().StringArrayVar(&scope.BucketNames, "bucket", nil, "permit only the objects of the bucket with this `name`; repeatable")
+	create.Flags().StringArrayVar(&scope.Prefixes, "prefix", nil, "with --bucket, only keys that start with this `text`; repeatable")
+	create.Flags().BoolVar(&scope.MayConfigure, "allow-configuration", false, "with --bucket, also permit configuring and deleting the bucket")
+	create.Flags().BoolVar(&scope.MayBypassLocks, "allow-lock-bypass", false,
+		"with --bucket, also permit bypassing GOVERNANCE retention and lifting legal holds")
+	create.Flags().BoolVar(&scope.IsRoot, "root", false, "create a root key, which no bucket policy can prevent from changing that policy")
+	return newGroupCommand("key", "Create, list and revoke S3 access keys",
+		create,
+		newAdminCommand("list [TENANT]", "List the access keys, without their secrets", func(in *invocation) error {
+			keys, err := in.client.ListKeys(in.Context(), in.Flags().Arg(0))
+			if err != nil {
+				return err
+			}
+			return printList(in.Command, "keys", keys, keyHeader, listKeyCells)
+		}),
+		addDryRunFlag(newAdminCommand("revoke ACCESS_KEY", "Revoke an access key; no request succeeds with it afterwards", revokeKey)),
+	)
+}
+
+func listKeyCells(key admin.Key) []any {
+	buckets := cmp.Or(strings.Join(key.BucketNames, ", "), "(all)")
+	prefixes := selectText(len(key.Prefixes) == 0, "(all)", strings.Trim(fmt.Sprintf("%q", key.Prefixes), "[]"))
+	return []any{key.AccessKey, key.TenantName, describeKeyAccess(key.KeyScope), buckets, prefixes}
+}
+
+func describeKeyAccess(scope admin.KeyScope) string {
+	switch {
+	case scope.IsRoot:
+		return "root"
+	case scope.IsReadOnly:
+		return "read-only"
+	case scope.IsAppendOnly:
+		return "append-only"
+	}
+	return "read-write" + selectText(scope.MayConfigure, ", configuration", "") + selectText(scope.MayBypassLocks, ", lock bypass", "")
+}
+
+func revokeKey(in *invocation) error {
+	key, err := in.client.FetchKey(in.Context(), in.arguments[0])
+	if rpc.GetCode(err) == rpc.CodeNotFound && !in.isFlagTrue("dry-run") {
+		// An earlier command may have timed out after its commit. The controllers know such a key, and wait for the nodes again.
+		return in.applyChange(controlapi.AdminChange{RevokeAccessKey: in.arguments[0]}, in.arguments[0]+" is revoked, and the revocation is in force.")
+	}
+	if err != nil {
+		return err
+	}
+	result, err := in.commitChange(controlapi.AdminChange{RevokeAccessKey: key.AccessKey})
+	if err != nil {
+		return err
+	}
+	return in.printOutcome(result, key, func(writer io.Writer) {
+		fmt.Fprintln(writer, keyHeader)
+		writeRow(writer, listKeyCells(key)...)
+	}, "Revoked "+key.AccessKey+".")
+}
+
+func (in *invocation) printNewKey(key admin.Key, err error) error {
+	if err != nil {
+		return err
+	}
+	return printResult(in.Command, key, func(writer io.Writer) {
+		writeRow(writer, "tenant", key.TenantName)
+		writeRow(writer, "tenant_id", key.TenantID)
+		writeRow(writer, "access_key", key.AccessKey)
+		writeRow(writer, "secret_key", key.SecretKey)
+		fmt.Fprintln(writer, "\nStore the secret key now: no command shows it again.")
+	})
+}
+
+func newBucketCommand() *cobra.Command {
+	return newGroupCommand("bucket", "List the buckets of all tenants",
+		newAdminCommand("list [TENANT]", "List the buckets", func(in *invocation) error {
+			buckets, err := in.client.ListBuckets(in.Context(), in.Flags().Arg(0))
+			if err != nil {
+				return err
+			}
+			return printList(in.Command, "buckets", buckets, bucketHeader, listBucketCells)
+		}),
+	)
+}
+
+func listBucketCells(bucket admin.Bucket) []any {
+	state := bucket.State
+	if !bucket.PurgeAfter.IsZero() {
+		state += " from " + bucket.PurgeAfter.Format(time.RFC3339)
+	}
+	return []any{bucket.Name, bucket.ID, bucket.TenantName, bucket.Policy, state}
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringstore/internal/service/admin"
+)
+
+const defaultTrashLimit = 1000
+
+func newTrashCommand() *cobra.Command {
+	var prefix string
+	var limit int
+	list := newAdminCommand("list BUCKET", "List the versions that expiry or purge has removed", func(in *invocation) error {
+		return listTrash(in, admin.TrashSelector{Bucket: in.Flags().Arg(0), Prefix: prefix}, limit)
+	})
+	list.Flags().StringVar(&prefix, "prefix", "", "list only the keys that start with this `text`")
+	list.Flags().IntVar(&limit, "limit", defaultTrashLimit, "`count` of versions to print; the totals cover all")
+
+	restore := newAdminCommand("restore BUCKET [KEY]", "Undo expiries and purges of a key, prefix or bucket", func(in *invocation) error {
+		return restoreTrash(in, admin.TrashSelector{Bucket: in.Flags().Arg(0), Key: in.Flags().Arg(1), Prefix: prefix})
+	})
+	restore.Flags().Bool("all", false, "restore every key of the bucket")
+	restore.Flags().StringVar(&prefix, "prefix", "", "restore the keys that start with this `text`")
+	restore.Flags().Bool("undelete", false, "also restore what clients have deleted since the removal")
+	return newGroupCommand("trash", "List and restore the objects that expiry or purge has removed", list, addConfirmationFlags(restore))
+}
+
+func listTrash(in *invocation, selector admin.TrashSelector, limit int) error {
+	bar := newProgressBar()
+	listing, err := in.client.ListTrash(in.Context(), selector, limit, bar.update)
+	if bar.close(); err != nil {
+		return err
+	}
+	return printResult(in.Command, listing, func(writer io.Writer) {
+		fmt.Fprintln(writer, "KEY\tVERSION\tSIZE\tREASON\tKEPT UNTIL")
+		for _, v := range listing.Versions {
+			size := selectText(v.IsDeleteMarker, selectText(v.WasAdded, "added delete marker", "delete marker"), formatBytes(v.Size))
+			keptUntil := selectText(v.IsFrozen, "frozen by a tripped breaker", v.KeptUntil.Format(time.RFC3339))
+			writeRow(writer, strconv.Quote(v.Key), v.VersionID, size, v.TrashedBy, keptUntil)
+		}
+		fmt.Fprintf(writer, "\nListed %d of %d versions, which hold %s.\n", len(listing.Versions), listing.VersionCount, formatBytes(listing.ByteCount))
+	})
+}
+
+func restoreTrash(in *invocation, selector admin.TrashSelector) error {
+	// An unset shell variable must not widen the selection to the bucket.
+	if hasKey, hasPrefix := selector.Key != "", selector.Prefix != ""; hasKey && hasPrefix || (hasKey || hasPrefix) == in.isFlagTrue("all") {
+		return newUsageError("pass exactly one of KEY, --prefix and --all")
+	}
+	if in.isFlagTrue("dry-run") {
+		return listTrash(in, selector, defaultTrashLimit)
+	}
+	if in.isFlagTrue("undelete") {
+		writePlan := func(writer io.Writer) {
+			fmt.Fprintln(writer, "--undelete REVIVES objects that clients have deleted since the removal.")
+		}
+		if err := in.requireConfirmation(selector.Bucket, writePlan); err != nil {
+			return err
+		}
+	}
+	bar := newProgressBar()
+	result, err := in.client.RestoreTrash(in.Context(), selector, in.isFlagTrue("undelete"), bar.update)
+	switch bar.close(); {
+	case result == nil:
+		return err
+	case result.FailedKeyCount > 0:
+		err = errors.Join(err, fmt.Errorf("failed_keys=%d; run the command again to continue", result.FailedKeyCount))
+	case result.DueCount > 0:
+		err = errors.Join(err, fmt.Errorf("%d versions stay in the trash, because lifecycle rules such as rule_id=%q would expire them "+
+			"again at once; change or delete the rules, and run the command again", result.DueCount, result.DueRuleID))
+	case err == nil && selector.Key != "" && result.RestoredCount == 0:
+		err = fmt.Errorf("restored no version of key=%q: its trash holds %d", selector.Key, result.SkippedCount)
+	}
+	return errors.Join(err, printResult(in.Command, result, func(writer io.Writer) {
+		fmt.Fprintf(writer, "Restored %d versions.\n", result.RestoredCount)
+		if result.SkippedCount > 0 {
+			fmt.Fprintf(writer, "%d versions stay in the trash, because of later writes or deletes by clients.\n", result.SkippedCount)
+		}
+		for _, message := range result.Errors {
+			fmt.Fprintln(writer, message)
+		}
+	}))
+}

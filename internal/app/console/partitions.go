@@ -1,0 +1,69 @@
+package console
+
+import (
+	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// The states of a partition, in rising order of severity. Each digit is an index into the legend in
+// assets/partitions.js.
+const (
+	stateFull byte = '0' + iota
+	stateMoving
+	stateRepairing
+	stateOneDown
+	stateSeveralDown
+	stateUnavailable
+)
+
+// ringMap holds one state digit for each partition of a policy.
+type ringMap struct {
+	Policy string `json:"policy"`
+	States string `json:"states"`
+}
+
+func describeRings(m *catalog.Map, reports map[rpc.Peer]*activity.Report) (rings []ringMap) {
+	reportedStates := map[ring.PartitionID]byte{}
+	for _, report := range reports {
+		for _, partition := range report.Repairing {
+			reportedStates[partition] = max(reportedStates[partition], stateRepairing)
+		}
+		for _, partition := range report.Lost {
+			reportedStates[partition] = stateUnavailable
+		}
+	}
+	for _, policyRing := range m.Rings {
+		if policyRing == nil {
+			continue
+		}
+		states := make([]byte, 0, policyRing.PartitionCount())
+		for placement := range policyRing.Placements() {
+			states = append(states, max(classifyPlacement(m, placement), reportedStates[placement.Partition]))
+		}
+		rings = append(rings, ringMap{policyRing.Policy().String(), string(states)})
+	}
+	return rings
+}
+
+// classifyPlacement counts the copy holders of the current list, which has the data until a move is committed.
+func classifyPlacement(m *catalog.Map, placement ring.Placement) byte {
+	policy, downCount := placement.Partition.Policy(), 0
+	for _, device := range placement.BlobPrimaries() {
+		if m.IsDeviceDown(device) {
+			downCount++
+		}
+	}
+	switch {
+	case downCount > policy.FaultTolerance() || !m.HasQuorum(placement):
+		return stateUnavailable
+	case downCount > 1:
+		return stateSeveralDown
+	case downCount == 1:
+		return stateOneDown
+	case placement.IsJoint():
+		return stateMoving
+	}
+	return stateFull
+}

@@ -1,0 +1,95 @@
+package console
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/service/admin"
+)
+
+const (
+	sampleInterval = 2 * time.Second
+	// maxStatusAge is the age beyond which the page stops showing a verdict.
+	maxStatusAge = 4 * sampleInterval
+)
+
+// overview is what the page polls. Its slices and pointers are never modified in place.
+type overview struct {
+	// Status is nil until the controllers have answered once.
+	Status  *admin.Report `json:"status"`
+	Summary string        `json:"summary"`
+	// IsStale means that Status is missing or too old to trust. Error is that of the latest attempt.
+	IsStale   bool      `json:"stale"`
+	Error     string    `json:"error"`
+	Rebalance rebalance `json:"rebalance"`
+
+	Traffic []trafficPoint `json:"traffic,omitempty"`
+	// SilentNodeCount counts the nodes that are up, but are missing from Traffic and Rings.
+	SilentNodeCount int       `json:"silent_nodes"`
+	Rings           []ringMap `json:"rings,omitempty"`
+}
+
+// sampler polls the cluster for all browsers together. Status and activity have separate loops, because
+// nodes keep serving while calls to the controllers time out.
+type sampler struct {
+	mutex    sync.Mutex
+	latest   overview
+	statusAt time.Time
+}
+
+func (s *sampler) getOverview() overview {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latest.IsStale = time.Since(s.statusAt) > maxStatusAge
+	return s.latest
+}
+
+func repeatSample(ctx context.Context, takeSample func()) {
+	// The only error is that of ctx.
+	_ = admin.PollUntil(ctx, sampleInterval, func() (bool, error) {
+		takeSample()
+		return false, nil
+	})
+}
+
+func (s *sampler) sampleStatus(ctx context.Context, client *admin.Client) {
+	var moves rebalanceMeter
+	repeatSample(ctx, func() {
+		report, err := client.GetReport(ctx)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if err != nil {
+			s.latest.Error = err.Error()
+			return
+		}
+		s.statusAt, s.latest.Status, s.latest.Summary, s.latest.Error = time.Now(), report, report.Health.Summary(), ""
+		s.latest.Rebalance = moves.addSample(s.statusAt, report.MovingPartitionCount)
+	})
+}
+
+func (s *sampler) sampleActivity(ctx context.Context, client *admin.Client) {
+	var connection *config.Connection
+	var traffic trafficMeter
+	repeatSample(ctx, func() {
+		if connection == nil {
+			// sampleStatus reports the same error.
+			if connection, _ = client.Connect(ctx); connection == nil {
+				return
+			}
+		}
+		now := time.Now()
+		reports, silentCount := activity.FetchReports(connection.Environment)
+		points, rings := traffic.addReports(now, reports), describeRings(connection.Follower.Current(), reports)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.latest.Traffic, s.latest.Rings, s.latest.SilentNodeCount = points, rings, silentCount
+	})
+}
+
+// appendBounded returns the last maxCount of values and value. It overwrites no element of values.
+func appendBounded[T any](values []T, value T, maxCount int) []T {
+	return append(values[max(len(values)+1-maxCount, 0):], value)
+}

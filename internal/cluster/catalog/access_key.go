@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	maxKeyBucketCount  = 1000
+	maxKeyPrefixCount  = 32
+	maxKeyPrefixLength = 1024
+)
+
+// CoversBucket reports whether the scope of the key includes bucket.
+func (k *AccessKey) CoversBucket(bucket BucketID) bool {
+	return len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket)
+}
+
+// IsRestricted reports whether the key may do less than its tenant.
+func (k *AccessKey) IsRestricted() bool { return k.IsReadOnly || k.IsAppendOnly || len(k.Buckets) > 0 }
+
+// CheckScope refuses a scope that exceeds a limit or contradicts itself.
+func (k *AccessKey) CheckScope() error {
+	isInvalidPrefix := func(prefix string) bool {
+		return prefix == "" || len(prefix) > maxKeyPrefixLength || !utf8.ValidString(prefix)
+	}
+	switch {
+	case len(k.Buckets) > maxKeyBucketCount:
+		return rpc.Errorf(rpc.CodeInvalid, "the key names bucket_count=%d, which exceeds %d", len(k.Buckets), maxKeyBucketCount)
+	case len(k.Prefixes) > maxKeyPrefixCount || slices.ContainsFunc(k.Prefixes, isInvalidPrefix):
+		return rpc.Errorf(rpc.CodeInvalid, "a key has at most %d prefixes, each 1 to %d bytes of UTF-8", maxKeyPrefixCount, maxKeyPrefixLength)
+	case len(k.Buckets) == 0 && (len(k.Prefixes) > 0 || k.MayConfigure || k.MayBypassLocks):
+		return rpc.Errorf(rpc.CodeInvalid, "a prefix, and the permission to configure or to bypass locks, require a key that names its buckets")
+	case k.IsRoot && k.IsRestricted():
+		return rpc.Errorf(rpc.CodeInvalid, "a root key cannot be read-only, append-only or limited to buckets")
+	case k.IsReadOnly && k.IsAppendOnly:
+		return rpc.Errorf(rpc.CodeInvalid, "a key cannot be both read-only and append-only")
+	case (k.IsReadOnly || k.IsAppendOnly) && (k.MayConfigure || k.MayBypassLocks):
+		return rpc.Errorf(rpc.CodeInvalid, "a read-only or append-only key cannot configure buckets or bypass locks")
+	case len(k.Prefixes) > 0 && k.MayConfigure:
+		return rpc.Errorf(rpc.CodeInvalid, "a key with a prefix cannot configure buckets, because that affects every object")
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"time"
+
+	"ringstore/internal/transport/rpc"
+)
+
+const suspicionPollInterval = 25 * time.Millisecond
+
+// CallDevice calls route.Device. It gives up early, with an unknown outcome, if the device is suspected.
+func CallDevice[Request, Reply rpc.Message](environment Environment, method *rpc.Method[Request, Reply], route Route, request Request, deadline time.Time) (Reply, error) {
+	var result struct {
+		reply Reply
+		err   error
+	}
+	signal, peer := environment.Runtime.NewSignal(), environment.Maps.Current().DevicePeer(route.Device)
+	method.Send(environment.Transport, peer, request, deadline, func(reply Reply, err error) {
+		result.reply, result.err = reply, err
+		signal.Notify()
+	})
+	for !signal.Wait(environment.Runtime.Now().Add(suspicionPollInterval)) {
+		if !environment.IsReachable(environment.Maps.Current(), route.Device) {
+			var none Reply
+			return none, rpc.Errorf(rpc.CodeNoReply, "%s: device=%d has stopped answering", method.Name, route.Device)
+		}
+	}
+	environment.LearnFromError(peer, result.err)
+	return result.reply, result.err
+}

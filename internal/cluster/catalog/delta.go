@@ -1,0 +1,144 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"ringstore/internal/cluster/ring"
+)
+
+//go:generate go tool msgp -file delta.go -io=false -tests=false
+//msgp:limit arrays:16777216
+
+const (
+	deltaFormatVersion = 2
+	// oldestFormatVersion has a subset of the current fields.
+	oldestFormatVersion = 1
+)
+
+// Delta leads from one revision of the Map to the next. Each entity replaces the one with its ID.
+// A snapshot is a Delta from the empty Map.
+type Delta struct {
+	Revision Revision
+	// Hashes holds the chain hashes of consecutive revisions, the last of which is Revision.
+	Hashes []uint64 `msg:",omitempty"`
+	// ClusterVersion is the rpc.ClusterVersion that becomes active, or 0 if it does not change.
+	ClusterVersion uint8     `msg:",omitempty"`
+	Identity       *Identity `msg:",omitempty"`
+	// Epoch is the new ring epoch, or 0 if no ring changes.
+	Epoch       ring.Epoch
+	NewRings    []*ring.Ring  `msg:",omitempty"`
+	RingChanges []RingChanges `msg:",omitempty"`
+
+	Nodes             []*Node         `msg:",omitempty"`
+	Devices           []*Device       `msg:",omitempty"`
+	Settings          *Settings       `msg:",omitempty"`
+	AreRemovalsPaused *bool           `msg:",omitempty"`
+	RebuildOrders     []*RebuildOrder `msg:",omitempty"`
+	TimeGaps          []TimeGap       `msg:",omitempty"`
+	TrashFreezes      []TrashFreeze   `msg:",omitempty"`
+
+	Tenants           []*Tenant    `msg:",omitempty"`
+	AccessKeys        []*AccessKey `msg:",omitempty"`
+	RevokedAccessKeys []string     `msg:",omitempty"`
+	Buckets           []*Bucket    `msg:",omitempty"`
+
+	// RevokedIdentities adds gateways and administrators, in the form ROLE-ID, to those already revoked.
+	RevokedIdentities []string `msg:",omitempty"`
+}
+
+// RingChanges holds the new placements of one ring.
+type RingChanges struct {
+	Policy  ring.Policy
+	Changes []ring.Change
+}
+
+// Encode returns a format version byte followed by the MessagePack form of d.
+func (d *Delta) Encode() []byte {
+	// Append allocates for the worst case, and callers retain the result.
+	return slices.Clone(d.Append(nil))
+}
+
+// Append adds the result of Encode to buffer, without an intermediate copy.
+func (d *Delta) Append(buffer []byte) []byte {
+	encoded, err := d.MarshalMsg(append(buffer, deltaFormatVersion))
+	if err != nil {
+		panic(fmt.Sprintf("catalog: encode revision=%d: %v", d.Revision, err))
+	}
+	return encoded
+}
+
+// DecodeDelta is the inverse of Delta.Encode.
+func DecodeDelta(encoded []byte) (*Delta, error) {
+	if len(encoded) == 0 {
+		return nil, errors.New("decode catalog delta: the input is empty")
+	}
+	if encoded[0] < oldestFormatVersion || encoded[0] > deltaFormatVersion {
+		return nil, fmt.Errorf("decode catalog delta: unknown format_version=%d", encoded[0])
+	}
+	delta := new(Delta)
+	_, err := delta.UnmarshalMsg(encoded[1:])
+	if err == nil && delta.Settings != nil {
+		delta.Settings, err = decodeSettings(encoded[1:])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode catalog delta: %w", err)
+	}
+	return delta, nil
+}
+
+// decodeSettings returns the Settings of a Delta, with the defaults of those that its writer did not know.
+func decodeSettings(encodedDelta []byte) (*Settings, error) {
+	settings := DefaultSettings()
+	_, err := settings.UnmarshalMsg(msgp.Locate("Settings", encodedDelta))
+	return &settings, err
+}
+
+// WithoutAccessKeys returns d as a process that authenticates no client may see it.
+func (d *Delta) WithoutAccessKeys() *Delta {
+	redacted := *d
+	redacted.AccessKeys = nil
+	return &redacted
+}
+
+// Snapshot returns the Delta from which NewMapFromSnapshot rebuilds m.
+func (m *Map) Snapshot() *Delta {
+	return &Delta{
+		Revision:          m.Revision,
+		Hashes:            m.hashes.Values(),
+		ClusterVersion:    uint8(m.ClusterVersion),
+		Identity:          &Identity{m.ClusterID, m.Region, m.HashSecret},
+		Epoch:             m.Epoch,
+		NewRings:          slices.Collect(iterateSlice(m.Rings[:])),
+		Nodes:             slices.Collect(m.AllNodes()),
+		Devices:           slices.Collect(m.AllDevices()),
+		Settings:          new(m.Settings),
+		AreRemovalsPaused: new(m.AreRemovalsPaused),
+		RebuildOrders:     m.RebuildOrders,
+		TimeGaps:          m.TimeGaps,
+		TrashFreezes:      m.TrashFreezes,
+		Tenants:           slices.Collect(m.AllTenants()),
+		AccessKeys:        slices.Collect(m.AllAccessKeys()),
+		Buckets:           slices.Collect(m.AllBuckets()),
+		RevokedIdentities: m.listRevokedIdentities(),
+	}
+}
+
+// NewMapFromSnapshot is the inverse of Map.Snapshot.
+func NewMapFromSnapshot(snapshot *Delta) (*Map, error) {
+	m := NewMap()
+	m.Revision = snapshot.Revision - 1
+	return m.Apply(snapshot)
+}
+
+// DecodeSnapshot returns the Map of an encoded snapshot.
+func DecodeSnapshot(encoded []byte) (*Map, error) {
+	snapshot, err := DecodeDelta(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return NewMapFromSnapshot(snapshot)
+}

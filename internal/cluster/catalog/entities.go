@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"strconv"
+
+	"ringstore/internal/cluster/ring"
+)
+
+//go:generate go tool msgp -file entities.go -io=false -tests=false
+
+// Revision counts the changes to the Map.
+type Revision uint64
+
+// BucketID identifies a bucket. IDs start at 1 and are never reused.
+type BucketID uint64
+
+// TenantID identifies a tenant. IDs start at 1 and are never reused.
+type TenantID uint64
+
+// String returns the owner ID that S3 clients see.
+func (id TenantID) String() string { return strconv.FormatUint(uint64(id), 10) }
+
+// Incarnation numbers the starts of a device, from 1.
+type Incarnation uint32
+
+// Node is a member process that serves devices.
+type Node struct {
+	ID      ring.NodeID
+	Name    string
+	Zone    string
+	Address string
+	// IsDown means that the controller has missed the node's heartbeats, or that IsUnreachable is set.
+	IsDown bool
+	// IsUnreachable means that the node sends heartbeats, but answers no probe of its peers.
+	IsUnreachable bool
+	// DownSince is the cluster time, in Unix milliseconds, at which IsDown was set.
+	DownSince int64
+	// IsRevoked means that no process accepts the credentials of the node or of its daemon.
+	IsRevoked bool
+}
+
+// Device is a disk of a node.
+type Device struct {
+	ID     ring.DeviceID
+	Node   ring.NodeID
+	Name   string
+	Weight uint32
+	// Incarnation is the latest one that the controller has issued.
+	Incarnation Incarnation
+	// LostIncarnation is the latest incarnation that started with an old or empty disk, or 0.
+	LostIncarnation Incarnation
+	// UncleanIncarnation is the latest incarnation whose disk did not show that the previous process had stopped on it, or
+	// 0. That disk may be a copy, and that process may still run. UncleanRevision is the revision that issued it.
+	UncleanIncarnation Incarnation
+	UncleanRevision    Revision
+	// IsOffline means that the node runs but cannot use the disk.
+	IsOffline bool
+	// IsOut means that the controller moves partitions away because the device has stayed down.
+	IsOut bool
+	// IsRemoved means that an administrator has ordered the device out of the rings.
+	IsRemoved bool
+	// AwaitsApproval means that the device would cause far more moves than its weight explains, so it
+	// receives no partition until an administrator agrees.
+	AwaitsApproval bool
+	// IsDrained means that the device should hold nothing, is on no list, and has reported that it
+	// holds no copy that the cluster needs.
+	IsDrained bool
+	// OfflineSince is the cluster time, in Unix milliseconds, at which IsOffline was set.
+	OfflineSince int64
+}
+
+// GetSurveyIncarnation returns the lowest incarnation whose receipts and inventories still describe the disk.
+func (d *Device) GetSurveyIncarnation() Incarnation {
+	return max(d.LostIncarnation, d.UncleanIncarnation)
+}
+
+// IsAssignable reports whether the rings should give the device partitions.
+func (d *Device) IsAssignable() bool { return d.IsInService() && !d.IsOut }
+
+// IsInService reports whether the administrator expects the device to hold partitions.
+func (d *Device) IsInService() bool { return d.Weight > 0 && !d.IsRemoved && !d.AwaitsApproval }
+
+// IsDraining reports whether the controller waits for a drain report of d.
+func (d *Device) IsDraining() bool { return !d.IsAssignable() && !d.IsDrained }
+
+// Tenant owns buckets and access keys.
+type Tenant struct {
+	ID   TenantID
+	Name string
+	// Revision is that of the last restricting change to the tenant or its keys.
+	Revision Revision
+	// CreationRevision is 0 for a tenant that catalog format 1 created.
+	CreationRevision Revision
+	// IsPurging means that an administrator has ordered all of its buckets purged. It creates no more.
+	IsPurging bool
+	Quota     Quota
+}
+
+// Quota limits the usage of a tenant or bucket. A field that is 0 sets no limit.
+type Quota struct {
+	MaxByteCount   int64
+	MaxObjectCount int64
+}
+
+// AccessKey is an S3 credential.
+type AccessKey struct {
+	ID     string
+	Secret string
+	Tenant TenantID
+	// IsRoot lets the key read and change the policy of a bucket of Tenant even if that denies it.
+	IsRoot bool
+	// IsReadOnly limits the key to the operations that change nothing.
+	IsReadOnly bool
+	// IsAppendOnly limits the key to those, and to the creation of objects that do not exist.
+	IsAppendOnly bool
+	// Buckets, unless it is empty, holds the only buckets that the key may use. It then creates none.
+	Buckets []BucketID
+	// Prefixes, unless it is empty, holds the prefixes of the only objects in Buckets that the key may use or list.
+	Prefixes []string
+	// MayConfigure lets a key with Buckets configure and delete them.
+	MayConfigure bool
+	// MayBypassLocks lets a key with Buckets bypass governance retention and lift legal holds.
+	MayBypassLocks bool
+}
+
+// BucketState is the stage of a bucket's life. The values are part of the disk format.
+type BucketState uint8
+
+// The bucket states.
+const (
+	// BucketActive serves requests.
+	BucketActive BucketState = iota
+	// BucketDeleting refuses client writes while DeleteBucket checks that it is empty.
+	BucketDeleting
+	// BucketDeleted was found empty. Its name is free.
+	BucketDeleted
+	// BucketPurging refuses clients by an administrator's order.
+	BucketPurging
+	// BucketPurged has had all of its objects removed. Its name is free.
+	BucketPurged
+)
+
+func (s BucketState) String() string {
+	if s > BucketPurged {
+		return "invalid"
+	}
+	return [...]string{"active", "deleting", "deleted", "purging", "purged"}[s]
+}
+
+// Bucket is the catalog entry of a bucket. The entry of a deleted or purged bucket stays permanently.
+type Bucket struct {
+	ID     BucketID
+	Name   string
+	Tenant TenantID
+	Policy ring.Policy
+	State  BucketState
+	// CreatedAt is in Unix milliseconds.
+	CreatedAt int64
+	// Revision is that of the last change to the entry.
+	Revision Revision
+	// Configurations holds encoded documents, such as lifecycle rules, by name. The package that
+	// defines a document validates and interprets it.
+	Configurations map[string][]byte
+	// StateSince is the cluster time, in Unix milliseconds, at which State last changed.
+	StateSince int64
+	// PurgeAfter is the cluster time, in Unix milliseconds, at which the grace period of a purge ends.
+	PurgeAfter int64
+	Quota      Quota
+}
+
+// IsFinished reports whether the bucket is deleted or purged. Neither state ever changes.
+func (b *Bucket) IsFinished() bool { return b.State == BucketDeleted || b.State == BucketPurged }
+
+// RebuildOrder is an administrator's consent to rebuild a partition from a minority of its voters.
+// The entry stays permanently, as an audit record.
+type RebuildOrder struct {
+	// Revision is the one that added the order. With Partition, it identifies the order.
+	Revision  Revision
+	Partition ring.PartitionID
+	// Epoch is the placement epoch that the order started, and the only one at which it is valid.
+	Epoch ring.Epoch
+	// OrderedAt is in Unix milliseconds of cluster time.
+	OrderedAt int64
+	Reason    string
+	// IsFinished means that the partition was rebuilt or has a later order, so this one permits nothing more.
+	IsFinished bool
+}
+
+// Identity holds the properties of a cluster that never change.
+type Identity struct {
+	ClusterID  string
+	Region     string
+	HashSecret [2]uint64
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"errors"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// Source is a process's cache of the controller's state.
+type Source interface {
+	// Current returns the newest known Map. Revisions never decrease.
+	Current() *Map
+	// RequestRevision starts to fetch revision, from the controllers or else from holder, unless it
+	// is already known. It never blocks.
+	RequestRevision(revision Revision, holder rpc.Peer)
+	// HoldsCatalogLease reports whether Current is known to contain every restricting change that
+	// returned before the call. Only nodes hold the lease.
+	HoldsCatalogLease() bool
+	// ClusterTime returns a lower bound of cluster time. Ages and expiry use it.
+	ClusterTime() time.Time
+	// ReferenceTime returns the controllers' median wall clock, extrapolated with the local monotonic
+	// clock. Write deadlines use it, and LastModified stays within a bound of it.
+	ReferenceTime() time.Time
+}
+
+// Environment holds what every protocol component of a process needs.
+type Environment struct {
+	Runtime   sched.Runtime
+	Transport rpc.Transport
+	Maps      Source
+}
+
+// IsReachable reports whether neither the controller nor the transport suspects device.
+func (e Environment) IsReachable(m *Map, device ring.DeviceID) bool {
+	return !m.IsDeviceDown(device) && !e.Transport.IsSuspected(m.DevicePeer(device))
+}
+
+// LearnFromError starts to fetch a newer Map if err shows that peer has one.
+func (e Environment) LearnFromError(peer rpc.Peer, err error) {
+	if refusal, found := errors.AsType[*rpc.Error](err); found && refusal.Code == rpc.CodeStaleMap {
+		e.Maps.RequestRevision(Revision(refusal.Revision), peer)
+	}
+}
+
+// LearnFromRoute returns the current Map, and starts to fetch a newer one if caller has one.
+func (e Environment) LearnFromRoute(caller rpc.Peer, route Route) *Map {
+	m := e.Maps.Current()
+	if route.Revision > m.Revision {
+		e.Maps.RequestRevision(route.Revision, caller)
+	}
+	return m
+}

@@ -1,0 +1,76 @@
+package config
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
+)
+
+// Connection is the membership of a node, gateway, daemon or administrator in its cluster.
+type Connection struct {
+	Credentials *pki.Credentials
+	// Endpoint resolves nodes through Follower. It answers no request until its Serve is called.
+	Endpoint    *rpc.Endpoint
+	Client      *controlapi.Client
+	Follower    *controlapi.Follower
+	Environment catalog.Environment
+
+	stopRenewal context.CancelFunc
+}
+
+// Connect waits until the controllers answer, the cluster is initialized and the catalog is current. ctx
+// bounds only that wait. stateDirectory is where a node persists the catalog, and is empty for other
+// roles. The caller must Close the result.
+func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory string) (*Connection, error) {
+	credentials, err := c.LoadCredentials(role)
+	if err != nil {
+		return nil, err
+	}
+	follower, err := controlapi.NewFollower(controlapi.FollowerConfig{ControllerAddresses: c.Controllers, StateDirectory: stateDirectory, Logger: slog.Default()})
+	if err != nil {
+		return nil, err
+	}
+	endpoint := rpc.NewEndpoint(credentials, follower.ResolveAddress)
+	endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return follower.Current().IsRevoked(peer) })
+	endpoint.SetClusterVersions(rpc.SupportedClusterVersion, func() rpc.ClusterVersion { return follower.Current().ClusterVersion })
+	lifetime, stopRenewal := context.WithCancel(context.WithoutCancel(ctx))
+	connection := &Connection{
+		Credentials: credentials, Endpoint: endpoint, Follower: follower, stopRenewal: stopRenewal,
+		Environment: catalog.Environment{Runtime: sched.System{}, Transport: endpoint, Maps: follower},
+	}
+	// The certificate may become due during the wait for the initialization.
+	go credentials.RunRenewal(lifetime, controlapi.NewClient(sched.System{}, endpoint, len(c.Controllers)).RenewCertificate)
+	if stored := follower.Current().ClusterID; stored != "" && stored != credentials.ClusterID() {
+		err = fmt.Errorf("state_directory=%q belongs to cluster_id=%q, expected %q", stateDirectory, stored, credentials.ClusterID())
+	} else {
+		err = follower.Start(ctx, endpoint)
+	}
+	if err != nil {
+		connection.Close()
+		return nil, err
+	}
+	if role != rpc.RoleAdmin {
+		follower.Subscribe(logEpochChange)
+	}
+	connection.Client = follower.Client()
+	return connection, nil
+}
+
+func logEpochChange(previous, current *catalog.Map) {
+	if current.Epoch != previous.Epoch {
+		slog.Info("ring epoch applied", "epoch", current.Epoch)
+	}
+}
+
+// Close stops following the catalog and closes the endpoint.
+func (c *Connection) Close() {
+	c.stopRenewal()
+	c.Follower.Close()
+	c.Endpoint.Close()
+}

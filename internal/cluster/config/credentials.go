@@ -1,0 +1,56 @@
+package config
+
+import (
+	"fmt"
+	"time"
+
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
+)
+
+// LoadCredentials reads the credentials, and checks that they were issued for role and have not expired.
+func (c Cluster) LoadCredentials(role rpc.Role) (*pki.Credentials, error) {
+	return c.loadCredentials(role, nil)
+}
+
+// loadCredentials renews expired credentials with the result of loadAuthority, which may be nil.
+func (c Cluster) loadCredentials(role rpc.Role, loadAuthority func() (*pki.Authority, error)) (*pki.Credentials, error) {
+	credentials, err := pki.LoadCredentials(c.CredentialsPath)
+	switch {
+	case err != nil:
+		return nil, err
+	case credentials.Peer().Role != role:
+		return nil, fmt.Errorf("credentials=%q were issued to %v, expected role=%v", c.CredentialsPath, credentials.Peer(), role)
+	case time.Until(credentials.ExpiresAt()) > time.Second:
+		return credentials, nil
+	case loadAuthority == nil:
+		return nil, fmt.Errorf("credentials=%q expired at %v; check the clock, or obtain new ones with `ringstore join %v`", c.CredentialsPath, credentials.ExpiresAt(), role)
+	}
+	authority, err := loadAuthority()
+	if err != nil {
+		return nil, fmt.Errorf("renew the expired credentials=%q: %w", c.CredentialsPath, err)
+	}
+	return credentials, credentials.Renew(authority.MakeSigner(credentials.Peer()))
+}
+
+// LoadAdminCredentials renews expired credentials if the file names the authority.
+func (a Admin) LoadAdminCredentials() (*pki.Credentials, error) {
+	if a.AuthorityPath == "" {
+		return a.LoadCredentials(rpc.RoleAdmin)
+	}
+	return a.loadCredentials(rpc.RoleAdmin, func() (*pki.Authority, error) { return pki.LoadAuthority(a.AuthorityPath) })
+}
+
+// LoadIdentity returns the credentials, renewed if they have expired, and the authority.
+func (c *Controller) LoadIdentity() (*pki.Credentials, *pki.Authority, error) {
+	authority, err := pki.LoadAuthority(c.AuthorityPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	authority.Lifetime = c.GetCertificateLifetime()
+	credentials, err := c.loadCredentials(rpc.RoleController, func() (*pki.Authority, error) { return authority, nil })
+	if err == nil {
+		err = credentials.CheckIssuer(authority)
+	}
+	return credentials, authority, err
+}

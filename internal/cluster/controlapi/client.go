@@ -1,0 +1,144 @@
+package controlapi
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	defaultTimeout = 15 * time.Second
+	// queryAttemptTimeout bounds an attempt that the leader answers within one Raft commit.
+	queryAttemptTimeout = 2 * time.Second
+	// changeAttemptTimeout also covers the leader's wait for permits or for the nodes.
+	changeAttemptTimeout = 6 * time.Second
+	minRetryDelay        = 10 * time.Millisecond
+	maxRetryDelay        = 300 * time.Millisecond
+)
+
+// Client calls the controllers' leader, follows redirects and retries until its timeout. It is safe
+// for concurrent use and runs in the seeded simulation. If no leader answers in time, the error has
+// rpc.CodeUnavailable and a change may have taken effect.
+type Client struct {
+	runtime         sched.Runtime
+	transport       rpc.Transport
+	controllerCount uint32
+	timeout         time.Duration
+	// leaderID is the controller to ask first. Copies of the Client share it.
+	leaderID *atomic.Uint32
+}
+
+// NewClient returns a Client of the controllers with IDs 1 to controllerCount. Its timeout is 15 s.
+func NewClient(runtime sched.Runtime, transport rpc.Transport, controllerCount int) *Client {
+	client := &Client{runtime, transport, uint32(controllerCount), defaultTimeout, new(atomic.Uint32)}
+	client.leaderID.Store(1)
+	return client
+}
+
+// WithTimeout returns a Client whose calls fail after timeout.
+func (c *Client) WithTimeout(timeout time.Duration) *Client {
+	client := *c
+	client.timeout = timeout
+	return &client
+}
+
+func (c *Client) makeRequestID() (id RequestID) {
+	binary.LittleEndian.PutUint64(id[:], c.runtime.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], c.runtime.Uint64())
+	return id
+}
+
+func isRetryable(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeNotLeader || code == rpc.CodeUnreachable || code == rpc.CodeNoReply
+}
+
+// tryControllers makes one pass over the controllers, starting at the presumed leader, and adds the errors
+// that permit another attempt to failures. request must be idempotent.
+func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request,
+	attemptTimeout time.Duration, deadline time.Time, failures controllerFailures) (reply Reply, err error) {
+	for range c.controllerCount {
+		id := c.leaderID.Load()
+		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request, sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
+		if !isRetryable(err) {
+			break
+		}
+		failures[id] = err
+		nextID := parseRedirect(err)
+		if nextID == 0 || nextID == id || nextID > c.controllerCount {
+			nextID = id%c.controllerCount + 1
+		}
+		c.leaderID.CompareAndSwap(id, nextID)
+		if !c.runtime.Now().Before(deadline) {
+			break
+		}
+	}
+	return reply, err
+}
+
+func callLeader[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration) (Reply, error) {
+	deadline, failures := c.runtime.Now().Add(c.timeout), controllerFailures{}
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		reply, err := tryControllers(c, method, request, attemptTimeout, deadline, failures)
+		if !isRetryable(err) {
+			return reply, err
+		}
+		pause := sched.Jitter(c.runtime, delay)
+		if !c.runtime.Now().Add(pause).Before(deadline) {
+			return reply, wrapUnavailable(fmt.Errorf("%s within timeout=%v: %w", method.Name, c.timeout, c.joinFailures(failures)))
+		}
+		c.runtime.Sleep(pause)
+	}
+}
+
+// broadcastHeartbeat sends heartbeat to every controller and ignores the replies. A node that is too busy
+// to read a reply in time looks for another leader, and the real one must still hear from it.
+func (c *Client) broadcastHeartbeat(heartbeat *Heartbeat) {
+	for index := range c.controllerCount {
+		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout), func(*HeartbeatReply, error) {})
+	}
+}
+
+// controllerFailures holds the latest error of each controller by ID.
+type controllerFailures map[uint32]error
+
+// addressResolver is a Transport that has network addresses.
+type addressResolver interface {
+	ResolveAddress(rpc.Peer) (address string, found bool)
+}
+
+// formatController returns the address of a controller, because a process manager may number them differently.
+func (c *Client) formatController(id uint32) string {
+	if resolver, isResolver := c.transport.(addressResolver); isResolver {
+		if address, found := resolver.ResolveAddress(ControllerPeer(id)); found {
+			return address
+		}
+	}
+	return fmt.Sprint(ControllerPeer(id))
+}
+
+// joinFailures returns an error that names every controller.
+func (c *Client) joinFailures(failures controllerFailures) error {
+	var descriptions []string
+	for id := uint32(1); id <= c.controllerCount; id++ {
+		switch name, err := c.formatController(id), failures[id]; {
+		case err == nil:
+			descriptions = append(descriptions, name+" was not asked before the timeout")
+		case rpc.GetCode(err) == rpc.CodeNotLeader:
+			descriptions = append(descriptions, fmt.Sprintf("%s is running (%v)", name, err))
+		default:
+			descriptions = append(descriptions, fmt.Sprintf("%s is unreachable (%v)", name, err))
+		}
+	}
+	return errors.New(strings.Join(descriptions, "; "))
+}
+
+func wrapUnavailable(err error) error {
+	return rpc.Errorf(rpc.CodeUnavailable, "no controller leader answered: %v", err)
+}

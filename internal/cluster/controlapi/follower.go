@@ -1,0 +1,251 @@
+package controlapi
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// FollowerConfig configures a Follower.
+type FollowerConfig struct {
+	// ControllerAddresses holds the address of the controller with ID i at index i-1.
+	ControllerAddresses []string
+	// StateDirectory is where a node persists every revision before it is published. Other processes
+	// leave it empty.
+	StateDirectory string
+	Logger         *slog.Logger
+}
+
+// Follower implements catalog.Source by following the controllers. Create it, give ResolveAddress
+// to the RPC endpoint, then call Start.
+type Follower struct {
+	config  FollowerConfig
+	client  *Client
+	history History
+	lease   CatalogLease
+
+	published atomic.Pointer[publication]
+	clock     atomic.Pointer[clockSample]
+	// isConnected means that the latest poll reached a leader.
+	isConnected atomic.Bool
+
+	// publishMutex orders publications, and guards the fields below it.
+	publishMutex sync.Mutex
+	file         catalogFile
+	subscribers  []func(previous, current *catalog.Map)
+	isClosed     bool
+
+	syncs            *Coalescer
+	revisionRequests chan revisionRequest
+	lifetime         context.Context
+	cancel           context.CancelFunc
+}
+
+type publication struct {
+	current *catalog.Map
+	// superseded is closed by the next publication.
+	superseded chan struct{}
+}
+
+type clockSample struct {
+	clusterTime, referenceTime time.Time
+	receivedAt                 time.Time
+}
+
+var _ catalog.Source = (*Follower)(nil)
+
+// NewFollower returns a Follower that holds the persisted Map, or an empty one.
+func NewFollower(config FollowerConfig) (*Follower, error) {
+	f := &Follower{config: config, file: catalogFile{directory: config.StateDirectory}, revisionRequests: make(chan revisionRequest, 1)}
+	m := catalog.NewMap()
+	if config.StateDirectory != "" {
+		var err error
+		if m, err = f.file.load(); err != nil {
+			return nil, err
+		}
+	}
+	f.published.Store(&publication{m, make(chan struct{})})
+	f.clock.Store(&clockSample{time.UnixMilli(0), time.Now(), time.Now()})
+	f.syncs = NewCoalescer(minSyncInterval, f.syncOnce)
+	f.lifetime, f.cancel = context.WithCancel(context.Background())
+	return f, nil
+}
+
+// Start waits until a leader answers and the cluster is initialized, catches up with every committed
+// change, and then follows in the background until Close. ctx bounds only the wait.
+func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
+	f.client = NewClient(sched.System{}, transport, len(f.config.ControllerAddresses))
+	warningDelay, startedAt := 5*time.Second, time.Now()
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := f.pollLeader(true, queryAttemptTimeout)
+		if err == nil && f.Current().Revision > 0 {
+			break
+		}
+		if err == nil {
+			err = rpc.Errorf(rpc.CodeUnavailable, "the cluster is not initialized")
+		}
+		if time.Since(startedAt) > warningDelay {
+			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.ControllerAddresses, "error", err)
+			warningDelay *= 2
+		}
+		if rpc.GetCode(err) != rpc.CodeUnavailable || !sched.SleepContext(ctx, sched.Jitter(sched.System{}, delay)) {
+			return fmt.Errorf("fetch the catalog: %w", err)
+		}
+	}
+	f.isConnected.Store(true)
+	go f.followLeader()
+	go f.serveRevisionRequests()
+	return nil
+}
+
+// Close stops the Follower. After it returns, no revision is persisted or published.
+func (f *Follower) Close() {
+	f.cancel()
+	f.publishMutex.Lock()
+	defer f.publishMutex.Unlock()
+	f.isClosed = true
+	f.file.close()
+}
+
+// Client returns the Client that Start created.
+func (f *Follower) Client() *Client { return f.client }
+
+// IsConnected reports whether the latest poll reached a leader.
+func (f *Follower) IsConnected() bool { return f.isConnected.Load() }
+
+// Current implements catalog.Source.
+func (f *Follower) Current() *catalog.Map { return f.published.Load().current }
+
+// HoldsCatalogLease implements catalog.Source. RunHeartbeat renews the lease.
+func (f *Follower) HoldsCatalogLease() bool { return f.lease.IsLive(f.Current().Revision, time.Now()) }
+
+// ClusterTime implements catalog.Source. It is the latest committed value, a few seconds old at most
+// while the controllers are up.
+func (f *Follower) ClusterTime() time.Time { return f.clock.Load().clusterTime }
+
+// ReferenceTime implements catalog.Source.
+func (f *Follower) ReferenceTime() time.Time {
+	sample := f.clock.Load()
+	return sample.referenceTime.Add(time.Since(sample.receivedAt))
+}
+
+// ResolveAddress returns the address of a controller or node. Other processes do not listen.
+func (f *Follower) ResolveAddress(peer rpc.Peer) (string, bool) {
+	if peer.Role == rpc.RoleNode {
+		if node := f.Current().FindNode(ring.NodeID(peer.ID)); node != nil {
+			return node.Address, true
+		}
+	}
+	return ResolveController(f.config.ControllerAddresses, peer)
+}
+
+// ResolveController returns the address of peer if it is one of the controllers.
+func ResolveController(addresses []string, peer rpc.Peer) (string, bool) {
+	if peer.Role != rpc.RoleController || peer.ID == 0 || int(peer.ID) > len(addresses) {
+		return "", false
+	}
+	return addresses[peer.ID-1], true
+}
+
+// Subscribe returns the current Map and calls notify after each later publication, in order and one
+// call at a time. A publication may skip revisions. The next one waits for notify, which must not
+// call Subscribe, Sync, WaitUntil or Close.
+func (f *Follower) Subscribe(notify func(previous, current *catalog.Map)) *catalog.Map {
+	f.publishMutex.Lock()
+	defer f.publishMutex.Unlock()
+	f.subscribers = append(f.subscribers, notify)
+	return f.Current()
+}
+
+// WaitUntil returns the first Map it sees for which isReady holds, or the error of ctx.
+func (f *Follower) WaitUntil(ctx context.Context, isReady func(*catalog.Map) bool) (*catalog.Map, error) {
+	for {
+		published := f.published.Load()
+		if isReady(published.current) {
+			return published.current, nil
+		}
+		select {
+		case <-published.superseded:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for the catalog at revision=%d: %w", published.current.Revision, ctx.Err())
+		}
+	}
+}
+
+// RunHeartbeat sends the result of collect to the leader at once and then every second, until Close.
+func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
+	for isAnswered := true; ; {
+		startedAt := time.Now()
+		heartbeat := collect()
+		heartbeat.Revision = f.Current().Revision
+		if !isAnswered {
+			f.client.broadcastHeartbeat(&heartbeat)
+		}
+		reply, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval)
+		if err == nil {
+			f.lease.Renew(reply, startedAt, f.Current().Revision)
+		}
+		if isAnswered = rpc.GetCode(err) != rpc.CodeUnavailable; err != nil && isAnswered {
+			f.config.Logger.Warn("the controller refused a heartbeat", "error", err)
+		}
+		if !sched.SleepContext(f.lifetime, HeartbeatInterval-time.Since(startedAt)) {
+			return
+		}
+	}
+}
+
+func applyEncodedDelta(m *catalog.Map, encoded []byte) (*catalog.Map, *catalog.Delta, error) {
+	delta, err := catalog.DecodeDelta(encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	m, err = m.Apply(delta)
+	return m, delta, err
+}
+
+// applyDeltas publishes the deltas of reply that are still new.
+func (f *Follower) applyDeltas(reply *PollReply) error {
+	f.publishMutex.Lock()
+	defer f.publishMutex.Unlock()
+	m, last := f.Current(), reply.Revision-catalog.Revision(reply.OmittedCount)
+	if last <= m.Revision || last-m.Revision > catalog.Revision(len(reply.Deltas)) {
+		return nil
+	}
+	deltas := reply.Deltas[len(reply.Deltas)-int(last-m.Revision):]
+	for _, encoded := range deltas {
+		next, delta, err := applyEncodedDelta(m, encoded)
+		if err != nil {
+			return err
+		}
+		m = next
+		if f.config.StateDirectory != "" {
+			f.history.Append(delta, encoded)
+		}
+	}
+	return f.publishLocked(m, deltas)
+}
+
+func (f *Follower) publishLocked(m *catalog.Map, deltas [][]byte) error {
+	if f.isClosed {
+		return rpc.Errorf(rpc.CodeUnavailable, "the follower is closed")
+	}
+	if f.config.StateDirectory != "" {
+		if err := f.file.save(m, deltas); err != nil {
+			return err
+		}
+	}
+	previous := f.published.Swap(&publication{m, make(chan struct{})})
+	close(previous.superseded)
+	for _, notify := range f.subscribers {
+		notify(previous.current, m)
+	}
+	return nil
+}

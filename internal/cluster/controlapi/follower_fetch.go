@@ -1,0 +1,210 @@
+package controlapi
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// HeartbeatInterval is the time between the heartbeats of a node.
+	HeartbeatInterval = time.Second
+
+	minSyncInterval    = 20 * time.Millisecond
+	syncAttemptTimeout = time.Second
+	peerFetchTimeout   = time.Second
+	maxPollRetryDelay  = time.Second
+	// maxClockSampleDelay is the longest round trip whose reference time is used. A longer one may
+	// include a pause of this process.
+	maxClockSampleDelay = time.Second
+)
+
+type revisionRequest struct {
+	revision catalog.Revision
+	holder   rpc.Peer
+}
+
+// Sync returns once Current contains every change committed before the call. Concurrent calls share
+// a request, of which there are at most 50 a second. While no leader is reachable it fails at once,
+// with rpc.CodeUnavailable.
+func (f *Follower) Sync() error { return f.syncs.Run() }
+
+func (f *Follower) syncOnce() error {
+	if !f.isConnected.Load() {
+		return rpc.Errorf(rpc.CodeUnavailable, "sync the catalog: no controller leader is reachable")
+	}
+	err := f.pollLeader(true, syncAttemptTimeout)
+	if rpc.GetCode(err) == rpc.CodeUnavailable {
+		f.isConnected.Store(false)
+	}
+	return err
+}
+
+// RequestRevision implements catalog.Source. A request is dropped while another one waits; its
+// sender repeats it with its next refused call.
+func (f *Follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
+	if revision > f.Current().Revision {
+		select {
+		case f.revisionRequests <- revisionRequest{revision, holder}:
+		default:
+		}
+	}
+}
+
+// RegisterHandlers lets other processes fetch recent deltas from this node, so that a revision
+// spreads while the controllers are down.
+func (f *Follower) RegisterHandlers(mux *rpc.Mux) {
+	fetchPeerDeltasMethod.HandleAsync(mux, func(caller rpc.Peer, request *PollRequest, respond func(*PollReply, error)) {
+		reply := &PollReply{Revision: f.Current().Revision}
+		f.history.FillReply(reply, request.Revision, caller.Role)
+		respond(reply, nil)
+	})
+}
+
+func (f *Follower) serveRevisionRequests() {
+	for {
+		select {
+		case <-f.lifetime.Done():
+			return
+		case request := <-f.revisionRequests:
+			if err := f.fetchRevision(request); err != nil {
+				f.config.Logger.Debug("could not fetch a catalog revision", "revision", request.revision, "error", err)
+				sched.SleepContext(f.lifetime, minSyncInterval)
+			}
+		}
+	}
+}
+
+func (f *Follower) fetchRevision(request revisionRequest) error {
+	if revision := f.Current().Revision; revision < request.revision && request.holder.Role == rpc.RoleNode {
+		reply, err := fetchPeerDeltasMethod.Call(sched.System{}, f.client.transport, request.holder, &PollRequest{Revision: revision}, time.Now().Add(peerFetchTimeout))
+		if err == nil {
+			if err := f.applyDeltas(reply); err != nil {
+				return err
+			}
+		}
+	}
+	if f.Current().Revision >= request.revision {
+		return nil
+	}
+	return f.Sync()
+}
+
+func (f *Follower) followLeader() {
+	delay, isFailing := minRetryDelay, false
+	for f.lifetime.Err() == nil {
+		// After a failure the poll asks for an immediate reply, so that Sync works again without delay.
+		isReconnecting, timeout := !f.isConnected.Load(), MaxPollWait+time.Second
+		if isReconnecting {
+			timeout = queryAttemptTimeout
+		}
+		err := f.pollLeader(isReconnecting, timeout)
+		f.isConnected.Store(err == nil)
+		switch {
+		case err == nil && isFailing:
+			f.config.Logger.Info("following the controllers again", "revision", f.Current().Revision)
+		case err != nil && !isFailing && f.lifetime.Err() == nil:
+			f.config.Logger.Warn("cannot follow the controllers; using the cached catalog", "revision", f.Current().Revision, "error", err)
+		}
+		if isFailing = err != nil; isFailing {
+			sched.SleepContext(f.lifetime, sched.Jitter(sched.System{}, delay))
+			delay = min(delay+delay/4, maxPollRetryDelay)
+		} else {
+			delay = minRetryDelay
+		}
+	}
+}
+
+// pollLeader catches up with the revision of the leader's first reply.
+func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration) error {
+	var target *PollReply
+	for {
+		m, sentAt := f.Current(), time.Now()
+		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))
+		request := &PollRequest{
+			Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint(), Hash: m.Hash(),
+			ClusterTime: f.ClusterTime().UnixMilli(),
+		}
+		failures := controllerFailures{}
+		reply, err := tryControllers(f.client, PollMethod, request, attemptTimeout, deadline, failures)
+		if isRetryable(err) {
+			return wrapUnavailable(f.client.joinFailures(failures))
+		}
+		if err != nil {
+			return err
+		}
+		if reply.NeedsUpload {
+			if err := f.client.upload(m.Snapshot().Append(nil)); err != nil {
+				return wrapUnavailable(fmt.Errorf("upload catalog revision=%d: %w", m.Revision, err))
+			}
+			continue
+		}
+		target = cmp.Or(target, reply)
+		isClockSet := f.updateClock(reply, sentAt)
+		if err := f.applyDeltas(reply); err != nil {
+			return err
+		}
+		if f.Current().Revision < reply.Revision && len(reply.Deltas) == 0 {
+			if err := f.fetchSnapshot(); err != nil {
+				return err
+			}
+		}
+		if f.Current().Revision < target.Revision {
+			continue
+		}
+		f.advanceClusterTime(time.UnixMilli(target.ClusterTime))
+		if isClockSet || f.isConnected.Load() {
+			return nil
+		}
+	}
+}
+
+// advanceClusterTime must follow the publication of the Map that holds the time gaps through clusterTime.
+func (f *Follower) advanceClusterTime(clusterTime time.Time) {
+	for {
+		previous := f.clock.Load()
+		sample := *previous
+		sample.clusterTime = clusterTime
+		if !clusterTime.After(previous.clusterTime) || f.clock.CompareAndSwap(previous, &sample) {
+			return
+		}
+	}
+}
+
+// updateClock reports whether the reply was prompt enough to set the reference time.
+func (f *Follower) updateClock(reply *PollReply, sentAt time.Time) bool {
+	now := time.Now()
+	isPrompt := now.Sub(sentAt)-reply.WaitDuration <= maxClockSampleDelay
+	for {
+		previous := f.clock.Load()
+		sample := *previous
+		if isPrompt {
+			sample.referenceTime, sample.receivedAt = time.UnixMilli(reply.ReferenceTime), now
+		}
+		if f.clock.CompareAndSwap(previous, &sample) {
+			return isPrompt
+		}
+	}
+}
+
+// fetchSnapshot publishes a recent snapshot, which may be a few revisions behind the leader.
+func (f *Follower) fetchSnapshot() error {
+	encoded, err := f.client.download(FetchSnapshotMethod)
+	if err != nil {
+		return err
+	}
+	m, err := catalog.DecodeSnapshot(encoded)
+	if err != nil {
+		return err
+	}
+	f.publishMutex.Lock()
+	defer f.publishMutex.Unlock()
+	if m.Revision <= f.Current().Revision {
+		return nil
+	}
+	return f.publishLocked(m, nil)
+}

@@ -1,0 +1,171 @@
+package controlapi
+
+import (
+	"cmp"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+)
+
+//go:generate go tool msgp -file node_messages.go -io=false -tests=false
+//msgp:limit arrays:1048576 maps:64
+//msgp:vartuple Position DevicePosition DeviceHeartbeat PeerProbe Heartbeat HeartbeatReply PartitionEpoch BucketObjectCount
+
+// Position is how far a device's log is durable. It is zero for an empty disk.
+type Position struct {
+	Incarnation catalog.Incarnation
+	Sequence    uint64
+}
+
+// Compare orders positions by incarnation, then by sequence.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Sequence, other.Sequence))
+}
+
+// DevicePosition is the Position of one device.
+type DevicePosition struct {
+	Device   ring.DeviceID
+	Position Position
+}
+
+// StartRequest reports what a node found on its disks.
+type StartRequest struct {
+	ID      RequestID
+	Devices []DevicePosition
+	// Known, unless it is empty, holds the incarnation of each of Devices in the catalog of the caller.
+	Known []catalog.Incarnation
+	// Stopped holds the devices on whose disks the previous incarnation has recorded its stop.
+	Stopped []ring.DeviceID
+	// Damaged holds the devices that know that they have lost data, whatever their positions are.
+	Damaged []ring.DeviceID
+	// Witnessed is as in a Heartbeat.
+	Witnessed []DevicePosition
+}
+
+// PositionAnnouncement gives another node the durable positions of the caller's devices.
+type PositionAnnouncement struct{ Devices []DevicePosition }
+
+// StartedDevice is the controller's answer for one device.
+type StartedDevice struct {
+	Incarnation catalog.Incarnation
+	// HasLostData means that the disk is old or empty. Device.LostIncarnation is then Incarnation.
+	HasLostData bool
+	// IsFirst means that no incarnation of the device was ever confirmed, so it has never voted.
+	// Incarnation is then 1.
+	IsFirst bool
+}
+
+// StartReply answers a StartRequest.
+type StartReply struct {
+	// Revision contains the new incarnations.
+	Revision catalog.Revision
+	// Devices is in the order of the request.
+	Devices []StartedDevice
+}
+
+// ConfirmRequest reports the positions of devices that have persisted their new incarnations.
+type ConfirmRequest struct{ Devices []DevicePosition }
+
+// DeviceHeartbeat is the state of one device.
+type DeviceHeartbeat struct {
+	Device ring.DeviceID
+	// Position must be durable: a disk that later starts below it is treated as old.
+	Position      Position
+	UsedBytes     int64
+	CapacityBytes int64
+	IsOffline     bool
+	// CorruptCopyCount counts the copies that reads have found corrupt since the device started.
+	CorruptCopyCount int64
+}
+
+// Statistics holds a node's gauges. Status sums them over the nodes that are up.
+type Statistics struct {
+	RecoveringPartitionCount int64 `json:"recovering_partitions"`
+	DegradedObjectCount      int64 `json:"degraded_objects"`
+	LostObjectCount          int64 `json:"lost_objects"`
+	// ScanningPartitionCount counts the partitions whose degraded objects repair has not all found yet.
+	ScanningPartitionCount int64 `json:"scanning_partitions"`
+}
+
+// Add adds every gauge of other to s.
+func (s *Statistics) Add(other Statistics) {
+	s.RecoveringPartitionCount += other.RecoveringPartitionCount
+	s.DegradedObjectCount += other.DegradedObjectCount
+	s.LostObjectCount += other.LostObjectCount
+	s.ScanningPartitionCount += other.ScanningPartitionCount
+}
+
+// PeerProbe is the result of a node's recent probes of another.
+type PeerProbe struct {
+	Node ring.NodeID
+	// FailingFor is the time for which every probe has failed, or 0 if the latest one was answered.
+	FailingFor time.Duration
+}
+
+// Heartbeat is sent by every node once a second.
+type Heartbeat struct {
+	// Revision is the one that the node has persisted. The Follower sets it.
+	Revision   catalog.Revision
+	Devices    []DeviceHeartbeat
+	Statistics Statistics
+	Probes     []PeerProbe
+	Repair     RepairState
+	// Witnessed holds the positions that other nodes have announced to this one.
+	Witnessed []DevicePosition
+}
+
+// HeartbeatReply grants a CatalogLease, which counts once the node has Revision.
+type HeartbeatReply struct {
+	Revision catalog.Revision
+	// CatalogLeaseDuration runs from before the Heartbeat was sent.
+	CatalogLeaseDuration time.Duration
+}
+
+// PartitionEpoch names one placement of a partition.
+type PartitionEpoch struct {
+	Partition ring.PartitionID
+	Epoch     ring.Epoch
+}
+
+// Report holds facts that a node has established; any of its fields may be set. An entry that is
+// stale, or that names a partition of which the node is not a primary, is ignored: the node reports
+// again for as long as its Map shows that the entry is needed.
+type Report struct {
+	ID RequestID
+	// FinishedMoves names joint placements whose new list is complete. The next batched ring epoch
+	// commits them.
+	FinishedMoves []PartitionEpoch `msg:",omitempty"`
+	// FinishedRebuilds names the placements of rebuild orders that have been carried out.
+	FinishedRebuilds []PartitionEpoch `msg:",omitempty"`
+	Drained          []DrainReport    `msg:",omitempty"`
+	Purged           []PurgeReport    `msg:",omitempty"`
+	ObjectCounts     *ObjectCounts    `msg:",omitempty"`
+	// RefusedRemovalCount is the number of removal requests that the node has refused since its last
+	// report, without those for which the controller refused the permit.
+	RefusedRemovalCount uint32 `msg:",omitempty"`
+}
+
+// DrainReport states that a device of the node holds nothing that the cluster needs at a ring epoch.
+type DrainReport struct {
+	Device ring.DeviceID
+	Epoch  ring.Epoch
+}
+
+// PurgeReport states that partitions hold no object of a purging bucket.
+type PurgeReport struct {
+	Bucket catalog.BucketID
+	// Revision is that of the bucket's entry, which identifies the purge order.
+	Revision   catalog.Revision
+	Partitions []PartitionEpoch
+}
+
+// ObjectCounts replaces the node's earlier counts, from which the breakers' limits follow. The
+// controller sums the counts of all nodes, so only one node reports each object.
+type ObjectCounts struct{ Buckets []BucketObjectCount }
+
+// BucketObjectCount is the number and size of the versions and uploads of one bucket.
+type BucketObjectCount struct {
+	Bucket           catalog.BucketID
+	Count, ByteCount uint64
+}

@@ -1,0 +1,107 @@
+package enrollment
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	maxConcurrentJoinCount = 1024
+	transferTimeout        = 10 * time.Second
+)
+
+// Server is the side of a controller.
+type Server struct {
+	Authority   *pki.Authority
+	Controllers []string
+	// AdmitNode commits a node, and returns its spec with its ID.
+	AdmitNode func(controlapi.NodeAdmission) (*controlapi.NodeSpec, error)
+	// CheckCreator fails unless the creator of a token is known not to be revoked.
+	CheckCreator func(rpc.Peer) error
+	Logger       *slog.Logger
+	Tokens       TokenStore
+
+	joinCount atomic.Int64
+}
+
+// ServeJoin answers the request on connection.
+func (s *Server) ServeJoin(connection net.Conn) {
+	defer s.joinCount.Add(-1)
+	var received request
+	if s.joinCount.Add(1) > maxConcurrentJoinCount || connection.SetDeadline(time.Now().Add(transferTimeout)) != nil || readMessage(connection, &received) != nil {
+		return
+	}
+	logger := s.Logger.With("role", received.Role.String(), "remote_address", connection.RemoteAddr().String())
+	outgoing, err := s.answerRequest(&received, logger)
+	if err != nil {
+		logger.Info("join refused", "error", err)
+		outgoing = &reply{Error: rpc.ToError(err)}
+	}
+	// The client reports a missing reply.
+	_ = connection.SetDeadline(time.Now().Add(transferTimeout))
+	_ = json.NewEncoder(connection).Encode(outgoing)
+}
+
+func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, error) {
+	roles, holder := received.listRoles(), rand.Text()
+	if len(received.PublicKeys) != len(roles) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "public_key_count=%d, expected %d", len(received.PublicKeys), len(roles))
+	}
+	if received.Role == rpc.RoleNode {
+		holder = received.Node.Name
+	}
+	creator, err := s.Tokens.getCreator(received.Secret)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.CheckCreator(creator); err != nil {
+		return nil, fmt.Errorf("check the creator of the token: %w", err)
+	}
+	admission, release, err := s.Tokens.reserveUse(received.Secret, received.Application, holder, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	id, err := s.assignID(received.Application, admission)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	authorityKey, authorityCertificate := s.Authority.Export()
+	outgoing := &reply{AuthorityCertificate: authorityCertificate, Controllers: s.Controllers, Certificates: make([][]byte, len(roles))}
+	for index, role := range roles {
+		if outgoing.Certificates[index], err = s.Authority.Sign(rpc.Peer{Role: role, ID: id}, received.PublicKeys[index]); err != nil {
+			return nil, err
+		}
+	}
+	if received.Role == rpc.RoleController {
+		outgoing.AuthorityKey = authorityKey
+	}
+	logger.Info("host joined", "identity", rpc.Peer{Role: received.Role, ID: id}.String(), "token_creator", creator.String())
+	return outgoing, nil
+}
+
+func (s *Server) assignID(application Application, admission controlapi.NodeAdmission) (uint32, error) {
+	switch id := application.ControllerID; {
+	case application.Role == rpc.RoleNode:
+		admitted, err := s.AdmitNode(admission)
+		if err != nil {
+			return 0, err
+		}
+		return uint32(admitted.ID), nil
+	case application.Role != rpc.RoleController:
+		return pki.NewIdentity(application.Role).ID, nil
+	case id < 1 || int(id) > len(s.Controllers):
+		return 0, rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(s.Controllers))
+	default:
+		return id, nil
+	}
+}

@@ -1,0 +1,113 @@
+package listing
+
+import (
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+)
+
+// maxReaderCount is the limit of partitions whose records a Feeder reads at a time.
+const maxReaderCount = 64
+
+// scheduleReadLocked arranges for unread to receive the latest record of its key.
+func (f *Feeder) scheduleReadLocked(unread *change) {
+	origin := f.sources[unread.partition]
+	origin.unread = append(origin.unread, unread)
+	if origin.isReadScheduled {
+		return
+	}
+	origin.isReadScheduled, f.readQueue = true, append(f.readQueue, unread.partition)
+	if f.readerCount < maxReaderCount {
+		f.readerCount++
+		f.Runtime.Go(f.runReader)
+	}
+}
+
+// runReader reads one batch of each partition in turn until the read queue is empty.
+func (f *Feeder) runReader() {
+	for {
+		partition, batch := f.takeUnread()
+		if batch == nil {
+			return
+		}
+		err := f.readValues(partition, batch)
+		if err != nil {
+			f.Runtime.Sleep(sched.Jitter(f.Runtime, maxBackoff/4))
+		}
+		f.finishRead(partition, batch, err == nil)
+	}
+}
+
+// takeUnread returns no changes if the reader must end.
+func (f *Feeder) takeUnread() (ring.PartitionID, []*change) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.readQueue) == 0 || f.isClosed {
+		f.readerCount--
+		return 0, nil
+	}
+	partition := f.readQueue[0]
+	origin := f.sources[partition]
+	batch := origin.unread[:min(len(origin.unread), register.MaxBatchSize)]
+	f.readQueue, origin.unread = f.readQueue[1:], origin.unread[len(batch):]
+	for _, unread := range batch {
+		delete(f.unreadKeys, unread.key)
+	}
+	return partition, batch
+}
+
+// readValues replaces the value of each change. It is nil afterwards if the key needs no entry.
+func (f *Feeder) readValues(partition ring.PartitionID, batch []*change) error {
+	keys := make([]catalog.Key, len(batch))
+	for index, unread := range batch {
+		keys[index] = unread.key
+	}
+	slices.Sort(keys)
+	since := f.Runtime.Now()
+	results, err := f.records.ReadBatch(partition, slices.Compact(keys), register.ReadOptions{})
+	if err != nil {
+		return err
+	}
+	values := make(map[catalog.Key]entry, len(results))
+	for _, result := range results {
+		if result.Record != nil {
+			values[result.Key] = f.encodeRecord(result)
+		}
+	}
+	for _, unread := range batch {
+		value, exists := values[unread.key]
+		if !exists && unread.value != nil {
+			// The key was deleted after that version, and its tombstone has been reclaimed.
+			value = makeTombstone(unread.value.source())
+		} else if value != nil && unread.value != nil && value.source().Less(unread.value.source()) {
+			// Only a partition that was rebuilt from a minority returns to an older record.
+			value = slices.Clone(value)
+			unread.value.source().AppendOrdered(value[:sourceOffset])
+		}
+		unread.value, unread.since = value, since
+	}
+	return nil
+}
+
+// finishRead returns batch to the streams, which schedule another read if this one failed.
+func (f *Feeder) finishRead(partition ring.PartitionID, batch []*change, isRead bool) {
+	f.mutex.Lock()
+	defer f.unlockAndNotify()
+	if origin := f.sources[partition]; len(origin.unread) > 0 {
+		f.readQueue = append(f.readQueue, partition)
+	} else {
+		origin.unread, origin.isReadScheduled = nil, false
+	}
+	var remaining []*change
+	for _, read := range batch {
+		if isRead && read.value == nil {
+			f.finishChangesLocked(read)
+		} else {
+			remaining = append(remaining, read)
+		}
+	}
+	f.dispatchChangesLocked(remaining)
+}

@@ -1,0 +1,342 @@
+package listing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// maxClientDelay is the wait of a write for its shard after which the shard counts as failed.
+	maxClientDelay = 5 * time.Second
+	// feedTimeout bounds a request. It doubles after a failure.
+	feedTimeout = 2 * time.Second
+	// pollInterval is the time without a request after which a stream asks for the commit progress.
+	pollInterval  = 2 * commitDelay
+	timerInterval = 25 * time.Millisecond
+	// observationAge is long enough for an observation to precede the reads of the changes of clients,
+	// and short enough for it to follow the tombstones that a shard has forgotten.
+	observationAge = time.Second
+	// immediateRetryCount is the number of consecutive failures that are retried without a delay.
+	immediateRetryCount = 1
+	// maxIdleStreamCount bounds the streams that are kept only for their routes and observations.
+	maxIdleStreamCount = 1 << 15
+)
+
+type waitingClient struct {
+	change   *change
+	deadline time.Time
+}
+
+// acknowledgedBatch holds changes that are in the memory of a shard.
+type acknowledgedBatch struct {
+	session, generation uint64
+	changes             []*change
+}
+
+// observation is a version that a shard reported before a local time.
+type observation struct {
+	version version.Version
+	time    time.Time
+}
+
+// feedAttempt is a request in flight.
+type feedAttempt struct {
+	peer   rpc.Peer
+	batch  []*change
+	sentAt time.Time
+}
+
+// stream carries the changes of one Feeder to one shard. It has at most one request in flight, and
+// the changes that arrive meanwhile form the next.
+type stream struct {
+	key shardKey
+	// route is valid if hasRoute is set. Otherwise it is the route that failed, or zero.
+	route    catalog.Route
+	hasRoute bool
+	// observed is the oldest observation that the shard accepts, or zero. candidates holds its
+	// possible replacements, oldest first.
+	observed   observation
+	candidates [2]observation
+
+	queue        []*change
+	acknowledged []acknowledgedBatch
+	// recovered holds the recovered changes that have been read. They follow those of clients.
+	recovered []*change
+	// attempt is nil unless a request is in flight.
+	attempt *feedAttempt
+	// isCongested is that of the last reply.
+	isCongested bool
+	// isBusy means that a request or a search for the coordinator is in progress.
+	isBusy, isActive bool
+	// hasFailed means that the shard has been unavailable since its last reply. No client waits for it.
+	hasFailed bool
+	// missingAt is the time at which the shard first reported a missing record since its last reply, or zero.
+	// isCorrupt means that its predecessor has named it after that, so it has not been dropped.
+	missingAt       time.Time
+	isCorrupt       bool
+	failureCount    int
+	retryAt, pollAt time.Time
+}
+
+func (s *stream) renewObservation(reply *feedReply, now time.Time) {
+	latest := observation{reply.Observed, now}
+	for _, candidate := range [...]observation{s.observed, s.candidates[0], s.candidates[1], latest} {
+		if s.observed = candidate; !candidate.version.IsZero() && !candidate.version.Less(reply.MinObserved) {
+			break
+		}
+	}
+	if now.Sub(s.candidates[1].time) >= observationAge {
+		s.candidates = [...]observation{s.candidates[1], latest}
+	}
+}
+
+// queueRecovered queues one batch of recovered changes, unless it would delay the writes of clients.
+func (s *stream) queueRecovered() {
+	if len(s.recovered) > 0 && len(s.queue) < commitThreshold && (!s.isCongested || len(s.acknowledged) == 0) {
+		count := min(len(s.recovered), commitThreshold)
+		s.queue, s.recovered = append(s.queue, s.recovered[:count]...), s.recovered[count:]
+	}
+}
+
+// takeChanges removes all changes from s, which has no request in flight.
+func (s *stream) takeChanges() []*change {
+	changes := slices.Concat(s.queue, s.recovered)
+	for _, batch := range s.acknowledged {
+		changes = append(changes, batch.changes...)
+	}
+	s.queue, s.recovered, s.acknowledged = nil, nil, nil
+	return changes
+}
+
+func (f *Feeder) findShardKey(routed *change) shardKey {
+	bucket := routed.key.Bucket()
+	known := f.getShardMap(bucket)
+	return shardKey{bucket, known[known.findIndex(routed.name)].Shard}
+}
+
+// routeChangeLocked queues routed for the last known shard that starts at or below its name.
+func (f *Feeder) routeChangeLocked(routed *change) *stream {
+	key := f.findShardKey(routed)
+	target := f.streams[key]
+	if target == nil {
+		if len(f.streams)-len(f.activeStreams) >= maxIdleStreamCount {
+			maps.DeleteFunc(f.streams, func(_ shardKey, s *stream) bool { return !s.isActive })
+		}
+		target = &stream{key: key}
+		f.streams[key] = target
+	}
+	if !target.isActive {
+		target.isActive, f.activeStreams = true, append(f.activeStreams, target)
+	}
+	if target.hasFailed {
+		f.releaseClientLocked(routed)
+	}
+	if routed.isRecovered && routed.value != nil {
+		target.recovered = append(target.recovered, routed)
+	} else {
+		target.queue = append(target.queue, routed)
+	}
+	return target
+}
+
+func (f *Feeder) dispatchChangesLocked(changes []*change) {
+	targets := make([]*stream, len(changes))
+	for index, routed := range changes {
+		targets[index] = f.routeChangeLocked(routed)
+	}
+	for _, target := range slices.Compact(targets) {
+		f.advanceStreamLocked(target, f.Runtime.Now())
+	}
+}
+
+// advanceStreamLocked starts the next request of s if one is due.
+func (f *Feeder) advanceStreamLocked(s *stream, now time.Time) {
+	if s.isBusy || f.isClosed || now.Before(s.retryAt) {
+		return
+	}
+	s.queueRecovered()
+	isPollDue := len(s.acknowledged) > 0 && !now.Before(s.pollAt)
+	if len(s.queue) == 0 && !isPollDue {
+		return
+	}
+	m := f.Maps.Current()
+	switch {
+	case isFinished(m.FindBucket(s.key.bucket)):
+		f.discardChangesLocked(s)
+	case s.hasRoute && f.IsReachable(m, s.route.Device):
+		f.sendBatchLocked(s, now)
+	default:
+		s.isBusy = true
+		failed := s.route
+		f.Runtime.Go(func() { f.resolveRoute(s, failed) })
+	}
+}
+
+func (f *Feeder) discardChangesLocked(s *stream) {
+	for _, discarded := range s.queue {
+		delete(f.unreadKeys, discarded.key)
+	}
+	f.finishChangesLocked(s.takeChanges()...)
+}
+
+func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
+	var route catalog.Route
+	partition, err := f.locateShard(s.key)
+	if err == nil {
+		route, err = f.router.FindCoordinator(partition, failed, f.makeDeadline(maxClientDelay))
+	}
+	f.mutex.Lock()
+	defer f.unlockAndNotify()
+	if s.isBusy, s.hasRoute, s.route = false, err == nil, route; err != nil {
+		f.markFailedLocked(s)
+		f.delayRetryLocked(s)
+		return
+	}
+	f.sendBatchLocked(s, f.Runtime.Now())
+}
+
+func (f *Feeder) delayRetryLocked(s *stream) {
+	if s.failureCount++; s.failureCount > immediateRetryCount {
+		s.retryAt = f.makeDeadline(sched.Jitter(f.Runtime, getBackoff(s.failureCount)))
+	}
+}
+
+// takeBatchLocked removes the changes of one request from the queue. It diverts those that were
+// not read after the observation, because the shard may have dropped a newer tombstone.
+func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
+	for len(batch) == 0 && len(s.queue) > 0 {
+		count := countBatch(len(s.queue), func(index int) int { return len(s.queue[index].value) })
+		batch = s.queue[:0:count]
+		for _, queued := range s.queue[:count] {
+			if queued.value == nil || queued.since.Before(s.observed.time) {
+				f.scheduleReadLocked(queued)
+			} else {
+				batch = append(batch, queued)
+			}
+		}
+		s.queue = s.queue[count:]
+	}
+	return batch
+}
+
+// sendBatchLocked sends an empty request while s lacks an observation or its shard fails.
+func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
+	var batch []*change
+	if !s.observed.version.IsZero() && s.failureCount <= immediateRetryCount {
+		if batch = f.takeBatchLocked(s); len(batch) == 0 && (len(s.acknowledged) == 0 || now.Before(s.pollAt)) {
+			return
+		}
+	}
+	m := f.Maps.Current()
+	request := &feedRequest{Address: shardAddress{s.route, s.key.bucket, s.key.id}, Updates: make([]update, len(batch))}
+	request.Address.Route.Revision = m.Revision
+	for index, sent := range batch {
+		request.Updates[index] = update{sent.name, sent.value, s.observed.version}
+	}
+	attempt, deadline := &feedAttempt{m.DevicePeer(s.route.Device), batch, now}, now.Add(feedTimeout<<min(s.failureCount, 1))
+	s.isBusy, s.attempt, s.pollAt = true, attempt, now.Add(pollInterval)
+	f.callbacks = append(f.callbacks, func() {
+		feedMethod.Send(f.Transport, attempt.peer, request, deadline, func(reply *feedReply, err error) {
+			if err != nil {
+				f.LearnFromError(attempt.peer, err)
+			}
+			f.mutex.Lock()
+			defer f.unlockAndNotify()
+			if s.attempt == attempt {
+				f.finishAttemptLocked(s, reply, err)
+			}
+		})
+	})
+}
+
+func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
+	now, attempt := f.Runtime.Now(), s.attempt
+	if s.isBusy, s.attempt = false, nil; err != nil {
+		s.queue = append(s.queue, attempt.batch...)
+		f.applyErrorLocked(s, err)
+	} else {
+		if next := f.streams[shardKey{s.key.bucket, reply.Next.Shard}]; next != nil && !next.missingAt.IsZero() {
+			next.isCorrupt = next.isCorrupt || !attempt.sentAt.Before(next.missingAt)
+		}
+		f.applyReplyLocked(s, attempt.batch, reply, now)
+	}
+	f.advanceStreamLocked(s, now)
+}
+
+func (f *Feeder) applyErrorLocked(s *stream, err error) {
+	code := rpc.GetCode(err)
+	if s.hasRoute = code == rpc.CodeOverloaded; !s.hasRoute && !isCoordinatorFailure(err) {
+		s.route = catalog.Route{}
+	}
+	if f.delayRetryLocked(s); code != rpc.CodeCorrupt {
+		return
+	}
+	// Unless a merge or a rebuild has dropped the shard, its predecessor sends the changes back here.
+	if s.isCorrupt || s.key.id == rootShard {
+		f.markFailedLocked(s)
+	}
+	if s.missingAt.IsZero() {
+		s.missingAt = f.Runtime.Now()
+	}
+	f.forgetShard(s.key)
+	f.dispatchChangesLocked(s.takeChanges())
+}
+
+func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, now time.Time) {
+	s.failureCount, s.hasFailed, s.missingAt, s.isCorrupt, s.isCongested = 0, false, time.Time{}, false, reply.IsCongested
+	var unsent []*change
+	for len(s.acknowledged) > 0 {
+		if oldest := s.acknowledged[0]; oldest.session != reply.Session {
+			unsent = append(unsent, oldest.changes...)
+		} else if oldest.generation <= reply.CommittedGeneration {
+			f.finishChangesLocked(oldest.changes...)
+		} else {
+			break
+		}
+		s.acknowledged[0], s.acknowledged = acknowledgedBatch{}, s.acknowledged[1:]
+	}
+	accepted := batch[:0]
+	f.callbacks = slices.Grow(f.callbacks, len(batch)+1)
+	for _, sent := range batch {
+		if reply.acknowledges(sent.name, s.observed.version) {
+			f.releaseClientLocked(sent)
+			accepted = append(accepted, sent)
+		} else {
+			unsent = append(unsent, sent)
+		}
+	}
+	if len(accepted) > 0 {
+		s.acknowledged = append(s.acknowledged, acknowledgedBatch{reply.Session, reply.Generation, accepted})
+	}
+	if f.getShardMap(s.key.bucket).lacks(reply.Next) {
+		f.addBoundaries(s.key.bucket, reply.Next)
+		unsent, s.queue, s.recovered = slices.Concat(unsent, s.queue, s.recovered), nil, nil
+		if s.observed.version.IsZero() {
+			f.startMapFetchLocked(s.key.bucket)
+		}
+	}
+	s.renewObservation(reply, now)
+	f.dispatchChangesLocked(unsent)
+}
+
+// startMapFetchLocked saves the walk along the successors of the shards, which also reaches each.
+func (f *Feeder) startMapFetchLocked(bucket catalog.BucketID) {
+	if f.isFetchingMap {
+		return
+	}
+	f.isFetchingMap = true
+	f.Runtime.Go(func() {
+		if boundaries, err := f.fetchBoundaries(bucket, f.makeDeadline(attemptTimeout)); err == nil {
+			f.addBoundaries(bucket, boundaries...)
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.isFetchingMap = false
+	})
+}

@@ -1,0 +1,61 @@
+package listing
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/transport/rpc"
+)
+
+// runTimer enforces maxClientDelay, abandons requests to suspected devices, and starts retries and polls,
+// while the Feeder holds changes.
+func (f *Feeder) runTimer() {
+	for isRunning := true; isRunning; {
+		f.Runtime.Sleep(timerInterval)
+		now := f.Runtime.Now()
+		f.mutex.Lock()
+		f.expireClientsLocked(now)
+		m := f.Maps.Current()
+		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
+			if s.attempt != nil && !f.IsReachable(m, s.route.Device) {
+				f.finishAttemptLocked(s, nil, rpc.Errorf(rpc.CodeNoReply, "device=%d has stopped answering", s.route.Device))
+			}
+			f.advanceStreamLocked(s, now)
+			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0; !s.isActive {
+				s.queue, s.acknowledged, s.recovered = nil, nil, nil
+			}
+			return !s.isActive
+		})
+		isRunning = !f.isClosed && (f.Backlog() > 0 || len(f.activeStreams) > 0)
+		f.isTimerRunning = isRunning
+		f.unlockAndNotify()
+	}
+}
+
+func (f *Feeder) expireClientsLocked(now time.Time) {
+	for _, client := range f.waitingClients {
+		if now.Before(client.deadline) {
+			break
+		}
+		if client.change.done != nil {
+			f.releaseClientLocked(client.change)
+			if s := f.streams[f.findShardKey(client.change)]; s != nil && (s.isBusy || s.failureCount > 0) {
+				f.markFailedLocked(s)
+			}
+		}
+	}
+	f.waitingClients = slices.DeleteFunc(f.waitingClients, func(client waitingClient) bool { return client.change.done == nil })
+}
+
+// markFailedLocked answers the clients that wait for s.
+func (f *Feeder) markFailedLocked(s *stream) {
+	if s.hasFailed {
+		return
+	}
+	s.hasFailed = true
+	for _, client := range f.waitingClients {
+		if client.change.done != nil && f.findShardKey(client.change) == s.key {
+			f.releaseClientLocked(client.change)
+		}
+	}
+}

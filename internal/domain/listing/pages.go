@@ -1,0 +1,259 @@
+package listing
+
+import (
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/register"
+)
+
+// MaxPageSize is the limit of entries and common prefixes in one page.
+const MaxPageSize = 1000
+
+// expansionCount is the number of keys whose versions one request reads from their records at a time.
+const expansionCount = 64
+
+// Query selects a page. Names are compared as bytes.
+type Query struct {
+	Bucket catalog.BucketID
+	// Authorizer is nil for internal work.
+	Authorizer        register.Authorizer
+	Prefix, Delimiter string
+	// Marker is S3's marker, start-after or key-marker. The page starts after that name, and omits
+	// a common prefix that is not above it.
+	Marker string
+	// MaxKeys is the limit of entries plus common prefixes, capped at MaxPageSize. With 0 the page
+	// is empty and not truncated.
+	MaxKeys int
+}
+
+// Page is what all listings share. A truncated page is full.
+type Page struct {
+	CommonPrefixes []string
+	IsTruncated    bool
+	// NextMarker is the last name or common prefix of a truncated page, and otherwise "". It is the
+	// Marker of the following page, and so all that a continuation token needs to hold.
+	NextMarker string
+}
+
+// Object is the current version of a key.
+type Object struct {
+	Name string
+	object.CurrentVersion
+}
+
+// ObjectPage is the result of ListObjects.
+type ObjectPage struct {
+	Page
+	Objects []Object
+}
+
+// Version is one version or delete marker.
+type Version struct {
+	Name                     string
+	IsLatest, IsDeleteMarker bool
+	object.CurrentVersion
+}
+
+// VersionPage is the result of ListVersions.
+type VersionPage struct {
+	Page
+	// Versions is ordered by name, then newest first.
+	Versions []Version
+	// NextVersionMarker is set if the page is truncated and does not end with a common prefix.
+	NextVersionMarker object.VersionID
+}
+
+// Upload is an open multipart upload.
+type Upload struct {
+	Name string
+	object.UploadInfo
+}
+
+// UploadPage is the result of ListUploads.
+type UploadPage struct {
+	Page
+	// Uploads is ordered by name, then oldest first.
+	Uploads []Upload
+	// NextUploadMarker is set if the page is truncated and does not end with a common prefix.
+	NextUploadMarker string
+}
+
+// ListObjects returns one page of the keys whose current version is not a delete marker.
+func (c *Client) ListObjects(query Query) (ObjectPage, error) {
+	page, objects, err := listPage(c, query, objectView, false, 0, func(rows []Object, name string, summary object.Summary, _ int) ([]Object, error) {
+		if summary.Current == nil {
+			return rows, nil
+		}
+		return append(rows, Object{name, *summary.Current}), nil
+	})
+	return ObjectPage{page.Page, objects}, err
+}
+
+// ListVersions returns one page of versions and delete markers. With a versionMarker, the page
+// starts with the older versions of the key query.Marker.
+func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (VersionPage, error) {
+	page, versions, err := listPage(c, query, versionView, versionMarker != "", expansionCount, func(rows []Version, name string, summary object.Summary, limit int) ([]Version, error) {
+		var marker object.VersionID
+		if name == query.Marker {
+			marker = versionMarker
+		}
+		if !summary.HasOtherVersions && summary.Current != nil && marker == "" {
+			return append(rows, Version{Name: name, IsLatest: true, CurrentVersion: *summary.Current}), nil
+		}
+		return c.appendVersions(rows, object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}, marker, limit)
+	})
+	result := VersionPage{Page: page.Page, Versions: versions}
+	if page.isTruncatedAtRow {
+		result.NextVersionMarker = versions[len(versions)-1].VersionID
+	}
+	return result, err
+}
+
+// appendVersions appends at most limit versions that are older than marker.
+func (c *Client) appendVersions(rows []Version, target object.Target, marker object.VersionID, limit int) ([]Version, error) {
+	for end := len(rows) + limit; len(rows) < end; {
+		list, err := c.versions.ListVersions(target, marker, min(end-len(rows), object.MaxPageSize))
+		if err != nil {
+			return nil, err
+		}
+		for _, info := range list.Versions {
+			marker = info.VersionID
+			rows = append(rows, Version{target.Name, info.IsLatest, info.IsDeleteMarker, object.CurrentVersion{
+				VersionID: info.VersionID, Size: info.Size, ETag: info.ETag, LastModified: info.LastModified,
+				ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(),
+			}})
+		}
+		if !list.IsTruncated {
+			break
+		}
+	}
+	return rows, nil
+}
+
+// ListUploads returns one page of open uploads. With an uploadMarker, the page starts with the
+// later uploads of the key query.Marker, or with all of them if that upload has been closed.
+func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, error) {
+	page, uploads, err := listPage(c, query, uploadView, uploadMarker != "", 0, func(rows []Upload, name string, summary object.Summary, _ int) ([]Upload, error) {
+		open := summary.Uploads
+		if summary.Hidden.UploadCount > int64(len(open)) {
+			var err error
+			if open, err = c.versions.ListUploads(object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}); err != nil {
+				return nil, err
+			}
+		}
+		if name == query.Marker {
+			open = open[1+slices.IndexFunc(open, func(upload object.UploadInfo) bool { return upload.UploadID == uploadMarker }):]
+		}
+		for _, upload := range open {
+			rows = append(rows, Upload{name, upload})
+		}
+		return rows, nil
+	})
+	result := UploadPage{Page: page.Page, Uploads: uploads}
+	if page.isTruncatedAtRow {
+		result.NextUploadMarker = uploads[len(uploads)-1].UploadID
+	}
+	return result, err
+}
+
+// rowAppender appends the rows of one key. It may stop after limit of them.
+type rowAppender[Row any] func(rows []Row, name string, summary object.Summary, limit int) ([]Row, error)
+
+// pageBuilder fills a page, and marks it truncated when it is offered one element too many.
+type pageBuilder struct {
+	Page
+	freeCount        int
+	lastName         string
+	isLastRow        bool
+	isTruncatedAtRow bool
+}
+
+// admit returns how many of count elements of name fit.
+func (b *pageBuilder) admit(name string, count int, isRow bool) int {
+	admitted := min(count, b.freeCount)
+	if admitted > 0 {
+		b.freeCount, b.lastName, b.isLastRow = b.freeCount-admitted, name, isRow
+	}
+	if admitted < count {
+		b.IsTruncated, b.NextMarker, b.isTruncatedAtRow = true, b.lastName, b.isLastRow
+	}
+	return admitted
+}
+
+// listPage reads one element more than fits, so that IsTruncated is exact. appendRows runs for
+// concurrency keys at a time, or on the calling task if concurrency is 0.
+func listPage[Row any](c *Client, query Query, v view, includesMarker bool, concurrency int, appendRows rowAppender[Row]) (pageBuilder, []Row, error) {
+	page := pageBuilder{freeCount: min(query.MaxKeys, MaxPageSize)}
+	if page.freeCount <= 0 {
+		return page, nil, nil
+	}
+	var rows []Row
+	t := c.startTraversal(query.Bucket)
+	for from := findStart(query.Prefix, query.Delimiter, query.Marker, includesMarker); ; {
+		limit := page.freeCount + 1
+		items, err := t.scanItems(query, v, from, limit)
+		if err != nil {
+			return pageBuilder{}, nil, err
+		}
+		rows = slices.Grow(rows, len(items))
+		for chunk := range slices.Chunk(items, max(concurrency, 1)) {
+			if rows, err = appendChunk(c.Runtime, &page, rows, chunk, appendRows); err != nil {
+				return pageBuilder{}, nil, err
+			}
+			if page.IsTruncated {
+				return page, rows, nil
+			}
+		}
+		if len(items) < limit {
+			return page, rows, nil
+		}
+		from = findStart(query.Prefix, query.Delimiter, items[len(items)-1].Name, false)
+	}
+}
+
+// appendChunk adds the elements of items to page and rows until page is truncated.
+func appendChunk[Row any](runtime sched.Runtime, page *pageBuilder, rows []Row, items []item, appendRows rowAppender[Row]) ([]Row, error) {
+	if len(items) == 1 {
+		expanded, err := expandItem(rows, items[0], page.freeCount+1, appendRows)
+		if err != nil {
+			return nil, err
+		}
+		return expanded[:len(rows)+page.admitItem(items[0], len(expanded)-len(rows))], nil
+	}
+	expansions, errs := make([][]Row, len(items)), make([]error, len(items))
+	sched.ForEach(runtime, len(items), len(items), func(index int) {
+		expansions[index], errs[index] = expandItem(nil, items[index], page.freeCount+1, appendRows)
+	})
+	for index := 0; index < len(items) && !page.IsTruncated; index++ {
+		if errs[index] != nil {
+			return nil, errs[index]
+		}
+		rows = append(rows, expansions[index][:page.admitItem(items[index], len(expansions[index]))]...)
+	}
+	return rows, nil
+}
+
+func expandItem[Row any](rows []Row, source item, limit int, appendRows rowAppender[Row]) ([]Row, error) {
+	if len(source.Value) == 0 {
+		return rows, nil
+	}
+	summary, err := decodeSummary(source.Value)
+	if err != nil {
+		return nil, wrapCorruption(source.Name, err)
+	}
+	return appendRows(rows, source.Name, summary, limit)
+}
+
+// admitItem adds source if it is a common prefix, and returns how many of its rowCount rows fit.
+func (b *pageBuilder) admitItem(source item, rowCount int) int {
+	if len(source.Value) > 0 {
+		return b.admit(source.Name, rowCount, true)
+	}
+	if b.admit(source.Name, 1, false) == 1 {
+		b.CommonPrefixes = append(b.CommonPrefixes, source.Name)
+	}
+	return 0
+}

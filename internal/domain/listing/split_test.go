@@ -1,0 +1,173 @@
+package listing
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"testing"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/transport/rpc"
+)
+
+var seedFactor = flag.Int("seed-factor", 1, "multiplies the number of seeds of the fault simulations")
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	os.Exit(m.Run())
+}
+
+func runSeeds(t *testing.T, seedCount int, run func(t *testing.T, seed uint64)) {
+	for seed := range uint64(seedCount * *seedFactor) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			run(t, seed)
+		})
+	}
+}
+
+func TestAscendingNamesSplitWithFewCopies(t *testing.T) {
+	const objectCount, splitThreshold = 20000, 4000
+	c := newTestCluster(t, 1, splitThreshold)
+	// The rate of writes determines how many arrive during a split, and are copied.
+	c.network.MaxDelay = 5 * time.Millisecond
+	c.writeSequence(objectCount)
+	c.checkIndex()
+	// Each entry is written to the log and to a block.
+	maxByteCount := objectCount * len(encodeTestState(makeObjectSummary(1)).Value) * 2 * 5 / 4
+	if shardCount := c.countLiveRecords(headerTag); shardCount < 4 || c.indexByteCount > maxByteCount || c.indexWriteCount > objectCount/20 {
+		t.Errorf("shard_count=%d index_byte_count=%d index_write_count=%d, expected at least 4, at most %d and at most %d",
+			shardCount, c.indexByteCount, c.indexWriteCount, maxByteCount, objectCount/20)
+	}
+}
+
+func TestSplitOfOversizedShardMovesBoundedCount(t *testing.T) {
+	var blocks []blockReference
+	for index := range 10 {
+		blocks = append(blocks, blockReference{First: fmt.Sprint(index), EntryCount: 100})
+	}
+	for maxMovedCount, expected := range map[int]string{230: "8", 900: "5"} {
+		if name := newDirectory(blocks).findSplitName(maxMovedCount); name != expected {
+			t.Errorf("max_moved_count=%d: name=%q, expected %q", maxMovedCount, name, expected)
+		}
+	}
+}
+
+// checkStableNames fails if a listing that succeeds lacks one of the objects that never change.
+func checkStableNames(t *testing.T, client *Client, stable map[string]int64) {
+	sizes, err := listSizes(client, 17)
+	if err != nil && rpc.GetCode(err) != rpc.CodeUnavailable {
+		t.Errorf("listing failed: %v", err)
+	}
+	for name, size := range stable {
+		if err == nil && sizes[name] != size {
+			t.Errorf("stable name=%q is listed with size=%d, expected %d", name, sizes[name], size)
+		}
+	}
+}
+
+func (c *testCluster) injectFault() {
+	device, partitionIndex := ring.DeviceID(c.world.Random.IntN(testNodeCount)+1), c.world.Random.IntN(testPartitionCount)
+	switch process := c.nodes[device].process; c.world.Random.IntN(8) {
+	case 0:
+		c.restartNode(device)
+	case 1:
+		process.Pause()
+		c.world.Schedule(c.world.DrawDuration(2*time.Second), process.Resume)
+	case 2, 3:
+		c.electDevice(partitionIndex, device)
+	default:
+		c.partitions[partitionIndex].reclaimIndexTombstones()
+	}
+}
+
+func TestSplitsUnderFaults(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 12)
+		c.writeSequence(40)
+		c.world.RunFor(2 * time.Second)
+		stable, isRunning := maps.Clone(c.sizes), true
+		c.modifyFailureRate, c.network.LossRate, c.network.StallRate, c.network.MaxStall = 0.03, 0.005, 0.005, 5*time.Second
+		c.confirmFailureRate = 0.02
+		c.modifyFailureCode = []rpc.Code{rpc.CodeUnavailable, rpc.CodeNoSpace}[seed%2]
+		c.network.DuplicationRate, c.network.IsIdempotent = 0.05, func(*rpc.Descriptor) bool { return true }
+		c.world.TaskStallRate, c.world.MaxTaskStall = 0.01, 100*time.Millisecond
+		startLoad(t, c.gateway, c.client, stable, &isRunning, func(name string, summary object.Summary) { c.writeSummary(name, summary) })
+		for range 100 {
+			c.world.RunFor(c.world.DrawDuration(400 * time.Millisecond))
+			c.injectFault()
+		}
+		isRunning, c.modifyFailureRate, c.network.LossRate, c.network.StallRate, c.confirmFailureRate = false, 0, 0, 0, 0
+		c.world.RunFor(20 * time.Second)
+		c.checkIndex()
+		c.client = NewClient(c.client.Environment, c.client.router, nil)
+		c.checkIndex()
+		if boundaryCount := c.countLiveRecords(boundaryTag); c.sumBacklogs() != 0 || boundaryCount < 8 {
+			t.Errorf("backlog=%d boundary_count=%d, expected 0 and at least 8", c.sumBacklogs(), boundaryCount)
+		}
+		c.world.RunFor(10 * time.Second)
+		if orphanedCount := c.countOrphanedRecords(); orphanedCount != 0 {
+			t.Errorf("orphaned_count=%d, expected 0: splits have left garbage", orphanedCount)
+		}
+		c.runTask(c.checkMovedEntriesAreErased)
+	})
+}
+
+// checkMovedEntriesAreErased reads the log and the blocks of each shard.
+func (c *testCluster) checkMovedEntriesAreErased() error {
+	for start := rootOnlyMap[0]; start.Name != endOfNames; start = c.readHeader(start.Shard).Next {
+		key, stored := shardKey{testBucket, start.Shard}, c.readHeader(start.Shard)
+		_, partition, _ := c.locateKey(key.makeHeaderKey())
+		store := shardStore{c.gateway, modelLeader{modelAccess{cluster: c, process: c.gateway}, partition, partition.latest.Ballot}, key}
+		entries, _, err := store.replayLog(stored.Checkpoint.LogStart)
+		listed, directoryErr := store.readDirectory(stored.Checkpoint)
+		if err = errors.Join(err, directoryErr); err != nil {
+			return err
+		}
+		for index := 0; listed.entryCount > 0 && index < len(listed.blocks); index++ {
+			var reader blockReader
+			block, readErr := store.readBlock(nil, &listed.blocks[index])
+			for err = reader.reset(block); reader.value != nil; err = reader.advance() {
+				entries.insertEntry(string(reader.name), reader.value)
+			}
+			if err = errors.Join(readErr, err); err != nil {
+				return err
+			}
+		}
+		if last, _ := entries.items.Max(); last.name >= stored.Next.Name {
+			return fmt.Errorf("%v holds name=%q, expected only names below %q", key, last.name, stored.Next.Name)
+		}
+	}
+	return nil
+}
+
+// drawWrite returns a PUT or a DELETE of one of 400 names that lie between those of writeSequence(40).
+func drawWrite(random uint64, size int64) (string, object.Summary) {
+	name := fmt.Sprintf("%s/%d", formatName(int(random%40)), random/40%10)
+	if random/400%3 == 0 {
+		return name, object.Summary{}
+	}
+	return name, makeObjectSummary(size)
+}
+
+// startLoad starts tasks that write and list while *isRunning is true.
+func startLoad(t *testing.T, runtime sched.Runtime, client *Client, stable map[string]int64, isRunning *bool, write func(string, object.Summary)) {
+	for index := range 10 {
+		runtime.Go(func() {
+			for size := int64(1); *isRunning; size++ {
+				if index < 2 {
+					checkStableNames(t, client, stable)
+				} else {
+					write(drawWrite(runtime.Uint64(), size))
+				}
+				runtime.Sleep(sched.Jitter(runtime, 25*time.Millisecond))
+			}
+		})
+	}
+}

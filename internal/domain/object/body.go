@@ -1,0 +1,129 @@
+package object
+
+import (
+	"bytes"
+	"io"
+
+	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+)
+
+// copyChunkSize is the number of bytes that a copy reads at a time: a whole number of extents.
+const copyChunkSize = 8 << 20
+
+// section is a byte range of the concatenation of refs.
+type section struct {
+	blobs          *blob.Client
+	owner          catalog.Key
+	refs           []blob.Ref
+	offset, length int64
+}
+
+// makeSection reads the manifest, if version has one.
+func (h *handle) makeSection(version *descriptor, offset, length int64) (section, error) {
+	parts, err := h.readVersionParts(version)
+	return h.selectBytes(parts, offset, length), err
+}
+
+func (h *handle) selectBytes(parts []part, offset, length int64) section {
+	for len(parts) > 0 && offset >= int64(parts[0].Blob.Size) {
+		parts, offset = parts[1:], offset-int64(parts[0].Blob.Size)
+	}
+	var refs []blob.Ref
+	for size := int64(0); len(parts) > 0 && size < offset+length; parts = parts[1:] {
+		refs, size = append(refs, parts[0].Blob), size+int64(parts[0].Blob.Size)
+	}
+	return section{h.blobs, h.key, refs, offset, length}
+}
+
+func (s *section) writeBytes(writer io.Writer) error {
+	return convertError(s.blobs.ReadRange(writer, s.owner, s.refs, uint64(s.offset), uint64(s.length), nil), CodeServiceUnavailable)
+}
+
+// readBytes returns all bytes in a buffer that the caller releases.
+func (s *section) readBytes() (*buffer.Buffer, error) {
+	pooled := buffer.Get(int(s.length))
+	if err := s.writeBytes(bytes.NewBuffer(pooled.Data[:0])); err != nil {
+		pooled.Release()
+		return nil, err
+	}
+	return pooled, nil
+}
+
+// sectionReader is the source of a copy.
+type sectionReader struct {
+	// section holds the bytes after chunk.
+	section section
+	chunk   *buffer.Buffer
+	unread  []byte
+}
+
+func (r *sectionReader) makePayload(algorithm checksum.Algorithm) Payload {
+	return Payload{Reader: r, Size: r.section.length, Checksum: checksum.Value{Algorithm: algorithm}}
+}
+
+func (r *sectionReader) Read(destination []byte) (count int, err error) {
+	if len(r.unread) == 0 {
+		r.releaseBuffer()
+		next := r.section
+		if next.length = min(next.length, copyChunkSize); next.length == 0 {
+			return 0, io.EOF
+		}
+		if r.chunk, err = next.readBytes(); err != nil {
+			return 0, err
+		}
+		r.unread = r.chunk.Data
+		r.section.offset += next.length
+		r.section.length -= next.length
+	}
+	count = copy(destination, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+func (r *sectionReader) releaseBuffer() {
+	r.chunk.Release()
+	r.chunk, r.unread = nil, nil
+}
+
+// Body is the selected bytes of one version.
+type Body struct {
+	// streamed is nil if data holds the bytes. pooled, if not nil, owns data.
+	streamed *section
+	data     []byte
+	pooled   *buffer.Buffer
+}
+
+// WriteTo writes the bytes once. An error after the first byte must abort the response.
+func (b *Body) WriteTo(writer io.Writer) (int64, error) {
+	if b.streamed == nil {
+		count, err := writer.Write(b.data)
+		return int64(count), err
+	}
+	counter := countingWriter{destination: writer}
+	err := b.streamed.writeBytes(&counter)
+	return counter.byteCount, err
+}
+
+// Bytes returns all bytes if they are in memory (always, up to 1 MiB). They are valid until Close,
+// and must not be modified.
+func (b *Body) Bytes() ([]byte, bool) { return b.data, b.streamed == nil }
+
+// Close releases the buffers.
+func (b *Body) Close() {
+	b.pooled.Release()
+	b.data, b.pooled = nil, nil
+}
+
+type countingWriter struct {
+	destination io.Writer
+	byteCount   int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.destination.Write(data)
+	w.byteCount += int64(count)
+	return count, err
+}

@@ -1,0 +1,70 @@
+package object
+
+import (
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/lifecycle"
+)
+
+// clock decides whether a lock or an age has ended. The intervals that cluster time has skipped do not count, so
+// neither a wrong wall clock nor its correction ends one early.
+type clock struct {
+	clusterTime time.Time
+	// m was read after clusterTime, and so has every gap below it.
+	m *catalog.Map
+}
+
+func (s *Service) readClock() clock {
+	clusterTime := s.maps.ClusterTime()
+	return clock{clusterTime: clusterTime, m: s.maps.Current()}
+}
+
+func (u *update) getClock() clock { return clock{clusterTime: u.input.ClusterTime, m: u.input.Map} }
+
+// getTimeSince returns cluster time without its gaps since start. It never decreases.
+func (c clock) getTimeSince(start time.Time) time.Time {
+	return c.clusterTime.Add(-c.m.TimeGaps.SumSince(start))
+}
+
+// getLockTime returns the time against which the retention of version is checked.
+func (c clock) getLockTime(version *descriptor) time.Time {
+	return c.getTimeSince(convertTimestamp(version.Timestamp))
+}
+
+func (c clock) checkLock(version *descriptor, bypassGovernance bool) error {
+	return version.Attributes.Lock.checkRemoval(c.getLockTime(version), bypassGovernance)
+}
+
+// dueCheck is the result of the lifecycle rules for a version or an upload.
+type dueCheck struct {
+	lifecycle.Expiration
+	applies, isDue bool
+}
+
+// finishCheck delays DueAt by the gaps since start, so that the breakers do not take that delay for a backlog.
+func (c clock) finishCheck(check dueCheck, start time.Time) dueCheck {
+	check.DueAt = check.DueAt.Add(c.clusterTime.Sub(c.getTimeSince(start)))
+	check.isDue = check.applies && !c.clusterTime.Before(check.DueAt)
+	return check
+}
+
+func (c clock) checkVersionAge(rules *lifecycle.Configuration, version lifecycle.Version) (check dueCheck) {
+	start := version.NoncurrentSince
+	if start.IsZero() {
+		start = version.ModifiedAt
+	}
+	check.Expiration, check.applies = rules.FindExpiration(version, c.m.Settings.LifecycleDay)
+	return c.finishCheck(check, start)
+}
+
+func (c clock) checkUploadAge(rules *lifecycle.Configuration, name string, upload *openUpload) (check dueCheck) {
+	start := convertTimestamp(upload.Timestamp)
+	check.Expiration, check.applies = rules.FindAbort(name, start, c.m.Settings.LifecycleDay)
+	return c.finishCheck(check, start)
+}
+
+// getTrashCutoff returns the newest TrashedAt in bucket whose retention has passed.
+func (c clock) getTrashCutoff(bucket catalog.BucketID) int64 {
+	return c.m.GetTrashCutoff(c.m.FindBucket(bucket), c.clusterTime).UnixMilli()
+}

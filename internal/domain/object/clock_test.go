@@ -1,0 +1,79 @@
+package object
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/lifecycle"
+)
+
+// stepClusterTime corrects the controllers' clocks to now, and lets cluster time skip to it.
+func (f *machineFixture) stepClusterTime(now time.Time) {
+	stepped := *f.input.Map
+	stepped.TimeGaps = stepped.TimeGaps.WithGap(catalog.TimeGap{Start: f.input.ClusterTime.UnixMilli(), End: now.UnixMilli()})
+	f.input.Map, f.input.ClusterTime, f.input.ReferenceTime = &stepped, now, now
+}
+
+func TestClockErrorShortensNoLockOrAge(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		// referenceError applies during the write, and step follows it.
+		referenceError, step time.Duration
+	}{
+		"clocks fall behind cluster time": {referenceError: -40 * day},
+		"clocks are behind for 40 days":   {referenceError: -time.Hour, step: 40 * day},
+		"clocks were always behind":       {step: 40 * day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rule := lifecycle.Rule{ExpirationDays: 30, NoncurrentDays: 30, AbortUploadDays: 30}
+			f := newMachineFixture(t, setLock(LockConfiguration{DefaultMode: Compliance, DefaultDays: 30}), setRule(rule))
+			f.input.ReferenceTime = f.input.ReferenceTime.Add(testCase.referenceError)
+			f.applyCommand(command{Delete: &deleteCommand{}}, "")
+			marker := f.decodeValue().Versions[0].makeSelector()
+			locked, current := f.putVersion(1), f.putVersion(2)
+			f.applyCommand(command{CreateUpload: &openUpload{}}, "")
+			f.stepClusterTime(f.input.ClusterTime.Add(testCase.step))
+			for _, phase := range []struct {
+				duration                   time.Duration
+				expectedLock, expectedRule Code
+			}{{30*day - time.Second, CodeAccessDenied, CodePreconditionFailed}, {day, "", ""}} {
+				f.advanceTime(phase.duration)
+				f.applyCommand(command{Edit: &editCommand{Selector: locked, SetsRetention: true}}, phase.expectedLock)
+				f.applyCommand(command{Delete: &deleteCommand{Selector: locked}}, phase.expectedLock)
+				f.applyCommand(f.makeRemoval(ExpireVersion, marker), phase.expectedRule)
+				f.applyCommand(f.makeRemoval(ExpireVersion, current), phase.expectedRule)
+				f.applyCommand(f.makeRemoval(ExpireUpload, selector{}), phase.expectedRule)
+			}
+		})
+	}
+}
+
+func TestTrashRetentionExcludesStepsAndStaleClusterTime(t *testing.T) {
+	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
+	selected := f.putVersion(1)
+	f.advanceTime(2 * day)
+	removal := f.makeRemoval(ExpireVersion, selected)
+	removal.Remove.Permit.ClusterTime = f.input.ClusterTime.Add(day).UnixMilli()
+	f.applyCommand(removal, "")
+	f.advanceTime(day)
+	f.stepClusterTime(f.input.ClusterTime.Add(40 * day))
+	f.advanceTime(f.input.Map.Settings.TrashRetention - time.Second)
+	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), CodePreconditionFailed)
+	f.advanceTime(time.Second)
+	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), "")
+}
+
+func TestMachineChecksWhatBreakersCount(t *testing.T) {
+	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
+	selected := f.putVersion(1)
+	dueAt := f.input.ClusterTime.Add(36 * time.Hour).UnixMilli()
+	f.advanceTime(5 * day)
+	for _, testCase := range []struct {
+		size, dueAt int64
+		expected    Code
+	}{{9, dueAt, CodePreconditionFailed}, {10, dueAt + 1, CodePreconditionFailed}, {10, dueAt, ""}} {
+		removal := f.makeRemoval(ExpireVersion, selected)
+		removal.Remove.Size, removal.Remove.DueAt = testCase.size, testCase.dueAt
+		f.applyCommand(removal, testCase.expected)
+	}
+}

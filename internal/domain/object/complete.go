@@ -1,0 +1,233 @@
+package object
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+)
+
+// partReadConcurrency is the number of batches of part records that CompleteUpload reads at a time.
+const partReadConcurrency = 5
+
+// CompleteUpload closes an upload and adds its version. A repetition with the same parts succeeds
+// while that version is in the record, and adds no other.
+func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
+	h, id, err := s.openUploadTarget(input.Target, input.UploadID)
+	if err != nil {
+		return PutOutput{}, err
+	}
+	value, err := h.readValue()
+	if err != nil {
+		return PutOutput{}, err
+	}
+	upload, _, err := h.findUpload(&value, id)
+	if err == nil {
+		output, completeErr := h.completeOpenUpload(upload, &input)
+		if code := GetCode(completeErr); code != CodeNoSuchUpload && code != CodeInvalidPart {
+			return output, completeErr
+		}
+		// A concurrent request may have closed the upload, after which its part records are cleared.
+		if value, err = h.readValue(); err == nil {
+			_, _, err = h.findUpload(&value, id)
+		}
+		err = cmp.Or(err, completeErr)
+	}
+	if GetCode(err) != CodeNoSuchUpload {
+		return PutOutput{}, err
+	}
+	return h.findCompletedVersion(&value, id, input.Parts)
+}
+
+func (h *handle) findCompletedVersion(value *objectValue, id catalog.UploadID, requested []CompletedPart) (PutOutput, error) {
+	parts := make([]part, len(requested))
+	for index := range requested {
+		parts[index].MD5 = parsePartETag(requested[index].ETag)
+	}
+	digest := combineMD5(parts)
+	for index := range value.Versions {
+		if version := &value.Versions[index]; version.Upload != nil && *version.Upload == id && version.MD5 == digest {
+			if version.IsNull {
+				return h.makePutOutput(version, ""), nil
+			}
+			return h.makePutOutput(version, version.formatID()), nil
+		}
+	}
+	return PutOutput{}, newNoSuchUploadError(id)
+}
+
+// parsePartETag returns the zero digest, which matches no part, for a malformed etag.
+func parsePartETag(etag string) (digest [md5.Size]byte) {
+	if decoded, err := hex.DecodeString(strings.Trim(etag, `"`)); err == nil && len(decoded) == md5.Size {
+		digest = [md5.Size]byte(decoded)
+	}
+	return digest
+}
+
+func combineMD5(parts []part) (digest [md5.Size]byte) {
+	hasher := md5.New()
+	for index := range parts {
+		hasher.Write(parts[index].MD5[:])
+	}
+	hasher.Sum(digest[:0])
+	return digest
+}
+
+func (h *handle) completeOpenUpload(upload *openUpload, input *CompleteUploadInput) (PutOutput, error) {
+	if err := checkPartOrder(input.Parts); err != nil {
+		return PutOutput{}, err
+	}
+	parts, err := h.readRequestedParts(upload.ID, input.Parts)
+	if err != nil {
+		return PutOutput{}, err
+	}
+	for index := range len(parts) - 1 {
+		if size := parts[index].Blob.Size; size < h.minPartSize {
+			return PutOutput{}, newError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes", parts[index].Number, size, h.minPartSize)
+		}
+	}
+	// An upload that declared no checksum gets the one that this request states, or else the default.
+	algorithm := cmp.Or(upload.ChecksumAlgorithm, input.Checksum.Algorithm)
+	checksumType := cmp.Or(upload.ChecksumType, input.ChecksumType, input.Checksum.Type())
+	lacksDefault := func(stored part) bool { return stored.findDigest(DefaultChecksumAlgorithm) == nil }
+	if algorithm == checksum.None && checksumType != checksum.Composite && !slices.ContainsFunc(parts, lacksDefault) {
+		algorithm, checksumType = DefaultChecksumAlgorithm, checksum.FullObject
+	}
+	version, err := makeMultipartVersion(upload.ID, parts, algorithm, checksumType)
+	if err != nil {
+		return PutOutput{}, err
+	}
+	if err := input.checkExpectations(&version); err != nil {
+		return PutOutput{}, err
+	}
+	return h.commitManifest(&putCommand{Version: version, Conditions: input.Conditions}, upload, parts)
+}
+
+func checkPartOrder(requested []CompletedPart) error {
+	if len(requested) == 0 {
+		return newError(CodeMalformedXML, "the request names no part")
+	}
+	for index := range requested {
+		if err := checkPartNumber(requested[index].Number, CodeInvalidPart); err != nil {
+			return err
+		}
+		if index > 0 && requested[index].Number <= requested[index-1].Number {
+			return newError(CodeInvalidPartOrder, "part_number=%d follows part_number=%d", requested[index].Number, requested[index-1].Number)
+		}
+	}
+	return nil
+}
+
+// readRequestedParts returns the stored part that matches each element of requested.
+func (h *handle) readRequestedParts(id catalog.UploadID, requested []CompletedPart) ([]part, error) {
+	parts := make([]part, len(requested))
+	batchCount := (len(requested) + register.MaxBatchSize - 1) / register.MaxBatchSize
+	err := sched.TryEach(h.runtime, batchCount, partReadConcurrency, func(batchIndex int) error {
+		start := batchIndex * register.MaxBatchSize
+		end := min(start+register.MaxBatchSize, len(requested))
+		return h.readPartBatch(id, requested[start:end], parts[start:end])
+	})
+	return parts, err
+}
+
+func (h *handle) readPartBatch(id catalog.UploadID, requested []CompletedPart, parts []part) error {
+	placement, err := h.maps.Current().Locate(h.key)
+	if err != nil {
+		return convertError(err, CodeSlowDown)
+	}
+	keys := make([]catalog.Key, len(requested))
+	for index := range requested {
+		keys[index] = catalog.MakePartKey(h.key, id, uint16(requested[index].Number))
+	}
+	entries, err := h.records.ReadBatch(placement.Partition, keys, register.ReadOptions{Authorizer: h.authorizer})
+	if err != nil {
+		return convertError(err, CodeSlowDown)
+	}
+	for index := range requested {
+		if err := requested[index].decodeMatchingPart(entries[index].Record, &parts[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *CompletedPart) decodeMatchingPart(record *register.Record, stored *part) error {
+	if !record.IsLive() {
+		return newError(CodeInvalidPart, "part_number=%d was not uploaded", c.Number)
+	}
+	if err := decode(record.State.Value, stored); err != nil {
+		return err
+	}
+	if stored.Number != c.Number || stored.MD5 != parsePartETag(c.ETag) {
+		return newError(CodeInvalidPart, "part_number=%d has etag=%x, not %.64q", c.Number, stored.MD5, c.ETag)
+	}
+	if c.Checksum.Algorithm != checksum.None && (c.Checksum.Algorithm != stored.Checksum.Algorithm || !bytes.Equal(c.Checksum.Digest, stored.Checksum.Digest)) {
+		return newError(CodeInvalidPart, "part_number=%d does not have the %v checksum=%v", c.Number, c.Checksum.Algorithm, c.Checksum)
+	}
+	return nil
+}
+
+func makeMultipartVersion(id catalog.UploadID, parts []part, algorithm checksum.Algorithm, checksumType checksum.Type) (descriptor, error) {
+	version := descriptor{MD5: combineMD5(parts), PartCount: len(parts), Upload: &id}
+	partChecksums := make([]checksum.Part, len(parts))
+	for index := range parts {
+		stored := &parts[index]
+		digest := stored.findDigest(algorithm)
+		if algorithm != checksum.None && digest == nil {
+			return version, newError(CodeInvalidRequest, "part_number=%d has no %v checksum", stored.Number, algorithm)
+		}
+		version.Size += int64(stored.Blob.Size)
+		partChecksums[index] = checksum.Part{Digest: digest, Size: int64(stored.Blob.Size)}
+	}
+	if algorithm == checksum.None {
+		return version, nil
+	}
+	if err := checkChecksumType(algorithm, checksumType); err != nil {
+		return version, err
+	}
+	version.Checksum = checksum.Combine(algorithm, checksumType, partChecksums)
+	return version, nil
+}
+
+func (i *CompleteUploadInput) checkExpectations(version *descriptor) error {
+	expected, actual := i.Checksum, version.Checksum
+	switch {
+	case i.Size != nil && *i.Size != version.Size:
+		return newError(CodeInvalidRequest, "the parts have size=%d, and the request expects %d", version.Size, *i.Size)
+	case i.ChecksumType != checksum.Unspecified && actual.Algorithm != checksum.None && i.ChecksumType != actual.Type():
+		return newError(CodeBadDigest, "the upload has checksum_type=%v, and the request expects %v", actual.Type(), i.ChecksumType)
+	case expected.Algorithm == checksum.None:
+		return nil
+	case expected.Algorithm != actual.Algorithm || !bytes.Equal(expected.Digest, actual.Digest) || expected.PartCount != 0 && expected.PartCount != actual.PartCount:
+		return newError(CodeBadDigest, "the object has the %v checksum=%v, and the request expects the %v checksum=%v", actual.Algorithm, actual, expected.Algorithm, expected)
+	}
+	return nil
+}
+
+// commitManifest writes the manifest of parts, and applies put if they all still meet the write rule.
+func (h *handle) commitManifest(put *putCommand, upload *openUpload, parts []part) (PutOutput, error) {
+	for index := range parts {
+		parts[index].CRCs = nil
+	}
+	m := &mutation{key: h.key, command: command{Put: put}, blobRef: &put.Version.Blob, data: encode(&manifest{parts})}
+	m.referenced = make([]blob.Ref, 0, len(parts))
+	for index := range parts {
+		if parts[index].Blob.Size > 0 {
+			m.referenced = append(m.referenced, parts[index].Blob)
+		}
+	}
+	applied, err := h.commitWithPaging(m)
+	if err != nil {
+		return PutOutput{}, err
+	}
+	put.Version.Timestamp, put.Version.Attributes = applied.Timestamp, upload.Attributes
+	return h.makePutOutput(&put.Version, applied.VersionID), nil
+}

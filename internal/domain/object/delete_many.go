@@ -1,0 +1,118 @@
+package object
+
+import (
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/register"
+)
+
+const (
+	deleteConcurrency = 32
+	// deleteBatchSize is the limit of versions in one update.
+	deleteBatchSize = 256
+)
+
+// Deletion is one element of DeleteMany.
+type Deletion struct {
+	Input  DeleteInput
+	Output DeleteOutput
+	Err    error
+
+	isDone bool
+}
+
+// DeleteMany is Delete for each of deletions that has no Err, in no particular order. The paged versions of one
+// key share their updates.
+func (s *Service) DeleteMany(deletions []Deletion) {
+	var groups [][]*Deletion
+	groupIndexes := map[catalog.Key]int{}
+	for index := range deletions {
+		if deletion := &deletions[index]; deletion.Err == nil && deletion.Input.VersionID != "" {
+			key := catalog.MakeObjectKey(deletion.Input.Bucket, deletion.Input.Name)
+			if _, found := groupIndexes[key]; !found {
+				groupIndexes[key], groups = len(groups), append(groups, nil)
+			}
+			groups[groupIndexes[key]] = append(groups[groupIndexes[key]], deletion)
+		}
+	}
+	groups = slices.DeleteFunc(groups, func(group []*Deletion) bool { return len(group) <= keptVersionCount })
+	sched.ForEach(s.runtime, len(groups), deleteConcurrency, func(index int) {
+		for batch := range slices.Chunk(groups[index], deleteBatchSize) {
+			s.deletePagedVersions(batch)
+		}
+	})
+	sched.ForEach(s.runtime, len(deletions), deleteConcurrency, func(index int) {
+		if deletion := &deletions[index]; deletion.Err == nil && !deletion.isDone {
+			deletion.Output, deletion.Err = s.Delete(deletion.Input)
+		}
+	})
+}
+
+// deletePagedVersions applies, in one update, those deletions of one key that name a paged version and that nothing
+// refuses. It leaves the others to Delete, and all of them after a failure without effect.
+func (s *Service) deletePagedVersions(deletions []*Deletion) {
+	h, err := s.openTarget(deletions[0].Input.Target)
+	if err != nil {
+		return
+	}
+	value, err := h.readValue()
+	if err != nil {
+		return
+	}
+	m := &mutation{key: h.key}
+	var batch jointAuthorizer
+	for _, deletion := range deletions {
+		if paged := h.planPagedDeletion(&value, &deletion.Input); paged != nil {
+			m.command.DeletePaged, batch = append(m.command.DeletePaged, *paged), append(batch, deletion)
+		}
+	}
+	if len(batch) == 0 {
+		return
+	}
+	h.authorizer = batch
+	_, err = h.commitBuffered(m)
+	for index, deletion := range batch {
+		if err == nil {
+			version := m.command.DeletePaged[index].Page.Version
+			deletion.Output, deletion.isDone = DeleteOutput{VersionID: deletion.Input.VersionID, IsDeleteMarker: version.IsDeleteMarker}, true
+		} else if GetCode(err) == CodeServiceUnavailable {
+			deletion.Err = err
+		}
+	}
+}
+
+// planPagedDeletion returns nil unless the Machine is expected to remove a paged version for input.
+func (h *handle) planPagedDeletion(value *objectValue, input *DeleteInput) *pagedDeletion {
+	s, err := parseExactVersionID(input.VersionID)
+	if err != nil || input.Authorizer == nil {
+		return nil
+	}
+	paged, _, err := h.findPagedVersion(value, s)
+	if err != nil || paged == nil || paged.Version == nil {
+		return nil
+	}
+	version := *paged.Version
+	if input.Conditions.check(&version) != nil || h.readClock().checkLock(&version, input.BypassGovernance) != nil {
+		return nil
+	}
+	// The other attributes would only enlarge the command.
+	version.Attributes, paged.Version = Attributes{Lock: version.Attributes.Lock}, &version
+	request := deleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
+	return &pagedDeletion{Delete: request, Page: *paged}
+}
+
+// jointAuthorizer permits an update only while the authorizer of each of its deletions does. All belong to one request.
+type jointAuthorizer []*Deletion
+
+var _ register.Authorizer = jointAuthorizer{}
+
+func (a jointAuthorizer) Authorize(m *catalog.Map) (access catalog.Access, err error) {
+	for _, deletion := range a {
+		if access, err = deletion.Input.Authorizer.Authorize(m); err != nil {
+			break
+		}
+	}
+	return access, err
+}

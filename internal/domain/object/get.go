@@ -1,0 +1,213 @@
+package object
+
+import (
+	"cmp"
+	"fmt"
+	"sort"
+
+	"ringstore/internal/replication/blob"
+)
+
+// Get returns a version with its Body.
+func (s *Service) Get(input GetInput) (GetOutput, error) {
+	h, err := s.openTarget(input.Target)
+	if err != nil {
+		return GetOutput{}, err
+	}
+	cached := s.smallBlobs.findBlob(h.key)
+	if cached != nil {
+		h.knownBlob = &cached.id
+	}
+	version, copies, err := h.readVersion(input.VersionID, input.VersionID == "")
+	if err != nil {
+		return GetOutput{}, err
+	}
+	output, err := h.makeGetOutput(version, &input)
+	if err != nil || output.IsNotModified {
+		return output, err
+	}
+	if input.Memory != nil {
+		if err := input.Memory.ReserveMemory(output.Length); err != nil {
+			return GetOutput{}, err
+		}
+	}
+	if version.isSmall() {
+		data, err := h.readSmallBlob(version.Blob, cached, copies)
+		if err != nil {
+			return GetOutput{}, err
+		}
+		output.Body = &Body{data: data[output.Offset:][:output.Length]}
+		return output, nil
+	}
+	output.Body, err = h.openBody(version, output.Offset, output.Length)
+	return output, err
+}
+
+func (h *handle) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies []blob.Copy) ([]byte, error) {
+	// A concurrent reader may have cached the blob during the probe.
+	for _, entry := range [...]*cachedBlob{cached, h.smallBlobs.findBlob(h.key)} {
+		if entry != nil && entry.id == ref.ID {
+			return entry.data, nil
+		}
+	}
+	data, err := h.blobs.ReadAll(h.key, ref, copies)
+	if err != nil {
+		return nil, convertError(err, CodeServiceUnavailable)
+	}
+	h.smallBlobs.recordMiss(h.key, ref.ID, data)
+	return data, nil
+}
+
+func (h *handle) openBody(version *descriptor, offset, length int64) (*Body, error) {
+	selected, err := h.makeSection(version, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	if length > maxBufferedSize {
+		return &Body{streamed: &selected}, nil
+	}
+	pooled, err := selected.readBytes()
+	if err != nil {
+		return nil, err
+	}
+	return &Body{data: pooled.Data, pooled: pooled}, nil
+}
+
+// Head is Get without a Body. Its Info also answers GetObjectTagging and GetObjectAttributes.
+func (s *Service) Head(input GetInput) (GetOutput, error) {
+	h, version, err := s.openVersion(input.Target, input.VersionID)
+	if err != nil {
+		return GetOutput{}, err
+	}
+	return h.makeGetOutput(version, &input)
+}
+
+// HeadWithParts is Head with one page of the parts of a multipart version, for GetObjectAttributes.
+func (s *Service) HeadWithParts(input GetInput, selection PartPage) (GetOutput, PartList, error) {
+	h, version, err := s.openVersion(input.Target, input.VersionID)
+	if err != nil {
+		return GetOutput{}, PartList{}, err
+	}
+	output, err := h.makeGetOutput(version, &input)
+	if err != nil || output.IsNotModified || version.PartCount == 0 {
+		return output, PartList{}, err
+	}
+	parts, err := h.readVersionParts(version)
+	var list PartList
+	index := sort.Search(len(parts), func(index int) bool { return parts[index].Number > selection.Marker })
+	for index < len(parts) && list.addPart(&parts[index], selection) {
+		index++
+	}
+	return output, list, err
+}
+
+func (s *Service) openVersion(target Target, id VersionID) (handle, *descriptor, error) {
+	h, err := s.openTarget(target)
+	if err != nil {
+		return h, nil, err
+	}
+	version, _, err := h.readVersion(id, false)
+	return h, version, err
+}
+
+// readVersion returns a version that is not a delete marker. The caller must not modify it.
+func (h *handle) readVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
+	version, copies, err := h.findVersion(id, withBlob)
+	if authorizer := findVersionAuthorizer(h.authorizer); authorizer != nil {
+		if err == nil {
+			err = authorizer.AuthorizeVersion(&version.Attributes)
+		} else if code := GetCode(err); code == CodeNoSuchKey || code == CodeNoSuchVersion || code == CodeMethodNotAllowed {
+			err = cmp.Or(authorizer.AuthorizeVersion(nil), err)
+		}
+	}
+	return version, copies, err
+}
+
+func (h *handle) findVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
+	s, err := parseVersionID(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	value, copies, err := h.probeValue(withBlob)
+	if err != nil {
+		return nil, nil, err
+	}
+	versions := value.Versions
+	index := findVersionIndex(versions, s)
+	if pageIndex := value.findPageIndex(s); index < 0 && pageIndex >= 0 {
+		if versions, err = h.readPage(value.Pages[pageIndex]); err != nil {
+			return nil, nil, err
+		}
+		index = findVersionIndex(versions, s)
+	}
+	if index < 0 {
+		return nil, nil, checkReadable(nil, s)
+	}
+	return &versions[index], copies, checkReadable(&versions[index], s)
+}
+
+func (h *handle) makeVisibleInfo(version *descriptor) Info {
+	info := version.makeInfo()
+	if version.IsNull {
+		info.VersionID = h.configuration.formatVisibleID(version)
+	}
+	return info
+}
+
+// makeGetOutput evaluates the conditions of input, and selects the bytes.
+func (h *handle) makeGetOutput(version *descriptor, input *GetInput) (output GetOutput, err error) {
+	output.Info = h.makeVisibleInfo(version)
+	if output.IsNotModified, err = input.Conditions.evaluate(output.ETag, output.LastModified); err != nil || output.IsNotModified {
+		return output, err
+	}
+	output.Expiration = h.findExpiration(version)
+	switch {
+	case input.PartNumber != 0:
+		err = h.selectPart(version, input.PartNumber, &output)
+	case input.Range != nil && !input.Range.isSuffixOfEmptyObject(version.Size):
+		output.IsPartial = true
+		output.Offset, output.Length, err = input.Range.resolveBounds(version.Size)
+	default:
+		output.Length, output.BodyChecksum = version.Size, version.Checksum
+	}
+	return output, err
+}
+
+func (h *handle) selectPart(version *descriptor, partNumber int, output *GetOutput) error {
+	parts, err := h.readVersionParts(version)
+	if err != nil {
+		return err
+	}
+	if partNumber < 1 || partNumber > len(parts) {
+		return newError(CodeInvalidPartNumber, "part_number=%d is outside [1, %d]", partNumber, len(parts))
+	}
+	for index := range partNumber - 1 {
+		output.Offset += int64(parts[index].Blob.Size)
+	}
+	selected := &parts[partNumber-1]
+	output.Length, output.BodyChecksum = int64(selected.Blob.Size), selected.Checksum
+	// Content-Range cannot express an empty range.
+	output.IsPartial = output.Length > 0
+	return nil
+}
+
+// isSuffixOfEmptyObject reports the one satisfiable range that Content-Range cannot express (RFC 9110, section 14.1.2).
+func (r *Range) isSuffixOfEmptyObject(size int64) bool { return size == 0 && r.First < 0 && r.Last > 0 }
+
+func (r *Range) resolveBounds(size int64) (offset, length int64, err error) {
+	first, last := r.First, size-1
+	if r.First < 0 {
+		first = max(size-r.Last, 0)
+	} else if r.Last >= 0 {
+		last = min(last, r.Last)
+	}
+	if first > last {
+		return 0, 0, newRangeError(r, size)
+	}
+	return first, last - first + 1, nil
+}
+
+func newRangeError(r *Range, size int64) *Error {
+	message := fmt.Sprintf("the range with first=%d last=%d is not satisfiable for size=%d", r.First, r.Last, size)
+	return &Error{Code: CodeInvalidRange, Message: message, ObjectSize: size}
+}

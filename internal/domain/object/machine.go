@@ -1,0 +1,190 @@
+package object
+
+import (
+	"errors"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+// maxClockOffset bounds the distance between the time of a new version and reference time.
+const maxClockOffset = 2 * time.Second
+
+// Machine implements register.Machine for object and part keys. The zero Machine is ready, and it
+// is safe for concurrent use. Its only state is a cache of decoded bucket configurations.
+type Machine struct {
+	configurations configurationCache
+}
+
+// update is the application of one command.
+type update struct {
+	input         register.Input
+	command       command
+	bucket        *catalog.Bucket
+	configuration *Configuration
+	value         objectValue
+	result        result
+	retired       []blob.ID
+	// retiresUnlisted is register.Outcome.RetiresUnlisted.
+	retiresUnlisted bool
+	// freesSpace is register.Outcome.FreesSpace.
+	freesSpace bool
+}
+
+// permission states who may issue an operation, and in which bucket states.
+type permission uint8
+
+const (
+	// permitClient is a request of an S3 client to an active bucket.
+	permitClient permission = iota
+	// permitPaging is permitClient, or a node in any bucket state.
+	permitPaging
+	// permitNode is a node. The operation checks the bucket state itself.
+	permitNode
+)
+
+// Apply implements register.Machine. A refusal with an S3 error is a result that changes nothing.
+func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
+	u := &update{input: input}
+	if err := decode(input.Command, &u.command); err != nil {
+		return register.Outcome{}, rpc.Errorf(rpc.CodeInvalid, "command for key=%v: %v", input.Key, err)
+	}
+	operation, keyKind, permission := u.command.selectOperation()
+	if operation == nil || input.Key.Kind() != keyKind {
+		return register.Outcome{}, rpc.Errorf(rpc.CodeInvalid, "command for key=%v is malformed, or is for another kind of key", input.Key)
+	}
+	isNode := input.Caller == rpc.RoleNode
+	if !isNode && (permission == permitNode || input.Caller != rpc.RoleGateway) {
+		return register.Outcome{}, rpc.Errorf(rpc.CodeForbidden, "role=%v may not issue this command for key=%v", input.Caller, input.Key)
+	}
+	if u.bucket = input.Map.FindBucket(input.Key.Bucket()); u.bucket == nil {
+		return register.Outcome{}, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", input.Key.Bucket())
+	}
+	next, err := m.runOperation(u, operation, permission == permitClient || !isNode)
+	if refusal, found := errors.AsType[*Error](err); found {
+		return register.Outcome{Result: encode(&result{Refusal: refusal})}, nil
+	} else if err != nil {
+		return register.Outcome{}, err
+	}
+	return register.Outcome{
+		Next: next, Result: encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted, FreesSpace: u.freesSpace,
+	}, nil
+}
+
+func (m *Machine) runOperation(u *update, operation operation, requiresActiveBucket bool) (*register.State, error) {
+	if requiresActiveBucket {
+		if err := checkBucketActive(u.bucket); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	if u.configuration, err = m.configurations.getConfiguration(u.bucket); err != nil {
+		return nil, err
+	}
+	return operation(u)
+}
+
+// operation returns the next state. After an error, the update is discarded.
+type operation func(u *update) (*register.State, error)
+
+// selectOperation returns a nil operation unless c has exactly one, and that is well formed.
+func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind, required permission) {
+	count := 0
+	consider := func(isPresent bool, candidate operation, candidateKind catalog.KeyKind, candidatePermission permission) {
+		if isPresent {
+			selected, keyKind, required = candidate, candidateKind, candidatePermission
+			count++
+		}
+	}
+	consider(c.Put != nil, applyPut, catalog.KindObject, permitClient)
+	consider(c.Restore != nil, applyRestore, catalog.KindObject, permitNode)
+	consider(c.Delete != nil, applyDelete, catalog.KindObject, permitClient)
+	consider(len(c.DeletePaged) > 0, applyDeletePaged, catalog.KindObject, permitClient)
+	consider(c.Edit != nil, applyEdit, catalog.KindObject, permitClient)
+	consider(c.CreateUpload != nil, applyCreateUpload, catalog.KindObject, permitClient)
+	consider(c.AbortUpload != nil, applyAbortUpload, catalog.KindObject, permitClient)
+	consider(c.PutPart != nil, (*update).putPart, catalog.KindPart, permitClient)
+	consider(c.CountPart != nil, applyCountPart, catalog.KindObject, permitClient)
+	consider(c.Repage != nil, applyRepage, catalog.KindObject, permitPaging)
+	consider(c.RepageUploads != nil, applyRepageUploads, catalog.KindObject, permitPaging)
+	consider(c.RepageTrash != nil, applyRepageTrash, catalog.KindObject, permitNode)
+	consider(c.Remove != nil && c.Remove.Kind != ClearPart, applyRemove, catalog.KindObject, permitNode)
+	consider(c.Remove != nil && c.Remove.Kind == ClearPart, (*update).clearPart, catalog.KindPart, permitNode)
+	if count != 1 ||
+		c.Put != nil && !c.Put.Version.Checksum.Algorithm.IsValid() ||
+		c.PutPart != nil && !c.PutPart.Checksum.Algorithm.IsValid() ||
+		c.CountPart != nil && (c.CountPart.Size < 0 || c.CountPart.Size > MaxPutSize) ||
+		c.CreateUpload != nil && !c.CreateUpload.ChecksumAlgorithm.SupportsType(c.CreateUpload.ChecksumType) {
+		selected = nil
+	}
+	return selected, keyKind, required
+}
+
+var (
+	applyPut           = modifyObject((*update).putVersion)
+	applyDelete        = modifyObject((*update).deleteVersion)
+	applyDeletePaged   = modifyObject((*update).deletePagedVersions)
+	applyEdit          = modifyObject((*update).editVersion)
+	applyCreateUpload  = modifyObject((*update).createUpload)
+	applyAbortUpload   = modifyObject((*update).abortUpload)
+	applyCountPart     = modifyObject((*update).countPart)
+	applyRepage        = modifyObject((*update).movePagedVersions)
+	applyRepageUploads = modifyObject((*update).movePagedUploads)
+	applyRepageTrash   = modifyObject((*update).movePagedTrash)
+	applyRemove        = modifyObject((*update).executeRemoval)
+	applyRestore       = modifyObject((*update).restoreVersions)
+)
+
+// modifyObject returns the operation that runs modify on update.value.
+func modifyObject(modify func(u *update) error) operation {
+	return func(u *update) (*register.State, error) {
+		if err := u.value.decodeRecord(&register.Record{State: u.input.Current, WrittenAt: u.input.WrittenAt}); err != nil {
+			return nil, err
+		}
+		canSpillUploads := u.value.canSpillUploads()
+		if err := modify(u); err != nil {
+			return nil, err
+		}
+		switch next := u.value.encodeState(); {
+		case len(next.Value) <= register.MaxValueSize:
+			return next, nil
+		case len(u.value.Versions) > keptVersionCount+2 || canSpillUploads:
+			// The record can spill even without a version that this command has added.
+			return nil, &Error{Code: codeNeedsSpill}
+		default:
+			return nil, newError(CodeInvalidRequest, "the metadata of the key would have size=%d, above the limit of %d bytes",
+				len(next.Value), register.MaxValueSize)
+		}
+	}
+}
+
+func checkBucketActive(bucket *catalog.Bucket) error {
+	switch bucket.State {
+	case catalog.BucketActive:
+		return nil
+	case catalog.BucketDeleting:
+		// The bucket becomes active again if it is not empty, so the client should retry.
+		return newError(CodeSlowDown, "bucket=%q is being deleted", bucket.Name)
+	default:
+		return newError(CodeNoSuchBucket, "bucket=%q does not exist", bucket.Name)
+	}
+}
+
+// issueTimestamp returns the issuer's clock, clamped around reference time and above every earlier
+// timestamp of the key. It is not below cluster time, which stands still while the controllers' clocks are behind it.
+func (u *update) issueTimestamp() int64 {
+	reference, offset := u.input.ReferenceTime.UnixMicro(), maxClockOffset.Microseconds()
+	clamped := max(min(u.command.LocalTime, reference+offset), reference-offset)
+	u.value.LastTimestamp = max(clamped, u.input.ClusterTime.UnixMicro(), u.value.LastTimestamp+1)
+	u.result.Timestamp = u.value.LastTimestamp
+	return u.value.LastTimestamp
+}
+
+func (u *update) retireBlob(ref blob.Ref) {
+	if ref.Size > 0 {
+		u.retired = append(u.retired, ref.ID)
+	}
+}

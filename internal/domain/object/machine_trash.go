@@ -1,0 +1,132 @@
+package object
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"ringstore/internal/transport/rpc"
+)
+
+// codeNeedsTrashSpill means that the trash in the record is full. No client sees this code.
+const codeNeedsTrashSpill Code = "NeedsTrashSpill"
+
+// maxDeletedRangeCount bounds objectValue.DeletedRanges. Merged ranges may cover versions that no client deleted.
+const maxDeletedRangeCount = 64
+
+// addToTrash also keeps delete markers, so that a restore of all versions of a deleted key leaves it deleted.
+func (u *update) addToTrash(version descriptor) {
+	if version.IsNull {
+		// The version has existed until now, so no client has replaced it.
+		u.value.NullReplacedAt = min(u.value.NullReplacedAt, version.Timestamp)
+	}
+	version.TrashedAt, version.TrashedBy = max(u.input.ClusterTime.UnixMilli(), u.command.Remove.Permit.ClusterTime), u.command.Remove.Kind
+	u.value.Trash = append(u.value.Trash, version)
+}
+
+// noteClientDeletion keeps a restore from undoing request. hasTarget means that the version that it selects exists.
+func (u *update) noteClientDeletion(request *deleteCommand, hasTarget bool) {
+	value, s := &u.value, request.Selector
+	switch isCurrent := s == (selector{}); {
+	case !value.hasTrash():
+	case s.IsNull, isCurrent && u.configuration.Versioning == Unversioned:
+		value.NullReplacedAt = u.issueTimestamp()
+	case !isCurrent && !hasTarget && (len(value.TrashPages) > 0 || findVersionIndex(value.Trash, s) >= 0):
+		value.addDeletedTimestamp(s.Timestamp)
+	}
+}
+
+// findDeletedRange returns the index of the range that covers timestamp, or at which to insert one.
+func (v *objectValue) findDeletedRange(timestamp int64) (index int, found bool) {
+	index, _ = slices.BinarySearchFunc(v.DeletedRanges, timestamp, func(r timestampRange, t int64) int { return cmp.Compare(r.Newest, t) })
+	return index, index < len(v.DeletedRanges) && v.DeletedRanges[index].Oldest <= timestamp
+}
+
+// addDeletedTimestamp merges the two closest ranges if there are too many.
+func (v *objectValue) addDeletedTimestamp(timestamp int64) {
+	index, found := v.findDeletedRange(timestamp)
+	if found {
+		return
+	}
+	ranges := slices.Insert(v.DeletedRanges, index, timestampRange{Oldest: timestamp, Newest: timestamp})
+	if len(ranges) > maxDeletedRangeCount {
+		closest := 1
+		for index := 2; index < len(ranges); index++ {
+			if ranges[index].Oldest-ranges[index-1].Newest < ranges[closest].Oldest-ranges[closest-1].Newest {
+				closest = index
+			}
+		}
+		ranges[closest-1].Newest = ranges[closest].Newest
+		ranges = slices.Delete(ranges, closest, closest+1)
+	}
+	v.DeletedRanges = ranges
+}
+
+// dropExpiredTrash drops the versions, and the whole pages, that were trashed by cutoff. It reports whether there were any.
+func (v *objectValue) dropExpiredTrash(cutoff int64) bool {
+	previousCount := len(v.Trash) + len(v.TrashPages)
+	v.Trash = slices.DeleteFunc(v.Trash, func(version descriptor) bool { return version.TrashedAt <= cutoff })
+	v.TrashPages = slices.DeleteFunc(v.TrashPages, func(ref pageRef) bool { return ref.Newest <= cutoff })
+	return len(v.Trash)+len(v.TrashPages) < previousCount
+}
+
+func (u *update) emptyTrash() error {
+	if !u.value.dropExpiredTrash(u.getClock().getTrashCutoff(u.bucket.ID)) {
+		return newError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v, or a circuit breaker is tripped",
+			u.input.Key, u.input.Map.Settings.TrashRetention)
+	}
+	u.retiresUnlisted = true
+	return nil
+}
+
+// movePagedTrash succeeds only if every page and version that the issuer read is unchanged.
+func (u *update) movePagedTrash() error {
+	if err := u.exchangePages(&u.value.TrashPages, u.command.RepageTrash); err != nil {
+		return err
+	}
+	if !dropSpilled(&u.value.Trash, u.command.RepageTrash.Spilled) {
+		return &Error{Code: codeNeedsPage}
+	}
+	return nil
+}
+
+// computeRestoreDigest covers all that a restore is planned from.
+func (v *objectValue) computeRestoreDigest() [16]byte {
+	covered := *v
+	covered.LastTimestamp, covered.Uploads, covered.UploadPages = 0, nil, nil
+	return xxh3.Hash128(encode(&covered)).Bytes()
+}
+
+// sumByteCounts returns the size of all versions, in the trash or not.
+func (v *objectValue) sumByteCounts() (byteCount int64) {
+	for _, version := range slices.Concat(v.Versions, v.Trash) {
+		byteCount += version.Size
+	}
+	for _, ref := range slices.Concat(v.Pages, v.TrashPages) {
+		byteCount += ref.ByteCount
+	}
+	return byteCount
+}
+
+// restoreVersions refuses a plan from before any change to the versions or the trash. So it never hides a client's
+// write, and never references a blob that the emptying of the trash has made garbage.
+func (u *update) restoreVersions() error {
+	request, value := u.command.Restore, &u.value
+	if err := checkBucketActive(u.bucket); err != nil {
+		return err
+	}
+	if request.Digest != value.computeRestoreDigest() {
+		return &Error{Code: codeNeedsPage}
+	}
+	for _, ref := range slices.Concat(value.Pages, value.TrashPages) {
+		u.retireBlob(ref.Blob)
+	}
+	byteCount := value.sumByteCounts()
+	value.Versions, value.Pages, value.Trash, value.TrashPages = request.Versions, request.Pages, request.Trash, request.TrashPages
+	if value.sumByteCounts() != byteCount || !value.isPagingValid() {
+		return rpc.Errorf(rpc.CodeInvalid, "restore of key=%v has invalid pages, or changes byte_count=%d to %d",
+			u.input.Key, byteCount, value.sumByteCounts())
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package object
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+func newNoSuchUploadError(id catalog.UploadID) *Error {
+	return newError(CodeNoSuchUpload, "upload_id=%x does not exist, or was completed or aborted", id)
+}
+
+func (u *update) createUpload() error {
+	upload := *u.command.CreateUpload
+	if err := u.checkNewLock(upload.Attributes.Lock); err != nil {
+		return err
+	}
+	switch {
+	case len(u.value.UploadPages) >= maxPageCount:
+		return newError(CodeInvalidRequest, "the open uploads of the key fill the limit of %d pages; complete or abort some", maxPageCount)
+	case u.value.areUploadsFull():
+		return &Error{Code: codeNeedsSpill}
+	}
+	upload.Timestamp = u.issueTimestamp()
+	u.value.Uploads = append(u.value.Uploads, upload)
+	u.result.ShouldSpill = u.value.areUploadsFull()
+	return nil
+}
+
+// locatePagedUpload returns the index of the page with the upload id, which the record itself lacks.
+func (u *update) locatePagedUpload(id catalog.UploadID) (pageIndex int, err error) {
+	paged := u.command.PagedUpload
+	if len(u.value.UploadPages) == 0 {
+		return 0, newNoSuchUploadError(id)
+	}
+	if paged == nil {
+		return 0, &Error{Code: codeNeedsUploadPage}
+	}
+	switch pageIndex = u.value.findUploadPageIndex(paged.PageID); {
+	case pageIndex < 0:
+		return 0, &Error{Code: codeNeedsUploadPage}
+	case paged.Upload.ID != id || !u.value.UploadPages[pageIndex].Page.hasIndex(paged.Index):
+		return 0, rpc.Errorf(rpc.CodeInvalid, "command for key=%v carries upload_id=%x at index=%d, which it does not name",
+			u.input.Key, paged.Upload.ID, paged.Index)
+	case u.value.UploadPages[pageIndex].Page.isRemoved(paged.Index):
+		return 0, newNoSuchUploadError(id)
+	}
+	return pageIndex, nil
+}
+
+func (v *objectValue) findUploadPageIndex(id blob.ID) int {
+	return slices.IndexFunc(v.UploadPages, func(ref uploadPageRef) bool { return ref.Page.Blob.ID == id })
+}
+
+func (r *uploadPageRef) findCounterIndex(index int) int {
+	return slices.IndexFunc(r.Counters, func(counter partCounter) bool { return counter.Index == index })
+}
+
+// closeUpload is final: the ID of an upload is random, and the write that opened it applies once.
+func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
+	u.retiresUnlisted = true
+	if index := u.value.findUploadIndex(id); index >= 0 {
+		upload := u.value.Uploads[index]
+		u.value.Uploads = slices.Delete(u.value.Uploads, index, index+1)
+		return upload, nil
+	}
+	pageIndex, err := u.locatePagedUpload(id)
+	if err != nil {
+		return openUpload{}, err
+	}
+	ref, paged := &u.value.UploadPages[pageIndex], u.command.PagedUpload
+	byteCount := paged.Upload.PartByteCount
+	if index := ref.findCounterIndex(paged.Index); index >= 0 {
+		byteCount += ref.Counters[index].ByteCount
+		ref.Counters = slices.Delete(ref.Counters, index, index+1)
+	}
+	if ref.Page.markRemoved(paged.Index, byteCount); ref.Page.VersionCount == 0 {
+		u.retireBlob(ref.Page.Blob)
+		u.value.UploadPages = slices.Delete(u.value.UploadPages, pageIndex, pageIndex+1)
+	}
+	return paged.Upload, nil
+}
+
+func (u *update) abortUpload() error {
+	u.freesSpace = true
+	_, err := u.closeUpload(u.command.AbortUpload.ID)
+	return err
+}
+
+func (u *update) countPart() error {
+	request := u.command.CountPart
+	if index := u.value.findUploadIndex(request.Upload); index >= 0 {
+		u.value.Uploads[index].PartByteCount += request.Size
+		return nil
+	}
+	pageIndex, err := u.locatePagedUpload(request.Upload)
+	if err != nil {
+		return err
+	}
+	ref := &u.value.UploadPages[pageIndex]
+	switch index := ref.findCounterIndex(u.command.PagedUpload.Index); {
+	case index >= 0:
+		ref.Counters[index].ByteCount += request.Size
+	case u.value.arePartCountersFull():
+		return &Error{Code: codeNeedsSpill}
+	default:
+		ref.Counters = append(ref.Counters, partCounter{Index: u.command.PagedUpload.Index, ByteCount: request.Size})
+	}
+	ref.Page.ByteCount += request.Size
+	return nil
+}
+
+// movePagedUploads succeeds only if the replaced page is unchanged, and every spilled upload is still in the record.
+func (u *update) movePagedUploads() error {
+	request, value, conflict := u.command.RepageUploads, &u.value, &Error{Code: codeNeedsPage}
+	added, pageIndex := uploadPageRef{Page: pageRef{Blob: request.Added}}, len(value.UploadPages)
+	if replaced := request.Replaced; replaced != nil {
+		if pageIndex = value.findUploadPageIndex(replaced.Blob.ID); pageIndex < 0 {
+			return conflict
+		}
+		// While the number of uploads is constant, that of bytes only grows.
+		current := value.UploadPages[pageIndex].Page
+		if current.VersionCount != replaced.VersionCount || current.ByteCount != replaced.ByteCount {
+			return conflict
+		}
+		u.retireBlob(replaced.Blob)
+		value.UploadPages = slices.Delete(value.UploadPages, pageIndex, pageIndex+1)
+		added.Page.VersionCount, added.Page.ByteCount = replaced.VersionCount, replaced.ByteCount
+	}
+	for _, spilled := range request.Spilled {
+		if len(value.Uploads) == 0 || value.Uploads[0].ID != spilled.ID {
+			return conflict
+		}
+		byteCount := value.Uploads[0].PartByteCount
+		if growth := byteCount - spilled.PartByteCount; growth != 0 {
+			added.Counters = append(added.Counters, partCounter{Index: added.Page.VersionCount, ByteCount: growth})
+		}
+		added.Page.VersionCount++
+		added.Page.ByteCount += byteCount
+		value.Uploads = value.Uploads[1:]
+	}
+	if added.Page.VersionCount == 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "command for key=%v stores an empty page of uploads", u.input.Key)
+	}
+	value.UploadPages = slices.Insert(value.UploadPages, pageIndex, added)
+	return nil
+}
+
+// putPart retires no blob: a CompleteUpload that read the previous part may still commit.
+func (u *update) putPart() (*register.State, error) {
+	stored := *u.command.PutPart
+	if _, partNumber := u.input.Key.Part(); stored.Number != int(partNumber) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "part_number=%d does not match key=%v", stored.Number, u.input.Key)
+	}
+	stored.Timestamp = u.issueTimestamp()
+	return &register.State{Value: encode(&stored)}, nil
+}

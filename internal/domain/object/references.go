@@ -1,0 +1,164 @@
+package object
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+)
+
+// Verdict is what a chosen record proves about a stored blob of its key.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Keep means that nothing is proven: a write may still introduce the blob, or it may be referenced.
+	Keep Verdict = iota
+	// Referenced means that the blob is in References.Blobs.
+	Referenced
+	// NeedsFence means that the blob is old and unreferenced. It becomes Garbage once an update has
+	// raised the record's fence for the blob's class.
+	NeedsFence
+	// Garbage means that neither this record nor any later one references the blob.
+	Garbage
+)
+
+func (v Verdict) String() string {
+	return [...]string{Keep: "keep", Referenced: "referenced", NeedsFence: "needs-fence", Garbage: "garbage"}[v]
+}
+
+// References holds the blobs that one chosen record references. The zero References keeps every blob.
+type References struct {
+	// Blobs is ordered by ID, and holds no empty blob.
+	Blobs []blob.Ref
+	// Unreadable holds the page or manifest that each failure has concerned, or a zero ID for a failure of another kind.
+	Unreadable []blob.ID
+
+	record      *register.Record
+	openUploads []catalog.UploadID
+	isComplete  bool
+}
+
+// ListReferences returns the blobs that record, the chosen record of the object key or nil,
+// references: those of its versions and its trash, their pages, manifests and parts, and the parts
+// of its open uploads. After an error the result holds the blobs that could be listed, and
+// classifies no blob as garbage.
+func (s *Service) ListReferences(key catalog.Key, record *register.Record) (References, error) {
+	h, err := s.openKey(key)
+	var value objectValue
+	if err = cmp.Or(err, value.decodeRecord(record)); err != nil {
+		return References{}, err
+	}
+	collector := referenceCollector{handle: h, references: References{record: record}}
+	collector.addVersions(value.Versions)
+	collector.addVersions(value.Trash)
+	for _, ref := range slices.Concat(value.Pages, value.TrashPages) {
+		collector.addBlob(ref.Blob)
+		versions, err := h.readPage(ref)
+		collector.recordError(ref.Blob.ID, err)
+		collector.addVersions(versions)
+	}
+	collector.addUploads(&value)
+	slices.SortFunc(collector.references.Blobs, func(a, b blob.Ref) int { return compareBlobID(a, b.ID) })
+	collector.references.isComplete = collector.firstErr == nil
+	return collector.references, collector.firstErr
+}
+
+type referenceCollector struct {
+	handle     handle
+	references References
+	firstErr   error
+}
+
+func (c *referenceCollector) recordError(source blob.ID, err error) {
+	if err != nil {
+		c.firstErr, c.references.Unreadable = cmp.Or(c.firstErr, err), append(c.references.Unreadable, source)
+	}
+}
+
+func (c *referenceCollector) addBlob(ref blob.Ref) {
+	if ref.Size > 0 {
+		c.references.Blobs = append(c.references.Blobs, ref)
+	}
+}
+
+func (c *referenceCollector) addVersions(versions []descriptor) {
+	for index := range versions {
+		c.addBlob(versions[index].Blob)
+		if versions[index].PartCount == 0 {
+			continue
+		}
+		parts, err := c.handle.readVersionParts(&versions[index])
+		c.recordError(versions[index].Blob.ID, err)
+		for partIndex := range parts {
+			c.addBlob(parts[partIndex].Blob)
+		}
+	}
+}
+
+// addUploads reads the parts of all open uploads in one scan.
+func (c *referenceCollector) addUploads(value *objectValue) {
+	var uploads []openUpload
+	for index := range value.UploadPages {
+		ref := &value.UploadPages[index]
+		c.addBlob(ref.Page.Blob)
+		paged, err := c.handle.readUploadPage(ref)
+		c.recordError(ref.Page.Blob.ID, err)
+		uploads = append(uploads, paged...)
+	}
+	if uploads = append(uploads, value.Uploads...); len(uploads) == 0 {
+		return
+	}
+	ids := make([]catalog.UploadID, len(uploads))
+	for index := range uploads {
+		ids[index] = uploads[index].ID
+	}
+	slices.SortFunc(ids, compareUploadIDs)
+	c.references.openUploads = ids
+	c.recordError(blob.ID{}, c.handle.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *part) bool {
+		if _, isOpen := slices.BinarySearchFunc(ids, id, compareUploadIDs); isOpen {
+			c.addBlob(stored.Blob)
+		}
+		return true
+	}))
+}
+
+func compareUploadIDs(a, b catalog.UploadID) int { return bytes.Compare(a[:], b[:]) }
+
+func compareBlobID(ref blob.Ref, id blob.ID) int { return bytes.Compare(ref.ID[:], id[:]) }
+
+// FindBlob returns the element of r.Blobs with the ID.
+func (r *References) FindBlob(id blob.ID) (blob.Ref, bool) {
+	if index, found := slices.BinarySearchFunc(r.Blobs, id, compareBlobID); found {
+		return r.Blobs[index], true
+	}
+	return blob.Ref{}, false
+}
+
+// Classify returns the verdict on a stored blob of the key. The record must be chosen, and have its
+// History. For a part, it must come from a linearizable read that began after the copy was seen: an
+// earlier one may precede the creation of the upload.
+func (r *References) Classify(id blob.ID, origin blob.Origin, clusterTime time.Time, orphanAge time.Duration) Verdict {
+	if _, found := r.FindBlob(id); found {
+		return Referenced
+	}
+	isPart := origin.Upload != nil
+	switch {
+	case !r.isComplete || origin.Class >= blob.ClassCount || r.record != nil && r.record.History == nil:
+		return Keep
+	case r.record.IsAbandoned(id):
+		return Garbage
+	case isPart && slices.Contains(r.openUploads, *origin.Upload):
+		// A CompleteUpload that read this part before it was replaced may still commit.
+		return Keep
+	case r.record != nil && (isPart || r.record.ExcludesBlob(id, origin)):
+		return Garbage
+	case clusterTime.Sub(time.UnixMilli(origin.CreatedAt)) >= orphanAge:
+		return NeedsFence
+	}
+	return Keep
+}

@@ -1,0 +1,161 @@
+package object
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/register"
+)
+
+// maxPlannedVersionCount is the limit of versions, and of uploads, of one key in one plan. The next pass plans the rest.
+const maxPlannedVersionCount = 1024
+
+// PlanRemovals returns the removals that are due for record, the chosen record of an object or part
+// key, in the order in which to execute them. It changes nothing. Locked versions are left out.
+func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Removal, error) {
+	if !record.IsLive() {
+		return nil, nil
+	}
+	if key.Kind() == catalog.KindPart {
+		if _, isClosed, err := s.openPartKey(key); err != nil || !isClosed {
+			return nil, err
+		}
+		return []Removal{{Kind: ClearPart, Key: key}}, nil
+	}
+	h, err := s.openKey(key)
+	if err != nil {
+		return nil, err
+	}
+	planner := removalPlanner{handle: h, clock: s.readClock()}
+	if err := planner.value.decodeRecord(record); err != nil {
+		return nil, err
+	}
+	if planner.value.dropExpiredTrash(planner.clock.getTrashCutoff(h.bucket.ID)) {
+		planner.removals = append(planner.removals, Removal{Kind: EmptyTrash, Key: key})
+	}
+	planner.isPurging = isPurgeDue(h.bucket, planner.clock.clusterTime)
+	if planner.isPurging || h.bucket.State == catalog.BucketActive && h.configuration.Lifecycle != nil {
+		err = cmp.Or(planner.planUploads(), planner.planVersions())
+	}
+	return planner.removals, err
+}
+
+// openPartKey returns the handle of the object of a part key, and whether its upload is closed.
+func (s *Service) openPartKey(key catalog.Key) (h handle, isClosed bool, err error) {
+	if key.Kind() != catalog.KindPart {
+		return h, false, newError(CodeInvalidArgument, "key=%v is not a part key", key)
+	}
+	if h, err = s.openKey(key.Owner()); err != nil {
+		return h, false, err
+	}
+	id, _ := key.Part()
+	if _, err = h.readUpload(id); GetCode(err) == CodeNoSuchUpload {
+		return h, true, nil
+	}
+	return h, false, err
+}
+
+type removalPlanner struct {
+	handle
+	value     objectValue
+	clock     clock
+	isPurging bool
+
+	removals []Removal
+	// visitedCount and plannedCount count versions.
+	visitedCount, plannedCount int
+}
+
+func (p *removalPlanner) planUploads() error {
+	uploads, err := p.readAllUploads(&p.value)
+	for index := 0; index < len(uploads) && len(p.removals) < maxPlannedVersionCount; index++ {
+		upload := &uploads[index]
+		check := p.clock.checkUploadAge(p.configuration.Lifecycle, p.key.Name(), upload)
+		if p.isPurging {
+			p.removals = append(p.removals, Removal{Kind: PurgeUpload, Key: p.key, Upload: upload.ID})
+		} else if check.isDue {
+			removal := Removal{Kind: ExpireUpload, Key: p.key, Upload: upload.ID, RuleID: check.RuleID, DueAt: check.DueAt.UnixMilli()}
+			p.removals = append(p.removals, removal)
+		}
+	}
+	return err
+}
+
+// planVersions visits the pages from the oldest on, and the current version last.
+func (p *removalPlanner) planVersions() error {
+	for _, ref := range slices.Backward(p.value.Pages) {
+		if p.plannedCount >= maxPlannedVersionCount {
+			return nil
+		}
+		versions, err := p.readPage(ref)
+		if err != nil {
+			return err
+		}
+		newerCount := p.value.countNewerVersions(ref.Newest)
+		for index := range slices.Backward(versions) {
+			p.planVersion(&versions[index], newerCount+index)
+		}
+	}
+	for index := range slices.Backward(p.value.Versions) {
+		version := &p.value.Versions[index]
+		p.planVersion(version, p.value.countNewerVersions(version.Timestamp))
+	}
+	return nil
+}
+
+func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
+	isLocked, isCurrent := p.clock.checkLock(version, false) != nil, newerCount == 0
+	removal := Removal{Kind: PurgeVersion, Key: p.key, Size: version.Size}
+	var isDue bool
+	if p.isPurging {
+		isDue = !isLocked && (!isCurrent || p.plannedCount == p.visitedCount)
+	} else {
+		subject := version.makeLifecycleVersion(p.key.Name(), newerCount, p.value.hasOneVersion())
+		check := p.clock.checkVersionAge(p.configuration.Lifecycle, subject)
+		// The expiry of a locked current version only adds a delete marker.
+		isDue = check.isDue && (!isLocked || isCurrent)
+		removal.Kind, removal.RuleID, removal.DueAt = ExpireVersion, check.RuleID, check.DueAt.UnixMilli()
+	}
+	p.visitedCount++
+	if isDue && p.plannedCount < maxPlannedVersionCount {
+		removal.VersionID = formatVersionID(version.Timestamp, version.Nonce)
+		p.removals = append(p.removals, removal)
+		p.plannedCount++
+	}
+}
+
+// ExecuteRemoval applies removal in one update, which checks the permit and evaluates the bucket
+// state, the rule, the lock and the exact version again. Only a node may call it.
+//
+// After an error whose Code has a 4xx status, the removal was refused and had no effect.
+func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
+	request := &removeCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit, Size: removal.Size, DueAt: removal.DueAt}
+	var h handle
+	var err error
+	if removal.Kind == ClearPart {
+		var isClosed bool
+		if h, isClosed, err = s.openPartKey(removal.Key); err == nil && !isClosed {
+			err = newError(CodePreconditionFailed, "the upload of key=%v is open", removal.Key)
+		}
+	} else {
+		h, err = s.openKey(removal.Key)
+	}
+	if err != nil {
+		return err
+	}
+	if removal.Kind == ExpireVersion || removal.Kind == PurgeVersion {
+		if request.Selector, err = parseExactVersionID(removal.VersionID); err != nil {
+			return err
+		}
+	}
+	_, err = h.commitWithPaging(&mutation{key: removal.Key, command: command{Remove: request}})
+	return err
+}
+
+func parseExactVersionID(id VersionID) (selector, error) {
+	if id == "" || id == NullVersion {
+		return selector{}, newError(CodeInvalidArgument, "version_id=%q names no exact version", id)
+	}
+	return parseVersionID(id)
+}

@@ -1,0 +1,162 @@
+package object
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+)
+
+const (
+	// restoredPageCount is the number of pages that a restore does not exceed, even if they become larger than usual.
+	restoredPageCount    = maxPageCount * 7 / 8
+	pageWriteConcurrency = 8
+)
+
+// RestoreOutput accounts for every entry that was in the trash of a key.
+type RestoreOutput struct {
+	Restored []TrashedVersion
+	// SupersededCount counts the entries that stay in the trash because of a client's later PUT or DELETE.
+	SupersededCount int
+	// DueCount counts the entries that stay because a lifecycle rule, such as DueRuleID, would expire them again at once.
+	DueCount  int
+	DueRuleID string
+}
+
+// Restore undoes, in one update, the expiries and purges in the trash of a key of an active bucket. It copies no
+// object bytes, and removes nothing but the delete markers that those expiries added. If undeletes, it also restores
+// what a client has deleted since. Only a node may call it.
+func (s *Service) Restore(key catalog.Key, undeletes bool) (RestoreOutput, error) {
+	for attempt := range maxAttemptCount {
+		if attempt > 0 {
+			s.runtime.Sleep(sched.Jitter(s.runtime, conflictDelay<<(attempt-1)))
+		}
+		h, err := s.openKey(key)
+		if err != nil {
+			return RestoreOutput{}, err
+		}
+		output, err := h.attemptRestore(undeletes)
+		if GetCode(err) != codeNeedsPage {
+			return output, err
+		}
+	}
+	return RestoreOutput{}, newError(CodeSlowDown, "key=%v changed during each of %d attempts", key, maxAttemptCount)
+}
+
+// attemptRestore returns codeNeedsPage after a conflict.
+func (h *handle) attemptRestore(undeletes bool) (RestoreOutput, error) {
+	value, err := h.readValue()
+	if err = cmp.Or(err, checkBucketActive(h.bucket)); err != nil || !value.hasTrash() {
+		return RestoreOutput{}, err
+	}
+	planner := restorePlanner{value: &value, undeletes: undeletes, findDueRule: h.findDueRule}
+	var trashErr error
+	planner.versions, err = h.readAllVersions(value.Versions, value.Pages)
+	planner.trash, trashErr = h.readAllVersions(value.Trash, value.TrashPages)
+	if err = cmp.Or(err, trashErr); err != nil {
+		return RestoreOutput{}, err
+	}
+	sortVersions(planner.versions)
+	sortVersions(planner.trash)
+	plan := planner.planRestore()
+	if len(plan.restored) > 0 {
+		if err := h.commitRestore(&value, plan); err != nil {
+			return RestoreOutput{}, err
+		}
+	}
+	return RestoreOutput{
+		Restored: describeTrash(plan.restored), SupersededCount: len(plan.superseded), DueCount: len(plan.due), DueRuleID: plan.dueRuleID,
+	}, nil
+}
+
+func (h *handle) findDueRule(version *descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
+	subject := version.makeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion)
+	check := h.readClock().checkVersionAge(h.configuration.Lifecycle, subject)
+	return check.RuleID, check.isDue
+}
+
+// commitRestore writes all pages of the key anew.
+func (h *handle) commitRestore(value *objectValue, plan *restorePlan) error {
+	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions}
+	request.Trash = slices.Concat(plan.superseded, plan.due)
+	var pages, trashPages [][]descriptor
+	if len(plan.versions) > spillVersionCount || len(plan.versions) > keptVersionCount && sumSizes(plan.versions) > spillVersionsSize {
+		request.Versions = slices.Clone(plan.versions[:keptVersionCount])
+		older := plan.versions[keptVersionCount:]
+		pageSize := choosePageSize(older)
+		if index := findVersionIndex(older, selector{IsNull: true}); index >= 0 {
+			request.Versions, pages, older = append(request.Versions, older[index]), splitIntoPages(older[:index], pageSize), older[index+1:]
+		}
+		pages = append(pages, splitIntoPages(older, pageSize)...)
+	}
+	if sumSizes(request.Trash) >= maxRecordTrashSize {
+		// An added marker precedes the null version that it replaced, so that it never stays in the trash for longer.
+		slices.SortFunc(request.Trash, func(a, b descriptor) int {
+			return cmp.Or(cmp.Compare(a.TrashedAt, b.TrashedAt), cmp.Compare(b.Timestamp, a.Timestamp))
+		})
+		request.Trash, trashPages = nil, splitIntoPages(request.Trash, choosePageSize(request.Trash))
+	}
+	write, err := h.beginWrite(h.key, blob.Buffered)
+	if err != nil {
+		return err
+	}
+	refs, uploads, err := h.storePages(write, slices.Concat(pages, trashPages))
+	if err != nil {
+		return convertError(err, CodeSlowDown)
+	}
+	request.Pages, request.TrashPages = refs[:len(pages)], refs[len(pages):]
+	m := &mutation{key: h.key, command: command{Restore: request}}
+	var firstUpload *blob.Upload
+	if len(uploads) > 0 {
+		// The fence that the coordinator checks for the first page covers all, because they share their origin.
+		firstUpload, m.blobRef = uploads[0], &refs[0].Blob
+		for _, upload := range uploads[1:] {
+			m.referenced = append(m.referenced, upload.Ref)
+		}
+	}
+	encoded, err := h.sendCommand(write, m, firstUpload)
+	if errors.Is(err, register.ErrBlobFenced) {
+		return &Error{Code: codeNeedsPage}
+	}
+	_, err = decodeResult(encoded, err)
+	return err
+}
+
+// storePages stores the first page as the blob of write, and the others under random IDs with the same origin.
+func (h *handle) storePages(write register.Write, pages [][]descriptor) ([]pageRef, []*blob.Upload, error) {
+	refs, uploads := make([]pageRef, len(pages)), make([]*blob.Upload, len(pages))
+	err := sched.TryEach(h.runtime, len(pages), pageWriteConcurrency, func(index int) (err error) {
+		id := write.ID
+		if index > 0 {
+			binary.BigEndian.PutUint64(id[:], h.runtime.Uint64())
+			binary.BigEndian.PutUint64(id[8:], h.runtime.Uint64())
+		}
+		uploads[index], err = h.blobs.StoreBytes(h.key, id, write.Origin, encode(&page{pages[index]}))
+		if err == nil {
+			refs[index] = makePageRef(pages[index])
+			refs[index].Blob = uploads[index].Ref
+		}
+		return err
+	})
+	return refs, uploads, err
+}
+
+func choosePageSize(versions []descriptor) int {
+	return max(mergedPageSize, len(encode(&page{versions}))/restoredPageCount)
+}
+
+// splitIntoPages ends each page with the version that brings it to pageSize bytes.
+func splitIntoPages(versions []descriptor, pageSize int) (pages [][]descriptor) {
+	start, size := 0, 0
+	for index := range versions {
+		if size += len(encode(&versions[index])); size >= pageSize || index == len(versions)-1 {
+			pages, start, size = append(pages, versions[start:index+1]), index+1, 0
+		}
+	}
+	return pages
+}

@@ -1,0 +1,237 @@
+// Package object implements S3's object operations as updates of records and immutable blobs.
+//
+// Machine decides each update at the coordinator, without I/O. Service runs at a gateway: it moves
+// the bytes, and then issues the one command that is the commit point of the operation.
+// docs/objects.md describes both.
+package object
+
+import (
+	"errors"
+	"time"
+	"unicode/utf8"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// maxBufferedSize is the limit of a body that is held in memory.
+	maxBufferedSize = 1 << 20
+	// maxAttemptCount bounds the attempts of a write whose earlier attempts had no effect.
+	maxAttemptCount = 12
+	// conflictDelay is the backoff after the first repeated conflict. It doubles with each further one.
+	conflictDelay = 2 * time.Millisecond
+)
+
+// Records is the part of register.Client that a Service uses.
+type Records interface {
+	register.Records
+	// FindBucketPartitions returns the partitions in which a quorum at revision could not rule out
+	// live records of bucket.
+	FindBucketPartitions(bucket catalog.BucketID, revision catalog.Revision) ([]ring.PartitionID, error)
+}
+
+// Service runs object operations. It is safe for concurrent use, and starts no task while it is idle.
+type Service struct {
+	runtime sched.Runtime
+	maps    catalog.Source
+	records Records
+	blobs   *blob.Client
+
+	configurations configurationCache
+	smallBlobs     blobCache
+	pages          cache[blob.ID, *page]
+	uploadPages    cache[blob.ID, *uploadPage]
+	manifests      cache[blob.ID, *manifest]
+	// pagingLocks, selected by a hash of the key, keep local requests from rewriting one page at once.
+	pagingLocks [pagingLockCount]*sched.Semaphore
+	minPartSize uint64
+	// streamingThreshold is the size above which a body of known length is streamed.
+	streamingThreshold int64
+}
+
+// NewService returns a Service with empty caches.
+func NewService(environment catalog.Environment, records Records, blobs *blob.Client) *Service {
+	s := &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize, streamingThreshold: maxBufferedSize}
+	for index := range s.pagingLocks {
+		s.pagingLocks[index] = sched.NewSemaphore(s.runtime, 1)
+	}
+	return s
+}
+
+// LowerSizeLimits lets a simulation reach multipart and streamed writes with few bytes. It must precede
+// all other calls.
+func (s *Service) LowerSizeLimits(minPartSize uint64, streamingThreshold int64) {
+	s.minPartSize, s.streamingThreshold = min(minPartSize, MinPartSize), min(streamingThreshold, maxBufferedSize)
+}
+
+// GetConfiguration returns the decoded documents of bucket from a cache.
+func (s *Service) GetConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
+	return s.configurations.getConfiguration(bucket)
+}
+
+// handle is one request's access to one object.
+type handle struct {
+	*Service
+	key           catalog.Key
+	authorizer    register.Authorizer
+	bucket        *catalog.Bucket
+	configuration *Configuration
+	// knownBlob is the cached blob of the key, which a probe need not return, or nil.
+	knownBlob *blob.ID
+}
+
+func (s *Service) openTarget(target Target) (handle, error) {
+	switch {
+	case len(target.Name) > catalog.MaxNameLength:
+		return handle{}, newError(CodeKeyTooLong, "key_length=%d exceeds %d bytes", len(target.Name), catalog.MaxNameLength)
+	case target.Name == "" || !utf8.ValidString(target.Name):
+		return handle{}, newError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
+	}
+	return s.makeHandle(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
+}
+
+// openKey is openTarget for internal work.
+func (s *Service) openKey(key catalog.Key) (handle, error) {
+	if key.Kind() != catalog.KindObject {
+		return handle{}, newError(CodeInvalidArgument, "key=%v is not an object key", key)
+	}
+	return s.makeHandle(key, nil)
+}
+
+func (s *Service) makeHandle(key catalog.Key, authorizer register.Authorizer) (handle, error) {
+	bucket := s.maps.Current().FindBucket(key.Bucket())
+	if bucket == nil {
+		return handle{}, newError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
+	}
+	configuration, err := s.GetConfiguration(bucket)
+	return handle{s, key, authorizer, bucket, configuration, nil}, err
+}
+
+// readValue returns the latest value, which is empty for an absent key.
+func (h *handle) readValue() (objectValue, error) {
+	value, _, err := h.probeValue(false)
+	return value, err
+}
+
+// probeValue is readValue that, if withBlob, also returns unverified copies of a small current version.
+func (h *handle) probeValue(withBlob bool) (value objectValue, copies []blob.Copy, err error) {
+	read, err := h.records.Read(h.key, register.ReadOptions{Authorizer: h.authorizer, WithBlob: withBlob, KnownBlob: h.knownBlob})
+	if err != nil {
+		return value, nil, convertError(err, CodeServiceUnavailable)
+	}
+	if err = value.decodeRecord(read.Record); err == nil && h.authorizer != nil && len(value.Versions) > 0 {
+		// A write without a reply may be chosen after DeleteBucket has found the bucket empty.
+		err = checkBucketActive(h.maps.Current().FindBucket(h.bucket.ID))
+	}
+	return value, read.Copies, err
+}
+
+// scanLiveRecords visits the records of partition in [lower, upper) that are not tombstones, until
+// visit returns false or an error.
+func (s *Service) scanLiveRecords(
+	partition ring.PartitionID, lower, upper catalog.Key, authorizer register.Authorizer, visit func(register.Entry) (bool, error),
+) error {
+	for lower != "" {
+		entries, next, err := s.records.Scan(partition, lower, upper, register.MaxBatchSize, register.ReadOptions{Authorizer: authorizer})
+		if err != nil {
+			return convertError(err, CodeServiceUnavailable)
+		}
+		for _, entry := range entries {
+			if !entry.Record.IsLive() {
+				continue
+			}
+			if proceed, err := visit(entry); !proceed || err != nil {
+				return err
+			}
+		}
+		lower = next
+	}
+	return nil
+}
+
+// mutation is a command and the blob, if any, that it introduces.
+type mutation struct {
+	// key is the object key or one of its part keys.
+	key     catalog.Key
+	command command
+	// blobRef points into command and receives the Ref of the blob. It is nil if there is no blob.
+	blobRef *blob.Ref
+	// data holds a buffered blob, which each attempt uploads under a new ID.
+	data []byte
+	// referenced holds existing blobs that must meet the write rule.
+	referenced []blob.Ref
+}
+
+// beginWrite marks the blob of a part with its upload.
+func (h *handle) beginWrite(key catalog.Key, class blob.Class) (register.Write, error) {
+	write, err := h.records.Begin(key, class)
+	if key != h.key {
+		upload, _ := key.Part()
+		write.Origin.Upload = &upload
+	}
+	return write, convertError(err, CodeSlowDown)
+}
+
+// commitBuffered uploads m.data and applies m.command.
+func (h *handle) commitBuffered(m *mutation) (result, error) {
+	for attempt := 1; ; attempt++ {
+		write, err := h.beginWrite(m.key, blob.Buffered)
+		if err != nil {
+			return result{}, err
+		}
+		var upload *blob.Upload
+		if len(m.data) > 0 {
+			if upload, err = h.blobs.UploadBytes(h.key, write.ID, write.Origin, m.data); err != nil {
+				h.records.Abandon(write)
+				return result{}, convertError(err, CodeSlowDown)
+			}
+		}
+		encoded, err := h.sendCommand(write, m, upload)
+		if !errors.Is(err, register.ErrBlobFenced) || attempt == maxAttemptCount {
+			return decodeResult(encoded, err)
+		}
+	}
+}
+
+// sendCommand returns the arguments of decodeResult.
+func (h *handle) sendCommand(write register.Write, m *mutation, upload *blob.Upload) ([]byte, error) {
+	if upload != nil {
+		*m.blobRef = upload.Ref
+	}
+	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
+	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
+	encoded, err := h.records.Commit(write, change)
+	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) {
+		h.records.Abandon(write)
+	}
+	return encoded, err
+}
+
+// hasNoEffect reports whether the results of Commit show that its write never takes effect.
+func hasNoEffect(encoded []byte, commitErr error) bool {
+	if commitErr != nil {
+		return rpc.GetCode(commitErr) != rpc.CodeUnavailable
+	}
+	var decoded result
+	return decode(encoded, &decoded) == nil && decoded.Refusal != nil
+}
+
+// decodeResult returns a refusal as an error.
+func decodeResult(encoded []byte, commitErr error) (result, error) {
+	if commitErr != nil {
+		return result{}, convertCommitError(commitErr)
+	}
+	var decoded result
+	if err := decode(encoded, &decoded); err != nil {
+		return result{}, err
+	}
+	if decoded.Refusal != nil {
+		return result{}, decoded.Refusal
+	}
+	return decoded, nil
+}

@@ -1,0 +1,222 @@
+package object
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+)
+
+func TestPutGetDelete(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		attributes := Attributes{Headers: []Header{{"content-type", "video/mp4"}}, Tags: []Tag{{Key: "a", Value: "b"}}}
+		for _, size := range []int{0, 1, 4096, 64<<10 + 1, maxSmallBlobSize + 1, maxBufferedSize, maxBufferedSize + 1, 9<<20 + 3} {
+			for _, declaredSize := range []int64{int64(size), UnknownSize} {
+				data := f.makeData(size)
+				payload := makePayload(data)
+				payload.Size, payload.Checksum = declaredSize, computeDigests(data, checksum.CRC64NVME).checksum
+				put, err := f.gateway.Put(PutInput{Target: f.target, Payload: payload, Attributes: attributes})
+				checkCode(t, err, "")
+				checkEqual(t, "etag", put.ETag, fmt.Sprintf("%x", md5.Sum(data)))
+				output := f.checkContents(GetInput{}, data)
+				checkEqual(t, "last_modified", output.LastModified, put.LastModified)
+				checkEqual(t, "checksum", output.BodyChecksum.String(), payload.Checksum.String())
+				checkEqual(t, "has_attributes", slices.Equal(output.Headers, attributes.Headers) && slices.Equal(output.Tags, attributes.Tags), true)
+				if size > 1 {
+					output = f.checkContents(GetInput{Range: &Range{1, -1}}, data[1:])
+					checkEqual(t, "range_checksum_algorithm", output.BodyChecksum.Algorithm, checksum.None)
+				}
+			}
+		}
+		for range 2 {
+			checkEqual(t, "delete_output", f.deleteVersion(""), DeleteOutput{})
+			f.checkHead("", CodeNoSuchKey)
+		}
+	})
+}
+
+func TestRefusedPutHasNoEffect(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.putObject([]byte("original"))
+		for _, size := range []int{100, maxBufferedSize + 100} {
+			for _, testCase := range []struct {
+				change   func(*PutInput)
+				expected Code
+			}{
+				{func(input *PutInput) { input.Payload.Size++ }, CodeIncompleteBody},
+				{func(input *PutInput) { input.Payload.Size-- }, CodeIncompleteBody},
+				{func(input *PutInput) { input.Payload.Size = MaxPutSize + 1 }, CodeEntityTooLarge},
+				{func(input *PutInput) { input.Payload.MD5 = make([]byte, md5.Size) }, CodeBadDigest},
+				{func(input *PutInput) { input.Payload.Checksum = computeDigests(nil, checksum.SHA256).checksum }, CodeBadDigest},
+				{func(input *PutInput) {
+					input.Payload.Checksum.Algorithm = checksum.CRC32
+					input.Payload.GetTrailerDigest = func() ([]byte, error) { return make([]byte, 4), nil }
+				}, CodeBadDigest},
+				{func(input *PutInput) { input.Conditions.IfNoneMatch = "*" }, CodePreconditionFailed},
+				{func(input *PutInput) { input.Attributes.Lock.LegalHold = LegalHoldOn }, CodeInvalidRequest},
+				{func(input *PutInput) { input.Attributes.Tags = []Tag{{Key: "a"}, {Key: "a"}} }, CodeInvalidTag},
+				{func(input *PutInput) {
+					input.Attributes.Headers = []Header{{"x-amz-meta-a", strings.Repeat("a", 2048)}}
+				}, CodeMetadataTooLarge},
+				{func(input *PutInput) { input.Name = strings.Repeat("a", 1025) }, CodeKeyTooLong},
+				{func(input *PutInput) { input.Name += "\xff" }, CodeInvalidArgument},
+			} {
+				input := PutInput{Target: f.target, Payload: makePayload(f.makeData(size))}
+				testCase.change(&input)
+				_, err := f.gateway.Put(input)
+				checkCode(t, err, testCase.expected)
+			}
+			errSignature, payload := errors.New("signature mismatch"), makePayload(f.makeData(size))
+			payload.Reader = io.MultiReader(payload.Reader, iotest.ErrReader(errSignature))
+			_, err := f.gateway.Put(PutInput{Target: f.target, Payload: payload})
+			checkEqual(t, "error", err, errSignature)
+		}
+		f.checkContents(GetInput{}, []byte("original"))
+	})
+}
+
+func TestRangesAndReadConditions(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		put := f.putObject([]byte("0123456789"))
+		f.checkContents(GetInput{Range: &Range{2, 4}}, []byte("234"))
+		f.checkContents(GetInput{Range: &Range{8, 99}}, []byte("89"))
+		f.checkContents(GetInput{Range: &Range{-1, 3}}, []byte("789"))
+		f.checkContents(GetInput{Range: &Range{-1, 99}}, []byte("0123456789"))
+		earlier := put.LastModified.Add(-time.Second)
+		for _, testCase := range []struct {
+			input         GetInput
+			expected      Code
+			isNotModified bool
+		}{
+			{GetInput{Range: &Range{10, -1}}, CodeInvalidRange, false},
+			{GetInput{Range: &Range{-1, 0}}, CodeInvalidRange, false},
+			{GetInput{PartNumber: 2}, CodeInvalidPartNumber, false},
+			{GetInput{VersionID: "malformed"}, CodeInvalidArgument, false},
+			{GetInput{Conditions: ReadConditions{IfMatch: "other"}}, CodePreconditionFailed, false},
+			{GetInput{Conditions: ReadConditions{IfUnmodifiedSince: earlier}}, CodePreconditionFailed, false},
+			{GetInput{Conditions: ReadConditions{IfMatch: put.ETag, IfUnmodifiedSince: earlier}}, "", false},
+			{GetInput{Conditions: ReadConditions{IfNoneMatch: `W/"` + put.ETag + `"`}}, "", true},
+			{GetInput{Conditions: ReadConditions{IfModifiedSince: put.LastModified}}, "", true},
+			{GetInput{Conditions: ReadConditions{IfNoneMatch: "other", IfModifiedSince: put.LastModified}}, "", false},
+		} {
+			testCase.input.Target = f.target
+			output, err := f.gateway.Head(testCase.input)
+			checkCode(t, err, testCase.expected)
+			checkEqual(t, "is_not_modified", output.IsNotModified, testCase.isNotModified)
+		}
+	})
+}
+
+func TestCachedBlobIsNeverStale(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		for writeIndex := range 3 {
+			data := f.makeData(4096)
+			_, err := f.node.Put(PutInput{Target: f.target, Payload: makePayload(data)})
+			checkCode(t, err, "")
+			for readIndex := range 3 {
+				f.checkContents(GetInput{}, data)
+				checkEqual(t, "is_cached", f.gateway.smallBlobs.findBlob(f.key) != nil, writeIndex+readIndex > 0)
+			}
+		}
+		_, err := f.node.Delete(DeleteInput{Target: f.target})
+		checkCode(t, err, "")
+		_, err = f.gateway.Get(GetInput{Target: f.target})
+		checkCode(t, err, CodeNoSuchKey)
+	})
+}
+
+func TestBlobCacheIsBounded(t *testing.T) {
+	var blobs blobCache
+	data := make([]byte, maxSmallBlobSize)
+	for index := range 400 {
+		blobs.recordMiss(catalog.MakeObjectKey(1, strconv.Itoa(index/2)), [16]byte{1, byte(index / 2)}, data)
+	}
+	var size int64
+	for index := range blobs.slots {
+		size += blobs.slots[index].entry.Load().getSize()
+	}
+	if size != blobs.size.Load() || size > blobCacheCapacity || size < blobCacheCapacity/2 {
+		t.Errorf("size=%d accounted_size=%d capacity=%d", size, blobs.size.Load(), blobCacheCapacity)
+	}
+}
+
+func TestConditionalPutLosesNoIncrement(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		const incrementCount = 24
+		f.putObject(nil)
+		sched.ForEach(f.runtime, incrementCount, 6, func(int) {
+			for {
+				current := f.checkHead("", "")
+				payload := makePayload(make([]byte, current.Size+1))
+				if _, err := f.gateway.Put(PutInput{Target: f.target, Payload: payload, Conditions: WriteConditions{IfMatch: current.ETag}}); GetCode(err) != CodePreconditionFailed {
+					checkCode(t, err, "")
+					return
+				}
+			}
+		})
+		f.checkContents(GetInput{}, make([]byte, incrementCount))
+	})
+}
+
+func TestCopy(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		source := CopySource{Target: Target{Bucket: f.otherBucket, Name: "source", Authorizer: f.target.Authorizer}}
+		headers, tags := []Header{{"x-amz-meta-a", "b"}}, []Tag{{Key: "new"}}
+		for _, size := range []int{0, 100, copyChunkSize + 100} {
+			data := f.makeData(size)
+			put, err := f.gateway.Put(PutInput{Target: source.Target, Payload: makePayload(data), Attributes: Attributes{Headers: headers}})
+			checkCode(t, err, "")
+			copied, err := f.gateway.Copy(CopyInput{Target: f.target, Source: source, ReplacesTags: true, Attributes: Attributes{Tags: tags}})
+			checkCode(t, err, "")
+			checkEqual(t, "etag", copied.ETag, put.ETag)
+			output := f.checkContents(GetInput{}, data)
+			checkEqual(t, "has_attributes", slices.Equal(output.Headers, headers) && slices.Equal(output.Tags, tags), true)
+		}
+		source.Conditions.IfNoneMatch = "*"
+		_, err := f.gateway.Copy(CopyInput{Target: f.target, Source: source})
+		checkCode(t, err, CodePreconditionFailed)
+
+		f.putObject([]byte("self"))
+		previous := f.listReferences().Blobs[0].ID
+		_, err = f.gateway.Copy(CopyInput{Target: f.target, Source: CopySource{Target: f.target}})
+		checkCode(t, err, CodeInvalidRequest)
+		_, err = f.gateway.Copy(CopyInput{Target: f.target, Source: CopySource{Target: f.target}, ReplacesHeaders: true})
+		checkCode(t, err, "")
+		f.checkContents(GetInput{}, []byte("self"))
+		checkEqual(t, "shares_blob", bytes.Equal(f.listReferences().Blobs[0].ID[:], previous[:]), false)
+	})
+}
+
+func TestIsBucketEmpty(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		checkEmptiness := func(expected bool) {
+			t.Helper()
+			f.updateBucket(setState(catalog.BucketDeleting))
+			isEmpty, err := f.gateway.IsBucketEmpty(f.target.Bucket, f.gateway.maps.Current().Revision)
+			checkCode(t, err, "")
+			checkEqual(t, "is_empty", isEmpty, expected)
+			f.updateBucket(setState(catalog.BucketActive))
+		}
+		f.updateBucket(setVersioning(VersioningEnabled))
+		f.uploadPart(f.createUpload(checksum.None), 1, []byte("part"))
+		checkEmptiness(true)
+		put := f.putObject(nil)
+		checkEmptiness(false)
+		marker := f.deleteVersion("")
+		f.deleteVersion(put.VersionID)
+		checkEmptiness(false)
+		f.deleteVersion(marker.VersionID)
+		checkEmptiness(true)
+	})
+}

@@ -1,0 +1,118 @@
+package object
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+// ListUploads returns all open uploads of one key, oldest first.
+func (s *Service) ListUploads(target Target) ([]UploadInfo, error) {
+	h, err := s.openTarget(target)
+	if err != nil {
+		return nil, err
+	}
+	value, err := h.readValue()
+	if err != nil {
+		return nil, err
+	}
+	uploads, err := h.readAllUploads(&value)
+	if err != nil {
+		return nil, err
+	}
+	infos := make([]UploadInfo, len(uploads))
+	for index := range uploads {
+		infos[index] = uploads[index].makeInfo()
+	}
+	return infos, nil
+}
+
+// readUploadPage returns the uploads that remain in a page, with the size of all their parts.
+func (h *handle) readUploadPage(ref *uploadPageRef) ([]openUpload, error) {
+	decoded, err := readMetadataBlob(h, &h.uploadPages, ref.Page.Blob)
+	if err != nil {
+		return nil, err
+	}
+	uploads := slices.Clone(decoded.Uploads)
+	for _, counter := range ref.Counters {
+		uploads[counter.Index].PartByteCount += counter.ByteCount
+	}
+	return selectRemaining(&ref.Page, uploads), nil
+}
+
+// readAllUploads returns the open uploads, oldest first. After an error it returns those that it could read.
+func (h *handle) readAllUploads(value *objectValue) (uploads []openUpload, firstErr error) {
+	for index := range value.UploadPages {
+		paged, err := h.readUploadPage(&value.UploadPages[index])
+		uploads, firstErr = append(uploads, paged...), cmp.Or(firstErr, err)
+	}
+	return append(uploads, value.Uploads...), firstErr
+}
+
+// findUpload returns CodeNoSuchUpload only if value proves that the upload is not open. paged is nil for an upload
+// in the record.
+func (h *handle) findUpload(value *objectValue, id catalog.UploadID) (upload *openUpload, paged *pagedUpload, firstErr error) {
+	if index := value.findUploadIndex(id); index >= 0 {
+		return &value.Uploads[index], nil, nil
+	}
+	for _, ref := range slices.Backward(value.UploadPages) {
+		decoded, err := readMetadataBlob(h, &h.uploadPages, ref.Page.Blob)
+		if err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			continue
+		}
+		index := slices.IndexFunc(decoded.Uploads, func(upload openUpload) bool { return upload.ID == id })
+		if index >= 0 && !ref.Page.isRemoved(index) {
+			paged = &pagedUpload{PageID: ref.Page.Blob.ID, Index: index, Upload: decoded.Uploads[index]}
+			return &paged.Upload, paged, nil
+		}
+	}
+	return nil, nil, cmp.Or(firstErr, error(newNoSuchUploadError(id)))
+}
+
+// attachPagedUpload adds to a command the upload that it closes or counts a part of.
+func (h *handle) attachPagedUpload(m *mutation, value *objectValue) (err error) {
+	var id catalog.UploadID
+	switch c := &m.command; {
+	case c.Put != nil:
+		id = *c.Put.Version.Upload
+	case c.AbortUpload != nil:
+		id = c.AbortUpload.ID
+	case c.CountPart != nil:
+		id = c.CountPart.Upload
+	case c.Remove != nil:
+		id = c.Remove.Upload
+	}
+	_, m.command.PagedUpload, err = h.findUpload(value, id)
+	return err
+}
+
+// spillUploads moves all uploads of the record to the newest page or, unless mayMerge, to a new one.
+func (h *handle) spillUploads(value *objectValue, mayMerge bool) error {
+	var merged *uploadPageRef
+	if count := len(value.UploadPages); mayMerge && count > 0 && value.UploadPages[count-1].Page.hasRoom() {
+		merged = &value.UploadPages[count-1]
+	}
+	return h.commitUploadPage(merged, value.Uploads)
+}
+
+// foldPartCounters rewrites the page with the most counters.
+func (h *handle) foldPartCounters(value *objectValue) error {
+	fullest := slices.MaxFunc(value.UploadPages, func(a, b uploadPageRef) int { return cmp.Compare(len(a.Counters), len(b.Counters)) })
+	return h.commitUploadPage(&fullest, nil)
+}
+
+// commitUploadPage accepts a nil replaced.
+func (h *handle) commitUploadPage(replaced *uploadPageRef, spilled []openUpload) error {
+	request, contents := &repageUploadsCommand{Spilled: spilled}, spilled
+	if replaced != nil {
+		older, err := h.readUploadPage(replaced)
+		if err != nil {
+			return err
+		}
+		request.Replaced, contents = &replaced.Page, slices.Concat(older, spilled)
+	}
+	m := &mutation{key: h.key, command: command{RepageUploads: request}, data: encode(&uploadPage{contents}), blobRef: &request.Added}
+	return h.commitPage(m)
+}

@@ -1,0 +1,221 @@
+package object
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/register"
+)
+
+// CreateUpload opens a multipart upload.
+func (s *Service) CreateUpload(input CreateUploadInput) (UploadInfo, error) {
+	h, err := s.openTarget(input.Target)
+	if err = cmp.Or(err, input.Attributes.validate()); err != nil {
+		return UploadInfo{}, err
+	}
+	algorithm := input.ChecksumAlgorithm
+	upload := &openUpload{ChecksumAlgorithm: algorithm, ChecksumType: cmp.Or(input.ChecksumType, algorithm.DefaultType()), Attributes: input.Attributes}
+	if err := checkChecksumType(algorithm, upload.ChecksumType); err != nil {
+		return UploadInfo{}, err
+	}
+	if err := h.createUpload(upload); err != nil {
+		return UploadInfo{}, err
+	}
+	return upload.makeInfo(), nil
+}
+
+func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type) error {
+	if !algorithm.SupportsType(checksumType) {
+		return newError(CodeInvalidRequest, "checksum_type=%q cannot be used with checksum_algorithm=%q", checksumType, algorithm)
+	}
+	return nil
+}
+
+// createUpload sets the ID and Timestamp of upload.
+func (h *handle) createUpload(upload *openUpload) error {
+	binary.BigEndian.PutUint64(upload.ID[:], h.runtime.Uint64())
+	binary.BigEndian.PutUint64(upload.ID[8:], h.runtime.Uint64())
+	applied, err := h.commitWithPaging(&mutation{key: h.key, command: command{CreateUpload: upload}})
+	upload.Timestamp = applied.Timestamp
+	return err
+}
+
+// AbortUpload closes an upload.
+func (s *Service) AbortUpload(target Target, uploadID string) error {
+	h, id, err := s.openUploadTarget(target, uploadID)
+	if err != nil {
+		return err
+	}
+	return h.abortUpload(id)
+}
+
+func (h *handle) abortUpload(id catalog.UploadID) error {
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{AbortUpload: &uploadCommand{id}}})
+	return err
+}
+
+func (s *Service) openUploadTarget(target Target, uploadID string) (handle, catalog.UploadID, error) {
+	h, err := s.openTarget(target)
+	id, idErr := parseUploadID(uploadID)
+	return h, id, cmp.Or(err, idErr)
+}
+
+// readOpenUpload precedes the upload of every part. So if a record that was read after a part was
+// seen lacks its upload, that upload is closed permanently.
+func (s *Service) readOpenUpload(target Target, uploadID string) (handle, *openUpload, error) {
+	h, id, err := s.openUploadTarget(target, uploadID)
+	if err != nil {
+		return h, nil, err
+	}
+	upload, err := h.readUpload(id)
+	return h, upload, err
+}
+
+// readUpload returns CodeNoSuchUpload unless the upload is open.
+func (h *handle) readUpload(id catalog.UploadID) (*openUpload, error) {
+	value, err := h.readValue()
+	if err != nil {
+		return nil, err
+	}
+	upload, _, err := h.findUpload(&value, id)
+	return upload, err
+}
+
+// UploadPart stores one part.
+func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) {
+	h, upload, err := s.readOpenUpload(input.Target, input.UploadID)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	stored, err := h.putCountedPart(upload, input.PartNumber, input.Payload)
+	if err != nil {
+		return PartInfo{}, err
+	}
+	return stored.makeInfo(), nil
+}
+
+// UploadPartCopy stores a range of the source as one part.
+func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutput, error) {
+	h, upload, err := s.readOpenUpload(input.Target, input.UploadID)
+	if err != nil {
+		return UploadPartCopyOutput{}, err
+	}
+	source, reader, err := s.openCopySource(&input.Source, input.Range)
+	if err != nil {
+		return UploadPartCopyOutput{}, err
+	}
+	defer reader.releaseBuffer()
+	stored, err := h.putCountedPart(upload, input.PartNumber, reader.makePayload(checksum.None))
+	if err != nil {
+		return UploadPartCopyOutput{}, err
+	}
+	return UploadPartCopyOutput{stored.makeInfo(), source.VersionID}, nil
+}
+
+func checkPartNumber(partNumber int, code Code) error {
+	if partNumber < 1 || partNumber > MaxPartNumber {
+		return newError(code, "part_number=%d is outside [1, %d]", partNumber, MaxPartNumber)
+	}
+	return nil
+}
+
+// partReader returns CodeNoSuchUpload in place of io.EOF if the upload has closed during the transfer. The check
+// precedes the commit, because a refused part must not become visible to a CompleteUpload.
+type partReader struct {
+	source io.Reader
+	handle *handle
+	upload catalog.UploadID
+}
+
+func (r *partReader) Read(destination []byte) (int, error) {
+	count, err := r.source.Read(destination)
+	if errors.Is(err, io.EOF) {
+		_, uploadErr := r.handle.readUpload(r.upload)
+		return count, cmp.Or(uploadErr, err)
+	}
+	return count, err
+}
+
+// putCountedPart is putPart followed by an update of the usage in the record of the key, which is
+// the only record that the listing index receives.
+func (h *handle) putCountedPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
+	payload.Reader = &partReader{source: payload.Reader, handle: h, upload: upload.ID}
+	stored, err := h.putPart(upload, partNumber, payload)
+	if err != nil || stored.Blob.Size == 0 {
+		return stored, err
+	}
+	_, err = h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{upload.ID, int64(stored.Blob.Size)}}})
+	if err != nil && GetCode(err) != CodeNoSuchUpload {
+		// The part is committed, so the code must not be one that rules out an effect.
+		return nil, newError(CodeServiceUnavailable, "add part_number=%d to the usage: %v", partNumber, err)
+	}
+	return stored, nil
+}
+
+// putPart accepts any checksum if the upload declared none.
+func (h *handle) putPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
+	if err := checkPartNumber(partNumber, CodeInvalidArgument); err != nil {
+		return nil, err
+	}
+	payload.Checksum.Algorithm = cmp.Or(payload.Checksum.Algorithm, upload.ChecksumAlgorithm)
+	if upload.ChecksumAlgorithm != checksum.None && payload.Checksum.Algorithm != upload.ChecksumAlgorithm {
+		return nil, newError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm, upload.ChecksumAlgorithm)
+	}
+	stored := &part{Number: partNumber}
+	if upload.ChecksumAlgorithm == checksum.None {
+		payload.Reader = newCRCReader(payload.Reader, stored)
+	}
+	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))
+	applied, err := h.commitPayload(&mutation{key: key, command: command{PutPart: stored}, blobRef: &stored.Blob}, &payload)
+	stored.Timestamp = applied.Timestamp
+	return stored, err
+}
+
+// ListParts returns one page of the parts of an open upload.
+func (s *Service) ListParts(target Target, uploadID string, selection PartPage) (ListPartsOutput, error) {
+	h, upload, err := s.readOpenUpload(target, uploadID)
+	if err != nil {
+		return ListPartsOutput{}, err
+	}
+	output := ListPartsOutput{UploadInfo: upload.makeInfo()}
+	if abort, applies := h.configuration.Lifecycle.FindAbort(target.Name, output.InitiatedAt, s.maps.Current().Settings.LifecycleDay); applies {
+		output.Abort = &abort
+	}
+	addPart := func(_ catalog.UploadID, stored *part) bool { return output.addPart(stored, selection) }
+	if err := h.scanParts(upload.ID, upload.ID, selection.Marker, addPart); err != nil {
+		return ListPartsOutput{}, err
+	}
+	// The records of the parts are cleared after the upload closes, so the scan counts only if it is still open.
+	_, err = h.readUpload(upload.ID)
+	return output, err
+}
+
+// addPart appends stored, or marks a full list as truncated and returns false.
+func (l *PartList) addPart(stored *part, selection PartPage) bool {
+	if l.IsTruncated = len(l.Parts) >= min(selection.MaxParts, MaxPageSize); !l.IsTruncated {
+		l.Parts = append(l.Parts, stored.makeInfo())
+	}
+	return !l.IsTruncated
+}
+
+// scanParts visits the parts from above number marker of the upload first through the upload last, in order, until
+// visit returns false.
+func (h *handle) scanParts(first, last catalog.UploadID, marker int, visit func(catalog.UploadID, *part) bool) error {
+	placement, err := h.maps.Current().Locate(h.key)
+	if err != nil || marker >= MaxPartNumber {
+		return convertError(err, CodeServiceUnavailable)
+	}
+	lower, upper := catalog.MakePartKey(h.key, first, uint16(max(marker, 0)+1)), catalog.MakePartKey(h.key, last, MaxPartNumber+1)
+	return h.scanLiveRecords(placement.Partition, lower, upper, h.authorizer, func(entry register.Entry) (bool, error) {
+		var stored part
+		if err := decode(entry.Record.State.Value, &stored); err != nil {
+			return false, err
+		}
+		id, _ := entry.Key.Part()
+		return visit(id, &stored), nil
+	})
+}

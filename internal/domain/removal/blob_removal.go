@@ -1,0 +1,226 @@
+package removal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// commitBatchSize bounds the candidates of one commit, which delays all puts of the device.
+	commitBatchSize = 64
+	// maxCommittingCount bounds those of all commits in progress. Each costs an index lookup, for which
+	// the client writes of the same group wait.
+	maxCommittingCount = 256
+)
+
+// removeBlobs moves blobs to the trash or, for JobTrash, out of it.
+func (r *removal) removeBlobs() error {
+	targets := r.request.Plan.Targets
+	inspections := make([]*inspection, len(targets))
+	sched.ForEach(r.Runtime, len(targets), evidenceConcurrency, func(index int) {
+		if d, placement, err := r.checkTarget(targets[index]); err == nil {
+			inspections[index] = &inspection{removal: r, device: d, placement: placement}
+			inspections[index].collectEvidence(targets[index].Blobs)
+		}
+	})
+	inspections = slices.DeleteFunc(inspections, func(i *inspection) bool { return i == nil })
+	r.raiseFences(inspections, ReasonGarbage, controlapi.RemovalRedundant)
+	r.raiseFences(inspections, ReasonOrphan, controlapi.RemovalOrphan)
+	volumes := bucketVolumes{}
+	for _, i := range inspections {
+		i.restoreCandidates()
+		for _, c := range i.candidates {
+			switch {
+			case c.finding == findingRemove && c.isTrashed() && !i.isTrashDue(c):
+				c.finding = findingUnknown
+				r.markUnsettled(i.placement.Partition)
+			case c.finding == findingRemove:
+				volumes.addObject(c.Owner.Bucket(), 0)
+			case c.finding != findingKeep:
+				r.markUnsettled(i.placement.Partition)
+			}
+		}
+	}
+	return r.withPermit(controlapi.RemovalRedundant, volumes, func(permit controlapi.Permit) error {
+		committing := sched.NewSemaphore(r.Runtime, maxCommittingCount)
+		return r.commitEach(len(inspections), func(index int) error { return inspections[index].removeCandidates(permit, committing) })
+	})
+}
+
+// commitEach runs count commits concurrently, so that they share disk syncs. It logs one refusal for all.
+func (r *removal) commitEach(count int, commit func(index int) error) error {
+	err := sched.TryEach(r.Runtime, count, commitConcurrency, commit)
+	if isRefusal(err) {
+		r.recordRefusal(Entry{}, err)
+	}
+	return err
+}
+
+// raiseFences turns the candidates that need a fence for reason into garbage, under a permit of class.
+// After any failure they keep their finding, and so stay.
+func (r *removal) raiseFences(inspections []*inspection, reason Reason, class controlapi.RemovalClass) {
+	selections, volumes := make([][]*candidate, len(inspections)), bucketVolumes{}
+	var fences []*candidate
+	for index, i := range inspections {
+		selections[index] = slices.DeleteFunc(i.selectCandidates(findingNeedsFence), func(c *candidate) bool { return c.reason != reason })
+		fences = append(fences, selectLatestBirths(selections[index])...)
+	}
+	for _, c := range fences {
+		volumes.addObject(c.Owner.Bucket(), c.sumExtentSizes())
+	}
+	err := r.withPermit(class, volumes, func(permit controlapi.Permit) error {
+		sched.ForEach(r.Runtime, len(fences), 2*commitConcurrency, func(index int) {
+			if c := fences[index]; r.checkCommit(permit) == nil {
+				// The read that follows shows whether the update was applied.
+				_ = r.Records.RaiseFence(c.Owner, c.headers[0].Origin)
+			}
+		})
+		return nil
+	})
+	if err == nil && len(fences) > 0 {
+		sched.ForEach(r.Runtime, len(inspections), evidenceConcurrency, func(index int) { inspections[index].classifyCandidates(selections[index]) })
+	}
+}
+
+// selectLatestBirths returns one candidate for each owner and class, whose fence excludes the others too.
+func selectLatestBirths(candidates []*candidate) []*candidate {
+	compareFences := func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.headers[0].Origin.Class, b.headers[0].Origin.Class))
+	}
+	sorted := slices.SortedFunc(slices.Values(candidates), func(a, b *candidate) int {
+		return cmp.Or(compareFences(a, b), b.headers[0].Origin.Birth.Compare(a.headers[0].Origin.Birth))
+	})
+	return slices.CompactFunc(sorted, func(a, b *candidate) bool { return compareFences(a, b) == 0 })
+}
+
+// selectTrashQueue lets only what clients have replaced, deleted or failed to write leave the trash early.
+func (i *inspection) selectTrashQueue(c *candidate) trashQueue {
+	switch {
+	case c.reason == ReasonAbandoned, c.reason == ReasonGarbage && i.abandoned[c.ID]:
+		return abandonedQueue
+	case c.reason == ReasonGarbage, c.reason == ReasonFinishedBucket:
+		return retiredQueue
+	}
+	return retainedQueue
+}
+
+func (i *inspection) isTrashDue(c *candidate) bool {
+	return hasRetentionPassed(i.m, c.headers[0].TrashedAt, i.device.getTrashRetention(i.m, i.selectTrashQueue(c)), i.clusterTime)
+}
+
+func (i *inspection) makeAddress(c *candidate, header *blob.Header) blob.Address {
+	return blob.Address{Partition: i.placement.Partition, Owner: c.Owner, CopyID: header.CopyID()}
+}
+
+func (i *inspection) setTrashedAt(batch *storage.Batch, c *candidate, trashedAt int64) {
+	for _, header := range c.headers {
+		key := i.makeAddress(c, &header).StorageKey()
+		header.TrashedAt = trashedAt
+		batch.SetBlobHeader(key, blob.EncodeHeader(key, &header))
+	}
+}
+
+// restoreCandidates takes the copies that have failed their second removal out of the trash. Adding a
+// copy needs no permit.
+func (i *inspection) restoreCandidates() {
+	var entries []Entry
+	batch := &storage.Batch{UsesReserve: true}
+	for _, c := range i.candidates {
+		if c.finding == findingKeep && c.isTrashed() {
+			i.setTrashedAt(batch, c, 0)
+			entries = append(entries, i.makeEntry(c, ActionRestored))
+		}
+	}
+	if len(entries) == 0 {
+		return
+	}
+	if i.device.markPartition(i.placement.Partition); i.device.commitWithLog(batch, entries) != nil {
+		i.markUnsettled(i.placement.Partition)
+	}
+}
+
+func (i *inspection) removeCandidates(permit controlapi.Permit, committing *sched.Semaphore) error {
+	for candidates := range slices.Chunk(i.selectCandidates(findingRemove), commitBatchSize) {
+		committing.Acquire(int64(len(candidates)), time.Time{})
+		err := i.commitRemoval(permit, candidates)
+		if committing.Release(int64(len(candidates))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *inspection) commitRemoval(permit controlapi.Permit, candidates []*candidate) error {
+	var entries []Entry
+	var commitErr error
+	committed := i.Runtime.NewSignal()
+	err := i.device.copies.CommitRemoval(func(batch *storage.Batch) error {
+		entries = i.buildRemoval(batch, candidates)
+		if err := i.checkCommit(permit); err != nil {
+			return err
+		}
+		i.device.appendLog(batch, entries)
+		return nil
+	}, func(err error) { commitErr = err; committed.Notify() })
+	if err != nil {
+		return err
+	}
+	if committed.Wait(time.Time{}); commitErr != nil {
+		return commitErr
+	}
+	i.countEntries(entries)
+	i.addToResult(len(entries), 0)
+	return nil
+}
+
+// buildRemoval is the only function that moves a blob to the trash or frees its bytes.
+func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate) []Entry {
+	var trashed [trashQueueCount][]blob.Name
+	entries, now := make([]Entry, 0, len(candidates)), i.Maps.ClusterTime().UnixMilli()
+	for _, c := range candidates {
+		switch {
+		case !i.isCandidateUnchanged(c):
+			i.markUnsettled(i.placement.Partition)
+		case c.isTrashed():
+			for index := range c.headers {
+				batch.DeleteBlob(i.makeAddress(c, &c.headers[index]).StorageKey())
+			}
+			entries = append(entries, i.makeEntry(c, ActionRemoved))
+		default:
+			i.setTrashedAt(batch, c, now)
+			queue := i.selectTrashQueue(c)
+			trashed[queue], entries = append(trashed[queue], c.Name), append(entries, i.makeEntry(c, ActionTrashed))
+		}
+	}
+	for queue, names := range trashed {
+		if len(names) > 0 {
+			batch.Set(trashQueue(queue).makeKey(now, i.Runtime.Uint64()), encodeValue(&Target{i.device.id, i.placement.Partition, names}))
+		}
+	}
+	return entries
+}
+
+// isCandidateUnchanged reads the headers again only for a surplus copy, because garbage stays garbage.
+func (i *inspection) isCandidateUnchanged(c *candidate) bool {
+	for index := range c.headers {
+		seen := &c.headers[index]
+		current, hasPendingPut := seen, i.device.copies.HasPendingPut(seen.CopyID())
+		if c.reason == ReasonSurplus {
+			header, err := i.device.copies.ReadHeader(i.makeAddress(c, seen))
+			if current = &header; err != nil && rpc.GetCode(err) != rpc.CodeCorrupt {
+				return false
+			}
+		}
+		if !isCopyUnchanged(seen, current, hasPendingPut) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,136 @@
+package removal
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/base/guard"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
+)
+
+// Each function of this file is one safety check, and performs no I/O.
+
+// checkCaller admits only the daemon of node, and its substitute.
+func checkCaller(caller rpc.Peer, node ring.NodeID, isSubstitute bool) error {
+	if ring.NodeID(caller.ID) != node && !isSubstitute {
+		return rpc.Errorf(rpc.CodeForbidden, "%v is not the daemon of node_id=%d", caller, node)
+	}
+	return nil
+}
+
+func checkLeaseOwner(lease controlapi.Lease, node ring.NodeID) error {
+	if lease.Node != node {
+		return rpc.Errorf(rpc.CodeForbidden, "the lease with token=%d belongs to node_id=%d, not %d", lease.Token, lease.Node, node)
+	}
+	return nil
+}
+
+// checkRequestEpoch refuses a plan from another ring epoch than that of the evidence.
+func checkRequestEpoch(m *catalog.Map, epoch ring.Epoch) error {
+	if guard.ChecksRemovals && epoch != m.Epoch {
+		return makeEpochError("request", m, epoch)
+	}
+	return nil
+}
+
+// checkCommitEpoch keeps a device that has confirmed a copy at a newer epoch from executing an older removal.
+func checkCommitEpoch(m *catalog.Map, epoch ring.Epoch) error {
+	if guard.ChecksRemovals && epoch != m.Epoch {
+		return makeEpochError("permit", m, epoch)
+	}
+	return nil
+}
+
+func checkPermitIsLive(permit controlapi.Permit, now time.Time) error {
+	if !now.Before(permit.Deadline) {
+		return rpc.Errorf(rpc.CodeConflict, "the permit lapsed %v before the commit", now.Sub(permit.Deadline))
+	}
+	return nil
+}
+
+func checkNotPaused(m *catalog.Map) error {
+	if m.AreRemovalsPaused {
+		return rpc.Errorf(rpc.CodeConflict, "removals are paused at revision=%d", m.Revision)
+	}
+	return nil
+}
+
+func checkNotJoint(placement ring.Placement) error {
+	if guard.ChecksRemovals && placement.IsJoint() {
+		return rpc.Errorf(rpc.CodeConflict, "partition=%v is moving at epoch=%d", placement.Partition, placement.Epoch)
+	}
+	return nil
+}
+
+// checkOwner requires an object key of a known bucket that hashes to partition.
+func checkOwner(m *catalog.Map, partition ring.PartitionID, owner catalog.Key) error {
+	if owner.Kind() != catalog.KindObject {
+		return rpc.Errorf(rpc.CodeInvalid, "owner=%v is not an object key", owner)
+	}
+	return m.CheckKey(catalog.Route{Partition: partition}, owner, catalog.Access{})
+}
+
+func checkPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
+	if guard.ChecksPurgeOrders && (bucket.State != catalog.BucketPurging || clusterTime.UnixMilli() < bucket.PurgeAfter) {
+		return rpc.Errorf(rpc.CodeConflict, "no purge of bucket_id=%d is due: state=%v purge_after_ms=%d", bucket.ID, bucket.State, bucket.PurgeAfter)
+	}
+	return nil
+}
+
+// checkPrimariesConfirm requires its own live copy, with the digest of the record, from every primary.
+func checkPrimariesConfirm(status *blob.Status) error {
+	if guard.ChecksRemovals && !status.IsComplete() {
+		return rpc.Errorf(rpc.CodeConflict, "not every primary confirms its copy at placement_epoch=%d: silent_devices=%v", status.Placement.Epoch, status.SilentDevices)
+	}
+	return nil
+}
+
+// checkReplacementsVerified requires a successful read of every copy that replaces a surplus one.
+func checkReplacementsVerified(verifiedCount, requiredCount int) error {
+	if guard.ChecksRemovals && verifiedCount < requiredCount {
+		return rpc.Errorf(rpc.CodeConflict, "verified_count=%d of required_count=%d replacing copies match their digest", verifiedCount, requiredCount)
+	}
+	return nil
+}
+
+// isMisplaced reports whether device is not the primary for fragment. Only such a copy can be surplus.
+func isMisplaced(placement ring.Placement, device ring.DeviceID, fragment uint8) bool {
+	return findOwnFragment(placement, device) != int(fragment)
+}
+
+// findOwnFragment returns the fragment for which device is a primary, or -1.
+func findOwnFragment(placement ring.Placement, device ring.DeviceID) int {
+	position := slices.Index(placement.BlobPrimaries(), device)
+	if position < 0 {
+		return -1
+	}
+	return int(blob.GetPositionFragment(placement.Partition.Policy(), position))
+}
+
+// isGarbage holds only for a chosen record that excludes the blob. An absent key proves nothing.
+func isGarbage(verdict object.Verdict) bool { return verdict == object.Garbage }
+
+// isBucketFinished judges by ID, so a bucket that reuses the name is not affected.
+func isBucketFinished(m *catalog.Map, owner catalog.Key) bool {
+	return m.FindBucket(owner.Bucket()).IsFinished()
+}
+
+func hasRetentionPassed(m *catalog.Map, trashedAt int64, retention time.Duration, clusterTime time.Time) bool {
+	return trashedAt <= m.TimeGaps.Subtract(clusterTime, retention).UnixMilli()
+}
+
+// isCopyUnchanged reports whether no put has replaced a copy since its evidence was collected.
+func isCopyUnchanged(seen, current *blob.Header, hasPendingPut bool) bool {
+	return !hasPendingPut && current.TrashedAt == seen.TrashedAt
+}
+
+// isPartitionPurged decides a report that lets the controller finish the bucket, and so free all its blobs.
+// A locked or trashed version keeps its record live.
+func isPartitionPurged(isScanComplete, hasLiveRecord bool) bool {
+	return isScanComplete && !hasLiveRecord
+}

@@ -1,0 +1,113 @@
+package removal
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// MaxLogLimit is the limit of LogQuery.Limit.
+	MaxLogLimit = 4096
+	// logWindowSize is the number of bytes of a log that a query reads before it checks its Limit.
+	logWindowSize = 1 << 20
+)
+
+// Validate checks Limit and Action.
+func (q *LogQuery) Validate() error {
+	if q.Limit < 1 || q.Limit > MaxLogLimit {
+		return rpc.Errorf(rpc.CodeInvalid, "limit=%d is outside [1, %d]", q.Limit, MaxLogLimit)
+	}
+	actions := []Action{ActionTrashed, ActionRemoved, ActionRestored, ActionRefused, ActionQuarantined, ActionRebuilt, ActionUnknown}
+	if q.Action != "" && !slices.Contains(actions, q.Action) {
+		return rpc.Errorf(rpc.CodeInvalid, "unknown action=%.64q: expected one of %v", q.Action, actions)
+	}
+	return nil
+}
+
+func (q *LogQuery) matchesEntry(entry *Entry) bool {
+	return (q.Bucket == 0 || q.Bucket == entry.Bucket) && (q.Action == "" || q.Action == entry.Action) &&
+		(q.Reason == "" || q.Reason == entry.Reason) && strings.HasPrefix(string(entry.Key), string(q.Key))
+}
+
+// mayMatchSlot spares a query the decoding of most slots.
+func (q *LogQuery) mayMatchSlot(contents []byte) bool {
+	return bytes.Contains(contents, []byte(q.Key)) && bytes.Contains(contents, []byte(q.Action)) && bytes.Contains(contents, []byte(q.Reason))
+}
+
+func selectNewest(entries []Entry, limit int) []Entry {
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Time, b.Time) })
+	return slices.Delete(entries, 0, max(len(entries)-limit, 0))
+}
+
+// searchLog reads windows of log, from the newest, until it has query.Limit matches.
+func (d *device) searchLog(log int, query *LogQuery) (entries []Entry, err error) {
+	offset := d.log.getNextOffset(log)
+	for hasMore := true; hasMore && len(entries) < query.Limit && err == nil; offset -= logWindowSize {
+		lower := makeSlotKey(log, offset-logWindowSize)
+		if hasMore = offset > logWindowSize && offset-logWindowSize > d.log.getTrimmedOffset(log); !hasMore {
+			lower = makeKey(logTag, byte(log))
+		}
+		var window []Entry
+		err = d.iterateValues(lower, makeSlotKey(log, offset), func(_, contents []byte) (bool, error) {
+			if !query.mayMatchSlot(contents) {
+				return true, nil
+			}
+			body, err := removeFormatVersion(contents)
+			for len(body) > 0 && err == nil {
+				var entry Entry
+				if body, err = entry.UnmarshalMsg(body); err == nil && query.matchesEntry(&entry) {
+					window = append(window, entry)
+				}
+			}
+			if len(window) >= 2*MaxLogLimit {
+				window = selectNewest(window, query.Limit)
+			}
+			return true, err
+		})
+		entries = selectNewest(append(window, entries...), query.Limit)
+	}
+	return entries, err
+}
+
+func (d *device) queryLogs(query *LogQuery) (page LogPage, err error) {
+	for log := range logCount {
+		entries, err := d.searchLog(log, query)
+		if err != nil {
+			return page, err
+		}
+		page.Entries = append(page.Entries, entries...)
+		// This follows the search, so that it covers a concurrent drop.
+		if page.CompleteSince[log], err = d.readCompleteSince(log); err != nil {
+			return page, err
+		}
+	}
+	return page, nil
+}
+
+// handleQueryLog fails only if it can read no device.
+func (s *Server) handleQueryLog(_ rpc.Peer, query *LogQuery) (*LogPage, error) {
+	if err := query.Validate(); err != nil {
+		return nil, err
+	}
+	pages, errs := make([]LogPage, len(s.devices)), make([]error, len(s.devices))
+	sched.ForEach(s.Runtime, len(pages), len(pages), func(index int) { pages[index], errs[index] = s.devices[index].queryLogs(query) })
+	if !slices.Contains(errs, nil) {
+		return nil, errs[0]
+	}
+	merged := &LogPage{}
+	for index, page := range pages {
+		merged.Entries = selectNewest(append(merged.Entries, page.Entries...), query.Limit)
+		for log, since := range page.CompleteSince {
+			if errs[index] != nil {
+				since = s.Maps.ReferenceTime().UnixMilli()
+			}
+			merged.CompleteSince[log] = max(merged.CompleteSince[log], since)
+		}
+	}
+	return merged, nil
+}

@@ -1,0 +1,132 @@
+package removal
+
+import (
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/storage"
+)
+
+// The logs of a device take at most 1/logCapacityDivisor of it.
+const logCapacityDivisor = 100
+
+// logSizeDivisors holds the share of each log in the byte limit.
+var logSizeDivisors = [logCount]uint64{routineLog: 2, surplusLog: 8, destructiveLog: 4, incidentLog: 8}
+
+// logTrimmer drops the oldest slots of a device's logs, by age and by size.
+type logTrimmer struct {
+	*device
+	nextCheckAt time.Time
+}
+
+func newLogTrimmer(d *device) planner { return &logTrimmer{device: d} }
+
+func readSlotTime(contents []byte) (int64, error) {
+	var first Entry
+	err := decodeValue(contents, &first)
+	return first.Time, err
+}
+
+// iterateExpired visits the slots of log that are beyond a limit, oldest first, until visit returns false.
+func (t *logTrimmer) iterateExpired(m *catalog.Map, log int, visit func(key []byte, slotTime int64) bool) error {
+	status, nextOffset := t.store.Status(), t.log.getNextOffset(log)
+	maxSize := min(uint64(m.Settings.RemovalLogMiB)<<20, status.UsedBytes/logCapacityDivisor+status.FreeBytes/logCapacityDivisor)
+	cutoff := m.TimeGaps.Subtract(t.Maps.ClusterTime(), m.Settings.RemovalLogRetention).UnixMilli()
+	lower := makeKey(logTag, byte(log))
+	if offset := t.log.getTrimmedOffset(log); offset > 0 {
+		lower = makeSlotKey(log, offset)
+	}
+	return t.iterateValues(lower, makeSlotKey(log, nextOffset), func(key, contents []byte) (bool, error) {
+		slotTime, err := readSlotTime(contents)
+		isExpired := slotTime < cutoff || nextOffset-parseSlotOffset(key) > maxSize/logSizeDivisors[log]
+		return err == nil && isExpired && visit(key, slotTime), err
+	})
+}
+
+func (t *logTrimmer) isDue(m *catalog.Map) (isDue bool) {
+	if t.Runtime.Now().Before(t.nextCheckAt) {
+		return false
+	}
+	for log := range logCount {
+		err := t.iterateExpired(m, log, func([]byte, int64) bool {
+			isDue = true
+			return false
+		})
+		if isDue || err != nil {
+			return true
+		}
+	}
+	t.nextCheckAt = t.Runtime.Now().Add(getRetryDelay(m))
+	return false
+}
+
+func (t *logTrimmer) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+	slotCount := 0
+	for log := range logCount {
+		count, err := t.dropSlots(m, log)
+		if err != nil {
+			return err
+		}
+		slotCount, plan.Cost = max(slotCount, count), plan.Cost+count*recordCost
+	}
+	if slotCount < planSize {
+		t.nextCheckAt = t.Runtime.Now().Add(getRetryDelay(m))
+	}
+	return nil
+}
+
+// dropSlots drops up to planSize slots, atomically with the time from which log is still complete.
+func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
+	droppedTime, err := t.readDroppedTime(log)
+	if err != nil {
+		return 0, err
+	}
+	var lastOffset uint64
+	batch := &storage.Batch{UsesReserve: true}
+	err = t.iterateExpired(m, log, func(key []byte, slotTime int64) bool {
+		suffix := key[len(makeKey(logTag)):]
+		if batch.Delete(makeKey(logTag, suffix...)); len(key) != slotKeySize {
+			batch.Delete(makeKey(logHeadTag, suffix...))
+		}
+		count, droppedTime, lastOffset = count+1, max(droppedTime, slotTime), parseSlotOffset(key)
+		return count < planSize
+	})
+	if err != nil || count == 0 {
+		return 0, err
+	}
+	batch.Set(makeKey(logDroppedTag, byte(log)), msgp.AppendInt64([]byte{formatVersion}, droppedTime))
+	if err := storage.CommitAndWait(t.Runtime, t.store, batch); err != nil {
+		return 0, err
+	}
+	t.log.setTrimmedOffset(log, lastOffset)
+	return count, nil
+}
+
+func (d *device) readDroppedTime(log int) (int64, error) {
+	encoded, err := d.store.Get(makeKey(logDroppedTag, byte(log)))
+	if encoded == nil || err != nil {
+		return 0, err
+	}
+	body, err := removeFormatVersion(encoded)
+	if err != nil {
+		return 0, err
+	}
+	droppedTime, _, err := msgp.ReadInt64Bytes(body)
+	return droppedTime, err
+}
+
+// readCompleteSince returns an element of LogPage.CompleteSince.
+func (d *device) readCompleteSince(log int) (since int64, err error) {
+	// Numbered slots were circular, so nothing is known of the time before the first one.
+	err = d.iterateValues(makeKey(logTag, byte(log)), makeSlotKey(log, 0), func(_, contents []byte) (_ bool, err error) {
+		since, err = readSlotTime(contents)
+		return false, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	droppedTime, err := d.readDroppedTime(log)
+	return max(since, droppedTime), err
+}

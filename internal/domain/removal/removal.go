@@ -1,0 +1,213 @@
+package removal
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// A planner adds nothing to a Plan that has reached planSize candidates or planTargetCount targets.
+	planSize        = 4096
+	planTargetCount = 256
+	// maxCandidateCount is the limit of a Request.
+	maxCandidateCount   = 1 << 16
+	evidenceConcurrency = 8
+	commitConcurrency   = 32
+)
+
+// removal is the execution of one Request.
+type removal struct {
+	*Server
+	request *Request
+	// m is the Map with which all evidence is judged.
+	m *catalog.Map
+	// clusterTime was read before m, which therefore has all of its time gaps.
+	clusterTime time.Time
+	// retired and abandoned are those of the pendingPlan.
+	retired   map[blob.ID]struct{}
+	abandoned map[blob.ID]bool
+	// workDeadline and copyCount bound the collection of evidence.
+	workDeadline time.Time
+	copyCount    atomic.Int64
+
+	mutex  sync.Mutex
+	result Result
+	// entries holds what no commit has written to the log.
+	entries []Entry
+	// unsettled holds the partitions whose candidates need another attempt.
+	unsettled map[ring.PartitionID]bool
+	// failedBuckets holds the buckets whose versions need another attempt, with true after a refused permit.
+	failedBuckets map[catalog.BucketID]bool
+}
+
+func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error) {
+	clusterTime := s.Maps.ClusterTime()
+	r := &removal{
+		Server: s, request: request, clusterTime: clusterTime, m: s.LearnFromRoute(rpc.Peer{}, catalog.Route{Revision: request.Revision}),
+		unsettled: map[ring.PartitionID]bool{}, failedBuckets: map[catalog.BucketID]bool{},
+	}
+	defer func() { s.writeLog(r.entries) }()
+	if err := r.checkRequest(caller); err != nil {
+		return nil, r.refuse(Entry{}, err)
+	}
+	j, err := s.lockJob(request.Plan.Job)
+	if err != nil {
+		return nil, err
+	}
+	defer j.lock.Release(1)
+	if j.execute == nil {
+		return nil, r.refuse(Entry{}, rpc.Errorf(rpc.CodeInvalid, "job=%s removes nothing", j.name))
+	}
+	pending := j.pending
+	isPending := pending != nil && pending.ID == request.Plan.ID
+	if r.workDeadline = s.Runtime.Now().Add(workTimeout); isPending {
+		r.retired, r.abandoned = pending.retired, pending.abandoned
+	}
+	if err = j.execute(r); err == nil && isPending {
+		if j.pending = nil; pending.finish != nil {
+			err = pending.finish(r)
+		}
+	}
+	return &r.result, err
+}
+
+func (r *removal) checkRequest(caller rpc.Peer) error {
+	if count := r.request.Plan.CountCandidates(); count > maxCandidateCount {
+		return rpc.Errorf(rpc.CodeInvalid, "candidate_count=%d exceeds %d", count, maxCandidateCount)
+	}
+	return cmp.Or(checkCaller(caller, r.node, r.IsSubstitute(caller)), checkLeaseOwner(r.request.Lease, ring.NodeID(caller.ID)),
+		checkRequestEpoch(r.m, r.request.Epoch))
+}
+
+func makeEpochError(kind string, m *catalog.Map, epoch ring.Epoch) error {
+	return &rpc.Error{Code: rpc.CodeStaleMap, Message: fmt.Sprintf("%s_epoch=%d differs from ring_epoch=%d", kind, epoch, m.Epoch), Revision: uint64(m.Revision)}
+}
+
+// checkTarget refuses a target that is misrouted or moving.
+func (r *removal) checkTarget(target Target) (*device, ring.Placement, error) {
+	d, placement, err := r.resolveTarget(r.m, target)
+	if err = cmp.Or(err, checkNotJoint(placement)); err != nil {
+		r.markUnsettled(target.Partition)
+		return nil, placement, r.refuse(Entry{Device: target.Device, Partition: target.Partition}, err)
+	}
+	return d, placement, nil
+}
+
+func (s *Server) resolveTarget(m *catalog.Map, target Target) (*device, ring.Placement, error) {
+	placement, found := m.FindPlacement(target.Partition)
+	index := slices.IndexFunc(s.devices, func(d *device) bool { return d.id == target.Device })
+	if !found || index < 0 {
+		return nil, placement, rpc.Errorf(rpc.CodeInvalid, "node_id=%d has no partition=%v on device=%d", s.node, target.Partition, target.Device)
+	}
+	for _, name := range target.Blobs {
+		if err := checkOwner(m, target.Partition, name.Owner); err != nil {
+			return nil, placement, err
+		}
+	}
+	return s.devices[index], placement, nil
+}
+
+// bucketVolumes holds the ObjectCount and ByteCount of what a batch removes from each bucket.
+type bucketVolumes map[catalog.BucketID]controlapi.BucketRemoval
+
+func (v bucketVolumes) addObject(bucket catalog.BucketID, size int64) {
+	v[bucket] = controlapi.BucketRemoval{ObjectCount: v[bucket].ObjectCount + 1, ByteCount: v[bucket].ByteCount + uint64(max(size, 0))}
+}
+
+// withPermit runs commit under a permit for volumes, unless that is empty.
+func (r *removal) withPermit(class controlapi.RemovalClass, volumes bucketVolumes, commit func(controlapi.Permit) error) error {
+	if len(volumes) == 0 {
+		return nil
+	}
+	request := controlapi.PermitRequest{Epoch: r.request.Epoch, Lease: r.request.Lease, ClusterTime: r.Maps.ClusterTime().UnixMilli()}
+	for _, bucket := range slices.Sorted(maps.Keys(volumes)) {
+		removed := volumes[bucket]
+		removed.Bucket, removed.Revision, removed.Class = bucket, r.m.Revision, class
+		request.Removals = append(request.Removals, removed)
+	}
+	permit, err := r.requestPermit(request)
+	if err != nil {
+		return err
+	}
+	defer r.Controller.ReturnPermit(permit)
+	return commit(permit)
+}
+
+// requestPermit logs a refusal, but does not report it, because the controller has counted it.
+func (r *removal) requestPermit(request controlapi.PermitRequest) (controlapi.Permit, error) {
+	permit, err := r.Controller.RequestPermit(request)
+	if r.LearnFromError(rpc.Peer{}, err); isRefusal(err) {
+		entry := Entry{Action: ActionRefused, Detail: "the controller refused the permit: " + err.Error()}
+		if len(request.Removals) == 1 {
+			entry.Bucket = request.Removals[0].Bucket
+		}
+		r.addEntry(entry)
+	}
+	return permit, err
+}
+
+func isRefusal(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeStaleMap || code == rpc.CodeConflict || code == rpc.CodeInvalid
+}
+
+// checkCommit runs atomically with a commit, and never blocks.
+func (r *removal) checkCommit(permit controlapi.Permit) error {
+	m := r.Maps.Current()
+	return cmp.Or(checkCommitEpoch(m, r.request.Epoch), checkNotPaused(m), checkPermitIsLive(permit, r.Runtime.Now()))
+}
+
+// refuse logs and reports a refusal by this node, and returns its cause.
+func (r *removal) refuse(entry Entry, cause error) error {
+	r.recordRefusal(entry, cause)
+	return cause
+}
+
+func (r *removal) recordRefusal(entry Entry, cause error) {
+	entry.Action, entry.Detail = ActionRefused, cause.Error()
+	r.addEntry(entry)
+	r.reportRefusals(1)
+}
+
+// completeEntry adds the terms of the Request.
+func (r *removal) completeEntry(entry Entry) Entry {
+	entry.Epoch, entry.LeaseToken = r.request.Epoch, r.request.Lease.Token
+	entry.Reason = cmp.Or(entry.Reason, Reason(r.request.Plan.Job))
+	return entry
+}
+
+func (r *removal) addEntry(entry Entry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.entries = append(r.entries, r.completeEntry(entry))
+	switch entry.Action {
+	case ActionRefused:
+		r.result.RefusedCount++
+	case ActionTrashed, ActionRemoved:
+		r.result.RemovedCount++
+	}
+}
+
+func (r *removal) addToResult(removedCount, cost int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.RemovedCount += removedCount
+	r.result.Cost += cost
+}
+
+func (r *removal) markUnsettled(partition ring.PartitionID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unsettled[partition] = true
+}

@@ -1,0 +1,301 @@
+package removal
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// maxQueueSize bounds the memory of a nameQueue.
+	maxQueueSize       = 32 << 20
+	nameOverheadSize   = 48
+	forwardConcurrency = 16
+	// maxForwardSize bounds the names of one round of forwarding, in bytes.
+	maxForwardSize = 2 << 20
+	// garbageBatchesPerInterval is the number of batches above which a device lets them accumulate for longer.
+	garbageBatchesPerInterval = 1024
+	// A paced Plan takes 1/pacedPlanCount of the batches, and at least minPacedBatchCount.
+	pacedPlanCount     = 16
+	minPacedBatchCount = 32
+	// pressureBatchDelay is the longest time for which retirements accumulate under disk pressure.
+	pressureBatchDelay = 500 * time.Millisecond
+	// urgentBatchDelay lets the last extents of a failed upload arrive.
+	urgentBatchDelay = 2 * time.Second
+)
+
+// nameQueue collects names by partition, so that one read of records covers many. Beyond maxQueueSize it
+// remembers only the partition.
+type nameQueue struct {
+	mutex sync.Mutex
+	// batches is ordered by since. open holds the batch to which each partition appends.
+	batches []*nameBatch
+	open    map[ring.PartitionID]*nameBatch
+	size    int
+}
+
+type nameBatch struct {
+	partition     ring.PartitionID
+	since         time.Time
+	names         []blob.Name
+	size          int
+	hasOverflowed bool
+}
+
+func (q *nameQueue) addNames(partition ring.PartitionID, now time.Time, names ...blob.Name) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.open == nil {
+		q.open = map[ring.PartitionID]*nameBatch{}
+	}
+	batch := q.open[partition]
+	for _, name := range names {
+		if batch == nil || len(batch.names) == blob.MaxQueryLength {
+			batch = &nameBatch{partition: partition, since: now}
+			q.open[partition], q.batches = batch, append(q.batches, batch)
+		}
+		if size := len(name.Owner) + nameOverheadSize; q.size < maxQueueSize {
+			batch.names, batch.size, q.size = append(batch.names, name), batch.size+size, q.size+size
+		} else {
+			batch.hasOverflowed = true
+		}
+	}
+}
+
+// isDue reports whether a batch was started by cutoff, or the queue is a quarter full.
+func (q *nameQueue) isDue(cutoff time.Time) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.batches) > 0 && (!q.batches[0].since.After(cutoff) || q.size >= maxQueueSize/4)
+}
+
+func (q *nameQueue) countBatches() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.batches)
+}
+
+// popBatch returns nil unless the queue is due. A queue has one consumer.
+func (q *nameQueue) popBatch(cutoff time.Time) *nameBatch {
+	if !q.isDue(cutoff) {
+		return nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch := q.batches[0]
+	q.batches[0], q.batches, q.size = nil, q.batches[1:], q.size-batch.size
+	if q.open[batch.partition] == batch {
+		delete(q.open, batch.partition)
+	}
+	return batch
+}
+
+// recordRetirement is register.Server.OnRetirement.
+func (s *Server) recordRetirement(partition ring.PartitionID, key catalog.Key, retired []blob.ID, retiresUnlisted bool) {
+	now, owner := s.Runtime.Now(), key.Owner()
+	for _, id := range retired {
+		s.retirements.addNames(partition, now, blob.Name{Owner: owner, ID: id})
+	}
+	if retiresUnlisted {
+		s.retirements.addNames(partition, now, blob.Name{Owner: owner})
+		s.closedUploads.addNames(partition, now, blob.Name{Owner: owner})
+	}
+}
+
+// recordAbandonment makes a streamed blob urgent, because it may have filled the primaries and then the handoffs.
+func (s *Server) recordAbandonment(partition ring.PartitionID, name blob.Name, class blob.Class) {
+	queue := &s.retirements
+	if class == blob.Streamed {
+		queue = &s.abandonments
+	}
+	queue.addNames(partition, s.Runtime.Now(), name)
+}
+
+// makeBatchCutoff returns the start of the newest batch that has accumulated for long enough.
+func (s *Server) makeBatchCutoff(delay time.Duration) time.Time {
+	if slices.ContainsFunc(s.devices, (*device).isUnderPressure) {
+		delay = min(delay, pressureBatchDelay)
+	}
+	return s.Runtime.Now().Add(-delay)
+}
+
+// forwarder sends the retirements of the local coordinators to the devices that may hold the blobs.
+type forwarder struct {
+	*Server
+	// missed holds the partitions in which each device has missed retirements.
+	missed  map[ring.DeviceID]map[ring.PartitionID]struct{}
+	retryAt time.Time
+}
+
+func newForwarder(s *Server) planner {
+	return &forwarder{Server: s, missed: map[ring.DeviceID]map[ring.PartitionID]struct{}{}}
+}
+
+func (f *forwarder) listReturnedDevices(m *catalog.Map) []ring.DeviceID {
+	if f.Runtime.Now().Before(f.retryAt) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.missed)), func(id ring.DeviceID) bool { return !f.IsReachable(m, id) })
+}
+
+func (f *forwarder) isDue(m *catalog.Map) bool {
+	return f.retirements.isDue(f.makeBatchCutoff(m.Settings.CheckpointInterval/4)) || f.abandonments.isDue(f.Runtime.Now()) ||
+		len(f.listReturnedDevices(m)) > 0
+}
+
+func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+	messages := map[ring.DeviceID][]Target{}
+	for _, id := range f.listReturnedDevices(m) {
+		for _, partition := range slices.Sorted(maps.Keys(f.missed[id])) {
+			messages[id] = append(messages[id], Target{Device: id, Partition: partition})
+		}
+		delete(f.missed, id)
+	}
+	f.forwardQueue(m, plan, &f.abandonments, map[ring.DeviceID][]Target{})
+	f.forwardQueue(m, plan, &f.retirements, messages)
+	return nil
+}
+
+// forwardQueue sends messages and the names of queue.
+func (f *forwarder) forwardQueue(m *catalog.Map, plan *pendingPlan, queue *nameQueue, messages map[ring.DeviceID][]Target) {
+	isUrgent := queue == &f.abandonments
+	for now := f.Runtime.Now(); plan.Cost < maxForwardSize; {
+		batch := queue.popBatch(now)
+		if batch == nil {
+			break
+		}
+		if plan.Cost += batch.size; batch.hasOverflowed {
+			batch.names = nil
+		}
+		for _, id := range f.listHolders(m, batch.partition, isUrgent) {
+			messages[id] = append(messages[id], Target{id, batch.partition, batch.names})
+		}
+	}
+	f.sendMessages(m, messages, isUrgent)
+}
+
+// listHolders omits the handoffs of a healthy partition, which inspect all of their copies anyway, unless isUrgent.
+func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID, isUrgent bool) ring.List {
+	placement, _ := m.FindPlacement(partition)
+	if isUrgent || placement.IsJoint() || !f.areBlobPrimariesReachable(m, placement) {
+		return placement.Devices()
+	}
+	return placement.BlobPrimaries()
+}
+
+func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Target, isUrgent bool) {
+	ids := slices.Sorted(maps.Keys(messages))
+	unsent := make([][]Target, len(ids))
+	sched.ForEach(f.Runtime, len(ids), forwardConcurrency, func(index int) {
+		client, targets := Client{f.Environment, m.FindDevice(ids[index]).Node}, messages[ids[index]]
+		for len(targets) > 0 && f.IsReachable(m, ids[index]) {
+			count := min(len(targets), planSize)
+			list := &retirementList{Targets: targets[:count], IsUrgent: isUrgent}
+			if _, err := callNode(client, retirementsMethod, list, queryTimeout); err != nil {
+				break
+			}
+			targets = targets[count:]
+		}
+		unsent[index] = targets
+	})
+	for _, target := range slices.Concat(unsent...) {
+		if f.missed[target.Device] == nil {
+			f.missed[target.Device], f.retryAt = map[ring.PartitionID]struct{}{}, f.Runtime.Now().Add(getRetryDelay(m))
+		}
+		f.missed[target.Device][target.Partition] = struct{}{}
+	}
+}
+
+func (s *Server) handleRetirements(_ rpc.Peer, list *retirementList) (*rpc.Empty, error) {
+	m, now := s.Maps.Current(), s.Runtime.Now()
+	for _, target := range list.Targets {
+		switch d, _, err := s.resolveTarget(m, target); {
+		case err != nil:
+			return nil, err
+		case len(target.Blobs) == 0:
+			d.markPartition(target.Partition)
+		case list.IsUrgent:
+			d.urgentGarbage.addNames(target.Partition, now, target.Blobs...)
+		default:
+			d.garbage.addNames(target.Partition, now, target.Blobs...)
+		}
+	}
+	return &rpc.Empty{}, nil
+}
+
+// garbagePlanner plans the blobs that coordinators have named, so its cost follows the changes. Batches
+// that began together are due together, on all devices, so it spreads them over a second batch delay.
+type garbagePlanner struct {
+	*device
+	nextPlanAt time.Time
+}
+
+func newGarbagePlanner(d *device) planner { return &garbagePlanner{device: d} }
+
+func (p *garbagePlanner) getBatchDelay(m *catalog.Map) time.Duration {
+	return m.Settings.ScaleCheckpointInterval(p.garbage.countBatches(), garbageBatchesPerInterval)
+}
+
+// isOverdue lifts the pacing, also under disk pressure and when the queue is a quarter full.
+func (p *garbagePlanner) isOverdue(m *catalog.Map) bool {
+	return p.garbage.isDue(p.makeBatchCutoff(2 * p.getBatchDelay(m)))
+}
+
+func (p *garbagePlanner) isDue(m *catalog.Map) bool {
+	if p.urgentGarbage.isDue(p.makeBatchCutoff(urgentBatchDelay)) {
+		return true
+	}
+	return p.isOverdue(m) || !p.Runtime.Now().Before(p.nextPlanAt) && p.garbage.isDue(p.makeBatchCutoff(p.getBatchDelay(m)))
+}
+
+func (p *garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+	plan.retired, plan.finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
+	queue, cutoff, pacedCount := &p.urgentGarbage, p.makeBatchCutoff(urgentBatchDelay), planTargetCount
+	if !queue.isDue(cutoff) {
+		// Taking younger batches too keeps the permits few.
+		queue, cutoff = &p.garbage, p.makeBatchCutoff(p.getBatchDelay(m)*3/4)
+		pacedCount = max(p.garbage.countBatches()/pacedPlanCount, minPacedBatchCount)
+		p.nextPlanAt = p.Runtime.Now().Add(p.getBatchDelay(m) / (2 * pacedPlanCount))
+	}
+	for nameCount := 0; nameCount < planSize && len(plan.Targets) < planTargetCount && (len(plan.Targets) < pacedCount || p.isOverdue(m)); {
+		batch := queue.popBatch(cutoff)
+		if batch == nil {
+			break
+		}
+		placement, _ := m.FindPlacement(batch.partition)
+		names, isComplete := p.expandNames(batch, plan.retired)
+		if !isComplete || placement.IsJoint() {
+			p.markPartition(batch.partition)
+		} else if len(names) > 0 {
+			plan.Targets = append(plan.Targets, Target{p.id, batch.partition, names})
+		}
+		nameCount += len(names)
+	}
+	return nil
+}
+
+// expandNames replaces each zero ID by the blobs of its owner outside the trash, and adds the other IDs to retired.
+func (p *garbagePlanner) expandNames(batch *nameBatch, retired map[blob.ID]struct{}) (names []blob.Name, isComplete bool) {
+	slices.SortFunc(batch.names, blob.CompareNames)
+	for _, name := range slices.Compact(batch.names) {
+		if name.ID != (blob.ID{}) {
+			names, retired[name.ID] = append(names, name), struct{}{}
+			continue
+		}
+		err := p.copies.ScanCopies(batch.partition, name.Owner, name.Owner.PrefixEnd(), func(info blob.CopyInfo) bool {
+			names = appendUntrashedName(names, &info)
+			return len(names) < planSize
+		})
+		if err != nil || len(names) >= planSize {
+			return names, false
+		}
+	}
+	return names, !batch.hasOverflowed
+}

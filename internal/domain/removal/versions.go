@@ -1,0 +1,182 @@
+package removal
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// versionBatchSize is the number of updates under one permit.
+	versionBatchSize = 256
+	// updateCost is the number of bytes that the throttle charges for one update.
+	updateCost = 32 << 10
+	// scheduledDayCount is the number of lifecycle days after its due time in which an expiry is on schedule.
+	scheduledDayCount = 2
+)
+
+// versionBatch holds removals of one bucket and class, so that a tripped breaker stops no other tenant.
+type versionBatch struct {
+	bucket   catalog.BucketID
+	class    controlapi.RemovalClass
+	removals []object.Removal
+}
+
+// classifyKind returns 0 for an unknown kind.
+func classifyKind(kind object.RemovalKind) controlapi.RemovalClass {
+	switch kind {
+	case object.ExpireVersion, object.ExpireUpload:
+		return controlapi.RemovalExpiry
+	case object.PurgeVersion, object.PurgeUpload:
+		return controlapi.RemovalPurge
+	case object.ClearPart:
+		return controlapi.RemovalRedundant
+	case object.EmptyTrash:
+		return controlapi.RemovalTrash
+	}
+	return 0
+}
+
+// classifyRemoval tells a rule's daily work from a backlog, such as a new rule finds. The coordinator refuses a
+// removal whose DueAt or Size would mislead the breakers.
+func (r *removal) classifyRemoval(planned object.Removal) controlapi.RemovalClass {
+	class := classifyKind(planned.Kind)
+	if class == controlapi.RemovalExpiry && r.clusterTime.Sub(time.UnixMilli(planned.DueAt)) < scheduledDayCount*r.m.Settings.LifecycleDay {
+		return controlapi.RemovalScheduledExpiry
+	}
+	return class
+}
+
+// removeVersions issues updates. Their evidence and commit are in package object, at the coordinator.
+func (r *removal) removeVersions() error {
+	var batches []versionBatch
+	for _, planned := range r.request.Plan.Versions {
+		if err := r.checkVersion(planned); err != nil {
+			r.recordRefusal(Entry{Reason: Reason(planned.Kind.String()), Key: planned.Key}, err)
+			continue
+		}
+		bucket, class := planned.Key.Bucket(), r.classifyRemoval(planned)
+		index := slices.IndexFunc(batches, func(b versionBatch) bool {
+			return b.bucket == bucket && b.class == class && len(b.removals) < versionBatchSize
+		})
+		if index < 0 {
+			index, batches = len(batches), append(batches, versionBatch{bucket: bucket, class: class})
+		}
+		batches[index].removals = append(batches[index].removals, planned)
+	}
+	for _, batch := range batches {
+		if isRefused := r.failedBuckets[batch.bucket]; isRefused {
+			continue
+		}
+		volumes := bucketVolumes{}
+		for _, planned := range batch.removals {
+			volumes.addObject(batch.bucket, planned.Size)
+		}
+		err := r.withPermit(batch.class, volumes, func(permit controlapi.Permit) error {
+			return r.executeLoggedBatch(batch, permit)
+		})
+		if err != nil {
+			r.failedBuckets[batch.bucket] = rpc.GetCode(err) == rpc.CodeConflict
+		}
+	}
+	return nil
+}
+
+func (r *removal) checkVersion(planned object.Removal) error {
+	placement, err := r.m.Locate(planned.Key)
+	if err != nil {
+		return err
+	}
+	switch classifyKind(planned.Kind) {
+	case 0:
+		return rpc.Errorf(rpc.CodeInvalid, "unknown kind=%v", planned.Kind)
+	case controlapi.RemovalPurge:
+		err = checkPurgeIsDue(r.m.FindBucket(planned.Key.Bucket()), r.Maps.ClusterTime())
+	}
+	if err = cmp.Or(err, checkOwner(r.m, placement.Partition, planned.Key.Owner()), checkNotJoint(placement)); err != nil {
+		r.failedBuckets[planned.Key.Bucket()] = false
+	}
+	return err
+}
+
+// executeLoggedBatch logs each removal as ActionUnknown before it starts, and then with its outcome.
+func (r *removal) executeLoggedBatch(batch versionBatch, permit controlapi.Permit) error {
+	entries := make([]Entry, len(batch.removals))
+	for index, planned := range batch.removals {
+		entries[index] = r.completeEntry(r.makeVersionEntry(planned))
+		entries[index].Action = ActionUnknown
+	}
+	intent, err := r.writeIntent(entries)
+	if err != nil {
+		return err
+	}
+	firstIndex := len(r.entries)
+	// After a failure, handleRemove stores the outcomes on another device.
+	if r.executeBatch(batch, permit); intent.replaceEntries(r.entries[firstIndex:]) == nil {
+		r.entries = r.entries[:firstIndex]
+	}
+	return nil
+}
+
+// executeBatch applies the removals of one key in order, and those of different keys concurrently.
+func (r *removal) executeBatch(batch versionBatch, permit controlapi.Permit) {
+	var runs [][]object.Removal
+	for start, end := 0, 1; start < len(batch.removals); end++ {
+		if end == len(batch.removals) || batch.removals[end].Key != batch.removals[start].Key {
+			runs, start = append(runs, batch.removals[start:end]), end
+		}
+	}
+	// The reference time is read first, so a pause between the two clocks shortens the permit.
+	referenceTime := r.Maps.ReferenceTime()
+	expiresAt := referenceTime.Add(permit.Deadline.Sub(r.Runtime.Now()))
+	terms := object.Permit{Epoch: r.request.Epoch, Revision: r.m.FindBucket(batch.bucket).Revision, ExpiresAt: expiresAt.UnixMilli()}
+	terms.ClusterTime = r.Maps.ClusterTime().UnixMilli()
+	err := sched.TryEach(r.Runtime, len(runs), commitConcurrency, func(index int) error {
+		for _, planned := range runs[index] {
+			if err := r.executeVersion(planned, permit, terms); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if r.addToResult(0, len(batch.removals)*updateCost); err != nil {
+		r.failedBuckets[batch.bucket] = false
+	}
+}
+
+func (r *removal) makeVersionEntry(planned object.Removal) Entry {
+	revision := r.m.FindBucket(planned.Key.Bucket()).Revision
+	entry := Entry{Action: ActionRemoved, Reason: Reason(planned.Kind.String()), Key: planned.Key, Detail: fmt.Sprintf("bucket_revision=%d", revision)}
+	switch planned.Kind {
+	case object.ExpireVersion, object.PurgeVersion:
+		entry.Action, entry.Detail = ActionTrashed, fmt.Sprintf("version_id=%s size=%d %s", planned.VersionID, planned.Size, entry.Detail)
+	case object.ExpireUpload, object.PurgeUpload:
+		entry.Detail = fmt.Sprintf("upload_id=%s %s", object.FormatUploadID(planned.Upload), entry.Detail)
+	}
+	if planned.RuleID != "" {
+		entry.Detail += fmt.Sprintf(" rule_id=%q", planned.RuleID)
+	}
+	return entry
+}
+
+func (r *removal) executeVersion(planned object.Removal, permit controlapi.Permit, terms object.Permit) error {
+	entry := r.makeVersionEntry(planned)
+	if err := r.checkCommit(permit); err != nil {
+		return r.refuse(entry, err)
+	}
+	err := r.Objects.ExecuteRemoval(planned, terms)
+	if code := object.GetCode(err); code != "" && code.HTTPStatus() < 500 {
+		return r.refuse(entry, err)
+	} else if err != nil {
+		entry.Action, entry.Detail = ActionUnknown, entry.Detail+": "+err.Error()
+	}
+	r.addEntry(entry)
+	return err
+}

@@ -1,0 +1,107 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// Client is a daemon's access to the Server of a node for which it works. Every call is idempotent and makes one attempt.
+type Client struct {
+	Environment catalog.Environment
+	Node        ring.NodeID
+}
+
+func callNode[Request, Reply rpc.Message](c Client, method *rpc.Method[Request, Reply], request Request) (Reply, error) {
+	runtime := c.Environment.Runtime
+	return method.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), request, runtime.Now().Add(callTimeout))
+}
+
+// LoadProgress returns the stored entries of policy, and a non-zero token for SaveProgress.
+func (c Client) LoadProgress(policy ring.Policy) (entries []Progress, token uint64, err error) {
+	for lower := ring.MakePartitionID(policy, 0); ; lower = entries[len(entries)-1].Partition + 1 {
+		page, err := callNode(c, loadProgressMethod, &loadRequest{lower})
+		if err != nil {
+			return nil, 0, err
+		}
+		if entries = append(entries, page.Entries...); len(page.Entries) < maxListLength {
+			return entries, page.Token, nil
+		}
+	}
+}
+
+// SaveProgress stores entries durably, unless a later LoadProgress has replaced token.
+func (c Client) SaveProgress(entries []Progress, token uint64) error {
+	for batch := range slices.Chunk(entries, maxListLength) {
+		if _, err := callNode(c, saveProgressMethod, &progressList{batch, token}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CountClientRequests returns the number of requests that the node has served for clients since its start.
+func (c Client) CountClientRequests() (uint64, error) {
+	runtime := c.Environment.Runtime
+	reply, err := countRequestsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), &rpc.Empty{}, runtime.Now().Add(countTimeout))
+	if err != nil {
+		return 0, err
+	}
+	return reply.Count, nil
+}
+
+// FinishMoves asks the node to verify joint placements of one policy and to report the complete ones to the
+// controller. The caller repeats it for as long as they stay joint.
+func (c Client) FinishMoves(moves []controlapi.PartitionEpoch) (firstErr error) {
+	for batch := range slices.Chunk(moves, maxListLength) {
+		_, err := callNode(c, finishMovesMethod, &movesRequest{batch})
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// FinishDrains asks the node to report those of its devices that hold nothing that the cluster needs.
+// The caller repeats it for as long as IsDraining holds for one of them.
+func (c Client) FinishDrains() error {
+	_, err := callNode(c, finishDrainsMethod, &rpc.Empty{})
+	return err
+}
+
+// ExchangeSurveys passes exchange on to the controllers, unless a later LoadProgress of policy has replaced token.
+func (c Client) ExchangeSurveys(policy ring.Policy, token uint64, exchange controlapi.SurveyExchange) ([]controlapi.Survey, error) {
+	reply, err := callNode(c, surveysMethod, &surveyRequest{Policy: policy, Token: token, Exchange: exchange})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Surveys, nil
+}
+
+// ReportInspection states that the changes of policy have been inspected after every device event up to revision.
+func (c Client) ReportInspection(policy ring.Policy, revision catalog.Revision) error {
+	_, err := callNode(c, inspectionMethod, &inspectionReport{Policy: policy, Revision: revision})
+	return err
+}
+
+// PollAssignments tells the node that the daemon runs with roles, and works for assignedCount nodes besides its own.
+func (c Client) PollAssignments(roles []string, assignedCount int) (*Assignments, error) {
+	runtime, poll := c.Environment.Runtime, &assignmentPoll{Roles: roles, AssignedCount: assignedCount}
+	return assignmentsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), poll, runtime.Now().Add(DaemonPollInterval))
+}
+
+// ListDegradedPartitions returns the partitions in which the node's daemon has left degraded or lost objects. It requires
+// the administrator's role.
+func (c Client) ListDegradedPartitions() (partitions []ring.PartitionID, err error) {
+	for lower := ring.PartitionID(0); ; lower = partitions[len(partitions)-1] + 1 {
+		page, err := callNode(c, degradedMethod, &loadRequest{Lower: lower})
+		if err != nil {
+			return nil, err
+		}
+		if partitions = append(partitions, page.Partitions...); len(page.Partitions) < maxListLength {
+			return partitions, nil
+		}
+	}
+}

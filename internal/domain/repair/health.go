@@ -1,0 +1,78 @@
+package repair
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+)
+
+// Health classifies the copies of an object. A higher value is worse.
+type Health uint8
+
+// The values of Health.
+const (
+	// Complete means that every primary holds its copy.
+	Complete Health = iota
+	// Misplaced means that all 3 or 12 copies exist, but some only on handoffs.
+	Misplaced
+	// Degraded means that the object is readable, but some copy is missing, corrupt or unreachable.
+	Degraded
+	// Unavailable means that the object is unreadable until silent devices return.
+	Unavailable
+	// Lost means that the object stays unreadable even if every silent device returns with a copy.
+	Lost
+)
+
+func (h Health) String() string {
+	return [...]string{"complete", "misplaced", "degraded", "unavailable", "lost"}[h]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Health) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// Object holds the copies of the blobs that the chosen record of one key references.
+type Object struct {
+	Key catalog.Key
+	// Record is nil for an absent key.
+	Record *register.Record
+	Blobs  []*blob.Status
+	// Err is set if Blobs is partial, because a manifest, page or part record was unreadable.
+	Err error
+	// unreadable is object.References.Unreadable.
+	unreadable []blob.ID
+}
+
+// ComputeHealth returns the Health of the worst blob.
+func (o *Object) ComputeHealth(m *catalog.Map) Health {
+	health := Complete
+	if o.Err != nil {
+		health = Unavailable
+	}
+	for _, status := range o.Blobs {
+		health = max(health, computeBlobHealth(m, status))
+	}
+	return health
+}
+
+func computeBlobHealth(m *catalog.Map, status *blob.Status) Health {
+	if status.IsComplete() {
+		return Complete
+	}
+	if status.IsFullyRedundant() {
+		return Misplaced
+	}
+	margin := status.ComputeMargin()
+	if margin >= 0 {
+		return Degraded
+	}
+	for _, id := range status.SilentDevices {
+		// Only an administrator's removal of a dead device rules out its return.
+		if device := m.FindDevice(id); device != nil && (!device.IsRemoved || !m.IsDeviceDown(id)) {
+			margin++
+		}
+	}
+	if margin >= 0 {
+		return Unavailable
+	}
+	return Lost
+}

@@ -1,0 +1,226 @@
+// Package repair compares the copies on the devices with the blobs that chosen records reference,
+// and adds the missing ones. It removes nothing.
+//
+// Inspector runs in any process. Server runs in a node: it establishes the facts on which the
+// controller finishes moves and drains, and stores the repair progress of the node's daemon.
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// PageLength is the number of records in one read.
+	PageLength = 256
+	// A batch of objects ends at maxBatchBlobCount blobs, which bounds the memory of a survey.
+	maxBatchBlobCount = 4096
+	surveyTimeout     = 5 * time.Second
+	// verifyTimeout covers reading one page of an inventory from a slow disk.
+	verifyTimeout = time.Minute
+	// The blobs of a batch are on the same devices, so concurrent repairs share system calls and syncs.
+	maxRepairConcurrency = 128
+	// repairMemoryLimit bounds the extents that all repairs of one Inspector hold.
+	repairMemoryLimit = 32 << 20
+	minRepairWeight   = 32 << 10
+	maxRepairWeight   = 8 << 20
+)
+
+// FirstCursor is the cursor of the first page of a partition.
+var FirstCursor, _ = catalog.MakeObjectRange(0)
+
+// Depth selects how much an inspection reads.
+type Depth uint8
+
+// The values of Depth.
+const (
+	// ReadIndexes reads no blob contents, and asks handoffs only about incomplete blobs.
+	ReadIndexes Depth = iota
+	// ReadContents checks every copy on every listed device against the digest from its upload.
+	ReadContents
+)
+
+// Inspector surveys and repairs objects through RPCs. It is safe for concurrent use.
+type Inspector struct {
+	environment  catalog.Environment
+	records      *register.Client
+	blobs        *blob.Client
+	objects      *object.Service
+	repairMemory *sched.Semaphore
+}
+
+// NewInspector returns an Inspector that starts no task while it is idle.
+func NewInspector(environment catalog.Environment, records *register.Client, blobs *blob.Client, objects *object.Service) *Inspector {
+	return &Inspector{environment, records, blobs, objects, sched.NewSemaphore(environment.Runtime, repairMemoryLimit)}
+}
+
+// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys.
+func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, depth Depth, visit func([]Object)) error {
+	var owners []catalog.Key
+	for _, key := range keys {
+		if kind := key.Kind(); kind == catalog.KindObject || kind == catalog.KindPart {
+			owners = append(owners, key.Owner())
+		}
+	}
+	slices.Sort(owners)
+	for batch := range slices.Chunk(slices.Compact(owners), PageLength) {
+		entries, err := i.records.ReadBatch(placement.Partition, batch, register.ReadOptions{})
+		if err == nil {
+			err = i.inspectEntries(placement, entries, depth, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// InspectPage passes the live objects among the next PageLength records to visit, in batches. next is
+// empty after the last page.
+func (i *Inspector) InspectPage(placement ring.Placement, cursor catalog.Key, depth Depth, visit func([]Object)) (next catalog.Key, err error) {
+	entries, next, err := i.records.Scan(placement.Partition, cursor, "", PageLength, register.ReadOptions{})
+	if err == nil {
+		entries = slices.DeleteFunc(entries, func(entry register.Entry) bool {
+			return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive()
+		})
+		err = i.inspectEntries(placement, entries, depth, visit)
+	}
+	if err != nil {
+		return cursor, err
+	}
+	return next, nil
+}
+
+func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.Entry, depth Depth, visit func([]Object)) error {
+	for len(entries) > 0 {
+		objects := i.surveyPrefix(placement, entries, depth)
+		if err := i.dropRetiredBlobs(placement.Partition, objects); err != nil {
+			return err
+		}
+		// Devices refuse a survey under an old placement, and so appear silent.
+		if current, _ := i.environment.Maps.Current().FindPlacement(placement.Partition); current.Epoch != placement.Epoch {
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v has changed from epoch=%d to %d", placement.Partition, placement.Epoch, current.Epoch)
+		}
+		entries = entries[len(objects):]
+		visit(objects)
+	}
+	return nil
+}
+
+// listReferences returns none for a deleted or purged bucket, whose blobs may be removed before its records.
+func (i *Inspector) listReferences(entry register.Entry) (object.References, error) {
+	if bucket := i.environment.Maps.Current().FindBucket(entry.Key.Bucket()); bucket != nil && bucket.IsFinished() {
+		return object.References{}, nil
+	}
+	return i.objects.ListReferences(entry.Key, entry.Record)
+}
+
+// surveyPrefix returns the objects of the first entries, at least one.
+func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.Entry, depth Depth) (objects []Object) {
+	var references []blob.Reference
+	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount; index++ {
+		entry := entries[index]
+		listed, err := i.listReferences(entry)
+		objects = append(objects, Object{
+			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err, unreadable: listed.Unreadable,
+		})
+		for _, ref := range listed.Blobs {
+			references = append(references, blob.Reference{Owner: entry.Key, Ref: ref})
+		}
+	}
+	options := blob.SurveyOptions{PageTimeout: surveyTimeout}
+	if depth == ReadContents {
+		options = blob.SurveyOptions{PageTimeout: verifyTimeout, Verify: true, IsExhaustive: true}
+	}
+	statuses := i.blobs.Survey(placement, references, options)
+	for _, surveyed := range objects {
+		statuses = statuses[copy(surveyed.Blobs, statuses):]
+	}
+	return objects
+}
+
+// mayBeCollected reports whether an incomplete blob has fewer live copies than silent devices explain.
+func mayBeCollected(status *blob.Status) bool {
+	return !status.IsComplete() && (status.ComputeMargin() < max(status.Placement.Partition.Policy().FaultTolerance()-len(status.SilentDevices), 0) ||
+		slices.ContainsFunc(status.Extents, func(extent blob.ExtentStatus) bool {
+			return slices.ContainsFunc(extent.Locations, func(location blob.Location) bool { return location.IsTrashed })
+		}))
+}
+
+// dropRetiredBlobs reads the records of the objects that lack copies again, so that a blob that was replaced
+// and collected during the survey is neither rebuilt nor reported lost.
+func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Object) error {
+	var keys []catalog.Key
+	var incomplete []*Object
+	for index := range objects {
+		if objects[index].Err != nil || slices.ContainsFunc(objects[index].Blobs, mayBeCollected) {
+			keys, incomplete = append(keys, objects[index].Key), append(incomplete, &objects[index])
+		}
+	}
+	if keys == nil {
+		return nil
+	}
+	entries, err := i.records.ReadBatch(partition, keys, register.ReadOptions{})
+	if err != nil {
+		return err
+	}
+	for index, entry := range entries {
+		listed, err := i.listReferences(entry)
+		if err != nil {
+			continue
+		}
+		incomplete[index].Blobs = slices.DeleteFunc(incomplete[index].Blobs, func(status *blob.Status) bool {
+			_, isReferenced := listed.FindBlob(status.Ref.ID)
+			return !isReferenced
+		})
+	}
+	return nil
+}
+
+func getRepairWeight(status *blob.Status) int64 {
+	return int64(min(max(status.Ref.Size, minRepairWeight), maxRepairWeight))
+}
+
+// RepairObjects adds the missing copies, lowest margin first, and updates objects. Unless usesHandoffs
+// is set, handoffs receive copies only of blobs that lack more than one. It continues after a failure,
+// and returns the first.
+func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, waitForBudget func(size int)) (copyCount int, err error) {
+	type candidate struct {
+		status            *blob.Status
+		margin, copyCount int
+		err               error
+	}
+	var candidates []candidate
+	concurrency := int64(maxRepairConcurrency)
+	for _, inspected := range objects {
+		err = cmp.Or(err, inspected.Err)
+		for _, status := range inspected.Blobs {
+			if !status.IsComplete() {
+				candidates = append(candidates, candidate{status: status, margin: status.ComputeMargin()})
+				concurrency = min(concurrency, 2*repairMemoryLimit/getRepairWeight(status))
+			}
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return a.margin - b.margin })
+	sched.ForEach(i.environment.Runtime, len(candidates), int(concurrency), func(index int) {
+		c := &candidates[index]
+		weight := getRepairWeight(c.status)
+		i.repairMemory.Acquire(weight, time.Time{})
+		defer i.repairMemory.Release(weight)
+		isUrgent := c.margin < c.status.Placement.Partition.Policy().FaultTolerance()-1
+		c.copyCount, c.err = i.blobs.Repair(c.status, usesHandoffs || isUrgent, waitForBudget)
+	})
+	for _, c := range candidates {
+		copyCount, err = copyCount+c.copyCount, cmp.Or(err, c.err)
+	}
+	return copyCount, err
+}

@@ -1,0 +1,156 @@
+package repair
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
+)
+
+// The delay between two attempts on one move, and between two reports of it, doubles within these bounds.
+const minMoveRetryDelay, maxMoveRetryDelay = 250 * time.Millisecond, 2 * time.Second
+
+// moveState is the verification of one joint placement.
+type moveState struct {
+	placement      ring.Placement
+	scope          evidenceScope
+	isSynchronized bool
+	// cursor is empty once every object is verified.
+	cursor catalog.Key
+	// hasIncompleteObjects means that some verified object is lost, or has a copy only on a handoff.
+	hasIncompleteObjects bool
+	retryAt              time.Time
+	retryDelay           time.Duration
+}
+
+// makeMovesHandler returns a handler that serves one request of each policy at a time.
+func (s *Server) makeMovesHandler() func(*movesRequest) (*rpc.Empty, error) {
+	var handlers [ring.PolicyCount]func(*movesRequest) (*rpc.Empty, error)
+	for policy := range handlers {
+		states := map[ring.PartitionID]*moveState{}
+		handlers[policy] = makeExclusive(func(request *movesRequest) error { return s.finishMoves(states, request) })
+	}
+	return func(request *movesRequest) (*rpc.Empty, error) {
+		if len(request.Moves) > 0 && request.Moves[0].Partition.Policy() == ring.Cold {
+			return handlers[ring.Cold](request)
+		}
+		return handlers[ring.Hot](request)
+	}
+}
+
+func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *movesRequest) error {
+	runtime, m := s.environment.Runtime, s.environment.Maps.Current()
+	maps.DeleteFunc(states, func(partition ring.PartitionID, state *moveState) bool {
+		return state.scope != makeEvidenceScope(m, partition)
+	})
+	var due []*moveState
+	now := runtime.Now()
+	for _, move := range request.Moves {
+		placement, _ := m.FindPlacement(move.Partition)
+		if !placement.IsJoint() || placement.Epoch != move.Epoch {
+			continue
+		}
+		if states[move.Partition] == nil {
+			states[move.Partition] = &moveState{placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor}
+		}
+		if state := states[move.Partition]; !now.Before(state.retryAt) {
+			state.retryDelay = min(max(2*state.retryDelay, minMoveRetryDelay), maxMoveRetryDelay)
+			state.retryAt, due = now.Add(state.retryDelay), append(due, state)
+		}
+	}
+	errs := make([]error, len(due))
+	sched.ForEach(runtime, len(due), StepConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
+
+	var report controlapi.Report
+	var exchange controlapi.SurveyExchange
+	m = s.environment.Maps.Current()
+	for _, state := range due {
+		if state.cursor == "" && state.scope == makeEvidenceScope(m, state.placement.Partition) {
+			report.FinishedMoves = append(report.FinishedMoves, controlapi.PartitionEpoch{Partition: state.placement.Partition, Epoch: state.placement.Epoch})
+			if !state.hasIncompleteObjects {
+				exchange.Reports = append(exchange.Reports, controlapi.SurveyReport{
+					Kind: controlapi.SurveyOfNextListFinished, Partition: state.placement.Partition,
+					Survey: controlapi.Survey{Epoch: state.placement.Epoch, LossSum: controlapi.ComputeLossSum(m, state.placement)},
+				})
+			}
+		}
+	}
+	// The evidence precedes the commit of the move. Without it, the partition is surveyed again afterwards.
+	if exchange.Reports != nil {
+		_, err := s.reporter.ExchangeSurveys(&exchange)
+		errs = append(errs, err)
+	}
+	if report.FinishedMoves != nil {
+		errs = append(errs, s.reporter.Report(report))
+	}
+	return cmp.Or(errs...)
+}
+
+func (s *Server) verifyMove(state *moveState, deadline time.Time) (err error) {
+	for err == nil && state.cursor != "" && s.environment.Runtime.Now().Before(deadline) {
+		err = s.pacer.RunPartitionStep(s.environment.Maps.Current(), state.placement, func() error { return s.verifyPage(state) })
+	}
+	return err
+}
+
+// verifyPage synchronizes the records first. A write that the scan misses is then later, and so meets
+// the write rule on the new list.
+func (s *Server) verifyPage(state *moveState) error {
+	if !state.isSynchronized {
+		if err := s.inspector.records.SynchronizeMove(state.placement); err != nil {
+			return err
+		}
+		state.isSynchronized = true
+	}
+	var blockingErr error
+	isComplete := !state.hasIncompleteObjects
+	next, err := s.inspector.InspectPage(state.placement, state.cursor, ReadIndexes, func(objects []Object) {
+		m := s.environment.Maps.Current()
+		// A lost blob does not block a move. Its fragments stay on the old list.
+		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(omitLostBlobs(m, objects)))
+		isComplete = isComplete && !slices.ContainsFunc(objects, func(inspected Object) bool { return inspected.ComputeHealth(m) != Complete })
+	})
+	if err = cmp.Or(err, blockingErr); err == nil {
+		state.cursor, state.hasIncompleteObjects = next, !isComplete
+	}
+	return err
+}
+
+// omitLostBlobs returns copies of objects without their lost blobs. It clears an Err only if every failure has concerned
+// a lost page or manifest, whose blobs stay unknown. Any other failure may hide blobs that must move.
+func omitLostBlobs(m *catalog.Map, objects []Object) []Object {
+	objects = slices.Clone(objects)
+	for index := range objects {
+		inspected, isLost := &objects[index], map[blob.ID]bool{}
+		inspected.Blobs = slices.DeleteFunc(slices.Clone(inspected.Blobs), func(status *blob.Status) bool {
+			if computeBlobHealth(m, status) == Lost {
+				isLost[status.Ref.ID] = true
+			}
+			return isLost[status.Ref.ID]
+		})
+		if len(isLost) > 0 && !slices.ContainsFunc(inspected.unreadable, func(id blob.ID) bool { return !isLost[id] }) {
+			inspected.Err = nil
+		}
+	}
+	return objects
+}
+
+// requireRedundancy fails unless objects are fully redundant on the target list. It first adds the
+// copies that are missing, so that a stream of writes with 10 fragments cannot starve a verification.
+func (s *Server) requireRedundancy(objects []Object) error {
+	_, repairErr := s.inspector.RepairObjects(objects, true, s.pacer.WaitForBudget)
+	m := s.environment.Maps.Current()
+	for _, inspected := range objects {
+		if health := inspected.ComputeHealth(m); health > Misplaced {
+			return rpc.Errorf(rpc.CodeUnavailable, "key=%v is %v on the target list: repair_error=%v", inspected.Key, health, repairErr)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+// A key is PrefixNode, progressTag and the big-endian partition. A value is progressFormatVersion and
+// an encoded Progress. In version 1 that ends after Incomplete.
+const (
+	progressTag           = 'r'
+	progressFormatVersion = 2
+)
+
+// progressStore keeps every Progress that is not empty on all disks of the node.
+type progressStore struct {
+	runtime sched.Runtime
+	disks   []register.Disk
+
+	// With requestLock, a save ends before a load or is refused, so no load misses a delayed save.
+	requestLock *sched.Semaphore
+
+	mutex          sync.Mutex
+	tokens         map[ring.Policy]uint64
+	entries        map[ring.PartitionID]Progress
+	statistics     controlapi.Statistics
+	misplacedCount int64
+}
+
+func loadProgressStore(runtime sched.Runtime, disks []register.Disk) (*progressStore, error) {
+	p := &progressStore{runtime: runtime, disks: disks, entries: map[ring.PartitionID]Progress{}}
+	p.requestLock, p.tokens = sched.NewSemaphore(runtime, 1), map[ring.Policy]uint64{}
+	for _, disk := range disks {
+		if err := p.loadEntries(disk.Store); err != nil {
+			return nil, fmt.Errorf("load repair progress: device=%d: %w", disk.ID, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *progressStore) loadEntries(store storage.Store) (err error) {
+	iterator, err := store.NewIterator([]byte{storage.PrefixNode, progressTag}, []byte{storage.PrefixNode, progressTag + 1})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for isValid := iterator.SeekGE([]byte{storage.PrefixNode, progressTag}); isValid; isValid = iterator.Next() {
+		var entry Progress
+		value := iterator.Value()
+		if value[0] < 1 || value[0] > progressFormatVersion {
+			return fmt.Errorf("unknown format_version=%d", value[0])
+		}
+		if _, err := entry.UnmarshalMsg(value[1:]); err != nil {
+			return err
+		}
+		// If the disks disagree, an entry with incomplete objects wins, and causes a scan.
+		if p.entries[entry.Partition].Incomplete == (Counts{}) {
+			p.setEntry(entry)
+		}
+	}
+	return nil
+}
+
+func (p *Progress) isEmpty() bool { return *p == Progress{Partition: p.Partition, Writer: p.Writer} }
+
+// countScans omits a scan for a survey: the controllers count its partition, unless the survey is periodic.
+func (p *Progress) countScans() int64 {
+	if p.Cursor == "" || p.SurveyDigest != 0 {
+		return 0
+	}
+	return 1
+}
+
+func (p *progressStore) setEntry(entry Progress) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.entries[entry.Partition]
+	p.statistics.Add(controlapi.Statistics{
+		DegradedObjectCount:    entry.Incomplete.Degraded - previous.Incomplete.Degraded,
+		LostObjectCount:        entry.Incomplete.Lost - previous.Incomplete.Lost,
+		ScanningPartitionCount: entry.countScans() - previous.countScans(),
+	})
+	p.misplacedCount += entry.Incomplete.Misplaced - previous.Incomplete.Misplaced
+	if p.entries[entry.Partition] = entry; entry.isEmpty() {
+		delete(p.entries, entry.Partition)
+	}
+}
+
+// saveEntries succeeds if one disk has stored entries.
+func (p *progressStore) saveEntries(entries []Progress, token uint64) error {
+	p.requestLock.Acquire(1, time.Time{})
+	defer p.requestLock.Release(1)
+	batch := storage.Batch{UsesReserve: true}
+	for _, entry := range entries {
+		if err := p.checkToken(entry.Partition.Policy(), token); err != nil {
+			return err
+		}
+		key := binary.BigEndian.AppendUint32([]byte{storage.PrefixNode, progressTag}, uint32(entry.Partition))
+		if entry.isEmpty() {
+			batch.Delete(key)
+			continue
+		}
+		value, err := entry.MarshalMsg([]byte{progressFormatVersion})
+		if err != nil {
+			return err
+		}
+		batch.Set(key, value)
+	}
+	errs := make([]error, len(p.disks))
+	sched.ForEach(p.runtime, len(p.disks), len(p.disks), func(index int) {
+		errs[index] = storage.CommitAndWait(p.runtime, p.disks[index].Store, new(batch))
+	})
+	if !slices.Contains(errs, nil) {
+		return fmt.Errorf("save repair progress: %w", cmp.Or(errs...))
+	}
+	for _, entry := range entries {
+		p.setEntry(entry)
+	}
+	return nil
+}
+
+func (p *progressStore) listEntries(request *loadRequest) (*progressList, error) {
+	p.requestLock.Acquire(1, time.Time{})
+	defer p.requestLock.Release(1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	page := &progressList{Token: p.runtime.Uint64() | 1}
+	p.tokens[request.Lower.Policy()] = page.Token
+	for _, partition := range slices.Sorted(maps.Keys(p.entries)) {
+		if partition >= request.Lower && partition.Policy() == request.Lower.Policy() && len(page.Entries) < maxListLength {
+			page.Entries = append(page.Entries, p.entries[partition])
+		}
+	}
+	return page, nil
+}
+
+func (p *progressStore) getStatistics() controlapi.Statistics {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.statistics
+}
+
+func (p *progressStore) getMisplacedCount() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.misplacedCount
+}
+
+func (p *progressStore) checkToken(policy ring.Policy, token uint64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if token == 0 || token != p.tokens[policy] {
+		return rpc.Errorf(rpc.CodeConflict, "token=%x is not that of the latest load of the progress of policy=%d", token, policy)
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package repair
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+// Reporter delivers a node's reports to the controller. *controlapi.Client implements it.
+type Reporter interface {
+	Report(report controlapi.Report) error
+	ExchangeSurveys(exchange *controlapi.SurveyExchange) (*controlapi.SurveyList, error)
+}
+
+// Server is the part of repair that has the authority of a node. It finishes moves and drains only on a daemon's
+// requests, and takes no fact about them from it.
+type Server struct {
+	environment catalog.Environment
+	inspector   *Inspector
+	replicas    *register.Server
+	disks       []register.Disk
+	reporter    Reporter
+	pacer       *Pacer
+	progress    *progressStore
+	substitutes *substitutes
+	stopped     sched.Event
+
+	inspectionMutex sync.Mutex
+	// inspectedRevisions holds the highest inspectionReport of each policy.
+	inspectedRevisions [ring.PolicyCount]catalog.Revision
+
+	// drains belongs to an exclusive handler.
+	drains map[drainKey]*drainState
+}
+
+// NewServer loads the repair progress from disks, which must not be empty.
+func NewServer(inspector *Inspector, replicas *register.Server, disks []register.Disk, reporter Reporter) (*Server, error) {
+	environment := inspector.environment
+	progress, err := loadProgressStore(environment.Runtime, disks)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{
+		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
+		pacer:    NewPacer(NewThrottle(environment.Runtime, DefaultBytesPerSecond), func() (uint64, error) { return replicas.CountClientRequests(), nil }),
+		progress: progress, drains: map[drainKey]*drainState{},
+		substitutes: newSubstitutes(environment, environment.Maps.Current().FindDevice(disks[0].ID).Node),
+	}, nil
+}
+
+// Register adds the handlers of s to mux, and starts to watch the node's daemon until Close.
+func (s *Server) Register(mux *rpc.Mux) {
+	handleDaemon(s, mux, loadProgressMethod, s.progress.listEntries)
+	handleDaemon(s, mux, saveProgressMethod, s.handleSaveProgress)
+	handleDaemon(s, mux, finishMovesMethod, s.makeMovesHandler())
+	handleDaemon(s, mux, countRequestsMethod, func(*rpc.Empty) (*requestCountReply, error) {
+		return &requestCountReply{s.replicas.CountClientRequests()}, nil
+	})
+	handleDaemon(s, mux, finishDrainsMethod, makeExclusive(s.finishDrains))
+	handleDaemon(s, mux, surveysMethod, s.handleExchangeSurveys)
+	handleDaemon(s, mux, inspectionMethod, s.handleInspection)
+	degradedMethod.Handle(mux, s.handleListDegraded)
+	assignmentsMethod.Handle(mux, s.substitutes.handlePoll)
+	substituteMethod.Handle(mux, s.substitutes.handleRequest)
+	s.environment.Runtime.Go(func() { s.substitutes.searchUntil(&s.stopped) })
+}
+
+// Close ends the search for substitutes.
+func (s *Server) Close() { s.stopped.Set() }
+
+// IsSubstitute reports whether daemon, which belongs to another node, has taken over from the node's silent daemon.
+func (s *Server) IsSubstitute(daemon rpc.Peer) bool { return s.substitutes.isSubstitute(daemon) }
+
+// Statistics returns the gauges of repair for the node's heartbeat.
+func (s *Server) Statistics() controlapi.Statistics { return s.progress.getStatistics() }
+
+// handleDaemon registers a handler that only the node's own daemon or its substitute may call.
+func handleDaemon[Request, Reply rpc.Message](s *Server, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(Request) (Reply, error)) {
+	node := s.environment.Maps.Current().DevicePeer(s.disks[0].ID)
+	method.Handle(mux, func(caller rpc.Peer, request Request) (reply Reply, err error) {
+		if caller.ID != node.ID && !s.IsSubstitute(caller) {
+			return reply, rpc.Errorf(rpc.CodeForbidden, "%v may not call %s on %v", caller, method.Name, node)
+		}
+		return handle(request)
+	})
+}
+
+// makeExclusive returns a handler that refuses a request while an earlier one runs.
+func makeExclusive[Request any](handle func(Request) error) func(Request) (*rpc.Empty, error) {
+	var isRunning atomic.Bool
+	return func(request Request) (*rpc.Empty, error) {
+		if isRunning.Swap(true) {
+			return nil, rpc.Errorf(rpc.CodeConflict, "an earlier request is in progress")
+		}
+		defer isRunning.Store(false)
+		return &rpc.Empty{}, handle(request)
+	}
+}
+
+func (s *Server) handleSaveProgress(request *progressList) (*rpc.Empty, error) {
+	m := s.environment.Maps.Current()
+	for _, entry := range request.Entries {
+		if _, found := m.FindPlacement(entry.Partition); !found || len(entry.Cursor) > 2*catalog.MaxNameLength {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "invalid progress: partition=%v cursor_length=%d", entry.Partition, len(entry.Cursor))
+		}
+	}
+	return &rpc.Empty{}, s.progress.saveEntries(request.Entries, request.Token)
+}
+
+// evidenceScope identifies the conditions under which a partial verification stays valid: the same
+// placement, and no restart or data loss of a device of the target list. Incarnations only grow.
+type evidenceScope struct {
+	epoch          ring.Epoch
+	incarnationSum uint64
+}
+
+func makeEvidenceScope(m *catalog.Map, partition ring.PartitionID) evidenceScope {
+	placement, _ := m.FindPlacement(partition)
+	scope := evidenceScope{epoch: placement.Epoch}
+	for _, device := range placement.Target() {
+		scope.incarnationSum += uint64(m.FindDevice(device).Incarnation) + uint64(m.FindDevice(device).LostIncarnation)
+	}
+	return scope
+}

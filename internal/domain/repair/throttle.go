@@ -1,0 +1,36 @@
+package repair
+
+import (
+	"golang.org/x/time/rate"
+
+	"ringstore/internal/base/sched"
+)
+
+const (
+	// DefaultBytesPerSecond is the default repair rate of one process.
+	DefaultBytesPerSecond = 128 << 20
+	// minCost is the number of bytes that stands for the fixed cost of a transfer.
+	minCost   = 16 << 10
+	burstSize = 16 << 20
+)
+
+// Throttle limits the rate of background I/O. It is safe for concurrent use.
+type Throttle struct {
+	runtime sched.Runtime
+	limiter *rate.Limiter
+}
+
+// NewThrottle returns a Throttle that admits bytesPerSecond on average.
+func NewThrottle(runtime sched.Runtime, bytesPerSecond int) *Throttle {
+	return &Throttle{runtime, rate.NewLimiter(rate.Limit(bytesPerSecond), burstSize)}
+}
+
+// WaitForBudget blocks until a transfer of size bytes may start.
+func (t *Throttle) WaitForBudget(size int) {
+	for remaining := max(size, minCost); remaining > 0; remaining -= burstSize {
+		now := t.runtime.Now()
+		if delay := t.limiter.ReserveN(now, min(remaining, burstSize)).DelayFrom(now); delay > 0 {
+			t.runtime.Sleep(delay)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package blob
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// extentTimeout bounds the transfer of one extent, hedges and retries included.
+	extentTimeout = 15 * time.Second
+	// A refusal that a newer Map may resolve is retried with exponential backoff, for about 2.5 s.
+	firstRetryDelay = 5 * time.Millisecond
+	maxRetryCount   = 9
+	sizeClassCount  = 4
+)
+
+// Client writes, reads and repairs blobs. It is safe for concurrent use.
+type Client struct {
+	// LocalNode is the node whose replicas are read first, or 0. It may be set before the first call.
+	LocalNode ring.NodeID
+
+	environment           catalog.Environment
+	putHedges, readHedges hedgeSet
+	cache                 readCache
+}
+
+// NewClient returns a Client that starts no task while it is idle.
+func NewClient(environment catalog.Environment) *Client { return &Client{environment: environment} }
+
+// hedgeSet holds one quorum.Hedge for transfers below 32 KiB, 256 KiB and 2 MiB, and one for the rest.
+type hedgeSet [sizeClassCount]quorum.Hedge
+
+func (h *hedgeSet) selectHedge(size int) *quorum.Hedge {
+	return &h[min((bits.Len(uint(size>>15))+2)/3, sizeClassCount-1)]
+}
+
+func (c *Client) makeExtentDeadline() time.Time {
+	return c.environment.Runtime.Now().Add(extentTimeout)
+}
+
+// waitBeforeRetry returns false, without waiting, if retryCount or deadline permits no further attempt.
+func (c *Client) waitBeforeRetry(retryCount int, deadline time.Time) bool {
+	runtime := c.environment.Runtime
+	delay := sched.Jitter(runtime, firstRetryDelay<<retryCount)
+	if retryCount >= maxRetryCount || !runtime.Now().Add(delay).Before(deadline) {
+		return false
+	}
+	runtime.Sleep(delay)
+	return true
+}
+
+// locateOwner returns the current placement of the object key owner.
+func (c *Client) locateOwner(owner catalog.Key) (ring.Placement, error) {
+	if err := checkOwnerKind(owner); err != nil {
+		return ring.Placement{}, err
+	}
+	return c.environment.Maps.Current().Locate(owner)
+}
+
+// isRetryable reports whether the same request may succeed after a short delay.
+func isRetryable(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeStaleMap || code == rpc.CodeOverloaded || code == rpc.CodeNoReply
+}
+
+func isListed(placement ring.Placement, device ring.DeviceID) bool {
+	return slices.Contains(placement.Current, device) || slices.Contains(placement.Next, device)
+}
+
+func checkOwnerKind(owner catalog.Key) error {
+	if owner.Kind() != catalog.KindObject {
+		return rpc.Errorf(rpc.CodeInvalid, "owner=%v is not an object key", owner)
+	}
+	return nil
+}

@@ -1,0 +1,339 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+// maxCorruptCopyCount bounds the corrupt copies that a Device remembers.
+const maxCorruptCopyCount = 4096
+
+// Device is the blob space of one disk during one incarnation.
+//
+// Ordering rule: a removal checks its placement epoch and queues its batch under orderMutex. A put
+// or a confirmation takes orderMutex after its own epoch check. So a removal under an older epoch
+// is already in the commit queue by then: the put overwrites it, and the confirmation waits for it.
+type Device struct {
+	ID          ring.DeviceID
+	Incarnation catalog.Incarnation
+	Store       storage.Store
+	// OnCorruptCopy is called when a read first finds a copy corrupt. It must not block. The default
+	// writes a log entry. It may be replaced before the Device is used.
+	OnCorruptCopy func(address Address, err error)
+	// OnPut is called before a copy is stored. It must not block, and may be replaced like OnCorruptCopy.
+	OnPut func(partition ring.PartitionID, fragment uint8)
+
+	orderMutex sync.Mutex
+	// recentFragments maps a cold partition to the fragment that ReadSmallCopy found last. It is nearly
+	// always the same for the next blob, so a point lookup replaces a scan.
+	recentFragments sync.Map
+
+	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
+	stateMutex          sync.Mutex
+	pendingPutCounts    map[CopyID]int
+	pendingRemovalCount int
+	// corruptCopies holds storage keys. Inventories report these copies until a put replaces them.
+	corruptCopies map[string]struct{}
+	// corruptionCount counts the calls of OnCorruptCopy.
+	corruptionCount atomic.Int64
+}
+
+// NewDevice returns the blob space of store.
+func NewDevice(id ring.DeviceID, incarnation catalog.Incarnation, store storage.Store) *Device {
+	return &Device{
+		ID: id, Incarnation: incarnation, Store: store,
+		OnCorruptCopy: func(address Address, err error) {
+			slog.Error("corrupt blob copy", "device", id, "copy", address.String(), "error", err)
+		},
+		OnPut:            func(ring.PartitionID, uint8) {},
+		pendingPutCounts: map[CopyID]int{}, corruptCopies: map[string]struct{}{},
+	}
+}
+
+// AddCopy verifies an inline copy and adds it to batch, which then aliases inline.Data. The caller
+// has checked its placement epoch. AddCopy performs no I/O.
+func (d *Device) AddCopy(batch *storage.Batch, partition ring.PartitionID, owner catalog.Key, inline *Copy) error {
+	if partition.Policy() != ring.Hot || inline.Header.Extent != 0 || inline.Header.ExtentSize > MaxInlineSize {
+		return rpc.Errorf(rpc.CodeInvalid, "blob=%x cannot be inline: partition=%v extent=%d extent_size=%d",
+			inline.Header.ID, partition, inline.Header.Extent, inline.Header.ExtentSize)
+	}
+	if err := verifyCopy(ring.Hot, &inline.Header, inline.Data); err != nil {
+		return err
+	}
+	d.OnPut(partition, 0)
+	d.orderMutex.Lock()
+	defer d.orderMutex.Unlock()
+	addLiveCopy(batch, Address{partition, owner, inline.Header.CopyID()}.StorageKey(), inline.Header, storage.PreparedBlob{Data: inline.Data})
+	return nil
+}
+
+// addLiveCopy replaces any previous copy under key, including one in the trash.
+func addLiveCopy(batch *storage.Batch, key []byte, header Header, prepared storage.PreparedBlob) {
+	header.TrashedAt, prepared.Stamp = 0, uint64(header.Origin.CreatedAt)
+	batch.PutBlob(key, EncodeHeader(key, &header), prepared)
+}
+
+// commitCopy stores a verified copy and calls done once, when it is durable or has failed.
+func (d *Device) commitCopy(key []byte, header *Header, prepared storage.PreparedBlob, done func(error)) {
+	var batch storage.Batch
+	addLiveCopy(&batch, key, *header, prepared)
+	id := header.CopyID()
+	finish := func(err error) {
+		d.stateMutex.Lock()
+		if d.pendingPutCounts[id]--; d.pendingPutCounts[id] == 0 {
+			delete(d.pendingPutCounts, id)
+		}
+		if err == nil {
+			delete(d.corruptCopies, string(key))
+		}
+		d.stateMutex.Unlock()
+		done(err)
+	}
+	d.orderMutex.Lock()
+	d.stateMutex.Lock()
+	d.pendingPutCounts[id]++
+	d.stateMutex.Unlock()
+	d.orderMutex.Unlock()
+	if err := d.Store.Commit(&batch, finish); err != nil {
+		finish(err)
+	}
+}
+
+// CommitRemoval calls build and queues its batch, atomically with respect to puts and
+// confirmations. build checks the placement epoch, skips every copy for which HasPendingPut holds
+// and then reads the headers that it relies on. It delays all puts, so it must be short, and it must
+// not block. The result and done follow storage.Store.Commit.
+func (d *Device) CommitRemoval(build func(batch *storage.Batch) error, done func(error)) error {
+	d.orderMutex.Lock()
+	defer d.orderMutex.Unlock()
+	batch := &storage.Batch{UsesReserve: true}
+	if err := build(batch); err != nil {
+		return err
+	}
+	d.addPendingRemovals(1)
+	err := d.Store.Commit(batch, func(err error) {
+		d.addPendingRemovals(-1)
+		done(err)
+	})
+	if err != nil {
+		d.addPendingRemovals(-1)
+	}
+	return err
+}
+
+func (d *Device) addPendingRemovals(delta int) int {
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	d.pendingRemovalCount += delta
+	return d.pendingRemovalCount
+}
+
+// HasPendingPut reports whether Server has begun to commit the copy and it is not durable yet.
+func (d *Device) HasPendingPut(id CopyID) bool {
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	return d.pendingPutCounts[id] > 0
+}
+
+// waitForRemovals blocks until every removal that has passed its epoch check is visible.
+func (d *Device) waitForRemovals(runtime sched.Runtime) error {
+	d.orderMutex.Lock()
+	pendingCount := d.addPendingRemovals(0)
+	d.orderMutex.Unlock()
+	if pendingCount == 0 {
+		return nil
+	}
+	return storage.CommitAndWait(runtime, d.Store, &storage.Batch{UsesReserve: true})
+}
+
+// ReadSmallCopy returns a verified local copy of a blob whose copies are one block long. It returns
+// nil if the device has none, or only a corrupt one.
+func (d *Device) ReadSmallCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+	key := Address{partition, owner, CopyID{Blob: id}}.StorageKey()
+	if partition.Policy() == ring.Hot {
+		return d.readOneBlockCopy(ring.Hot, key)
+	}
+	if fragment, isKnown := d.recentFragments.Load(partition); isKnown {
+		key[len(key)-1] = fragment.(uint8)
+		if found, err := d.readOneBlockCopy(ring.Cold, key); found != nil || err != nil {
+			return found, err
+		}
+	}
+	if found, err := d.findFragment(key, allFragments); !found {
+		return nil, err
+	}
+	d.recentFragments.Store(partition, key[len(key)-1])
+	return d.readOneBlockCopy(ring.Cold, key)
+}
+
+func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error) {
+	var data []byte
+	header, err := d.readBlocks(policy, key, 0, func(size int) []byte {
+		if size <= storedBlockSize {
+			data = make([]byte, size)
+		}
+		return data
+	})
+	if code := rpc.GetCode(err); code == rpc.CodeNotFound || code == rpc.CodeCorrupt {
+		return nil, nil
+	}
+	if err != nil || data == nil {
+		return nil, err
+	}
+	return &Copy{Header: header, Data: data}, nil
+}
+
+// findFragment sets the last byte of key to the lowest local fragment of its extent in candidates.
+func (d *Device) findFragment(key []byte, candidates fragmentSet) (found bool, err error) {
+	var fragment uint8
+	prefix := key[: len(key)-1 : len(key)-1]
+	err = d.Store.ScanBlobs([]storage.KeyRange{{Lower: prefix, Upper: append(prefix, maxCopyCount)}}, func(localKey, _ []byte, _ int) bool {
+		fragment = localKey[len(localKey)-1]
+		found = candidates.contains(int(fragment))
+		return !found
+	})
+	key[len(key)-1] = fragment
+	return found && err == nil, err
+}
+
+// readBlocks reads and verifies whole blocks from firstBlock. allocate receives the number of
+// stored bytes from there to the end of the copy.
+func (d *Device) readBlocks(policy ring.Policy, key []byte, firstBlock int, allocate func(remainingSize int) []byte) (Header, error) {
+	var header Header
+	var data []byte
+	offset := firstBlock * storedBlockSize
+	encoded, size, err := d.Store.ReadBlob(key, offset, func(size int) []byte {
+		data = allocate(max(size-offset, 0))
+		return data
+	})
+	if err == nil {
+		header, err = decodeHeader(key, encoded)
+	}
+	if expectedSize := (layout{policy, int(header.ExtentSize)}).storedSize(); err == nil && size != expectedSize {
+		err = rpc.Errorf(rpc.CodeCorrupt, "%v: size=%d expected_size=%d", parseStorageKey(key), size, expectedSize)
+	}
+	if err == nil {
+		err = header.CopyID().verifyBlocks(data, firstBlock, len(data))
+	}
+	if rpc.GetCode(err) == rpc.CodeCorrupt {
+		d.reportCorruption(key, err)
+	}
+	return header, err
+}
+
+// ReadHeader returns the header of a local copy, or an error with rpc.CodeNotFound.
+func (d *Device) ReadHeader(address Address) (Header, error) {
+	return d.readBlocks(address.Partition.Policy(), address.StorageKey(), 0, func(int) []byte { return nil })
+}
+
+// VerifyCopy reads a whole local copy and checks it against the digest from its upload.
+func (d *Device) VerifyCopy(address Address) error {
+	var data *buffer.Buffer
+	defer func() { data.Release() }()
+	key := address.StorageKey()
+	header, err := d.readBlocks(address.Partition.Policy(), key, 0, func(size int) []byte {
+		data = buffer.Get(size)
+		return data.Data
+	})
+	if err == nil && computeCopyDigest(data.Data) != header.Digests[header.Fragment] {
+		err = rpc.Errorf(rpc.CodeCorrupt, "%v: digest differs from that of the upload", address)
+		d.reportCorruption(key, err)
+	}
+	if err == nil {
+		d.forgetCorruption(key)
+	}
+	return err
+}
+
+// ScanCopies visits the local copies of partition whose owner is in [lower, upper), in key order,
+// until visit returns false. An empty upper is the end of the partition. visit must not block.
+func (d *Device) ScanCopies(partition ring.PartitionID, lower, upper catalog.Key, visit func(CopyInfo) bool) error {
+	return d.scanKeys([]storage.KeyRange{makeOwnerRange(partition, lower, "")}, func(info CopyInfo) bool {
+		return (upper == "" || info.Owner < upper) && (info.Owner < lower || visit(info))
+	})
+}
+
+// makeOwnerRange takes an empty upper as the end of partition.
+func makeOwnerRange(partition ring.PartitionID, lower, upper catalog.Key) storage.KeyRange {
+	if upper == "" {
+		return storage.KeyRange{Lower: makeOwnerPrefix(partition, lower), Upper: makeOwnerPrefix(partition+1, "")}
+	}
+	return storage.KeyRange{Lower: makeOwnerPrefix(partition, lower), Upper: makeOwnerPrefix(partition, upper)}
+}
+
+func (d *Device) scanKeys(ranges []storage.KeyRange, visit func(CopyInfo) bool) error {
+	var formatErr error
+	scanErr := d.Store.ScanBlobs(ranges, func(key, encoded []byte, size int) bool {
+		header, err := decodeHeader(key, encoded)
+		if rpc.GetCode(err) == rpc.CodeCorrupt {
+			d.reportCorruption(key, err)
+		} else if err != nil {
+			formatErr = err
+			return false
+		}
+		return visit(CopyInfo{Owner: parseStorageKey(key).Owner, Header: header, StoredSize: uint32(size), IsCorrupt: err != nil || d.isKnownCorrupt(key)})
+	})
+	if err := errors.Join(scanErr, formatErr); err != nil {
+		return fmt.Errorf("scan copies of device=%d: %w", d.ID, err)
+	}
+	return nil
+}
+
+func (d *Device) reportCorruption(key []byte, err error) {
+	d.stateMutex.Lock()
+	_, isKnown := d.corruptCopies[string(key)]
+	if len(d.corruptCopies) < maxCorruptCopyCount {
+		d.corruptCopies[string(key)] = struct{}{}
+	}
+	d.stateMutex.Unlock()
+	if !isKnown {
+		d.corruptionCount.Add(1)
+		d.OnCorruptCopy(parseStorageKey(key), err)
+	}
+}
+
+// CountCorruptions returns the number of copies that reads have found corrupt since NewDevice.
+func (d *Device) CountCorruptions() int64 { return d.corruptionCount.Load() }
+
+func (d *Device) forgetCorruption(key []byte) {
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	delete(d.corruptCopies, string(key))
+}
+
+func (d *Device) isKnownCorrupt(key []byte) bool {
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	_, isKnown := d.corruptCopies[string(key)]
+	return isKnown
+}
+
+// listCorruptCopies reads the copies that were found corrupt again, and returns those that still are.
+func (d *Device) listCorruptCopies() []Address {
+	d.stateMutex.Lock()
+	keys := slices.Sorted(maps.Keys(d.corruptCopies))
+	d.stateMutex.Unlock()
+	var addresses []Address
+	for _, key := range keys {
+		address := parseStorageKey([]byte(key))
+		switch rpc.GetCode(d.VerifyCopy(address)) {
+		case rpc.CodeCorrupt:
+			addresses = append(addresses, address)
+		case rpc.CodeNotFound:
+			d.forgetCorruption([]byte(key))
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,259 @@
+package blob
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// span is the same range of blocks in some fragments of one extent.
+type span struct {
+	extent                 int
+	fragments              fragmentSet
+	firstBlock, blockCount int
+}
+
+// unknownFragment marks a source that has no position among the first CopyCount.
+const unknownFragment = maxCopyCount
+
+// source is a device that may hold a copy.
+type source struct {
+	device           ring.DeviceID
+	expectedFragment uint8
+	// excluded holds the fragments that the device cannot supply.
+	excluded                    fragmentSet
+	wasAsked, isPending, isLate bool
+}
+
+type readResult struct {
+	sourceIndex int
+	reply       *readReply
+	err         error
+}
+
+// extentReader obtains the verified blocks of a span: from the devices that hold its fragments, or
+// else by reconstruction from any 8 fragments.
+type extentReader struct {
+	client    *Client
+	partition ring.PartitionID
+	owner     catalog.Key
+	// ref.Size is 0 for an inline blob whose size is unknown. header is then read with the copy.
+	ref Ref
+	span
+	// locations holds the copies that a survey has found, if there was one.
+	locations []Location
+
+	blocks stripe
+	header *Header
+
+	clusterMap *catalog.Map
+	placement  ring.Placement
+	sources    []source
+	results    *fanout[readResult]
+	lastErr    error
+	mayRetry   bool
+	// isRouteStale means that a device has refused the placement epoch of this attempt.
+	isRouteStale bool
+}
+
+func (r *extentReader) makeCopyID(fragment uint8) CopyID {
+	return CopyID{r.ref.ID, uint32(r.extent), fragment}
+}
+
+func (r *extentReader) getStoredSize() int {
+	return makeLayout(r.partition.Policy(), r.ref.Size, r.extent).getRangeSize(r.firstBlock, r.blockCount)
+}
+
+// fetchBlocks fills r.blocks, which the caller releases, also after an error.
+func (r *extentReader) fetchBlocks(deadline time.Time) error {
+	environment := r.client.environment
+	for retryCount := 0; !r.hasEnoughFragments(); retryCount++ {
+		if retryCount > 0 && (!r.mayRetry || !r.client.waitBeforeRetry(retryCount-1, deadline)) {
+			return rpc.Errorf(rpc.CodeUnavailable, "too few readable copies: partition=%v blob=%x extent=%d found_count=%d last_error=%v",
+				r.partition, r.ref.ID, r.extent, r.blocks.collectFragments().count(), r.lastErr)
+		}
+		// The replies to an earlier attempt index another list of sources.
+		r.results = &fanout[readResult]{}
+		r.results.initialize(environment.Runtime, &r.client.readHedges, r.partition.Policy(), r.getStoredSize(), r.fragments.count())
+		r.clusterMap, r.mayRetry, r.isRouteStale = environment.Maps.Current(), false, false
+		r.placement, _ = r.clusterMap.FindPlacement(r.partition)
+		r.listSources()
+		for !r.hasEnoughFragments() && r.sendRequests(deadline) {
+			r.waitForResults()
+		}
+	}
+	if r.results != nil {
+		r.results.recordSuccess()
+	}
+	if missing := r.fragments &^ r.blocks.collectFragments(); missing != 0 {
+		return r.blocks.rebuildFragments(r.makeCopyID(0), missing, r.firstBlock)
+	}
+	return nil
+}
+
+func (r *extentReader) hasEnoughFragments() bool {
+	present := r.blocks.collectFragments()
+	return r.fragments&^present == 0 || present.count() >= CountDataFragments(r.partition.Policy())
+}
+
+// listSources orders the devices by preference: surveyed copies, primaries, the devices of the upload,
+// then the other handoffs.
+func (r *extentReader) listSources() {
+	policy := r.partition.Policy()
+	r.sources = make([]source, 0, len(r.placement.Current))
+	addSource := func(device ring.DeviceID, fragment uint8) {
+		if !slices.ContainsFunc(r.sources, func(other source) bool { return other.device == device }) {
+			r.sources = append(r.sources, source{device: device, expectedFragment: fragment})
+		}
+	}
+	for _, location := range r.locations {
+		if !location.IsCorrupt {
+			addSource(location.Device, location.Fragment)
+		}
+	}
+	firstPosition := r.selectFirstPosition()
+	for _, list := range [...]ring.List{r.placement.Current, r.placement.Next} {
+		for step := range min(policy.CopyCount(), len(list)) {
+			position := (firstPosition + step) % policy.CopyCount()
+			addSource(list[position], GetPositionFragment(policy, position))
+		}
+	}
+	for _, list := range [...]ring.List{r.ref.Devices, r.placement.Current[policy.CopyCount():], r.placement.Next} {
+		for _, device := range list {
+			addSource(device, unknownFragment)
+		}
+	}
+}
+
+// selectFirstPosition prefers a local replica. Otherwise the blob ID and the extent select one, which
+// spreads the load and keeps each extent in one page cache.
+func (r *extentReader) selectFirstPosition() int {
+	if r.partition.Policy() == ring.Cold {
+		return 0
+	}
+	for position, device := range r.placement.Current[:ring.Hot.CopyCount()] {
+		if r.clusterMap.DevicePeer(device) == rpc.NodePeer(r.client.LocalNode) {
+			return position
+		}
+	}
+	return int(r.ref.ID[len(r.ref.ID)-1]) + r.extent
+}
+
+// sendRequests returns false if no request is pending and no source is left. With a stale route, the next
+// attempt is preferred to the wait for a suspected device.
+func (r *extentReader) sendRequests(deadline time.Time) bool {
+	absent := makeRangeSet(countFragments(r.partition.Policy())) &^ r.blocks.collectFragments()
+	selected, isDirect := r.selectDirectSources(make([]int, 0, maxCopyCount), r.fragments&absent)
+	if !isDirect {
+		selected = r.selectAnySources(selected[:0], absent)
+	}
+	now, results := r.client.environment.Runtime.Now(), r.results
+	for _, index := range selected {
+		target := &r.sources[index]
+		sent := r.results.beginRequest(target.device, now)
+		target.wasAsked, target.isPending, target.isLate = true, true, sent.isSlow
+		acceptable := absent &^ target.excluded
+		request := &readRequest{
+			Route: r.clusterMap.MakeRoute(r.placement, target.device), Owner: r.owner, Blob: r.ref.ID, Extent: uint32(r.extent),
+			Fragment: target.expectedFragment, Alternatives: uint16(acceptable), FirstBlock: uint8(r.firstBlock), BlockCount: uint8(r.blockCount),
+			WithHeader: r.ref.Size == 0, IsUnlisted: !isListed(r.placement, target.device),
+		}
+		if !acceptable.contains(int(request.Fragment)) {
+			request.Fragment = uint8(acceptable.findLowest())
+		}
+		readMethod.Send(r.client.environment.Transport, r.clusterMap.DevicePeer(target.device), request, deadline, func(reply *readReply, err error) {
+			results.addReply(readResult{index, reply, err}, sent, err == nil && !reply.IsCorrupt)
+		})
+	}
+	return slices.ContainsFunc(r.sources, func(other source) bool {
+		return other.isPending && (!r.isRouteStale || r.client.environment.IsReachable(r.clusterMap, other.device))
+	})
+}
+
+// selectDirectSources reports whether each missing fragment has a responsive device that is expected
+// to hold it, and appends those that have not been asked yet.
+func (r *extentReader) selectDirectSources(selected []int, missing fragmentSet) ([]int, bool) {
+	for _, candidate := range r.sources {
+		if candidate.isPending && !candidate.isLate {
+			missing &^= 1 << candidate.expectedFragment &^ candidate.excluded
+		}
+	}
+	for index, candidate := range r.sources {
+		if missing.contains(int(candidate.expectedFragment)) && !candidate.wasAsked && r.client.environment.IsReachable(r.clusterMap, candidate.device) {
+			missing &^= 1 << candidate.expectedFragment
+			selected = append(selected, index)
+		}
+	}
+	return selected, missing == 0
+}
+
+// selectAnySources appends enough sources for a reconstruction. A device may hold two fragments, so
+// one that has answered, or whose fragment came with a probe, is asked after the others and before the suspected ones.
+func (r *extentReader) selectAnySources(selected []int, absent fragmentSet) []int {
+	requiredCount := CountDataFragments(r.partition.Policy()) - r.blocks.collectFragments().count()
+	for _, candidate := range r.sources {
+		if candidate.isPending && !candidate.isLate {
+			requiredCount--
+		}
+	}
+	for _, pass := range [...]struct{ allowsAsked, allowsSuspected bool }{{false, false}, {true, false}, {true, true}} {
+		for index, candidate := range r.sources {
+			if len(selected) >= requiredCount {
+				return selected
+			}
+			wasAsked := candidate.wasAsked || candidate.expectedFragment != unknownFragment && !absent.contains(int(candidate.expectedFragment))
+			if !candidate.isPending && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) && (pass.allowsAsked || !wasAsked) &&
+				(pass.allowsSuspected || r.client.environment.IsReachable(r.clusterMap, candidate.device)) {
+				selected = append(selected, index)
+			}
+		}
+	}
+	return selected
+}
+
+func (r *extentReader) waitForResults() {
+	results, areOthersLate := r.results.waitForReplies()
+	for _, result := range results {
+		sender := &r.sources[result.sourceIndex]
+		sender.isPending, sender.isLate = false, false
+		if result.err != nil {
+			sender.excluded, r.lastErr, r.mayRetry = allFragments, result.err, r.mayRetry || isRetryable(result.err)
+			r.isRouteStale = r.isRouteStale || rpc.GetCode(result.err) == rpc.CodeStaleMap
+			r.client.environment.LearnFromError(r.clusterMap.DevicePeer(sender.device), result.err)
+			continue
+		}
+		fragment := result.reply.Fragment
+		if int(fragment) >= countFragments(r.partition.Policy()) || sender.excluded.contains(int(fragment)) {
+			sender.excluded, r.lastErr = allFragments, rpc.Errorf(rpc.CodeInternal, "device=%d returned unrequested fragment=%d", sender.device, fragment)
+			continue
+		}
+		sender.excluded |= 1 << fragment
+		if err := r.verifyReply(result.reply); err != nil {
+			r.lastErr = err
+			result.reply.Owner.Release()
+			continue
+		}
+		r.blocks[fragment].Owner.Release()
+		r.blocks[fragment], r.header = result.reply.Payload, result.reply.Header
+	}
+	for index := range r.sources {
+		if areOthersLate && r.sources[index].isPending {
+			r.sources[index].isLate = true
+		}
+	}
+}
+
+func (r *extentReader) verifyReply(reply *readReply) error {
+	id := r.makeCopyID(reply.Fragment)
+	switch {
+	case reply.IsCorrupt || r.ref.Size == 0 && (reply.Header == nil || reply.Header.CopyID() != id):
+		return rpc.Errorf(rpc.CodeCorrupt, "fragment=%d is corrupt", reply.Fragment)
+	case r.ref.Size == 0:
+		return verifyCopy(r.partition.Policy(), reply.Header, reply.Data)
+	default:
+		return id.verifyBlocks(reply.Data, r.firstBlock, r.getStoredSize())
+	}
+}

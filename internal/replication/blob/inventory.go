@@ -1,0 +1,129 @@
+package blob
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+// A page of an inventory ends after maxPageLength copies, or after it has verified maxVerifiedSize bytes.
+const (
+	maxPageLength   = 1024
+	maxVerifiedSize = 64 << 20
+)
+
+// ListCopies returns the page of device's copies that starts at cursor, which is nil for the first
+// page. The page reflects every removal that passed its epoch check before the request.
+func (c *Client) ListCopies(placement ring.Placement, device ring.DeviceID, query Query, cursor []byte, deadline time.Time) (*InventoryPage, error) {
+	for retryCount := 0; ; retryCount++ {
+		m := c.environment.Maps.Current()
+		request := &inventoryRequest{Route: m.MakeRoute(placement, device), Query: query, Cursor: cursor, IsUnlisted: !isListed(placement, device)}
+		page, err := catalog.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
+		current, _ := m.FindPlacement(placement.Partition)
+		if !isRetryable(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) || !c.waitBeforeRetry(retryCount, deadline) {
+			return page, err
+		}
+	}
+}
+
+// ListCorruptOwners returns the keys of which a device of node has found a copy corrupt.
+func (c *Client) ListCorruptOwners(node ring.NodeID, deadline time.Time) ([]CorruptOwner, error) {
+	reply, err := corruptionMethod.Call(c.environment.Runtime, c.environment.Transport, rpc.NodePeer(node), &rpc.Empty{}, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Owners, nil
+}
+
+// CompareNames defines the order of Query.Blobs.
+func CompareNames(a, b Name) int {
+	return cmp.Or(cmp.Compare(a.Owner, b.Owner), bytes.Compare(a.ID[:], b.ID[:]))
+}
+
+func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*InventoryPage, error) {
+	m := s.environment.LearnFromRoute(caller, request.Route)
+	device, err := s.findDevice(m, request.Route, request.IsUnlisted)
+	if err != nil {
+		return nil, err
+	}
+	names := request.Query.Blobs
+	if len(names) > MaxQueryLength || !slices.IsSortedFunc(names, CompareNames) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "query with blob_count=%d is unordered or exceeds the limit of %d", len(names), MaxQueryLength)
+	}
+	for _, name := range names {
+		if err := checkOwner(m, request.Route, name.Owner); err != nil {
+			return nil, err
+		}
+	}
+	if err := device.waitForRemovals(s.environment.Runtime); err != nil {
+		return nil, err
+	}
+	page, err := device.ListPage(request.Route.Partition, request.Query, request.Cursor)
+	if err == nil && request.Query.Verify {
+		page.Copies, err = device.verifyCopies(request.Route.Partition, page.Copies)
+	}
+	return page, err
+}
+
+// ListPage is Client.ListCopies for a local device. Query.Verify only limits the size of the page.
+func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte) (*InventoryPage, error) {
+	page, totalSize := &InventoryPage{Incarnation: d.Incarnation}, 0
+	addCopy := func(info CopyInfo) bool {
+		if len(page.Copies) == maxPageLength || query.Verify && totalSize >= maxVerifiedSize {
+			page.NextCursor = Address{partition, info.Owner, info.Header.CopyID()}.StorageKey()[partitionPrefixSize:]
+			return false
+		}
+		page.Copies, totalSize = append(page.Copies, info), totalSize+int(info.StoredSize)
+		return true
+	}
+	ranges := make([]storage.KeyRange, 0, len(query.Blobs))
+	if len(query.Blobs) == 0 {
+		ranges = append(ranges, makeOwnerRange(partition, query.Lower, query.Upper))
+	}
+	for _, name := range query.Blobs {
+		// No extent number starts with the byte 0xff.
+		upper := append(append(makeOwnerPrefix(partition, name.Owner), name.ID[:]...), 0xff)
+		ranges = append(ranges, storage.KeyRange{Lower: upper[:len(upper)-1], Upper: upper})
+	}
+	cursorKey := append(makeOwnerPrefix(partition, ""), cursor...)
+	ranges = slices.DeleteFunc(ranges, func(keys storage.KeyRange) bool { return bytes.Compare(keys.Upper, cursorKey) <= 0 })
+	if len(ranges) > 0 && bytes.Compare(ranges[0].Lower, cursorKey) < 0 {
+		ranges[0].Lower = cursorKey
+	}
+	return page, d.scanKeys(ranges, addCopy)
+}
+
+// verifyCopies sets IsCorrupt from a complete read of each copy, and omits those removed meanwhile.
+func (d *Device) verifyCopies(partition ring.PartitionID, copies []CopyInfo) ([]CopyInfo, error) {
+	remaining := copies[:0]
+	for _, info := range copies {
+		switch err := d.VerifyCopy(Address{partition, info.Owner, info.Header.CopyID()}); {
+		case err == nil || rpc.GetCode(err) == rpc.CodeCorrupt:
+			info.IsCorrupt = err != nil
+			remaining = append(remaining, info)
+		case rpc.GetCode(err) != rpc.CodeNotFound:
+			return nil, err
+		}
+	}
+	return remaining, nil
+}
+
+// ListPartitions returns, in ascending order, the partitions of which the device holds a copy.
+func (d *Device) ListPartitions() (partitions []ring.PartitionID, err error) {
+	end := makeOwnerPrefix(ring.MakePartitionID(ring.PolicyCount, 0), "")
+	for next, found := ring.PartitionID(0), true; found && err == nil; {
+		found = false
+		err = d.Store.ScanBlobs([]storage.KeyRange{{Lower: makeOwnerPrefix(next, ""), Upper: end}}, func(key, _ []byte, _ int) bool {
+			partition := parseStorageKey(key).Partition
+			partitions, next, found = append(partitions, partition), partition+1, true
+			return false
+		})
+	}
+	return partitions, err
+}

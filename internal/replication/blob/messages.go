@@ -1,0 +1,130 @@
+package blob
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
+//msgp:vartuple putRequest putReply readRequest readReply Name Query inventoryRequest InventoryPage CopyInfo CorruptOwner corruptionReply
+//msgp:limit arrays:4096 maps:16
+
+const (
+	writerRoles = rpc.RoleNode | rpc.RoleGateway | rpc.RoleDaemon
+	readerRoles = writerRoles | rpc.RoleAdmin
+
+	// MaxQueryLength is the limit of Query.Blobs.
+	MaxQueryLength      = 1024
+	maxSmallQueryLength = 128
+)
+
+var (
+	putMethod        = rpc.NewMethod[putRequest, putReply](rpc.BlobMethods+1, "blob.put", writerRoles)
+	readMethod       = rpc.NewMethod[readRequest, readReply](rpc.BlobMethods+2, "blob.read", readerRoles)
+	inventoryMethod  = rpc.NewMethod[inventoryRequest, InventoryPage](rpc.BlobMethods+3, "blob.inventory", readerRoles)
+	corruptionMethod = rpc.NewMethod[rpc.Empty, corruptionReply](rpc.BlobMethods+4, "blob.list_corruption", readerRoles)
+)
+
+// putRequest carries a whole copy in its stored form.
+type putRequest struct {
+	Route       catalog.Route
+	Owner       catalog.Key
+	Header      Header
+	rpc.Payload `msg:"-"`
+}
+
+// IsBulk implements rpc.BulkCarrier.
+func (r *putRequest) IsBulk() bool { return len(r.Data) > storedBlockSize }
+
+type putReply struct {
+	Incarnation catalog.Incarnation
+}
+
+// readRequest asks for blocks of Fragment, or else of any other local fragment in Alternatives.
+type readRequest struct {
+	Route                  catalog.Route
+	Owner                  catalog.Key
+	Blob                   ID
+	Extent                 uint32
+	Fragment               uint8
+	Alternatives           uint16
+	FirstBlock, BlockCount uint8
+	WithHeader             bool
+	// IsUnlisted states that the caller knows that Route.Device is on neither list.
+	IsUnlisted bool
+}
+
+// IsBulk implements rpc.BulkCarrier.
+func (r *readRequest) IsBulk() bool { return r.BlockCount > 1 }
+
+// readReply carries blocks in their stored form.
+type readReply struct {
+	Fragment uint8
+	// IsCorrupt means that the local copy of Fragment failed verification. There is no payload.
+	IsCorrupt   bool
+	Header      *Header
+	rpc.Payload `msg:"-"`
+}
+
+// Name identifies a blob in its partition.
+type Name struct {
+	Owner catalog.Key
+	ID    ID
+}
+
+// Query selects copies of one partition.
+type Query struct {
+	// Blobs is ordered by owner, then by ID. If it is empty, Lower and Upper apply.
+	Blobs []Name
+	// Lower and Upper bound the owner to [Lower, Upper). An empty Upper is the end of the partition.
+	// The bound that follows an owner is its PrefixEnd.
+	Lower, Upper catalog.Key
+	// Verify makes the device read each copy and check it against the digest from its upload.
+	Verify bool
+}
+
+type inventoryRequest struct {
+	Route catalog.Route
+	Query Query
+	// Cursor is the storage key, without the partition, at which the page starts.
+	Cursor []byte
+	// IsUnlisted states that the caller knows that Route.Device is on neither list.
+	IsUnlisted bool
+}
+
+// IsBulk implements rpc.BulkCarrier.
+func (r *inventoryRequest) IsBulk() bool {
+	return len(r.Query.Blobs) == 0 || len(r.Query.Blobs) > maxSmallQueryLength
+}
+
+// InventoryPage is a part of one device's answer to a Query, in the order of storage keys.
+type InventoryPage struct {
+	Incarnation catalog.Incarnation
+	Copies      []CopyInfo
+	// NextCursor is empty after the last page.
+	NextCursor []byte
+}
+
+// CopyInfo describes a stored copy.
+type CopyInfo struct {
+	Owner catalog.Key
+	// Header holds only ID, Extent and Fragment if the stored header is corrupt.
+	Header     Header
+	StoredSize uint32
+	// IsCorrupt means that this or an earlier read of the copy failed verification.
+	IsCorrupt bool
+}
+
+// IsLive reports whether the copy counts towards redundancy.
+func (c *CopyInfo) IsLive() bool { return !c.IsCorrupt && c.Header.TrashedAt == 0 }
+
+// CorruptOwner names a key that has a corrupt copy.
+type CorruptOwner struct {
+	Partition ring.PartitionID
+	Owner     catalog.Key
+}
+
+type corruptionReply struct {
+	Owners []CorruptOwner
+}

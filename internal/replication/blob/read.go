@@ -1,0 +1,232 @@
+package blob
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"ringstore/internal/base/buffer"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// readWindow is the number of spans in transfer while one is written to the caller.
+	readWindow = 2
+	// maxHotSpanSize lets the disk read, the transfer and the response of one extent overlap.
+	maxHotSpanSize = 1 << 20
+)
+
+// ReadRange writes length bytes from offset of the concatenation of refs to writer, and returns writer's
+// errors wrapped. It reads ahead across blobs. Every byte has passed its block checksum. copies are
+// unverified ones that arrived with the probes. If too few copies are readable, the error has
+// rpc.CodeUnavailable.
+func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, refs []Ref, offset, length uint64, copies []Copy) error {
+	var size uint64
+	for _, ref := range refs {
+		size += ref.Size
+	}
+	if offset > size || length > size-offset {
+		return rpc.Errorf(rpc.CodeInvalid, "offset=%d length=%d exceeds size=%d of the blobs of owner=%v", offset, length, size, owner)
+	}
+	if length == 0 {
+		return nil
+	}
+	placement, err := c.locateOwner(owner)
+	if err != nil {
+		return err
+	}
+	transfers := pipeline[*rangeReader]{runtime: c.environment.Runtime}
+	writeRange := func(reader *rangeReader) error { return reader.writeRange(writer) }
+	for start, end := int(offset), int(offset+length); start < end; {
+		if skipped := int(refs[0].Size); start >= skipped {
+			refs, start, end = refs[1:], start-skipped, end-skipped
+			continue
+		}
+		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, owner: owner, ref: refs[0]}}
+		start += reader.selectSpan(start, end)
+		reader.addProbedFragments(copies)
+		if start == end && len(transfers.pending) == 0 {
+			return writeRange(reader.fetchRange())
+		}
+		transfers.startTask(reader.fetchRange)
+		if err := transfers.drainTo(readWindow, writeRange); err != nil {
+			return err
+		}
+	}
+	return transfers.drainTo(0, writeRange)
+}
+
+// ReadAll returns a whole blob.
+// The result may alias one of copies.
+func (c *Client) ReadAll(owner catalog.Key, ref Ref, copies []Copy) ([]byte, error) {
+	if contents := findWholeReplica(copies, ref); contents != nil {
+		return contents, nil
+	}
+	contents := bytes.NewBuffer(make([]byte, 0, ref.Size))
+	if err := c.ReadRange(contents, owner, []Ref{ref}, 0, ref.Size, copies); err != nil {
+		return nil, err
+	}
+	return contents.Bytes(), nil
+}
+
+// findWholeReplica returns the verified bytes of ref if one of copies holds them all.
+func findWholeReplica(copies []Copy, ref Ref) []byte {
+	for index := range copies {
+		if replica := &copies[index]; replica.isWholeCopyOf(ring.Hot, ref) {
+			return replica.Data[:ref.Size:ref.Size]
+		}
+	}
+	return nil
+}
+
+// FetchInline returns a verified copy of an inline blob.
+func (c *Client) FetchInline(owner catalog.Key, id ID, deadline time.Time) (*Copy, error) {
+	placement, err := c.locateOwner(owner)
+	if err != nil {
+		return nil, err
+	}
+	if placement.Partition.Policy() != ring.Hot {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "partition=%v has no inline blobs", placement.Partition)
+	}
+	reader := &extentReader{client: c, partition: placement.Partition, owner: owner, ref: Ref{ID: id}, span: span{fragments: 1, blockCount: 1}}
+	defer reader.blocks.release()
+	if err := reader.fetchBlocks(deadline); err != nil {
+		return nil, err
+	}
+	return &Copy{Header: *reader.header, Data: bytes.Clone(reader.blocks[0].Data)}, nil
+}
+
+// isWholeCopyOf reports whether c is an intact copy, one block long, of the only extent of ref.
+func (c *Copy) isWholeCopyOf(policy ring.Policy, ref Ref) bool {
+	header := &c.Header
+	return header.ID == ref.ID && header.Extent == 0 && uint64(header.ExtentSize) == ref.Size && len(c.Data) <= storedBlockSize &&
+		len(header.Digests) == countFragments(policy) && extendBlobDigest(0, header.Digests) == ref.Digest && verifyCopy(policy, header, c.Data) == nil
+}
+
+// rangeReader reads the bytes [start, end) of one extent, which lie in one span.
+type rangeReader struct {
+	extentReader
+	start, end int
+	// contents holds the bytes of each fragment of the span from its first block, without checksums.
+	contents stripe
+	err      error
+}
+
+// selectSpan selects the longest prefix of the blob's bytes [start, end) that needs the same blocks of
+// each of its fragments, and returns its length.
+func (r *rangeReader) selectSpan(start, end int) int {
+	policy := r.partition.Policy()
+	r.extent, r.start = start/getMaxExtentSize(policy), start%getMaxExtentSize(policy)
+	geometry := makeLayout(policy, r.ref.Size, r.extent)
+	limit, fragmentSize := min(r.start+end-start, geometry.extentSize), geometry.payloadSize()
+	if policy == ring.Hot {
+		limit = min(limit, (r.start/maxHotSpanSize+1)*maxHotSpanSize)
+	}
+	for r.end = r.start; r.end < limit; {
+		fragment, offset := r.end/fragmentSize, r.end%fragmentSize
+		size := min(fragmentSize-offset, limit-r.end)
+		firstBlock := offset / blockSize
+		blockCount := divideRoundingUp(offset+size, blockSize) - firstBlock
+		if r.fragments != 0 && (firstBlock != r.firstBlock || blockCount != r.blockCount) {
+			break
+		}
+		r.fragments |= 1 << fragment
+		r.firstBlock, r.blockCount, r.end = firstBlock, blockCount, r.end+size
+	}
+	return r.end - r.start
+}
+
+func (r *rangeReader) addProbedFragments(copies []Copy) {
+	for index := range copies {
+		if fragment := &copies[index]; fragment.isWholeCopyOf(r.partition.Policy(), r.ref) {
+			r.blocks[fragment.Header.Fragment].Data = fragment.Data
+		}
+	}
+}
+
+func (r *rangeReader) fetchRange() *rangeReader {
+	requested := r.span
+	admitted := r.takeCachedChunks()
+	if admitted != 0 {
+		r.firstBlock -= r.firstBlock % chunkBlockCount
+		r.blockCount = chunkBlockCount
+	}
+	r.err = r.fetchBlocks(r.client.makeExtentDeadline())
+	for fetched := r.fragments; fetched != 0 && r.err == nil; fetched &= fetched - 1 {
+		fragment := fetched.findLowest()
+		contents := rpc.Payload{Data: removeChecksums(r.blocks[fragment].Data), Owner: r.blocks[fragment].Owner}
+		if admitted.contains(fragment) {
+			r.client.cache.addChunk(r.makeChunkID(fragment), contents)
+		}
+		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*blockSize:]
+		r.contents[fragment], r.blocks[fragment] = contents, rpc.Payload{}
+	}
+	r.blocks.release()
+	r.span = requested
+	return r
+}
+
+func (r *rangeReader) makeChunkID(fragment int) chunkID {
+	return chunkID{r.makeCopyID(uint8(fragment)), uint8(r.firstBlock / chunkBlockCount)}
+}
+
+// takeCachedChunks moves the cached fragments from r.fragments to r.contents, and returns the others
+// that the cache admits.
+func (r *rangeReader) takeCachedChunks() (admitted fragmentSet) {
+	if !r.client.cache.acceptsBlob(r.ref) {
+		return 0
+	}
+	for remaining := r.fragments; remaining != 0; remaining &= remaining - 1 {
+		fragment := remaining.findLowest()
+		switch contents, isAdmitted := r.client.cache.findChunk(r.makeChunkID(fragment)); {
+		case contents.Data != nil:
+			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*blockSize:]
+			r.contents[fragment] = contents
+			r.fragments &^= 1 << fragment
+		case isAdmitted:
+			admitted |= 1 << fragment
+		}
+	}
+	return admitted
+}
+
+func (r *rangeReader) writeRange(writer io.Writer) error {
+	defer r.contents.release()
+	if r.err != nil {
+		return r.err
+	}
+	if r.fragments.count() > 1 && r.end-r.start <= 2*blockSize {
+		// One copy costs less than a system call for each short fragment.
+		joined := buffer.Get(r.end - r.start)
+		defer joined.Release()
+		for offset := r.start; offset < r.end; {
+			offset += copy(joined.Data[offset-r.start:], r.sliceFragment(offset))
+		}
+		return writeContents(writer, joined.Data)
+	}
+	for offset := r.start; offset < r.end; {
+		contents := r.sliceFragment(offset)
+		if err := writeContents(writer, contents); err != nil {
+			return err
+		}
+		offset += len(contents)
+	}
+	return nil
+}
+
+// sliceFragment returns the bytes of the extent from offset to the end of their fragment or of the range.
+func (r *rangeReader) sliceFragment(offset int) []byte {
+	fragmentSize := makeLayout(r.partition.Policy(), r.ref.Size, r.extent).payloadSize()
+	contents := r.contents[offset/fragmentSize].Data[offset%fragmentSize-r.firstBlock*blockSize:]
+	return contents[:min(len(contents), r.end-offset)]
+}
+
+func writeContents(writer io.Writer, contents []byte) error {
+	if _, err := writer.Write(contents); err != nil {
+		return fmt.Errorf("write blob contents: %w", err)
+	}
+	return nil
+}

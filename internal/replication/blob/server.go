@@ -1,0 +1,140 @@
+package blob
+
+import (
+	"slices"
+
+	"ringstore/internal/base/buffer"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/transport/rpc"
+)
+
+// Server serves the blobs of the local devices.
+type Server struct {
+	environment catalog.Environment
+	devices     []*Device
+}
+
+// NewServer returns a Server that starts no task while it is idle.
+func NewServer(environment catalog.Environment, devices []*Device) *Server {
+	return &Server{environment, devices}
+}
+
+// Register adds the handlers to mux.
+func (s *Server) Register(mux *rpc.Mux) {
+	putMethod.HandleAsync(mux, s.handlePut)
+	readMethod.HandleAsync(mux, func(caller rpc.Peer, request *readRequest, respond func(*readReply, error)) {
+		respond(s.handleRead(caller, request))
+	})
+	inventoryMethod.Handle(mux, s.handleInventory)
+	corruptionMethod.Handle(mux, s.handleListCorruption)
+}
+
+// findDevice checks route. isUnlisted permits a device that the current placement does not list.
+func (s *Server) findDevice(m *catalog.Map, route catalog.Route, isUnlisted bool) (*Device, error) {
+	if placement, err := m.CheckRoute(route); err != nil && (!isUnlisted || placement.Current == nil || placement.Epoch != route.Epoch) {
+		return nil, err
+	}
+	for _, device := range s.devices {
+		if device.ID == route.Device {
+			return device, m.CheckIncarnation(route, device.Incarnation)
+		}
+	}
+	return nil, rpc.Errorf(rpc.CodeInvalid, "device=%d is not served by this node", route.Device)
+}
+
+func checkOwner(m *catalog.Map, route catalog.Route, owner catalog.Key) error {
+	if err := checkOwnerKind(owner); err != nil {
+		return err
+	}
+	return m.CheckKey(route, owner, catalog.Access{})
+}
+
+func (s *Server) findOwnerDevice(caller rpc.Peer, route catalog.Route, owner catalog.Key, isUnlisted bool) (*Device, error) {
+	m := s.environment.LearnFromRoute(caller, route)
+	device, err := s.findDevice(m, route, isUnlisted)
+	if err != nil {
+		return nil, err
+	}
+	return device, checkOwner(m, route, owner)
+}
+
+func (s *Server) handlePut(caller rpc.Peer, request *putRequest, respond func(*putReply, error)) {
+	device, err := s.findOwnerDevice(caller, request.Route, request.Owner, false)
+	switch {
+	case err != nil:
+		respond(nil, err)
+	case request.IsBulk():
+		// Store.PrepareBlob blocks for a copy that has its own file.
+		s.environment.Runtime.Go(func() { storeCopy(device, request, respond) })
+	default:
+		storeCopy(device, request, respond)
+	}
+}
+
+func storeCopy(device *Device, request *putRequest, respond func(*putReply, error)) {
+	if err := verifyCopy(request.Route.Partition.Policy(), &request.Header, request.Data); err != nil {
+		respond(nil, err)
+		return
+	}
+	prepared, err := device.Store.PrepareBlob(request.Data)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	key := Address{request.Route.Partition, request.Owner, request.Header.CopyID()}.StorageKey()
+	device.OnPut(request.Route.Partition, request.Header.Fragment)
+	device.commitCopy(key, &request.Header, prepared, func(err error) { respond(&putReply{device.Incarnation}, err) })
+}
+
+func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, error) {
+	device, err := s.findOwnerDevice(caller, request.Route, request.Owner, request.IsUnlisted)
+	if err != nil {
+		return nil, err
+	}
+	if request.BlockCount == 0 || int(request.FirstBlock)+int(request.BlockCount) > maxBlockCount || request.Fragment >= maxCopyCount {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "invalid read: fragment=%d first_block=%d block_count=%d", request.Fragment, request.FirstBlock, request.BlockCount)
+	}
+	key := Address{request.Route.Partition, request.Owner, CopyID{request.Blob, request.Extent, request.Fragment}}.StorageKey()
+	reply, err := readCopy(device, key, request)
+	if alternatives := fragmentSet(request.Alternatives) &^ (1 << request.Fragment); rpc.GetCode(err) == rpc.CodeNotFound && alternatives != 0 {
+		found, scanErr := device.findFragment(key, alternatives)
+		if scanErr != nil {
+			return nil, scanErr
+		}
+		if found {
+			return readCopy(device, key, request)
+		}
+	}
+	return reply, err
+}
+
+func readCopy(device *Device, key []byte, request *readRequest) (*readReply, error) {
+	reply := &readReply{Fragment: parseCopyID(key).Fragment}
+	header, err := device.readBlocks(request.Route.Partition.Policy(), key, int(request.FirstBlock), func(remainingSize int) []byte {
+		reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*storedBlockSize))
+		reply.Data = reply.Owner.Data
+		return reply.Data
+	})
+	if err != nil {
+		reply.Owner.Release()
+		if rpc.GetCode(err) == rpc.CodeCorrupt {
+			return &readReply{Fragment: reply.Fragment, IsCorrupt: true}, nil
+		}
+		return nil, err
+	}
+	if request.WithHeader {
+		reply.Header = new(header)
+	}
+	return reply, nil
+}
+
+func (s *Server) handleListCorruption(rpc.Peer, *rpc.Empty) (*corruptionReply, error) {
+	var owners []CorruptOwner
+	for _, device := range s.devices {
+		for _, address := range device.listCorruptCopies() {
+			owners = append(owners, CorruptOwner{address.Partition, address.Owner})
+		}
+	}
+	owners = slices.Compact(owners)
+	return &corruptionReply{owners[:min(len(owners), maxCorruptCopyCount)]}, nil
+}

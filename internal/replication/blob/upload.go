@@ -1,0 +1,147 @@
+package blob
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+)
+
+// uploadWindow is the number of extents in transfer while the next one is read.
+const uploadWindow = 2
+
+// UploadBytes stores data as blob id of the object key owner. It does not retain data.
+func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
+	return c.UploadStream(owner, id, origin, bytes.NewReader(data), uint64(len(data)))
+}
+
+// UploadStream stores the size bytes of reader, which must end there, and returns reader's errors
+// wrapped. size may be UnknownSize. On success every extent meets the write rule, or the result is
+// inline. If too few devices store their copies, the error has rpc.CodeUnavailable.
+func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64) (*Upload, error) {
+	// A re-proposal needs the inline blobs of its record, and a part is collected before its record.
+	return c.uploadBlob(owner, id, origin, reader, size, origin.Upload == nil)
+}
+
+// StoreBytes is UploadBytes whose result is never inline, for a write that introduces several blobs.
+func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
+	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), false)
+}
+
+func (c *Client) uploadBlob(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, mayBeInline bool) (*Upload, error) {
+	placement, err := c.locateOwner(owner)
+	if err != nil {
+		return nil, err
+	}
+	policy := placement.Partition.Policy()
+	input := extentSplitter{reader: reader, remainingSize: size, maxExtentSize: getMaxExtentSize(policy)}
+	defer input.release()
+	if err := input.advanceExtent(); err != nil {
+		return nil, err
+	}
+	upload := &Upload{Ref: Ref{ID: id}, Origin: origin}
+	switch {
+	case input.extentSize == 0:
+		err = input.checkEndOfStream()
+	case policy == ring.Hot && input.extentSize <= MaxInlineSize && mayBeInline:
+		err = upload.readInline(&input)
+	default:
+		err = c.uploadExtents(upload, placement.Partition, owner, &input)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return upload, nil
+}
+
+func (u *Upload) readInline(input *extentSplitter) error {
+	u.Ref.Size = uint64(input.extentSize)
+	stored := make([]byte, u.Ref.Size+checksumSize)
+	if err := fillCopy(CopyID{Blob: u.Ref.ID}, stored, input.contents, input.extentSize); err != nil {
+		return err
+	}
+	digests := []uint64{computeCopyDigest(stored)}
+	u.Inline = &Copy{Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests}, stored}
+	u.Ref.Digest = extendBlobDigest(0, digests)
+	return input.checkEndOfStream()
+}
+
+// storedExtent is the result of the upload of one extent.
+type storedExtent struct {
+	digests  []uint64
+	receipts Receipts
+	err      error
+}
+
+func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter) error {
+	transfers := pipeline[storedExtent]{runtime: c.environment.Runtime}
+	for extent := 0; ; extent++ {
+		geometry := layout{partition.Policy(), input.extentSize}
+		upload.Ref.Size += uint64(input.extentSize)
+		writer := &extentWriter{
+			client: c, partition: partition, owner: owner,
+			header: Header{ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin},
+		}
+		err := writer.copies.readData(writer.header.CopyID(), geometry, input.contents)
+		if err == nil && input.isLast {
+			err = input.checkEndOfStream()
+		}
+		if err == nil {
+			err = transfers.drainTo(uploadWindow-1, upload.addExtent)
+		}
+		if err != nil {
+			writer.copies.release()
+			return err
+		}
+		if !input.isLast {
+			transfers.startTask(writer.encodeAndStore)
+			if err := input.advanceExtent(); err != nil {
+				return err
+			}
+			continue
+		}
+		last := writer.encodeAndStore()
+		if err := transfers.drainTo(0, upload.addExtent); err != nil {
+			return err
+		}
+		return upload.addExtent(last)
+	}
+}
+
+func (w *extentWriter) encodeAndStore() storedExtent {
+	defer w.copies.release()
+	if w.partition.Policy() == ring.Cold {
+		if err := w.copies.encodeParity(w.header.CopyID()); err != nil {
+			return storedExtent{err: err}
+		}
+	}
+	w.header.Digests = w.copies.computeDigests(w.partition.Policy())
+	receipts, err := w.storeCopies(w.client.makeExtentDeadline())
+	return storedExtent{w.header.Digests, receipts, err}
+}
+
+func (u *Upload) addExtent(extent storedExtent) error {
+	if extent.err != nil {
+		return extent.err
+	}
+	u.Ref.Digest = extendBlobDigest(u.Ref.Digest, extent.digests)
+	u.Receipts = appendDistinctReceipts(u.Receipts, extent.receipts)
+	if u.Ref.Devices == nil {
+		u.Ref.Devices = make([]ring.DeviceID, 0, len(extent.receipts))
+	}
+	for _, receipt := range extent.receipts {
+		if !slices.Contains(u.Ref.Devices, receipt.Device) {
+			u.Ref.Devices = append(u.Ref.Devices, receipt.Device)
+		}
+	}
+	return nil
+}
+
+func appendDistinctReceipts(all []Receipts, added Receipts) []Receipts {
+	if slices.ContainsFunc(all, func(other Receipts) bool { return slices.Equal(other, added) }) {
+		return all
+	}
+	return append(all, added)
+}

@@ -1,0 +1,172 @@
+package register
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// maxAbandonedCount bounds the writes that a Client has queued.
+	maxAbandonedCount  = 1 << 14
+	abandonConcurrency = 32
+	// A write is queued for at most abandonTimeout, and attempted every abandonRetryDelay.
+	abandonTimeout    = 10 * time.Minute
+	abandonRetryDelay = 2 * time.Second
+)
+
+// abandonedResult is the AppliedWrite.Result of an abandoned write. MessagePack never uses this byte.
+var abandonedResult = []byte{0xc1}
+
+// IsAbandoned reports whether the chosen record r, which may be nil, shows that the write id has never been
+// applied and never will be. The record of an object key also shows that for its parts.
+func (r *Record) IsAbandoned(id blob.ID) bool {
+	if r == nil || r.History == nil {
+		return false
+	}
+	write := r.History.findWrite(id)
+	return write != nil && bytes.Equal(write.Result, abandonedResult)
+}
+
+type abandonedWrite struct {
+	Write
+	attemptAt, deadline time.Time
+}
+
+type abandonQueue struct {
+	mutex     sync.Mutex
+	writes    []abandonedWrite
+	taskCount int
+}
+
+// Abandon implements Records.
+func (c *Client) Abandon(write Write) {
+	c.queueAbandoned(abandonedWrite{Write: write, deadline: c.environment.Runtime.Now().Add(abandonTimeout)})
+}
+
+func (c *Client) queueAbandoned(write abandonedWrite) {
+	q := &c.abandoned
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.writes) == maxAbandonedCount {
+		return
+	}
+	q.writes = append(q.writes, write)
+	if q.taskCount < abandonConcurrency && write.attemptAt.IsZero() {
+		q.taskCount++
+		c.environment.Runtime.Go(c.serveAbandoned)
+	}
+}
+
+// popWrite ends the calling task if the queue is empty.
+func (q *abandonQueue) popWrite() (write abandonedWrite, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.writes) == 0 {
+		q.writes, q.taskCount = nil, q.taskCount-1
+		return write, false
+	}
+	write, q.writes = q.writes[0], q.writes[1:]
+	return write, true
+}
+
+func (c *Client) serveAbandoned() {
+	runtime := c.environment.Runtime
+	for write, found := c.abandoned.popWrite(); found; write, found = c.abandoned.popWrite() {
+		if now := runtime.Now(); now.Before(write.attemptAt) {
+			runtime.Sleep(write.attemptAt.Sub(now))
+		}
+		code := rpc.GetCode(c.sendAbandoned(write.Write))
+		if code != 0 && code != rpc.CodeInvalid && code != rpc.CodeForbidden && runtime.Now().Before(write.deadline) {
+			write.attemptAt = runtime.Now().Add(sched.Jitter(runtime, abandonRetryDelay))
+			c.queueAbandoned(write)
+		}
+	}
+}
+
+func (c *Client) sendAbandoned(write Write) error {
+	placement, err := c.environment.Maps.Current().Locate(write.Key)
+	if err != nil {
+		return err
+	}
+	_, err = callCoordinator(c, abandonMethod, placement, callTimeout, func(route catalog.Route) *abandonRequest {
+		return &abandonRequest{Route: route, Key: write.Key, ID: write.ID, Origin: write.Origin}
+	})
+	return err
+}
+
+// RegisterAbandonment adds the handler of Client.Abandon to mux. retire receives the blob of each write that a
+// chosen record shows as abandoned, and must not block.
+func (s *Server) RegisterAbandonment(mux *rpc.Mux, retire func(ring.PartitionID, blob.Name, blob.Class)) {
+	abandonMethod.Handle(mux, func(caller rpc.Peer, request *abandonRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, s.abandonWrite(caller, request, retire)
+	})
+}
+
+// abandonWrite takes no fact from its caller: it adds the ID to the history of the key unless that write has
+// been applied, and no update applies an ID of the history. Unlike a fence, that fails no other upload.
+func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire func(ring.PartitionID, blob.Name, blob.Class)) error {
+	l, err := s.findLeader(caller, request.Route)
+	if err != nil {
+		return err
+	}
+	kind, owner := request.Key.Kind(), request.Key
+	if kind != catalog.KindObject && kind != catalog.KindPart || request.Origin.Class >= blob.ClassCount {
+		return rpc.Errorf(rpc.CodeInvalid, "key=%v with blob class=%d cannot have a blob", request.Key, request.Origin.Class)
+	}
+	if err := s.environment.Maps.Current().CheckKey(request.Route, request.Key, catalog.Access{}); err != nil {
+		return err
+	}
+	isAbandoned, err := l.recordAbandoned(request.Key, request)
+	if isAbandoned && kind == catalog.KindPart {
+		// The holders of a part read only the record of its owner.
+		owner = request.Key.Owner()
+		isAbandoned, err = l.recordAbandoned(owner, request)
+	}
+	if isAbandoned {
+		retire(l.placement.Partition, blob.Name{Owner: owner, ID: request.ID}, request.Origin.Class)
+	}
+	return err
+}
+
+// recordAbandoned reports whether the chosen record of key now shows the write of request as abandoned.
+func (l *leader) recordAbandoned(key catalog.Key, request *abandonRequest) (isAbandoned bool, err error) {
+	environment := l.server.environment
+	err = l.withKeysLocked([]catalog.Key{key}, environment.Runtime.Now().Add(callTimeout), func() error {
+		views, err := l.loadChosen([]change{{Key: key}})
+		if err != nil {
+			return err
+		}
+		p, err := l.makeReproposal(key, views[0])
+		if err != nil {
+			return err
+		}
+		history := p.Record.History.clone()
+		if history.findWrite(request.ID) != nil {
+			isAbandoned = p.Record.IsAbandoned(request.ID)
+			return nil
+		}
+		// A replaced part stays readable for CompleteUpload, so it must be certain that this one never applied.
+		if key.Kind() == catalog.KindPart && request.Origin.Birth.Less(version.Max(history.DiscardedThrough, history.AcknowledgedThrough)) {
+			return nil
+		}
+		if p.Record.State.IsTombstone {
+			// The evidence must outlive the blob.
+			p.Record.WrittenAt = environment.GetStampTime()
+		}
+		history.addWrite(AppliedWrite{
+			ID: request.ID, Version: version.Version{Ballot: l.ballot, Sequence: l.server.sequence.Add(1)},
+			AppliedAt: uint32(environment.Maps.ReferenceTime().Unix()), Class: request.Origin.Class, Result: abandonedResult,
+		}, environment.Maps.Current().Settings.OrphanAge)
+		p.Record.History, isAbandoned = history, true
+		return l.proposeAll([]proposal{p}, true, true)
+	})
+	return isAbandoned && err == nil, err
+}

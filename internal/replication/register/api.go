@@ -1,0 +1,180 @@
+package register
+
+import (
+	"errors"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// Machine defines the meaning of commands. Apply is a pure function that runs at the coordinator.
+type Machine interface {
+	// Apply returns an error if the command is malformed or the caller may not issue it.
+	Apply(input Input) (Outcome, error)
+}
+
+// Input is a command and the state that it applies to.
+type Input struct {
+	Key     catalog.Key
+	Command []byte
+	// Current is the latest state. An absent key is a tombstone without a Value.
+	Current State
+	// WrittenAt is the Record.WrittenAt of Current.
+	WrittenAt int64
+	// Version lies between the versions of the current and the next record. Several commands may share one.
+	Version version.Version
+	// Map is at least as new as the revision under which the command was authorized.
+	Map *catalog.Map
+	// ClusterTime was read before Map, which so has all time gaps below it.
+	ClusterTime, ReferenceTime time.Time
+	// Caller is the role of the process that issued the command.
+	Caller rpc.Role
+}
+
+// Outcome is the effect of a command.
+type Outcome struct {
+	// Next is nil if the command changes nothing, for example after a failed precondition.
+	Next *State
+	// Result is returned to the caller. If Next is set it is also stored, so it should be short.
+	Result []byte
+	// Retired holds at least the inline blobs that Current references and Next does not. It keeps
+	// them out of a shared proposal, whose re-proposal would otherwise need a collected blob.
+	Retired []blob.ID
+	// RetiresUnlisted means that the command may also retire blobs or part records that Retired lacks.
+	RetiresUnlisted bool
+	// FreesSpace lets the command enlarge the record on a full device, because it leads to the removal of blobs.
+	FreesSpace bool
+}
+
+// Feed receives the changes of the partitions that a node coordinates. No method but WaitUntilFed blocks.
+type Feed interface {
+	// PublishRecord reports a chosen record that was the latest of its key at some time after the
+	// local time since. Clients are answered when the Feed calls done, which it does within a bound.
+	// done is nil if no client waits.
+	PublishRecord(partition ring.PartitionID, entry Entry, since time.Time, done func())
+	// PublishKeys reports keys whose latest change may never have been fed. The Feed reads them.
+	PublishKeys(partition ring.PartitionID, keys []catalog.Key)
+	// WaitUntilFed reports whether all that was published for partition before the call became
+	// durable in the index, or was dropped, before deadline. A checkpoint requires it. hasDropped
+	// means that the coordinator must publish all changes again.
+	WaitUntilFed(partition ring.PartitionID, deadline time.Time) (isFed, hasDropped bool)
+	// IsBacklogged reports whether client writes must be refused until the Feed catches up.
+	IsBacklogged() bool
+}
+
+// Authorizer keeps the authorization of a client request current. It is nil for internal work.
+type Authorizer interface {
+	// Authorize returns the Access of the request under m, or the error that ends the request.
+	// It is called again whenever a newer Map arrives.
+	Authorize(m *catalog.Map) (catalog.Access, error)
+}
+
+// ReadOptions selects what a read returns.
+type ReadOptions struct {
+	Authorizer Authorizer
+	// WithBlob asks for small copies of State.ProbeBlob.
+	WithBlob bool
+	// KnownBlob, if not nil, is a blob that the caller already has.
+	KnownBlob *blob.ID
+	// WithHistory asks for Record.History.
+	WithHistory bool
+}
+
+// ReadResult is the latest chosen record of a key. Concurrent readers may share its memory.
+type ReadResult struct {
+	// Record is nil if the key is absent.
+	Record *Record
+	// Copies holds unverified copies of Record.State.ProbeBlob that arrived with the probes.
+	Copies []blob.Copy
+}
+
+// Write is the identity of one client write, obtained before its blob is uploaded.
+type Write struct {
+	Key catalog.Key
+	// ID is also the ID of the blob that the write introduces.
+	ID blob.ID
+	// Origin is for the upload of that blob.
+	Origin blob.Origin
+}
+
+// Change is the contents of a Write.
+type Change struct {
+	Command    []byte
+	Authorizer Authorizer
+	// Upload is the blob that the command introduces, or nil.
+	Upload *blob.Upload
+	// Referenced holds existing blobs of the key, such as parts, that must meet the write rule.
+	Referenced []blob.Ref
+}
+
+// ErrBlobFenced means that the write had no effect because its blob was born below the record's
+// fence. A buffered blob can be uploaded again under a new Write.
+var ErrBlobFenced = errors.New("blob was born below the fence of its record")
+
+// Records is the client side of the protocol. Client implements it.
+//
+// An error with rpc.CodeUnavailable from Commit is an unknown outcome: the write has happened whole
+// or not at all. After any other error the write never takes effect.
+type Records interface {
+	// Read is linearizable.
+	Read(key catalog.Key, options ReadOptions) (ReadResult, error)
+	// ReadBatch returns the latest chosen record of each of at most MaxBatchSize keys of partition.
+	ReadBatch(partition ring.PartitionID, keys []catalog.Key, options ReadOptions) ([]Entry, error)
+	// Scan returns the latest chosen records, tombstones included, of at most limit keys in
+	// [lower, upper). An empty upper is the end of the partition. next is the lower bound of the
+	// following page, or empty after the last. A page may be empty.
+	Scan(partition ring.PartitionID, lower, upper catalog.Key, limit int, options ReadOptions) (entries []Entry, next catalog.Key, err error)
+	// Begin returns a new Write. For class blob.Buffered it usually needs no request.
+	Begin(key catalog.Key, class blob.Class) (Write, error)
+	// Commit applies change exactly once, and returns Outcome.Result.
+	Commit(write Write, change Change) ([]byte, error)
+	// Abandon has the blob of write collected. It is for a write that is known never to take effect. It never
+	// blocks, and after a failure the blob is an orphan.
+	Abandon(write Write)
+}
+
+// MaxBatchSize is the limit of keys in one request.
+const MaxBatchSize = 1024
+
+// Leader is a partition that the local node coordinates under one ballot. Its methods fail with
+// rpc.CodeNotLeader once the ballot has ended.
+type Leader interface {
+	// Observe returns a version below all that this or any later ballot will assign. It never blocks.
+	Observe() version.Version
+	// IsCurrent reports whether the ballot is not known to have ended. It never blocks.
+	IsCurrent() bool
+	// FormerCoordinator returns the last coordinator of an earlier placement epoch if this device has succeeded it
+	// recently, and otherwise 0. It may have left the list. FormerCoordinator never blocks.
+	FormerCoordinator() ring.DeviceID
+	// Modify updates at most MaxBatchSize distinct keys with one round of proposals, each key on
+	// its own. modify receives the latest chosen record of keys[index], where an absent key is a
+	// tombstone with the zero Version and inherited History bounds, and returns the next state or
+	// nil. On success every result is chosen and the ballot is confirmed, also without keys.
+	// mayUseReserve lets new records use the reserve of a full device, as all other changes do.
+	Modify(keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State) error
+	// Confirm waits until the local replica holds every record chosen so far, and confirms the
+	// ballot with a quorum. An Iterate that follows misses no update that completed before Confirm.
+	Confirm(deadline time.Time) error
+	// Iterate visits local records in [lower, upper), which may include proposals in progress. visit
+	// returns whether to continue and, optionally, a key to skip to. It must not block, and
+	// state is valid only during the call.
+	Iterate(lower, upper catalog.Key, visit func(key catalog.Key, state *State) (skipTo catalog.Key, proceed bool)) error
+}
+
+// Leaders gives services that run at the coordinator of a partition access to it. Server implements it.
+type Leaders interface {
+	// FindLeader validates route and returns the partition if route.Device coordinates it, or else
+	// an error such as rpc.CodeNotLeader. It never blocks.
+	FindLeader(caller rpc.Peer, route catalog.Route) (Leader, error)
+}
+
+// Router finds coordinators. Client implements it.
+type Router interface {
+	// FindCoordinator returns the route to the coordinator of partition, from a cache if possible,
+	// and elects one if necessary. failed is a route that has just refused or not answered, or zero.
+	FindCoordinator(partition ring.PartitionID, failed catalog.Route, deadline time.Time) (catalog.Route, error)
+}

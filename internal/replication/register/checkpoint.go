@@ -1,0 +1,160 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// urgentChangeCount bounds the changes that a merge or a recovery of a busy partition compares.
+const urgentChangeCount = 256
+
+// maxScansPerPage bounds the work of one ListChanges.
+const maxScansPerPage = 256
+
+// sparseChangeCount is the limit of Work.IsSparse.
+const sparseChangeCount = 128
+
+func (r *replica) setNeedsCheckpoint(isNeeded bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.needsCheckpoint = isNeeded
+}
+
+// findFirstReachable returns 0 if no device of devices is reachable.
+func findFirstReachable(environment catalog.Environment, m *catalog.Map, devices ring.List) ring.DeviceID {
+	for _, device := range devices {
+		if environment.IsReachable(m, device) {
+			return device
+		}
+	}
+	return 0
+}
+
+func areAllReachable(environment catalog.Environment, m *catalog.Map, devices ring.List) bool {
+	return !slices.ContainsFunc(devices, func(device ring.DeviceID) bool { return !environment.IsReachable(m, device) })
+}
+
+func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
+	m, reply := s.environment.Maps.Current(), &workReply{}
+	for _, r := range s.listReplicas(func(r *replica) bool { return r.leader.Load() != nil }) {
+		placement, _ := m.FindPlacement(r.partition)
+		r.mutex.Lock()
+		latest, isDue := r.highest, r.needsCheckpoint || r.state.Markers.CompleteThrough.Less(r.highest)
+		r.mutex.Unlock()
+		if l := r.findLeader(placement); isDue && !placement.IsJoint() && l != nil {
+			reply.Work = append(reply.Work, Work{
+				Partition: r.partition, Latest: latest, CanCheckpoint: areAllReachable(s.environment, m, placement.Primaries()),
+				IsUrgent: l.changeCount.Load() >= urgentChangeCount, IsSparse: l.changeCount.Load() < sparseChangeCount,
+			})
+		}
+	}
+	local := make(ring.List, len(s.devices))
+	for index, d := range s.devices {
+		local[index] = d.ID
+	}
+	for policy, policyRing := range m.Rings {
+		for _, placement := range s.localPlacements[policy].ListPlacements(policyRing, local...) {
+			if placement.IsJoint() && slices.Contains(local, findFirstReachable(s.environment, m, placement.Primaries())) {
+				reply.Work = append(reply.Work, Work{Partition: placement.Partition, IsJoint: true})
+			}
+		}
+	}
+	return reply, nil
+}
+
+// settleChanges returns a new version at or below which the local change index is final and durable.
+func (l *leader) settleChanges() (version.Version, error) {
+	err := l.resolveUncertain(l.server.environment.Runtime.Now().Add(maintenanceTimeout))
+	through := version.Version{Ballot: l.ballot, Sequence: l.server.sequence.Add(1)}
+	if err == nil {
+		err = l.waitForRounds()
+	}
+	if err == nil {
+		err = l.replica.drainPending()
+	}
+	return through, err
+}
+
+func (s *Server) handleListChanges(caller rpc.Peer, request *changesRequest) (*ChangePage, error) {
+	l, err := s.findLeader(caller, request.Header.Route)
+	if err != nil {
+		return nil, err
+	}
+	through, err := l.settleChanges()
+	if err != nil {
+		return nil, err
+	}
+	// Index records reference no blobs. Pages of them would not keep up with the writes of a busy shard.
+	page := &ChangePage{Through: version.Max(request.After, l.replica.visible.Load().markers.CompleteThrough), HasMore: true}
+	for scanCount := 0; page.HasMore && len(page.Keys) < MaxBatchSize/2 && scanCount < maxScansPerPage; scanCount++ {
+		listed, err := l.replica.listChanges(page.Through, through, MaxBatchSize-len(page.Keys))
+		if err != nil {
+			return nil, err
+		}
+		page.Keys = append(page.Keys, slices.DeleteFunc(listKeys(listed.Changes), func(key catalog.Key) bool { return key.Kind() == catalog.KindIndex })...)
+		if page.Through, page.HasMore = through, listed.HasMore; listed.HasMore {
+			page.Through = listed.Changes[len(listed.Changes)-1].Version
+		}
+	}
+	// A key that a later proposal has hidden from this page is on a later page once that is chosen.
+	return page, l.waitForRounds()
+}
+
+func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {
+	l, err := s.findLeader(caller, request.Header.Route)
+	if err != nil {
+		return nil, err
+	}
+	if l.placement.IsJoint() || request.Through.Ballot != l.ballot || l.observeVersion().Less(request.Through) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v cannot take checkpoint=%v under ballot=%v", l.placement.Partition, request.Through, l.ballot)
+	}
+	if !areAllReachable(s.environment, s.environment.Maps.Current(), l.placement.Primaries()) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "a primary of partition=%v is unreachable", l.placement.Partition)
+	}
+	return l.runMaintenance(func() error { return l.takeCheckpoint(request.Through) })
+}
+
+// takeCheckpoint seals, repairs and commits all primaries.
+func (l *leader) takeCheckpoint(through version.Version) error {
+	s, primaries := l.server, l.placement.Primaries()
+	l.changeCount.Store(0)
+	if err := l.waitUntilFed(); err != nil {
+		return err
+	}
+	seals, err := CallDevices(l, sealMethod, primaries, func(h header) *checkpointRequest { return &checkpointRequest{h, through} })
+	if err != nil {
+		return err
+	}
+	surveyed, err := makeSurvey(seals)
+	if err == nil {
+		err = l.installPrimaries(surveyed, seals)
+	}
+	if err == nil {
+		// The scan has no upper bound, because a later record hides the earlier one of its key.
+		err = l.copyChanges(surveyed, version.Highest, primaries, func(c heldChange) bool { return len(c.holders) < len(primaries) })
+	}
+	if err != nil {
+		return err
+	}
+	makeRequest := func(h header) *checkpointRequest {
+		h.Incarnation = seals.find(h.Route.Device).reply.Incarnation
+		return &checkpointRequest{h, through}
+	}
+	// Without this round, a primary that crashed before its commit would need an Install of the whole partition.
+	if _, err = CallDevices(l, repairedMethod, primaries, makeRequest); err == nil {
+		_, err = CallDevices(l, commitMethod, primaries, makeRequest)
+	}
+	if l.replica.setNeedsCheckpoint(err != nil); err != nil {
+		return err
+	}
+	s.counters.checkpoints.Add(1)
+	// The first primary now holds every record, so it takes over at little cost.
+	if first := seals.find(primaries[0]); first.device != l.ballot.Device && !first.reply.IsFull && s.environment.Runtime.Now().After(l.handBackAt) {
+		l.retire()
+	}
+	return nil
+}

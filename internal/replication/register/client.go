@@ -1,0 +1,254 @@
+package register
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// sequenceLifetime is how long the last sequence number from a node serves as a recent version.
+const sequenceLifetime = 5 * time.Second
+
+// ballotListInterval is the least time between two requests for all ballots of a device.
+const ballotListInterval = 15 * time.Second
+
+// Client implements Records and Router. It is safe for concurrent use.
+type Client struct {
+	environment           catalog.Environment
+	blobs                 *blob.Client
+	probeHedge, scanHedge quorum.Hedge
+	reads                 readSharer
+	abandoned             abandonQueue
+	recovered             recoveredVoters
+
+	mutex sync.Mutex
+	// ballots holds the last known ballot of each partition.
+	ballots map[ring.PartitionID]version.Ballot
+	// ballotsListedAt holds the time of the last request for all ballots of each device.
+	ballotsListedAt map[ring.DeviceID]time.Time
+	// sequences holds the last sequence number from each coordinator, for all of its partitions.
+	sequences map[ring.DeviceID]sequenceSample
+	// acknowledgments holds the finished writes that each coordinator has yet to learn of.
+	acknowledgments map[ring.DeviceID][]blob.ID
+}
+
+type sequenceSample struct {
+	sequence  uint64
+	expiresAt time.Time
+}
+
+// NewClient returns a Client. Reads prefer the blob copies on blobs.LocalNode.
+func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
+	return &Client{
+		environment: environment, blobs: blobs, ballots: map[ring.PartitionID]version.Ballot{}, sequences: map[ring.DeviceID]sequenceSample{},
+		ballotsListedAt: map[ring.DeviceID]time.Time{},
+		acknowledgments: map[ring.DeviceID][]blob.ID{}, reads: readSharer{nextGroups: map[readIdentity]*readGroup{}},
+	}
+}
+
+func (c *Client) findPlacement(partition ring.PartitionID) (*catalog.Map, ring.Placement, error) {
+	m := c.environment.Maps.Current()
+	placement, found := m.FindPlacement(partition)
+	if !found {
+		return nil, placement, rpc.Errorf(rpc.CodeInvalid, "partition=%v does not exist", partition)
+	}
+	return m, placement, nil
+}
+
+func (c *Client) recordSequence(device ring.DeviceID, sequence uint64) {
+	sample := sequenceSample{sequence, c.environment.Runtime.Now().Add(sequenceLifetime)}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sequences[device] = sample
+}
+
+// forgetCoordinator drops the cached ballot of partition if device holds it.
+func (c *Client) forgetCoordinator(partition ring.PartitionID, device ring.DeviceID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ballots[partition].Device == device {
+		delete(c.ballots, partition)
+	}
+}
+
+// observe returns a recent version of a ballot that satisfies request, from the cache if possible.
+func (c *Client) observe(m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time) (version.Version, error) {
+	c.mutex.Lock()
+	ballot := c.ballots[placement.Partition]
+	sample := c.sequences[ballot.Device]
+	c.mutex.Unlock()
+	isUsable := ballot.Epoch == placement.Epoch && request.Above.Less(ballot) && !request.NeedsSpace
+	if isUsable && c.environment.Runtime.Now().Before(sample.expiresAt) && c.environment.IsReachable(m, ballot.Device) {
+		return version.Version{Ballot: ballot, Sequence: sample.sequence}, nil
+	}
+	// A gateway of a large cluster seldom writes twice to a partition, but often to its coordinator.
+	request.WithBallots = ballot.Epoch != placement.Epoch && c.claimBallotList(placement.Current[0])
+	return c.observePrimaries(m, placement, request, deadline)
+}
+
+// claimBallotList reports whether the caller should ask device for all of its ballots.
+func (c *Client) claimBallotList(device ring.DeviceID) bool {
+	now := c.environment.Runtime.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Before(c.ballotsListedAt[device].Add(ballotListInterval)) {
+		return false
+	}
+	c.ballotsListedAt[device] = now
+	return true
+}
+
+func (c *Client) recordObservation(partition ring.PartitionID, reply *observeReply) {
+	c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ballots[partition] = reply.Observed.Ballot
+	for _, listed := range reply.Ballots {
+		if c.ballots[listed.Partition].Less(listed.Ballot) {
+			c.ballots[listed.Partition] = listed.Ballot
+		}
+	}
+}
+
+// observePrimaries asks the primaries in order, the reachable ones first, until one names a coordinator.
+func (c *Client) observePrimaries(m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time) (_ version.Version, err error) {
+	var reachable, suspected ring.List
+	for _, primary := range placement.Primaries() {
+		if c.environment.IsReachable(m, primary) {
+			reachable = append(reachable, primary)
+		} else {
+			suspected = append(suspected, primary)
+		}
+	}
+	for _, primary := range append(reachable, suspected...) {
+		request.Route = m.MakeRoute(placement, primary)
+		reply, callErr := catalog.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+		if callErr == nil && reply.Observed.Ballot.Device != primary && slices.Contains(suspected, reply.Observed.Ballot.Device) {
+			// Only this process has lost the coordinator, so a primary that it can reach takes over.
+			request.Above = reply.Observed.Ballot
+			reply, callErr = catalog.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+		}
+		if callErr == nil {
+			c.recordObservation(placement.Partition, reply)
+			return reply.Observed, nil
+		}
+		if rpc.GetCode(callErr) == rpc.CodeStaleMap {
+			return version.Version{}, callErr
+		}
+		if err == nil || rpc.GetCode(err) == rpc.CodeUnreachable {
+			err = toRefusal(callErr)
+		}
+	}
+	return version.Version{}, err
+}
+
+// requestCoordinatorWithSpace asks, in the background, a primary that is not full to take over.
+func (c *Client) requestCoordinatorWithSpace(placement ring.Placement) {
+	c.environment.Runtime.Go(func() {
+		// The caller repeats its write, and with it this request.
+		_, _ = c.observePrimaries(c.environment.Maps.Current(), placement, observeRequest{NeedsSpace: true}, c.environment.Runtime.Now().Add(callTimeout))
+	})
+}
+
+// retryState paces the attempts of one operation.
+type retryState struct {
+	runtime  sched.Runtime
+	deadline time.Time
+	delay    time.Duration
+	// unreachableSince is the start of the current run of failures to reach enough devices.
+	unreachableSince time.Time
+}
+
+func (c *Client) makeRetryState(timeout time.Duration) retryState {
+	return retryState{runtime: c.environment.Runtime, deadline: c.environment.Runtime.Now().Add(timeout)}
+}
+
+// waitBeforeRetry reports whether another attempt may follow one that failed with err.
+func (r *retryState) waitBeforeRetry(err error) bool {
+	now := r.runtime.Now()
+	switch rpc.GetCode(err) {
+	case rpc.CodeUnreachable, rpc.CodeUnavailable:
+		if r.unreachableSince.IsZero() {
+			r.unreachableSince = now
+		}
+		if now.Sub(r.unreachableSince) >= unreachableTimeout {
+			return false
+		}
+	case rpc.CodeNoReply, rpc.CodeStaleMap, rpc.CodeRecovering, rpc.CodeNotLeader, rpc.CodeConflict:
+		r.unreachableSince = time.Time{}
+	default:
+		return false
+	}
+	if !now.Add(r.delay).Before(r.deadline) {
+		return false
+	}
+	if r.delay > 0 {
+		r.runtime.Sleep(sched.Jitter(r.runtime, r.delay))
+	}
+	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
+	return true
+}
+
+// FindCoordinator implements Router.
+func (c *Client) FindCoordinator(partition ring.PartitionID, failed catalog.Route, deadline time.Time) (catalog.Route, error) {
+	if failed.Device != 0 {
+		c.forgetCoordinator(partition, failed.Device)
+	}
+	for retry := (retryState{runtime: c.environment.Runtime, deadline: deadline}); ; {
+		m, placement, err := c.findPlacement(partition)
+		if err != nil {
+			return catalog.Route{}, err
+		}
+		observed, err := c.observe(m, placement, observeRequest{}, deadline)
+		if err == nil {
+			return m.MakeRoute(placement, observed.Ballot.Device), nil
+		}
+		if !retry.waitBeforeRetry(err) {
+			return catalog.Route{}, err
+		}
+	}
+}
+
+// callCoordinator sends an idempotent request to the coordinator of placement. It repeats the
+// request once if the cached coordinator has changed.
+func callCoordinator[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], placement ring.Placement, timeout time.Duration, makeRequest func(catalog.Route) Request) (reply Reply, err error) {
+	m, deadline := c.environment.Maps.Current(), c.environment.Runtime.Now().Add(timeout)
+	for range 2 {
+		var observed version.Version
+		if observed, err = c.observe(m, placement, observeRequest{}, sched.Earliest(deadline, c.environment.Runtime.Now().Add(callTimeout))); err != nil {
+			break
+		}
+		route := m.MakeRoute(placement, observed.Ballot.Device)
+		if reply, err = catalog.CallDevice(c.environment, method, route, makeRequest(route), deadline); err != nil {
+			c.forgetCoordinator(placement.Partition, route.Device)
+		}
+		if rpc.GetCode(err) != rpc.CodeNotLeader {
+			break
+		}
+	}
+	return reply, err
+}
+
+// authorization caches the Access of a request under the latest Map that the request has seen.
+type authorization struct {
+	authorizer Authorizer
+	m          *catalog.Map
+	access     catalog.Access
+	err        error
+}
+
+func (a *authorization) refresh(m *catalog.Map) error {
+	if a.authorizer != nil && a.m != m && a.err == nil {
+		a.m = m
+		a.access, a.err = a.authorizer.Authorize(m)
+	}
+	return a.err
+}

@@ -1,0 +1,263 @@
+package register
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/transport/rpc"
+)
+
+const readTimeout = 20 * time.Second
+
+// readAttempt is one pass of a read over one placement.
+type readAttempt struct {
+	authorization
+	client    *Client
+	options   ReadOptions
+	placement ring.Placement
+	deadline  time.Time
+	retry     retryState
+	// resolvedCopy is the blob copy that came with the coordinator's answer, or nil.
+	resolvedCopy *blob.Copy
+}
+
+func (c *Client) newReadAttempt(options ReadOptions) *readAttempt {
+	return &readAttempt{authorization: authorization{authorizer: options.Authorizer}, client: c, options: options, retry: c.makeRetryState(readTimeout)}
+}
+
+func (c *Client) runRead(partition ring.PartitionID, options ReadOptions, read func(*readAttempt) error) error {
+	return c.newReadAttempt(options).repeatRead(partition, read)
+}
+
+// repeatRead repeats read while its failure is transient. It reports such a failure as rpc.CodeUnavailable.
+func (a *readAttempt) repeatRead(partition ring.PartitionID, read func(*readAttempt) error) error {
+	for retry := &a.retry; ; {
+		m, placement, err := a.client.findPlacement(partition)
+		if err == nil {
+			err = a.refresh(m)
+		}
+		if err == nil {
+			a.placement, a.deadline = placement, retry.makeAttemptDeadline()
+			err = read(a)
+		}
+		if code := rpc.GetCode(err); err == nil || a.err != nil || code == rpc.CodeInvalid || code == rpc.CodeForbidden {
+			return err
+		}
+		if !retry.waitBeforeRetry(err) {
+			return rpc.Errorf(rpc.CodeUnavailable, "read partition=%v: %v", partition, err)
+		}
+	}
+}
+
+func (a *readAttempt) newFanOut(hedge *quorum.Hedge) *fanOut[*readReply] {
+	return &fanOut[*readReply]{environment: a.client.environment, placement: a.placement, deadline: a.deadline, hedge: hedge, check: a.refresh}
+}
+
+// selectBlobSource returns the hot primary whose probe returns the blob: a local one, or else a random one.
+func (c *Client) selectBlobSource(placement ring.Placement) ring.DeviceID {
+	m, primaries := c.environment.Maps.Current(), placement.Current[:ring.Hot.QuorumSize()]
+	start := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return m.FindDevice(device).Node == c.blobs.LocalNode })
+	if start < 0 {
+		start = int(c.environment.Runtime.Uint64() % uint64(len(primaries)))
+	}
+	if source := findFirstReachable(c.environment, m, primaries[start:]); source != 0 {
+		return source
+	}
+	return findFirstReachable(c.environment, m, primaries[:start])
+}
+
+// probeKeys returns the latest chosen record of each key, and the replies of the quorum.
+func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]Entry, votes[*readReply], error) {
+	f, isHot := a.newFanOut(hedge), a.placement.Partition.Policy() == ring.Hot
+	if a.options.WithBlob && isHot {
+		f.first = a.client.selectBlobSource(a.placement)
+	}
+	blobSource := f.first
+	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
+		withBlob := a.options.WithBlob && (!isHot || device == blobSource)
+		request := &readRequest{header{Route: m.MakeRoute(a.placement, device)}, keys, a.access, withBlob, a.options.WithHistory, a.options.KnownBlob}
+		probeMethod.Send(f.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
+	}
+	replies, err := a.runProbes(f)
+	if err != nil {
+		return nil, nil, err
+	}
+	views, err := evaluateKeys(a.placement, replies, len(keys))
+	if err != nil {
+		return nil, nil, err
+	}
+	entries, err := a.resolveViews(keys, views)
+	return entries, replies, err
+}
+
+// resolveViews is read rule 3: it asks the coordinator for each record that is not known to be chosen.
+func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, error) {
+	entries := make([]Entry, len(keys))
+	var unresolved []int
+	for index, v := range views {
+		if entries[index] = (Entry{keys[index], v.record}); !v.isChosen {
+			unresolved = append(unresolved, index)
+		}
+	}
+	for indexes := range slices.Chunk(unresolved, recordBatchSize) {
+		changes := make([]change, len(indexes))
+		for position, index := range indexes {
+			changes[position] = change{keys[index], views[index].record.Version}
+		}
+		reply, err := callCoordinator(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
+			return &resolveRequest{route, a.access, changes, a.options.WithHistory, a.options.WithBlob && a.placement.Partition.Policy() == ring.Hot}
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Records) != len(indexes) {
+			return nil, rpc.Errorf(rpc.CodeInternal, "the coordinator returned %d records for %d keys", len(reply.Records), len(indexes))
+		}
+		a.resolvedCopy = reply.Copy
+		for position, index := range indexes {
+			entries[index].Record = reply.Records[position]
+		}
+	}
+	return entries, nil
+}
+
+// Read implements Records.
+func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) {
+	a, m := c.newReadAttempt(options), c.environment.Maps.Current()
+	placement, err := m.Locate(key)
+	if err == nil {
+		err = a.refresh(m)
+	}
+	if err != nil {
+		return ReadResult{}, err
+	}
+	identity := readIdentity{key, a.access, options.WithBlob, options.WithHistory}
+	result := c.reads.shareRead(c.environment.Runtime, identity, c.probeHedge.Delay(), func() (result ReadResult, isShared bool) {
+		err = a.repeatRead(placement.Partition, func(a *readAttempt) (err error) {
+			result, err = a.probeKey(key)
+			return err
+		})
+		// Under a newer Map, each of the other readers needs its own authorization.
+		return result, err == nil && a.access == identity.access
+	})
+	return result, err
+}
+
+func (a *readAttempt) probeKey(key catalog.Key) (result ReadResult, err error) {
+	entries, replies, err := a.probeKeys([]catalog.Key{key}, &a.client.probeHedge)
+	if err != nil {
+		return result, err
+	}
+	if result.Record = entries[0].Record; result.Record == nil || result.Record.State.ProbeBlob == nil {
+		return result, nil
+	}
+	addCopy := func(found *blob.Copy) {
+		if found != nil && found.Header.ID == *result.Record.State.ProbeBlob {
+			result.Copies = append(result.Copies, *found)
+		}
+	}
+	addCopy(a.resolvedCopy)
+	for _, v := range replies {
+		addCopy(v.reply.Copy)
+	}
+	return result, nil
+}
+
+// ReadBatch implements Records.
+func (c *Client) ReadBatch(partition ring.PartitionID, keys []catalog.Key, options ReadOptions) ([]Entry, error) {
+	if len(keys) > MaxBatchSize {
+		return nil, checkBatchSize(len(keys))
+	}
+	options.WithBlob = false
+	records := make(map[catalog.Key]*Record, len(keys))
+	for batch := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(keys))), recordBatchSize) {
+		err := c.runRead(partition, options, func(a *readAttempt) error {
+			entries, _, err := a.probeKeys(batch, &c.scanHedge)
+			for _, entry := range entries {
+				records[entry.Key] = entry.Record
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	entries := make([]Entry, len(keys))
+	for index, key := range keys {
+		entries[index] = Entry{key, records[key]}
+	}
+	return entries, nil
+}
+
+// Scan implements Records.
+func (c *Client) Scan(partition ring.PartitionID, lower, upper catalog.Key, limit int, options ReadOptions) (entries []Entry, next catalog.Key, err error) {
+	if err := checkBatchSize(limit); err != nil {
+		return nil, "", err
+	}
+	err = c.runRead(partition, options, func(a *readAttempt) error {
+		f := a.newFanOut(&c.scanHedge)
+		f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
+			request := &scanRequest{header{Route: m.MakeRoute(a.placement, device)}, lower, upper, limit, options.WithHistory, isBucketClosed(m, lower)}
+			scanMethod.Send(c.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
+		}
+		replies, err := a.runProbes(f)
+		if err != nil {
+			return err
+		}
+		highest, err := findHighestMarkers(replies)
+		if err != nil {
+			return err
+		}
+		var keys []catalog.Key
+		keys, next = mergeScannedKeys(replies, limit)
+		views := make([]view, len(keys))
+		for keyIndex, key := range keys {
+			views[keyIndex] = evaluateKey(a.placement, replies, highest, func(index int) heldRecord { return findHeld(replies[index].reply.Records, key) })
+		}
+		entries, err = a.resolveViews(keys, views)
+		return err
+	})
+	return entries, next, err
+}
+
+// isBucketClosed reports whether the scan bound lower lies in a bucket that refuses client writes.
+func isBucketClosed(m *catalog.Map, lower catalog.Key) bool {
+	if prefix, _ := catalog.MakeObjectRange(0); len(lower) < len(prefix) {
+		return false
+	}
+	bucket := m.FindBucket(lower.Bucket())
+	return bucket != nil && bucket.State != catalog.BucketActive
+}
+
+// mergeScannedKeys returns at most limit keys from the range that all replies cover, and the lower
+// bound of the next page.
+func mergeScannedKeys(replies votes[*readReply], limit int) (keys []catalog.Key, next catalog.Key) {
+	for _, v := range replies {
+		for _, held := range v.reply.Records {
+			keys = append(keys, held.Key)
+		}
+		if v.reply.HasMore {
+			if end := keys[len(keys)-1].Next(); next == "" || end < next {
+				next = end
+			}
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.DeleteFunc(slices.Compact(keys), func(key catalog.Key) bool { return next != "" && key >= next })
+	if len(keys) > limit {
+		return keys[:limit], keys[limit-1].Next()
+	}
+	return keys, next
+}
+
+func findHeld(records []heldRecord, key catalog.Key) heldRecord {
+	if index, found := slices.BinarySearchFunc(records, key, func(held heldRecord, key catalog.Key) int { return cmp.Compare(held.Key, key) }); found {
+		return records[index]
+	}
+	return heldRecord{}
+}

@@ -1,0 +1,156 @@
+package register
+
+import (
+	"encoding/binary"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// writeTimeout is the time after the start of Commit within which a write may start.
+const writeTimeout = 20 * time.Second
+
+// Begin implements Records.
+func (c *Client) Begin(key catalog.Key, class blob.Class) (Write, error) {
+	observe := c.observe
+	if class == blob.Streamed {
+		observe = c.observePrimaries
+	}
+	for retry := c.makeRetryState(writeTimeout); ; {
+		m := c.environment.Maps.Current()
+		placement, err := m.Locate(key)
+		if err != nil {
+			return Write{}, err
+		}
+		birth, err := observe(m, placement, observeRequest{}, retry.makeAttemptDeadline())
+		if err == nil {
+			write := Write{Key: key, Origin: blob.Origin{Birth: birth, Class: class, CreatedAt: c.environment.GetStampTime()}}
+			binary.BigEndian.PutUint64(write.ID[:], c.environment.Runtime.Uint64())
+			binary.BigEndian.PutUint64(write.ID[8:], c.environment.Runtime.Uint64())
+			return write, nil
+		}
+		if !retry.waitBeforeRetry(err) {
+			return Write{}, toOverloaded(err)
+		}
+	}
+}
+
+func (r *retryState) makeAttemptDeadline() time.Time {
+	return sched.Earliest(r.deadline, r.runtime.Now().Add(callTimeout))
+}
+
+// toOverloaded gives one code to all transient refusals of a write that never took effect.
+func toOverloaded(err error) error {
+	switch rpc.GetCode(err) {
+	case rpc.CodeInvalid, rpc.CodeForbidden, rpc.CodeNoSpace, rpc.CodeCorrupt, rpc.CodeNotFound:
+		return err
+	default:
+		return rpc.Errorf(rpc.CodeOverloaded, "write refused: %v", err)
+	}
+}
+
+// writeState is the state of one Commit across its attempts.
+type writeState struct {
+	authorization
+	template updateRequest
+	// observation selects the ballot of the next attempt.
+	observation observeRequest
+}
+
+// Commit implements Records.
+func (c *Client) Commit(write Write, change Change) ([]byte, error) {
+	w := writeState{authorization: authorization{authorizer: change.Authorizer}}
+	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command, Deadline: c.environment.Maps.ReferenceTime().Add(writeTimeout).UnixMilli()}
+	result, err := c.runAttempts(&w, change)
+	switch {
+	case err == nil:
+		return result, nil
+	case !w.template.RetryBound.IsZero():
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "write to key=%v has an unknown outcome: %v", write.Key, err)
+	case w.err != nil || err == ErrBlobFenced: //nolint:errorlint // runAttempts returns the sentinel itself.
+		return nil, err
+	}
+	return nil, toOverloaded(err)
+}
+
+func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
+	retry := c.makeRetryState(writeTimeout)
+	// unverified holds the blobs whose receipts are missing or were not accepted.
+	unverified := change.Referenced
+	if upload := change.Upload; upload != nil {
+		w.template.Origin, w.template.Inline, w.template.Receipts = &upload.Origin, upload.Inline, upload.Receipts
+	}
+	for {
+		if len(unverified) > 0 {
+			receipts, err := c.blobs.EnsureWriteRule(w.template.Key.Owner(), unverified, retry.deadline)
+			if err != nil {
+				return nil, err
+			}
+			w.template.Receipts, unverified = append(receipts, w.template.Receipts...), nil
+		}
+		reply, err := c.attemptWrite(w, retry.makeAttemptDeadline())
+		switch {
+		case rpc.GetCode(err) == rpc.CodeNoSpace && !w.observation.NeedsSpace && w.err == nil:
+			w.observation.NeedsSpace = true
+			continue
+		case err != nil:
+		case reply.Status == statusEvaluated:
+			return reply.Result, nil
+		case reply.Status == statusBlobFenced:
+			return nil, ErrBlobFenced
+		case reply.Status == statusMissingCopies:
+			if w.template.Receipts, unverified = nil, change.Referenced; change.Upload != nil && change.Upload.Inline == nil {
+				unverified = append([]blob.Ref{change.Upload.Ref}, unverified...)
+			}
+			err = rpc.Errorf(rpc.CodeConflict, "the copies of a blob do not meet the write rule")
+		default:
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the record no longer shows whether write_id=%x was applied", w.template.ID)
+		}
+		if w.err != nil || !retry.waitBeforeRetry(err) {
+			return nil, err
+		}
+	}
+}
+
+// attemptWrite sends the write once. An unknown outcome restricts later attempts to higher ballots.
+func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, error) {
+	m := c.environment.Maps.Current()
+	if err := w.refresh(m); err != nil {
+		return nil, err
+	}
+	placement, err := m.Locate(w.template.Key)
+	if err != nil {
+		return nil, err
+	}
+	observed, err := c.observe(m, placement, w.observation, deadline)
+	if err != nil {
+		return nil, err
+	}
+	request := w.template
+	request.Route, request.Access, request.Observed = m.MakeRoute(placement, observed.Ballot.Device), w.access, observed
+	request.BucketRevision = m.FindBucket(request.Key.Bucket()).Revision
+	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
+	reply, err := catalog.CallDevice(c.environment, updateMethod, request.Route, &request, deadline)
+	if err == nil {
+		if reply.NeedsAcknowledgment {
+			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
+		}
+		if c.recordSequence(observed.Ballot.Device, reply.Sequence); reply.Status != statusForgotten {
+			w.template.RetryBound = version.Version{}
+		}
+		return reply, nil
+	}
+	if rpc.GetCode(err) != rpc.CodeOverloaded {
+		c.forgetCoordinator(placement.Partition, observed.Ballot.Device)
+	}
+	if isUnknownOutcome(err) {
+		if w.observation.Above = observed.Ballot; w.template.RetryBound.IsZero() {
+			w.template.RetryBound = observed
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,78 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// FindDivergentKeys compares one page of the records of all primaries, from the key lower on. It returns the
+// keys that differ at or below the checkpoint, which only a fault outside the fault model can cause. next is
+// the lower bound of the following page, or empty after the last.
+func (c *Client) FindDivergentKeys(placement ring.Placement, lower catalog.Key) (divergent []catalog.Key, next catalog.Key, err error) {
+	f := &fanOut[*readReply]{environment: c.environment, placement: placement, deadline: c.environment.Runtime.Now().Add(callTimeout), targets: placement.Primaries()}
+	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
+		request := &scanRequest{Header: header{Route: m.MakeRoute(placement, device)}, Lower: lower, Limit: recordBatchSize}
+		scanMethod.Send(c.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
+	}
+	replies, err := f.run()
+	if err != nil {
+		return nil, "", err
+	}
+	keys, next := mergeScannedKeys(replies, recordBatchSize)
+	m := c.environment.Maps.Current()
+	return slices.DeleteFunc(keys, func(key catalog.Key) bool {
+		// Each primary removes the records of a finished bucket at its own time.
+		bucket := m.FindBucket(key.Bucket())
+		return bucket == nil || bucket.IsFinished() || !isDivergent(replies, key)
+	}), next, nil
+}
+
+// isDivergent treats a tombstone as absent. It ignores a key that a later checkpoint has yet to compare.
+func isDivergent(replies votes[*readReply], key catalog.Key) bool {
+	var highest version.Version
+	checkpoint, liveVersions := version.Highest, make([]version.Version, len(replies))
+	for index, v := range replies {
+		record := findHeld(v.reply.Records, key).Record
+		checkpoint, highest = version.Min(checkpoint, v.reply.Markers.CompleteThrough), version.Max(highest, record.GetVersion())
+		if record.IsLive() {
+			liveVersions[index] = record.Version
+		}
+	}
+	return !checkpoint.Less(highest) && len(slices.Compact(liveVersions)) > 1
+}
+
+// RewriteKeys makes the coordinator propose again what a read of all primaries returns for each of the
+// distinct keys. The next checkpoint gives the result to every primary.
+func (c *Client) RewriteKeys(placement ring.Placement, keys []catalog.Key) error {
+	_, err := callCoordinator(c, rewriteMethod, placement, callTimeout, func(route catalog.Route) *rewriteRequest { return &rewriteRequest{route, keys} })
+	return err
+}
+
+func (s *Server) handleRewrite(caller rpc.Peer, request *rewriteRequest) (*rpc.Empty, error) {
+	if len(request.Keys) > recordBatchSize {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "key_count=%d exceeds %d", len(request.Keys), recordBatchSize)
+	}
+	l, err := s.findLeader(caller, request.Route)
+	if err != nil {
+		return nil, err
+	}
+	return &rpc.Empty{}, l.withKeysLocked(request.Keys, s.environment.Runtime.Now().Add(callTimeout), func() error {
+		// The local record may be the wrong one. The primaries validate the keys.
+		views, err := l.readQuorum(request.Keys, l.placement.Primaries(), func(*readReply) bool { return true })
+		if err == nil {
+			err = l.checkNotSuperseded(views)
+		}
+		if err != nil {
+			return err
+		}
+		indexes := make([]int, len(views))
+		for index := range indexes {
+			indexes[index] = index
+		}
+		return l.repropose(makeChanges(request.Keys), indexes, views)
+	})
+}

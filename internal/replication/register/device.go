@@ -1,0 +1,161 @@
+package register
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+// maxQueuedCopyCount is the capacity of device.copyPermits and of device.mergePermits.
+const maxQueuedCopyCount = 4
+
+// Disk is a started device.
+type Disk struct {
+	ID ring.DeviceID
+	// Incarnation is the one that the controller issued for this start.
+	Incarnation catalog.Incarnation
+	// IsNew means that no earlier incarnation can have voted, so the device needs no recovery.
+	IsNew bool
+	Store storage.Store
+	Blobs *blob.Device
+}
+
+// device holds the replicas on one disk.
+type device struct {
+	Disk
+	runtime sched.Runtime
+	// lostIncarnation is the catalog's at the start of the device.
+	lostIncarnation catalog.Incarnation
+	// copyPermits limits the batches of copied records in the commit queue, which client writes share.
+	// mergePermits does so for merges, which must not queue behind the copies of checkpoints.
+	copyPermits, mergePermits *sched.Semaphore
+
+	mutex    sync.RWMutex
+	replicas map[ring.PartitionID]*replica
+}
+
+// openDevice loads all replicas. m must be at least as new as the issue of disk.Incarnation.
+func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, error) {
+	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
+	d.lostIncarnation = m.FindDevice(disk.ID).LostIncarnation
+	d.copyPermits, d.mergePermits = sched.NewSemaphore(runtime, maxQueuedCopyCount), sched.NewSemaphore(runtime, maxQueuedCopyCount)
+	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
+		r := d.getReplica(parsePartition(key))
+		err := decodeState("partition state", value, &r.state)
+		r.visible.Store(&visibleState{markers: r.state.Markers, promise: r.state.Promise})
+		return true, err
+	})
+	if err = errors.Join(err, d.loadChangeBounds()); err != nil {
+		return nil, fmt.Errorf("load replicas: device=%d: %w", disk.ID, err)
+	}
+	if disk.IsNew {
+		return d, nil
+	}
+	var partitions []ring.PartitionID
+	for _, policyRing := range m.Rings {
+		for placement := range policyRing.PlacementsWithDevices(disk.ID) {
+			if slices.Contains(placement.Voters(), disk.ID) {
+				partitions = append(partitions, placement.Partition)
+				d.getReplica(placement.Partition).isRecovering.Store(true)
+			}
+		}
+	}
+	if err := d.loadLoss(deviceLoss{Incarnation: d.lostIncarnation, Partitions: partitions}); err != nil {
+		return nil, fmt.Errorf("load the last data loss: device=%d: %w", disk.ID, err)
+	}
+	return d, nil
+}
+
+// loadLoss marks the replicas that the device's latest loss affected. If the disk does not describe
+// that loss yet, it is current, whose batch precedes every vote of this incarnation.
+func (d *device) loadLoss(current deviceLoss) error {
+	var loss deviceLoss
+	encoded, err := d.Store.Get(lossKey)
+	if encoded != nil {
+		err = decodeState("device loss", encoded, &loss)
+	}
+	if err == nil && loss.Incarnation < current.Incarnation {
+		batch := &storage.Batch{UsesReserve: true}
+		batch.Set(lossKey, encodeState(&current))
+		loss, err = current, d.Store.Commit(batch, func(error) {})
+	}
+	for _, partition := range loss.Partitions {
+		// A replica that has left its list since then recovers too, which ends its loss at once.
+		if r := d.getReplica(partition); r.state.ActiveIncarnation < loss.Incarnation {
+			r.hasLostData = true
+			r.isRecovering.Store(true)
+		}
+	}
+	return err
+}
+
+// loadChangeBounds reads the last entry of each partition's change index.
+func (d *device) loadChangeBounds() error {
+	for upper := []byte{storage.PrefixChange + 1}; ; {
+		iterator, err := d.Store.NewIterator([]byte{storage.PrefixChange}, upper)
+		if err != nil {
+			return err
+		}
+		found := iterator.Last()
+		if found {
+			r := d.getReplica(parsePartition(iterator.Key()))
+			r.highest, r.mayHoldTombstones = version.ParseOrdered(iterator.Key()[partitionPrefixSize:]), true
+			upper = makePartitionPrefix(storage.PrefixChange, r.partition, 0)
+		}
+		if err := iterator.Close(); err != nil || !found {
+			return err
+		}
+	}
+}
+
+// getReplica creates an empty replica if the device has none for partition.
+func (d *device) getReplica(partition ring.PartitionID) *replica {
+	d.mutex.RLock()
+	r := d.replicas[partition]
+	d.mutex.RUnlock()
+	if r != nil {
+		return r
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.replicas[partition] == nil {
+		r = &replica{device: d, partition: partition, feedLock: sched.NewSemaphore(d.runtime, 1)}
+		r.visible.Store(&visibleState{})
+		d.replicas[partition] = r
+	}
+	return d.replicas[partition]
+}
+
+// listReplicas returns, in partition order, the replicas for which isSelected holds.
+func (d *device) listReplicas(isSelected func(*replica) bool) []*replica {
+	d.mutex.RLock()
+	replicas := slices.AppendSeq(make([]*replica, 0, len(d.replicas)), maps.Values(d.replicas))
+	d.mutex.RUnlock()
+	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !isSelected(r) })
+	slices.SortFunc(replicas, func(a, b *replica) int { return int(a.partition) - int(b.partition) })
+	return replicas
+}
+
+// runCopy runs store, which commits copied records, under one of permits.
+func (d *device) runCopy(permits *sched.Semaphore, store func() error) error {
+	if !permits.Acquire(1, d.runtime.Now().Add(callTimeout/2)) {
+		return rpc.Errorf(rpc.CodeOverloaded, "device=%d has too many queued copies of records", d.ID)
+	}
+	defer permits.Release(1)
+	return store()
+}
+
+// drain waits until every batch that is queued on the device is visible.
+func (d *device) drain() error {
+	return storage.CommitAndWait(d.runtime, d.Store, &storage.Batch{UsesReserve: true})
+}

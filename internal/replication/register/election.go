@@ -1,0 +1,260 @@
+package register
+
+import (
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// relayTimeout is how long a primary waits for the presumed coordinator before it takes over.
+	relayTimeout = time.Second
+	// handBackDelay is the minimum duration of a ballot that is not held by the first primary.
+	handBackDelay    = 10 * time.Second
+	electionAttempts = 3
+	// successionRetention is long enough for the Feeders to leave a former coordinator.
+	successionRetention = time.Minute
+)
+
+// succession names the coordinator from which a replica took over across a change of the placement epoch.
+type succession struct {
+	formerCoordinator ring.DeviceID
+	expiresAt         time.Time
+}
+
+func (r *replica) recordBallot(ballot version.Ballot) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.highestBallot.Less(ballot) {
+		r.highestBallot = ballot
+	}
+}
+
+func (r *replica) findHighestBallot() version.Ballot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.highestBallot.Less(r.state.Promise) {
+		return r.state.Promise
+	}
+	return r.highestBallot
+}
+
+// runElection runs body unless another election is in progress, in which case it waits for that one.
+func (r *replica) runElection(body func()) {
+	r.mutex.Lock()
+	running := r.election
+	if running == nil {
+		r.election = &sched.Event{}
+	}
+	r.mutex.Unlock()
+	if running != nil {
+		running.Wait(r.device.runtime, r.device.runtime.Now().Add(callTimeout))
+		return
+	}
+	body()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.election.Set()
+	r.election = nil
+}
+
+// checkCandidate refuses a request for coordination that another primary would serve better.
+func (s *Server) checkCandidate(d destination, needsSpace bool) error {
+	switch status := d.device.Store.Status(); {
+	case s.isResigned.Load():
+		return rpc.Errorf(rpc.CodeNotLeader, "device=%d is shutting down", d.device.ID)
+	case status.IsOffline:
+		return storage.ErrOffline
+	case status.IsFull && needsSpace:
+		return storage.ErrNoSpace
+	}
+	return s.checkQuorum(d.m, d.placement, needsSpace)
+}
+
+func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply *observeReply, err error) {
+	d, err := s.checkPrimaryRoute(caller, request.Route)
+	if err == nil {
+		err = d.checkActive(header{})
+	}
+	if err == nil {
+		err = s.checkCandidate(d, request.NeedsSpace)
+	}
+	if err == nil && request.Above.Epoch > d.placement.Epoch {
+		err = rpc.Errorf(rpc.CodeInvalid, "ballot=%v is newer than placement_epoch=%d", request.Above, d.placement.Epoch)
+	}
+	for attempt := 0; reply == nil && err == nil; attempt++ {
+		if l := d.findLeader(d.placement); l != nil && request.Above.Less(l.ballot) {
+			if request.NeedsCheckpoint {
+				d.setNeedsCheckpoint(true)
+			}
+			reply = &observeReply{Observed: l.observeVersion()}
+			if request.WithBallots {
+				reply.Ballots = d.device.listBallots()
+			}
+			return reply, nil
+		}
+		if attempt == electionAttempts || attempt > 0 && request.IsRelayed {
+			return nil, rpc.Errorf(rpc.CodeNotLeader, "device=%d does not coordinate partition=%v", d.device.ID, d.partition)
+		}
+		d.runElection(func() {
+			if !request.IsRelayed {
+				reply, err = s.relayOrTakeOver(d, request)
+			}
+		})
+	}
+	return reply, err
+}
+
+func (d *device) listBallots() (ballots []partitionBallot) {
+	for _, r := range d.listReplicas(func(r *replica) bool { return r.leader.Load() != nil }) {
+		if l := r.leader.Load(); l != nil && !l.isClosed.Load() {
+			ballots = append(ballots, partitionBallot{r.partition, l.ballot})
+		}
+	}
+	return ballots
+}
+
+// relayOrTakeOver returns the answer of another coordinator, or nil after it has won a ballot.
+func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*observeReply, error) {
+	d.recordBallot(request.Above)
+	if err := s.runPreVote(d); err != nil {
+		return nil, err
+	}
+	highest := d.findHighestBallot()
+	if highest.Epoch == d.placement.Epoch && request.Above.Less(highest) && highest.Device != d.device.ID && s.environment.IsReachable(d.m, highest.Device) {
+		relayed := *request
+		relayed.Route, relayed.IsRelayed = d.m.MakeRoute(d.placement, highest.Device), true
+		if reply, err := catalog.CallDevice(s.environment, observeMethod, relayed.Route, &relayed, s.environment.Runtime.Now().Add(relayTimeout)); err == nil {
+			return reply, nil
+		}
+	}
+	if err := s.checkCandidate(d, request.NeedsSpace); err != nil {
+		return nil, err
+	}
+	_, _, err := s.takeOver(d, nil)
+	return nil, err
+}
+
+// runPreVote learns the promises of a quorum of active voters, and changes none of them.
+func (s *Server) runPreVote(d destination) error {
+	f := newStatusRound(s.environment, d.placement, nil)
+	f.first, f.hedge = d.device.ID, &s.readHedge
+	f.isDone = func(statuses votes[*statusReply]) bool { return d.placement.HasQuorum(makeActiveTest(statuses)) }
+	// Waiting for unreachable voters would delay the recovery that the others need.
+	f.check = func(m *catalog.Map) error {
+		isActive := makeActiveTest(f.votes)
+		if d.placement.HasQuorum(func(device ring.DeviceID) bool {
+			return isActive(device) || !f.votes.hasSucceeded(device) && s.environment.IsReachable(m, device)
+		}) {
+			return nil
+		}
+		return rpc.Errorf(rpc.CodeRecovering, "partition=%v has no quorum of active voters", d.partition)
+	}
+	statuses, err := f.run()
+	s.recordStatuses(d, statuses)
+	return err
+}
+
+func makeActiveTest(statuses votes[*statusReply]) func(ring.DeviceID) bool {
+	return func(device ring.DeviceID) bool {
+		return statuses.hasSucceeded(device) && !statuses.find(device).reply.IsRecovering
+	}
+}
+
+func (s *Server) recordStatuses(d destination, statuses votes[*statusReply]) {
+	for _, status := range statuses {
+		d.recordBallot(status.reply.Promise)
+		s.fullDevices.setFull(status.device, status.reply.IsFull)
+	}
+}
+
+// newStatusRound returns a fan-out that reads statuses under no ballot.
+func newStatusRound(environment catalog.Environment, placement ring.Placement, targets ring.List) *fanOut[*statusReply] {
+	f := &fanOut[*statusReply]{environment: environment, placement: placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets}
+	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*statusReply, error)) {
+		statusMethod.Send(environment.Transport, m.DevicePeer(device), &header{Route: m.MakeRoute(placement, device)}, f.deadline, done)
+	}
+	return f
+}
+
+// takeOver wins a ballot that announces the given incarnations, and starts to serve clients under it.
+func (s *Server) takeOver(d destination, announced []deviceIncarnation) (*leader, votes[*statusReply], error) {
+	l, promises, err := s.prepareBallot(d, announced, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	l.startMerge(promises)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.leader.Store(l); l.ballot.Less(d.state.Promise) {
+		l.end()
+	}
+	return l, promises, nil
+}
+
+// prepareBallot returns a new ballot and the promises that count for it.
+func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, participants votes[*statusReply]) (*leader, votes[*statusReply], error) {
+	d.leader.Load().retire()
+	ballot := version.Ballot{Epoch: d.placement.Epoch, Counter: 1, Device: d.device.ID}
+	if highest := d.findHighestBallot(); highest.Epoch == ballot.Epoch {
+		ballot.Counter = highest.Counter + 1
+	} else if highest.Device != 0 {
+		d.succession.Store(&succession{formerCoordinator: highest.Device, expiresAt: s.environment.Runtime.Now().Add(successionRetention)})
+	}
+	d.recordBallot(ballot)
+	l := &leader{
+		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants,
+		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{},
+	}
+	// The offset spreads the feed checks of partitions whose ballots start together.
+	l.uncheckedCount.Store(int64(s.environment.Runtime.Uint64() % feedCheckInterval))
+	d.mutex.Lock()
+	sent := mergeIncarnations(d.placement, d.state.Incarnations, announced)
+	d.mutex.Unlock()
+
+	var revision catalog.Revision
+	if announced != nil {
+		revision = d.m.Revision
+	}
+	f := newRound(l, prepareMethod, nil, func(h header) *prepareRequest {
+		return &prepareRequest{Header: h, Incarnations: sent, Revision: revision}
+	})
+	if participants == nil {
+		f.hedge = &s.writeHedge
+		f.isDone = func(promises votes[*statusReply]) bool {
+			counted, _ := countPromises(d.placement, sent, promises)
+			return d.placement.HasQuorum(counted.hasSucceeded)
+		}
+	}
+	promises, err := f.run()
+	if err != nil {
+		return nil, nil, err
+	}
+	promises, l.incarnations = countPromises(d.placement, sent, promises)
+	if len(promises) < len(participants) {
+		return nil, nil, rpc.Errorf(rpc.CodeConflict, "a voter of partition=%v restarted during its recovery", d.partition)
+	}
+	s.recordStatuses(d, promises)
+	s.counters.ballots.Add(1)
+	return l, promises, nil
+}
+
+// countPromises drops the promises of superseded incarnations, whose disks may have forgotten them.
+func countPromises(placement ring.Placement, known []deviceIncarnation, promises votes[*statusReply]) (counted votes[*statusReply], _ []deviceIncarnation) {
+	for _, promise := range promises {
+		if promise.state == callSucceeded {
+			known = mergeIncarnations(placement, known, promise.reply.Incarnations)
+		}
+	}
+	for _, promise := range promises {
+		if promise.state == callSucceeded && promise.reply.Incarnation >= findIncarnation(known, promise.device) {
+			counted = append(counted, promise)
+		}
+	}
+	return counted, known
+}

@@ -1,0 +1,56 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+)
+
+const (
+	// historyAge is how long a record remembers a write. It exceeds writeTimeout plus sequenceLifetime.
+	historyAge = 30 * time.Second
+	// maxHistoryLength bounds the writes that the record of a popular key remembers.
+	maxHistoryLength = 2 * maxSharedUpdates
+)
+
+func (h *History) clone() *History {
+	cloned := *h
+	cloned.Writes = append(make([]AppliedWrite, 0, len(h.Writes)+1), h.Writes...)
+	return &cloned
+}
+
+func (h *History) findWrite(id blob.ID) *AppliedWrite {
+	for index := range h.Writes {
+		if h.Writes[index].ID == id {
+			return &h.Writes[index]
+		}
+	}
+	return nil
+}
+
+func (h *History) raiseFence(class blob.Class, fence version.Version) {
+	h.BlobFences[class] = version.Max(h.BlobFences[class], fence)
+}
+
+// addWrite appends write and drops the entries that are too old or too many. An old entry raises
+// the fence of its class, so that the record still excludes its blob. A streamed upload may last
+// for orphanAge, so the entries of that class stay at least as long.
+func (h *History) addWrite(write AppliedWrite, orphanAge time.Duration) {
+	maxAges := [blob.ClassCount]time.Duration{blob.Buffered: historyAge, blob.Streamed: max(historyAge, orphanAge)}
+	excessCount := len(h.Writes) + 1 - maxHistoryLength
+	h.Writes = slices.DeleteFunc(h.Writes, func(earlier AppliedWrite) bool {
+		isOld := time.Duration(int64(write.AppliedAt)-int64(earlier.AppliedAt))*time.Second > maxAges[earlier.Class]
+		if !isOld && excessCount <= 0 {
+			return false
+		}
+		if isOld {
+			h.raiseFence(earlier.Class, earlier.Version)
+		}
+		h.DiscardedThrough = version.Max(h.DiscardedThrough, earlier.Version)
+		excessCount--
+		return true
+	})
+	h.Writes = append(h.Writes, write)
+}

@@ -1,0 +1,165 @@
+package register
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/storage"
+)
+
+//go:generate go tool msgp -file layout.go -io=false -tests=false -unexported
+//msgp:vartuple replicaState deviceLoss
+
+// The key-value space of a device holds, with big-endian integers:
+//
+//	'n' 'l'                       format(1) deviceLoss
+//	'p' partition(4)              format(1) replicaState
+//	'r' partition(4) key          format(1) Record History
+//	'c' partition(4) version(20)  format(1) tombstone_time(8) key
+//
+// The change index 'c' has one entry for each record above the checkpoint and for each tombstone.
+// tombstone_time is Record.WrittenAt for a tombstone and 0 otherwise.
+const (
+	formatVersion       = 1
+	partitionPrefixSize = 5
+	changeHeaderSize    = 9
+)
+
+// replicaState is the durable state of a replica apart from its records.
+type replicaState struct {
+	Promise       version.Ballot
+	SealedThrough version.Version
+	Markers       markers
+	Incarnations  []deviceIncarnation
+	// ActiveIncarnation is the latest incarnation of the device that was activated in the partition.
+	ActiveIncarnation catalog.Incarnation
+	// RepairedThrough is a checkpoint that the replica was entitled to commit, or zero. A change of Floor or
+	// CompleteThrough clears it.
+	RepairedThrough version.Version
+}
+
+// deviceLoss lists the partitions in which a device was a voter when it last started with an old or empty disk.
+type deviceLoss struct {
+	Incarnation catalog.Incarnation
+	Partitions  []ring.PartitionID
+}
+
+var lossKey = []byte{storage.PrefixNode, 'l'}
+
+func makePartitionPrefix(prefix byte, partition ring.PartitionID, suffixSize int) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, partitionPrefixSize+suffixSize), prefix), uint32(partition))
+}
+
+func parsePartition(storageKey []byte) ring.PartitionID {
+	return ring.PartitionID(binary.BigEndian.Uint32(storageKey[1:]))
+}
+
+func makeRecordKey(partition ring.PartitionID, key catalog.Key) []byte {
+	return append(makePartitionPrefix(storage.PrefixRecord, partition, len(key)), key...)
+}
+
+// makeRecordBounds treats an empty upper as the end of the partition.
+func makeRecordBounds(partition ring.PartitionID, lower, upper catalog.Key) (lowerKey, upperKey []byte) {
+	if upper == "" {
+		return makeRecordKey(partition, lower), makeRecordKey(partition+1, "")
+	}
+	return makeRecordKey(partition, lower), makeRecordKey(partition, upper)
+}
+
+func makeChangeKey(partition ring.PartitionID, v version.Version) []byte {
+	return v.AppendOrdered(makePartitionPrefix(storage.PrefixChange, partition, version.EncodedSize))
+}
+
+func encodeChange(key catalog.Key, record *Record) []byte {
+	var tombstoneTime uint64
+	if record.State.IsTombstone {
+		tombstoneTime = uint64(max(record.WrittenAt, 1))
+	}
+	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, changeHeaderSize+len(key)), formatVersion), tombstoneTime), key...)
+}
+
+func decodeChange(value []byte) (key catalog.Key, tombstoneTime int64, err error) {
+	if len(value) <= changeHeaderSize || value[0] != formatVersion {
+		return "", 0, makeFormatError("change", value)
+	}
+	return catalog.Key(value[changeHeaderSize:]), int64(binary.BigEndian.Uint64(value[1:])), nil
+}
+
+// encodeRecord stores the history last, so that a probe need not decode it.
+func encodeRecord(record *Record) []byte {
+	head := *record
+	head.History = nil
+	// Marshalling into memory cannot fail.
+	encoded, _ := head.MarshalMsg(append(make([]byte, 0, 1+record.Msgsize()), formatVersion))
+	encoded, _ = record.History.MarshalMsg(encoded)
+	return encoded
+}
+
+// decodeRecord returns a record that aliases encoded, or nil if encoded is nil.
+func decodeRecord(encoded []byte, withHistory bool) (*Record, error) {
+	if encoded == nil {
+		return nil, nil
+	}
+	if len(encoded) == 0 || encoded[0] != formatVersion {
+		return nil, makeFormatError("record", encoded)
+	}
+	record := &Record{}
+	rest, err := record.UnmarshalMsg(encoded[1:])
+	if err == nil && withHistory {
+		record.History = &History{}
+		_, err = record.History.UnmarshalMsg(rest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode record: %w", err)
+	}
+	return record, nil
+}
+
+func encodeState(state msgp.Marshaler) []byte {
+	encoded, _ := state.MarshalMsg([]byte{formatVersion})
+	return encoded
+}
+
+func decodeState(kind string, encoded []byte, state msgp.Unmarshaler) error {
+	if len(encoded) == 0 || encoded[0] != formatVersion {
+		return makeFormatError(kind, encoded)
+	}
+	_, err := state.UnmarshalMsg(encoded[1:])
+	return err
+}
+
+func makeFormatError(kind string, encoded []byte) error {
+	return fmt.Errorf("%s of %d bytes starts with %x, expected format_version=%d", kind, len(encoded), encoded[:min(len(encoded), 1)], formatVersion)
+}
+
+// seekStore calls visit for the keys in [lower, upper) until it returns false or an error. visit
+// may return a later key to skip to.
+func seekStore(store storage.Store, lower, upper []byte, visit func(key, value []byte) (skipTo []byte, proceed bool, err error)) error {
+	iterator, err := store.NewIterator(lower, upper)
+	if err != nil {
+		return err
+	}
+	for proceed := iterator.SeekGE(lower); proceed && err == nil; {
+		var skipTo []byte
+		if skipTo, proceed, err = visit(iterator.Key(), iterator.Value()); skipTo != nil {
+			proceed = proceed && iterator.SeekGE(skipTo)
+		} else {
+			proceed = proceed && iterator.Next()
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// iterateStore is seekStore without skipping.
+func iterateStore(store storage.Store, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	return seekStore(store, lower, upper, func(key, value []byte) ([]byte, bool, error) {
+		proceed, err := visit(key, value)
+		return nil, proceed, err
+	})
+}

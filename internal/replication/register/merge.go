@@ -1,0 +1,280 @@
+package register
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// maxUncertainCount is the number of uncertain keys from which a merge resolves them before it continues.
+const maxUncertainCount = 1024
+
+// survey is the combined status of some replicas that have promised a ballot.
+type survey struct {
+	members ring.List
+	// added holds the members from addMembers. Only the incarnation in their status may answer.
+	added votes[*statusReply]
+	// checkpoint is the highest CompleteThrough, and source is a member that has it.
+	checkpoint version.Version
+	source     ring.DeviceID
+	floor      version.Version
+	// highest is at or above checkpoint and every record of a member.
+	highest version.Version
+	// hasChanges means that a member may hold a record above checkpoint.
+	hasChanges bool
+}
+
+// makeSurvey also applies read rule 1. The survey is filled in even if that fails.
+func makeSurvey(statuses votes[*statusReply]) (survey, error) {
+	result := survey{members: statuses.listDevices(), source: statuses[0].device}
+	var highest version.Version
+	for _, status := range statuses {
+		if held := status.reply.Markers.CompleteThrough; result.checkpoint.Less(held) {
+			result.checkpoint, result.source = held, status.device
+		}
+		result.floor, highest = version.Max(result.floor, status.reply.Markers.Floor), version.Max(highest, status.reply.Highest)
+	}
+	result.hasChanges, result.highest = result.checkpoint.Less(highest), version.Max(result.checkpoint, highest)
+	return result, checkFloor(markers{Floor: result.floor, CompleteThrough: result.checkpoint})
+}
+
+// addMembers makes scanChanges list the changes of further voters, unless their floor is above the checkpoint.
+func (s *survey) addMembers(statuses votes[*statusReply]) {
+	for _, status := range statuses {
+		if !slices.Contains(s.members, status.device) && !s.checkpoint.Less(status.reply.Markers.Floor) {
+			s.members, s.added = append(s.members, status.device), append(s.added, status)
+		}
+	}
+}
+
+// heldChange is an entry of the change index, with the devices that have it.
+type heldChange struct {
+	change
+	holders ring.List
+}
+
+func (c heldChange) isHeldBy(device ring.DeviceID) bool { return slices.Contains(c.holders, device) }
+
+// keepLatestChanges sorts changes by key, and removes all but the highest version of each key.
+func keepLatestChanges(changes []heldChange) []heldChange {
+	slices.SortFunc(changes, func(a, b heldChange) int { return cmp.Or(cmp.Compare(a.Key, b.Key), b.Version.Compare(a.Version)) })
+	return slices.CompactFunc(changes, func(a, b heldChange) bool { return a.Key == b.Key })
+}
+
+func stripHolders(held []heldChange) []change {
+	changes := make([]change, len(held))
+	for index, c := range held {
+		changes[index] = c.change
+	}
+	return changes
+}
+
+// scanChanges visits, page by page, the changes in (after, through] of all members that are above their checkpoint.
+func (l *leader) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
+	for cursor := version.Max(after, surveyed.checkpoint); surveyed.hasChanges && cursor.Less(through); {
+		replies, err := CallDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest {
+			if added := surveyed.added.find(h.Route.Device); added != nil {
+				h.Incarnation = added.reply.Incarnation
+			}
+			return &changesRequest{h, cursor, through}
+		})
+		if err != nil {
+			return err
+		}
+		end := through
+		for _, v := range replies {
+			if surveyed.checkpoint.Less(v.reply.Markers.Floor) {
+				return rpc.Errorf(rpc.CodeConflict, "device=%d has passed checkpoint=%v", v.device, surveyed.checkpoint)
+			}
+			if v.reply.HasMore {
+				end = version.Min(end, v.reply.Changes[len(v.reply.Changes)-1].Version)
+			}
+		}
+		if err := visit(combineChanges(replies, end)); err != nil {
+			return err
+		}
+		cursor = end
+	}
+	return nil
+}
+
+func combineChanges(replies votes[*changesReply], through version.Version) (changes []heldChange) {
+	indexes := make(map[version.Version]int, len(replies[0].reply.Changes))
+	for _, v := range replies {
+		for _, c := range v.reply.Changes {
+			if through.Less(c.Version) {
+				break
+			}
+			index, found := indexes[c.Version]
+			if !found {
+				index, indexes[c.Version] = len(changes), len(changes)
+				changes = append(changes, heldChange{c, make(ring.List, 0, len(replies))})
+			}
+			changes[index].holders = append(changes[index].holders, v.device)
+		}
+	}
+	return changes
+}
+
+// startMerge enables local reads: at once if promises show no changes, or else in the background.
+func (l *leader) startMerge(promises votes[*statusReply]) {
+	local := promises.find(l.ballot.Device)
+	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil && local.reply.Markers.CompleteThrough == surveyed.checkpoint {
+		l.finishMerge(nil)
+		l.mergeFinished.Set()
+		return
+	}
+	runtime := l.server.environment.Runtime
+	runtime.Go(func() {
+		defer l.mergeFinished.Set()
+		for delay := minRetryDelay; l.IsCurrent() && l.mergeChanges() != nil; delay = min(2*delay, unreachableTimeout) {
+			runtime.Sleep(sched.Jitter(runtime, delay))
+		}
+	})
+}
+
+// mergeChanges finds the keys for which a quorum may hold another record of an earlier ballot than
+// the local replica does. It also feeds the changes that their coordinator may not have fed.
+func (l *leader) mergeChanges() error {
+	self := l.ballot.Device
+	f := newRound(l, statusMethod, nil, makeStatusRequest)
+	f.isDone = func(statuses votes[*statusReply]) bool {
+		return statuses.hasSucceeded(self) && l.placement.HasQuorum(statuses.hasSucceeded)
+	}
+	statuses, err := runRound(l, f)
+	if err != nil {
+		return err
+	}
+	surveyed, err := makeSurvey(statuses)
+	if err == nil {
+		err = l.installPrimaries(surveyed, votes[*statusReply]{*statuses.find(self)})
+	}
+	if err != nil {
+		return err
+	}
+	settledThrough, uncertain := l.replica.lastMerged.Load().exportMerge()
+	known := l.replica.learnProgress(statuses)
+	err = l.scanChanges(surveyed, settledThrough, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
+		if !l.IsCurrent() {
+			return l.makeEndedError()
+		}
+		return l.mergePage(changes, known, uncertain)
+	})
+	if err != nil {
+		return err
+	}
+	l.finishMerge(uncertain)
+	return nil
+}
+
+// mergePage adds to uncertain the keys of the changes that may not be chosen, or that the local replica
+// lacks and cannot copy.
+func (l *leader) mergePage(changes []heldChange, known progress, uncertain map[catalog.Key]version.Version) error {
+	var unfed []catalog.Key
+	var missing, unresolved []heldChange
+	for _, c := range changes {
+		if known.FedThrough.Less(c.Version) {
+			unfed = append(unfed, c.Key)
+		}
+		if !known.isChosen(c.Version) && !l.placement.HasQuorum(c.isHeldBy) {
+			unresolved = append(unresolved, c)
+		} else if !c.isHeldBy(l.ballot.Device) {
+			missing = append(missing, c)
+		}
+	}
+	for batch := range slices.Chunk(missing, recordBatchSize) {
+		remaining, err := l.fetchChosen(batch)
+		if err != nil {
+			return err
+		}
+		unresolved = append(unresolved, remaining...)
+	}
+	for _, c := range unresolved {
+		uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)
+	}
+	if len(uncertain) >= maxUncertainCount {
+		pending := makeChanges(slices.Sorted(maps.Keys(uncertain)))
+		for index := range pending {
+			pending[index].Version = uncertain[pending[index].Key]
+		}
+		if err := forEachBatch(l, pending, func(batch []change) error { _, err := l.resolve(batch); return err }); err != nil {
+			return err
+		}
+		clear(uncertain)
+	}
+	slices.Sort(unfed)
+	l.server.feed.PublishKeys(l.placement.Partition, slices.Compact(unfed))
+	return nil
+}
+
+// fetchChosen copies the records of chosen changes from their holders to the local replica. It returns the
+// changes that need a re-proposal instead.
+func (l *leader) fetchChosen(changes []heldChange) (remaining []heldChange, err error) {
+	var entries []Entry
+	var absent []heldChange
+	bySource := map[ring.DeviceID][]heldChange{}
+	for _, c := range keepLatestChanges(changes) {
+		if local, _, err := l.replica.readLatest(c.Key); err != nil || local.GetVersion().Less(c.Version) {
+			absent, bySource[c.holders[0]] = append(absent, c), append(bySource[c.holders[0]], c)
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(bySource)) {
+		keys := listKeys(stripHolders(bySource[source]))
+		replies, err := CallDevices(l, fetchMethod, ring.List{source}, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
+		if err != nil {
+			return nil, err
+		}
+		for index, c := range bySource[source] {
+			// Any other record of the key may not be chosen.
+			if records := replies[0].reply.Records; index < len(records) && records[index].Record.GetVersion() == c.Version {
+				entries = append(entries, Entry{c.Key, records[index].Record})
+			} else {
+				remaining = append(remaining, c)
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+	if len(entries) > 0 {
+		m := l.server.environment.Maps.Current()
+		var d destination
+		if d, err = l.server.checkEntries(m.DevicePeer(l.ballot.Device), m.MakeRoute(l.placement, l.ballot.Device), entries); err == nil {
+			err = d.device.runCopy(d.device.mergePermits, func() error { return d.storeCopies(entries, true) })
+		}
+	}
+	// Unlike a copy, a re-proposal may use the reserve of a full device.
+	if rpc.GetCode(err) == rpc.CodeNoSpace {
+		return absent, nil
+	}
+	return remaining, err
+}
+
+func (l *leader) finishMerge(uncertain map[catalog.Key]version.Version) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isMerged, l.uncertain = true, uncertain
+	l.replica.lastMerged.Store(l)
+}
+
+// exportMerge returns what a later ballot of the same replica need not find out again: this process
+// has fed every chosen change through settledThrough, and each such local record is chosen unless its
+// key is uncertain. l is merged, or nil.
+func (l *leader) exportMerge() (settledThrough version.Version, uncertain map[catalog.Key]version.Version) {
+	uncertain = map[catalog.Key]version.Version{}
+	if l == nil {
+		return version.Version{}, uncertain
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.Copy(uncertain, l.uncertain)
+	settledThrough = l.observeVersion()
+	for _, r := range slices.Concat(l.rounds, l.failedRounds) {
+		settledThrough.Sequence = min(settledThrough.Sequence, r.first-1)
+	}
+	return settledThrough, uncertain
+}

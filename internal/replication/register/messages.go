@@ -1,0 +1,385 @@
+package register
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
+//msgp:limit arrays:1048576 maps:64
+//msgp:vartuple header markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
+//msgp:vartuple readRequest heldRecord readReply recoveryMark scanRequest changesRequest change changesReply
+//msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
+//msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest rewriteRequest
+//msgp:vartuple Work workReply ChangePage bucketRequest bucketReply devicePartitions
+
+const (
+	clientRoles      = rpc.RoleNode | rpc.RoleGateway
+	readerRoles      = clientRoles | rpc.RoleDaemon | rpc.RoleAdmin
+	maintenanceRoles = rpc.RoleNode | rpc.RoleDaemon
+
+	// bulkEntryCount is the number of records from which a message uses the bulk connection.
+	bulkEntryCount = 64
+)
+
+// Methods of an acceptor.
+var (
+	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.RoleAdmin)
+	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode)
+	acceptMethod   = rpc.NewMethod[acceptRequest, rpc.Empty](rpc.RegisterMethods+2, "register.accept", rpc.RoleNode)
+	probeMethod    = rpc.NewMethod[readRequest, readReply](rpc.RegisterMethods+3, "register.probe", readerRoles)
+	fetchMethod    = rpc.NewMethod[readRequest, readReply](rpc.RegisterMethods+4, "register.fetch", readerRoles)
+	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles)
+	changesMethod  = rpc.NewMethod[changesRequest, changesReply](rpc.RegisterMethods+6, "register.changes", rpc.RoleNode)
+	copyMethod     = rpc.NewMethod[copyRequest, rpc.Empty](rpc.RegisterMethods+7, "register.copy", rpc.RoleNode)
+	sealMethod     = rpc.NewMethod[checkpointRequest, statusReply](rpc.RegisterMethods+8, "register.seal", rpc.RoleNode)
+	commitMethod   = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+9, "register.commit", rpc.RoleNode)
+	stageMethod    = rpc.NewMethod[stageRequest, rpc.Empty](rpc.RegisterMethods+10, "register.stage", rpc.RoleNode)
+	switchMethod   = rpc.NewMethod[switchRequest, rpc.Empty](rpc.RegisterMethods+11, "register.switch", rpc.RoleNode)
+	activateMethod = rpc.NewMethod[prepareRequest, rpc.Empty](rpc.RegisterMethods+12, "register.activate", rpc.RoleNode)
+	repairedMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+13, "register.mark_repaired", rpc.RoleNode)
+	adoptMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+14, "register.adopt", rpc.RoleNode)
+	floorMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+15, "register.raise_floor", rpc.RoleNode)
+)
+
+// Methods of a coordinator.
+var (
+	observeMethod     = rpc.NewMethod[observeRequest, observeReply](rpc.RegisterMethods+32, "register.observe", readerRoles)
+	updateMethod      = rpc.NewMethod[updateRequest, updateReply](rpc.RegisterMethods+33, "register.update", clientRoles)
+	resolveMethod     = rpc.NewMethod[resolveRequest, resolveReply](rpc.RegisterMethods+34, "register.resolve", readerRoles)
+	recoverMethod     = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+35, "register.recover", rpc.RoleNode)
+	fenceMethod       = rpc.NewMethod[fenceRequest, rpc.Empty](rpc.RegisterMethods+36, "register.raise_fence", rpc.RoleNode)
+	listChangesMethod = rpc.NewMethod[changesRequest, ChangePage](rpc.RegisterMethods+37, "register.list_changes", maintenanceRoles)
+	checkpointMethod  = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
+	moveMethod        = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+39, "register.synchronize_move", maintenanceRoles)
+	rewriteMethod     = rpc.NewMethod[rewriteRequest, rpc.Empty](rpc.RegisterMethods+40, "register.rewrite", maintenanceRoles)
+)
+
+// Methods of a node.
+var (
+	workMethod   = rpc.NewMethod[rpc.Empty, workReply](rpc.RegisterMethods+64, "register.list_work", maintenanceRoles)
+	bucketMethod = rpc.NewMethod[bucketRequest, bucketReply](rpc.RegisterMethods+65, "register.find_bucket", readerRoles)
+)
+
+// IsIdempotent reports whether a second delivery of a request of method is harmless.
+func IsIdempotent(method *rpc.Descriptor) bool { return method.ID != updateMethod.ID }
+
+// header starts every request to an acceptor.
+type header struct {
+	Route catalog.Route
+	// Ballot is zero for a request that neither checks nor raises the promise.
+	Ballot version.Ballot
+	// Incarnation, if not zero, restricts the request to that incarnation of the device, and lets
+	// the device take part although it is recovering.
+	Incarnation catalog.Incarnation
+}
+
+// markers states which records of a partition a replica vouches for.
+type markers struct {
+	// Floor is the version at or below which the replica stores no further record.
+	Floor version.Version
+	// CompleteThrough is the checkpoint whose chosen records the replica holds.
+	CompleteThrough version.Version
+	// ReclaimedThrough is the highest version of a tombstone that the replica no longer holds.
+	ReclaimedThrough version.Version
+}
+
+type deviceIncarnation struct {
+	Device      ring.DeviceID
+	Incarnation catalog.Incarnation
+}
+
+// progress is what a replica has learned from coordinators about the changes above its checkpoint. Each
+// fact stays true forever, and is only kept in memory: without it, a new coordinator does more work.
+type progress struct {
+	// ChosenThrough holds one version for each of some ballots, in order. Every proposal of that ballot at
+	// or below it is chosen.
+	ChosenThrough []version.Version
+	// FedThrough means that the listing index durably holds every key whose latest chosen record is at or below it.
+	FedThrough version.Version
+}
+
+type statusReply struct {
+	Markers markers
+	Promise version.Ballot
+	// Highest is at or above every record that the replica has stored above its checkpoint.
+	Highest                        version.Version
+	Incarnation                    catalog.Incarnation
+	Incarnations                   []deviceIncarnation
+	IsRecovering, IsIntact, IsFull bool
+	Progress                       progress
+	// RepairedThrough is the checkpoint that the replica can adopt without an Install, or zero.
+	RepairedThrough version.Version
+	IsCoordinating  bool
+}
+
+// prepareRequest also activates a device.
+type prepareRequest struct {
+	Header       header
+	Incarnations []deviceIncarnation
+	// RecoveredThrough is set in an activation. It becomes recoveryMark.Through.
+	RecoveredThrough version.Version
+	// Progress is set in an activation, so that it survives a rolling restart.
+	Progress progress
+	// Revision is set in the Prepare of a recovery, and contains the incarnations that it announces.
+	Revision catalog.Revision
+}
+
+type proposal struct {
+	Key    catalog.Key
+	Record *Record
+	// Blobs holds the copies that Record.Attached names.
+	Blobs []*blob.Copy
+}
+
+type acceptRequest struct {
+	Header    header
+	Proposals []proposal
+	// Accesses holds the authorizations of the client writes in the proposals.
+	Accesses []catalog.Access
+	// UsesReserve is set for a proposal that reads or the freeing of space depend on.
+	UsesReserve bool
+	// ChosenSequence and FedSequence are the progress under Header.Ballot, or 0.
+	ChosenSequence, FedSequence uint64
+}
+
+func (r *acceptRequest) IsBulk() bool { return len(r.Proposals) >= bulkEntryCount }
+
+type readRequest struct {
+	Header                header
+	Keys                  []catalog.Key
+	Access                catalog.Access
+	WithBlob, WithHistory bool
+	// KnownBlob, if not nil, is exempt from WithBlob.
+	KnownBlob *blob.ID
+}
+
+func (r *readRequest) IsBulk() bool { return len(r.Keys) >= bulkEntryCount }
+
+type heldRecord struct {
+	// Key is empty in the reply to a readRequest, which follows the order of its keys.
+	Key      catalog.Key
+	Record   *Record
+	IsChosen bool
+}
+
+// readReply is one snapshot of the durable state of a replica.
+type readReply struct {
+	Markers      markers
+	Records      []heldRecord
+	Copy         *blob.Copy
+	IsRecovering bool
+	// HasMore means that a scan ended before its upper bound.
+	HasMore bool
+	// Recovery is nil unless the replica may lack records that an earlier incarnation accepted.
+	Recovery *recoveryMark
+}
+
+type recoveryMark struct {
+	Incarnation catalog.Incarnation
+	// Through is at or above every record that was chosen before the recovery.
+	Through version.Version
+}
+
+type scanRequest struct {
+	Header       header
+	Lower, Upper catalog.Key
+	Limit        int
+	WithHistory  bool
+	// Drain makes the voter reach Route.Revision and finish all earlier accepts before it reads.
+	Drain bool
+}
+
+func (r *scanRequest) IsBulk() bool { return r.Limit >= bulkEntryCount }
+
+// changesRequest lists the records of a replica whose versions lie in (After, Through].
+type changesRequest struct {
+	Header         header
+	After, Through version.Version
+}
+
+type change struct {
+	Key     catalog.Key
+	Version version.Version
+}
+
+type changesReply struct {
+	Markers markers
+	Changes []change
+	HasMore bool
+}
+
+// copyRequest carries chosen records.
+type copyRequest struct {
+	Header  header
+	Entries []Entry
+}
+
+func (r *copyRequest) IsBulk() bool { return len(r.Entries) >= bulkEntryCount }
+
+type checkpointRequest struct {
+	Header  header
+	Through version.Version
+}
+
+// stageRequest carries all records in [Lower, Upper) that a replica complete through Through holds.
+// The pages of one Install are adjacent. The first has an empty Lower and the last an empty Upper.
+type stageRequest struct {
+	Header       header
+	InstallID    uint64
+	Through      version.Version
+	Lower, Upper catalog.Key
+	Entries      []Entry
+}
+
+func (r *stageRequest) IsBulk() bool { return len(r.Entries) >= bulkEntryCount }
+
+type switchRequest struct {
+	Header           header
+	InstallID        uint64
+	ReclaimedThrough version.Version
+}
+
+// observeRequest asks a primary for the coordinator, and to take over if there is none.
+type observeRequest struct {
+	Route catalog.Route
+	// Above is a ballot that the answer must exceed.
+	Above version.Ballot
+	// IsRelayed means that a primary asks the presumed coordinator, which must not take over.
+	IsRelayed bool
+	// NeedsSpace asks for a coordinator that can store new data on its own device and on a quorum.
+	NeedsSpace bool
+	// NeedsCheckpoint means that the caller holds records that no checkpoint covers.
+	NeedsCheckpoint bool
+	// WithBallots asks for observeReply.Ballots.
+	WithBallots bool
+}
+
+type partitionBallot struct {
+	Partition ring.PartitionID
+	Ballot    version.Ballot
+}
+
+type observeReply struct {
+	// Observed is below every version that its ballot has yet to assign.
+	Observed version.Version
+	// Ballots holds every ballot of the coordinator's device.
+	Ballots []partitionBallot
+}
+
+type updateRequest struct {
+	Route  catalog.Route
+	Key    catalog.Key
+	Access catalog.Access
+	ID     blob.ID
+	// Observed names the only ballot under which this attempt may run.
+	Observed version.Version
+	// RetryBound is the Observed of the first attempt whose outcome is unknown, or zero.
+	RetryBound version.Version
+	// Deadline is the reference time, in Unix milliseconds, after which the write must not start.
+	Deadline int64
+	Command  []byte `msg:",zerocopy"`
+	// Origin is that of the blob that the command introduces, or nil.
+	Origin   *blob.Origin
+	Inline   *blob.Copy
+	Receipts []blob.Receipts
+	// Acknowledged holds applied writes, to any key, that the caller will never send again.
+	Acknowledged []blob.ID
+	// BucketRevision is the latest change of the bucket that the caller knows. Voters check only the
+	// caller's revision, so the coordinator must not apply Command under an older configuration.
+	BucketRevision catalog.Revision
+}
+
+// updateStatus is a definite outcome: it also settles all earlier attempts of the write.
+type updateStatus uint8
+
+const (
+	statusEvaluated updateStatus = iota
+	statusBlobFenced
+	statusMissingCopies
+	// statusForgotten is not definite: the record no longer shows whether an earlier attempt applied.
+	statusForgotten
+)
+
+type updateReply struct {
+	Status   updateStatus
+	Result   []byte `msg:",zerocopy"`
+	Sequence uint64
+	// NeedsAcknowledgment means that the write is applied, and that its record has a long history.
+	NeedsAcknowledgment bool
+}
+
+// resolveRequest asks for a chosen record of each key at or above the given version.
+type resolveRequest struct {
+	Route       catalog.Route
+	Access      catalog.Access
+	Changes     []change
+	WithHistory bool
+	// WithBlob asks for the local copy of the State.ProbeBlob of the first key.
+	WithBlob bool
+}
+
+type resolveReply struct {
+	Records []*Record
+	Copy    *blob.Copy
+}
+
+func (r *resolveRequest) IsBulk() bool { return len(r.Changes) >= bulkEntryCount }
+
+type fenceRequest struct {
+	Route  catalog.Route
+	Key    catalog.Key
+	Origin blob.Origin
+}
+
+type rewriteRequest struct {
+	Route catalog.Route
+	Keys  []catalog.Key
+}
+
+// Work is a partition that needs a checkpoint or, if it is joint, the completion of its move.
+type Work struct {
+	Partition ring.PartitionID
+	IsJoint   bool
+	// Latest changes with every write to a partition that is not joint.
+	Latest version.Version
+	// CanCheckpoint means that every primary is reachable.
+	CanCheckpoint bool
+	// IsUrgent means that the partition has too many changes to wait for the checkpoint interval.
+	IsUrgent bool
+	// IsSparse means that the requests of a checkpoint cost more than its changes do.
+	IsSparse bool
+}
+
+type workReply struct{ Work []Work }
+
+// ChangePage holds keys that have changed since the last checkpoint, in the order of their versions.
+type ChangePage struct {
+	Keys []catalog.Key
+	// Through is the version up to which this and the earlier pages list every key whose latest
+	// record is above the checkpoint. It is the cursor of the next page.
+	Through version.Version
+	// HasMore is false if Through was current at the time of the call.
+	HasMore bool
+}
+
+type bucketRequest struct {
+	Bucket   catalog.BucketID
+	Revision catalog.Revision
+}
+
+type bucketReply struct {
+	// Revision is that of the node's Map after it has read.
+	Revision catalog.Revision
+	Devices  []devicePartitions
+}
+
+// devicePartitions lists, in order, the partitions in which a device is recovering or holds a live
+// record of a bucket.
+type devicePartitions struct {
+	Device     ring.DeviceID
+	Partitions []ring.PartitionID
+}

@@ -1,0 +1,95 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/version"
+)
+
+const (
+	monitorInterval = time.Second
+	// maxReportInterval bounds how long changes stay unfed after their coordinator has restarted.
+	maxReportInterval = 30 * time.Second
+)
+
+// runMonitor ensures that every partition with changes has a coordinator that knows of them. A
+// replica without changes causes no request.
+func (s *Server) runMonitor() {
+	runtime := s.environment.Runtime
+	for m := s.environment.Maps.Current(); !s.isResigned.Load(); {
+		runtime.Sleep(sched.Jitter(runtime, min(monitorInterval, m.Settings.CheckpointInterval)))
+		m = s.environment.Maps.Current()
+		s.suspendOrderedReplicas(m)
+		now := runtime.Now()
+		due := slices.DeleteFunc(s.listReplicas(func(r *replica) bool { return r.hasUnsettledChanges(m, now) }), func(r *replica) bool { return !s.isReportDue(r, m, now) })
+		sched.ForEach(runtime, len(due), backgroundConcurrency, func(index int) { s.reportChanges(due[index]) })
+	}
+}
+
+// hasUnsettledChanges reports whether the replica waits for a checkpoint. It also frees expired state.
+func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettled bool) {
+	placement, _ := m.FindPlacement(r.partition)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.install != nil && now.After(r.install.expiresAt) {
+		r.install = nil
+	}
+	if l := r.leader.Load(); l != nil && (l.isEnded.Load() || l.ballot.Epoch < placement.Epoch) {
+		l.end()
+		r.leader.Store(nil)
+	}
+	if held := r.state.Markers; slices.Contains(placement.Primaries(), r.device.ID) {
+		isUnsettled = r.needsCheckpoint || held.CompleteThrough.Less(r.highest) || hasMissedRebuild(m, r.partition, held.CompleteThrough)
+	} else {
+		isUnsettled = held.Floor.Less(r.highest) || !held.CompleteThrough.IsZero() && !held.CompleteThrough.Less(held.Floor)
+	}
+	if isUnsettled = isUnsettled && !placement.IsJoint() && !r.isRecovering.Load() && r.leader.Load() == nil; !isUnsettled {
+		r.reportAt = time.Time{}
+	}
+	return isUnsettled
+}
+
+// isReportDue schedules the next report of r. A primary whose coordinator is gone reports at once.
+func (s *Server) isReportDue(r *replica, m *catalog.Map, now time.Time) bool {
+	placement, _ := m.FindPlacement(r.partition)
+	ballot := r.findHighestBallot()
+	hasCoordinator := ballot.Epoch == placement.Epoch && ballot.Device != r.device.ID && s.environment.IsReachable(m, ballot.Device)
+	isUrgent := !hasCoordinator && slices.Contains(placement.Primaries(), r.device.ID)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isDue := isUrgent || !r.reportAt.IsZero() && now.After(r.reportAt)
+	if isDue || r.reportAt.IsZero() {
+		r.reportAt = now.Add(sched.Jitter(s.environment.Runtime, min(2*m.Settings.CheckpointInterval, maxReportInterval)))
+	}
+	return isDue
+}
+
+// reportChanges requests a checkpoint. A replica that is not a primary first raises its floor to
+// the checkpoint that all primaries have committed. The monitor repeats a failed report.
+func (s *Server) reportChanges(r *replica) {
+	m := s.environment.Maps.Current()
+	placement, _ := m.FindPlacement(r.partition)
+	if !slices.Contains(placement.Primaries(), r.device.ID) {
+		checkpoint, err := s.client.FindCheckpoint(r.partition)
+		if err != nil || r.raiseFloor(checkpoint) != nil || !r.hasUnsettledChanges(m, s.environment.Runtime.Now()) {
+			return
+		}
+	}
+	observed, err := s.client.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: true}, s.environment.Runtime.Now().Add(callTimeout))
+	if err == nil && observed.Ballot.Device != r.device.ID {
+		r.recordBallot(observed.Ballot)
+		r.setNeedsCheckpoint(false)
+	}
+}
+
+func (r *replica) raiseFloor(floor version.Version) error {
+	return r.update(func(batch *replicaBatch) error {
+		if r.state.Markers.Floor.Less(floor) {
+			r.editStateLocked(batch).Markers.Floor = floor
+		}
+		return nil
+	})
+}

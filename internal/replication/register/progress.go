@@ -1,0 +1,61 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/replication/version"
+)
+
+// maxProgressBallotCount bounds progress.ChosenThrough. Forgetting a ballot only costs re-proposals.
+const maxProgressBallotCount = 64
+
+func (p *progress) findBallot(ballot version.Ballot) (index int, found bool) {
+	return slices.BinarySearchFunc(p.ChosenThrough, ballot, func(v version.Version, ballot version.Ballot) int { return v.Ballot.Compare(ballot) })
+}
+
+// isChosen reports whether the proposal with version v is known to be chosen.
+func (p *progress) isChosen(v version.Version) bool {
+	index, found := p.findBallot(v.Ballot)
+	return found && v.Sequence <= p.ChosenThrough[index].Sequence
+}
+
+func (p *progress) raiseChosen(through version.Version) {
+	index, found := p.findBallot(through.Ballot)
+	if found {
+		p.ChosenThrough[index] = version.Max(p.ChosenThrough[index], through)
+	} else if p.ChosenThrough = slices.Insert(p.ChosenThrough, index, through); len(p.ChosenThrough) > maxProgressBallotCount {
+		p.ChosenThrough = slices.Delete(p.ChosenThrough, 0, 1)
+	}
+}
+
+func (p *progress) addProgress(other progress) {
+	for _, through := range other.ChosenThrough {
+		p.raiseChosen(through)
+	}
+	p.FedThrough = version.Max(p.FedThrough, other.FedThrough)
+}
+
+// recordAccept adds the progress that the coordinator has attached to request.
+func (p *progress) recordAccept(request *acceptRequest) {
+	p.raiseChosen(version.Version{Ballot: request.Header.Ballot, Sequence: request.ChosenSequence})
+	if request.FedSequence != 0 {
+		p.FedThrough = version.Max(p.FedThrough, version.Version{Ballot: request.Header.Ballot, Sequence: request.FedSequence})
+	}
+}
+
+// dropThrough forgets the ballots whose chosen proposals are all at or below floor.
+func (p *progress) dropThrough(floor version.Version) {
+	p.ChosenThrough = slices.DeleteFunc(p.ChosenThrough, func(v version.Version) bool { return !floor.Less(v) })
+}
+
+func (p *progress) clone() progress { return progress{slices.Clone(p.ChosenThrough), p.FedThrough} }
+
+// learnProgress adds the progress in statuses to that of r, and returns a copy of the result.
+func (r *replica) learnProgress(statuses votes[*statusReply]) progress {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, status := range statuses {
+		r.progress.addProgress(status.reply.Progress)
+	}
+	return r.progress.clone()
+}

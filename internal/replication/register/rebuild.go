@@ -1,0 +1,153 @@
+package register
+
+import (
+	"log/slog"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// This file carries out a catalog.RebuildOrder.
+//
+// Invariants:
+//   - The order starts a placement epoch, so the ballot of a rebuild is above every ballot that a lost disk has promised.
+//   - In that epoch no voter votes before it is activated again, and the first activation follows a complete rebuild.
+//   - A rebuild ends with a checkpoint of its own ballot, which voids all that an omitted voter holds. It never claims
+//     an earlier checkpoint, through which an omitted primary may be complete with other records.
+
+// suspendForRebuild makes r recover if a rebuild order has started the epoch of placement, of which r is a voter.
+func (s *Server) suspendForRebuild(m *catalog.Map, placement ring.Placement, r *replica) {
+	order := m.FindLatestRebuildOrder(placement.Partition)
+	if order == nil || order.Epoch != placement.Epoch {
+		return
+	}
+	r.mutex.Lock()
+	r.rebuildEpoch = max(r.rebuildEpoch, order.Epoch)
+	isSuspended := r.activeEpoch < r.rebuildEpoch && !r.isRecovering.Swap(true)
+	r.mutex.Unlock()
+	if isSuspended && s.isRecovered.Swap(false) {
+		s.environment.Runtime.Go(s.runRecovery)
+	}
+}
+
+// suspendOrderedReplicas starts the rebuilds of partitions that receive no request.
+func (s *Server) suspendOrderedReplicas(m *catalog.Map) {
+	for _, order := range m.RebuildOrders {
+		placement, found := m.FindPlacement(order.Partition)
+		for _, d := range s.devices {
+			if found && placement.Epoch == order.Epoch && slices.Contains(placement.Voters(), d.ID) {
+				s.suspendForRebuild(m, placement, d.getReplica(order.Partition))
+			}
+		}
+	}
+}
+
+// hasMissedRebuild reports whether a primary that is complete through checkpoint needs an Install.
+func hasMissedRebuild(m *catalog.Map, partition ring.PartitionID, checkpoint version.Version) bool {
+	order := m.FindLatestRebuildOrder(partition)
+	return order != nil && checkpoint.Ballot.Epoch < order.Epoch
+}
+
+// rebuildPartition declares the records of the most complete primary, and the later changes of all participants, to be
+// the whole partition. It returns the statuses that follow. A repetition under a higher ballot is harmless.
+func (l *leader) rebuildPartition(promises votes[*statusReply]) (votes[*statusReply], error) {
+	surveyed, floorErr := makeSurvey(promises)
+	if floorErr != nil && surveyed.floor.Ballot.Epoch == l.ballot.Epoch {
+		// Clients may have seen the result of an earlier attempt, whose loss needs another order.
+		return nil, floorErr
+	}
+	slog.Warn("rebuilding a partition from a minority: later changes may be lost", "partition", l.placement.Partition.String(),
+		"surviving_checkpoint", surveyed.checkpoint.String(), "latest_known_checkpoint", surveyed.floor.String())
+	for _, participant := range l.participants {
+		participant.reply.IsIntact = true
+	}
+	source := l.selectRebuildSource(promises)
+	if floorErr == nil {
+		// The checkpoint may have survived only on a former primary.
+		if err := l.installPrimaries(surveyed, votes[*statusReply]{source}); err != nil {
+			return nil, err
+		}
+	}
+	checkpoint := l.observeVersion()
+	makeRequest := func(h header) *checkpointRequest { return &checkpointRequest{Header: h, Through: checkpoint} }
+	// The changes stay above the checkpoint, where the listing feed and the repair of blobs find them.
+	surveyed.checkpoint = version.Max(surveyed.checkpoint, surveyed.floor)
+	err := l.scanChanges(surveyed, surveyed.checkpoint, checkpoint, func(page []heldChange) error {
+		return forEachBatch(l, stripHolders(keepLatestChanges(page)), l.proposeSurvivors)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := CallDevices(l, commitMethod, ring.List{source.device}, makeRequest); err != nil {
+		return nil, err
+	}
+	if promises, err = CallDevices(l, statusMethod, nil, makeStatusRequest); err != nil {
+		return nil, err
+	}
+	if surveyed, err = makeSurvey(promises); err != nil {
+		return nil, err
+	}
+	if err := l.installPrimaries(surveyed, promises); err != nil {
+		return nil, err
+	}
+	// Every later quorum contains a participant, whose floor makes it wait for a primary that has the checkpoint.
+	if _, err := CallDevices(l, floorMethod, nil, makeRequest); err != nil {
+		return nil, err
+	}
+	return CallDevices(l, statusMethod, nil, makeStatusRequest)
+}
+
+// selectRebuildSource returns the status of the primary with the highest checkpoint. The coordinator is a candidate.
+func (l *leader) selectRebuildSource(promises votes[*statusReply]) vote[*statusReply] {
+	source := *promises.find(l.ballot.Device)
+	for _, status := range promises {
+		isMoreComplete := source.reply.Markers.CompleteThrough.Less(status.reply.Markers.CompleteThrough)
+		if isMoreComplete && slices.Contains(l.placement.Primaries(), status.device) {
+			source = status
+		}
+	}
+	return source
+}
+
+// proposeSurvivors proposes the highest record that any participant holds for each key of changes. An empty disk does
+// not show that a record was never chosen, so none is dropped, and its blob is left to repair.
+func (l *leader) proposeSurvivors(changes []change) error {
+	keys := listKeys(changes)
+	replies, err := CallDevices(l, fetchMethod, nil, func(h header) *readRequest {
+		return &readRequest{Header: h, Keys: keys, WithHistory: true}
+	})
+	if err != nil {
+		return err
+	}
+	latest := make([]*Record, len(keys))
+	for _, v := range replies {
+		if len(v.reply.Records) != len(keys) {
+			return rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.device, len(v.reply.Records), len(keys))
+		}
+		for index, held := range v.reply.Records {
+			if latest[index].GetVersion().Less(held.Record.GetVersion()) {
+				latest[index] = held.Record
+			}
+		}
+	}
+	var proposals []proposal
+	for index, held := range latest {
+		if held != nil && held.Version.Ballot.Less(l.ballot) {
+			record := *held
+			record.Attached, record.Revision = nil, 0
+			proposals = append(proposals, proposal{Key: keys[index], Record: &record})
+		}
+	}
+	return l.proposeAll(proposals, true, false)
+}
+
+func (s *Server) handleRaiseFloor(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {
+	d, err := s.checkReadHeader(caller, request.Header)
+	if err == nil {
+		err = d.raiseFloor(request.Through)
+	}
+	return &rpc.Empty{}, err
+}

@@ -1,0 +1,90 @@
+// Package register replicates records as Paxos registers, with one ballot for each partition.
+//
+// It knows nothing of S3: a Machine interprets commands and values. It performs no I/O itself and
+// starts no goroutine. Disk, network, clock and tasks are interfaces, which the seeded simulation
+// implements too. docs/architecture.md describes the protocol.
+package register
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+)
+
+//go:generate go tool msgp -file record.go -io=false -tests=false
+//msgp:vartuple Record State History AppliedWrite Entry
+
+// State is the part of a record that a Machine defines.
+type State struct {
+	Value []byte `msg:",zerocopy"`
+	// IsTombstone means that the record references no blob and may be reclaimed with its Value.
+	IsTombstone bool
+	// ProbeBlob is the blob whose local copy a probe may return, or nil.
+	ProbeBlob *blob.ID
+}
+
+// Record is the immutable contents of one register at one version.
+type Record struct {
+	Version version.Version
+	State   State
+	// WrittenAt is the catalog.Environment.GetStampTime of the last change, in Unix milliseconds.
+	WrittenAt int64
+	// Attached holds the inline blobs that travel in the Accept of this record.
+	Attached []blob.ID
+	// Revision is the oldest catalog revision under which a write of this proposal was authorized, or 0.
+	Revision catalog.Revision
+	// History is nil in a record that was read without it.
+	History *History
+}
+
+// History is what a record remembers of past writes. Its bounds never decrease.
+type History struct {
+	// Writes holds the recent client writes, oldest first.
+	Writes []AppliedWrite
+	// DiscardedThrough is at or above the version of every applied write that Writes lacks, except
+	// those that their gateways have acknowledged.
+	DiscardedThrough version.Version
+	// BlobFences holds, for each class, the lowest birth of a blob that an update may introduce.
+	BlobFences [blob.ClassCount]version.Version
+	// AcknowledgedThrough is the highest version of a write that left Writes because it was acknowledged.
+	AcknowledgedThrough version.Version
+}
+
+// AppliedWrite records that a write took effect.
+type AppliedWrite struct {
+	ID      blob.ID
+	Version version.Version
+	// AppliedAt is a reference time in Unix seconds.
+	AppliedAt uint32
+	Class     blob.Class
+	Result    []byte `msg:",zerocopy"`
+}
+
+// Entry is a record with its key. Record is nil if the key is absent.
+type Entry struct {
+	Key    catalog.Key
+	Record *Record
+}
+
+// GetVersion returns the zero version for an absent key.
+func (r *Record) GetVersion() version.Version {
+	if r == nil {
+		return version.Version{}
+	}
+	return r.Version
+}
+
+// IsLive reports whether r exists and is not a tombstone.
+func (r *Record) IsLive() bool { return r != nil && !r.State.IsTombstone }
+
+// MayHaveAcknowledgedBlob reports whether a blob of origin may belong to a write that has left the history
+// early. Raising the fence above such a blob fails no client, because a buffered upload is repeated.
+func (r *Record) MayHaveAcknowledgedBlob(origin blob.Origin) bool {
+	return r != nil && r.History != nil && origin.Class == blob.Buffered && origin.Birth.Less(r.History.AcknowledgedThrough)
+}
+
+// ExcludesBlob reports whether no update after the chosen record r can introduce the blob: its
+// write has been applied, or it was born below the fence. r must have its History.
+func (r *Record) ExcludesBlob(id blob.ID, origin blob.Origin) bool {
+	return r.History.findWrite(id) != nil || origin.Birth.Less(r.History.BlobFences[origin.Class])
+}

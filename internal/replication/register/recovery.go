@@ -1,0 +1,258 @@
+package register
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// backgroundConcurrency is the number of partitions that a node recovers or reports at once.
+	backgroundConcurrency = 64
+	minRecoveryDelay      = 50 * time.Millisecond
+	maxRecoveryDelay      = time.Second
+	// recoveryTimeout bounds the delay from a lost request. A recovery that lasts longer continues.
+	recoveryTimeout = 30 * time.Second
+)
+
+func (s *Server) listRecovering() []*replica {
+	if s.isRecovered.Load() {
+		return nil
+	}
+	return s.listReplicas(isRecovering)
+}
+
+func isRecovering(r *replica) bool { return r.isRecovering.Load() }
+
+// runRecovery asks primaries to activate the local replicas until none is recovering.
+func (s *Server) runRecovery() {
+	runtime := s.environment.Runtime
+	window := newRecoveryWindow(runtime)
+	for delay := minRecoveryDelay; !s.isResigned.Load(); delay = min(2*delay, maxRecoveryDelay) {
+		replicas := s.listRecovering()
+		if len(replicas) == 0 {
+			s.isRecovered.Store(true)
+			// A replica that was suspended before that store has started no other task.
+			if len(s.listReplicas(isRecovering)) == 0 || !s.isRecovered.Swap(false) {
+				return
+			}
+			continue
+		}
+		// Nodes that start together begin at different partitions.
+		offset := int(runtime.Uint64() % uint64(len(replicas)))
+		sched.ForEach(runtime, len(replicas), backgroundConcurrency, func(index int) {
+			if r := replicas[(offset+index)%len(replicas)]; r.isRecovering.Load() {
+				window.runRequest(func() bool {
+					s.requestRecovery(r)
+					return !r.isRecovering.Load()
+				})
+			}
+		})
+		runtime.Sleep(sched.Jitter(runtime, delay))
+	}
+}
+
+func (s *Server) requestRecovery(r *replica) {
+	m := s.environment.Maps.Current()
+	placement, _ := m.FindPlacement(r.partition)
+	if !slices.Contains(placement.Voters(), r.device.ID) {
+		// No quorum of this or any later placement relies on the past votes of the device. The next
+		// pass repeats a failure.
+		_ = r.activate(&prepareRequest{Header: header{Incarnation: r.device.Incarnation}}, placement)
+	}
+	for _, primary := range placement.Primaries() {
+		if !r.isRecovering.Load() || !s.environment.IsReachable(m, primary) {
+			continue
+		}
+		if err := s.callRecovery(m, placement, primary); err == nil || mayBeRecovering(err) {
+			return
+		}
+	}
+}
+
+func (s *Server) callRecovery(m *catalog.Map, placement ring.Placement, primary ring.DeviceID) error {
+	request := &header{Route: m.MakeRoute(placement, primary)}
+	_, err := catalog.CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
+	return err
+}
+
+// mayBeRecovering reports whether a recovery may be in progress after err, so that another primary would preempt it.
+func mayBeRecovering(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeConflict || code == rpc.CodeStaleMap || code == rpc.CodeNoReply
+}
+
+func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, error) {
+	d, err := s.checkPrimaryRoute(caller, request.Route)
+	if err == nil {
+		err = checkRevision(d.m, request.Route.Revision)
+	}
+	if err == nil {
+		err = s.checkCandidate(d, false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if d.isLeadingRecovery.Swap(true) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "recovery of partition=%v is in progress", d.partition)
+	}
+	defer d.isLeadingRecovery.Store(false)
+	if err = s.recoverVoters(d); err != nil {
+		slog.Debug("recovery failed", "partition", d.partition.String(), "device", d.device.ID, "error", err)
+	}
+	// CodeNotLeader would send the caller to the next primary, which would preempt the ballot that has just won.
+	if rpc.GetCode(err) == rpc.CodeNotLeader {
+		err = rpc.Errorf(rpc.CodeConflict, "recovery was preempted: %v", err)
+	}
+	return &rpc.Empty{}, err
+}
+
+// collectStatuses returns the status of every voter that answers before it is suspected.
+func (s *Server) collectStatuses(d destination) votes[*statusReply] {
+	return fetchStatuses(s.environment, d.m, d.placement)
+}
+
+func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ring.Placement) votes[*statusReply] {
+	voters, runtime := placement.Voters(), environment.Runtime
+	statuses := make(votes[*statusReply], len(voters))
+	sched.ForEach(runtime, len(voters), len(voters), func(index int) {
+		if request := (&header{Route: m.MakeRoute(placement, voters[index])}); environment.IsReachable(m, voters[index]) {
+			if reply, err := catalog.CallDevice(environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
+				statuses[index] = vote[*statusReply]{voters[index], callSucceeded, reply}
+			}
+		}
+	})
+	return slices.DeleteFunc(statuses, func(status vote[*statusReply]) bool { return status.state != callSucceeded })
+}
+
+// findOtherCoordinator returns 0 unless another device than that of d coordinates the partition.
+func findOtherCoordinator(d destination, statuses votes[*statusReply]) ring.DeviceID {
+	for _, status := range statuses {
+		if status.reply.IsCoordinating && status.device != d.device.ID && d.findLeader(d.placement) == nil {
+			return status.device
+		}
+	}
+	return 0
+}
+
+// recoverVoters activates every recovering voter of a partition that answers.
+func (s *Server) recoverVoters(d destination) error {
+	statuses := s.collectStatuses(d)
+	// This primary may lack many changes, which it would have to copy if it took over.
+	if coordinator := findOtherCoordinator(d, statuses); coordinator != 0 {
+		if err := s.callRecovery(d.m, d.placement, coordinator); mayBeRecovering(err) {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d recovers partition=%v: %v", coordinator, d.partition, err)
+		}
+		// The coordinator may not reach every recovering voter.
+		statuses = s.collectStatuses(d)
+	}
+	s.recordStatuses(d, statuses)
+	d.m = s.environment.Maps.Current()
+	var targets votes[*statusReply]
+	var announced []deviceIncarnation
+	for _, status := range statuses {
+		if status.reply.IsRecovering && status.reply.Incarnation > d.m.FindDevice(status.device).Incarnation {
+			return rpc.Errorf(rpc.CodeConflict, "revision=%d lacks incarnation=%d of device=%d",
+				d.m.Revision, status.reply.Incarnation, status.device)
+		}
+		if status.reply.IsRecovering {
+			targets, announced = append(targets, status), append(announced, deviceIncarnation{status.device, status.reply.Incarnation})
+		}
+	}
+	if targets == nil {
+		return nil
+	}
+	hasLoss := slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !target.reply.IsIntact })
+	previous := d.findLeader(d.placement)
+	wasMerged := previous != nil && previous == d.lastMerged.Load()
+	l, promises, err := s.prepareRecovery(d, statuses, announced)
+	if err != nil {
+		return err
+	}
+	if previous == nil {
+		// A new merge uses a quorum without the targets, so it may find more uncertain keys than a later one.
+		defer l.retire()
+	} else if wasMerged && l.participants == nil {
+		// An inherited merge takes two rounds, and saves synchronize a quorum read of each record that it copies.
+		l.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
+	}
+	if err := l.synchronize(promises, targets, statuses); err != nil {
+		return err
+	}
+	// synchronize has applied read rule 1.
+	surveyed, _ := makeSurvey(promises)
+	_, err = CallDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
+		h.Incarnation = findIncarnation(announced, h.Route.Device)
+		return &prepareRequest{
+			Header: h, Incarnations: l.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
+		}
+	})
+	if hasLoss && surveyed.hasChanges {
+		d.setNeedsCheckpoint(true)
+	}
+	s.counters.recoveries.Add(1)
+	return err
+}
+
+// prepareRecovery wins a ballot from a quorum of active voters or, if there is none, from all voters.
+func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], announced []deviceIncarnation) (l *leader, promises votes[*statusReply], err error) {
+	hasActiveQuorum := hasCompleteActiveQuorum(d.placement, statuses)
+	if hasActiveQuorum {
+		err = d.checkActive(header{})
+	} else {
+		err = checkParticipants(d, statuses)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	err = rpc.Errorf(rpc.CodeConflict, "an election of partition=%v was in progress", d.partition)
+	d.runElection(func() {
+		if hasActiveQuorum {
+			l, promises, err = s.takeOver(d, announced)
+		} else {
+			l, promises, err = s.prepareBallot(d, announced, statuses)
+		}
+	})
+	switch {
+	case err != nil || hasActiveQuorum:
+	case d.m.FindRebuildOrder(d.placement) != nil:
+		promises, err = l.rebuildPartition(promises)
+	default:
+		// Unlike a status, a promise follows every loss that the start of any participant has revealed.
+		err = checkParticipants(d, promises)
+	}
+	return l, promises, err
+}
+
+// hasCompleteActiveQuorum also applies read rule 1. After a rebuild that omitted primaries, only a recovering voter may
+// have the checkpoint.
+func hasCompleteActiveQuorum(placement ring.Placement, statuses votes[*statusReply]) bool {
+	active := slices.DeleteFunc(slices.Clone(statuses), func(status vote[*statusReply]) bool { return status.reply.IsRecovering })
+	if !placement.HasQuorum(active.hasSucceeded) {
+		return false
+	}
+	_, err := makeSurvey(active)
+	return err == nil
+}
+
+// checkParticipants verifies that statuses omit only voters that are marked down, and that a quorum
+// of them is intact, unless a rebuild order waives that.
+func checkParticipants(d destination, statuses votes[*statusReply]) error {
+	for _, voter := range d.placement.Voters() {
+		if !statuses.hasSucceeded(voter) && (!d.m.IsDeviceDown(voter) || voter == d.device.ID) {
+			return rpc.Errorf(rpc.CodeUnreachable, "device=%d of partition=%v neither answers nor is marked down", voter, d.partition)
+		}
+	}
+	isOrdered := d.m.FindRebuildOrder(d.placement) != nil
+	if !d.placement.HasQuorum(func(device ring.DeviceID) bool {
+		return statuses.hasSucceeded(device) && (isOrdered || statuses.find(device).reply.IsIntact)
+	}) {
+		return rpc.Errorf(rpc.CodeConflict, "partition=%v has no quorum of intact voters", d.partition)
+	}
+	return nil
+}

@@ -1,0 +1,417 @@
+package register
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+// replica is the acceptor of one partition on one device.
+//
+// Decisions use state and pending, which include queued batches. Replies and probes use only what
+// is durable. The store commits in order, so a batch that is durable implies all earlier ones.
+type replica struct {
+	device    *device
+	partition ring.PartitionID
+	// hasLostData means that the replica is not intact until it has been activated. It never changes.
+	hasLostData  bool
+	isRecovering atomic.Bool
+	// isLeadingRecovery is set while this replica, as a primary, recovers the voters of its partition.
+	isLeadingRecovery atomic.Bool
+	// visible is replaced whenever a marker changes, so a reader that finds the same pointer before
+	// and after reading records has one snapshot.
+	visible atomic.Pointer[visibleState]
+	leader  atomic.Pointer[leader]
+	// lastMerged is the ballot of this replica that has merged last.
+	lastMerged atomic.Pointer[leader]
+	// succession is set by the first ballot of this replica in a placement epoch.
+	succession atomic.Pointer[succession]
+	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
+	isMaintaining atomic.Bool
+	// feedLock guards droppedThrough, which is at or above every change that the Feed has reported dropped.
+	feedLock       *sched.Semaphore
+	droppedThrough version.Version
+	// recovery is set before an activation lets the replica answer probes.
+	recovery atomic.Pointer[recoveryMark]
+
+	mutex    sync.Mutex
+	state    replicaState
+	progress progress
+	// activeEpoch is the placement epoch of the latest activation in this process, and rebuildEpoch that of the
+	// latest rebuild order that the replica has seen. It is recovering while the first is below the second.
+	activeEpoch, rebuildEpoch ring.Epoch
+	// pending holds the latest queued write of each key. A nil Record is a removal.
+	pending map[catalog.Key]*Entry
+	// highest is at or above every entry of the change index.
+	highest           version.Version
+	mayHoldTombstones bool
+	prunedThrough     version.Version
+	install           *stagedInstall
+	// highestBallot is the highest ballot that the node has started or heard of.
+	highestBallot version.Ballot
+	// needsCheckpoint is set at a primary on behalf of another replica.
+	needsCheckpoint bool
+	// election is set when the node has finished preparing a ballot or running a recovery.
+	election *sched.Event
+	// sweptThrough is a version at or below which the replica holds nothing to remove.
+	sweptThrough version.Version
+	// oldestTombstoneTime is a lower bound of Record.WrittenAt of the next tombstone to reclaim.
+	oldestTombstoneTime int64
+	// reportAt is when the monitor next reports this replica's changes to the coordinator.
+	reportAt time.Time
+}
+
+type visibleState struct {
+	markers markers
+	promise version.Ballot
+	// isSwitching means that the store may show records of an Install whose markers are not here yet.
+	isSwitching bool
+}
+
+// replicaBatch is one atomic change of a replica. It is built and committed under replica.mutex.
+type replicaBatch struct {
+	storage.Batch
+	// remainder is the Install that continues once this batch is queued.
+	remainder *stagedInstall
+	// state is the next replicaState, or nil if it does not change.
+	state    *replicaState
+	entries  []*Entry
+	isSwitch bool
+	// isStaging means that the current Install compares the entries once they are durable.
+	isStaging bool
+}
+
+func (r *replica) editStateLocked(batch *replicaBatch) *replicaState {
+	if batch.state == nil {
+		next := r.state
+		batch.state = &next
+	}
+	return batch.state
+}
+
+// checkVoteLocked refuses a request that the device may not vote on.
+func (r *replica) checkVoteLocked(h header) error {
+	if err := r.checkActive(h); err != nil {
+		return err
+	}
+	if h.Ballot.Less(r.state.Promise) {
+		return rpc.Errorf(rpc.CodeNotLeader, "partition=%v ballot=%v is below promise=%v", r.partition, h.Ballot, r.state.Promise)
+	}
+	return nil
+}
+
+func (r *replica) checkActive(h header) error {
+	switch {
+	case h.Incarnation != 0 && h.Incarnation != r.device.Incarnation:
+		return rpc.Errorf(rpc.CodeConflict, "device=%d has incarnation=%d, not %d", r.device.ID, r.device.Incarnation, h.Incarnation)
+	case h.Incarnation == 0 && r.isRecovering.Load():
+		return rpc.Errorf(rpc.CodeRecovering, "device=%d is recovering in partition=%v", r.device.ID, r.partition)
+	}
+	return nil
+}
+
+// voteLocked checks h and raises the promise to its ballot in batch.
+func (r *replica) voteLocked(batch *replicaBatch, h header) error {
+	if err := r.checkVoteLocked(h); err != nil {
+		return err
+	}
+	if r.state.Promise.Less(h.Ballot) {
+		r.editStateLocked(batch).Promise = h.Ballot
+	}
+	return nil
+}
+
+// readVersionLocked returns the version of the latest stored or queued record of key.
+func (r *replica) readVersionLocked(key catalog.Key) (version.Version, error) {
+	if entry := r.pending[key]; entry != nil {
+		return entry.Record.GetVersion(), nil
+	}
+	record, err := r.readDurable(key, false)
+	return record.GetVersion(), err
+}
+
+// putRecordLocked adds to batch the replacement of the record of key, whose version is held.
+func (r *replica) putRecordLocked(batch *replicaBatch, key catalog.Key, held version.Version, record *Record) {
+	if !held.IsZero() {
+		batch.Delete(makeChangeKey(r.partition, held))
+	}
+	batch.Set(makeRecordKey(r.partition, key), encodeRecord(record))
+	completeThrough := r.state.Markers.CompleteThrough
+	if batch.state != nil {
+		completeThrough = batch.state.Markers.CompleteThrough
+	}
+	if completeThrough.Less(record.Version) || record.State.IsTombstone {
+		batch.Set(makeChangeKey(r.partition, record.Version), encodeChange(key, record))
+	}
+	batch.entries = append(batch.entries, &Entry{key, record})
+}
+
+// removeRecordLocked adds to batch the removal of the record of key, whose version is held.
+func (r *replica) removeRecordLocked(batch *replicaBatch, key catalog.Key, held version.Version) {
+	batch.Delete(makeChangeKey(r.partition, held))
+	batch.Delete(makeRecordKey(r.partition, key))
+	batch.entries = append(batch.entries, &Entry{Key: key})
+}
+
+// commitLocked queues batch. Unless it returns an error, done runs once batch is durable.
+func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
+	if batch.state != nil {
+		if next, held := batch.state.Markers, r.state.Markers; next.Floor != held.Floor || next.CompleteThrough != held.CompleteThrough {
+			batch.state.RepairedThrough = version.Version{}
+		}
+		batch.Set(makePartitionPrefix(storage.PrefixPartitionState, r.partition, 0), encodeState(batch.state))
+	}
+	// A probe must know of a removal before the store can show it.
+	previous := *r.visible.Load()
+	if batch.state != nil && (batch.isSwitch || batch.state.Markers.ReclaimedThrough != r.state.Markers.ReclaimedThrough) {
+		next := previous
+		next.markers.ReclaimedThrough = version.Max(next.markers.ReclaimedThrough, batch.state.Markers.ReclaimedThrough)
+		next.isSwitching = next.isSwitching || batch.isSwitch
+		r.visible.Store(&next)
+	}
+	err := r.device.Store.Commit(&batch.Batch, func(err error) {
+		if err == nil {
+			r.finishCommit(batch)
+		}
+		done(err)
+	})
+	if err != nil {
+		if batch.state != nil {
+			restored := previous
+			r.visible.Store(&restored)
+		}
+		return err
+	}
+	if batch.remainder != nil {
+		r.install = batch.remainder
+	}
+	if batch.state != nil {
+		r.state = *batch.state
+		r.progress.dropThrough(r.state.Markers.Floor)
+		if l := r.leader.Load(); l != nil && l.ballot.Less(r.state.Promise) {
+			l.end()
+		}
+	}
+	if r.pending == nil && len(batch.entries) > 0 {
+		r.pending = map[catalog.Key]*Entry{}
+	}
+	for _, entry := range batch.entries {
+		r.pending[entry.Key] = entry
+		r.highest = version.Max(r.highest, entry.Record.GetVersion())
+		r.mayHoldTombstones = r.mayHoldTombstones || entry.Record != nil && entry.Record.State.IsTombstone
+		if !batch.isStaging {
+			r.trackInstallLocked(entry)
+		}
+	}
+	return nil
+}
+
+func (r *replica) finishCommit(batch *replicaBatch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, entry := range batch.entries {
+		if r.pending[entry.Key] == entry {
+			delete(r.pending, entry.Key)
+		}
+	}
+	if len(r.pending) == 0 && len(batch.entries) > 1 {
+		r.pending = nil
+	}
+	if batch.state != nil {
+		previous := r.visible.Load()
+		next := visibleState{batch.state.Markers, batch.state.Promise, previous.isSwitching && !batch.isSwitch}
+		next.markers.ReclaimedThrough = version.Max(next.markers.ReclaimedThrough, previous.markers.ReclaimedThrough)
+		r.visible.Store(&next)
+	}
+}
+
+// update runs build under the mutex, commits the batch that it fills, and waits until that and all
+// earlier batches are durable. Such changes may use the reserve of a full device.
+func (r *replica) update(build func(batch *replicaBatch) error) error {
+	var commitErr error
+	signal := r.device.runtime.NewSignal()
+	batch := &replicaBatch{Batch: storage.Batch{UsesReserve: true}}
+	r.mutex.Lock()
+	err := build(batch)
+	if err == nil {
+		err = r.commitLocked(batch, func(err error) { commitErr = err; signal.Notify() })
+	}
+	r.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	signal.Wait(time.Time{})
+	return commitErr
+}
+
+// promise returns once the promise is durably h.Ballot, and all accepts under lower ballots are
+// visible. For the zero ballot it only checks that the device may vote.
+func (r *replica) promise(h header) error {
+	if h.Ballot.IsZero() {
+		return r.checkActive(h)
+	}
+	r.mutex.Lock()
+	err := r.checkVoteLocked(h)
+	r.mutex.Unlock()
+	if err != nil || r.visible.Load().promise == h.Ballot {
+		return err
+	}
+	return r.update(func(batch *replicaBatch) error { return r.voteLocked(batch, h) })
+}
+
+// prepare promises a ballot that is strictly above the promise, so that no ballot is won twice.
+func (r *replica) prepare(request *prepareRequest, placement ring.Placement) error {
+	return r.update(func(batch *replicaBatch) error {
+		if request.Header.Ballot == r.state.Promise {
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v has already promised ballot=%v", r.partition, r.state.Promise)
+		}
+		r.editStateLocked(batch).Incarnations = mergeIncarnations(placement, r.state.Incarnations, request.Incarnations)
+		return r.voteLocked(batch, request.Header)
+	})
+}
+
+// accept stores all proposals of request with their blobs, or none. check runs under the mutex, so
+// that a scan which drains the replica after a catalog change misses no accept that passed it.
+func (r *replica) accept(request *acceptRequest, check func() error, done func(error)) error {
+	batch := &replicaBatch{Batch: storage.Batch{UsesReserve: request.UsesReserve, Operations: make([]storage.Operation, 0, 4*len(request.Proposals))}}
+	for _, p := range request.Proposals {
+		for _, inline := range p.Blobs {
+			if err := r.device.Blobs.AddCopy(&batch.Batch, r.partition, p.Key.Owner(), inline); err != nil {
+				return err
+			}
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := check(); err != nil {
+		return err
+	}
+	if err := r.voteLocked(batch, request.Header); err != nil {
+		return err
+	}
+	r.progress.recordAccept(request)
+	for _, p := range request.Proposals {
+		held, err := r.readVersionLocked(p.Key)
+		if err != nil {
+			return err
+		}
+		if held == p.Record.Version {
+			continue
+		}
+		if bound := version.Max(held, version.Max(r.state.Markers.Floor, r.state.SealedThrough)); !bound.Less(p.Record.Version) {
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v version=%v is not above %v", r.partition, p.Record.Version, bound)
+		}
+		r.putRecordLocked(batch, p.Key, held, p.Record)
+	}
+	return r.commitLocked(batch, done)
+}
+
+// storeCopies stores chosen records. It ignores the promise and the seal, but respects the floor.
+func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
+	return r.update(func(batch *replicaBatch) error {
+		batch.UsesReserve = r.isRecovering.Load()
+		for _, entry := range entries {
+			held, err := r.readVersionLocked(entry.Key)
+			switch copied := entry.Record.Version; {
+			case err != nil:
+				return err
+			case !held.Less(copied):
+			case r.state.Markers.Floor.Less(copied):
+				r.putRecordLocked(batch, entry.Key, held, entry.Record)
+			case isPrimary && r.state.Markers.CompleteThrough.Less(copied):
+				return rpc.Errorf(rpc.CodeConflict, "partition=%v version=%v is not above floor=%v", r.partition, copied, r.state.Markers.Floor)
+			}
+		}
+		return nil
+	})
+}
+
+// activate lets the incarnation that request names vote.
+func (r *replica) activate(request *prepareRequest, placement ring.Placement) error {
+	err := r.update(func(batch *replicaBatch) error {
+		if request.Header.Incarnation != r.device.Incarnation {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d has incarnation=%d, not %d", r.device.ID, r.device.Incarnation, request.Header.Incarnation)
+		}
+		state := r.editStateLocked(batch)
+		if state.Promise.Less(request.Header.Ballot) {
+			state.Promise = request.Header.Ballot
+		}
+		state.Incarnations = mergeIncarnations(placement, state.Incarnations, request.Incarnations)
+		state.ActiveIncarnation = r.device.Incarnation
+		r.progress.addProgress(request.Progress)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.recovery.CompareAndSwap(nil, &recoveryMark{r.device.Incarnation, request.RecoveredThrough})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.activeEpoch = max(r.activeEpoch, placement.Epoch)
+	r.isRecovering.Store(r.activeEpoch < r.rebuildEpoch)
+	return nil
+}
+
+// isIntactLocked also considers a loss that a peer has revealed to the controller since the start of the device.
+func (r *replica) isIntactLocked(m *catalog.Map) bool {
+	lost := m.FindDevice(r.device.ID).LostIncarnation
+	isAffected := r.hasLostData || lost > r.device.lostIncarnation && r.state.ActiveIncarnation < lost
+	return !isAffected || !r.isRecovering.Load() || r.activeEpoch > 0
+}
+
+func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
+	status := r.device.Store.Status()
+	if status.IsOffline {
+		return nil, storage.ErrOffline
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isRecovering, l := r.isRecovering.Load(), r.leader.Load()
+	return &statusReply{
+		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
+		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
+		IsRecovering: isRecovering, IsFull: status.IsFull,
+		IsIntact: r.isIntactLocked(m),
+		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: l != nil && l.IsCurrent(),
+	}, nil
+}
+
+// drainPending waits until every record that the replica has queued is visible.
+func (r *replica) drainPending() error {
+	r.mutex.Lock()
+	pendingCount := len(r.pending)
+	r.mutex.Unlock()
+	if pendingCount == 0 {
+		return nil
+	}
+	return r.device.drain()
+}
+
+// mergeIncarnations returns the highest incarnation in lists of each device of placement that has one.
+func mergeIncarnations(placement ring.Placement, lists ...[]deviceIncarnation) (merged []deviceIncarnation) {
+	for _, device := range placement.Devices() {
+		var highest catalog.Incarnation
+		for _, list := range lists {
+			highest = max(highest, findIncarnation(list, device))
+		}
+		if highest > 0 {
+			merged = append(merged, deviceIncarnation{device, highest})
+		}
+	}
+	return merged
+}
+
+func findIncarnation(list []deviceIncarnation, device ring.DeviceID) catalog.Incarnation {
+	if index := slices.IndexFunc(list, func(entry deviceIncarnation) bool { return entry.Device == device }); index >= 0 {
+		return list[index].Incarnation
+	}
+	return 0
+}

@@ -1,0 +1,190 @@
+package register
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/transport/rpc"
+)
+
+// Server is the acceptor and coordinator of the partitions on the devices of one node.
+type Server struct {
+	// OnRetirement, if set before the first request, receives the Outcome.Retired and
+	// Outcome.RetiresUnlisted of each chosen update that has either. It must not block.
+	OnRetirement func(partition ring.PartitionID, key catalog.Key, retired []blob.ID, retiresUnlisted bool)
+
+	environment catalog.Environment
+	client      *Client
+	blobs       *blob.Client
+	machine     Machine
+	feed        Feed
+	devices     []*device
+
+	// sequence is the last sequence number that any ballot of this node has assigned.
+	sequence                atomic.Uint64
+	writeHedge, readHedge   quorum.Hedge
+	slowAccepts             slowAcceptCounts
+	acknowledgments         acknowledgmentSet
+	fullDevices             fullDeviceSet
+	isRecovered, isResigned atomic.Bool
+	counters                counters
+	localPlacements         [ring.PolicyCount]ring.PlacementCache
+}
+
+type counters struct{ ballots, reproposals, checkpoints, installs, recoveries, clientRequests atomic.Uint64 }
+
+// Statistics holds the counters of a Server since its start.
+type Statistics struct {
+	BallotCount, ReproposalCount, CheckpointCount, InstallCount, RecoveryCount uint64
+	// RecoveringCount is the number of replicas that do not vote yet.
+	RecoveringCount int
+}
+
+// NewServer loads the replicas of disks. The Map of client must contain their incarnations.
+func NewServer(client *Client, disks []Disk, machine Machine, feed Feed) (*Server, error) {
+	s := &Server{environment: client.environment, client: client, blobs: client.blobs, machine: machine, feed: feed}
+	for _, disk := range disks {
+		d, err := openDevice(s.environment.Runtime, disk, s.environment.Maps.Current())
+		if err != nil {
+			return nil, err
+		}
+		s.devices = append(s.devices, d)
+	}
+	return s, nil
+}
+
+// Register adds the handlers of s to mux.
+func (s *Server) Register(mux *rpc.Mux) {
+	s.registerAcceptor(mux)
+	observeMethod.Handle(mux, s.handleObserve)
+	updateMethod.HandleAsync(mux, s.handleUpdate)
+	resolveMethod.Handle(mux, s.handleResolve)
+	recoverMethod.Handle(mux, s.handleRecover)
+	fenceMethod.Handle(mux, s.handleRaiseFence)
+	listChangesMethod.Handle(mux, s.handleListChanges)
+	checkpointMethod.Handle(mux, s.handleCheckpoint)
+	moveMethod.Handle(mux, s.handleMove)
+	rewriteMethod.Handle(mux, s.handleRewrite)
+	workMethod.Handle(mux, s.handleListWork)
+	bucketMethod.Handle(mux, s.handleFindBucket)
+}
+
+// Start begins the recovery of the replicas and their monitoring. Both end with Resign.
+func (s *Server) Start() {
+	s.environment.Runtime.Go(s.runRecovery)
+	s.environment.Runtime.Go(s.runMonitor)
+}
+
+// Resign finishes the proposals in progress and stops coordinating permanently. The node still votes.
+func (s *Server) Resign() {
+	s.isResigned.Store(true)
+	replicas := s.listReplicas(func(r *replica) bool { return r.leader.Load() != nil })
+	sched.ForEach(s.environment.Runtime, len(replicas), backgroundConcurrency, func(index int) { replicas[index].leader.Load().retire() })
+}
+
+// Statistics returns the current counters.
+func (s *Server) Statistics() Statistics {
+	c := &s.counters
+	return Statistics{
+		c.ballots.Load(), c.reproposals.Load(), c.checkpoints.Load(), c.installs.Load(), c.recoveries.Load(),
+		len(s.listRecovering()),
+	}
+}
+
+// CountClientRequests returns the number of probes and updates that the Server has received for clients.
+func (s *Server) CountClientRequests() uint64 { return s.counters.clientRequests.Load() }
+
+func (s *Server) recordAccess(access catalog.Access) {
+	if access != (catalog.Access{}) {
+		s.counters.clientRequests.Add(1)
+	}
+}
+
+func (s *Server) listReplicas(isSelected func(*replica) bool) (replicas []*replica) {
+	for _, d := range s.devices {
+		replicas = append(replicas, d.listReplicas(isSelected)...)
+	}
+	return replicas
+}
+
+func (s *Server) findDevice(id ring.DeviceID) (*device, error) {
+	for _, d := range s.devices {
+		if d.ID == id {
+			return d, nil
+		}
+	}
+	return nil, rpc.Errorf(rpc.CodeInvalid, "device=%d is not served by this node", id)
+}
+
+// destination is a replica that a validated Route names.
+type destination struct {
+	*replica
+	m         *catalog.Map
+	placement ring.Placement
+}
+
+// checkRoute verifies that route names a current placement and a local voter of it.
+func (s *Server) checkRoute(caller rpc.Peer, route catalog.Route) (destination, error) {
+	m := s.environment.LearnFromRoute(caller, route)
+	placement, err := m.CheckRoute(route)
+	if err != nil {
+		return destination{}, err
+	}
+	d, err := s.findDevice(route.Device)
+	if err != nil {
+		return destination{}, err
+	}
+	if !slices.Contains(placement.Voters(), route.Device) {
+		return destination{}, rpc.Errorf(rpc.CodeInvalid, "device=%d is not a voter of partition=%v", route.Device, route.Partition)
+	}
+	if err := m.CheckIncarnation(route, d.Incarnation); err != nil {
+		return destination{}, err
+	}
+	r := d.getReplica(route.Partition)
+	s.suspendForRebuild(m, placement, r)
+	return destination{replica: r, m: m, placement: placement}, nil
+}
+
+func (d destination) isPrimary() bool { return slices.Contains(d.placement.Primaries(), d.device.ID) }
+
+// checkPrimaryRoute is checkRoute for a request that only a primary serves.
+func (s *Server) checkPrimaryRoute(caller rpc.Peer, route catalog.Route) (destination, error) {
+	d, err := s.checkRoute(caller, route)
+	if err == nil && !d.isPrimary() {
+		err = rpc.Errorf(rpc.CodeInvalid, "device=%d is not a primary of partition=%v", route.Device, route.Partition)
+	}
+	return d, err
+}
+
+// FindLeader implements Leaders.
+func (s *Server) FindLeader(caller rpc.Peer, route catalog.Route) (Leader, error) {
+	l, err := s.findLeader(caller, route)
+	if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func (s *Server) findLeader(caller rpc.Peer, route catalog.Route) (*leader, error) {
+	d, err := s.checkRoute(caller, route)
+	if err != nil {
+		return nil, err
+	}
+	if l := d.findLeader(d.placement); l != nil {
+		return l, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeNotLeader, "device=%d does not coordinate partition=%v", route.Device, route.Partition)
+}
+
+// findLeader returns nil unless the replica coordinates placement.
+func (r *replica) findLeader(placement ring.Placement) *leader {
+	if l := r.leader.Load(); l != nil && l.ballot.Epoch == placement.Epoch && !l.isClosed.Load() {
+		return l
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package register
+
+import (
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+)
+
+// readIdentity is equal for reads that every replica answers alike.
+type readIdentity struct {
+	key                   catalog.Key
+	access                catalog.Access
+	withBlob, withHistory bool
+}
+
+// readGroup holds the reads that arrived while another of the same identity was in progress. Its first
+// member reads for all.
+//
+// Invariant: a group is closed to new members before its read starts. That read thus lies within the
+// interval of every member, which keeps each of them linearizable.
+type readGroup struct {
+	// mayStart wakes the first member.
+	mayStart sched.Signal
+	finished sched.Event
+	result   ReadResult
+	isValid  bool
+}
+
+// readSharer bounds the probes of a popular key by the round trips, not by the readers.
+type readSharer struct {
+	mutex sync.Mutex
+	// nextGroups has an entry for each read in progress. It is nil until a second read arrives.
+	nextGroups map[readIdentity]*readGroup
+}
+
+// shareRead returns the result of a call of read that started after its own call. read also reports
+// whether its result holds for all callers with identity. No call is delayed by an earlier read for more
+// than maxDelay.
+func (s *readSharer) shareRead(runtime sched.Runtime, identity readIdentity, maxDelay time.Duration, read func() (ReadResult, bool)) ReadResult {
+	s.mutex.Lock()
+	group, isInProgress := s.nextGroups[identity]
+	if group != nil {
+		s.mutex.Unlock()
+		if group.finished.Wait(runtime, time.Time{}); group.isValid {
+			return group.result
+		}
+		result, _ := read()
+		return result
+	}
+	if !isInProgress {
+		s.nextGroups[identity] = nil
+		s.mutex.Unlock()
+		defer s.startNextGroup(identity)
+		result, _ := read()
+		return result
+	}
+	group = &readGroup{mayStart: runtime.NewSignal()}
+	s.nextGroups[identity] = group
+	s.mutex.Unlock()
+
+	defer group.finished.Set()
+	if group.mayStart.Wait(runtime.Now().Add(maxDelay)) || !s.withdrawGroup(identity, group) {
+		defer s.startNextGroup(identity)
+	}
+	group.result, group.isValid = read()
+	return group.result
+}
+
+// startNextGroup ends the read in progress. The next group, if there is one, is closed and succeeds it.
+func (s *readSharer) startNextGroup(identity readIdentity) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if group := s.nextGroups[identity]; group != nil {
+		s.nextGroups[identity] = nil
+		group.mayStart.Notify()
+	} else {
+		delete(s.nextGroups, identity)
+	}
+}
+
+// withdrawGroup closes group, so that it can overlap a slow read. It returns false if group has succeeded that read.
+func (s *readSharer) withdrawGroup(identity readIdentity, group *readGroup) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isWaiting := s.nextGroups[identity] == group
+	if isWaiting {
+		s.nextGroups[identity] = nil
+	}
+	return isWaiting
+}

@@ -1,0 +1,186 @@
+package register
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// installPrimaries makes the primaries among candidates complete through surveyed.checkpoint.
+func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply]) error {
+	var repaired, targets ring.List
+	for _, status := range candidates {
+		switch {
+		case !slices.Contains(l.placement.Primaries(), status.device) || !status.reply.Markers.CompleteThrough.Less(surveyed.checkpoint):
+		case status.reply.RepairedThrough == surveyed.checkpoint:
+			repaired = append(repaired, status.device)
+		default:
+			targets = append(targets, status.device)
+		}
+	}
+	if repaired != nil {
+		if _, err := CallDevices(l, adoptMethod, repaired, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.checkpoint} }); err != nil {
+			return err
+		}
+	}
+	if targets == nil {
+		return nil
+	}
+	installID := l.server.environment.Runtime.Uint64()
+	var reclaimedThrough version.Version
+	for lower := catalog.Key(""); ; {
+		entries, upper, err := l.readInstallPage(surveyed, lower, &reclaimedThrough)
+		if err != nil {
+			return err
+		}
+		_, err = CallDevices(l, stageMethod, targets, func(h header) *stageRequest {
+			return &stageRequest{h, installID, surveyed.checkpoint, lower, upper, entries}
+		})
+		if err != nil {
+			return err
+		}
+		if lower = upper; upper == "" {
+			break
+		}
+	}
+	l.server.counters.installs.Add(1)
+	_, err := CallDevices(l, switchMethod, targets, func(h header) *switchRequest { return &switchRequest{h, installID, reclaimedThrough} })
+	return err
+}
+
+// readInstallPage returns the records to stage for the keys in [lower, upper), and raises
+// reclaimedThrough to the bound that covers every absent key among them.
+//
+// The pages need not come from one snapshot. While the checkpoint of the source stays the same, a
+// record at or below it can only be reclaimed, or replaced by one above it, which is resolved here.
+func (l *leader) readInstallPage(surveyed survey, lower catalog.Key, reclaimedThrough *version.Version) (entries []Entry, upper catalog.Key, err error) {
+	replies, err := CallDevices(l, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
+		return &scanRequest{Header: h, Lower: lower, Limit: recordBatchSize, WithHistory: true}
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	page := replies[0].reply
+	var changes []change
+	for _, held := range page.Records {
+		if surveyed.checkpoint.Less(held.Record.Version) {
+			changes = append(changes, change{Key: held.Key})
+		} else {
+			entries = append(entries, Entry{held.Key, held.Record})
+		}
+	}
+	views, err := l.resolve(changes)
+	if err != nil {
+		return nil, "", err
+	}
+	used := mergeMarkers(page.Markers, l.replica.visible.Load().markers)
+	for index, v := range views {
+		if used = mergeMarkers(used, v.markers); v.record != nil {
+			entries = append(entries, Entry{changes[index].Key, v.record})
+		}
+	}
+	if page.Markers.CompleteThrough != surveyed.checkpoint || used.CompleteThrough != surveyed.checkpoint {
+		return nil, "", rpc.Errorf(rpc.CodeConflict, "checkpoint=%v of partition=%v is no longer the latest", surveyed.checkpoint, l.placement.Partition)
+	}
+	*reclaimedThrough = version.Max(*reclaimedThrough, used.ReclaimedThrough)
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+	if page.HasMore {
+		upper = page.Records[len(page.Records)-1].Key.Next()
+	}
+	return entries, upper, nil
+}
+
+// copyChanges scans the changes through the given version, and gives targets a chosen record at or
+// above each one for which isNeeded holds.
+func (l *leader) copyChanges(surveyed survey, through version.Version, targets ring.List, isNeeded func(heldChange) bool) error {
+	return l.scanChanges(surveyed, surveyed.checkpoint, through, func(page []heldChange) error {
+		needed := keepLatestChanges(slices.DeleteFunc(page, func(c heldChange) bool { return !isNeeded(c) }))
+		return forEachBatch(l, needed, func(batch []heldChange) error { return l.copyBatch(batch, targets) })
+	})
+}
+
+// copyBatch resolves changes, and sends each target the chosen records that it is not known to hold.
+func (l *leader) copyBatch(changes []heldChange, targets ring.List) error {
+	views, err := l.resolve(stripHolders(changes))
+	if err != nil {
+		return err
+	}
+	entries := make(map[ring.DeviceID][]Entry, len(targets))
+	for index, c := range changes {
+		for _, target := range targets {
+			if record := views[index].record; record.GetVersion() != c.Version || !c.isHeldBy(target) {
+				entries[target] = append(entries[target], Entry{c.Key, record})
+			}
+		}
+	}
+	if len(entries) > 0 {
+		_, err = CallDevices(l, copyMethod, slices.Sorted(maps.Keys(entries)), func(h header) *copyRequest { return &copyRequest{h, entries[h.Route.Device]} })
+	}
+	return err
+}
+
+// synchronize installs the primaries among targets, and ensures that every record chosen under an
+// earlier ballot is superseded, held by a quorum, or held by all targets. promises come from a quorum.
+//
+// A recovery passes the status of every voter that answers, and a move passes none. So a recovery skips the
+// changes that all targets still hold, and those that any quorum has accepted in their absence.
+func (l *leader) synchronize(promises, targets, voters votes[*statusReply]) error {
+	surveyed, err := makeSurvey(promises)
+	voters, _ = countPromises(l.placement, l.incarnations, voters)
+	surveyed.addMembers(voters)
+	isNeeded := func(c heldChange) bool {
+		if voters != nil && !slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !c.isHeldBy(target.device) }) {
+			return false
+		}
+		isCounted := func(device ring.DeviceID) bool {
+			return c.isHeldBy(device) && (promises.hasSucceeded(device) || !targets.hasSucceeded(device))
+		}
+		return slices.ContainsFunc(c.holders, promises.hasSucceeded) && !l.placement.HasQuorum(isCounted)
+	}
+	if err == nil {
+		err = l.installPrimaries(surveyed, targets)
+	}
+	if err == nil {
+		err = l.copyChanges(surveyed, version.Version{Ballot: l.ballot}, targets.listDevices(), isNeeded)
+	}
+	if err != nil {
+		return err
+	}
+	// A proposal in progress may have hidden an earlier record of its key from the scan.
+	return l.waitForRounds()
+}
+
+// runMaintenance runs body unless a checkpoint or a move is in progress.
+func (l *leader) runMaintenance(body func() error) (*rpc.Empty, error) {
+	if l.replica.isMaintaining.Swap(true) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "maintenance of partition=%v is in progress", l.placement.Partition)
+	}
+	defer l.replica.isMaintaining.Store(false)
+	return &rpc.Empty{}, body()
+}
+
+func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error) {
+	l, err := s.findLeader(caller, request.Route)
+	if err != nil {
+		return nil, err
+	}
+	if !l.placement.IsJoint() {
+		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v is not moving", l.placement.Partition)
+	}
+	return l.runMaintenance(func() error {
+		targets, err := CallDevices(l, statusMethod, l.placement.Next[:l.placement.Partition.Policy().QuorumSize()], makeStatusRequest)
+		if err != nil {
+			return err
+		}
+		promises, err := CallDevices(l, statusMethod, nil, makeStatusRequest)
+		if err != nil {
+			return err
+		}
+		return l.synchronize(promises, targets, nil)
+	})
+}

@@ -1,0 +1,308 @@
+package register
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// MaxValueSize is the limit of State.Value in bytes.
+	MaxValueSize = 100 << 10
+	// maxResultSize is the limit of the Outcome.Result of a command that writes.
+	maxResultSize = 1 << 10
+	// maxQueuedUpdates bounds the queue of one key, and maxSharedUpdates the updates of one proposal.
+	maxQueuedUpdates = 4096
+	maxSharedUpdates = 128
+	// maxFeedDelay bounds the time from the evaluation of a write until the Feed lets it be answered.
+	maxFeedDelay = 2 * callTimeout
+)
+
+type queuedUpdate struct {
+	*updateRequest
+	caller  rpc.Role
+	respond func(*updateReply, error)
+	reply   updateReply
+}
+
+func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond func(*updateReply, error)) {
+	l, err := s.findLeader(caller, request.Route)
+	if err == nil {
+		err = l.checkUpdate(caller, request)
+	}
+	if err == nil {
+		s.recordAccess(request.Access)
+		s.acknowledgments.addWrites(request.Acknowledged)
+		err = l.enqueueUpdate(&queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond})
+	}
+	if err != nil {
+		respond(nil, err)
+	}
+}
+
+func (l *leader) checkUpdate(caller rpc.Peer, request *updateRequest) error {
+	m := l.server.environment.Maps.Current()
+	if err := checkRevision(m, request.BucketRevision); err != nil {
+		return err
+	}
+	if err := m.CheckKey(request.Route, request.Key, request.Access); err != nil {
+		return err
+	}
+	isClient, inline, origin := request.Access != catalog.Access{}, request.Inline, request.Origin
+	switch {
+	case caller.Role != rpc.RoleNode && !isClient:
+		return rpc.Errorf(rpc.CodeForbidden, "role=%v may write only for a client", caller.Role)
+	case origin != nil && origin.Class >= blob.ClassCount,
+		inline != nil && (origin == nil || inline.Header.ID != request.ID || l.placement.Partition.Policy() != ring.Hot):
+		return rpc.Errorf(rpc.CodeInvalid, "blob of write_id=%x does not match its write", request.ID)
+	case request.Observed.Ballot != l.ballot || l.observeVersion().Less(request.Observed):
+		return rpc.Errorf(rpc.CodeNotLeader, "attempt names version=%v, but partition=%v has ballot=%v", request.Observed, l.placement.Partition, l.ballot)
+	case isClient && request.RetryBound.IsZero() && l.server.feed.IsBacklogged():
+		return rpc.Errorf(rpc.CodeOverloaded, "the listing index is too far behind")
+	}
+	return nil
+}
+
+func (l *leader) enqueueUpdate(update *queuedUpdate) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.keys[update.Key]
+	if state == nil || !state.isServing {
+		state = l.retainKeyLocked(update.Key)
+		state.isServing = true
+		l.server.environment.Runtime.Go(func() { l.serveUpdates(update.Key, state) })
+	}
+	if len(state.updates) == maxQueuedUpdates {
+		return rpc.Errorf(rpc.CodeOverloaded, "key=%v has %d queued writes", update.Key, maxQueuedUpdates)
+	}
+	state.updates = append(state.updates, update)
+	return nil
+}
+
+// serveUpdates runs until the queue of key is empty.
+func (l *leader) serveUpdates(key catalog.Key, state *keyState) {
+	for isServing := true; isServing; {
+		state.lock.Acquire(1, time.Time{})
+		l.mutex.Lock()
+		count := min(len(state.updates), maxSharedUpdates)
+		updates := state.updates[:count:count]
+		state.updates = state.updates[count:]
+		l.mutex.Unlock()
+
+		l.applyUpdates(key, updates)
+		state.lock.Release(1)
+
+		l.mutex.Lock()
+		if isServing = len(state.updates) > 0; !isServing {
+			state.isServing = false
+			l.releaseKeyLocked(key, state)
+		}
+		l.mutex.Unlock()
+	}
+}
+
+// draft is the proposal that a batch of updates builds.
+type draft struct {
+	record Record
+	// version is above the Observed of every update, and below the version of the proposal.
+	version  version.Version
+	blobs    []*blob.Copy
+	accesses []catalog.Access
+	// isRequired means that the answers are valid only once the proposal is chosen.
+	isRequired bool
+
+	retired         []blob.ID
+	retiresUnlisted bool
+	// freeingGrowth is the number of bytes that commands with Outcome.FreesSpace have added to the value.
+	freeingGrowth int
+}
+
+// applyUpdates evaluates updates in order, with at most one proposal, and answers them.
+func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
+	s := l.server
+	// The lease is checked after the updates have arrived, and before the Map that evaluates them is read.
+	holdsLease := s.environment.Maps.HoldsCatalogLease()
+	views, err := l.loadChosen([]change{{Key: key}})
+	if err != nil {
+		l.answerUpdates(updates, toRefusal(err))
+		return
+	}
+	d := &draft{record: views[0].getContents(), version: version.Version{Ballot: l.ballot, Sequence: s.sequence.Add(1)}}
+	d.record.Attached, d.record.Revision, d.record.History = nil, 0, d.record.History.clone()
+	s.acknowledgments.trimHistory(d.record.History)
+	previousSize := len(d.record.State.Value)
+	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
+		err := l.evaluateUpdate(d, update)
+		if err != nil {
+			update.respond(nil, err)
+		}
+		return err != nil
+	})
+	if !holdsLease {
+		err = l.confirmAccesses(key, d.accesses)
+	}
+	switch {
+	case len(evaluated) == 0:
+	case err != nil:
+		l.answerUpdates(evaluated, toRefusal(err))
+	case !d.isRequired:
+		l.answerWithoutChange(Entry{key, views[0].record}, evaluated)
+	default:
+		for _, inline := range d.blobs {
+			d.record.Attached = append(d.record.Attached, inline.Header.ID)
+		}
+		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth)
+		since := s.environment.Runtime.Now()
+		err := l.propose(acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}, func() {
+			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
+				s.OnRetirement(l.placement.Partition, key, d.retired, d.retiresUnlisted)
+			}
+			s.feed.PublishRecord(l.placement.Partition, Entry{key, &d.record}, since, func() { l.answerUpdates(evaluated, nil) })
+		})
+		if err != nil {
+			l.answerUpdates(evaluated, err)
+		}
+	}
+}
+
+// answerWithoutChange answers updates that leave current as it is. The Feed may not have delivered a recent
+// record yet, and a listing must reflect a repeated DELETE even while the first is unanswered.
+func (l *leader) answerWithoutChange(current Entry, updates []*queuedUpdate) {
+	environment := l.server.environment
+	since := environment.Runtime.Now()
+	err := toRefusal(l.confirmBallot())
+	if err != nil || current.Record == nil || current.Record.WrittenAt < environment.Maps.ReferenceTime().Add(-maxFeedDelay).UnixMilli() {
+		l.answerUpdates(updates, err)
+		return
+	}
+	l.server.feed.PublishRecord(l.placement.Partition, current, since, func() { l.answerUpdates(updates, nil) })
+}
+
+// confirmAccesses fails if a restricting change that returned before the call voids one of accesses. The
+// check of an Accept is too late for that, because a proposal on a minority may have to be completed.
+func (l *leader) confirmAccesses(key catalog.Key, accesses []catalog.Access) error {
+	for _, access := range accesses {
+		f := newRound(l, fetchMethod, nil, func(h header) *readRequest { return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access} })
+		f.check = func(m *catalog.Map) error {
+			return checkAccess(m, m.MakeRoute(l.placement, l.ballot.Device), key, access)
+		}
+		if _, err := runRound(l, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leader) answerUpdates(updates []*queuedUpdate, err error) {
+	for _, update := range updates {
+		update.reply.Sequence = l.server.sequence.Load()
+		update.respond(&update.reply, err)
+	}
+}
+
+// evaluateUpdate applies update to d and sets its reply. After an error, d is unchanged.
+func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
+	maps := l.server.environment.Maps
+	clusterTime := maps.ClusterTime()
+	m, now, history, isRetry := maps.Current(), maps.ReferenceTime(), d.record.History, !update.RetryBound.IsZero()
+	if err := checkAccess(m, update.Route, update.Key, update.Access); err != nil {
+		return err
+	}
+	switch applied := history.findWrite(update.ID); {
+	case applied != nil:
+		update.reply.Result = applied.Result
+	case isRetry && update.RetryBound.Less(history.DiscardedThrough):
+		update.reply.Status = statusForgotten
+	case now.UnixMilli() > update.Deadline:
+		return rpc.Errorf(rpc.CodeOverloaded, "write to key=%v has passed its deadline", update.Key)
+	case update.Origin != nil && update.Origin.Birth.Less(history.BlobFences[update.Origin.Class]):
+		update.reply.Status = statusBlobFenced
+	case !blob.CheckWriteRule(l.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
+		return max(m.FindDevice(device).GetSurveyIncarnation(), findIncarnation(l.incarnations, device))
+	}):
+		update.reply.Status = statusMissingCopies
+	default:
+		input := Input{
+			Key: update.Key, Command: update.Command, Current: d.record.State, WrittenAt: d.record.WrittenAt, Version: d.version,
+			Map: m, ClusterTime: clusterTime, ReferenceTime: now, Caller: update.caller,
+		}
+		if err := d.applyCommand(l.server.machine, input, update); err != nil {
+			return err
+		}
+	}
+	// The proposal of a retry supersedes whatever an earlier attempt has left on a minority.
+	d.isRequired = d.isRequired || isRetry
+	if update.Access != (catalog.Access{}) && !slices.Contains(d.accesses, update.Access) {
+		d.accesses = append(d.accesses, update.Access)
+		d.record.Revision = min(cmp.Or(d.record.Revision, update.Access.Revision), update.Access.Revision)
+	}
+	return nil
+}
+
+func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate) error {
+	outcome, err := machine.Apply(input)
+	if isUnknownOutcome(err) {
+		err = rpc.Errorf(rpc.CodeInvalid, "apply command to key=%v: %v", input.Key, err)
+	}
+	if update.reply.Result = outcome.Result; err != nil || outcome.Next == nil {
+		return err
+	}
+	if len(outcome.Next.Value) > MaxValueSize || len(outcome.Result) > maxResultSize {
+		return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d or result_size=%d exceeds %d or %d bytes",
+			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize, maxResultSize)
+	}
+	if outcome.FreesSpace {
+		d.freeingGrowth += max(len(outcome.Next.Value)-len(d.record.State.Value), 0)
+	}
+	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, max(input.ReferenceTime.UnixMilli(), input.ClusterTime.UnixMilli()), true
+	if update.Inline != nil {
+		d.blobs = append(d.blobs, update.Inline)
+	}
+	d.blobs = slices.DeleteFunc(d.blobs, func(inline *blob.Copy) bool {
+		return outcome.Next.IsTombstone || slices.Contains(outcome.Retired, inline.Header.ID)
+	})
+	d.retired, d.retiresUnlisted = append(d.retired, outcome.Retired...), d.retiresUnlisted || outcome.RetiresUnlisted
+	write := AppliedWrite{ID: update.ID, Version: d.version, AppliedAt: uint32(input.ReferenceTime.Unix()), Result: outcome.Result}
+	if update.Origin != nil {
+		write.Class = update.Origin.Class
+	}
+	d.record.History.addWrite(write, input.Map.Settings.OrphanAge)
+	// Collecting the blob of a dropped write raises the fence, which would fail streamed uploads in progress.
+	update.reply.NeedsAcknowledgment = write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
+	return nil
+}
+
+// handleRaiseFence makes the record of a key exclude every blob of the given class and birth.
+func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*rpc.Empty, error) {
+	l, err := s.findLeader(caller, request.Route)
+	if err == nil {
+		err = s.environment.Maps.Current().CheckKey(request.Route, request.Key, catalog.Access{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if request.Origin.Class >= blob.ClassCount {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "unknown blob class=%d", request.Origin.Class)
+	}
+	return &rpc.Empty{}, l.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
+		views, err := l.loadChosen([]change{{Key: request.Key}})
+		if err != nil {
+			return err
+		}
+		p, err := l.makeReproposal(request.Key, views[0])
+		if err != nil {
+			return err
+		}
+		p.Record.History = p.Record.History.clone()
+		// The bound keeps a birth from the future from fencing later writes.
+		bound := version.Version{Ballot: l.ballot, Sequence: s.sequence.Add(1)}
+		p.Record.History.raiseFence(request.Origin.Class, version.Min(request.Origin.Birth.Next(), bound))
+		return l.proposeAll([]proposal{p}, true, true)
+	})
+}

@@ -1,0 +1,78 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+)
+
+// VoterState is what a voter says about its replica of one partition.
+type VoterState string
+
+// The voter states.
+const (
+	VoterActive VoterState = "active"
+	// VoterRecovering has restarted with its data.
+	VoterRecovering VoterState = "recovering"
+	// VoterLostData has restarted with an old or empty disk, and has not been refilled.
+	VoterLostData VoterState = "lost data"
+	VoterSilent   VoterState = "silent"
+)
+
+// LossExtent is an upper bound of the records that a rebuild from the intact voters loses.
+type LossExtent string
+
+// The loss extents, in rising order.
+const (
+	// LossNone means that a quorum is intact, so no rebuild is needed.
+	LossNone LossExtent = "none"
+	// LossRecentChanges means that an intact primary holds the latest known checkpoint.
+	LossRecentChanges LossExtent = "recent_changes"
+	// LossAnyRecord means that none does.
+	LossAnyRecord LossExtent = "any_record"
+)
+
+// QuorumState is the condition of the voters of one placement.
+type QuorumState struct {
+	Voters                              map[ring.DeviceID]VoterState
+	HasActiveQuorum, HasAnsweringQuorum bool
+	PossibleLoss                        LossExtent
+}
+
+// InspectQuorum asks every voter of placement. The caller is a node or an administrator.
+func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ring.Placement) QuorumState {
+	statuses := fetchStatuses(environment, m, placement)
+	state := QuorumState{
+		Voters: map[ring.DeviceID]VoterState{}, PossibleLoss: LossAnyRecord,
+		HasActiveQuorum: placement.HasQuorum(makeActiveTest(statuses)), HasAnsweringQuorum: placement.HasQuorum(statuses.hasSucceeded),
+	}
+	for _, device := range placement.Voters() {
+		switch status := statuses.find(device); {
+		case status == nil:
+			state.Voters[device] = VoterSilent
+		case !status.reply.IsIntact:
+			state.Voters[device] = VoterLostData
+		case status.reply.IsRecovering:
+			state.Voters[device] = VoterRecovering
+		default:
+			state.Voters[device] = VoterActive
+		}
+	}
+	if len(statuses) == 0 {
+		return state
+	}
+	// After a rebuild that omitted primaries, a quorum can be intact and still lack the checkpoint.
+	if _, err := makeSurvey(statuses); err != nil {
+		return state
+	}
+	intact := slices.DeleteFunc(statuses, func(status vote[*statusReply]) bool { return !status.reply.IsIntact })
+	if placement.HasQuorum(intact.hasSucceeded) {
+		state.PossibleLoss = LossNone
+	} else if slices.ContainsFunc(placement.Primaries(), intact.hasSucceeded) {
+		if _, err := makeSurvey(intact); err == nil {
+			state.PossibleLoss = LossRecentChanges
+		}
+	}
+	return state
+}

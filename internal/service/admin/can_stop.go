@@ -1,0 +1,171 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/repair"
+	"ringstore/internal/transport/rpc"
+)
+
+// StopSelector names nodes, or all nodes of a zone.
+type StopSelector struct {
+	Names []string
+	Zone  string
+}
+
+// StopVerdict says whether all objects stay readable and writable while some nodes are stopped.
+type StopVerdict struct {
+	CanStop bool     `json:"can_stop"`
+	Nodes   []string `json:"nodes"`
+	// PartitionCount counts the partitions that list a device of Nodes.
+	PartitionCount int       `json:"partitions"`
+	Obstacles      []Finding `json:"obstacles"`
+}
+
+// SurveySource returns the controllers' evidence. *controlapi.Client implements it.
+type SurveySource interface {
+	ExchangeSurveys(exchange *controlapi.SurveyExchange) (*controlapi.SurveyList, error)
+}
+
+// CheckStop calls JudgeStop with heartbeats from after since.
+func (c *Client) CheckStop(ctx context.Context, selector StopSelector, since time.Time) (*StopVerdict, error) {
+	status, err := c.GetFreshStatus(ctx, since)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return JudgeStop(connection.Environment, c, status, selector)
+}
+
+func (s StopSelector) resolveNodes(m *catalog.Map) (nodes []*catalog.Node, err error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(s.Names))) {
+		if nodes = append(nodes, m.FindNodeByName(name)); nodes[len(nodes)-1] == nil {
+			return nil, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist", name)
+		}
+	}
+	for node := range m.AllNodes() {
+		if s.Zone != "" && node.Zone == s.Zone && !node.IsRevoked && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "zone=%q has no node", s.Zone)
+	}
+	return nodes, nil
+}
+
+// stopJudge holds what JudgeStop knows of the nodes.
+type stopJudge struct {
+	m *catalog.Map
+	// isDoubtful holds the nodes that are not marked down, but may not vote or may have uninspected writes.
+	isStopping, isDoubtful map[ring.NodeID]bool
+	isIncomplete           map[ring.PartitionID]bool
+	hasMisplacedObjects    bool
+}
+
+// JudgeStop judges each partition that lists a selected node. The Map of environment must be at least as new as status.
+// It follows the rules of package sched.
+func JudgeStop(environment catalog.Environment, source SurveySource, status *controlapi.Status, selector StopSelector) (*StopVerdict, error) {
+	j := stopJudge{
+		m: environment.Maps.Current(), isStopping: map[ring.NodeID]bool{}, isDoubtful: map[ring.NodeID]bool{},
+		isIncomplete: map[ring.PartitionID]bool{}, hasMisplacedObjects: status.Redundancy.MisplacedObjectCount > 0,
+	}
+	nodes, err := selector.resolveNodes(j.m)
+	if err != nil {
+		return nil, err
+	}
+	verdict := &StopVerdict{}
+	for _, node := range nodes {
+		verdict.Nodes, j.isStopping[node.ID] = append(verdict.Nodes, node.Name), true
+	}
+	j.inspectNodes(environment, status)
+	var affected []ring.Placement
+	for placement := range j.m.AllPlacements() {
+		if slices.ContainsFunc(placement.Devices(), j.isDeviceStopping) {
+			affected = append(affected, placement)
+		}
+	}
+	var unavailable, unconfirmed []string
+	for batch := range slices.Chunk(affected, controlapi.MaxSurveyListLength) {
+		exchange := &controlapi.SurveyExchange{}
+		for _, placement := range batch {
+			exchange.Queries = append(exchange.Queries, placement.Partition)
+		}
+		list, err := source.ExchangeSurveys(exchange)
+		if err != nil {
+			return nil, fmt.Errorf("fetch the surveys: %w", err)
+		}
+		for index, placement := range batch {
+			if !j.staysAvailable(placement) {
+				unavailable = append(unavailable, placement.Partition.String())
+			} else if !j.isConfirmed(placement, list.Surveys[index]) {
+				unconfirmed = append(unconfirmed, placement.Partition.String())
+			}
+		}
+	}
+	r := Report{Findings: []Finding{}}
+	r.addNames(HealthCritical, "too_few_devices", "partitions that would have too few devices to read or write", unavailable,
+		"stop fewer nodes at once, or first bring back the nodes that are down")
+	r.addNames(HealthDegraded, "unconfirmed", "partitions that lack copies, or whose copies are not confirmed", unconfirmed,
+		"wait for repair; `ringstore status` shows its progress")
+	verdict.CanStop, verdict.PartitionCount, verdict.Obstacles = len(r.Findings) == 0, len(affected), r.Findings
+	return verdict, nil
+}
+
+func (j *stopJudge) inspectNodes(environment catalog.Environment, status *controlapi.Status) {
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node controlapi.NodeStatus) bool { return node.IsDown })
+	partitions, errs := make([][]ring.PartitionID, len(nodes)), make([]error, len(nodes))
+	sched.ForEach(environment.Runtime, len(nodes), nodeQueryConcurrency, func(index int) {
+		if node := nodes[index]; node.Statistics.DegradedObjectCount+node.Statistics.LostObjectCount > 0 {
+			partitions[index], errs[index] = repair.Client{Environment: environment, Node: node.ID}.ListDegradedPartitions()
+		}
+	})
+	for index, node := range nodes {
+		j.isDoubtful[node.ID] = errs[index] != nil || !node.HasHeartbeat || node.Statistics.RecoveringPartitionCount > 0 ||
+			node.Repair.InspectedRevision < status.Redundancy.DeviceRevision
+		for _, partition := range partitions[index] {
+			j.isIncomplete[partition] = true
+		}
+	}
+}
+
+func (j *stopJudge) isDeviceStopping(id ring.DeviceID) bool {
+	return j.isStopping[j.m.FindDevice(id).Node] && !j.m.IsDeviceDown(id)
+}
+
+// staysAvailable also counts stopping handoffs against the copies, while they may stand in for primaries.
+func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
+	policy := placement.Partition.Policy()
+	isRunning := func(id ring.DeviceID) bool { return !j.m.IsDeviceDown(id) && !j.isDeviceStopping(id) }
+	writeCount := policy.CopyCount()
+	if policy == ring.Cold {
+		writeCount = ring.DataFragmentCount + toleratedNodeCount
+	}
+	for _, list := range []ring.List{placement.Current, placement.Target()} {
+		holders := list[:policy.CopyCount()]
+		downCount := countMatching(holders, j.m.IsDeviceDown)
+		if downCount > 0 || j.hasMisplacedObjects {
+			holders = list
+		}
+		if downCount+countMatching(holders, j.isDeviceStopping) > policy.FaultTolerance() {
+			return false
+		}
+	}
+	return placement.HasQuorum(isRunning) && countMatching(placement.Target(), isRunning) >= writeCount
+}
+
+func (j *stopJudge) isConfirmed(placement ring.Placement, survey controlapi.Survey) bool {
+	isDoubtful := func(id ring.DeviceID) bool { return j.isDoubtful[j.m.FindDevice(id).Node] }
+	return survey.IsCurrent(j.m, placement) && survey.Incomplete.Degraded+survey.Incomplete.Lost == 0 &&
+		!j.isIncomplete[placement.Partition] && !slices.ContainsFunc(placement.Devices(), isDoubtful)
+}

@@ -1,0 +1,95 @@
+// Package admin holds the administrative operations of a cluster, by name instead of by ID. It prints
+// nothing: every result is a value with a JSON form.
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// DefaultTimeout covers an election among the controllers.
+	DefaultTimeout = 15 * time.Second
+	// InitializationTimeout covers building the largest rings.
+	InitializationTimeout = 5 * time.Minute
+)
+
+// Client administers one cluster. It is safe for concurrent use.
+type Client struct {
+	*controlapi.Client
+	configuration config.Admin
+	credentials   *pki.Credentials
+	timeout       time.Duration
+	// endpoint reaches only the controllers, so it works before the cluster is initialized.
+	endpoint *rpc.Endpoint
+
+	mutex      sync.Mutex
+	connection *config.Connection
+}
+
+// Open loads the credentials and renews them if that is due. timeout bounds each call to the
+// controllers. The caller must Close the result.
+func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
+	credentials, err := configuration.LoadAdminCredentials()
+	if err != nil {
+		return nil, err
+	}
+	endpoint := rpc.NewEndpoint(credentials, func(peer rpc.Peer) (string, bool) {
+		return controlapi.ResolveController(configuration.Controllers, peer)
+	})
+	client := controlapi.NewClient(sched.System{}, endpoint, len(configuration.Controllers)).WithTimeout(timeout)
+	if credentials.IsRenewalDue(time.Now()) {
+		if err := credentials.Renew(client.RenewCertificate); err != nil {
+			slog.Warn("could not renew the certificate", "expires_at", credentials.ExpiresAt(), "error", err)
+		}
+	}
+	return &Client{Client: client, credentials: credentials, configuration: configuration, timeout: timeout, endpoint: endpoint}, nil
+}
+
+// Identity returns the administrator that the credentials name.
+func (c *Client) Identity() rpc.Peer { return c.credentials.Peer() }
+
+// Close closes all connections.
+func (c *Client) Close() {
+	c.endpoint.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection != nil {
+		c.connection.Close()
+	}
+}
+
+// Connect returns the connection that follows the catalog and reaches the nodes. Its Map contains every
+// change committed before the call. The Client owns it.
+func (c *Client) Connect(ctx context.Context) (_ *config.Connection, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection == nil {
+		c.connection, err = c.configuration.Connect(ctx, rpc.RoleAdmin, "")
+		return c.connection, err
+	}
+	return c.connection, PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+		err := c.connection.Follower.Sync()
+		return rpc.GetCode(err) != rpc.CodeUnavailable, err
+	})
+}
+
+// FetchMap returns a Map that contains every change committed before the call.
+func (c *Client) FetchMap(ctx context.Context) (*catalog.Map, error) {
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return connection.Follower.Current(), nil
+}

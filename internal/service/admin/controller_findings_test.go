@@ -1,0 +1,20 @@
+package admin
+
+import (
+	"testing"
+
+	"ringstore/internal/cluster/controlapi"
+)
+
+// A halted leader serves no catalog, so a Client without a connection must produce the report.
+func TestHaltedControllersAreCritical(t *testing.T) {
+	for code, status := range map[string]*controlapi.Status{
+		"catalog_forked":       {Revision: 1, ForkEvidence: "evidence"},
+		"controllers_disagree": {Revision: 1, IsStateDisputed: true},
+	} {
+		report, err := new(Client).AssessStatus(t.Context(), status)
+		if err != nil || report.Health != HealthCritical || report.Findings[0].Code != code {
+			t.Errorf("report=%+v error=%v, expected the critical finding %s", report, err, code)
+		}
+	}
+}

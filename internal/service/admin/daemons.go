@@ -1,0 +1,188 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
+)
+
+const nodeQueryConcurrency = 32
+
+// Daemon is what a node knows of its daemon and of its own removals.
+type Daemon struct {
+	Node string `json:"node"`
+	// Error is set if the node did not answer.
+	Error string `json:"error,omitempty"`
+	removal.NodeStatus
+}
+
+// queryFences calls query for each node that has a device which is not drained, or only for the node nodeName.
+func queryFences[Result any](environment catalog.Environment, nodeName string, query func(removal.Client) (Result, error)) (nodes []*catalog.Node, results []Result, errs []error) {
+	m := environment.Maps.Current()
+	for node := range m.AllNodes() {
+		if node.Name == nodeName || nodeName == "" && slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsDrained }) {
+			nodes = append(nodes, node)
+		}
+	}
+	results, errs = make([]Result, len(nodes)), make([]error, len(nodes))
+	sched.ForEach(environment.Runtime, len(nodes), nodeQueryConcurrency, func(index int) {
+		if node := nodes[index]; node.IsDown {
+			errs[index] = rpc.Errorf(rpc.CodeUnreachable, "node=%q is down", node.Name)
+		} else {
+			results[index], errs[index] = query(removal.Client{Environment: environment, Node: node.ID})
+		}
+	})
+	return nodes, results, errs
+}
+
+// ListDaemons asks every node for the ring epoch and the last passes of its daemon.
+func (c *Client) ListDaemons(ctx context.Context) ([]Daemon, error) {
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes, statuses, errs := queryFences(connection.Environment, "", removal.Client.GetStatus)
+	daemons := make([]Daemon, len(nodes))
+	for index, node := range nodes {
+		if daemons[index].Node = node.Name; errs[index] != nil {
+			daemons[index].Error = errs[index].Error()
+		} else {
+			daemons[index].NodeStatus = *statuses[index]
+		}
+	}
+	return daemons, nil
+}
+
+// RemovalQuery selects entries of the removal log. An empty field matches all. Key requires Bucket.
+type RemovalQuery struct {
+	Node, Bucket, Key string
+	Action            removal.Action
+	Reason            removal.Reason
+	// Limit is the number of newest entries to return, from 1 to removal.MaxLogLimit.
+	Limit int
+}
+
+// RemovalLog holds entries of the logs of all nodes, oldest first.
+type RemovalLog struct {
+	Entries     []RemovalEntry `json:"entries"`
+	SilentNodes []string       `json:"silent_nodes"`
+	// CompleteSince is the time after which no node that answered has dropped an entry, or nil if none ever has.
+	CompleteSince *time.Time `json:"complete_since"`
+	// ClassCompleteSince holds that time for each of the removal.LogClasses that has dropped entries.
+	ClassCompleteSince map[string]time.Time `json:"complete_since_by_class"`
+}
+
+// RemovalEntry is a removal.Entry with names in place of IDs.
+type RemovalEntry struct {
+	Time       time.Time        `json:"time"`
+	Node       string           `json:"node"`
+	Action     removal.Action   `json:"action"`
+	Reason     removal.Reason   `json:"reason"`
+	Device     ring.DeviceID    `json:"device_id,omitempty"`
+	Partition  string           `json:"partition,omitempty"`
+	Bucket     string           `json:"bucket,omitempty"`
+	BucketID   catalog.BucketID `json:"bucket_id,omitempty"`
+	Key        string           `json:"key,omitempty"`
+	Blob       string           `json:"blob,omitempty"`
+	Epoch      ring.Epoch       `json:"ring_epoch,omitempty"`
+	LeaseToken uint64           `json:"lease_token,omitempty"`
+	// Version is that of the chosen record, or the checkpoint, that was the evidence.
+	Version string `json:"evidence_version,omitempty"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+// QueryRemovalLog merges the logs of the nodes.
+func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*RemovalLog, error) {
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := connection.Follower.Current()
+	resolved, err := query.resolveNames(m)
+	if err != nil {
+		return nil, err
+	}
+	log := &RemovalLog{Entries: []RemovalEntry{}, SilentNodes: []string{}, ClassCompleteSince: map[string]time.Time{}}
+	nodes, pages, errs := queryFences(connection.Environment, query.Node, func(node removal.Client) (*removal.LogPage, error) {
+		return node.QueryLog(resolved)
+	})
+	for index, node := range nodes {
+		if errs[index] != nil {
+			log.SilentNodes = append(log.SilentNodes, node.Name)
+			continue
+		}
+		log.mergeCompleteSince(pages[index])
+		for _, entry := range pages[index].Entries {
+			log.Entries = append(log.Entries, describeRemovalEntry(m, node, entry))
+		}
+		slices.SortStableFunc(log.Entries, func(a, b RemovalEntry) int { return a.Time.Compare(b.Time) })
+		log.Entries = slices.Delete(log.Entries, 0, max(len(log.Entries)-query.Limit, 0))
+	}
+	return log, nil
+}
+
+func (l *RemovalLog) mergeCompleteSince(page *removal.LogPage) {
+	for index, class := range removal.LogClasses {
+		since := time.UnixMilli(page.CompleteSince[index]).UTC()
+		if page.CompleteSince[index] == 0 || !since.After(l.ClassCompleteSince[class]) {
+			continue
+		}
+		if l.ClassCompleteSince[class] = since; l.CompleteSince == nil || since.After(*l.CompleteSince) {
+			l.CompleteSince = &since
+		}
+	}
+}
+
+// resolveNames selects the newest bucket with the name, which may be deleted or purged.
+func (q RemovalQuery) resolveNames(m *catalog.Map) (removal.LogQuery, error) {
+	resolved := removal.LogQuery{Action: q.Action, Reason: q.Reason, Limit: q.Limit}
+	for bucket := range m.AllBuckets() {
+		if bucket.Name == q.Bucket {
+			resolved.Bucket = bucket.ID
+		}
+	}
+	switch {
+	case q.Node != "" && m.FindNodeByName(q.Node) == nil:
+		return resolved, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist", q.Node)
+	case q.Bucket != "" && resolved.Bucket == 0:
+		return resolved, rpc.Errorf(rpc.CodeNotFound, "bucket=%q has never existed", q.Bucket)
+	case q.Key != "" && q.Bucket == "":
+		return resolved, rpc.Errorf(rpc.CodeInvalid, "key=%q needs a bucket", q.Key)
+	case q.Key != "":
+		resolved.Key = catalog.MakeObjectKey(resolved.Bucket, q.Key)
+	}
+	return resolved, resolved.Validate()
+}
+
+func describeRemovalEntry(m *catalog.Map, node *catalog.Node, entry removal.Entry) RemovalEntry {
+	described := RemovalEntry{
+		Time: time.UnixMilli(entry.Time).UTC(), Node: node.Name, Action: entry.Action, Reason: entry.Reason, Device: entry.Device,
+		BucketID: entry.Bucket, Epoch: entry.Epoch, LeaseToken: entry.LeaseToken, Detail: entry.Detail,
+	}
+	if entry.Device != 0 {
+		described.Partition = entry.Partition.String()
+	}
+	if bucket := m.FindBucket(entry.Bucket); bucket != nil {
+		described.Bucket = bucket.Name
+	}
+	if kind := entry.Key.Kind(); kind == catalog.KindObject {
+		described.Key = entry.Key.Name()
+	} else if entry.Key != "" {
+		described.Key = entry.Key.String()
+	}
+	if entry.Blob != (blob.ID{}) {
+		described.Blob = hex.EncodeToString(entry.Blob[:])
+	}
+	if !entry.Version.IsZero() {
+		described.Version = entry.Version.String()
+	}
+	return described
+}

@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+// ObjectLocation describes the copies of all blobs that one key references: those of every version, and
+// of every part.
+type ObjectLocation struct {
+	Bucket    string        `json:"bucket"`
+	Key       string        `json:"key"`
+	Policy    string        `json:"policy"`
+	Partition int           `json:"partition"`
+	IsMoving  bool          `json:"moving"`
+	Health    repair.Health `json:"health"`
+	// ExtentCount is 0 for an empty object, which has only a record.
+	ExtentCount int          `json:"extents"`
+	Copies      []StoredCopy `json:"copies"`
+	RecordNodes []string     `json:"record_nodes"`
+	SilentNodes []string     `json:"silent_nodes"`
+}
+
+// StoredCopy is the replicas, or the fragments with one index, that one device holds of an object.
+type StoredCopy struct {
+	Node   string `json:"node"`
+	Device string `json:"device"`
+	// Role is "primary" if the copy belongs on the device, and "handoff" otherwise.
+	Role string `json:"role"`
+	// FragmentIndex is nil for a replica.
+	FragmentIndex *int `json:"fragment_index"`
+	// IsVerified means that the node has just read every byte, and that they match the upload's digests.
+	IsVerified  bool `json:"verified"`
+	ExtentCount int  `json:"extents"`
+}
+
+func (c *Client) connectInspector(ctx context.Context) (*repair.Inspector, catalog.Environment, error) {
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, catalog.Environment{}, err
+	}
+	environment := connection.Environment
+	blobs := blob.NewClient(environment)
+	records := register.NewClient(environment, blobs)
+	return repair.NewInspector(environment, records, blobs, object.NewService(environment, records, blobs)), environment, nil
+}
+
+// LocateObject reads every copy of an object from the disks. It omits copies in the trash.
+func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*ObjectLocation, error) {
+	inspector, environment, err := c.connectInspector(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := FindBucket(environment.Maps.Current(), bucketName)
+	if err != nil {
+		return nil, err
+	}
+	key := catalog.MakeObjectKey(bucket.ID, name)
+	if key.Kind() != catalog.KindObject {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "key=%.64q is not 1 to %d bytes of UTF-8", name, catalog.MaxNameLength)
+	}
+	var inspected repair.Object
+	var placement ring.Placement
+	err = retryInspection(ctx, func() error {
+		placement, _ = environment.Maps.Current().Locate(key)
+		return inspector.InspectKeys(placement, []catalog.Key{key}, repair.ReadContents, func(objects []repair.Object) { inspected = objects[0] })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !inspected.Record.IsLive() {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "key=%q does not exist in bucket=%q", name, bucketName)
+	}
+	m := environment.Maps.Current()
+	location := &ObjectLocation{
+		Bucket: bucketName, Key: name, Policy: bucket.Policy.String(), Partition: placement.Partition.Index(), IsMoving: placement.IsJoint(),
+		Health: inspected.ComputeHealth(m), RecordNodes: listNodeNames(m, placement.Primaries()), SilentNodes: listNodeNames(m, listSilentDevices(m, &inspected)),
+	}
+	location.addCopies(m, placement, inspected.Blobs)
+	return location, nil
+}
+
+func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, statuses []*blob.Status) {
+	copies := map[blob.Receipt]*StoredCopy{}
+	for _, status := range statuses {
+		l.ExtentCount += len(status.Extents)
+		for _, extent := range status.Extents {
+			for _, found := range extent.Locations {
+				if found.IsTrashed {
+					continue
+				}
+				id := blob.Receipt{Device: found.Device, Fragment: found.Fragment}
+				if copies[id] == nil {
+					copies[id] = newStoredCopy(m, placement, id)
+				}
+				copies[id].ExtentCount++
+				copies[id].IsVerified = copies[id].IsVerified && !found.IsCorrupt
+			}
+		}
+	}
+	l.Copies = []StoredCopy{}
+	compareIDs := func(a, b blob.Receipt) int {
+		return cmp.Or(cmp.Compare(a.Fragment, b.Fragment), cmp.Compare(a.Device, b.Device))
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(copies), compareIDs) {
+		l.Copies = append(l.Copies, *copies[id])
+	}
+}
+
+func newStoredCopy(m *catalog.Map, placement ring.Placement, id blob.Receipt) *StoredCopy {
+	policy, device := placement.Partition.Policy(), m.FindDevice(id.Device)
+	stored := &StoredCopy{Node: m.FindNode(device.Node).Name, Device: device.Name, Role: "handoff", IsVerified: true}
+	for _, list := range []ring.List{placement.Current, placement.Next} {
+		if position := slices.Index(list, id.Device); position >= 0 && position < policy.CopyCount() && blob.GetPositionFragment(policy, position) == id.Fragment {
+			stored.Role = "primary"
+		}
+	}
+	if policy == ring.Cold {
+		stored.FragmentIndex = new(int(id.Fragment))
+	}
+	return stored
+}
+
+// listSilentDevices omits a removed device that has left the partition of a readable blob. A blob's Ref
+// names the devices of its upload forever, and one that was removed while down never reports a drain.
+func listSilentDevices(m *catalog.Map, inspected *repair.Object) (devices ring.List) {
+	for _, status := range inspected.Blobs {
+		for _, id := range status.SilentDevices {
+			device := m.FindDevice(id)
+			hasLeft := device != nil && device.IsRemoved && !slices.Contains(status.Placement.Devices(), id)
+			if !hasLeft || status.ComputeMargin() < 0 {
+				devices = append(devices, id)
+			}
+		}
+	}
+	return devices
+}
+
+// listNodeNames returns the distinct names in order. It omits drained devices, which may be switched off.
+func listNodeNames(m *catalog.Map, devices ring.List) []string {
+	names := []string{}
+	for _, id := range devices {
+		if device := m.FindDevice(id); device != nil && !device.IsDrained {
+			names = append(names, m.FindNode(device.Node).Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

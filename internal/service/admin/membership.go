@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// DescribeNode returns the spec of the node with the name, without its removed devices.
+func DescribeNode(m *catalog.Map, name string) (controlapi.NodeSpec, error) {
+	node := m.FindNodeByName(name)
+	if node == nil {
+		return controlapi.NodeSpec{}, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist", name)
+	}
+	spec := controlapi.NodeSpec{ID: node.ID, Name: node.Name, Zone: node.Zone, Address: node.Address}
+	for _, device := range m.ListNodeDevices(node.ID) {
+		if !device.IsRemoved {
+			spec.Devices = append(spec.Devices, controlapi.DeviceSpec{Name: device.Name, Weight: device.Weight})
+		}
+	}
+	return spec, nil
+}
+
+// AssignNodeIDs gives specs the IDs that follow those of m. The controllers refuse them if a concurrent
+// change has taken one, so credentials that are issued for them never name another node.
+func AssignNodeIDs(m *catalog.Map, specs []controlapi.NodeSpec) {
+	for index := range specs {
+		specs[index].ID = ring.NodeID(max(len(m.Nodes), 1) + index)
+	}
+}

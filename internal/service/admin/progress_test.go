@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+func TestDescribeDrain(t *testing.T) {
+	inService := controlapi.DeviceStatus{Name: "disk0", Weight: 1, PartitionCount: 9}
+	moving := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true, PartitionCount: 3}
+	unlisted := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true}
+	failed := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true, IsOffline: true}
+	drained := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true, IsDrained: true}
+	makeNode := func(devices ...controlapi.DeviceStatus) controlapi.NodeStatus {
+		return controlapi.NodeStatus{Name: "a", Devices: devices}
+	}
+	deadNode := makeNode(unlisted)
+	deadNode.IsDown = true
+	type nodes = []controlapi.NodeStatus
+	for name, testCase := range map[string]struct {
+		nodes    nodes
+		expected Progress
+	}{
+		"moving":     {nodes{makeNode(moving)}, Progress{RemainingPartitionCount: 3, Message: "NOT safe to switch off: 3 partitions"}},
+		"confirming": {nodes{makeNode(unlisted)}, Progress{Message: "NOT safe to switch off: it is confirming"}},
+		"dead":       {nodes{deadNode}, Progress{IsDone: true, Message: "all partitions have left a, but the disks cannot be checked"}},
+		"drained":    {nodes{makeNode(drained)}, Progress{IsDone: true, IsSafeToSwitchOff: true, Message: "a is safe to switch off"}},
+
+		"one drained device": {nodes{makeNode(inService, drained)}, Progress{IsDone: true, Message: "disk1 (device_id=0); keep a running"}},
+		"one failed device":  {nodes{makeNode(inService, failed)}, Progress{IsDone: true, Message: "all partitions have left disk1 ("}},
+		"reused name":        {nodes{makeNode(drained), makeNode(inService)}, Progress{IsDone: true, Message: "keep a running"}},
+		"predecessor moving": {nodes{makeNode(moving), makeNode(drained)}, Progress{RemainingPartitionCount: 3, Message: "NOT safe"}},
+		"predecessor dead":   {nodes{deadNode, makeNode(drained)}, Progress{IsDone: true, IsSafeToSwitchOff: true, Message: "a is safe"}},
+	} {
+		progress, err := DescribeProgress(&controlapi.Status{Nodes: testCase.nodes}, "a")
+		if strings.Contains(progress.Message, testCase.expected.Message) {
+			progress.Message = testCase.expected.Message
+		}
+		if err != nil || progress != testCase.expected {
+			t.Errorf("%s: progress=%+v error=%v, expected %+v", name, progress, err, testCase.expected)
+		}
+	}
+	if _, err := DescribeProgress(&controlapi.Status{Nodes: nodes{makeNode(inService)}}, "a"); rpc.GetCode(err) != rpc.CodeNotFound {
+		t.Errorf("node in service: error=%v, expected CodeNotFound", err)
+	}
+}
+
+func TestHeldMovesRemain(t *testing.T) {
+	progress, err := DescribeProgress(&controlapi.Status{HasHeldMoves: true, HeldPartitionCount: 7}, "")
+	if err != nil || progress.IsDone || !progress.IsHeld || progress.RemainingPartitionCount != 7 {
+		t.Errorf("progress=%+v error=%v, expected 7 held partitions", progress, err)
+	}
+}

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"net"
+	"path/filepath"
+
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
+)
+
+// The values of generated files that an operator may have to edit.
+const (
+	defaultControllerAddress = ":7000"
+	defaultNodeAddress       = ":7001"
+	defaultS3Address         = ":9000"
+	defaultStateDirectory    = "/var/lib/ringstore"
+	defaultMountDirectory    = "/srv/ringstore"
+)
+
+// getListenAddress returns the port of the validated address on all interfaces, because the host that
+// others dial need not be local. A loopback address stays as it is.
+func getListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if config.IsLoopback(host) {
+		return address
+	}
+	return ":" + port
+}
+
+// makeTemplate returns the default configuration file of role, without the keys that the cluster supplies.
+func makeTemplate(role rpc.Role) config.File {
+	s3 := config.S3{S3Address: defaultS3Address}
+	switch role {
+	case rpc.RoleController:
+		return &config.Controller{RPCAddress: defaultControllerAddress, DataDirectory: filepath.Join(defaultStateDirectory, "controller")}
+	case rpc.RoleNode:
+		return &config.Node{S3: s3, HasGateway: true, RPCAddress: defaultNodeAddress, StateDirectory: filepath.Join(defaultStateDirectory, "node")}
+	case rpc.RoleGateway:
+		return &config.Gateway{S3: s3}
+	case rpc.RoleDaemon:
+		return new(config.Daemon)
+	default:
+		return new(config.Admin)
+	}
+}
+
+// WriteControllerFiles writes controller-ID/controller.toml with its credentials and the authority, and
+// returns its path.
+func (i *Issuer) WriteControllerFiles(id int) (string, error) {
+	if id < 1 || id > len(i.Controllers) {
+		return "", rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(i.Controllers))
+	}
+	peer, file := controlapi.ControllerPeer(uint32(id)), makeTemplate(rpc.RoleController).(*config.Controller)
+	file.RPCAddress, file.AuthorityPath = getListenAddress(i.Controllers[id-1]), AuthorityFileName
+	path, err := i.WriteFiles(filepath.Join(peer.String(), "controller"), peer, file)
+	if err != nil {
+		return "", err
+	}
+	return path, i.Authority.Save(filepath.Join(filepath.Dir(path), AuthorityFileName))
+}
+
+// WriteGatewayFiles writes gateway/gateway.toml with its credentials, and returns its path.
+func (i *Issuer) WriteGatewayFiles() (string, error) {
+	return i.WriteFiles(filepath.Join("gateway", "gateway"), pki.NewIdentity(rpc.RoleGateway), makeTemplate(rpc.RoleGateway))
+}
+
+// WriteNodeFiles writes NAME/node.toml and NAME/daemon.toml of each spec with their credentials, and
+// returns their paths.
+func (i *Issuer) WriteNodeFiles(specs ...controlapi.NodeSpec) ([]string, error) {
+	var paths []string
+	for _, spec := range specs {
+		node := makeTemplate(rpc.RoleNode).(*config.Node)
+		node.RPCAddress = getListenAddress(spec.Address)
+		for _, device := range spec.Devices {
+			node.Devices = append(node.Devices, config.Device{Name: device.Name, Directory: filepath.Join(defaultMountDirectory, device.Name)})
+		}
+		nodePath, err := i.WriteFiles(filepath.Join(spec.Name, "node"), rpc.NodePeer(spec.ID), node)
+		if err != nil {
+			return nil, err
+		}
+		daemonPath, err := i.WriteFiles(filepath.Join(spec.Name, "daemon"), rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(spec.ID)}, new(config.Daemon))
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, nodePath, daemonPath)
+	}
+	return paths, nil
+}

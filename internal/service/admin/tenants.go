@@ -1,0 +1,197 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+// Tenant describes a tenant.
+type Tenant struct {
+	// ID is S3's owner ID.
+	ID          string `json:"tenant_id"`
+	Name        string `json:"name"`
+	BucketCount int    `json:"buckets"`
+	KeyCount    int    `json:"keys"`
+	IsPurging   bool   `json:"purging"`
+}
+
+// Key describes an access key. Only the call that creates a key returns its SecretKey.
+type Key struct {
+	TenantID   string `json:"tenant_id"`
+	TenantName string `json:"tenant"`
+	AccessKey  string `json:"access_key"`
+	SecretKey  string `json:"secret_key,omitempty"`
+	KeyScope
+}
+
+// KeyScope describes what an access key may do, as catalog.AccessKey defines it.
+type KeyScope struct {
+	IsRoot         bool `json:"root"`
+	IsReadOnly     bool `json:"read_only"`
+	IsAppendOnly   bool `json:"append_only"`
+	MayConfigure   bool `json:"allow_configuration"`
+	MayBypassLocks bool `json:"allow_lock_bypass"`
+	// BucketNames, unless it is empty, holds the only buckets that the key may use. A later bucket of the
+	// same name is not included.
+	BucketNames []string `json:"buckets,omitempty"`
+	Prefixes    []string `json:"prefixes,omitempty"`
+}
+
+// Bucket describes a bucket.
+type Bucket struct {
+	ID         catalog.BucketID `json:"bucket_id"`
+	Name       string           `json:"name"`
+	TenantName string           `json:"tenant"`
+	Policy     string           `json:"policy"`
+	State      string           `json:"state"`
+	// PurgeAfter is the cluster time at which the grace period of a purge ends.
+	PurgeAfter time.Time `json:"purge_after,omitzero"`
+}
+
+func findTenant(m *catalog.Map, name string) (*catalog.Tenant, error) {
+	if tenant := m.FindTenantByName(name); tenant != nil {
+		return tenant, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeNotFound, "tenant=%q does not exist", name)
+}
+
+// FindBucket returns the bucket with the name, or an error with rpc.CodeNotFound.
+func FindBucket(m *catalog.Map, name string) (*catalog.Bucket, error) {
+	if bucket := m.FindBucketByName(name); bucket != nil {
+		return bucket, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeNotFound, "bucket=%q does not exist", name)
+}
+
+// fetchTenantFilter returns the current Map and the ID of the tenant with the name, or 0 if name is empty.
+func (c *Client) fetchTenantFilter(ctx context.Context, name string) (*catalog.Map, catalog.TenantID, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil || name == "" {
+		return m, 0, err
+	}
+	tenant, err := findTenant(m, name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return m, tenant.ID, nil
+}
+
+// AddTenant creates a tenant and returns its first key.
+func (c *Client) AddTenant(name string) (Key, error) {
+	key, err := c.CreateTenant(name)
+	return Key{key.Tenant.String(), name, key.ID, key.Secret, KeyScope{IsRoot: true}}, err
+}
+
+// ListTenants returns the tenants in order of creation.
+func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucketCounts, keyCounts := map[catalog.TenantID]int{}, map[catalog.TenantID]int{}
+	for bucket := range m.AllBucketsByName() {
+		bucketCounts[bucket.Tenant]++
+	}
+	for key := range m.AllAccessKeys() {
+		keyCounts[key.Tenant]++
+	}
+	tenants := []Tenant{}
+	for tenant := range m.AllTenants() {
+		tenants = append(tenants, Tenant{
+			ID: tenant.ID.String(), Name: tenant.Name, BucketCount: bucketCounts[tenant.ID], KeyCount: keyCounts[tenant.ID], IsPurging: tenant.IsPurging,
+		})
+	}
+	return tenants, nil
+}
+
+func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
+	scope := KeyScope{
+		IsRoot: key.IsRoot, IsReadOnly: key.IsReadOnly, IsAppendOnly: key.IsAppendOnly,
+		MayConfigure: key.MayConfigure, MayBypassLocks: key.MayBypassLocks, Prefixes: key.Prefixes,
+	}
+	for _, id := range key.Buckets {
+		bucket := m.FindBucket(id)
+		name := bucket.Name
+		if bucket.IsFinished() {
+			name += " (" + bucket.State.String() + ")"
+		}
+		scope.BucketNames = append(scope.BucketNames, name)
+	}
+	return Key{TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope}
+}
+
+// CreateKey adds an access key to a tenant.
+func (c *Client) CreateKey(ctx context.Context, tenantName string, scope KeyScope) (Key, error) {
+	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+	if err != nil {
+		return Key{}, err
+	}
+	key := controlapi.GenerateAccessKey(tenant)
+	key.IsRoot, key.IsReadOnly, key.IsAppendOnly = scope.IsRoot, scope.IsReadOnly, scope.IsAppendOnly
+	key.MayConfigure, key.MayBypassLocks, key.Prefixes = scope.MayConfigure, scope.MayBypassLocks, scope.Prefixes
+	for _, name := range scope.BucketNames {
+		bucket, err := FindBucket(m, name)
+		if err != nil {
+			return Key{}, err
+		}
+		key.Buckets = append(key.Buckets, bucket.ID)
+	}
+	_, err = c.Administer(controlapi.AdminChange{CreateAccessKey: &key})
+	return Key{tenant.String(), tenantName, key.ID, key.Secret, scope}, err
+}
+
+// FetchKey returns an access key without its secret.
+func (c *Client) FetchKey(ctx context.Context, id string) (Key, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil {
+		return Key{}, err
+	}
+	key := m.FindAccessKey(id)
+	if key == nil {
+		return Key{}, rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
+	}
+	return describeKey(m, key), nil
+}
+
+// ListKeys returns the keys of a tenant, or of all tenants if tenantName is empty.
+func (c *Client) ListKeys(ctx context.Context, tenantName string) ([]Key, error) {
+	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+	if err != nil {
+		return nil, err
+	}
+	keys := []Key{}
+	for key := range m.AllAccessKeys() {
+		if tenant == 0 || key.Tenant == tenant {
+			keys = append(keys, describeKey(m, key))
+		}
+	}
+	return keys, nil
+}
+
+// ListBuckets returns the buckets of a tenant, or of all tenants if tenantName is empty, in order of name.
+func (c *Client) ListBuckets(ctx context.Context, tenantName string) ([]Bucket, error) {
+	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
+	if err != nil {
+		return nil, err
+	}
+	return describeBuckets(m, func(bucket *catalog.Bucket) bool { return tenant == 0 || bucket.Tenant == tenant }), nil
+}
+
+func describeBuckets(m *catalog.Map, isSelected func(*catalog.Bucket) bool) []Bucket {
+	buckets := []Bucket{}
+	for bucket := range m.AllBucketsByName() {
+		if !isSelected(bucket) {
+			continue
+		}
+		description := Bucket{ID: bucket.ID, Name: bucket.Name, TenantName: m.FindTenant(bucket.Tenant).Name, Policy: bucket.Policy.String(), State: bucket.State.String()}
+		if bucket.State == catalog.BucketPurging {
+			description.PurgeAfter = time.UnixMilli(bucket.PurgeAfter).UTC()
+		}
+		buckets = append(buckets, description)
+	}
+	return buckets
+}

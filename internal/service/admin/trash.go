@@ -1,0 +1,209 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	trashScanConcurrency = 32
+	trashPageLength      = 256
+	// restoreAttemptCount covers a stale catalog, and the failure of the node that restores.
+	restoreAttemptCount = 3
+)
+
+// TrashSelector names the key Key of a bucket or, if Key is empty, all of its keys that start with Prefix.
+type TrashSelector struct{ Bucket, Key, Prefix string }
+
+// TrashedVersion is a version that expiry or purge has removed, and that can be restored.
+type TrashedVersion struct {
+	Key            string           `json:"key"`
+	VersionID      object.VersionID `json:"version_id"`
+	IsDeleteMarker bool             `json:"delete_marker"`
+	// WasAdded means that an expiry added this delete marker, and that a restore removes it.
+	WasAdded  bool      `json:"added_by_expiry"`
+	Size      int64     `json:"size"`
+	TrashedBy string    `json:"trashed_by"`
+	TrashedAt time.Time `json:"trashed_at"`
+	KeptUntil time.Time `json:"kept_until"`
+	// IsFrozen means that a tripped breaker keeps the version beyond KeptUntil.
+	IsFrozen bool `json:"frozen"`
+}
+
+// TrashListing holds the totals of a selection, and its first versions in the order of their keys.
+type TrashListing struct {
+	VersionCount int64            `json:"total_versions"`
+	ByteCount    int64            `json:"total_bytes"`
+	Versions     []TrashedVersion `json:"versions"`
+}
+
+// Restoration is the result of RestoreTrash.
+type Restoration struct {
+	RestoredCount int `json:"restored_versions"`
+	// SkippedCount counts the versions that stay in the trash because of a client's later PUT or DELETE.
+	SkippedCount int `json:"skipped_versions"`
+	// DueCount counts those that stay because a lifecycle rule, such as DueRuleID, would expire them again at once.
+	DueCount       int    `json:"due_versions"`
+	DueRuleID      string `json:"due_rule_id,omitempty"`
+	FailedKeyCount int    `json:"failed_keys"`
+	// Errors holds the first failures.
+	Errors []string `json:"errors"`
+}
+
+// trashScanner visits the selected keys that have a trash.
+type trashScanner struct {
+	environment  catalog.Environment
+	records      *register.Client
+	objects      *object.Service
+	bucket       *catalog.Bucket
+	partitions   []ring.PartitionID
+	lower, upper catalog.Key
+	// mutex guards the results of the visitors, which run concurrently.
+	mutex sync.Mutex
+}
+
+func (c *Client) newTrashScanner(ctx context.Context, selector TrashSelector) (*trashScanner, error) {
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m, blobs := connection.Follower.Current(), blob.NewClient(connection.Environment)
+	s := &trashScanner{environment: connection.Environment, records: register.NewClient(connection.Environment, blobs)}
+	s.objects = object.NewService(s.environment, s.records, blobs)
+	if s.bucket, err = FindBucket(m, selector.Bucket); err != nil {
+		return nil, err
+	}
+	if selector.Key != "" {
+		s.lower = catalog.MakeObjectKey(s.bucket.ID, selector.Key)
+		placement, err := m.Locate(s.lower)
+		s.upper, s.partitions = s.lower.Next(), []ring.PartitionID{placement.Partition}
+		return s, err
+	}
+	s.lower, _ = catalog.MakeObjectRange(s.bucket.ID)
+	s.lower += catalog.Key(selector.Prefix)
+	s.upper = s.lower.PrefixEnd()
+	s.partitions, err = s.records.FindBucketPartitions(s.bucket.ID, m.Revision)
+	return s, err
+}
+
+func (s *trashScanner) visitKeys(ctx context.Context, reportProgress func(doneCount, totalCount int), visit func(catalog.Key, []object.TrashedVersion)) error {
+	var group errgroup.Group
+	group.SetLimit(trashScanConcurrency)
+	doneCount := 0
+	for _, partition := range s.partitions {
+		group.Go(func() error {
+			if err := s.visitPartition(ctx, partition, visit); err != nil {
+				return fmt.Errorf("scan partition=%v: %w", partition, err)
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			doneCount++
+			reportProgress(doneCount, len(s.partitions))
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *trashScanner) visitPartition(ctx context.Context, partition ring.PartitionID, visit func(catalog.Key, []object.TrashedVersion)) (firstErr error) {
+	for cursor := s.lower; cursor != "" && ctx.Err() == nil; {
+		entries, next, err := s.records.Scan(partition, cursor, s.upper, trashPageLength, register.ReadOptions{})
+		if cursor = next; err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if entry.Key.Kind() != catalog.KindObject {
+				continue
+			}
+			trash, err := s.objects.ListTrash(entry.Key, entry.Record)
+			if firstErr = cmp.Or(firstErr, err); len(trash) > 0 {
+				visit(entry.Key, trash)
+			}
+		}
+	}
+	return cmp.Or(firstErr, ctx.Err())
+}
+
+// ListTrash returns at most limit versions. reportProgress counts partitions, one call at a time.
+func (c *Client) ListTrash(ctx context.Context, selector TrashSelector, limit int, reportProgress func(doneCount, totalCount int)) (*TrashListing, error) {
+	if limit < 0 {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "limit=%d is negative", limit)
+	}
+	s, err := c.newTrashScanner(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	listing, m := &TrashListing{Versions: []TrashedVersion{}}, s.environment.Maps.Current()
+	truncateListing := func() {
+		slices.SortStableFunc(listing.Versions, func(a, b TrashedVersion) int { return cmp.Compare(a.Key, b.Key) })
+		listing.Versions = listing.Versions[:min(len(listing.Versions), limit)]
+	}
+	defer truncateListing()
+	return listing, s.visitKeys(ctx, reportProgress, func(key catalog.Key, trash []object.TrashedVersion) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		bucket := m.FindBucket(key.Bucket())
+		for _, v := range trash {
+			listing.VersionCount, listing.ByteCount = listing.VersionCount+1, listing.ByteCount+v.Size
+			listing.Versions = append(listing.Versions, TrashedVersion{
+				Key: key.Name(), VersionID: v.VersionID, IsDeleteMarker: v.IsDeleteMarker, WasAdded: v.WasAdded, Size: v.Size,
+				TrashedBy: v.TrashedBy.String(), TrashedAt: v.TrashedAt.UTC(),
+				KeptUntil: m.GetTrashExpiry(bucket, v.TrashedAt).UTC(), IsFrozen: m.IsTrashFrozen(bucket),
+			})
+		}
+		if len(listing.Versions)/2 > limit {
+			truncateListing()
+		}
+	})
+}
+
+// RestoreTrash undoes the removals of the selected keys, and continues after a failure. It is safe to repeat.
+// undeletes also restores what a client has deleted since.
+func (c *Client) RestoreTrash(
+	ctx context.Context, selector TrashSelector, undeletes bool, reportProgress func(doneCount, totalCount int),
+) (*Restoration, error) {
+	s, err := c.newTrashScanner(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	if s.bucket.State != catalog.BucketActive {
+		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q is %v; only an active bucket can be restored, so cancel its purge first", s.bucket.Name, s.bucket.State)
+	}
+	total := &Restoration{Errors: []string{}}
+	return total, s.visitKeys(ctx, reportProgress, func(key catalog.Key, _ []object.TrashedVersion) {
+		result, err := s.restoreKey(key, undeletes)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if err == nil {
+			total.RestoredCount, total.SkippedCount = total.RestoredCount+result.RestoredCount, total.SkippedCount+result.SkippedCount
+			total.DueCount, total.DueRuleID = total.DueCount+result.DueCount, cmp.Or(total.DueRuleID, result.DueRuleID)
+		} else if total.FailedKeyCount++; len(total.Errors) < DefaultFindingLimit {
+			total.Errors = append(total.Errors, fmt.Sprintf("key=%q: %v", key.Name(), err))
+		}
+	})
+}
+
+func (s *trashScanner) restoreKey(key catalog.Key, undeletes bool) (result *removal.RestoreResult, err error) {
+	m := s.environment.Maps.Current()
+	placement, _ := m.Locate(key)
+	devices := slices.DeleteFunc(slices.Clone(placement.Current), func(id ring.DeviceID) bool { return !s.environment.IsReachable(m, id) })
+	err = rpc.Errorf(rpc.CodeUnavailable, "no device of partition=%v is reachable", placement.Partition)
+	for index := 0; err != nil && index < min(len(devices), restoreAttemptCount); index++ {
+		result, err = removal.Client{Environment: s.environment, Node: m.FindDevice(devices[index]).Node}.Restore(key, undeletes)
+	}
+	return result, err
+}

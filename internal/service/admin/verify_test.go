@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/blob"
+)
+
+func TestVerifierNamesTheWorstObjectsUpToItsLimit(t *testing.T) {
+	v := &verifier{findingLimit: 2}
+	v.addImpaired(ImpairedObject{"bucket", "lost", repair.Lost})
+	for index := 9; index >= 0; index-- {
+		v.addImpaired(ImpairedObject{"bucket", strconv.Itoa(index), repair.Degraded})
+	}
+	v.keepWorstObjects()
+	expected := []ImpairedObject{{"bucket", "lost", repair.Lost}, {"bucket", "0", repair.Degraded}}
+	if !slices.Equal(v.result.Impaired, expected) {
+		t.Errorf("expected %v, got %v", expected, v.result.Impaired)
+	}
+}
+
+func TestSilentDevicesOmitRemovedDeviceThatIsNotNeeded(t *testing.T) {
+	m := catalogtest.NewMap(catalogtest.Options{NodeCount: 7})
+	for _, id := range []ring.DeviceID{5, 6} {
+		m = catalogtest.UpdateDevice(m, id, func(device *catalog.Device) { device.IsRemoved = true })
+	}
+	for name, testCase := range map[string]struct {
+		extents  []blob.ExtentStatus
+		expected ring.List
+	}{
+		"readable":   {nil, ring.List{5, 7}},
+		"unreadable": {make([]blob.ExtentStatus, 1), ring.List{5, 6, 7}},
+	} {
+		placement := ring.Placement{Partition: ring.MakePartitionID(ring.Hot, 0), Current: ring.List{1, 2, 3, 4, 5}}
+		status := &blob.Status{Placement: placement, Extents: testCase.extents, SilentDevices: ring.List{5, 6, 7}}
+		if actual := listSilentDevices(m, &repair.Object{Blobs: []*blob.Status{status}}); !slices.Equal(actual, testCase.expected) {
+			t.Errorf("%s blob: silent_devices=%v, expected %v", name, actual, testCase.expected)
+		}
+	}
+}

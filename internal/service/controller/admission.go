@@ -1,0 +1,144 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// bootstrapIndex is that of the first log entry, which holds the Raft membership.
+	bootstrapIndex = 1
+	// omissionDelayFactor, times the election timeout, is how long a controller without a leader waits
+	// for all others before it takes part in an election without some of them.
+	omissionDelayFactor = 3
+)
+
+// admission opens a controller's gate after a start. A controller cannot tell from its own disk that
+// the disk is an old copy, so every start is that of a non-voter:
+//
+//   - If there is a leader, the controller accepts entries, and votes once it has applied one that the
+//     leader committed after the start.
+//   - If there is none, it votes only if a majority is intact, itself included, and only for a
+//     candidate whose log is as complete as that of every intact controller that answers.
+//
+// A controller is intact unless its log is empty or ends below an index that it once reported as applied.
+type admission struct {
+	*controller
+	startedAt time.Time
+	// requiredIndex is 0 until a leader has confirmed an entry.
+	requiredIndex uint64
+	// leaderGroupID is the group of that leader.
+	leaderGroupID uint64
+}
+
+// advance takes one step, given a probe of this controller that is newer than those of its peers.
+func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error {
+	if !own.HasLostData && hasLostData(own, peers) {
+		a.logger.Warn("the data directory is empty or an old copy; catching up as a non-voter", "last_index", own.Log.Index)
+		a.transport.gate.Store(&gate{minTerm: a.transport.gate.Load().minTerm})
+		return a.store.SetUint64([]byte(dataLossKey), 1)
+	}
+	next := *a.transport.gate.Load()
+	if next.minTerm == 0 {
+		next.minTerm = max(own.Term, 1)
+		for _, peer := range peers {
+			next.minTerm = max(next.minTerm, peer.Term)
+		}
+	}
+	switch {
+	case own.IsLeader || a.requiredIndex > 0 && own.AppliedIndex >= a.requiredIndex:
+		a.transport.gate.Store(&gate{minTerm: next.minTerm, mayVote: true})
+		a.isAdmitted.Store(true)
+		a.logger.Info("caught up; voting", "applied_index", own.AppliedIndex)
+		return a.store.SetUint64([]byte(dataLossKey), 0)
+	case a.requiredIndex == 0 && a.confirmLeader(peers, &next):
+		if err := a.store.joinGroup(a.leaderGroupID); err != nil {
+			return err
+		}
+	case own.Log.Index == 0 && !own.HasLostData && len(peers) == a.controllerCount()-1:
+		return a.bootstrap(peers)
+	default:
+		mayOmit := time.Since(a.startedAt) >= omissionDelayFactor*a.options.ElectionTimeout
+		if next.minLog, next.mayVote = decideElection(own, peers, a.controllerCount(), mayOmit); !next.mayVote {
+			next.minTerm = a.transport.gate.Load().minTerm
+		}
+	}
+	a.transport.gate.Store(&next)
+	return nil
+}
+
+func hasLostData(own *probeReply, peers map[uint32]*probeReply) bool {
+	for _, peer := range peers {
+		if peer.CallerAppliedIndex > own.Log.Index || own.Log.Index == 0 && peer.Log.Index > bootstrapIndex {
+			return true
+		}
+	}
+	return false
+}
+
+// decideElection returns whether a controller that has not caught up may vote, and for which logs.
+func decideElection(own *probeReply, peers map[uint32]*probeReply, controllerCount int, mayOmit bool) (minLog logPosition, mayVote bool) {
+	isIntact := func(probe *probeReply) bool { return probe.Log.Index > 0 && !probe.HasLostData }
+	intactCount := 1
+	for _, peer := range peers {
+		if peer.IsLeader {
+			return logPosition{}, false
+		}
+		if isIntact(peer) {
+			intactCount++
+			if peer.Log.compare(minLog) > 0 {
+				minLog = peer.Log
+			}
+		}
+	}
+	return minLog, isIntact(own) && intactCount > controllerCount/2 && (mayOmit || len(peers) == controllerCount-1)
+}
+
+func (a *admission) confirmLeader(peers map[uint32]*probeReply, next *gate) bool {
+	for id, peer := range peers {
+		if !peer.IsLeader {
+			continue
+		}
+		position, err := confirmLeaderMethod.Call(sched.System{}, a.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(2*probeTimeout))
+		if err == nil {
+			a.requiredIndex, a.leaderGroupID, next.minTerm = position.Index, peer.GroupID, max(next.minTerm, position.Term)
+			return true
+		}
+	}
+	return false
+}
+
+func makeRaftConfiguration(controllerCount int) (configuration raft.Configuration) {
+	for index := range controllerCount {
+		id := formatServerID(uint32(index + 1))
+		configuration.Servers = append(configuration.Servers, raft.Server{ID: id, Address: raft.ServerAddress(id)})
+	}
+	return configuration
+}
+
+// bootstrap requires that every controller has answered, and that none has more than the first entry.
+// The first controller chooses the identity of the group, unless another one has it already.
+func (a *admission) bootstrap(peers map[uint32]*probeReply) error {
+	groupID := a.store.getGroupID()
+	for _, peer := range peers {
+		groupID = cmp.Or(groupID, peer.GroupID)
+	}
+	if groupID == 0 && a.id != 1 {
+		return nil
+	}
+	if err := a.store.joinGroup(cmp.Or(groupID, generateGroupID())); err != nil {
+		return err
+	}
+	if err := a.raft.BootstrapCluster(makeRaftConfiguration(a.controllerCount())).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
+		return err
+	}
+	// An earlier attempt stored a term but no entry. The entry arrives from the first leader.
+	return nil
+}

@@ -1,0 +1,32 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+
+	"ringstore/internal/base/sched"
+)
+
+const (
+	// maxLogGrowth bounds the log between snapshots, which Raft schedules by the number of entries alone.
+	maxLogGrowth = 64 << 20
+	// minTrailingEntryCount is what a log that has exceeded maxLogGrowth keeps for controllers that are behind.
+	minTrailingEntryCount = 8
+)
+
+// limitLogSize runs until ctx ends.
+func (c *controller) limitLogSize(ctx context.Context) {
+	for baseSize := int64(0); sched.SleepContext(ctx, c.options.ElectionTimeout); {
+		baseSize = min(baseSize, c.store.getSize())
+		if c.store.getSize() < baseSize+maxLogGrowth || !c.isAdmitted.Load() {
+			continue
+		}
+		normal := c.raft.ReloadableConfig()
+		reduced := normal
+		reduced.TrailingLogs = minTrailingEntryCount
+		if err := cmp.Or(c.raft.ReloadConfig(reduced), c.raft.Snapshot().Error(), c.raft.ReloadConfig(normal)); err != nil {
+			c.logger.Warn("could not compact the Raft log", "size", c.store.getSize(), "error", err)
+		}
+		baseSize = c.store.getSize()
+	}
+}

@@ -1,0 +1,101 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/enrollment"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
+)
+
+// identityCheckTimeout is below the timeout of a client's attempt.
+const identityCheckTimeout = 1500 * time.Millisecond
+
+// serveCredentials registers the handlers that need the authority. Every controller serves them.
+func (c *controller) serveCredentials(mux *rpc.Mux) {
+	authority, leaderClient := c.options.Authority, controlapi.NewClient(sched.System{}, c.endpoint, c.controllerCount())
+	server := &enrollment.Server{
+		Authority: authority, Controllers: c.options.ControllerAddresses, AdmitNode: leaderClient.AdmitNode, Logger: c.logger,
+		CheckCreator: func(creator rpc.Peer) error { return c.checkIdentity(leaderClient, creator) },
+	}
+	checkMayIssue := func(caller rpc.Peer) error {
+		return cmp.Or(c.checkAuthority(), c.checkIdentity(leaderClient.WithTimeout(identityCheckTimeout), caller))
+	}
+	c.endpoint.HandleJoins(server.ServeJoin)
+	controlapi.RenewCertificateMethod.Handle(mux, func(caller rpc.Peer, request *controlapi.RenewalRequest) (*controlapi.RenewalReply, error) {
+		if err := checkMayIssue(caller); err != nil {
+			return nil, err
+		}
+		certificate, err := authority.Sign(caller, request.PublicKey)
+		return &controlapi.RenewalReply{Certificate: certificate}, err
+	})
+	controlapi.CreateTokenMethod.Handle(mux, func(caller rpc.Peer, spec *controlapi.TokenSpec) (*controlapi.CreatedToken, error) {
+		if err := checkMayIssue(caller); err != nil {
+			return nil, err
+		}
+		created, err := server.Tokens.CreateToken(*spec, caller, time.Now())
+		if err == nil {
+			created.ControllerID = c.id
+			c.logger.Info("join token created", "token_id", created.Status.ID, "creator", caller.String(), "role", spec.Role,
+				"max_uses", spec.MaxUseCount, "lifetime", spec.Lifetime)
+		}
+		return created, err
+	})
+	controlapi.ListTokensMethod.Handle(mux, func(rpc.Peer, *rpc.Empty) (*controlapi.TokenList, error) {
+		server.Tokens.RevokeByCreator(c.machine.getMap().IsRevoked)
+		return &controlapi.TokenList{Tokens: server.Tokens.ListTokens(time.Now())}, nil
+	})
+	controlapi.RevokeTokenMethod.Handle(mux, func(_ rpc.Peer, request *controlapi.TokenRevocation) (*controlapi.TokenList, error) {
+		return &controlapi.TokenList{Tokens: server.Tokens.RevokeToken(request.ID)}, nil
+	})
+}
+
+// checkIdentity asks the leader whether peer is revoked, because this controller may not have applied the
+// revocation. Blank controllers have no leader yet, and must admit each other and the administrator who restores them.
+func (c *controller) checkIdentity(leaderClient *controlapi.Client, peer rpc.Peer) error {
+	if c.isBlank.Load() && c.machine.getMap().Revision == 0 {
+		return nil
+	}
+	err := leaderClient.CheckIdentity(peer)
+	if rpc.GetCode(err) == rpc.CodeUnavailable {
+		return rpc.Errorf(rpc.CodeNotLeader,
+			"credentials are issued only while a majority of the controllers confirms that %v is not revoked", peer)
+	}
+	return err
+}
+
+func (l *leader) answerIdentityQuery(_ rpc.Peer, query *controlapi.IdentityQuery) (*rpc.Empty, error) {
+	peer, err := rpc.ParsePeer(query.Identity)
+	if err := cmp.Or(err, l.confirmations.Run(), l.checkTrusted()); err != nil {
+		return nil, err
+	}
+	return &rpc.Empty{}, state.CheckNotRevoked(l.machine.getMap(), peer)
+}
+
+// checkAuthority keeps a holder of a replaced authority's key from obtaining a certificate of the new one.
+func (c *controller) checkAuthority() error {
+	if c.options.Credentials.IsReplacingAuthority() {
+		return rpc.Errorf(rpc.CodeConflict, "controller_id=%d trusts two certificate authorities: finish their replacement first", c.id)
+	}
+	return nil
+}
+
+func (c *controller) renewOwnCertificate(ctx context.Context) {
+	c.options.Credentials.RunRenewal(ctx, c.options.Authority.MakeSigner(c.endpoint.Peer()))
+}
+
+func (l *leader) admitNode(_ rpc.Peer, admission *controlapi.NodeAdmission) (*controlapi.NodeSpec, error) {
+	// Controllers that have lost their state would issue the ID of an existing node.
+	if err := l.restoration.checkNoOffers(); err != nil && l.machine.getMap().Revision == 0 {
+		return nil, err
+	}
+	result, err := l.proposeAdmission(*admission)
+	l.logger.Info("node admission", "node", admission.Node.Name, "node_id", result.Node, "address", admission.Node.Address, "is_existing", admission.IsExisting, "error", err)
+	admitted := admission.Node
+	admitted.ID = result.Node
+	return &admitted, err
+}

@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/enrollment"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
+)
+
+var adminTokenSpec = controlapi.TokenSpec{Role: "admin", MaxUseCount: 2, Lifetime: time.Hour}
+
+func startIssuingCluster(t *testing.T) *testCluster {
+	c := startCluster(t, 3, keepWholeLog)
+	c.initialize(5, 16)
+	c.stopControllers(c.listByRole()...)
+	c.configure = func(options *Options) {
+		keepWholeLog(options)
+		options.Authority = c.authority
+	}
+	c.startControllers(1, 2, 3)
+	return c
+}
+
+func (c *testCluster) joinAsAdministrator(created *controlapi.CreatedToken) error {
+	client := testutil.MustSucceed(enrollment.Dial(c.t.Context(), enrollment.Token{
+		Authority: c.issueCredentials(rpc.Peer{Role: rpc.RoleAdmin}).AuthorityFingerprint(),
+		Secret:    created.Secret, ControllerAddress: c.addresses[created.ControllerID-1],
+	}))
+	defer client.Close()
+	_, err := client.Join(c.t.Context(), enrollment.Application{Role: rpc.RoleAdmin})
+	return err
+}
+
+func TestRevokedAdministratorGetsNothingFromALoneController(t *testing.T) {
+	t.Parallel()
+	c, revoked := startIssuingCluster(t), pki.NewIdentity(rpc.RoleAdmin)
+	c.administer(controlapi.AdminChange{RevokeIdentity: revoked.String()})
+	c.stopControllers(c.listByRole()...)
+	c.startControllers(1)
+	c.waitForProbe(2, 1, func(*probeReply) bool { return true })
+	client := c.newClient(revoked).WithTimeout(3 * time.Second)
+	_, err := client.CreateToken(adminTokenSpec)
+	requireCode(t, err, rpc.CodeUnavailable)
+	_, err = client.RenewCertificate(make(ed25519.PublicKey, ed25519.PublicKeySize))
+	requireCode(t, err, rpc.CodeUnavailable)
+
+	c.startControllers(2)
+	_, err = client.WithTimeout(testTimeout).CreateToken(adminTokenSpec)
+	requireCode(t, err, rpc.CodeForbidden)
+}
+
+func TestTokenEndsWithTheRevocationOfItsCreator(t *testing.T) {
+	t.Parallel()
+	c, creator := startIssuingCluster(t), pki.NewIdentity(rpc.RoleAdmin)
+	c.listByRole()
+	created := testutil.MustSucceed(c.newClient(creator).CreateToken(adminTokenSpec))
+	testutil.RequireNoError(t, c.joinAsAdministrator(created))
+	c.administer(controlapi.AdminChange{RevokeIdentity: creator.String()})
+	requireCode(t, c.joinAsAdministrator(created), rpc.CodeForbidden)
+}
+
+func TestRevokedAdministratorCannotRestore(t *testing.T) {
+	t.Parallel()
+	c, revoked := startCluster(t, 1, useShortTimeouts), pki.NewIdentity(rpc.RoleAdmin)
+	c.initialize(5, 16)
+	c.startNodes(5)
+	backup := testutil.MustSucceed(c.admin.Backup())
+	c.administer(controlapi.AdminChange{RevokeIdentity: revoked.String()})
+	c.eraseControllers(1)
+	c.startControllers(1)
+	_, err := c.newClient(revoked).Restore(backup, true)
+	requireCode(t, err, rpc.CodeForbidden)
+}

@@ -1,0 +1,116 @@
+package controller
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/service/controller/scheduler"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
+)
+
+// propagationTimeout bounds the wait for all nodes that are up. It spares a client that goes on
+// to another gateway a catalog fetch, and is not needed for safety.
+const propagationTimeout = 250 * time.Millisecond
+
+func (l *leader) changeBucket(_ rpc.Peer, change *controlapi.BucketChange) (*controlapi.ChangeReply, error) {
+	result, err := l.propose(state.Command{ID: change.ID, ChangeBucket: change})
+	if err != nil {
+		return nil, err
+	}
+	return l.waitForNodes(result)
+}
+
+func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*controlapi.ChangeReply, error) {
+	command, propose := state.Command{ID: change.ID, Administrator: caller.String(), Administer: change}, l.propose
+	if change.Initialize != nil {
+		command = state.Command{ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()}}
+		if err := cmp.Or(l.restoration.checkNoOffers(), binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
+			return nil, err
+		}
+	}
+	if change.ChangeMembership != nil {
+		propose = l.proposeMembership
+	}
+	if change.PauseRemovals || change.CancelPurge != nil || change.OrderRebuild != nil {
+		propose = l.proposeWithoutPermits
+	}
+	result, err := propose(command)
+	logAdminChange(l.logger, change, result.Revision, err)
+	if err == nil && (change.Initialize != nil || change.ChangeMembership != nil || change.AbortMoves != nil || change.ResumeMoves) {
+		err = l.waitForPlan(result.Revision)
+		result.Revision = l.machine.getMap().Revision
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l.waitForNodes(result)
+}
+
+func (l *leader) waitForNodes(result state.Result) (*controlapi.ChangeReply, error) {
+	committedAt := time.Now()
+	l.waitUntil(propagationTimeout, func() bool {
+		return accessState(l, func(s *state.State) bool { return l.monitor.HasReachedUpNodes(s.Map(), result.Revision) })
+	})
+	isPending := result.IsRestricting && !l.waitUntil(monitor.EnforcementTimeout, func() bool { return l.isInForce(result.Revision, committedAt) })
+	if isPending && l.lifetime.Err() != nil {
+		return nil, l.makeRedirect()
+	}
+	return &controlapi.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, nil
+}
+
+// isInForce reports whether every quorum of every partition has a device that has persisted revision,
+// and no node without revision holds a catalog lease.
+func (l *leader) isInForce(revision catalog.Revision, committedAt time.Time) bool {
+	staleDevices := accessState(l, func(s *state.State) []ring.DeviceID { return l.monitor.ListStaleDevices(s.Map(), revision) })
+	if !accessState(l, func(s *state.State) bool {
+		return l.monitor.HaveCatalogLeasesLapsed(s.Map(), staleDevices, committedAt, time.Now())
+	}) {
+		return false
+	}
+	current := l.machine.getMap()
+	l.quorumMutex.Lock()
+	defer l.quorumMutex.Unlock()
+	return !l.quorumFinder.ContainsQuorum(current, staleDevices)
+}
+
+func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*controlapi.Status, error) {
+	// Without a plan, a rebalance that this term inherited would appear to be finished.
+	if err := cmp.Or(l.confirmations.Run(), l.waitForPlan(min(1, l.machine.getMap().Revision))); err != nil {
+		return nil, err
+	}
+	status := l.describeCluster()
+	l.verifyVoters(status.Controllers)
+	return status, nil
+}
+
+func (l *leader) describeCluster() *controlapi.Status {
+	status := accessState(l, func(s *state.State) *controlapi.Status { return l.monitor.Describe(s, time.Now()) })
+	status.LeaderID, status.ReferenceTime, status.Controllers = l.id, l.getReferenceTime(), l.describeControllers()
+	status.IsStateDisputed, status.OutdatedProcesses = l.isStateDisputed(), l.listOutdatedProcesses()
+	counts := l.progress.Load().counts
+	status.MovingPartitionCount, status.HeldPartitionCount = max(status.JointPartitionCount, counts.MovingCount), counts.HeldCount
+	return status
+}
+
+func (l *leader) previewMembership(_ rpc.Peer, change *controlapi.MembershipChange) (*controlapi.Preview, error) {
+	var edited *catalog.Map
+	var partitionCount int
+	err := accessState(l, func(s *state.State) (err error) {
+		if partitionCount = s.PartitionCount(); !s.IsInitialized() {
+			return state.ErrNotInitialized
+		}
+		edited, err = s.PreviewMembership(change)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return scheduler.Preview(edited, partitionCount)
+}

@@ -1,0 +1,194 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/service/controller/state"
+)
+
+const (
+	enqueueTimeout     = 5 * time.Second
+	minConfirmInterval = 2 * time.Millisecond
+	maxWaitInterval    = 10 * time.Millisecond
+)
+
+// leader is the work of a controller during one Raft term.
+type leader struct {
+	*controller
+	term     uint64
+	lifetime context.Context
+	// monitor is guarded by stateMachine.mutex.
+	monitor *monitor.Monitor
+	// confirmations proves to concurrent callers that the state is current.
+	confirmations *controlapi.Coalescer
+	progress      atomic.Pointer[rebalanceProgress]
+	polls         pollQueue
+	downloads     downloadCache
+	restoration   restoration
+	followers     followerSet
+
+	// membershipMutex orders the changes that add nodes, so that each is judged with those before it.
+	membershipMutex sync.Mutex
+
+	quorumMutex  sync.Mutex
+	quorumFinder monitor.QuorumFinder
+}
+
+// watchLeadership runs one leader at a time.
+func (c *controller) watchLeadership(ctx context.Context) {
+	for isLeader := false; ctx.Err() == nil; {
+		lifetime, cancel := context.WithCancel(ctx)
+		var tasks sync.WaitGroup
+		if isLeader {
+			tasks.Go(func() { c.runLeader(lifetime) })
+		}
+		select {
+		case isLeader = <-c.raft.LeaderCh():
+		case <-ctx.Done():
+		}
+		cancel()
+		tasks.Wait()
+	}
+}
+
+func (c *controller) runLeader(ctx context.Context) {
+	l := &leader{controller: c, lifetime: ctx}
+	first, err := l.appendEntry(nil)
+	for ; err != nil; first, err = l.appendEntry(nil) {
+		if !sched.SleepContext(ctx, replicationRetryDelay) {
+			return
+		}
+	}
+	// Nothing is served from a state that no other controller has confirmed or disputed.
+	if !l.compareStates() {
+		return
+	}
+	l.term, l.monitor = first.position.Term, monitor.New(time.Now())
+	l.progress.Store(new(rebalanceProgress))
+	l.confirmations = controlapi.NewCoalescer(minConfirmInterval, func() error {
+		_, err := l.appendEntry(nil)
+		return err
+	})
+	c.leader.Store(l)
+	c.logger.Info("leading the controllers", "term", l.term, "revision", c.machine.getMap().Revision)
+	// These may outlive the term while they plan a ring. Command.Term voids what they then propose.
+	go l.runRebalancer()
+	go l.runTicks()
+	go l.runComparisons()
+	go l.runActivation()
+	l.servePolls()
+	c.leader.Store(nil)
+	c.logger.Info("no longer leading the controllers", "term", l.term)
+}
+
+func (c *controller) makeRedirect() error {
+	_, leaderID := c.raft.LeaderWithID()
+	return controlapi.MakeRedirect(c.id, parseServerID(string(leaderID)))
+}
+
+// appendEntry waits until a quorum has stored data and this controller has applied it. After an
+// error the outcome is unknown, and the error makes the client repeat its request.
+func (l *leader) appendEntry(data []byte) (*outcome, error) {
+	if l.lifetime.Err() != nil {
+		return nil, l.makeRedirect()
+	}
+	// A future that is queued when Raft shuts down never completes, so it is awaited separately.
+	future, done := l.raft.Apply(data, enqueueTimeout), make(chan error, 1)
+	go func() { done <- future.Error() }()
+	select {
+	case err := <-done:
+		if err == nil {
+			return future.Response().(*outcome), nil
+		}
+	case <-l.lifetime.Done():
+	}
+	return nil, l.makeRedirect()
+}
+
+func (l *leader) appendCommand(command state.Command) (*outcome, error) {
+	command.Term, command.ReferenceTime = l.term, l.getReferenceTime()
+	data, err := command.Encode()
+	if err != nil {
+		return nil, err
+	}
+	response, err := l.appendEntry(data)
+	if err == nil && errors.Is(response.err, raft.ErrLeadershipLost) {
+		return nil, l.makeRedirect()
+	}
+	return response, err
+}
+
+func (l *leader) propose(command state.Command) (state.Result, error) {
+	if err := l.checkTrusted(); err != nil {
+		return state.Result{}, err
+	}
+	response, err := l.appendCommand(command)
+	if err != nil {
+		return state.Result{}, err
+	}
+	if response.delta != nil {
+		logDelta(l.logger, response.previous, response.delta)
+	}
+	return response.result, response.err
+}
+
+// accessState returns the result of access, which runs with exclusive use of the state and the monitor.
+func accessState[T any](l *leader, access func(*state.State) T) T {
+	l.machine.mutex.Lock()
+	defer l.machine.mutex.Unlock()
+	return access(l.machine.state)
+}
+
+// updateMonitor is accessState for a function without a result.
+func (l *leader) updateMonitor(update func(*state.State)) {
+	l.machine.mutex.Lock()
+	defer l.machine.mutex.Unlock()
+	update(l.machine.state)
+}
+
+// waitUntil reports whether isDone held within timeout and before the end of the term.
+func (l *leader) waitUntil(timeout time.Duration, isDone func() bool) bool {
+	deadline := time.Now().Add(timeout)
+	for interval := time.Millisecond; !isDone(); interval = min(interval+interval/2, maxWaitInterval) {
+		if time.Now().After(deadline) || !sched.SleepContext(l.lifetime, interval) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *leader) runTicks() {
+	for sched.SleepContext(l.lifetime, monitor.PlanInterval) {
+		timeLimit := l.getMedianTime()
+		if tick := accessState(l, func(s *state.State) *state.Tick { return l.monitor.PlanTick(s, time.Now(), timeLimit) }); tick != nil {
+			// A tick fails only at the end of the term.
+			if _, err := l.propose(state.Command{Tick: tick}); err == nil {
+				l.updateMonitor(func(*state.State) { l.monitor.ConfirmTick() })
+			}
+		}
+		l.downloads.removeIdle()
+	}
+}
+
+// proposeWithoutPermits commits command at a time at which no node holds a live permit.
+func (l *leader) proposeWithoutPermits(command state.Command) (state.Result, error) {
+	l.updateMonitor(func(*state.State) { l.monitor.Permits.Stop() })
+	defer l.updateMonitor(func(*state.State) { l.monitor.Permits.Resume() })
+	areSettled := func(s *state.State) bool {
+		// Before the first ring there is nothing to remove.
+		return s.Map().Epoch == 0 || l.monitor.Permits.AreSettled(time.Now())
+	}
+	if !l.waitUntil(2*monitor.PermitLapseDuration, func() bool { return accessState(l, areSettled) }) {
+		return state.Result{}, l.makeRedirect()
+	}
+	return l.propose(command)
+}

@@ -1,0 +1,186 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/transport/rpc"
+)
+
+const probeTimeout = time.Second
+
+// peerTable holds the latest probe of each controller, this one included.
+type peerTable struct {
+	mutex   sync.Mutex
+	entries map[uint32]peerEntry
+}
+
+type peerEntry struct {
+	reply       probeReply
+	receivedAt  time.Time
+	isReachable bool
+}
+
+func (e peerEntry) estimateWallClock() int64 {
+	return e.reply.WallClock + time.Since(e.receivedAt).Milliseconds()
+}
+
+// record notes a probe, whose reply is nil if it failed, and reports whether reachability changed.
+func (p *peerTable) record(id uint32, reply *probeReply) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.entries == nil {
+		p.entries = map[uint32]peerEntry{}
+	}
+	previous, found := p.entries[id]
+	if reply != nil {
+		p.entries[id] = peerEntry{*reply, time.Now(), true}
+	} else if found {
+		p.entries[id] = peerEntry{previous.reply, previous.receivedAt, false}
+	}
+	return found && previous.isReachable != (reply != nil)
+}
+
+// getMedianTime returns the controllers' median wall clock in Unix milliseconds, or 0 if too few are
+// known. Each clock is extrapolated from its last probe, so it still counts while its controller is down.
+func (c *controller) getMedianTime() int64 {
+	c.peers.mutex.Lock()
+	defer c.peers.mutex.Unlock()
+	wallClocks := make([]int64, 0, len(c.peers.entries))
+	for _, entry := range c.peers.entries {
+		wallClocks = append(wallClocks, entry.estimateWallClock())
+	}
+	median, _ := monitor.GetMedianTime(wallClocks, c.controllerCount())
+	return median
+}
+
+func (c *controller) getReferenceTime() int64 {
+	return cmp.Or(c.getMedianTime(), time.Now().UnixMilli())
+}
+
+// verifyVoters probes the voters of controllers again, so that a status does not report the vote of a
+// process that has ended. One that is merely slow stays a voter.
+func (c *controller) verifyVoters(controllers []controlapi.ControllerStatus) {
+	deadline := time.Now().Add(probeTimeout / 4)
+	sched.ForEach(sched.System{}, len(controllers), len(controllers), func(index int) {
+		if status := &controllers[index]; status.ID != c.id && status.IsVoter {
+			reply, err := probeMethod.Call(sched.System{}, c.endpoint, controlapi.ControllerPeer(status.ID), &rpc.Empty{}, deadline)
+			status.IsVoter = err == nil && reply.IsAdmitted || !time.Now().Before(deadline)
+		}
+	})
+}
+
+func (c *controller) describeControllers() (controllers []controlapi.ControllerStatus) {
+	median := c.getMedianTime()
+	c.peers.mutex.Lock()
+	defer c.peers.mutex.Unlock()
+	for index, address := range c.options.ControllerAddresses {
+		id := uint32(index + 1)
+		entry := c.peers.entries[id]
+		isForeign := entry.isReachable && entry.reply.GroupID != 0 && entry.reply.GroupID != c.store.getGroupID()
+		controllers = append(controllers, controlapi.ControllerStatus{
+			ID: id, Address: address, IsReachable: entry.isReachable, IsVoter: entry.isReachable && entry.reply.IsAdmitted && !isForeign,
+			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median), IsForeign: isForeign,
+		})
+	}
+	return controllers
+}
+
+func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, error) {
+	statistics := c.raft.Stats()
+	getStatistic := func(name string) uint64 {
+		// Raft formats each of these values as an unsigned integer.
+		value, _ := strconv.ParseUint(statistics[name], 10, 64)
+		return value
+	}
+	log := logPosition{getStatistic("last_log_term"), getStatistic("last_log_index")}
+	if index := getStatistic("last_snapshot_index"); index > log.Index {
+		log = logPosition{getStatistic("last_snapshot_term"), index}
+	}
+	l := c.leader.Load()
+	return &probeReply{
+		WallClock: c.readWallClock().UnixMilli(), Term: getStatistic("term"), Log: log, AppliedIndex: getStatistic("applied_index"),
+		CallerAppliedIndex: c.store.getCounter(makeAppliedIndexKey(caller.ID)), IsLeader: l != nil, IsAdmitted: c.isAdmitted.Load(),
+		HasLostData: c.store.getCounter(dataLossKey) != 0, GroupID: c.store.getGroupID(),
+		IsFollowed: l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
+	}, nil
+}
+
+// probePeers returns the replies of the other controllers by ID, and records how far the logs of the group reach.
+func (c *controller) probePeers() (map[uint32]*probeReply, error) {
+	results, failures := make([]*probeReply, c.controllerCount()), make([]error, c.controllerCount())
+	deadline := time.Now().Add(probeTimeout)
+	sched.ForEach(sched.System{}, len(results), len(results), func(index int) {
+		id := uint32(index + 1)
+		if id == c.id {
+			return
+		}
+		reply, err := probeMethod.Call(sched.System{}, c.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, deadline)
+		// A reply that is read after the deadline, because this process was paused, has a stale clock.
+		if err == nil && time.Now().Before(deadline) {
+			results[index] = reply
+		}
+		failures[index] = err
+		if c.peers.record(id, results[index]) {
+			c.logger.Warn("the reachability of a controller changed",
+				"address", c.options.ControllerAddresses[index], "is_reachable", results[index] != nil, "error", err)
+		}
+	})
+	replies, groupID := map[uint32]*probeReply{}, c.store.getGroupID()
+	for index, reply := range results {
+		// Only a cluster version that this release lacks makes a controller refuse another.
+		if rpc.GetCode(failures[index]) == rpc.CodeForbidden {
+			return nil, failures[index]
+		}
+		if reply == nil {
+			continue
+		}
+		id := uint32(index + 1)
+		replies[id] = reply
+		if reply.GroupID == groupID {
+			if err := c.store.raiseCounter(makeAppliedIndexKey(id), reply.AppliedIndex); err != nil {
+				return nil, fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
+			}
+		}
+	}
+	return replies, nil
+}
+
+// watchPeers probes the other controllers until ctx ends or this one cannot continue.
+func (c *controller) watchPeers(ctx context.Context) error {
+	admission := admission{controller: c, startedAt: time.Now()}
+	for interval := time.Duration(0); sched.SleepContext(ctx, interval); {
+		c.requestDigests()
+		peers, probeErr := c.probePeers()
+		own, err := c.answerProbe(c.endpoint.Peer(), nil)
+		if err := cmp.Or(probeErr, err, c.store.checkIntact(), c.machine.checkVersion(), c.checkNotOutvoted()); err != nil {
+			return err
+		}
+		c.peers.record(c.id, own)
+		c.isBlank.Store(!hasState(own) && !slices.ContainsFunc(slices.Collect(maps.Values(peers)), hasState))
+		members, err := selectGroupMembers(own, peers)
+		if err != nil {
+			return err
+		}
+		interval = c.options.ElectionTimeout
+		if !own.IsAdmitted {
+			interval /= 5
+			if err := admission.advance(own, members); err != nil {
+				return fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
+			}
+		}
+	}
+	return nil
+}
+
+// hasState reports whether a controller holds, or has held, more than the first entry.
+func hasState(probe *probeReply) bool { return probe.Log.Index > bootstrapIndex || probe.HasLostData }

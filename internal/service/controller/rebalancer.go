@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/service/controller/scheduler"
+	"ringstore/internal/service/controller/state"
+)
+
+const (
+	rebalancePollInterval = 50 * time.Millisecond
+	// minEpochInterval batches moves, and leaves time for removal permits between two epochs.
+	minEpochInterval = 500 * time.Millisecond
+	// epochIntervalPerNode bounds the rate at which the leader sends deltas. It also lengthens that time
+	// for permits, which are refused while an epoch spreads.
+	epochIntervalPerNode = 3 * time.Millisecond
+	// planTimeout covers the construction of the largest rings.
+	planTimeout = 5 * time.Minute
+)
+
+// rebalanceProgress is the scheduler's result for one revision.
+type rebalanceProgress struct {
+	// revision is 0 before the first plan of the term. Every ring that it allows exists.
+	revision catalog.Revision
+	counts   scheduler.MoveCounts
+}
+
+func (l *leader) runRebalancer() {
+	var planner scheduler.Scheduler
+	var idleRevision catalog.Revision
+	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
+		input, startedAt := l.getSchedulerInput(), time.Now()
+		if delay = rebalancePollInterval; input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 {
+			continue
+		}
+		switch hasChanged, err := l.advanceRings(&planner, input); {
+		case err != nil && l.checkTrusted() != nil:
+			delay = minEpochInterval
+		case err != nil && l.lifetime.Err() == nil:
+			l.logger.Error("could not change the rings", "revision", input.Map.Revision, "error", err)
+			fallthrough
+		case hasChanged:
+			delay = max(minEpochInterval, time.Duration(len(input.Map.Nodes))*epochIntervalPerNode)
+		default:
+			// Unrelated revisions may keep the scheduler busy for at most half of the time.
+			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))
+		}
+	}
+}
+
+func (l *leader) getSchedulerInput() scheduler.Input {
+	return accessState(l, func(s *state.State) scheduler.Input {
+		return scheduler.Input{Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map())}
+	})
+}
+
+// advanceRings commits the next epoch, if there is one.
+func (l *leader) advanceRings(planner *scheduler.Scheduler, input scheduler.Input) (hasChanged bool, err error) {
+	counts, err := planner.UpdatePlan(input)
+	if err != nil {
+		return false, err
+	}
+	change, err := planner.SelectChanges(input)
+	if err != nil {
+		return false, err
+	}
+	progress := &rebalanceProgress{revision: input.Map.Revision, counts: counts}
+	if change == nil || len(change.NewRings) == 0 {
+		l.progress.Store(progress)
+	}
+	if change == nil {
+		return false, nil
+	}
+	if _, err = l.proposeWithoutPermits(state.Command{Epoch: change}); err == nil {
+		l.progress.Store(progress)
+	}
+	return err == nil, err
+}
+
+// waitForPlan returns once the scheduler has seen revision and created the rings that it allows.
+func (l *leader) waitForPlan(revision catalog.Revision) error {
+	if !l.waitUntil(planTimeout, func() bool { return l.progress.Load().revision >= revision }) {
+		return l.makeRedirect()
+	}
+	return nil
+}

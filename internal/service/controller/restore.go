@@ -1,0 +1,261 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// maxUploadSize covers two rings of ring.MaxPartitionCount partitions.
+	maxUploadSize     = 1 << 30
+	uploadIdleTimeout = 5 * time.Second
+	// offerTimeout is the time that a restore waits for the nodes, each of which polls once a second.
+	offerTimeout     = 4 * time.Second
+	maxReportedNames = 10
+)
+
+// restoration collects a backup and the newest catalog of any node, while the cluster is not
+// initialized. Nodes offer their revisions with their polls, so that this also reaches nodes that
+// the backup does not know and nodes that are waiting to start.
+type restoration struct {
+	mutex   sync.Mutex
+	offers  map[ring.NodeID]controlapi.PollRequest
+	uploads map[rpc.Role][]byte
+	// backup and branches are empty until an administrator has uploaded a backup.
+	backup []byte
+	// branches holds the collected catalogs that no other one contains. There are several after a fork.
+	branches []*catalog.Map
+	// uploader is the only node that may upload, until uploadDeadline.
+	uploader       rpc.Peer
+	uploadDeadline time.Time
+}
+
+// isNewerLocked reports whether offer names a catalog of the backup's cluster that no branch contains.
+func (r *restoration) isNewerLocked(offer controlapi.PollRequest) bool {
+	return len(r.branches) > 0 && offer.Fingerprint == r.branches[0].Fingerprint() &&
+		!slices.ContainsFunc(r.branches, func(branch *catalog.Map) bool { return branch.Contains(offer.Revision, offer.Hash) })
+}
+
+// recordOffer answers the poll of a follower that has a catalog although the controllers have none.
+func (r *restoration) recordOffer(caller rpc.Peer, request *controlapi.PollRequest) (*controlapi.PollReply, error) {
+	if caller.Role != rpc.RoleNode {
+		return nil, state.ErrNotInitialized
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.offers == nil {
+		r.offers = map[ring.NodeID]controlapi.PollRequest{}
+	}
+	r.offers[ring.NodeID(caller.ID)] = *request
+	if !r.isNewerLocked(*request) || time.Now().Before(r.uploadDeadline) {
+		return nil, state.ErrNotInitialized
+	}
+	r.uploader, r.uploadDeadline = caller, time.Now().Add(uploadIdleTimeout)
+	return &controlapi.PollReply{NeedsUpload: true}, nil
+}
+
+// checkNoOffers refuses an initialization that would orphan the data of existing nodes.
+func (r *restoration) checkNoOffers() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.offers) > 0 {
+		return rpc.Errorf(rpc.CodeConflict, "node_count=%d nodes hold a catalog of this cluster: restore the controllers from a backup", len(r.offers))
+	}
+	return nil
+}
+
+func (l *leader) receiveUpload(caller rpc.Peer, request *controlapi.UploadRequest) (*rpc.Empty, error) {
+	if l.machine.getMap().Revision > 0 {
+		return nil, state.ErrInitialized
+	}
+	r := &l.restoration
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if caller.Role == rpc.RoleNode {
+		if caller != r.uploader {
+			return nil, rpc.Errorf(rpc.CodeConflict, "no upload was requested from %v", caller)
+		}
+		r.uploadDeadline = time.Now().Add(uploadIdleTimeout)
+	}
+	data := r.uploads[caller.Role]
+	if request.Offset < 0 || request.Offset > len(data) || request.Offset+len(request.Data) > maxUploadSize {
+		return nil, rpc.Errorf(rpc.CodeConflict, "upload at offset=%d with received_size=%d max_size=%d: start again", request.Offset, len(data), maxUploadSize)
+	}
+	if r.uploads == nil {
+		r.uploads = map[rpc.Role][]byte{}
+	}
+	data = append(data[:request.Offset], request.Data...)
+	if r.uploads[caller.Role] = data; !request.IsLast {
+		return &rpc.Empty{}, nil
+	}
+	delete(r.uploads, caller.Role)
+	if caller.Role == rpc.RoleNode {
+		return &rpc.Empty{}, r.adoptCatalogLocked(data)
+	}
+	return &rpc.Empty{}, r.adoptBackupLocked(data, l.options.Credentials.ClusterID())
+}
+
+func (r *restoration) adoptBackupLocked(data []byte, clusterID string) error {
+	backup, err := state.Decode(data)
+	if err != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "invalid backup: %v", err)
+	}
+	if backup.Map().ClusterID != clusterID {
+		return rpc.Errorf(rpc.CodeInvalid, "the backup has cluster_id=%q, expected %q", backup.Map().ClusterID, clusterID)
+	}
+	r.backup, r.branches = data, []*catalog.Map{backup.Map()}
+	return nil
+}
+
+func (r *restoration) adoptCatalogLocked(data []byte) error {
+	r.uploader, r.uploadDeadline = rpc.Peer{}, time.Time{}
+	uploaded, err := catalog.DecodeSnapshot(data)
+	if err != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "invalid catalog: %v", err)
+	}
+	if r.isNewerLocked(controlapi.PollRequest{Revision: uploaded.Revision, Hash: uploaded.Hash(), Fingerprint: uploaded.Fingerprint()}) {
+		isContained := func(branch *catalog.Map) bool { return uploaded.Contains(branch.Revision, branch.Hash()) }
+		r.branches = append(slices.DeleteFunc(r.branches, isContained), uploaded)
+	}
+	return nil
+}
+
+// listDivergentNodesLocked returns the nodes that hold changes which branch lacks.
+func (r *restoration) listDivergentNodesLocked(branch *catalog.Map) (nodes []ring.NodeID) {
+	for node, offer := range r.offers {
+		if offer.Fingerprint == branch.Fingerprint() && !branch.Contains(offer.Revision, offer.Hash) {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// selectBranchLocked prefers the history of the most nodes to a higher revision, which controllers that had lost
+// state may have reached on their own.
+func (r *restoration) selectBranchLocked() *catalog.Map {
+	return slices.MinFunc(r.branches, func(a, b *catalog.Map) int {
+		return cmp.Or(len(r.listDivergentNodesLocked(a))-len(r.listDivergentNodesLocked(b)), cmp.Compare(b.Revision, a.Revision))
+	})
+}
+
+// checkComplete returns an error if some node holds, or may hold, a change that the selected catalog lacks.
+func (r *restoration) checkComplete() (isUploading bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.branches) == 0 {
+		return false, nil
+	}
+	for node, offer := range r.offers {
+		if r.isNewerLocked(offer) {
+			err = rpc.Errorf(rpc.CodeConflict, "node_id=%d has not uploaded revision=%d; try again", node, offer.Revision)
+			return time.Now().Before(r.uploadDeadline), err
+		}
+	}
+	selected := r.selectBranchLocked()
+	if nodes := r.listDivergentNodesLocked(selected); len(nodes) > 0 {
+		return false, rpc.Errorf(rpc.CodeConflict, "the catalog has forked: node_count=%d nodes (%s) hold changes that revision=%d of "+
+			"the others lacks; force the restore to discard those changes", len(nodes), formatNodes(selected, nodes), selected.Revision)
+	}
+	if nodes := r.listRequiredNodesLocked(selected); len(nodes) > 0 {
+		return false, rpc.Errorf(rpc.CodeConflict,
+			"node_count=%d nodes have not reported their catalog (%s): start them, or force the restore",
+			len(nodes), formatNodes(selected, nodes))
+	}
+	return false, nil
+}
+
+// listRequiredNodesLocked returns the silent nodes without which a restore may lose changes. A node that m lists as
+// down may have returned since, so it is dispensable only while the silent nodes hold no quorum.
+func (r *restoration) listRequiredNodesLocked(m *catalog.Map) []ring.NodeID {
+	isSilent := func(node *catalog.Node) bool {
+		return !node.IsRevoked && r.offers[node.ID].Fingerprint != m.Fingerprint()
+	}
+	var silentDevices []ring.DeviceID
+	for device := range m.AllDevices() {
+		if isSilent(m.Nodes[device.Node]) {
+			silentDevices = append(silentDevices, device.ID)
+		}
+	}
+	areAllRequired := !m.HasRing(ring.Hot) || new(monitor.QuorumFinder).ContainsQuorum(m, silentDevices)
+	var required []ring.NodeID
+	for node := range m.AllNodes() {
+		if isSilent(node) && (areAllRequired || !node.IsDown) {
+			required = append(required, node.ID)
+		}
+	}
+	return required
+}
+
+func formatNodes(m *catalog.Map, ids []ring.NodeID) string {
+	var names []string
+	for _, id := range ids[:min(len(ids), maxReportedNames)] {
+		name := fmt.Sprint(rpc.NodePeer(id))
+		if node := m.FindNode(id); node != nil {
+			name = node.Name
+		}
+		names = append(names, name)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (r *restoration) encodeState(caller rpc.Peer) ([]byte, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.backup == nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "this leader has not received the backup; try again")
+	}
+	selected := r.selectBranchLocked()
+	if err := state.CheckNotRevoked(selected, caller); err != nil {
+		return nil, err
+	}
+	backup, err := state.Decode(r.backup)
+	if err != nil {
+		return nil, err
+	}
+	// With the backup's time, what is trashed next would age by the backup's age at the next step.
+	for _, offer := range r.offers {
+		if offer.Fingerprint == selected.Fingerprint() {
+			backup.RaiseClusterTime(offer.ClusterTime)
+		}
+	}
+	return state.PrepareRestore(backup, selected)
+}
+
+func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreRequest) (*controlapi.ChangeReply, error) {
+	// The full wait gives nodes that the backup lacks time to poll, and lets earlier permits lapse.
+	startedAt := time.Now()
+	var incompleteErr error
+	l.waitUntil(planTimeout, func() (isDone bool) {
+		var isUploading bool
+		isUploading, incompleteErr = l.restoration.checkComplete()
+		return !isUploading && time.Since(startedAt) >= offerTimeout
+	})
+	if l.lifetime.Err() != nil {
+		return nil, l.makeRedirect()
+	}
+	if incompleteErr != nil && !request.IsForced {
+		return nil, incompleteErr
+	}
+	encoded, err := l.restoration.encodeState(caller)
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.propose(state.Command{ID: request.ID, Restore: encoded})
+	if err != nil {
+		return nil, err
+	}
+	l.logger.Warn("restored the controllers' state; removals are paused", "revision", result.Revision, "ignored_error", incompleteErr)
+	return &controlapi.ChangeReply{Revision: result.Revision}, nil
+}

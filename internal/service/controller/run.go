@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"ringstore/internal/base/telemetry"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+const defaultElectionTimeout = time.Second
+
+type controller struct {
+	options   Options
+	id        uint32
+	logger    *slog.Logger
+	endpoint  *rpc.Endpoint
+	store     *raftStore
+	transport *gatedTransport
+	machine   *stateMachine
+	raft      *raft.Raft
+	peers     peerTable
+	digests   digestTable
+	// isBlank means that neither this controller nor one that it reaches has a log, so none can know a revocation.
+	isBlank atomic.Bool
+	// isAdmitted means that the controller has caught up with a leader since it started.
+	isAdmitted atomic.Bool
+	// leader is nil unless the controller leads and has applied the entries of all earlier terms.
+	leader atomic.Pointer[leader]
+}
+
+// Run serves as one controller until ctx ends, and then returns nil. Controllers that all have empty
+// disks form a new Raft group, whose catalog an administrator then initializes or restores.
+func Run(ctx context.Context, options Options) error {
+	options.ElectionTimeout, options.Logger = cmp.Or(options.ElectionTimeout, defaultElectionTimeout), cmp.Or(options.Logger, slog.Default())
+	options.supportedVersion = cmp.Or(options.supportedVersion, rpc.SupportedClusterVersion)
+	for {
+		listener, err := options.listen()
+		if err != nil {
+			return err
+		}
+		options.Listener, options.ListenAddress = nil, listener.Addr().String()
+		if isQuarantined, err := serveDirectory(ctx, options, listener); err != nil || !isQuarantined {
+			return err
+		}
+	}
+}
+
+// serveDirectory returns early, after it has emptied the data directory, if the state there proves unusable.
+func serveDirectory(ctx context.Context, options Options, listener net.Listener) (isQuarantined bool, err error) {
+	defer listener.Close()
+	store, err := openRaftStore(options, options.Logger)
+	if err != nil {
+		return false, err
+	}
+	defer store.Close()
+	c := &controller{
+		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, store: store,
+		machine: newStateMachine(options.supportedVersion),
+	}
+	err = c.serve(ctx, listener)
+	if errors.Is(err, errLostDisk) {
+		return true, store.quarantine(err)
+	}
+	return false, err
+}
+
+func (c *controller) serve(ctx context.Context, listener net.Listener) error {
+	options := c.options
+	c.endpoint = rpc.NewEndpoint(options.Credentials, func(peer rpc.Peer) (string, bool) {
+		return controlapi.ResolveController(options.ControllerAddresses, peer)
+	})
+	defer c.endpoint.Close()
+	c.endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return c.machine.getMap().IsRevoked(peer) })
+	c.endpoint.SetClusterVersions(options.supportedVersion, func() rpc.ClusterVersion { return c.machine.getMap().ClusterVersion })
+
+	// The controller outlives ctx by the time that it takes to transfer leadership.
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	if err := c.startRaft(lifetime, listener.Addr()); err != nil {
+		return fmt.Errorf("start Raft in data_directory=%q: %w", options.DataDirectory, err)
+	}
+	var tasks sync.WaitGroup
+	mux := c.newMux()
+	if options.Authority != nil {
+		c.serveCredentials(mux)
+		tasks.Go(func() { c.renewOwnCertificate(lifetime) })
+	}
+	c.endpoint.Serve(listener, mux)
+	defer telemetry.RegisterSource(c.collectMetrics)()
+	telemetry.SetReadinessCheck(ctx, c.checkReadiness)
+	c.logger.Info("controller started", "controller_id", c.id, "address", listener.Addr().String(), "last_index", c.raft.LastIndex())
+
+	defer context.AfterFunc(ctx, func() {
+		c.transferLeadership(lifetime, func(uint32) bool { return true })
+		stop()
+	})()
+	tasks.Go(func() { c.watchLeadership(lifetime) })
+	tasks.Go(func() { c.watchClockSkew(lifetime) })
+	tasks.Go(func() { c.computeDigests(lifetime) })
+	tasks.Go(func() { c.limitLogSize(lifetime) })
+	err := c.watchPeers(lifetime)
+	stop()
+	tasks.Wait()
+	return cmp.Or(err, c.raft.Shutdown().Error())
+}
+
+func (o *Options) listen() (net.Listener, error) {
+	peer, count := o.Credentials.Peer(), len(o.ControllerAddresses)
+	address, found := controlapi.ResolveController(o.ControllerAddresses, peer)
+	switch {
+	case count%2 == 0:
+		return nil, fmt.Errorf("controller_count=%d: expected an odd number, normally 3 or 5", count)
+	case !found:
+		return nil, fmt.Errorf("the credentials were issued to %v, expected one of controller_count=%d controllers", peer, count)
+	case o.Listener != nil:
+		return o.Listener, nil
+	}
+	return net.Listen("tcp", cmp.Or(o.ListenAddress, address))
+}
+
+func (c *controller) controllerCount() int { return len(c.options.ControllerAddresses) }
+
+func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error) {
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger = formatServerID(c.id), newRaftLogger(c.logger)
+	timeout := c.options.ElectionTimeout
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout, config.CommitTimeout = timeout, timeout, timeout, timeout/4
+	config.SnapshotInterval = cmp.Or(c.options.snapshotInterval, 30*time.Second)
+	config.SnapshotThreshold = cmp.Or(c.options.snapshotThreshold, 4096)
+	config.TrailingLogs = config.SnapshotThreshold / 2
+	config.BatchApplyCh = true
+	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.getGroupID, config.Logger)
+	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.snapshots, c.transport)
+	c.transport.owner.Store(c.raft)
+	return err
+}

@@ -1,0 +1,130 @@
+// Package scheduler decides which rings to create and which moves to start, commit and abort in the
+// next ring epoch. It has no clock, goroutine or I/O. Its plan is derived from the catalog, so a new
+// leader continues a rebalance by planning again.
+package scheduler
+
+import (
+	"errors"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/state"
+)
+
+// Input is the immutable state from which the next epoch follows.
+type Input struct {
+	Map            *catalog.Map
+	PartitionCount int
+	Holds          state.Holds
+	// FinishedMoves holds the placement epoch at which a primary reported each move as finished.
+	FinishedMoves map[ring.PartitionID]ring.Epoch
+}
+
+// Scheduler caches the plan of one membership. The zero value is ready for use.
+type Scheduler struct {
+	// members is nil if the plan must be computed again.
+	members []ring.Member
+	// pendingMoves holds the moves that have not started, by policy.
+	pendingMoves [ring.PolicyCount][]ring.Move
+}
+
+func listMembers(m *catalog.Map) (members []ring.Member) {
+	for device := range m.AllDevices() {
+		if device.IsAssignable() {
+			members = append(members, ring.Member{Device: device.ID, Node: device.Node, Zone: m.Nodes[device.Node].Zone, Weight: device.Weight})
+		}
+	}
+	return members
+}
+
+// planMoves returns no move while too few nodes are left for the ring.
+func planMoves(policyRing *ring.Ring, members []ring.Member) ([]ring.Move, error) {
+	if policyRing == nil {
+		return nil, nil
+	}
+	moves, err := ring.Plan(policyRing, members)
+	if errors.Is(err, ring.ErrTooFewNodes) {
+		return nil, nil
+	}
+	return moves, err
+}
+
+// buildMissingRings returns the rings that m lacks and has enough nodes for.
+func buildMissingRings(m *catalog.Map, partitionCount int) (rings []*ring.Ring, err error) {
+	for policy := range ring.Policy(ring.PolicyCount) {
+		if m.HasRing(policy) {
+			continue
+		}
+		switch newRing, err := ring.Build(policy, partitionCount, listMembers(m), m.Epoch+1); {
+		case err == nil:
+			rings = append(rings, newRing)
+		case !errors.Is(err, ring.ErrTooFewNodes):
+			return nil, err
+		}
+	}
+	return rings, nil
+}
+
+// MoveCounts holds the numbers of partitions that have yet to move.
+type MoveCounts struct {
+	// MovingCount partitions are joint, or wait to move and are not held.
+	MovingCount int
+	HeldCount   int
+}
+
+// UpdatePlan brings the plan up to date.
+func (s *Scheduler) UpdatePlan(input Input) (counts MoveCounts, err error) {
+	if members := listMembers(input.Map); s.members == nil || !slices.Equal(members, s.members) {
+		s.members = nil
+		for policy, policyRing := range input.Map.Rings {
+			if s.pendingMoves[policy], err = planMoves(policyRing, members); err != nil {
+				return counts, err
+			}
+		}
+		s.members = members
+	}
+	for policy, policyRing := range input.Map.Rings {
+		if policyRing == nil {
+			continue
+		}
+		counts.MovingCount += policyRing.JointCount()
+		s.pendingMoves[policy] = slices.DeleteFunc(s.pendingMoves[policy], func(move ring.Move) bool {
+			return slices.Equal(move.Target, policyRing.Placement(move.Index).Target())
+		})
+		for _, move := range s.pendingMoves[policy] {
+			switch placement := policyRing.Placement(move.Index); {
+			case placement.IsJoint():
+			case input.Holds.Contains(placement.Partition):
+				counts.HeldCount++
+			default:
+				counts.MovingCount++
+			}
+		}
+	}
+	return counts, nil
+}
+
+// SelectChanges returns the next epoch, or nil if nothing can change. It requires UpdatePlan with
+// the same input. The caller may fail to commit the result.
+func (s *Scheduler) SelectChanges(input Input) (*state.EpochChange, error) {
+	newRings, err := buildMissingRings(input.Map, input.PartitionCount)
+	if err != nil {
+		return nil, err
+	}
+	b := batch{Input: input, incomingCounts: make([]int64, len(input.Map.Devices))}
+	if hasAborted := b.settleJointMoves(); hasAborted || len(newRings) > 0 {
+		s.members = nil
+	}
+	b.startMoves(&s.pendingMoves)
+	change := &state.EpochChange{Epoch: input.Map.Epoch + 1, NewRings: newRings}
+	for policy, changes := range b.changes {
+		if len(changes) > 0 {
+			change.RingChanges = append(change.RingChanges, catalog.RingChanges{Policy: ring.Policy(policy), Changes: changes})
+		}
+	}
+	if len(change.NewRings)+len(change.RingChanges) == 0 {
+		return nil, nil
+	}
+	return change, nil
+}

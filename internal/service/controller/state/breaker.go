@@ -1,0 +1,207 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// allTenants is the key of the cluster's breaker and stored volume.
+	allTenants = catalog.AllTenants
+
+	breakerInterval = 5 * time.Minute
+	// breakerIntervalCount includes the current interval, so the window is never shorter than an hour.
+	breakerIntervalCount = int64(time.Hour/breakerInterval) + 1
+	// breakerDayCount is the current lifecycle day and the week before it.
+	breakerDayCount = 8
+	// A day's scheduled expiry may reach peakFactor times that of the largest day of the week before.
+	peakFactor = 2
+)
+
+// volume is an amount of data. A breaker limits both of its fields.
+type volume struct{ ObjectCount, ByteCount int64 }
+
+func (v volume) add(other volume, sign int64) volume {
+	return volume{ObjectCount: v.ObjectCount + sign*other.ObjectCount, ByteCount: v.ByteCount + sign*other.ByteCount}
+}
+
+func (v volume) raise(other volume) volume {
+	return volume{ObjectCount: max(v.ObjectCount, other.ObjectCount), ByteCount: max(v.ByteCount, other.ByteCount)}
+}
+
+// breaker counts destructive removals in windows of cluster time. The catalog holds whether it is tripped.
+type breaker struct {
+	// IsTripped is set only in a state of format 1, and its migration moves it to the catalog.
+	IsTripped bool
+	Allowance int64
+	// Counts and ByteCounts are circular buffers whose newest entry belongs to interval number Interval.
+	Counts, ByteCounts [breakerIntervalCount]int64
+	Interval           int64
+
+	// Days holds all scheduled expiry by age in lifecycle days. Days[0] began at the cluster time DayStart.
+	Days     [breakerDayCount]volume
+	DayStart int64
+	// Today is the part of Days[0] that counts against the limit.
+	Today volume
+}
+
+// addHourly counts added at clusterTime and returns the total of the window.
+func (b *breaker) addHourly(clusterTime int64, added volume) (total volume) {
+	interval := max(clusterTime/breakerInterval.Milliseconds(), b.Interval)
+	for age := range min(interval-b.Interval, breakerIntervalCount) {
+		index := (interval - age) % breakerIntervalCount
+		b.Counts[index], b.ByteCounts[index] = 0, 0
+	}
+	b.Interval = interval
+	b.Counts[interval%breakerIntervalCount] += added.ObjectCount
+	b.ByteCounts[interval%breakerIntervalCount] += added.ByteCount
+	for index := range b.Counts {
+		total = total.add(volume{ObjectCount: b.Counts[index], ByteCount: b.ByteCounts[index]}, 1)
+	}
+	return total
+}
+
+// advanceDay moves to the day of clusterTime, and returns the largest volume of the days before it.
+func (b *breaker) advanceDay(clusterTime int64, day time.Duration) (peak volume) {
+	dayStart := clusterTime - clusterTime%day.Milliseconds()
+	if elapsedCount := min((dayStart-b.DayStart)/day.Milliseconds(), breakerDayCount); elapsedCount > 0 {
+		copy(b.Days[elapsedCount:], b.Days[:])
+		clear(b.Days[:elapsedCount])
+		b.DayStart, b.Today = dayStart, volume{}
+	}
+	for _, earlier := range b.Days[1:] {
+		peak = peak.raise(earlier)
+	}
+	return peak
+}
+
+// getBreakerLimit returns the hourly limit of tenant, for a share of at least minPercent.
+func (s *State) getBreakerLimit(tenant catalog.TenantID, minPercent int64) volume {
+	settings, stored := &s.current.Settings, s.storedVolumes[tenant]
+	percent, minCount, minGiB := settings.TenantBreakerPercent, settings.TenantBreakerMinimum, settings.TenantBreakerMinimumGiB
+	if tenant == allTenants {
+		percent, minCount, minGiB = settings.ClusterBreakerPercent, settings.ClusterBreakerMinimum, settings.ClusterBreakerMinimumGiB
+	}
+	percent = max(percent, minPercent)
+	return volume{ObjectCount: max(minCount, stored.ObjectCount*percent/100), ByteCount: max(minGiB<<30, stored.ByteCount/100*percent)}
+}
+
+// chargeBreaker adds charged, the part of removal that no allowance covers, to b. It returns the limit that b
+// then exceeds, or "".
+func (s *State) chargeBreaker(b *breaker, tenant catalog.TenantID, removal controlapi.BucketRemoval, charged volume) string {
+	var total, limit volume
+	period, settings := "hourly", &s.current.Settings
+	if removal.Class == controlapi.RemovalScheduledExpiry {
+		peak := b.advanceDay(s.ledger.ClusterTime, settings.LifecycleDay)
+		b.Days[0], b.Today = b.Days[0].add(measureRemoval(removal), 1), b.Today.add(charged, 1)
+		period, total, limit = "daily", b.Today, s.getBreakerLimit(tenant, settings.DailyExpiryPercent).raise(volume{}.add(peak, peakFactor))
+	} else {
+		total, limit = b.addHourly(s.ledger.ClusterTime, charged), s.getBreakerLimit(tenant, 0)
+	}
+	switch {
+	case charged.ObjectCount > 0 && total.ObjectCount > limit.ObjectCount:
+		return fmt.Sprintf("%s_limit=%d", period, limit.ObjectCount)
+	case charged.ByteCount > 0 && total.ByteCount > limit.ByteCount:
+		return fmt.Sprintf("%s_byte_limit=%d", period, limit.ByteCount)
+	}
+	return ""
+}
+
+func measureRemoval(removal controlapi.BucketRemoval) volume {
+	return volume{ObjectCount: int64(removal.ObjectCount), ByteCount: int64(min(removal.ByteCount, maxReportedByteCount))}
+}
+
+// spendAllowance returns the part of charged that the allowance does not cover.
+func (b *breaker) spendAllowance(charged volume) volume {
+	exemptCount := min(charged.ObjectCount, b.Allowance)
+	if b.Allowance -= exemptCount; exemptCount == charged.ObjectCount {
+		return volume{}
+	}
+	return charged.add(volume{ObjectCount: 1, ByteCount: charged.ByteCount / charged.ObjectCount}, -exemptCount)
+}
+
+// chargeBreakers counts all of removals, or none of them if a breaker is tripped or would exceed its limit.
+func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error {
+	updated := map[catalog.TenantID]breaker{}
+	for _, removal := range removals {
+		if removal.Class == controlapi.RemovalRedundant {
+			continue
+		}
+		charged, tenants := measureRemoval(removal), [...]catalog.TenantID{t.current.FindBucket(removal.Bucket).Tenant, allTenants}
+		if removal.Class == controlapi.RemovalTrash || removal.Class == controlapi.RemovalPurge && t.ledger.AllowedPurges[removal.Bucket] {
+			charged = volume{}
+		}
+		var breakers [len(tenants)]breaker
+		for index, tenant := range tenants {
+			if t.current.IsBreakerTripped(tenant) {
+				return rpc.Errorf(rpc.CodeConflict, "the circuit breaker of %s is tripped", t.describeBreakerOwner(tenant))
+			}
+			b, found := updated[tenant]
+			if !found {
+				b = t.ledger.Breakers[tenant]
+			}
+			charged = b.spendAllowance(charged)
+			breakers[index] = b
+		}
+		for index, tenant := range tenants {
+			if limit := t.chargeBreaker(&breakers[index], tenant, removal, charged); limit != "" {
+				t.toggleBreaker(tenant)
+				t.commitsDespiteError = true
+				return rpc.Errorf(rpc.CodeConflict, "the circuit breaker of %s has tripped: %s", t.describeBreakerOwner(tenant), limit)
+			}
+			updated[tenant] = breakers[index]
+		}
+	}
+	maps.Copy(t.ledger.Breakers, updated)
+	return nil
+}
+
+func (s *State) describeBreakerOwner(tenant catalog.TenantID) string {
+	if tenant == allTenants {
+		return "the cluster"
+	}
+	return fmt.Sprintf("tenant=%q", s.current.FindTenant(tenant).Name)
+}
+
+func (t *transaction) toggleBreaker(tenant catalog.TenantID) {
+	delta := t.editCatalog()
+	delta.TrashFreezes = append(delta.TrashFreezes, t.current.MakeBreakerToggle(tenant, t.ledger.ClusterTime))
+}
+
+func (t *transaction) resetBreaker(reset *controlapi.BreakerReset) error {
+	if reset.Allowance < 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "allowance=%d is negative", reset.Allowance)
+	}
+	tenants := []catalog.TenantID{reset.Tenant}
+	if reset.Tenant == allTenants {
+		tenants = slices.Compact(append(tenants, t.current.ListTrippedBreakers()...))
+	} else if _, err := t.copyTenant(reset.Tenant); err != nil {
+		return err
+	}
+	for _, tenant := range tenants {
+		previous := t.ledger.Breakers[tenant]
+		cleared := breaker{Allowance: previous.Allowance, Days: previous.Days, DayStart: previous.DayStart}
+		if tenant == reset.Tenant {
+			cleared.Allowance = reset.Allowance
+		}
+		if t.ledger.Breakers[tenant] = cleared; t.current.IsBreakerTripped(tenant) {
+			t.toggleBreaker(tenant)
+		}
+	}
+	return nil
+}
+
+// revokeAllowances is part of a restore, because a backup does not show which allowances were spent later.
+func (l *ledger) revokeAllowances() {
+	for tenant, b := range l.Breakers {
+		b.Allowance = 0
+		l.Breakers[tenant] = b
+	}
+	clear(l.AllowedPurges)
+}

@@ -1,0 +1,151 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	maxDocumentCount = 32
+	// maxConfigurationSize bounds the names and documents of one bucket, which every process caches.
+	maxConfigurationSize = 2 << 20
+	// DeletionTimeout is the cluster time after which a deleting bucket becomes active again, so that
+	// a gateway that dies during DeleteBucket does not block writes permanently.
+	DeletionTimeout = 2 * time.Minute
+)
+
+func (t *transaction) changeBucket(change *controlapi.BucketChange) error {
+	if tenant := t.current.FindTenant(change.Access.Tenant); tenant != nil && change.Access.Revision < tenant.Revision {
+		return rpc.Errorf(rpc.CodeStaleMap, "the change was authorized at revision=%d, and the keys of tenant=%q changed at revision=%d",
+			change.Access.Revision, tenant.Name, tenant.Revision)
+	}
+	return executeSelected(
+		bindOperation(change.Create, t.createBucket),
+		bindOperation(change.Configure, t.configureBucket),
+		bindOperation(change.SetState, t.transitionBucket),
+	)
+}
+
+func checkConfigurations(configurations map[string][]byte) error {
+	size := measureDocuments(configurations)
+	if len(configurations) > maxDocumentCount || size > maxConfigurationSize {
+		return rpc.Errorf(rpc.CodeInvalid, "bucket configuration with document_count=%d size=%d exceeds %d documents or %d bytes", len(configurations), size, maxDocumentCount, maxConfigurationSize)
+	}
+	return nil
+}
+
+func (t *transaction) createBucket(creation *controlapi.BucketCreation) error {
+	if err := cmp.Or(catalog.ValidateBucketName(creation.Name), t.checkTenantIsActive(creation.Tenant), checkConfigurations(creation.Configurations)); err != nil {
+		return err
+	}
+	if t.current.FindBucketByName(creation.Name) != nil {
+		return rpc.Errorf(rpc.CodeConflict, "bucket=%q already exists", creation.Name)
+	}
+	if !t.current.HasRing(creation.Policy) {
+		return rpc.Errorf(rpc.CodeInvalid, "policy=%d has no ring: it is unknown or the cluster has too few nodes", creation.Policy)
+	}
+	bucket := &catalog.Bucket{
+		ID: t.ledger.LastBucket + 1, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
+		CreatedAt: t.command.ReferenceTime, StateSince: t.ledger.ClusterTime, Configurations: creation.Configurations,
+	}
+	if err := t.checkCatalogLimits(bucket); err != nil {
+		return err
+	}
+	t.ledger.LastBucket++
+	t.putBucket(bucket)
+	return nil
+}
+
+func (t *transaction) putBucket(bucket *catalog.Bucket) {
+	delta := t.editCatalog()
+	bucket.Revision = delta.Revision
+	delta.Buckets = append(delta.Buckets, bucket)
+	t.result.Bucket = bucket.ID
+}
+
+// setBucketState stores a copy of bucket in state.
+func (t *transaction) setBucketState(bucket *catalog.Bucket, state catalog.BucketState) {
+	updated := *bucket
+	updated.State, updated.StateSince, updated.PurgeAfter = state, t.ledger.ClusterTime, 0
+	if state == catalog.BucketPurging {
+		updated.PurgeAfter = t.ledger.ClusterTime + t.current.Settings.PurgeGrace.Milliseconds()
+	}
+	if updated.IsFinished() {
+		updated.Configurations = nil
+	}
+	delete(t.ledger.Purges, bucket.ID)
+	t.putBucket(&updated)
+	t.result.IsRestricting = state != catalog.BucketActive
+}
+
+func (s *State) getBucket(id catalog.BucketID) (*catalog.Bucket, error) {
+	bucket := s.current.FindBucket(id)
+	if bucket == nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "bucket_id=%d does not exist", id)
+	}
+	return bucket, nil
+}
+
+func (s *State) getBucketIfUnchanged(id catalog.BucketID, revision catalog.Revision, state catalog.BucketState) (*catalog.Bucket, error) {
+	bucket, err := s.getBucket(id)
+	if err == nil && (bucket.Revision != revision || bucket.State != state) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q has revision=%d state=%v, expected revision=%d state=%v", bucket.Name, bucket.Revision, bucket.State, revision, state)
+	}
+	return bucket, err
+}
+
+func (t *transaction) configureBucket(configuration *controlapi.BucketConfiguration) error {
+	bucket, err := t.getBucketIfUnchanged(configuration.Bucket, configuration.IfRevision, catalog.BucketActive)
+	if err != nil {
+		return err
+	}
+	updated := *bucket
+	updated.Configurations = maps.Collect(maps.All(bucket.Configurations))
+	if updated.Configurations[configuration.Name] = configuration.Document; len(configuration.Document) == 0 {
+		delete(updated.Configurations, configuration.Name)
+	}
+	t.putBucket(&updated)
+	t.result.IsRestricting = true
+	return cmp.Or(checkConfigurations(updated.Configurations), t.checkCatalogLimits(&updated))
+}
+
+func (t *transaction) transitionBucket(transition *controlapi.BucketTransition) error {
+	var requiredState catalog.BucketState
+	switch transition.State {
+	case catalog.BucketDeleting:
+		requiredState = catalog.BucketActive
+	case catalog.BucketActive, catalog.BucketDeleted:
+		requiredState = catalog.BucketDeleting
+	default:
+		return rpc.Errorf(rpc.CodeInvalid, "state=%v: expected active, deleting or deleted", transition.State)
+	}
+	bucket, err := t.getBucketIfUnchanged(transition.Bucket, transition.IfRevision, requiredState)
+	if err == nil {
+		t.setBucketState(bucket, transition.State)
+	}
+	return err
+}
+
+func (s *State) indexBuckets(buckets ...*catalog.Bucket) {
+	for _, bucket := range buckets {
+		if bucket.State == catalog.BucketDeleting {
+			s.deletingBuckets[bucket.ID] = true
+		} else {
+			delete(s.deletingBuckets, bucket.ID)
+		}
+	}
+}
+
+func (t *transaction) cancelAbandonedDeletions() {
+	for _, id := range slices.Sorted(maps.Keys(t.deletingBuckets)) {
+		if bucket := t.current.FindBucket(id); t.ledger.ClusterTime-bucket.StateSince >= DeletionTimeout.Milliseconds() {
+			t.setBucketState(bucket, catalog.BucketActive)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package state
+
+import (
+	"fmt"
+
+	"ringstore/internal/transport/rpc"
+)
+
+// extendChain gives the delta of the transaction its hashes, and the first cluster version if there is none.
+func (t *transaction) extendChain() {
+	if t.current.ClusterVersion == 0 {
+		t.delta.ClusterVersion = uint8(rpc.BaseClusterVersion)
+	}
+	previous := t.current.Hash()
+	// The time tells apart two histories that repeat a change. The hash 0 means none.
+	hash := max(1, computeDigest(previous, t.command.ReferenceTime, t.delta))
+	t.delta.Hashes = []uint64{hash}
+	if previous != 0 {
+		t.delta.Hashes = []uint64{previous, hash}
+	}
+}
+
+// CheckHistory returns an error once a node has shown a catalog that this state never had. The controllers have
+// then lost acknowledged changes, and would issue their IDs, epochs and incarnations again. Only a restore ends that.
+func (s *State) CheckHistory() error {
+	if s.ledger.ForkEvidence != "" {
+		return rpc.Errorf(rpc.CodeUnavailable, "the controllers have lost state and must be restored: %s", s.ledger.ForkEvidence)
+	}
+	return nil
+}
+
+func (t *transaction) recordFork(held *HeldCatalog) {
+	if node := t.current.FindNode(t.command.Node); !t.current.Contains(held.Revision, held.Hash) {
+		holder := fmt.Sprintf("node_id=%d", t.command.Node)
+		if node != nil {
+			holder = fmt.Sprintf("node=%q", node.Name)
+		}
+		t.ledger.ForkEvidence = fmt.Sprintf("%s holds a catalog revision=%d that is not in the history of controller_revision=%d",
+			holder, held.Revision, t.current.Revision)
+	}
+}
+
+func (t *transaction) activateVersion(version uint8) {
+	if rpc.ClusterVersion(version) > t.current.ClusterVersion {
+		t.editCatalog().ClusterVersion = version
+	}
+}
+
+// RaiseClusterTime makes cluster time at least clusterTime, which other processes have seen, before a restore.
+func (s *State) RaiseClusterTime(clusterTime int64) {
+	s.ledger.ClusterTime = max(s.ledger.ClusterTime, clusterTime)
+}

@@ -1,0 +1,47 @@
+package state
+
+import (
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/transport/rpc"
+)
+
+// maxUnrecordedSlew is the slew that accumulates before the catalog records it. So a slew costs one revision in
+// 50 s, and shortens a retention or grace period by less than this.
+const maxUnrecordedSlew = 5 * time.Second
+
+func (t *transaction) advanceClusterTime(tick *Tick) {
+	t.ledger.ClusterTime = max(t.ledger.ClusterTime, tick.ClusterTime)
+	if t.ledger.UnrecordedSlew = max(t.ledger.UnrecordedSlew+tick.Slew, 0); t.ledger.UnrecordedSlew >= maxUnrecordedSlew {
+		t.recordTimeGap(0)
+	}
+}
+
+func (t *transaction) stepClusterTime(step time.Duration) error {
+	if step < 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "step=%v is negative: cluster time never decreases", step)
+	}
+	size := max(0, min(step.Milliseconds(), t.command.ReferenceTime-t.ledger.ClusterTime))
+	t.ledger.ClusterTime += size
+	t.recordTimeGap(size)
+	return nil
+}
+
+// recordTimeGap takes the last stepSize milliseconds of cluster time, and the unrecorded slew, out of every
+// retention and grace period. Its revision also answers the held polls, whose replies carry the new time.
+func (t *transaction) recordTimeGap(stepSize int64) {
+	delta, size := t.editCatalog(), stepSize+t.ledger.UnrecordedSlew.Milliseconds()
+	if size == 0 {
+		return
+	}
+	gap := catalog.TimeGap{Start: t.ledger.ClusterTime - size, End: t.ledger.ClusterTime}
+	delta.TimeGaps, t.ledger.UnrecordedSlew = t.current.TimeGaps.WithGap(gap), 0
+	for bucket := range t.current.AllBucketsByName() {
+		if bucket.State == catalog.BucketPurging && bucket.PurgeAfter > max(gap.Start, bucket.StateSince) {
+			extended := *bucket
+			extended.PurgeAfter += size
+			t.putBucket(&extended)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+)
+
+//go:generate go tool msgp -file command.go -io=false -tests=false
+//msgp:vartuple TenantObjectCount
+
+const commandFormatVersion = 2
+
+// Command is one entry of the replicated log. It holds at most one operation, with every clock
+// reading and random value that the operation needs.
+type Command struct {
+	// ID, unless it is zero, makes a repetition return the first Result.
+	ID controlapi.RequestID
+	// Term is the Raft term in which the leader decided on the command, or 0 for any term.
+	Term uint64
+	// Node is the calling node, or the node of the calling daemon.
+	Node ring.NodeID
+	// Administrator is the caller of Administer, in the form ROLE-ID.
+	Administrator string `msg:",omitempty"`
+	// ReferenceTime is in Unix milliseconds.
+	ReferenceTime int64
+
+	Initialize   *Initialization            `msg:",omitempty"`
+	Administer   *controlapi.AdminChange    `msg:",omitempty"`
+	AdmitNode    *controlapi.NodeAdmission  `msg:",omitempty"`
+	ChangeBucket *controlapi.BucketChange   `msg:",omitempty"`
+	Start        *Start                     `msg:",omitempty"`
+	Confirm      *controlapi.ConfirmRequest `msg:",omitempty"`
+	Report       *Report                    `msg:",omitempty"`
+	Surveys      []controlapi.SurveyReport  `msg:",omitempty"`
+	AcquireLease *controlapi.LeaseRequest   `msg:",omitempty"`
+	Permit       *controlapi.PermitRequest  `msg:",omitempty"`
+	Tick         *Tick                      `msg:",omitempty"`
+	Epoch        *EpochChange               `msg:",omitempty"`
+	// Fork is the catalog of Node, which the leader has not found in its history.
+	Fork *HeldCatalog `msg:",omitempty"`
+	// ActivateVersion is an rpc.ClusterVersion that all processes support.
+	ActivateVersion uint8 `msg:",omitempty"`
+	// ComputeDigest makes each controller hash its state. It is not for State.Apply.
+	ComputeDigest bool `msg:",omitempty"`
+	// Restore holds an encoded State, which replaces one that is not initialized.
+	Restore []byte `msg:",omitempty"`
+}
+
+// HeldCatalog identifies the catalog that a process holds.
+type HeldCatalog struct {
+	Revision catalog.Revision
+	Hash     uint64
+}
+
+// Initialization creates the catalog.
+type Initialization struct {
+	Spec       controlapi.ClusterSpec
+	ClusterID  string
+	HashSecret [2]uint64
+}
+
+// Start issues incarnations.
+type Start struct {
+	// Found holds the positions on the disks.
+	Found []controlapi.DevicePosition
+	// Observed holds reported positions, of any devices, that no Tick may have recorded yet.
+	Observed []controlapi.DevicePosition
+	// Known, Stopped and Damaged are those of the controlapi.StartRequest.
+	Known            []catalog.Incarnation
+	Stopped, Damaged []ring.DeviceID
+}
+
+// Report is the part of a controlapi.Report that is replicated.
+type Report struct {
+	FinishedRebuilds    []controlapi.PartitionEpoch
+	Drained             []controlapi.DrainReport
+	Purged              []controlapi.PurgeReport
+	HasObjectCounts     bool
+	ObjectCounts        []TenantObjectCount
+	RefusedRemovalCount uint32
+}
+
+// TenantObjectCount is the number of objects of one tenant that one node has counted.
+type TenantObjectCount struct {
+	Tenant           catalog.TenantID
+	Count, ByteCount int64
+}
+
+// Tick records what the leader has observed since the previous Tick.
+type Tick struct {
+	// ClusterTime is in Unix milliseconds. A value below the current one is ignored.
+	ClusterTime int64
+	// Slew is the amount by which ClusterTime has gained on the leader's monotonic clock. It may be negative.
+	Slew      time.Duration
+	Positions []controlapi.DevicePosition `msg:",omitempty"`
+	DownNodes []ring.NodeID               `msg:",omitempty"`
+	UpNodes   []ring.NodeID               `msg:",omitempty"`
+	// UnreachableNodes send heartbeats, but answer no probe of their peers.
+	UnreachableNodes []ring.NodeID      `msg:",omitempty"`
+	OfflineDevices   []ring.DeviceID    `msg:",omitempty"`
+	OnlineDevices    []ring.DeviceID    `msg:",omitempty"`
+	ExpiredLeases    []controlapi.Lease `msg:",omitempty"`
+	// OverdueDevices have been down for node-out-after by the leader's monotonic clock, which also runs
+	// while wrong wall clocks stop cluster time.
+	OverdueDevices []ring.DeviceID `msg:",omitempty"`
+}
+
+// EpochChange is one batch of ring changes.
+type EpochChange struct {
+	// Epoch must directly follow the current ring epoch.
+	Epoch       ring.Epoch
+	NewRings    []*ring.Ring
+	RingChanges []catalog.RingChanges
+}
+
+// Encode returns a format version byte followed by the MessagePack form of c.
+func (c *Command) Encode() ([]byte, error) { return c.MarshalMsg([]byte{commandFormatVersion}) }
+
+// DecodeCommand is the inverse of Command.Encode.
+func DecodeCommand(encoded []byte) (*Command, error) {
+	if len(encoded) == 0 {
+		return nil, errors.New("decode command: the input is empty")
+	}
+	if encoded[0] != commandFormatVersion {
+		return nil, fmt.Errorf("decode command: unknown format_version=%d", encoded[0])
+	}
+	command := new(Command)
+	_, err := command.UnmarshalMsg(encoded[1:])
+	return command, err
+}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// admitNode is idempotent until the node first starts, so a host can repeat a join whose reply was lost.
+func (t *transaction) admitNode(admission *controlapi.NodeAdmission) error {
+	spec := admission.Node
+	spec.ID = 0
+	if !t.IsInitialized() {
+		if admission.IsExisting {
+			return ErrNotInitialized
+		}
+		return t.addPendingNode(spec)
+	}
+	node := t.current.FindNodeByName(spec.Name)
+	switch isMember := node != nil && !node.IsRevoked; {
+	case admission.IsExisting && !isMember:
+		return rpc.Errorf(rpc.CodeNotFound, "node=%.140q does not exist or is revoked", spec.Name)
+	case admission.IsExisting:
+		if err := t.checkSameNode(node, spec); err != nil {
+			return err
+		}
+	case !isMember || t.checkSameNode(node, spec) != nil || slices.ContainsFunc(t.current.ListNodeDevices(node.ID), hasStartedOrLeft):
+		if admission.IsRepeated && node != nil {
+			return rpc.Errorf(rpc.CodeConflict, "node=%q has already joined with this token", node.Name)
+		}
+		if err := t.changeMembership(&controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{spec}}); err != nil {
+			return err
+		}
+		node = t.delta.Nodes[0]
+	}
+	t.result.Node = node.ID
+	return nil
+}
+
+func hasStartedOrLeft(device *catalog.Device) bool { return device.Incarnation > 0 || device.IsRemoved }
+
+// checkSameNode returns an error unless a configuration file with spec would work for node.
+func (s *State) checkSameNode(node *catalog.Node, spec controlapi.NodeSpec) error {
+	if node.Address != spec.Address {
+		return rpc.Errorf(rpc.CodeConflict, "node=%q has address=%q, not %.140q; run `ringstore node set-address` to change it", node.Name, node.Address, spec.Address)
+	}
+	for _, device := range spec.Devices {
+		if s.current.FindDeviceByName(node.ID, device.Name) == nil {
+			return rpc.Errorf(rpc.CodeConflict, "node=%q has no device=%.140q", node.Name, device.Name)
+		}
+	}
+	return nil
+}
+
+// addPendingNode reserves an ID for a node that the initialization will add.
+func (t *transaction) addPendingNode(spec controlapi.NodeSpec) error {
+	if err := t.newMembershipEditor().addNode(spec); err != nil {
+		return err
+	}
+	pending := t.ledger.PendingNodes
+	index := slices.IndexFunc(pending, func(other controlapi.NodeSpec) bool { return other.Name == spec.Name || other.Address == spec.Address })
+	if index < 0 {
+		index, pending = len(pending), append(pending, spec)
+	} else if other := pending[index]; other.Name != spec.Name || other.Address != spec.Address {
+		return rpc.Errorf(rpc.CodeConflict, "node=%q has already joined with address=%q", other.Name, other.Address)
+	}
+	spec.ID = ring.NodeID(index + 1)
+	pending[index], t.ledger.PendingNodes, t.result.Node = spec, pending, spec.ID
+	return nil
+}
+
+func (e *membershipEditor) setRevoked(id ring.NodeID, isRevoked bool) {
+	if node := *e.Nodes[id]; node.IsRevoked != isRevoked {
+		node.IsRevoked = isRevoked
+		e.Nodes[id] = &node
+	}
+}
+
+func (e *membershipEditor) revokeNode(name string) error {
+	return e.updateDevices(controlapi.DeviceSelector{Node: name}, func(device *catalog.Device) {
+		device.IsRemoved = true
+		e.setRevoked(device.Node, true)
+	})
+}
+
+// revokeRetiredNodes revokes each node that has been removed, on no list, and drained or down for the
+// setting revoke-after. The delay lets a node that was only restarting finish its drain.
+func (t *transaction) revokeRetiredNodes(e *membershipEditor) {
+	isNeeded := make([]bool, len(e.Nodes))
+	for device := range e.AllDevices() {
+		if !device.IsRemoved || t.placementCounts[device.ID] > 0 || !device.IsDrained && !e.IsDeviceDown(device.ID) {
+			isNeeded[device.Node] = true
+		}
+	}
+	for node := range e.AllNodes() {
+		switch retiredAt, isRetired := t.ledger.RetirementTimes[node.ID]; {
+		case isNeeded[node.ID] || node.IsRevoked:
+			delete(t.ledger.RetirementTimes, node.ID)
+		case !isRetired:
+			t.ledger.RetirementTimes[node.ID] = e.clusterTime
+		case e.clusterTime-retiredAt >= e.Settings.RevokeAfter.Milliseconds():
+			e.setRevoked(node.ID, true)
+		}
+	}
+}

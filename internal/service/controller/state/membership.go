@@ -1,0 +1,236 @@
+package state
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+const maxAddressLength = 300
+
+// membershipEditor changes a private copy of a Map's nodes and devices, so that each step of a
+// change sees the steps before it.
+type membershipEditor struct {
+	catalog.Map
+	clusterTime int64
+}
+
+func (s *State) newMembershipEditor() *membershipEditor {
+	e := &membershipEditor{*s.current, s.ledger.ClusterTime}
+	e.Nodes, e.Devices = slices.Clone(e.Nodes), slices.Clone(e.Devices)
+	return e
+}
+
+// PreviewMembership returns the catalog with the nodes and devices that change would give it.
+func (s *State) PreviewMembership(change *controlapi.MembershipChange) (*catalog.Map, error) {
+	e := s.newMembershipEditor()
+	// Each step leaves the editor consistent after an error, so the first error can be selected last.
+	err := cmp.Or(
+		applyEach(change.Remove, e.removeDevices),
+		applyEach(change.AddNodes, e.addNode),
+		applyEach(change.AddDevices, e.addDeviceToNode),
+		applyEach(change.Reweight, e.reweightDevices),
+		applyEach(change.Readdress, e.readdressNode),
+		applyEach(change.Rezone, e.rezoneNode),
+		applyEach(change.Approve, e.approveNode),
+		applyEach(change.Revoke, e.revokeNode),
+		e.checkNodeCount(),
+	)
+	if err != nil {
+		return nil, err
+	}
+	return &e.Map, nil
+}
+
+func applyEach[T any](values []T, apply func(T) error) error {
+	for _, value := range values {
+		if err := apply(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) changeMembership(change *controlapi.MembershipChange) error {
+	edited, err := t.PreviewMembership(change)
+	if err != nil {
+		return err
+	}
+	delta := t.editCatalog()
+	delta.Nodes, delta.Devices = listReplaced(t.current.Nodes, edited.Nodes), listReplaced(t.current.Devices, edited.Devices)
+	return t.resumeMoves()
+}
+
+// listReplaced returns the entities of edited that original does not share.
+func listReplaced[T any](original, edited []*T) (replaced []*T) {
+	for id, entity := range edited {
+		if entity != nil && (id >= len(original) || entity != original[id]) {
+			replaced = append(replaced, entity)
+		}
+	}
+	return replaced
+}
+
+func (e *membershipEditor) getNode(name string) (*catalog.Node, error) {
+	node := e.FindNodeByName(name)
+	if node == nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "node=%.140q does not exist", name)
+	}
+	return node, nil
+}
+
+// updateDevices calls update on a copy of each selected device whose name has not been reused.
+func (e *membershipEditor) updateDevices(selector controlapi.DeviceSelector, update func(*catalog.Device)) error {
+	node, err := e.getNode(selector.Node)
+	if err != nil {
+		return err
+	}
+	err = rpc.Errorf(rpc.CodeNotFound, "node=%q has no device=%.140q", selector.Node, selector.Device)
+	for _, device := range e.ListNodeDevices(node.ID) {
+		if device == e.FindDeviceByName(node.ID, cmp.Or(selector.Device, device.Name)) {
+			e.Devices[device.ID], err = new(*device), nil
+			update(e.Devices[device.ID])
+		}
+	}
+	return err
+}
+
+func (e *membershipEditor) removeDevices(selector controlapi.DeviceSelector) error {
+	return e.updateDevices(selector, func(device *catalog.Device) { device.IsRemoved = true })
+}
+
+func (e *membershipEditor) reweightDevices(change controlapi.DeviceWeight) error {
+	node, err := e.getNode(change.Selector.Node)
+	if err != nil {
+		return err
+	}
+	isNodeRemoved := e.isRemoved(node)
+	return e.updateDevices(change.Selector, func(device *catalog.Device) {
+		e.setRevoked(device.Node, false)
+		// A change to a whole node does not bring back a device that was retired by itself, or that is detached.
+		if change.Selector.Device == "" && device.IsRemoved && (!isNodeRemoved || device.IsOffline) {
+			return
+		}
+		device.Weight, device.IsRemoved = change.Weight, false
+		device.IsDrained = device.IsDrained && !device.IsAssignable()
+	})
+}
+
+func (e *membershipEditor) isRemoved(node *catalog.Node) bool {
+	return !slices.ContainsFunc(e.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsRemoved })
+}
+
+func (e *membershipEditor) checkAddress(id ring.NodeID, address string) error {
+	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" || len(address) > maxAddressLength {
+		return rpc.Errorf(rpc.CodeInvalid, "address=%.140q: expected HOST:PORT", address)
+	}
+	for node := range e.AllNodes() {
+		if node.Address == address && node.ID != id && !e.isRemoved(node) {
+			return rpc.Errorf(rpc.CodeConflict, "address=%q belongs to node=%q", address, node.Name)
+		}
+	}
+	return nil
+}
+
+func (e *membershipEditor) addNode(spec controlapi.NodeSpec) error {
+	id := cmp.Or(spec.ID, ring.NodeID(max(1, len(e.Nodes))))
+	if err := cmp.Or(checkName("node", spec.Name), checkName("zone", cmp.Or(spec.Zone, "default"))); err != nil {
+		return err
+	}
+	switch holder := e.FindNodeByName(spec.Name); {
+	case id > catalog.MaxMemberID:
+		return rpc.Errorf(rpc.CodeInvalid, "node_id=%d exceeds %d", id, catalog.MaxMemberID)
+	case len(spec.Devices) == 0:
+		return rpc.Errorf(rpc.CodeInvalid, "node=%q has no device", spec.Name)
+	case holder != nil && !e.isRemoved(holder):
+		return rpc.Errorf(rpc.CodeConflict, "node=%q already exists", spec.Name)
+	case e.FindNode(id) != nil:
+		return rpc.Errorf(rpc.CodeConflict, "node_id=%d was issued to node=%q", id, e.Nodes[id].Name)
+	}
+	if err := e.checkAddress(id, spec.Address); err != nil {
+		return err
+	}
+	e.Nodes = append(e.Nodes, make([]*catalog.Node, max(0, int(id)+1-len(e.Nodes)))...)
+	e.Nodes[id] = &catalog.Node{ID: id, Name: spec.Name, Zone: spec.Zone, Address: spec.Address, IsDown: true, DownSince: e.clusterTime}
+	return applyEach(spec.Devices, func(device controlapi.DeviceSpec) error { return e.addDevice(e.Nodes[id], device, spec.AwaitsApproval) })
+}
+
+func (e *membershipEditor) addDeviceToNode(addition controlapi.DeviceWeight) error {
+	node, err := e.getNode(addition.Selector.Node)
+	if err != nil {
+		return err
+	}
+	if node.IsRevoked {
+		return rpc.Errorf(rpc.CodeConflict, "node=%q is revoked", node.Name)
+	}
+	spec := controlapi.DeviceSpec{Name: addition.Selector.Device, Weight: addition.Weight}
+	return e.addDevice(node, spec, slices.ContainsFunc(e.ListNodeDevices(node.ID), awaitsApproval))
+}
+
+func (e *membershipEditor) addDevice(node *catalog.Node, spec controlapi.DeviceSpec, awaitsApproval bool) error {
+	if err := checkName("device", spec.Name); err != nil {
+		return err
+	}
+	if holder := e.FindDeviceByName(node.ID, spec.Name); holder != nil && !holder.IsRemoved {
+		return rpc.Errorf(rpc.CodeConflict, "node=%q already has device=%q", node.Name, spec.Name)
+	}
+	if len(e.Devices) == 0 {
+		e.Devices = append(e.Devices, nil)
+	}
+	if len(e.Devices) > catalog.MaxMemberID {
+		return rpc.Errorf(rpc.CodeConflict, "all %d device IDs have been issued", catalog.MaxMemberID)
+	}
+	e.Devices = append(e.Devices, &catalog.Device{
+		ID: ring.DeviceID(len(e.Devices)), Node: node.ID, Name: spec.Name, Weight: spec.Weight, AwaitsApproval: awaitsApproval,
+	})
+	return nil
+}
+
+func (e *membershipEditor) readdressNode(change controlapi.NodeAddress) error {
+	node, err := e.getNode(change.Node)
+	if err != nil {
+		return err
+	}
+	e.Nodes[node.ID] = new(*node)
+	e.Nodes[node.ID].Address = change.Address
+	return e.checkAddress(node.ID, change.Address)
+}
+
+func (e *membershipEditor) rezoneNode(change controlapi.NodeZone) error {
+	node, err := e.getNode(change.Node)
+	if err != nil {
+		return err
+	}
+	e.Nodes[node.ID] = new(*node)
+	e.Nodes[node.ID].Zone = change.Zone
+	return checkName("zone", change.Zone)
+}
+
+func awaitsApproval(device *catalog.Device) bool { return device.AwaitsApproval && !device.IsRemoved }
+
+func (e *membershipEditor) approveNode(name string) error {
+	return e.updateDevices(controlapi.DeviceSelector{Node: name}, func(device *catalog.Device) {
+		device.AwaitsApproval = false
+		device.IsDrained = device.IsDrained && !device.IsAssignable()
+	})
+}
+
+func (e *membershipEditor) checkNodeCount() error {
+	nodes := map[ring.NodeID]bool{}
+	for device := range e.AllDevices() {
+		if device.IsInService() {
+			nodes[device.Node] = true
+		}
+	}
+	for policy := range ring.Policy(ring.PolicyCount) {
+		if e.HasRing(policy) && len(nodes) < policy.MinListLength() {
+			return rpc.Errorf(rpc.CodeConflict, "the change leaves node_count=%d, but policy=%v needs %d", len(nodes), policy, policy.MinListLength())
+		}
+	}
+	return nil
+}

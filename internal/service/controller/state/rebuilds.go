@@ -1,0 +1,59 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// orderRebuild gives each partition a new placement epoch with the same lists. The disks that knew the highest ballot
+// may all be lost or omitted, so only a new epoch puts later writes above the records of a voter that returns.
+func (t *transaction) orderRebuild(request *controlapi.RebuildRequest) error {
+	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > maxReasonLength {
+		return rpc.Errorf(rpc.CodeInvalid, "a rebuild order needs a reason of 1 to %d bytes", maxReasonLength)
+	}
+	if count := len(request.Partitions); count < 1 || count > controlapi.MaxRebuildPartitionCount {
+		return rpc.Errorf(rpc.CodeInvalid, "partition_count=%d is outside [1, %d]", count, controlapi.MaxRebuildPartitionCount)
+	}
+	requested := slices.SortedFunc(slices.Values(request.Partitions), func(a, b controlapi.PartitionEpoch) int {
+		return cmp.Compare(a.Partition, b.Partition)
+	})
+	delta := t.editCatalog()
+	delta.Epoch = t.current.Epoch + 1
+	var changes [ring.PolicyCount][]ring.Change
+	for index, entry := range requested {
+		placement, err := t.getPlacement(entry.Partition)
+		switch {
+		case err != nil:
+			return err
+		case index > 0 && entry.Partition == requested[index-1].Partition:
+			return rpc.Errorf(rpc.CodeInvalid, "partition=%v is listed twice", entry.Partition)
+		case placement.Epoch != entry.Epoch:
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v has placement_epoch=%d, not %d",
+				entry.Partition, placement.Epoch, entry.Epoch)
+		}
+		if open := t.current.FindRebuildOrder(placement); open != nil {
+			replaced := *open
+			replaced.IsFinished = true
+			delta.RebuildOrders = append(delta.RebuildOrders, &replaced)
+		}
+		delta.RebuildOrders = append(delta.RebuildOrders, &catalog.RebuildOrder{
+			Revision: delta.Revision, Partition: entry.Partition, Epoch: delta.Epoch,
+			OrderedAt: t.ledger.ClusterTime, Reason: request.Reason,
+		})
+		policy := entry.Partition.Policy()
+		unchanged := ring.Change{Index: entry.Partition.Index(), Current: placement.Current, Next: placement.Next}
+		changes[policy] = append(changes[policy], unchanged)
+	}
+	for policy, policyChanges := range changes {
+		if policyChanges != nil {
+			delta.RingChanges = append(delta.RingChanges, catalog.RingChanges{Policy: ring.Policy(policy), Changes: policyChanges})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+// The amounts by which a restore raises the counters, past values that the lost controllers may
+// have issued although no node reports them.
+const (
+	revisionGap    = 1 << 20
+	epochGap       = 1 << 10
+	entityIDGap    = 1 << 16
+	incarnationGap = 1 << 10
+	// leaseTokenShift derives the lease counter from the revision, which also exceeds the tokens
+	// issued after an earlier restore of the same backup.
+	leaseTokenShift = 20
+)
+
+// PrepareRestore returns the Command.Restore for a backup and the newest catalog that a node holds,
+// or that of the backup. It changes backup.
+func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
+	snapshot, ledger := newest.Snapshot(), &backup.ledger
+	snapshot.Revision += revisionGap
+	snapshot.Epoch += epochGap
+	snapshot.Hashes = nil
+	snapshot.AreRemovalsPaused = new(true)
+	restored, err := catalog.NewMapFromSnapshot(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	backup.current = restored
+
+	for _, tenant := range snapshot.Tenants {
+		ledger.LastTenant = max(ledger.LastTenant, tenant.ID)
+	}
+	for _, bucket := range snapshot.Buckets {
+		ledger.LastBucket, ledger.ClusterTime = max(ledger.LastBucket, bucket.ID), max(ledger.ClusterTime, bucket.StateSince)
+	}
+	backup.RaiseClusterTime(restored.GetLatestGapTime())
+	for _, device := range snapshot.Devices {
+		ledger.IncarnationFloor = max(ledger.IncarnationFloor, device.Incarnation)
+		ledger.UnlistedEpochs[device.ID] = restored.Epoch
+		// An incarnation that is newer than the backup may have voted.
+		backup.recordPositions([]controlapi.DevicePosition{{Device: device.ID, Position: controlapi.Position{Incarnation: device.Incarnation}}})
+	}
+	ledger.LastTenant += entityIDGap
+	ledger.LastBucket += entityIDGap
+	ledger.IncarnationFloor += incarnationGap
+	ledger.LastLeaseToken = max(ledger.LastLeaseToken, uint64(restored.Revision)<<leaseTokenShift)
+	ledger.CachedResults, ledger.ForkEvidence = nil, ""
+	// A survey of the backup may have been refuted since.
+	ledger.Surveys = SurveyTable{}
+	clear(ledger.Leases)
+	clear(ledger.Purges)
+	ledger.revokeAllowances()
+	return backup.Snapshot().Encode(), nil
+}
+
+func (t *transaction) restore(encoded []byte) error {
+	if t.IsInitialized() {
+		return ErrInitialized
+	}
+	restored, err := Decode(encoded)
+	if err != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "restore: %v", err)
+	}
+	*t.State = *restored
+	// The new revision starts a chain that no other restore of this backup shares.
+	t.editCatalog()
+	if t.current.ClusterVersion == 0 {
+		t.migrateFormat1()
+	}
+	return nil
+}

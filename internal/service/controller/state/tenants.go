@@ -1,0 +1,125 @@
+package state
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	minSecretLength = 8
+	maxSecretLength = 128
+)
+
+// copyTenant returns a copy that the caller may change.
+func (s *State) copyTenant(id catalog.TenantID) (*catalog.Tenant, error) {
+	tenant := s.current.FindTenant(id)
+	if tenant == nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "tenant_id=%d does not exist", id)
+	}
+	return new(*tenant), nil
+}
+
+func (s *State) checkTenantIsActive(id catalog.TenantID) error {
+	tenant, err := s.copyTenant(id)
+	if err == nil && tenant.IsPurging {
+		return rpc.Errorf(rpc.CodeConflict, "tenant=%q is being purged", tenant.Name)
+	}
+	return err
+}
+
+// restrictTenant stores tenant at a revision that voids the requests authorized before it.
+func (t *transaction) restrictTenant(tenant *catalog.Tenant) {
+	delta := t.editCatalog()
+	tenant.Revision = delta.Revision
+	delta.Tenants = append(delta.Tenants, tenant)
+	t.result.IsRestricting = true
+}
+
+func (t *transaction) createTenant(creation *controlapi.TenantCreation) error {
+	if err := checkName("tenant", creation.Name); err != nil {
+		return err
+	}
+	if t.current.FindTenantByName(creation.Name) != nil {
+		return rpc.Errorf(rpc.CodeConflict, "tenant=%q already exists", creation.Name)
+	}
+	accessKey := creation.AccessKey
+	accessKey.Tenant, accessKey.IsRoot = t.ledger.LastTenant+1, true
+	if err := t.addAccessKey(&accessKey); err != nil {
+		return err
+	}
+	t.ledger.LastTenant = accessKey.Tenant
+	t.delta.Tenants = []*catalog.Tenant{{ID: accessKey.Tenant, Name: creation.Name, Revision: t.delta.Revision, CreationRevision: t.delta.Revision}}
+	return nil
+}
+
+func (t *transaction) createAccessKey(accessKey *catalog.AccessKey) error {
+	if err := t.checkTenantIsActive(accessKey.Tenant); err != nil {
+		return err
+	}
+	return t.addAccessKey(accessKey)
+}
+
+func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
+	if err := checkName("access_key", accessKey.ID); err != nil {
+		return err
+	}
+	if len(accessKey.Secret) < minSecretLength || len(accessKey.Secret) > maxSecretLength {
+		return rpc.Errorf(rpc.CodeInvalid, "secret_length=%d is not between %d and %d", len(accessKey.Secret), minSecretLength, maxSecretLength)
+	}
+	if t.current.FindAccessKey(accessKey.ID) != nil {
+		return rpc.Errorf(rpc.CodeConflict, "access_key=%q already exists", accessKey.ID)
+	}
+	if err := accessKey.CheckScope(); err != nil {
+		return err
+	}
+	for _, id := range accessKey.Buckets {
+		if bucket := t.current.FindBucket(id); bucket == nil || bucket.Tenant != accessKey.Tenant {
+			return rpc.Errorf(rpc.CodeNotFound, "tenant_id=%d has no bucket_id=%d", accessKey.Tenant, id)
+		}
+	}
+	t.editCatalog().AccessKeys = []*catalog.AccessKey{accessKey}
+	t.result.Tenant = accessKey.Tenant
+	return nil
+}
+
+func (t *transaction) revokeAccessKey(id string) error {
+	accessKey := t.current.FindAccessKey(id)
+	if accessKey == nil && t.ledger.RevokedKeys[id] {
+		// The caller may not have learned that the first revocation is in force.
+		t.result.IsRestricting = true
+		return nil
+	}
+	if accessKey == nil {
+		return rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
+	}
+	t.ledger.RevokedKeys[id] = true
+	t.editCatalog().RevokedAccessKeys = []string{id}
+	t.restrictTenant(new(*t.current.FindTenant(accessKey.Tenant)))
+	return nil
+}
+
+func (t *transaction) setQuota(change *controlapi.QuotaChange) error {
+	if err := checkSelector(change.Bucket, change.Tenant); err != nil {
+		return err
+	}
+	if quota := change.Quota; quota.MaxByteCount < 0 || quota.MaxObjectCount < 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "quota with max_byte_count=%d max_object_count=%d is negative", quota.MaxByteCount, quota.MaxObjectCount)
+	}
+	if change.Tenant != 0 {
+		tenant, err := t.copyTenant(change.Tenant)
+		if err == nil {
+			tenant.Quota = change.Quota
+			t.restrictTenant(tenant)
+		}
+		return err
+	}
+	bucket, err := t.getBucket(change.Bucket)
+	if err == nil {
+		updated := *bucket
+		updated.Quota = change.Quota
+		t.putBucket(&updated)
+		t.result.IsRestricting = true
+	}
+	return err
+}

@@ -1,0 +1,199 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	raftCallTimeout       = 10 * time.Second
+	replicationRetryDelay = 100 * time.Millisecond
+)
+
+var errNotVoter = errors.New("the controller has not caught up since it started")
+
+// formatServerID returns both the Raft ID and the Raft address of a controller. Network addresses
+// come from the configuration file, so that the Raft membership never changes.
+func formatServerID(id uint32) raft.ServerID { return raft.ServerID(strconv.Itoa(int(id))) }
+
+// parseServerID returns 0 for the empty ID.
+func parseServerID(text string) uint32 {
+	id, _ := strconv.ParseUint(text, 10, 32)
+	return uint32(id)
+}
+
+// gate limits the Raft messages that a controller takes part in. The zero value admits none.
+type gate struct {
+	// minTerm, unless it is 0, is a term that the controller may have seen and voted in before it
+	// started. It accepts entries from that term on, and votes only in later ones.
+	minTerm uint64
+	mayVote bool
+	// minLog is the least log of a candidate, the controller itself included.
+	minLog logPosition
+}
+
+func (g *gate) permitsCandidate(lastTerm, lastIndex uint64) bool {
+	return g.mayVote && (logPosition{lastTerm, lastIndex}).compare(g.minLog) >= 0
+}
+
+func (g *gate) permitsVote(request *raft.RequestVoteRequest) bool {
+	return request.Term > g.minTerm && g.permitsCandidate(request.LastLogTerm, request.LastLogIndex)
+}
+
+// gatedTransport carries Raft over the endpoint's mutual TLS streams, and applies a gate in both directions.
+type gatedTransport struct {
+	*raft.NetworkTransport
+	lifetime context.Context
+	gate     atomic.Pointer[gate]
+	owner    atomic.Pointer[raft.Raft]
+	admitted chan raft.RPC
+}
+
+func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64,
+	logger hclog.Logger) *gatedTransport {
+	t := &gatedTransport{lifetime: ctx, admitted: make(chan raft.RPC)}
+	t.gate.Store(new(gate))
+	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: &streamLayer{Listener: endpoint.ListenStreams(address), lifetime: ctx, endpoint: endpoint, getGroupID: getGroupID},
+		Logger: logger, MaxPool: 3, MaxRPCsInFlight: 1, Timeout: raftCallTimeout,
+	})
+	go t.forwardCalls()
+	return t
+}
+
+func (t *gatedTransport) forwardCalls() {
+	for t.lifetime.Err() == nil {
+		select {
+		case call := <-t.NetworkTransport.Consumer():
+			if t.admitCall(call) {
+				select {
+				case t.admitted <- call:
+				case <-t.lifetime.Done():
+				}
+			}
+		case <-t.lifetime.Done():
+		}
+	}
+}
+
+// admitCall answers call itself if it returns false.
+func (t *gatedTransport) admitCall(call raft.RPC) (isAdmitted bool) {
+	g := t.gate.Load()
+	switch request := call.Command.(type) {
+	case *raft.AppendEntriesRequest:
+		if request.Term < g.minTerm {
+			call.Respond(&raft.AppendEntriesResponse{Term: g.minTerm}, nil)
+			return false
+		}
+		isAdmitted = g.minTerm > 0
+	case *raft.InstallSnapshotRequest:
+		isAdmitted = g.minTerm > 0 && request.Term >= g.minTerm
+	case *raft.RequestPreVoteRequest:
+		isAdmitted = g.permitsCandidate(request.LastLogTerm, request.LastLogIndex)
+	case *raft.TimeoutNowRequest:
+		isAdmitted = g.mayVote
+	case *raft.RequestVoteRequest:
+		isAdmitted = g.permitsVote(request)
+	}
+	if !isAdmitted {
+		call.Respond(nil, errNotVoter)
+	}
+	return isAdmitted
+}
+
+// Consumer implements raft.Transport.
+func (t *gatedTransport) Consumer() <-chan raft.RPC { return t.admitted }
+
+// SetHeartbeatHandler implements raft.Transport.
+func (t *gatedTransport) SetHeartbeatHandler(handle func(raft.RPC)) {
+	t.NetworkTransport.SetHeartbeatHandler(func(call raft.RPC) {
+		if t.admitCall(call) {
+			handle(call)
+		}
+	})
+}
+
+// RequestPreVote implements raft.WithPreVote.
+func (t *gatedTransport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+	if !t.gate.Load().permitsCandidate(request.LastLogTerm, request.LastLogIndex) {
+		return errNotVoter
+	}
+	return t.NetworkTransport.RequestPreVote(id, target, request, response)
+}
+
+// RequestVote implements raft.Transport.
+func (t *gatedTransport) RequestVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
+	if !t.gate.Load().permitsVote(request) {
+		return errNotVoter
+	}
+	return t.NetworkTransport.RequestVote(id, target, request, response)
+}
+
+// AppendEntries implements raft.Transport. It retries while the sender leads, because Raft's own
+// backoff grows to 10 s, for which a restarted controller would stay without a vote.
+func (t *gatedTransport) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	for {
+		err := t.NetworkTransport.AppendEntries(id, target, request, response)
+		owner := t.owner.Load()
+		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term || !sched.SleepContext(t.lifetime, replicationRetryDelay) {
+			return err
+		}
+	}
+}
+
+type streamLayer struct {
+	net.Listener
+	lifetime   context.Context
+	endpoint   *rpc.Endpoint
+	getGroupID func() uint64
+}
+
+// Dial implements raft.StreamLayer.
+func (s *streamLayer) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(s.lifetime, timeout)
+	defer cancel()
+	connection, err := s.endpoint.DialStream(ctx, controlapi.ControllerPeer(parseServerID(string(address))))
+	if err != nil {
+		return nil, err
+	}
+	if err := announceGroup(connection, s.getGroupID()); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return s.closeAtShutdown(connection), nil
+}
+
+// Accept implements net.Listener.
+func (s *streamLayer) Accept() (net.Conn, error) {
+	connection, err := s.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return s.closeAtShutdown(newCheckedStream(connection, s.getGroupID)), nil
+}
+
+// closeAtShutdown keeps a call to a paused controller from delaying Raft's shutdown.
+func (s *streamLayer) closeAtShutdown(connection net.Conn) net.Conn {
+	return &stream{Conn: connection, unregister: context.AfterFunc(s.lifetime, func() { _ = connection.Close() })}
+}
+
+type stream struct {
+	net.Conn
+	unregister func() bool
+}
+
+// Close implements net.Conn.
+func (s *stream) Close() error {
+	s.unregister()
+	return s.Conn.Close()
+}

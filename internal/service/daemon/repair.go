@@ -1,0 +1,118 @@
+package daemon
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/register"
+)
+
+// inspectionCost is the number of bytes that the throttle charges for the survey of one object.
+const inspectionCost = 4 << 10
+
+// repairRole is the replicator for the hot policy, and the reconstructor for the cold one.
+type repairRole struct {
+	*Daemon
+	policy     ring.Policy
+	node       repair.Client
+	backlog    *backlog
+	placements ring.PlacementCache
+}
+
+func newRepairJobs(d *Daemon, policy ring.Policy) []job {
+	node := repair.Client{Environment: d.environment, Node: d.options.Node}
+	role := &repairRole{Daemon: d, policy: policy, node: node, backlog: newBacklog(node, policy)}
+	return []job{
+		{"changes", time.Second, (&changesJob{repairRole: role}).runPass},
+		{"scans", time.Second, (&scansJob{repairRole: role}).runPass},
+		{"surveys", time.Second, (&surveysJob{repairRole: role}).runPass},
+		{"moves", time.Second, (&movesJob{repairRole: role}).runPass},
+		{"comparison", time.Minute, (&comparisonJob{repairRole: role}).runPass},
+	}
+}
+
+// listWork returns the node's joint or changed partitions of the role's policy.
+func (r *repairRole) listWork(isJoint bool) ([]register.Work, error) {
+	work, err := r.records.ListWork(r.options.Node)
+	return slices.DeleteFunc(work, func(w register.Work) bool { return w.IsJoint != isJoint || w.Partition.Policy() != r.policy }), err
+}
+
+// listOwnedPlacements returns the placements in which the node has the first record primary that is up.
+func (r *repairRole) listOwnedPlacements(m *catalog.Map) (owned []ring.Placement) {
+	var local ring.List
+	for _, device := range m.ListNodeDevices(r.options.Node) {
+		local = append(local, device.ID)
+	}
+	for _, placement := range r.placements.ListPlacements(m.Rings[r.policy], local...) {
+		primaries := placement.Primaries()
+		first := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
+		if first >= 0 && slices.Contains(local, primaries[first]) {
+			owned = append(owned, placement)
+		}
+	}
+	return owned
+}
+
+// makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.
+func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, waitForBudget func(size int)) func([]repair.Object) {
+	return r.makeFilteringRepairer(placement, usesHandoffs, waitForBudget, func(repair.Health) bool { return true })
+}
+
+// makeFilteringRepairer is makeRepairer, but notes only the results for which isRecorded holds.
+func (r *repairRole) makeFilteringRepairer(placement ring.Placement, usesHandoffs bool, waitForBudget func(size int), isRecorded func(repair.Health) bool) func([]repair.Object) {
+	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
+	return func(objects []repair.Object) {
+		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, waitForBudget)
+		if err != nil {
+			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
+		}
+		inspectedObjectCounter.WithLabelValues(r.policy.String()).Add(float64(len(objects)))
+		repairedCopyCounter.WithLabelValues(r.policy.String()).Add(float64(copyCount))
+		m := r.environment.Maps.Current()
+		for _, inspected := range objects {
+			health := inspected.ComputeHealth(m)
+			if health == repair.Lost {
+				r.options.Logger.Error("object has too few copies", "partition", placement.Partition, "key", inspected.Key)
+			}
+			// The survey covers the next list. After an abort, the current list may still lack the copy.
+			if health == repair.Complete && placement.IsJoint() && r.backlog.containsKey(placement.Partition, inspected.Key) {
+				health = repair.Misplaced
+			}
+			if isRecorded(health) {
+				r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
+			}
+		}
+		waitForBudget(len(objects) * inspectionCost)
+	}
+}
+
+// advancePartitions runs one step for each of placements. Steps wait for the pacer, except in a partition
+// that one more failure could cost data.
+func (r *repairRole) advancePartitions(m *catalog.Map, placements []ring.Placement, step func(ring.Placement) error) (successCount int, err error) {
+	return processEach(r.Daemon, placements, repair.StepConcurrency, func(placement ring.Placement) (err error) {
+		if countImpairedPrimaries(m, placement, false) >= r.policy.FaultTolerance() {
+			err = step(placement)
+		} else {
+			err = r.pacer.RunPartitionStep(m, placement, func() error { return step(placement) })
+		}
+		if err != nil {
+			return fmt.Errorf("partition=%v: %w", placement.Partition, err)
+		}
+		return nil
+	})
+}
+
+// digestAvailability changes when a repair that has failed may succeed. It is never 0.
+func (r *repairRole) digestAvailability(m *catalog.Map, placement ring.Placement) uint64 {
+	digest := uint64(placement.Epoch)
+	for _, device := range placement.Devices() {
+		if r.environment.IsReachable(m, device) {
+			digest = extendDigest(digest, device, uint64(m.FindDevice(device).Incarnation))
+		}
+	}
+	return digest | 1
+}

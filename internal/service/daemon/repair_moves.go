@@ -1,0 +1,85 @@
+package daemon
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/repair"
+)
+
+const (
+	epochPollInterval = 25 * time.Millisecond
+	epochPollCount    = 30
+)
+
+// movesJob copies the blobs of joint partitions to their new lists. It then asks its node to verify and
+// report the moves, and the drains that they permit.
+type movesJob struct {
+	*repairRole
+	// cursors holds an empty cursor for a move whose blobs are copied. After a restart the job
+	// surveys the partition again, and copies only what is missing.
+	cursors map[controlapi.PartitionEpoch]*catalog.Key
+}
+
+func makeMoveID(placement ring.Placement) controlapi.PartitionEpoch {
+	return controlapi.PartitionEpoch{Partition: placement.Partition, Epoch: placement.Epoch}
+}
+
+func (j *movesJob) runPass() (hasMore bool, err error) {
+	m := j.environment.Maps.Current()
+	isMoving := m.Rings[j.policy] != nil && m.Rings[j.policy].JointCount() > 0
+	if isMoving {
+		hasMore, err = j.advanceMoves(m)
+	}
+	if !hasMore && slices.ContainsFunc(m.ListNodeDevices(j.options.Node), (*catalog.Device).IsDraining) {
+		err = cmp.Or(err, j.node.FinishDrains())
+	}
+	return hasMore || isMoving && len(j.cursors) > 0 && j.waitForNextEpoch(m.Epoch), err
+}
+
+// waitForNextEpoch lets the next moves begin as soon as the controller has committed the finished ones.
+func (j *movesJob) waitForNextEpoch(epoch ring.Epoch) bool {
+	for range epochPollCount {
+		if j.environment.Maps.Current().Epoch != epoch {
+			return true
+		}
+		j.environment.Runtime.Sleep(epochPollInterval)
+	}
+	return false
+}
+
+func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
+	work, err := j.listWork(true)
+	if err = cmp.Or(err, j.backlog.load()); err != nil {
+		return false, err
+	}
+	var joint []ring.Placement
+	previous := j.cursors
+	j.cursors = make(map[controlapi.PartitionEpoch]*catalog.Key, len(work))
+	for _, w := range work {
+		if placement, _ := m.FindPlacement(w.Partition); placement.IsJoint() {
+			joint = append(joint, placement)
+			j.cursors[makeMoveID(placement)] = cmp.Or(previous[makeMoveID(placement)], new(repair.FirstCursor))
+		}
+	}
+	sortByMargin(m, joint)
+	isCopied := func(placement ring.Placement) bool { return *j.cursors[makeMoveID(placement)] == "" }
+	successCount, err := j.advancePartitions(m, slices.DeleteFunc(slices.Clone(joint), isCopied), j.copyPage)
+	var copied []controlapi.PartitionEpoch
+	for _, placement := range joint {
+		if isCopied(placement) {
+			copied = append(copied, makeMoveID(placement))
+		}
+	}
+	return successCount > 0 && len(copied) < len(joint), cmp.Or(err, j.backlog.save(), j.node.FinishMoves(copied))
+}
+
+func (j *movesJob) copyPage(placement ring.Placement) (err error) {
+	cursor := j.cursors[makeMoveID(placement)]
+	*cursor, err = j.inspector.InspectPage(placement, *cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer.WaitForBudget))
+	return err
+}

@@ -1,0 +1,139 @@
+package daemon
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/repair"
+)
+
+const (
+	// idlePollInterval separates the requests with which an idle job asks its node for work.
+	idlePollInterval = 5 * time.Second
+	// maxPassLength is the number of partitions after which priorities are evaluated again.
+	maxPassLength = 64
+)
+
+// scansJob repairs what no change index lists. It scans a partition for a survey or during an outage
+// of its primaries, and retries the objects of the backlog, which include those with a corrupt copy.
+type scansJob struct {
+	*repairRole
+	// revision and faults are those for which scans have been started.
+	revision         catalog.Revision
+	faults           faultSet
+	corruptionPollAt time.Time
+	// unsampled holds the partitions that wait for a primary to return. Their first page shows that
+	// they have degraded objects, at a cost that does not grow with the stored objects.
+	unsampled []ring.Placement
+}
+
+func (j *scansJob) runPass() (hasMore bool, err error) {
+	m := j.environment.Maps.Current()
+	if m.Rings[j.policy] == nil {
+		return false, nil
+	}
+	if err := j.backlog.load(); err != nil {
+		return false, err
+	}
+	j.startScans(m)
+	j.cancelScans(m)
+	if err := cmp.Or(j.collectCorruption(), j.backlog.save()); err != nil {
+		return false, err
+	}
+	var due []ring.Placement
+	for _, partition := range j.backlog.listUnfinished() {
+		if placement, _ := m.FindPlacement(partition); j.backlog.isDue(partition, j.digestAvailability(m, placement)) {
+			due = append(due, placement)
+		}
+	}
+	sortByMargin(m, due)
+	successCount, err := j.advancePartitions(m, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error { return j.repairPage(m, placement) })
+	j.samplePartitions()
+	return successCount > 0 || len(j.unsampled) > 0, cmp.Or(err, j.backlog.save())
+}
+
+// startScans covers the outages in the node's own partitions.
+func (j *scansJob) startScans(m *catalog.Map) {
+	faults := findFaults(m, j.environment.Maps.ClusterTime())
+	previousFaults := j.faults
+	isNewlyDown := func(device ring.DeviceID) bool {
+		return faults[device].isDown && faults[device] != previousFaults[device]
+	}
+	isUnchanged := m.Revision == j.revision && maps.Equal(faults, previousFaults)
+	if j.revision, j.faults = m.Revision, faults; isUnchanged || len(faults) == 0 {
+		return
+	}
+	for _, placement := range j.listOwnedPlacements(m) {
+		if placement.IsJoint() {
+			continue
+		}
+		if digest := faults.computeDigest(placement); digest != 0 {
+			j.backlog.requireScan(placement.Partition, digest)
+		}
+		if slices.ContainsFunc(placement.BlobPrimaries(), isNewlyDown) && !faults.needsHandoffs(placement) {
+			j.unsampled = append(j.unsampled, placement)
+		}
+	}
+}
+
+// cancelScans covers the partitions whose primaries are all back.
+func (j *scansJob) cancelScans(m *catalog.Map) {
+	for _, partition := range j.backlog.listUnfinished() {
+		if placement, _ := m.FindPlacement(partition); !placement.IsJoint() && j.faults.computeDigest(placement) == 0 {
+			j.backlog.cancelScan(partition)
+		}
+	}
+}
+
+// samplePartitions handles few partitions in each pass, so that it hardly delays an urgent scan.
+func (j *scansJob) samplePartitions() {
+	batch := j.unsampled[:min(len(j.unsampled), repair.StepConcurrency)]
+	j.unsampled = j.unsampled[len(batch):]
+	// A failure only lowers the count, until the scan after repair-after.
+	_, _ = processEach(j.Daemon, batch, len(batch), func(placement ring.Placement) error {
+		if countImpairedPrimaries(j.environment.Maps.Current(), placement, false) == 0 {
+			return nil
+		}
+		return j.pacer.RunStep(func() error {
+			_, err := j.inspector.InspectPage(placement, repair.FirstCursor, repair.ReadIndexes, j.makeRepairer(placement, false, j.throttle.WaitForBudget))
+			return err
+		})
+	})
+}
+
+func (j *scansJob) collectCorruption() error {
+	now := j.environment.Runtime.Now()
+	if now.Before(j.corruptionPollAt) {
+		return nil
+	}
+	j.corruptionPollAt = now.Add(idlePollInterval)
+	owners, err := j.blobs.ListCorruptOwners(j.options.Node, now.Add(time.Minute))
+	for _, corrupt := range owners {
+		if corrupt.Partition.Policy() == j.policy {
+			j.backlog.recordCorruption(corrupt.Partition, corrupt.Owner)
+		}
+	}
+	return err
+}
+
+// repairPage scans one page, or retries the incomplete objects.
+func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) error {
+	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.WaitForBudget)
+	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
+	if cursor == "" {
+		return j.inspector.InspectKeys(placement, keys, repair.ReadIndexes, repairObjects)
+	}
+	// The move scans the next list. This scan waits for the list that remains, which an abort may decide.
+	if placement.IsJoint() {
+		return nil
+	}
+	next, err := j.inspector.InspectPage(placement, cursor, repair.ReadIndexes, repairObjects)
+	if err == nil {
+		j.backlog.advanceScan(placement.Partition, next)
+	}
+	return err
+}

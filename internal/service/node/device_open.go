@@ -1,0 +1,122 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/storage"
+)
+
+// diskStallTimeout is the time without a completed disk operation after which a node starts without a device.
+const diskStallTimeout = 15 * time.Second
+
+// stallIntervalCount waits make up a stall timeout. A pause of the process ends only one, so it costs no healthy disk.
+const stallIntervalCount = 15
+
+// deviceOpener opens the devices of one node.
+type deviceOpener struct {
+	catalogMap   *catalog.Map
+	node         ring.NodeID
+	allowEmpty   bool
+	stallTimeout time.Duration
+}
+
+func openDevices(connection *config.Connection, settings []config.Device, allowEmpty bool) (deviceSet, error) {
+	return deviceOpener{
+		catalogMap: connection.Follower.Current(), node: ring.NodeID(connection.Credentials.Peer().ID),
+		allowEmpty: allowEmpty, stallTimeout: diskStallTimeout,
+	}.openAll(settings)
+}
+
+// openAll fails only if no device opens, so that one dead or hung disk does not keep the others down.
+func (o deviceOpener) openAll(settings []config.Device) (devices deviceSet, err error) {
+	results := make([]openResult, len(settings))
+	var group sync.WaitGroup
+	for index, setting := range settings {
+		group.Go(func() { results[index] = o.openUnlessStalled(setting) })
+	}
+	group.Wait()
+	for index, result := range results {
+		if result.err == nil {
+			devices = append(devices, result.device)
+		} else {
+			err = errors.Join(err, fmt.Errorf("device=%q: %w", settings[index].Name, result.err))
+		}
+	}
+	if len(devices) == 0 {
+		return nil, err
+	}
+	if err != nil {
+		slog.Error("starting without some devices", "error", err)
+	}
+	return devices, nil
+}
+
+type openResult struct {
+	device *device
+	err    error
+}
+
+// openUnlessStalled cannot interrupt a system call, so it closes a device that opens after the timeout.
+func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
+	progress, opened, abandoned := make(chan struct{}, 1), make(chan openResult), make(chan struct{})
+	go func() {
+		d, err := o.openDevice(setting, func() {
+			select {
+			case progress <- struct{}{}:
+			default:
+			}
+		})
+		select {
+		case opened <- openResult{device: d, err: err}:
+		case <-abandoned:
+			if err == nil {
+				err = d.store.Close()
+			}
+			slog.Warn("a hung disk answers again; restart the node to use it", "directory", setting.Directory, "error", err)
+		}
+	}()
+	for silentCount := 0; ; {
+		select {
+		case result := <-opened:
+			return result
+		case <-progress:
+			silentCount = 0
+		case <-time.After(o.stallTimeout / stallIntervalCount):
+			silentCount++
+			if silentCount < stallIntervalCount {
+				continue
+			}
+			close(abandoned)
+			paths := fmt.Sprintf("directory=%q", setting.Directory)
+			if setting.IndexDirectory != "" {
+				paths += fmt.Sprintf(" index_directory=%q", setting.IndexDirectory)
+			}
+			return openResult{err: fmt.Errorf("open device: %s: the disk has not answered for %v", paths, o.stallTimeout)}
+		}
+	}
+}
+
+func (o deviceOpener) openDevice(setting config.Device, observeProgress func()) (*device, error) {
+	entry := o.catalogMap.FindDeviceByName(o.node, setting.Name)
+	if entry == nil {
+		return nil, fmt.Errorf("node_id=%d has no such device in the cluster", o.node)
+	}
+	store, err := storage.Open(storage.Options{
+		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, ClusterID: o.catalogMap.ClusterID, DeviceID: uint32(entry.ID),
+		AllowEmpty:    config.ConsumeEmptyMarker(setting.Directory) || o.allowEmpty,
+		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes,
+		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &device{Disk: register.Disk{ID: entry.ID, Store: store}, store: store, directory: setting.Directory}, nil
+}

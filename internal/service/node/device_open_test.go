@@ -1,0 +1,47 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/testing/testutil"
+)
+
+// createHungDirectory returns a directory whose identity file blocks each reader until the test ends.
+func createHungDirectory(t *testing.T) string {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "identity.json")
+	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+	t.Cleanup(func() { testutil.RequireNoError(t, testutil.MustSucceed(os.OpenFile(path, os.O_RDWR, 0)).Close()) })
+	return directory
+}
+
+func newTestOpener(stallTimeout time.Duration) deviceOpener {
+	m := catalog.NewMap()
+	m.Devices = []*catalog.Device{nil, {ID: 1, Node: 1, Name: "hung"}, {ID: 2, Node: 1, Name: "healthy"}}
+	return deviceOpener{catalogMap: m, node: 1, allowEmpty: true, stallTimeout: stallTimeout}
+}
+
+func TestHungDiskDoesNotBlockOtherDevices(t *testing.T) {
+	t.Parallel()
+	settings := []config.Device{{Name: "hung", Directory: createHungDirectory(t)}, {Name: "healthy", Directory: t.TempDir()}}
+	devices, err := newTestOpener(5 * time.Second).openAll(settings)
+	if err != nil || len(devices) != 1 || devices[0].ID != 2 {
+		t.Fatalf("openAll() = %v, %v, expected only the healthy device", devices, err)
+	}
+	testutil.RequireNoError(t, devices.close())
+}
+
+func TestHungDiskIsNamedByItsPath(t *testing.T) {
+	directory := createHungDirectory(t)
+	_, err := newTestOpener(time.Second).openAll([]config.Device{{Name: "hung", Directory: directory}})
+	if err == nil || !strings.Contains(err.Error(), directory) || !strings.Contains(err.Error(), "has not answered") {
+		t.Fatalf("openAll() = %v, expected a timeout that names directory=%s", err, directory)
+	}
+}

@@ -1,0 +1,217 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+const revisionPollInterval = 5 * time.Millisecond
+
+// Each of these keys holds a big-endian incarnation.
+var (
+	// incarnationKey holds that of the device's latest start.
+	incarnationKey = []byte{storage.PrefixNode, 'i'}
+	// stoppedKey holds the latest one that stopped serving on this disk. No copy from while it served has that value.
+	stoppedKey = []byte{storage.PrefixNode, 's'}
+)
+
+// ErrSuperseded means that another process has started a device of this node.
+var ErrSuperseded = errors.New("another process has started with the identity of this node")
+
+// DiskSet is the started devices of one process. It follows the rules of package sched, so Run and the seeded
+// simulation share it.
+type DiskSet struct {
+	Disks []register.Disk
+
+	environment catalog.Environment
+	witness     *witness
+}
+
+// foundDisk is a disk with what its previous process has left on it.
+type foundDisk struct {
+	register.Disk
+	isStopped bool
+	witnessed []controlapi.DevicePosition
+}
+
+// StartDisks obtains a new incarnation for each of opened, which need only ID and Store. It omits a disk that fails or
+// hangs. After rpc.CodeUnavailable the caller may try again.
+//
+// The controller compares each log position with the last one that it or a peer has recorded. A device votes only after
+// the controller knows that its disk holds the new incarnation, so that any earlier image of the disk is recognized as old.
+func StartDisks(environment catalog.Environment, controller *controlapi.Client, opened []register.Disk) (*DiskSet, error) {
+	s := &DiskSet{environment: environment, witness: newWitness(environment)}
+	found, err := mapDisks(environment.Runtime, opened, readDisk)
+	if err != nil {
+		return nil, err
+	}
+	var request controlapi.StartRequest
+	for _, disk := range found {
+		s.Disks = append(s.Disks, disk.Disk)
+		s.witness.addPositions(disk.witnessed)
+		if disk.isStopped {
+			request.Stopped = append(request.Stopped, disk.ID)
+		}
+		if disk.Store.Status().HasLostData {
+			request.Damaged = append(request.Damaged, disk.ID)
+		}
+	}
+	request.Devices, request.Witnessed = listPositions(s.Disks), s.witness.listPositions()
+	reply, err := controller.StartDevices(environment.Maps.Current(), request)
+	if err == nil {
+		err = waitForRevision(environment, reply.Revision)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start devices: %w", err)
+	}
+	for index, started := range reply.Devices {
+		disk := &s.Disks[index]
+		disk.Incarnation, disk.IsNew = started.Incarnation, started.IsFirst
+		disk.Blobs = blob.NewDevice(disk.ID, started.Incarnation, disk.Store)
+		if started.HasLostData {
+			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
+		}
+	}
+	if s.Disks, err = s.storeIncarnations(incarnationKey); err != nil {
+		return nil, err
+	}
+	return s, controller.ConfirmDevices(listPositions(s.Disks))
+}
+
+func waitForRevision(environment catalog.Environment, revision catalog.Revision) error {
+	runtime := environment.Runtime
+	for deadline := runtime.Now().Add(time.Minute); environment.Maps.Current().Revision < revision; runtime.Sleep(revisionPollInterval) {
+		if runtime.Now().After(deadline) {
+			return rpc.Errorf(rpc.CodeUnavailable, "revision=%d did not arrive", revision)
+		}
+	}
+	return nil
+}
+
+// mapDisks returns the results of the disks for which process succeeds within diskStallTimeout. It fails if there is none.
+func mapDisks[Result any](runtime sched.Runtime, disks []register.Disk, process func(register.Disk) (Result, error)) ([]Result, error) {
+	type call struct {
+		result   Result
+		err      error
+		finished sched.Event
+	}
+	calls, remainingCount := make([]call, len(disks)), stallIntervalCount
+	waitForCall := func(c *call) bool {
+		for ; remainingCount > 0; remainingCount-- {
+			if c.finished.Wait(runtime, runtime.Now().Add(diskStallTimeout/stallIntervalCount)) {
+				return true
+			}
+		}
+		return c.finished.Wait(runtime, runtime.Now())
+	}
+	for index := range calls {
+		runtime.Go(func() {
+			calls[index].result, calls[index].err = process(disks[index])
+			calls[index].finished.Set()
+		})
+	}
+	var results []Result
+	var errs []error
+	for index := range calls {
+		switch c := &calls[index]; {
+		case !waitForCall(c):
+			errs = append(errs, fmt.Errorf("device=%d has not answered for %v", disks[index].ID, diskStallTimeout))
+		case c.err != nil:
+			errs = append(errs, fmt.Errorf("device=%d: %w", disks[index].ID, c.err))
+		default:
+			results = append(results, c.result)
+		}
+	}
+	if len(results) == 0 {
+		return nil, errors.Join(errs...)
+	}
+	if errs != nil {
+		slog.Error("continuing without some devices", "error", errors.Join(errs...))
+	}
+	return results, nil
+}
+
+func readIncarnation(store storage.Store, key []byte) (incarnation catalog.Incarnation, err error) {
+	encoded, err := store.Get(key)
+	if err == nil && encoded != nil {
+		_, err = binary.Decode(encoded, binary.BigEndian, &incarnation)
+	}
+	return incarnation, err
+}
+
+func readDisk(disk register.Disk) (foundDisk, error) {
+	incarnation, incarnationErr := readIncarnation(disk.Store, incarnationKey)
+	stopped, stoppedErr := readIncarnation(disk.Store, stoppedKey)
+	witnessed, witnessedErr := readWitnessed(disk.Store)
+	disk.Incarnation = incarnation
+	found := foundDisk{Disk: disk, isStopped: stopped != 0 && stopped == incarnation, witnessed: witnessed}
+	return found, errors.Join(incarnationErr, stoppedErr, witnessedErr)
+}
+
+// storeIncarnations returns the disks that durably hold their incarnation under key.
+func (s *DiskSet) storeIncarnations(key []byte) ([]register.Disk, error) {
+	return mapDisks(s.environment.Runtime, slices.Clone(s.Disks), func(disk register.Disk) (register.Disk, error) {
+		batch := &storage.Batch{UsesReserve: true}
+		batch.Set(key, binary.BigEndian.AppendUint32(nil, uint32(disk.Incarnation)))
+		return disk, storage.CommitAndWait(s.environment.Runtime, disk.Store, batch)
+	})
+}
+
+// MarkStopped spares the next start a survey of the blobs. No reply or heartbeat may leave the process after the call.
+func (s *DiskSet) MarkStopped() error {
+	_, err := s.storeIncarnations(stoppedKey)
+	return err
+}
+
+// CheckNotSuperseded returns ErrSuperseded if m has a later incarnation of one of the disks. The process must then exit.
+func (s *DiskSet) CheckNotSuperseded(m *catalog.Map) error {
+	for _, disk := range s.Disks {
+		if err := m.CheckIncarnation(catalog.Route{Device: disk.ID}, disk.Incarnation); err != nil {
+			return fmt.Errorf("%w: %w", ErrSuperseded, err)
+		}
+	}
+	return nil
+}
+
+// Register adds to mux the handler that records the positions of other nodes.
+func (s *DiskSet) Register(mux *rpc.Mux) {
+	announceMethod.HandleAsync(mux, s.witness.handleAnnouncement)
+}
+
+// makeHeartbeat returns a heartbeat with the state of the disks. It also passes their positions to other nodes and
+// stores the positions of those, without waiting for either.
+func (s *DiskSet) makeHeartbeat() controlapi.Heartbeat {
+	s.witness.announcePositions(s.Disks)
+	s.witness.storePositions(s.Disks)
+	heartbeat := controlapi.Heartbeat{Witnessed: s.witness.listPositions()}
+	for _, disk := range s.Disks {
+		status := disk.Store.Status()
+		heartbeat.Devices = append(heartbeat.Devices, controlapi.DeviceHeartbeat{
+			Device: disk.ID, Position: controlapi.Position{Incarnation: disk.Incarnation, Sequence: status.Sequence},
+			UsedBytes: int64(status.UsedBytes), CapacityBytes: int64(status.UsedBytes + status.FreeBytes), IsOffline: status.IsOffline,
+			CorruptCopyCount: disk.Blobs.CountCorruptions(),
+		})
+	}
+	return heartbeat
+}
+
+func listPositions(disks []register.Disk) []controlapi.DevicePosition {
+	positions := make([]controlapi.DevicePosition, len(disks))
+	for index, disk := range disks {
+		position := controlapi.Position{Incarnation: disk.Incarnation, Sequence: disk.Store.Status().Sequence}
+		positions[index] = controlapi.DevicePosition{Device: disk.ID, Position: position}
+	}
+	return positions
+}

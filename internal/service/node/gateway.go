@@ -1,0 +1,106 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"ringstore/internal/base/telemetry"
+	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/service/s3"
+	"ringstore/internal/service/s3/accesslog"
+	"ringstore/internal/transport/rpc"
+)
+
+// clients holds the client side of every layer.
+type clients struct {
+	connection *config.Connection
+	blobs      *blob.Client
+	records    *register.Client
+	objects    *object.Service
+	listings   *listing.Client
+}
+
+func newClients(connection *config.Connection, settings config.S3) *clients {
+	environment := connection.Environment
+	c := &clients{connection: connection, blobs: blob.NewClient(environment)}
+	c.blobs.EnableReadCache(cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes))
+	c.records = register.NewClient(environment, c.blobs)
+	c.objects = object.NewService(environment, c.records, c.blobs)
+	c.listings = listing.NewClient(environment, c.records, c.objects)
+	return c
+}
+
+func (c *clients) collectCacheMetrics(samples telemetry.Samples) {
+	statistics := c.blobs.CacheStatistics()
+	samples.AddCounter("read_cache_hits_total", "Chunks of large objects that were read from the cache.", uint64(statistics.HitCount))
+	samples.AddCounter("read_cache_misses_total", "Chunks of large objects that the cache lacked.", uint64(statistics.MissCount))
+	samples.AddGauge("read_cache_bytes", "Memory that the cached chunks occupy.", float64(statistics.Size))
+}
+
+// RunGateway serves S3 without any device until ctx ends.
+func RunGateway(ctx context.Context, settings config.Gateway) error {
+	connection, err := settings.Connect(ctx, rpc.RoleGateway, "")
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer telemetry.RegisterSource(connection.CollectMetrics)()
+	telemetry.SetReadinessCheck(ctx, func() error { return nil })
+	go activity.ForwardTraffic(ctx, connection.Environment, s3.SumTraffic)
+	return newClients(connection, settings.S3).serveS3(ctx, settings.S3, func() bool { return true })
+}
+
+func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func() bool) error {
+	var accessLog *accesslog.Log
+	if settings.AccessLogPath != "" {
+		var err error
+		if accessLog, err = accesslog.Open(settings.AccessLogPath); err != nil {
+			return err
+		}
+		defer accessLog.Close()
+	}
+	handler := s3.NewHandler(s3.Dependencies{
+		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.objects, Listings: c.listings,
+		IsReady: func() bool {
+			return ctx.Err() == nil && !c.connection.Follower.Current().IsRevoked(c.connection.Credentials.Peer()) && isReady()
+		},
+		Domains: settings.Domains, AccessLog: accessLog, Limits: s3.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
+	})
+	defer telemetry.RegisterSource(handler.CollectMetrics)()
+	defer telemetry.RegisterSource(c.collectCacheMetrics)()
+	server, err := s3.NewServer(handler, s3.ServerOptions{CertificateFile: settings.TLSCertificatePath, KeyFile: settings.TLSKeyPath})
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.S3Address)
+	if err != nil {
+		return fmt.Errorf("listen on s3_address: %w", err)
+	}
+	slog.Info("gateway started", "s3_address", settings.S3Address)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	// Readiness has ended with ctx. Requests keep arriving until load balancers notice that.
+	server.DisableKeepAlives()
+	time.Sleep(settings.GetShutdownDelay())
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), settings.GetShutdownTimeout())
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}

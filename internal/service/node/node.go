@@ -1,0 +1,101 @@
+// Package node assembles the node and gateway processes from the layers below.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/transport/rpc"
+)
+
+// replyFlushDelay lets the replies to the last coordinated writes leave before the connections close.
+const replyFlushDelay = 50 * time.Millisecond
+
+// Run serves the devices of settings, and S3 if settings.HasGateway, until ctx ends. allowEmpty
+// permits formatting an empty device directory.
+func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error) {
+	if err := checkNeverSuperseded(settings.StateDirectory); err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.RPCAddress)
+	if err != nil {
+		return fmt.Errorf("listen on rpc_address: %w", err)
+	}
+	defer listener.Close()
+	connection, err := settings.Connect(ctx, rpc.RoleNode, settings.StateDirectory)
+	if err != nil {
+		return err
+	}
+	closeConnection := sync.OnceFunc(connection.Close)
+	defer closeConnection()
+	devices, err := openDevices(connection, settings.Devices, allowEmpty)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, devices.close()) }()
+	disks, err := devices.start(ctx, connection)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go stopWhenSuperseded(ctx, connection.Follower, disks, settings.StateDirectory, stop)
+	defer func() {
+		closeConnection()
+		if cause := context.Cause(ctx); errors.Is(cause, ErrSuperseded) {
+			err = errors.Join(err, cause)
+		} else if err := disks.MarkStopped(); err != nil {
+			slog.Warn("could not record the stop, so the next start causes a survey", "error", err)
+		}
+	}()
+
+	c, mux := newClients(connection, settings.S3), rpc.NewMux()
+	c.blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
+	services, err := NewServices(removal.Dependencies{
+		Environment: connection.Environment, Controller: connection.Client, Blobs: c.blobs, Records: c.records, Objects: c.objects,
+		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
+	}, &object.Machine{}, listing.ServerOptions{}, mux)
+	if err != nil {
+		return err
+	}
+	defer services.Close()
+	records := services.Records
+	connection.Follower.RegisterHandlers(mux)
+	disks.Register(mux)
+	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)
+	defer monitor{connection, devices, records, services.Repairs, services.Feeder}.start(ctx, mux)()
+
+	connection.Endpoint.Serve(listener, mux)
+	records.Start()
+	// Other primaries take over while the node still votes and finishes its S3 requests.
+	resign := sync.OnceFunc(func() {
+		records.Resign()
+		time.Sleep(replyFlushDelay)
+	})
+	defer resign()
+	defer context.AfterFunc(ctx, resign)()
+	go reportFinishedRebuilds(ctx, connection)
+	go limitHeapGrowth(ctx)
+	go connection.Follower.RunHeartbeat(func() controlapi.Heartbeat {
+		heartbeat := services.MakeHeartbeat(disks)
+		heartbeat.Probes = prober.Probe(ctx)
+		return heartbeat
+	})
+	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(disks.Disks))
+	if !settings.HasGateway {
+		<-ctx.Done()
+		return nil
+	}
+	return c.serveS3(ctx, settings.S3, func() bool { return records.Statistics().RecoveringCount == 0 })
+}

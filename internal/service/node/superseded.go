@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+)
+
+// supersededFileName is in the state directory of a superseded process. Without it, a service manager would restart
+// that process, and the two would supersede each other without end.
+const supersededFileName = "superseded"
+
+// checkNeverSuperseded refuses a start until the operator has removed the file.
+func checkNeverSuperseded(stateDirectory string) error {
+	path := filepath.Join(stateDirectory, supersededFileName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w; to use this host instead, stop that process and delete %s", ErrSuperseded, path)
+}
+
+// stopWhenSuperseded calls stop once the catalog shows a later incarnation of a disk, unless ctx ends first.
+func stopWhenSuperseded(ctx context.Context, follower *controlapi.Follower, disks *DiskSet, stateDirectory string, stop func(error)) {
+	m, err := follower.WaitUntil(ctx, func(m *catalog.Map) bool { return disks.CheckNotSuperseded(m) != nil })
+	if err != nil {
+		return
+	}
+	cause := disks.CheckNotSuperseded(m)
+	slog.Error("stopping", "error", cause)
+	stop(errors.Join(cause, os.WriteFile(filepath.Join(stateDirectory, supersededFileName), []byte(cause.Error()+"\n"), 0o600)))
+}

@@ -1,0 +1,100 @@
+// Package access decides who may use a bucket, from its policy, its ACLs and its public access block.
+// All its functions are pure.
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+// Anonymous is the tenant of a request without a signature.
+const Anonymous catalog.TenantID = 0
+
+// Request is one action on one bucket or object.
+type Request struct {
+	Tenant      catalog.TenantID
+	AccessKeyID string
+	// IsRootKey means that the access key is a root key of Tenant.
+	IsRootKey bool
+	// IsNewTenant means that Tenant was created after the last policy that was stored without Validate.
+	IsNewTenant bool
+	Action      Action
+	// Key is empty for an action on the bucket.
+	BucketName, Key string
+	// IsUpload means that Action sets an attribute of the object that the request creates.
+	IsUpload bool
+	// VersionACL is the ACL of the version that Action reads or edits, if it is known.
+	VersionACL ACL
+	// FindValue returns the value of a condition key.
+	FindValue func(key Key) (string, bool)
+}
+
+// PublicAccessBlock is S3's configuration of the same name.
+type PublicAccessBlock struct {
+	// BlocksACLs and BlocksPolicy refuse new public ACLs and policies.
+	BlocksACLs, BlocksPolicy bool
+	// IgnoresACLs voids grants to groups. RestrictsPolicy lets a public policy allow nothing.
+	IgnoresACLs, RestrictsPolicy bool
+}
+
+// Rules holds all that governs access to one bucket.
+type Rules struct {
+	Owner catalog.TenantID
+	// Policy may be nil.
+	Policy *Policy
+	ACL    ACL
+	Block  PublicAccessBlock
+	// AreACLsDisabled is the object ownership BucketOwnerEnforced.
+	AreACLsDisabled bool
+	// HasSharedVersions means that the ACL of some version may have a grant to anyone but Owner.
+	HasSharedVersions bool
+}
+
+// Allows reports whether request is permitted. A denial in the policy overrides every grant, except
+// that a root key of the owner can always read, replace and delete the policy. Another key that a
+// denial covers changes the policy only if the policy allows that.
+func (r *Rules) Allows(request *Request) bool {
+	isOwner := request.Tenant == r.Owner
+	if r.Policy != nil {
+		isPolicyAction := strings.HasSuffix(string(request.Action), "BucketPolicy")
+		isAllowed, isDenied := r.Policy.evaluate(request)
+		if isDenied {
+			return isOwner && request.IsRootKey && isPolicyAction
+		}
+		if isAllowed && (!r.Block.RestrictsPolicy || !r.Policy.IsPublic()) {
+			return true
+		}
+		if isPolicyAction && request.Action.IsWrite() && !request.IsRootKey && r.Policy.restrictsRequester(request) {
+			return false
+		}
+	}
+	switch {
+	case isOwner:
+		return true
+	case request.IsUpload:
+		return (request.Action == PutObjectACL || request.Action == PutObjectTagging) && r.isGranted(r.ACL, request.Tenant, Write)
+	}
+	return r.isGranted(r.ACL, request.Tenant, bucketPermissions[request.Action]) ||
+		r.isGranted(request.VersionACL, request.Tenant, versionPermissions[request.Action])
+}
+
+func (r *Rules) isGranted(acl ACL, tenant catalog.TenantID, required Permission) bool {
+	return required != noPermission && !r.AreACLsDisabled && slices.ContainsFunc(acl, func(grant Grant) bool {
+		return (grant.Permission == required || grant.Permission == FullControl) &&
+			grant.Grantee.includes(tenant) && (grant.Grantee > 0 || !r.Block.IgnoresACLs)
+	})
+}
+
+// UsesVersion reports whether a reads or edits an existing version.
+func (a Action) UsesVersion() bool {
+	_, found := versionPermissions[a]
+	return found
+}
+
+// DependsOnVersion reports whether the tags or the ACL of a version can change the result of Allows.
+func (r *Rules) DependsOnVersion(tenant catalog.TenantID, action Action) bool {
+	return r.Policy != nil && r.Policy.usesExistingTags && action.UsesVersion() ||
+		tenant != r.Owner && r.HasSharedVersions && !r.AreACLsDisabled && versionPermissions[action] != noPermission
+}

@@ -1,0 +1,203 @@
+package access
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+// The names of the condition keys that this package interprets.
+const (
+	ExistingTagKey = "s3:existingobjecttag"
+	RequestTagKey  = "s3:requestobjecttag"
+	SourceIPKey    = "aws:sourceip"
+	AccountKey     = "aws:principalaccount"
+)
+
+// Key is a condition key. Name is lowercase, and Tag is set with ExistingTagKey and RequestTagKey.
+type Key struct{ Name, Tag string }
+
+// matcher compares the value of a key with one value of a condition.
+type matcher func(actual string) bool
+
+type operator struct {
+	compile   func(expected string) (matcher, error)
+	isNegated bool
+}
+
+type condition struct {
+	key       Key
+	matchers  []matcher
+	isNegated bool
+	// isOptional is the suffix IfExists, and testsAbsence is the operator Null.
+	isOptional, testsAbsence bool
+	fixesRequester           bool
+	// accounts holds the tenants that a condition on AccountKey names.
+	accounts []principal
+}
+
+func (c *condition) holds(request *Request) bool {
+	actual, found := request.FindValue(c.key)
+	if c.testsAbsence {
+		actual = strconv.FormatBool(!found)
+	} else if !found {
+		return c.isOptional || c.isNegated
+	}
+	return slices.ContainsFunc(c.matchers, func(matches matcher) bool { return matches(actual) }) != c.isNegated
+}
+
+var operators = func() map[string]operator {
+	equals := compileString(func(expected, actual string) bool { return expected == actual })
+	folds, resembles := compileString(strings.EqualFold), compileString(MatchWildcard)
+	table := map[string]operator{
+		"StringEquals": {equals, false}, "StringNotEquals": {equals, true},
+		"StringEqualsIgnoreCase": {folds, false}, "StringNotEqualsIgnoreCase": {folds, true},
+		"StringLike": {resembles, false}, "StringNotLike": {resembles, true},
+		"IpAddress": {compileNetwork, false}, "NotIpAddress": {compileNetwork, true},
+		"Bool": {compileBoolean, false}, "Null": {compileBoolean, false},
+	}
+	parseNumber := func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }
+	for suffix, orders := range map[string][]int{
+		"Equals": {0}, "NotEquals": {0}, "LessThan": {-1}, "LessThanEquals": {-1, 0}, "GreaterThan": {1}, "GreaterThanEquals": {0, 1},
+	} {
+		table["Numeric"+suffix] = operator{compileOrdered(parseNumber, orders), suffix == "NotEquals"}
+		table["Date"+suffix] = operator{compileOrdered(parseDate, orders), suffix == "NotEquals"}
+	}
+	return table
+}()
+
+func compileString(compare func(expected, actual string) bool) func(string) (matcher, error) {
+	return func(expected string) (matcher, error) {
+		return func(actual string) bool { return compare(expected, actual) }, nil
+	}
+}
+
+func compileBoolean(text string) (matcher, error) {
+	expected, err := strconv.ParseBool(text)
+	return func(actual string) bool { return actual == strconv.FormatBool(expected) }, err
+}
+
+// compileOrdered matches if the comparison of the actual with the expected value is one of orders.
+func compileOrdered[Value cmp.Ordered](parse func(string) (Value, error), orders []int) func(string) (matcher, error) {
+	return func(expectedText string) (matcher, error) {
+		expected, err := parse(expectedText)
+		return func(actualText string) bool {
+			actual, err := parse(actualText)
+			return err == nil && slices.Contains(orders, cmp.Compare(actual, expected))
+		}, err
+	}
+}
+
+// parseDate returns Unix seconds.
+func parseDate(text string) (int64, error) {
+	for _, layout := range [...]string{time.RFC3339, time.DateOnly} {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			return parsed.Unix(), nil
+		}
+	}
+	return strconv.ParseInt(text, 10, 64)
+}
+
+func parseNetwork(text string) (netip.Prefix, error) {
+	if address, err := netip.ParseAddr(text); err == nil {
+		return address.Prefix(address.BitLen())
+	}
+	return netip.ParsePrefix(text)
+}
+
+func compileNetwork(text string) (matcher, error) {
+	network, err := parseNetwork(text)
+	return func(actual string) bool {
+		address, err := netip.ParseAddr(actual)
+		return err == nil && network.Contains(address.Unmap().WithZone(""))
+	}, err
+}
+
+// isPublicNetwork applies S3's thresholds: wider than /8 in IPv4, or than /32 in IPv6.
+func isPublicNetwork(value any) bool {
+	network, err := parseNetwork(fmt.Sprint(value))
+	return err != nil || network.Bits() < network.Addr().BitLen()/4
+}
+
+func parseConditions(block map[string]map[string]list[any], isKnownKey func(string) bool) (conditions []condition, err error) {
+	for operatorName, entries := range block {
+		for keyText, values := range entries {
+			name, tag, _ := strings.Cut(keyText, "/")
+			key := Key{strings.ToLower(name), tag}
+			isTagKey := key.Name == ExistingTagKey || key.Name == RequestTagKey
+			if isTagKey != (tag != "") || !isTagKey && !isKnownKey(key.Name) {
+				return nil, fmt.Errorf("condition key=%.128q is not implemented", keyText)
+			}
+			parsed, err := parseCondition(operatorName, key, values)
+			if err != nil {
+				return nil, fmt.Errorf("condition key=%.128q: %w", keyText, err)
+			}
+			conditions = append(conditions, parsed)
+		}
+	}
+	return conditions, nil
+}
+
+func parseCondition(operatorName string, key Key, values []any) (condition, error) {
+	baseName, isOptional := strings.CutSuffix(operatorName, "IfExists")
+	selected, found := operators[baseName]
+	if !found || operatorName == "NullIfExists" || len(values) == 0 {
+		return condition{}, fmt.Errorf("operator=%.64q is not implemented or has no value", operatorName)
+	}
+	parsed := condition{key: key, isNegated: selected.isNegated, isOptional: isOptional, testsAbsence: baseName == "Null"}
+	parsed.fixesRequester = operatorName == "StringEquals" && key.Name == AccountKey ||
+		operatorName == "IpAddress" && key.Name == SourceIPKey && !slices.ContainsFunc(values, isPublicNetwork)
+	for _, value := range values {
+		switch value.(type) {
+		case string, bool, json.Number:
+		default:
+			return parsed, fmt.Errorf("a value has type=%T, expected a string, a number or a boolean", value)
+		}
+		matches, err := selected.compile(fmt.Sprint(value))
+		if err != nil {
+			return parsed, err
+		}
+		parsed.matchers = append(parsed.matchers, matches)
+		if id, err := strconv.ParseUint(fmt.Sprint(value), 10, 64); err == nil && key.Name == AccountKey {
+			parsed.accounts = append(parsed.accounts, principal{tenant: catalog.TenantID(id)})
+		}
+	}
+	return parsed, nil
+}
+
+// MatchWildcard reports whether text matches pattern, in which * stands for any text and ? for one
+// character. It backtracks only to the last *, so its time is at most quadratic in len(text).
+func MatchWildcard(pattern, text string) bool {
+	var retryPattern, retryText string
+	canRetry := false
+	for text != "" {
+		switch {
+		case pattern != "" && pattern[0] == '*':
+			pattern = pattern[1:]
+			retryPattern, retryText, canRetry = pattern, text, true
+		case pattern != "" && pattern[0] == '?':
+			pattern, text = pattern[1:], skipCharacter(text)
+		case pattern != "" && pattern[0] == text[0]:
+			pattern, text = pattern[1:], text[1:]
+		case canRetry:
+			retryText = skipCharacter(retryText)
+			pattern, text = retryPattern, retryText
+		default:
+			return false
+		}
+	}
+	return strings.Trim(pattern, "*") == ""
+}
+
+func skipCharacter(text string) string {
+	_, size := utf8.DecodeRuneInString(text)
+	return text[size:]
+}

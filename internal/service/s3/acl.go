@@ -1,0 +1,218 @@
+package s3
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+const (
+	cannedACLHeader = "x-amz-acl"
+	groupURIPrefix  = "http://acs.amazonaws.com/groups/global/"
+)
+
+// aclHeaders holds the header of each permission at the permission's index.
+var aclHeaders = []string{
+	0: cannedACLHeader, access.Read: "x-amz-grant-read", access.Write: "x-amz-grant-write", access.ReadACP: "x-amz-grant-read-acp",
+	access.WriteACP: "x-amz-grant-write-acp", access.FullControl: "x-amz-grant-full-control",
+}
+
+var groupURIs = map[access.Grantee]string{access.AllUsers: groupURIPrefix + "AllUsers", access.AuthenticatedUsers: groupURIPrefix + "AuthenticatedUsers"}
+
+// parseGrantee takes the kind "id", "uri" or "emailAddress", in any letter case.
+func (c *call) parseGrantee(kind, name string) (access.Grantee, error) {
+	switch strings.ToLower(kind) {
+	case "emailaddress":
+		return 0, newError("UnresolvableGrantByEmailAddress", "Tenants have no email addresses.")
+	case "id":
+		if id, isValid := parseSize(name); isValid && c.catalog.FindTenant(catalog.TenantID(id)) != nil {
+			return access.Grantee(id), nil
+		}
+	case "uri":
+		for group, uri := range groupURIs {
+			if name == uri {
+				return group, nil
+			}
+		}
+	}
+	return 0, newArgumentError("A grantee", name, "the ID of a tenant, or the URI of AllUsers or AuthenticatedUsers")
+}
+
+// parseACLHeaders returns nil if the headers state no ACL.
+func (c *call) parseACLHeaders(owner catalog.TenantID) (acl access.ACL, err error) {
+	for permission := access.Read; permission <= access.FullControl; permission++ {
+		list, found := c.request.Headers.Find(aclHeaders[permission])
+		if !found {
+			continue
+		}
+		for entry := range strings.SplitSeq(list, ",") {
+			kind, name, _ := strings.Cut(strings.TrimSpace(entry), "=")
+			grantee, err := c.parseGrantee(kind, strings.Trim(name, `"`))
+			if err != nil {
+				return nil, err
+			}
+			acl = append(acl, access.Grant{Grantee: grantee, Permission: permission})
+		}
+	}
+	name := c.header(cannedACLHeader)
+	if name == "" {
+		return acl, checkGrantCount(acl)
+	}
+	if acl != nil {
+		return nil, newError(object.CodeInvalidRequest, "A request cannot have both a canned ACL and grant headers.")
+	}
+	acl, found := access.MakeCannedACL(name, owner)
+	if !found {
+		return nil, newArgumentError(cannedACLHeader, name, "private, public-read, public-read-write, authenticated-read or bucket-owner-*")
+	}
+	return acl, nil
+}
+
+func checkGrantCount(acl access.ACL) error {
+	if len(acl) > access.MaxGrants {
+		return newError("MalformedACLError", "The ACL has %d grants, and the limit is %d.", len(acl), access.MaxGrants)
+	}
+	return nil
+}
+
+// parseACL returns the ACL of PutBucketAcl or PutObjectAcl, from the headers or from the document.
+func (c *call) parseACL() (access.ACL, error) {
+	acl, err := c.parseACLHeaders(c.bucket.Tenant)
+	switch hasDocument := len(c.document) > 0; {
+	case err == nil && (acl != nil) == hasDocument:
+		return nil, newError(object.CodeInvalidRequest, "The request must state an ACL either in its headers or in its body.")
+	case err != nil || !hasDocument:
+		return acl, err
+	}
+	root, err := parseXML(c.document, aclShape, "AccessControlPolicy")
+	if err != nil {
+		return nil, err
+	}
+	if owner := root.findChild("Owner"); owner != nil && owner.getToken("ID") != c.bucket.Tenant.String() {
+		return nil, newError(object.CodeAccessDenied, "An ACL cannot change the owner.")
+	}
+	for _, grant := range root.findChild("AccessControlList").findChildren("Grant") {
+		entry := grant.findChild("Grantee")
+		identifiers := append(append(entry.findChildren("ID"), entry.findChildren("URI")...), entry.findChildren("EmailAddress")...)
+		permission, found := access.ParsePermission(grant.getToken("Permission"))
+		if !found || len(identifiers) != 1 {
+			return nil, newError("MalformedACLError", "A grant requires one grantee and a valid permission.")
+		}
+		grantee, err := c.parseGrantee(identifiers[0].name, entry.getToken(identifiers[0].name))
+		if err != nil {
+			return nil, err
+		}
+		acl = append(acl, access.Grant{Grantee: grantee, Permission: permission})
+	}
+	return acl, checkGrantCount(acl)
+}
+
+// checkNewACL applies the object ownership and the public access block.
+func (s *sharing) checkNewACL(acl access.ACL) error {
+	if s.AreACLsDisabled {
+		return newError("AccessControlListNotSupported", "The object ownership %s disables ACLs.", enforcedOwnership)
+	}
+	if s.Block.BlocksACLs && acl.IsPublic() {
+		return newError(object.CodeAccessDenied, "The bucket's BlockPublicAcls setting refuses a public ACL.")
+	}
+	return nil
+}
+
+// prepareVersionACL returns the encoded acl once the bucket is ready for a version that has it.
+func (c *call) prepareVersionACL(acl access.ACL) ([]byte, error) {
+	current, err := c.handler.getSharing(c.bucket)
+	if err != nil {
+		return nil, err
+	}
+	if err = current.checkNewACL(acl); err == nil && !current.HasSharedVersions && acl.IsShared(current.Owner) {
+		err = c.changeDocument(sharedVersionsDocument, func(*object.Configuration) ([]byte, error) { return []byte("true"), nil })
+		c.authorizer.bucket = c.bucket
+		err = cmp.Or(err, c.authorizer.start())
+	}
+	return acl.Encode(current.Owner), err
+}
+
+// parseUploadACL returns the encoded ACL of a new object.
+func (c *call) parseUploadACL() ([]byte, error) {
+	acl, err := c.parseACLHeaders(c.bucket.Tenant)
+	if err != nil || acl == nil || c.header(cannedACLHeader) == "bucket-owner-full-control" {
+		return nil, err
+	}
+	if acl.IsShared(c.bucket.Tenant) {
+		if err := c.authorizer.requireAction(access.PutObjectACL); err != nil {
+			return nil, err
+		}
+	}
+	return c.prepareVersionACL(acl)
+}
+
+func (c *call) putBucketACL() error {
+	acl, err := c.parseACL()
+	if err != nil {
+		return err
+	}
+	return c.configureSharing(200, aclDocument, func(current *sharing) ([]byte, error) {
+		return acl.Encode(current.Owner), current.checkNewACL(acl)
+	})
+}
+
+func (c *call) putObjectACL() error {
+	acl, aclErr := c.parseACL()
+	// The read also completes an authorization that depends on the version, before the bucket changes.
+	_, readErr := c.headVersion()
+	if err := cmp.Or(readErr, aclErr); err != nil {
+		return err
+	}
+	encoded, err := c.prepareVersionACL(acl)
+	if err != nil {
+		return err
+	}
+	versionID, err := c.handler.objects.PutACL(c.target(), object.VersionID(c.parameter("versionId")), encoded)
+	if err != nil {
+		return err
+	}
+	c.setHeader(versionIDHeader, string(versionID))
+	return c.sendEmpty(200)
+}
+
+func (c *call) getBucketACL() error { return c.sendACL(c.bucket.Configurations[aclDocument]) }
+
+func (c *call) getObjectACL() error {
+	output, err := c.headVersion()
+	if err != nil {
+		return err
+	}
+	c.setHeader(versionIDHeader, string(output.VersionID))
+	return c.sendACL(output.ACL)
+}
+
+func (c *call) sendACL(encoded []byte) error {
+	const typeAttribute = ` xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type=`
+	acl, err := access.DecodeACL(encoded, c.bucket.Tenant)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(acl, func(a, b access.Grant) int { return cmp.Compare(a.Grantee, b.Grantee) })
+	writer := newResultWriter("AccessControlPolicy")
+	writer.addTenant("Owner", c.bucketOwner())
+	writer.openElement("AccessControlList")
+	for _, grant := range acl {
+		writer.openElement("Grant")
+		if uri, isGroup := groupURIs[grant.Grantee]; isGroup {
+			writer.openElementWithAttributes("Grantee", typeAttribute+`"Group"`)
+			writer.addText("URI", uri)
+		} else {
+			writer.openElementWithAttributes("Grantee", typeAttribute+`"CanonicalUser"`)
+			writer.addInteger("ID", int64(grant.Grantee))
+			writer.addOptionalText("DisplayName", dereference(c.catalog.FindTenant(catalog.TenantID(grant.Grantee))).Name)
+		}
+		writer.closeElement()
+		writer.addText("Permission", grant.Permission.String())
+		writer.closeElement()
+	}
+	return c.sendXML(200, writer)
+}

@@ -1,0 +1,219 @@
+package s3
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+var (
+	errUnknownAccessKey = newError("InvalidAccessKeyId", "The access key does not exist.")
+	errBucketDeleting   = newError(object.CodeServiceUnavailable, "A deletion of the bucket is in progress. Retry the request.")
+	errAccessChanged    = newError(object.CodeServiceUnavailable, "The bucket's configuration changed during the request. Retry the request.")
+)
+
+// authorizer makes every decision on access to a bucket or object. It implements
+// register.Authorizer, so that a catalog change applies to a request in progress, and
+// object.VersionAuthorizer.
+type authorizer struct {
+	call   *call
+	action access.Action
+	// bucket is the entry under which start ran.
+	bucket *catalog.Bucket
+	key    string
+	// isProvisional leaves the policy to a later decision that knows the request's document.
+	isProvisional bool
+
+	// extraActions holds the permissions that headers of the request require besides action.
+	extraActions []access.Action
+	needsVersion bool
+}
+
+// start makes the first decision.
+func (a *authorizer) start() error {
+	sharing, err := a.call.handler.getSharing(a.bucket)
+	if err != nil {
+		return err
+	}
+	tenant := a.call.tenant()
+	a.needsVersion = tenant != a.bucket.Tenant && a.action.UsesVersion() || sharing.DependsOnVersion(tenant, a.action)
+	_, err = a.Authorize(a.call.catalog)
+	return err
+}
+
+// finishProvisional makes the decision that waited for the request's document.
+func (a *authorizer) finishProvisional() error {
+	a.isProvisional = false
+	return a.start()
+}
+
+func (a *authorizer) requireAction(action access.Action) error {
+	if !slices.Contains(a.extraActions, action) {
+		a.extraActions = append(a.extraActions, action)
+	}
+	_, err := a.Authorize(a.call.catalog)
+	return err
+}
+
+func (a *authorizer) makeTarget() object.Target {
+	return object.Target{Bucket: a.bucket.ID, Name: a.key, Authorizer: a}
+}
+
+func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
+	return catalog.Access{Tenant: a.call.tenant(), Revision: m.Revision}, a.checkCatalog(m)
+}
+
+func (a *authorizer) checkCatalog(m *catalog.Map) error {
+	if err := a.call.checkCredential(m); err != nil {
+		return err
+	}
+	bucket := m.FindBucket(a.bucket.ID)
+	switch {
+	case bucket.IsFinished() && m.FindBucketByName(bucket.Name) != nil:
+		// The name now belongs to a new bucket, which a retry reaches.
+		return errAccessChanged
+	case bucket.IsFinished() || bucket.State == catalog.BucketPurging:
+		return newNoSuchBucketError(bucket.Name)
+	}
+	if err := a.checkKeyScope(bucket); err != nil {
+		return err
+	}
+	sharing, err := a.call.handler.getSharing(bucket)
+	switch {
+	case err != nil, a.isProvisional && sharing.Policy != nil:
+	case !sharing.DependsOnVersion(a.call.tenant(), a.action):
+		err = a.checkRules(&sharing.Rules, nil)
+		if err != nil && a.needsVersion && !a.action.IsWrite() && bucket.Revision == a.bucket.Revision && a.mayListKey(&sharing.Rules) {
+			// AuthorizeVersion refuses the version, or lets the read report its absence.
+			err = nil
+		}
+	case bucket.Revision != a.bucket.Revision:
+		// AuthorizeVersion decides under a.bucket.
+		err = errAccessChanged
+	}
+	if err == nil && bucket.State == catalog.BucketDeleting && a.action.IsWrite() {
+		return errBucketDeleting
+	}
+	return err
+}
+
+// checkKeyScope applies the restrictions of the access key, which never change.
+func (a *authorizer) checkKeyScope(bucket *catalog.Bucket) error {
+	c := a.call
+	if !c.credential.IsRestricted() {
+		return nil
+	}
+	operation := access.Operation{
+		Bucket: bucket.ID, Key: a.key, HasKey: a.key != "",
+		LiftsLegalHold: a.action == access.PutObjectLegalHold && c.requestLock.LegalHold == object.LegalHoldOff,
+	}
+	if slices.Contains(c.operation.parameters, "prefix") {
+		operation.Key, operation.HasKey = c.parameter("prefix"), true
+	}
+	for index, action := range append([]access.Action{a.action}, a.extraActions...) {
+		operation.Action, operation.IsUpload = action, index > 0 && a.action == access.PutObject
+		if !operation.IsInScope(c.credential) {
+			return newError(object.CodeAccessDenied, "The scope of the access key excludes this s3:%s on bucket=%q key=%q.",
+				action, bucket.Name, operation.Key)
+		}
+	}
+	if !c.credential.IsAppendOnly || a.action != access.PutObject {
+		return nil
+	}
+	configuration, err := c.handler.objects.GetConfiguration(bucket)
+	if err == nil && configuration.Versioning == object.VersioningSuspended {
+		return newError(object.CodeAccessDenied, "Versioning is suspended, so a write by an append-only key could replace a noncurrent version.")
+	}
+	return err
+}
+
+func (a *authorizer) NeedsVersion() bool { return a.needsVersion }
+
+func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
+	sharing, err := a.call.handler.getSharing(a.bucket)
+	if err != nil {
+		return err
+	}
+	if version != nil {
+		return a.checkRules(&sharing.Rules, version)
+	}
+	if !a.mayListKey(&sharing.Rules) {
+		return a.newDenial(a.action)
+	}
+	return nil
+}
+
+// mayRead reports whether the requester may also perform action on version, which it has just read.
+func (a *authorizer) mayRead(action access.Action, version *object.Attributes) bool {
+	other := authorizer{call: a.call, action: action, bucket: a.call.handler.catalog.Current().FindBucket(a.bucket.ID), key: a.key}
+	return other.AuthorizeVersion(version) == nil
+}
+
+// mayListKey reports whether the requester may learn that the key is absent.
+func (a *authorizer) mayListKey(rules *access.Rules) bool {
+	request := a.makeRequest(nil)
+	findValue := request.FindValue
+	request.Action, request.Key, request.FindValue = access.ListBucket, "", func(key access.Key) (string, bool) {
+		if key.Name == "s3:prefix" {
+			return a.key, true
+		}
+		return findValue(key)
+	}
+	return rules.Allows(&request)
+}
+
+// checkRules takes a nil version if it is unknown.
+func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes) (err error) {
+	if rules.Policy == nil && rules.Owner == a.call.tenant() {
+		return nil
+	}
+	request := a.makeRequest(dereference(version).Tags)
+	if request.VersionACL, err = access.DecodeACL(dereference(version).ACL, rules.Owner); err != nil {
+		return err
+	}
+	for index, action := range append([]access.Action{a.action}, a.extraActions...) {
+		if request.Action, request.IsUpload = action, index > 0 && a.action == access.PutObject; !rules.Allows(&request) {
+			return a.newDenial(action)
+		}
+	}
+	return nil
+}
+
+func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
+	return access.Request{
+		Tenant: a.call.tenant(), AccessKeyID: a.call.credential.ID, BucketName: a.bucket.Name, Key: a.key,
+		IsRootKey: a.call.credential.IsRoot, IsNewTenant: dereference(a.call.catalog.FindTenant(a.call.tenant())).CreationRevision > 0,
+		FindValue: func(key access.Key) (string, bool) { return a.call.findConditionValue(key, existingTags) },
+	}
+}
+
+func (a *authorizer) newDenial(action access.Action) error {
+	return newError(object.CodeAccessDenied, "The requester may not perform s3:%s on bucket=%q key=%q.", action, a.bucket.Name, a.key)
+}
+
+// tagCopyAuthorizer is the authorizer of the source of a copy that takes the source's tags. Those
+// count as read by the requester, and as the tags of its request.
+type tagCopyAuthorizer struct {
+	*authorizer
+	readAction access.Action
+}
+
+func (a tagCopyAuthorizer) NeedsVersion() bool { return true }
+
+func (a tagCopyAuthorizer) AuthorizeVersion(version *object.Attributes) error {
+	if a.needsVersion {
+		if err := a.authorizer.AuthorizeVersion(version); err != nil {
+			return err
+		}
+	}
+	a.call.requestTags = dereference(version).Tags
+	switch {
+	case len(a.call.requestTags) == 0:
+		return nil
+	case !a.mayRead(a.readAction, version):
+		return a.newDenial(a.readAction)
+	}
+	return a.call.authorizer.requireAction(access.PutObjectTagging)
+}

@@ -1,0 +1,86 @@
+package s3
+
+import (
+	"time"
+
+	"ringstore/internal/cluster/activity"
+)
+
+const (
+	// minConcurrency is the lowest limit, and the concurrency up to which a latency counts as unloaded.
+	minConcurrency = 16
+	// The limit stays at minConcurrency below minEstimate, so the unloaded latency can catch up with slower nodes.
+	minEstimate = 1.75 * minConcurrency
+	// The target latency of a class is latencyFactor times its unloaded latency, and at least minTargetLatency.
+	latencyFactor    = 2
+	minTargetLatency = 15 * time.Millisecond
+	// maxSampleCount is the length of the moving average of an unloaded latency.
+	maxSampleCount     = 64
+	decayIntervalCount = 512
+	updateInterval     = 100 * time.Millisecond
+	// The limit is minConcurrency for the first probeDuration of each probePeriod of Unix time. All gateways
+	// therefore drain the queues of the nodes together, and none takes the load of another for the unloaded latency.
+	probePeriod   = 5 * time.Second
+	probeDuration = 250 * time.Millisecond
+)
+
+// concurrencyLimit estimates the concurrency at which requests have their target latency. By Little's law
+// that is the throughput times the target latency. While nothing queues, this is at least latencyFactor
+// times the actual concurrency, so the limit grows until the throughput stops following it.
+type concurrencyLimit struct {
+	// observed averages the latencies of an unloaded gateway. unloaded follows a rise of it one round trip
+	// later, and so ignores the requests that waited behind a burst of another gateway.
+	observed, unloaded [activity.ClassCount]movingAverage
+	estimate           float64
+	updatedAt          time.Time
+	// finishedCount and targetSum cover the requests that have finished since updatedAt.
+	finishedCount int
+	targetSum     time.Duration
+}
+
+type movingAverage struct {
+	latency     time.Duration
+	sampleCount int64
+}
+
+func (a *movingAverage) addSample(latency time.Duration) {
+	a.sampleCount = min(a.sampleCount+1, maxSampleCount)
+	a.latency += (latency - a.latency) / time.Duration(a.sampleCount)
+}
+
+func (l *concurrencyLimit) getLimit(now time.Time) int {
+	if l.estimate < minEstimate || now.UnixNano()%int64(probePeriod) < int64(probeDuration) {
+		return minConcurrency
+	}
+	return int(l.estimate)
+}
+
+// getSampleBound returns the bound of the unloaded latency of a request that starts now, or 0 before the first.
+func (l *concurrencyLimit) getSampleBound(class int) time.Duration {
+	return latencyFactor * l.observed[class].latency
+}
+
+func (l *concurrencyLimit) recordUnloadedLatency(class int, latency, sampleBound time.Duration) {
+	if l.observed[class].addSample(latency); sampleBound > 0 {
+		l.unloaded[class].addSample(min(latency, sampleBound))
+	}
+}
+
+// decayUnloadedLatencies runs every updateInterval while requests wait. It corrects latencies that are so
+// high that a probe cannot drain the queues that they permit.
+func (l *concurrencyLimit) decayUnloadedLatencies() {
+	for class := range l.unloaded {
+		l.unloaded[class].latency -= l.unloaded[class].latency / decayIntervalCount
+	}
+}
+
+func (l *concurrencyLimit) recordCompletion(class int, now time.Time) {
+	l.finishedCount++
+	l.targetSum += max(latencyFactor*l.unloaded[class].latency, minTargetLatency)
+	if elapsed := now.Sub(l.updatedAt); elapsed >= updateInterval && l.finishedCount >= minConcurrency {
+		sample := float64(l.targetSum) / float64(elapsed)
+		// The estimate falls gradually, so that it outlasts a short stall of the nodes.
+		l.estimate = max(sample, (3*l.estimate+sample)/4)
+		l.updatedAt, l.finishedCount, l.targetSum = now, 0, 0
+	}
+}

@@ -1,0 +1,144 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/sigv4"
+)
+
+const (
+	maxCORSRules      = 100
+	corsMethodHeader  = "access-control-request-method"
+	corsHeadersHeader = "access-control-request-headers"
+)
+
+type corsRule struct {
+	// Origins and Headers hold patterns with at most one "*".
+	Origins        []string `xml:"AllowedOrigin"`
+	Headers        []string `xml:"AllowedHeader"`
+	Methods        []string `xml:"AllowedMethod"`
+	ExposedHeaders []string `xml:"ExposeHeader"`
+	MaxAgeSeconds  *int32
+}
+
+// decodeCORS does not check the shape of document, because a stored one may predate a check.
+func decodeCORS(document []byte) ([]corsRule, error) {
+	var configuration struct {
+		Rules []corsRule `xml:"CORSRule"`
+	}
+	err := xml.Unmarshal(document, &configuration)
+	for _, rule := range configuration.Rules {
+		for _, tokens := range [][]string{rule.Origins, rule.Headers, rule.Methods, rule.ExposedHeaders} {
+			for index, token := range tokens {
+				tokens[index] = strings.TrimSpace(token)
+			}
+		}
+	}
+	return configuration.Rules, err
+}
+
+func validateCORS(document []byte) error {
+	if _, err := parseXML(document, corsShape, "CORSConfiguration"); err != nil {
+		return err
+	}
+	rules, err := decodeCORS(document)
+	for index := range rules {
+		err = cmp.Or(err, rules[index].validate())
+	}
+	return err
+}
+
+func (r *corsRule) validate() error {
+	for _, name := range r.ExposedHeaders {
+		if !(sigv4.Field{Value: name}).IsValidHeader() {
+			return newError(object.CodeInvalidRequest, "ExposeHeader is %.64q, expected no control characters.", name)
+		}
+	}
+	for _, method := range r.Methods {
+		if !slices.Contains([]string{"GET", "HEAD", "PUT", "POST", "DELETE"}, method) {
+			return newError(object.CodeInvalidRequest, "AllowedMethod is %.16q, expected GET, HEAD, PUT, POST or DELETE.", method)
+		}
+	}
+	for _, pattern := range slices.Concat(r.Origins, r.Headers) {
+		if strings.Count(pattern, "*") > 1 {
+			return newError(object.CodeInvalidRequest, "The pattern %.128q has more than one wildcard.", pattern)
+		}
+	}
+	return nil
+}
+
+func matchesCORSPattern(patterns []string, text string) bool {
+	text = strings.ToLower(text)
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(pattern), "*")
+		rest, hasPrefix := strings.CutPrefix(text, prefix)
+		return hasPrefix && strings.HasSuffix(rest, suffix) && (hasWildcard || rest == "")
+	})
+}
+
+func (r *corsRule) matches(origin, method, headerList string) bool {
+	for name := range strings.SplitSeq(headerList, ",") {
+		if name = strings.TrimSpace(name); name != "" && !matchesCORSPattern(r.Headers, name) {
+			return false
+		}
+	}
+	return slices.Contains(r.Methods, method) && matchesCORSPattern(r.Origins, origin)
+}
+
+// setCORSHeaders applies the first rule that matches a request with an Origin, and reports whether there is one.
+func (c *call) setCORSHeaders() (bool, error) {
+	bucket := c.catalog.FindBucketByName(c.bucketName)
+	if bucket == nil || bucket.Configurations[corsDocument] == nil {
+		return false, nil
+	}
+	current, err := c.handler.getSharing(bucket)
+	if err != nil {
+		return false, err
+	}
+	c.setHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	origin, method, headerList := c.header("origin"), cmp.Or(c.header(corsMethodHeader), c.request.Method), c.header(corsHeadersHeader)
+	index := slices.IndexFunc(current.corsRules, func(rule corsRule) bool { return rule.matches(origin, method, headerList) })
+	if origin == "" || index < 0 {
+		return false, nil
+	}
+	rule := &current.corsRules[index]
+	if slices.Contains(rule.Origins, "*") {
+		origin = "*"
+	} else {
+		c.setHeader("Access-Control-Allow-Credentials", "true")
+	}
+	c.setHeader("Access-Control-Allow-Origin", origin)
+	c.setHeader("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
+	c.setHeader("Access-Control-Allow-Headers", headerList)
+	c.setHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
+	if rule.MaxAgeSeconds != nil {
+		c.setHeader("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAgeSeconds)))
+	}
+	return true, nil
+}
+
+// answerPreflight needs no signature: a browser sends none.
+func (c *call) answerPreflight() error {
+	if c.header("origin") == "" || c.header(corsMethodHeader) == "" {
+		return newError("BadRequest", "A preflight request requires the headers Origin and Access-Control-Request-Method.")
+	}
+	if _, err := c.findBucket(c.bucketName, expectedOwnerHeader); err != nil {
+		return err
+	}
+	if isAllowed, err := c.setCORSHeaders(); !isAllowed {
+		return cmp.Or(err, newError("AccessForbidden", "No CORS rule of the bucket allows the origin, the method and the headers."))
+	}
+	return c.sendEmpty(200)
+}
+
+func (c *call) putBucketCORS() error {
+	if err := validateCORS(c.document); err != nil {
+		return err
+	}
+	return c.storeDocument(200, corsDocument, c.document)
+}

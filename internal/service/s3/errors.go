@@ -1,0 +1,106 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/sigv4"
+	"ringstore/internal/transport/rpc"
+)
+
+const codeNotImplemented object.Code = "NotImplemented"
+
+// statusByCode holds the codes that package object does not define and whose status is not 400.
+var statusByCode = map[object.Code]int{
+	"AccessForbidden":                      403,
+	"QuotaExceeded":                        403,
+	"InvalidAccessKeyId":                   403,
+	"RequestTimeTooSkewed":                 403,
+	"SignatureDoesNotMatch":                403,
+	"NoSuchLifecycleConfiguration":         404,
+	"NoSuchBucketPolicy":                   404,
+	"NoSuchCORSConfiguration":              404,
+	"NoSuchPublicAccessBlockConfiguration": 404,
+	"OwnershipControlsNotFoundError":       404,
+	"NoSuchTagSet":                         404,
+	codeNoEncryption:                       404,
+	codeNoReplication:                      404,
+	codeNoWebsite:                          404,
+	"ObjectLockConfigurationNotFoundError": 404,
+	"BucketAlreadyExists":                  409,
+	"BucketAlreadyOwnedByYou":              409,
+	"BucketNotEmpty":                       409,
+	"OperationAborted":                     409,
+	"MissingContentLength":                 411,
+	codeNotImplemented:                     501,
+}
+
+var errSlowDown = newError(object.CodeSlowDown, "The gateway is at capacity. Reduce the request rate.")
+
+func newError(code object.Code, format string, arguments ...any) error {
+	return &object.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newArgumentError(name, value, expected string) error {
+	return newError(object.CodeInvalidArgument, "%s is %.128q, expected %s.", name, value, expected)
+}
+
+// convertError returns the S3 error for err. SlowDown promises that the request never takes effect,
+// so only the codes with that guarantee map to it.
+func convertError(err error) *object.Error {
+	if failure, found := errors.AsType[*object.Error](err); found {
+		return failure
+	}
+	if refusal, found := errors.AsType[*sigv4.Error](err); found {
+		return &object.Error{Code: object.Code(refusal.Code), Message: refusal.Message}
+	}
+	code := object.CodeServiceUnavailable
+	switch rpc.GetCode(err) {
+	case rpc.CodeOverloaded, rpc.CodeNoSpace:
+		code = object.CodeSlowDown
+	case rpc.CodeInternal, rpc.CodeInvalid, rpc.CodeForbidden:
+		code = object.CodeInternalError
+	}
+	return &object.Error{Code: code, Message: err.Error()}
+}
+
+// describeError returns the status and the error that the client sees. It logs server failures.
+func (c *call) describeError(err error) (int, *object.Error) {
+	failure := convertError(err)
+	status, found := statusByCode[failure.Code]
+	if !found {
+		status = failure.Code.HTTPStatus()
+	}
+	if status == 500 || status == 503 {
+		c.logFailure(err)
+	}
+	if status == 500 {
+		failure = &object.Error{Code: failure.Code, Message: "The server had an internal error. Retry the request."}
+	}
+	return status, failure
+}
+
+func (c *call) sendError(err error) error {
+	status, failure := c.describeError(err)
+	c.responseHeaders = c.responseHeaders[:c.commonHeaderCount]
+	if failure.DeleteMarker != "" {
+		c.setHeader("x-amz-delete-marker", "true")
+		c.setHeader(versionIDHeader, string(failure.DeleteMarker))
+	}
+	if failure.DeleteMarkerCreatedAt != 0 {
+		c.setHeader("Last-Modified", formatHTTPTime(time.Unix(failure.DeleteMarkerCreatedAt, 0)))
+		c.setHeader("Allow", "DELETE")
+	}
+	if failure.Code == object.CodeInvalidRange {
+		c.setHeader("Content-Range", "bytes */"+strconv.FormatInt(failure.ObjectSize, 10))
+	}
+	writer := newXMLWriter("Error", "")
+	writer.addText("Code", string(failure.Code))
+	writer.addText("Message", failure.Message)
+	writer.addText("Resource", string(sigv4.AppendEscapedPath(nil, c.request.Path)))
+	writer.addText("RequestId", c.requestID)
+	return c.sendXML(status, writer)
+}

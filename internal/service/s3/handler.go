@@ -1,0 +1,182 @@
+// Package s3 is the S3 front end of a gateway. It parses, authenticates, authorizes and admits
+// requests, and translates between the wire formats and the packages object, listing and control.
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/accesslog"
+	"ringstore/internal/service/s3/sigv4"
+)
+
+// Catalog is the gateway's cache of the controllers' state. controlapi.Follower implements it.
+type Catalog interface {
+	Current() *catalog.Map
+	// Sync returns once Current reflects every change that was committed before the call.
+	Sync() error
+}
+
+// Controller changes buckets. controlapi.Client implements it.
+type Controller interface {
+	ChangeBucket(change controlapi.BucketChange) (*controlapi.ChangeReply, error)
+}
+
+// Dependencies holds what a Handler needs. Only Domains, Logger, AccessLog and Limits are optional.
+type Dependencies struct {
+	Catalog    Catalog
+	Controller Controller
+	Objects    *object.Service
+	Listings   Listings
+	// IsReady answers GET /-/ready.
+	IsReady func() bool
+	// Domains holds the domains under which the host BUCKET.DOMAIN names a bucket.
+	Domains   []string
+	Logger    *slog.Logger
+	AccessLog *accesslog.Log
+	Limits    Limits
+}
+
+// Limits holds the fixed bounds of admission control, within which the scheduler adapts to the load. One
+// tenant can use three quarters of each. A zero field selects the default.
+type Limits struct {
+	// MaxRequests bounds the requests in progress. The default is 4,096.
+	MaxRequests int64
+	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is 2 GiB.
+	// A transfer that needs more runs alone.
+	MaxBufferedBytes int64
+	// MaxWait is how long a request waits for capacity before it gets SlowDown. The default is 20 s.
+	MaxWait time.Duration
+	// MaxSilence is how long the client of a copy receives nothing. The default is 20 s, below the read timeouts of the SDKs.
+	MaxSilence time.Duration
+}
+
+// Handler serves the S3 API. It is safe for concurrent use.
+type Handler struct {
+	catalog    Catalog
+	controller Controller
+	objects    *object.Service
+	listings   Listings
+	isReady    func() bool
+	logger     *slog.Logger
+	accessLog  *accesslog.Log
+	// domains is lowercase, longest first.
+	domains          []string
+	maxBufferedBytes int64
+	maxSilence       time.Duration
+
+	verifier         sigv4.Verifier
+	requests, memory *limiter
+	scheduler        scheduler
+	refusals         refusalBudget
+	sharings         *otter.Cache[catalog.BucketID, *sharing]
+	usages           *otter.Cache[quotaScope, *usageEstimate]
+	failureLog       rate.Sometimes
+}
+
+// NewHandler returns a Handler. It needs no shutdown.
+func NewHandler(dependencies Dependencies) *Handler {
+	limits := dependencies.Limits
+	maxWait, maxBufferedBytes := cmp.Or(limits.MaxWait, 20*time.Second), cmp.Or(limits.MaxBufferedBytes, 2<<30)
+	var domains []string
+	for _, domain := range dependencies.Domains {
+		domains = append(domains, strings.ToLower(domain))
+	}
+	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
+	return &Handler{
+		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
+		listings: dependencies.Listings, isReady: dependencies.IsReady, logger: cmp.Or(dependencies.Logger, slog.Default()),
+		requests: newLimiter(cmp.Or(limits.MaxRequests, 4096), maxWait),
+		memory:   newLimiter(maxBufferedBytes, maxWait), maxBufferedBytes: maxBufferedBytes,
+		maxSilence: cmp.Or(limits.MaxSilence, 20*time.Second),
+		domains:    domains,
+		accessLog:  dependencies.AccessLog,
+		sharings:   otter.Must(&otter.Options[catalog.BucketID, *sharing]{MaximumSize: maxCachedSharings}),
+		usages:     otter.Must(&otter.Options[quotaScope, *usageEstimate]{MaximumSize: maxCachedUsages}),
+		failureLog: rate.Sometimes{Interval: time.Second},
+	}
+}
+
+// serve answers c. It ignores a failure to send, after which the server closes the connection.
+func (h *Handler) serve(c *call, rawQuery string) {
+	c.handler, c.requestID, c.startedAt, c.commonHeaderCount = h, makeRequestID(), time.Now(), 1
+	c.responseHeaders = append(c.responseHeaderStorage[:0], sigv4.Field{Name: "x-amz-request-id", Value: c.requestID})
+	if path := c.request.RawPath; (path == "/-/live" || path == "/-/ready") && (c.request.Method == "GET" || c.request.Method == "HEAD") &&
+		h.findHostBucket(c.header("host")) == "" {
+		status := 200
+		if path == "/-/ready" && !h.isReady() {
+			status = 503
+		}
+		_ = c.sendEmpty(status)
+		return
+	}
+	switch err := c.run(rawQuery); {
+	case err == nil:
+		h.refusals.recordCompletion()
+		c.recordResult(resultOK)
+	case c.hasResponded:
+		c.recordResult(resultAborted)
+	default:
+		if errors.Is(err, errSlowDown) {
+			h.refusals.waitBeforeRefusal()
+		}
+		_ = c.sendError(err)
+		c.recordResult(string(convertError(err).Code))
+	}
+}
+
+func (c *call) run(rawQuery string) error {
+	if err := c.parseTarget(rawQuery); err != nil {
+		return err
+	}
+	if c.catalog = c.handler.catalog.Current(); c.request.Method == "OPTIONS" {
+		return c.runAnonymously(c.answerPreflight)
+	}
+	if _, err := c.setCORSHeaders(); err != nil {
+		return err
+	}
+	c.commonHeaderCount = len(c.responseHeaders)
+	if err := c.authenticate(); err != nil {
+		return err
+	}
+	if err := cmp.Or(c.route(), c.parseTagsAndLock()); err != nil {
+		if c.bucketName != "" {
+			return cmp.Or(validateBucketName(c.bucketName), err)
+		}
+		return err
+	}
+	if !c.handler.scheduler.admitRequest(c.tenant(), c.startedAt) || !c.handler.requests.acquire(c.tenant(), 1) {
+		return errSlowDown
+	}
+	defer c.releaseCapacity()
+	if err := c.authorizeTarget(); err != nil {
+		return err
+	}
+	if !c.operation.streamsBody {
+		if err := c.readDocument(); err != nil {
+			return err
+		}
+		c.acquireSlot()
+	}
+	err := c.operation.handle(c)
+	c.releaseSlot(object.GetCode(err) == object.CodeNoSuchKey)
+	return c.explainImplicitCondition(err)
+}
+
+func (c *call) logFailure(err error) {
+	c.handler.failureLog.Do(func() {
+		c.handler.logger.Warn("S3 request failed", "request_id", c.requestID, "method", c.request.Method,
+			"path", fmt.Sprintf("%q", c.request.Path), "error", err)
+	})
+}

@@ -1,0 +1,210 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/base64"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/sigv4"
+)
+
+// Listings reads the listing index. listing.Client implements it.
+type Listings interface {
+	ListObjects(query listing.Query) (listing.ObjectPage, error)
+	ListVersions(query listing.Query, versionMarker object.VersionID) (listing.VersionPage, error)
+	ListUploads(query listing.Query, uploadMarker string) (listing.UploadPage, error)
+	GetUsage(bucket catalog.BucketID) (listing.Usage, error)
+}
+
+// listWriter builds the response to one query.
+type listWriter struct {
+	*xmlWriter
+	query        listing.Query
+	isURLEncoded bool
+}
+
+func (c *call) makeListQuery() listing.Query {
+	return listing.Query{Bucket: c.bucket.ID, Authorizer: &c.authorizer, Prefix: c.parameter("prefix"), Delimiter: c.parameter("delimiter")}
+}
+
+// startListing parses the parameters that all listings share.
+func (c *call) startListing(root, limitParameter, markerParameter string) (*listWriter, error) {
+	encoding := c.parameter("encoding-type")
+	if encoding != "" && encoding != "url" {
+		return nil, newArgumentError("encoding-type", encoding, "url")
+	}
+	limit, err := parseCount(c.request.Query, limitParameter, listing.MaxPageSize)
+	writer := &listWriter{newResultWriter(root), c.makeListQuery(), encoding != ""}
+	writer.query.Marker, writer.query.MaxKeys = c.parameter(markerParameter), min(limit, listing.MaxPageSize)
+	writer.addOptionalText("EncodingType", encoding)
+	writer.addOptionalKey("Delimiter", writer.query.Delimiter)
+	return writer, err
+}
+
+func (w *listWriter) addKey(name, key string) {
+	if !w.isURLEncoded {
+		w.addText(name, key)
+		return
+	}
+	w.openElement(name)
+	w.data = sigv4.AppendEscapedPath(w.data, key)
+	w.closeElement()
+}
+
+func (w *listWriter) addOptionalKey(name, key string) {
+	if key != "" {
+		w.addKey(name, key)
+	}
+}
+
+func (w *listWriter) finishPage(page *listing.Page) *xmlWriter {
+	w.addBoolean("IsTruncated", page.IsTruncated)
+	for _, prefix := range page.CommonPrefixes {
+		w.openElement("CommonPrefixes")
+		w.addKey("Prefix", prefix)
+		w.closeElement()
+	}
+	return w.xmlWriter
+}
+
+func (w *listWriter) addVersionContents(version *object.CurrentVersion) {
+	w.addETag(version.ETag)
+	w.addOptionalText("ChecksumAlgorithm", version.ChecksumAlgorithm.String())
+	w.addOptionalText("ChecksumType", version.ChecksumType.String())
+	w.addInteger("Size", version.Size)
+	w.addText("StorageClass", storageClass)
+}
+
+// sendObjects completes both versions of ListObjects.
+func (c *call) sendObjects(writer *listWriter, page *listing.ObjectPage, includesOwner bool) error {
+	writer.addText("Name", c.bucketName)
+	writer.addInteger("MaxKeys", int64(writer.query.MaxKeys))
+	owner := c.bucketOwner()
+	for index := range page.Objects {
+		entry := &page.Objects[index]
+		writer.openElement("Contents")
+		writer.addKey("Key", entry.Name)
+		writer.addTime("LastModified", entry.LastModified)
+		writer.addVersionContents(&entry.CurrentVersion)
+		if includesOwner {
+			writer.addTenant("Owner", owner)
+		}
+		writer.closeElement()
+	}
+	return c.sendXML(200, writer.finishPage(&page.Page))
+}
+
+func (c *call) listObjects() error {
+	writer, err := c.startListing("ListBucketResult", "max-keys", "marker")
+	if err != nil {
+		return err
+	}
+	page, err := c.handler.listings.ListObjects(writer.query)
+	if err != nil {
+		return err
+	}
+	// botocore does not decode the prefix of this version.
+	writer.addText("Prefix", writer.query.Prefix)
+	writer.addKey("Marker", writer.query.Marker)
+	writer.addOptionalKey("NextMarker", page.NextMarker)
+	return c.sendObjects(writer, &page, true)
+}
+
+func (c *call) listObjectsV2() error {
+	if listType := c.parameter("list-type"); listType != "2" {
+		return newArgumentError("list-type", listType, "2")
+	}
+	writer, queryErr := c.startListing("ListBucketResult", "max-keys", "start-after")
+	includesOwner, ownerErr := parseBoolean(c.request.Query, "fetch-owner")
+	if err := cmp.Or(queryErr, ownerErr); err != nil {
+		return err
+	}
+	writer.addOptionalKey("StartAfter", writer.query.Marker)
+	if token, found := c.request.Query.Find("continuation-token"); found {
+		marker, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil {
+			return newArgumentError("continuation-token", token, "the NextContinuationToken of a listing")
+		}
+		writer.query.Marker = cmp.Or(string(marker), writer.query.Marker)
+		writer.addText("ContinuationToken", token)
+	}
+	page, err := c.handler.listings.ListObjects(writer.query)
+	if err != nil {
+		return err
+	}
+	writer.addKey("Prefix", writer.query.Prefix)
+	writer.addInteger("KeyCount", int64(len(page.Objects)+len(page.CommonPrefixes)))
+	writer.addOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.NextMarker)))
+	return c.sendObjects(writer, &page, includesOwner)
+}
+
+func (c *call) listVersions() error {
+	writer, err := c.startListing("ListVersionsResult", "max-keys", "key-marker")
+	if err != nil {
+		return err
+	}
+	versionMarker := c.parameter("version-id-marker")
+	if versionMarker != "" && writer.query.Marker == "" {
+		return newError(object.CodeInvalidArgument, "version-id-marker requires key-marker.")
+	}
+	page, err := c.handler.listings.ListVersions(writer.query, object.VersionID(versionMarker))
+	if err != nil {
+		return err
+	}
+	writer.addText("Name", c.bucketName)
+	writer.addInteger("MaxKeys", int64(writer.query.MaxKeys))
+	writer.addMarkers(&page.Page, "VersionIdMarker", versionMarker, string(page.NextVersionMarker))
+	owner := c.bucketOwner()
+	for index := range page.Versions {
+		version := &page.Versions[index]
+		if version.IsDeleteMarker {
+			writer.openElement("DeleteMarker")
+		} else {
+			writer.openElement("Version")
+			writer.addVersionContents(&version.CurrentVersion)
+		}
+		writer.addKey("Key", version.Name)
+		writer.addText("VersionId", string(version.VersionID))
+		writer.addBoolean("IsLatest", version.IsLatest)
+		writer.addTime("LastModified", version.LastModified)
+		writer.addTenant("Owner", owner)
+		writer.closeElement()
+	}
+	return c.sendXML(200, writer.finishPage(&page.Page))
+}
+
+func (c *call) listUploads() error {
+	writer, err := c.startListing("ListMultipartUploadsResult", "max-uploads", "key-marker")
+	if err != nil {
+		return err
+	}
+	uploadMarker := c.parameter("upload-id-marker")
+	page, err := c.handler.listings.ListUploads(writer.query, uploadMarker)
+	if err != nil {
+		return err
+	}
+	writer.addText("Bucket", c.bucketName)
+	writer.addInteger("MaxUploads", int64(writer.query.MaxKeys))
+	writer.addMarkers(&page.Page, "UploadIdMarker", uploadMarker, page.NextUploadMarker)
+	owner := c.bucketOwner()
+	for index := range page.Uploads {
+		upload := &page.Uploads[index]
+		writer.openElement("Upload")
+		writer.addKey("Key", upload.Name)
+		writer.addUpload(&upload.UploadInfo, owner)
+		writer.addTime("Initiated", upload.InitiatedAt)
+		writer.closeElement()
+	}
+	return c.sendXML(200, writer.finishPage(&page.Page))
+}
+
+// addMarkers writes the position of a listing whose entries have a key and the ID called name.
+func (w *listWriter) addMarkers(page *listing.Page, name, marker, nextMarker string) {
+	w.addKey("Prefix", w.query.Prefix)
+	w.addKey("KeyMarker", w.query.Marker)
+	w.addText(name, marker)
+	w.addOptionalKey("NextKeyMarker", page.NextMarker)
+	w.addOptionalText("Next"+name, nextMarker)
+}

@@ -1,0 +1,188 @@
+package s3
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+const (
+	lockModeHeader    = "x-amz-object-lock-mode"
+	retainUntilHeader = "x-amz-object-lock-retain-until-date"
+	legalHoldHeader   = "x-amz-object-lock-legal-hold"
+	// maxRetainUntilYear is the last year that RFC 3339 can express.
+	maxRetainUntilYear = 9999
+)
+
+var (
+	retentionModeNames = []string{object.NoRetention: "", object.Governance: "GOVERNANCE", object.Compliance: "COMPLIANCE"}
+	legalHoldNames     = []string{object.LegalHoldUnset: "", object.LegalHoldOff: "OFF", object.LegalHoldOn: "ON"}
+)
+
+// parseLockHeaders returns the lock of a new object.
+func (c *call) parseLockHeaders() (lock object.Lock, err error) {
+	mode, hold := slices.Index(retentionModeNames, c.header(lockModeHeader)), slices.Index(legalHoldNames, c.header(legalHoldHeader))
+	if mode < 0 {
+		return lock, newArgumentError(lockModeHeader, c.header(lockModeHeader), "GOVERNANCE or COMPLIANCE")
+	}
+	if hold < 0 {
+		return lock, newArgumentError(legalHoldHeader, c.header(legalHoldHeader), "ON or OFF")
+	}
+	lock.Retention.Mode, lock.LegalHold = object.RetentionMode(mode), object.LegalHold(hold)
+	if text, found := c.request.Headers.Find(retainUntilHeader); found {
+		retainUntil, err := time.Parse(time.RFC3339, text)
+		if err != nil || retainUntil.UTC().Year() > maxRetainUntilYear {
+			return lock, newArgumentError(retainUntilHeader, text, "an RFC 3339 time before the year 10000")
+		}
+		lock.Retention.RetainUntil = retainUntil.UnixMilli()
+	}
+	return lock, nil
+}
+
+// setLockHeaders omits what the requester may not read.
+func (c *call) setLockHeaders(version *object.Attributes) {
+	lock := version.Lock
+	if lock.Retention.Mode != object.NoRetention && c.authorizer.mayRead(access.GetObjectRetention, version) {
+		c.setHeader(lockModeHeader, retentionModeNames[lock.Retention.Mode])
+		c.setHeader(retainUntilHeader, formatXMLTime(time.UnixMilli(lock.Retention.RetainUntil)))
+	}
+	if lock.LegalHold != object.LegalHoldUnset && c.authorizer.mayRead(access.GetObjectLegalHold, version) {
+		c.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])
+	}
+}
+
+func (c *call) getObjectRetention() error {
+	versionID, err := c.parseVersionID()
+	if err != nil {
+		return err
+	}
+	retention, err := c.handler.objects.GetRetention(c.target(), versionID)
+	if err != nil {
+		return err
+	}
+	writer := newResultWriter("Retention")
+	writer.addText("Mode", retentionModeNames[retention.Mode])
+	writer.addTime("RetainUntilDate", time.UnixMilli(retention.RetainUntil))
+	return c.sendXML(200, writer)
+}
+
+// parseRetention returns the zero Retention for an empty element, which removes a retention.
+func parseRetention(document []byte) (retention object.Retention, err error) {
+	root, err := parseXML(document, retentionShape, "Retention", "ObjectLockRetention")
+	if err != nil {
+		return retention, err
+	}
+	mode, retainUntil := slices.Index(retentionModeNames, root.getToken("Mode")), root.findTime("RetainUntilDate")
+	if mode < 0 || (mode > 0) != (retainUntil != nil) {
+		return retention, newMalformedXMLError("A retention requires RetainUntilDate and the Mode GOVERNANCE or COMPLIANCE.")
+	}
+	if retainUntil != nil {
+		if retainUntil.UTC().Year() > maxRetainUntilYear {
+			return retention, newArgumentError("RetainUntilDate", root.getToken("RetainUntilDate"), "a time before the year 10000")
+		}
+		retention = object.Retention{Mode: object.RetentionMode(mode), RetainUntil: retainUntil.UnixMilli()}
+	}
+	return retention, nil
+}
+
+func (c *call) putObjectRetention() error {
+	versionID, versionErr := c.parseVersionID()
+	retention, documentErr := parseRetention(c.document)
+	if err := cmp.Or(versionErr, documentErr); err != nil {
+		return err
+	}
+	c.requestLock.Retention = retention
+	if err := c.authorizer.finishProvisional(); err != nil {
+		return err
+	}
+	bypassGovernance, err := c.parseBypass(&c.authorizer)
+	if err != nil {
+		return err
+	}
+	if err := c.handler.objects.PutRetention(c.target(), versionID, retention, bypassGovernance); err != nil {
+		return err
+	}
+	return c.sendEmpty(200)
+}
+
+func (c *call) getObjectLegalHold() error {
+	versionID, err := c.parseVersionID()
+	if err != nil {
+		return err
+	}
+	isOn, err := c.handler.objects.GetLegalHold(c.target(), versionID)
+	if err != nil {
+		return err
+	}
+	status := object.LegalHoldOff
+	if isOn {
+		status = object.LegalHoldOn
+	}
+	writer := newResultWriter("LegalHold")
+	writer.addText("Status", legalHoldNames[status])
+	return c.sendXML(200, writer)
+}
+
+func (c *call) putObjectLegalHold() error {
+	versionID, versionErr := c.parseVersionID()
+	root, documentErr := parseXML(c.document, legalHoldShape, "LegalHold", "ObjectLockLegalHold")
+	if err := cmp.Or(versionErr, documentErr); err != nil {
+		return err
+	}
+	status := root.getToken("Status")
+	if status != "ON" && status != "OFF" {
+		return newMalformedXMLError("A legal hold consists of the Status ON or OFF.")
+	}
+	c.requestLock.LegalHold = object.LegalHold(slices.Index(legalHoldNames, status))
+	if err := c.authorizer.finishProvisional(); err != nil {
+		return err
+	}
+	if err := c.handler.objects.PutLegalHold(c.target(), versionID, status == "ON"); err != nil {
+		return err
+	}
+	return c.sendEmpty(200)
+}
+
+func (c *call) getLockConfiguration() error {
+	configuration, err := c.handler.objects.GetConfiguration(c.bucket)
+	if err != nil {
+		return err
+	}
+	lock := configuration.Lock
+	if lock == nil {
+		return newError("ObjectLockConfigurationNotFoundError", "The bucket has no Object Lock configuration.")
+	}
+	writer := newResultWriter("ObjectLockConfiguration")
+	writer.addText("ObjectLockEnabled", "Enabled")
+	if lock.DefaultMode != object.NoRetention {
+		writer.openElement("Rule")
+		writer.openElement("DefaultRetention")
+		writer.addText("Mode", retentionModeNames[lock.DefaultMode])
+		writer.addPositiveInteger("Days", int64(lock.DefaultDays))
+		writer.addPositiveInteger("Years", int64(lock.DefaultYears))
+	}
+	return c.sendXML(200, writer)
+}
+
+func (c *call) putLockConfiguration() error {
+	root, err := parseXML(c.document, lockConfigurationShape, "ObjectLockConfiguration")
+	if err != nil {
+		return err
+	}
+	retention := root.findChild("Rule").findChild("DefaultRetention")
+	mode := slices.Index(retentionModeNames, retention.getToken("Mode"))
+	if mode < 0 || root.getToken("ObjectLockEnabled") != "Enabled" {
+		return newMalformedXMLError("ObjectLockEnabled must be Enabled, and Mode must be GOVERNANCE or COMPLIANCE.")
+	}
+	days, years := retention.findInteger32("Days"), retention.findInteger32("Years")
+	if retention != nil && (days == nil) == (years == nil) {
+		return newMalformedXMLError("DefaultRetention requires either Days or Years.")
+	}
+	lock := object.LockConfiguration{
+		DefaultMode: object.RetentionMode(mode), DefaultDays: int(dereference(days)), DefaultYears: int(dereference(years)),
+	}
+	return c.configureBucket(200, object.LockDocument, func(current *object.Configuration) ([]byte, error) { return current.EncodeLock(lock) })
+}

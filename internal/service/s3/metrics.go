@@ -1,0 +1,161 @@
+package s3
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+
+	"ringstore/internal/base/telemetry"
+	"ringstore/internal/cluster/activity"
+	"ringstore/internal/service/s3/accesslog"
+)
+
+// The results that are not S3 error codes.
+const (
+	resultOK      = "OK"
+	resultAborted = "Aborted"
+)
+
+var (
+	requestCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ringstore_s3_requests_total", Help: "S3 requests by operation and result: OK, Aborted or an S3 error code.",
+	}, []string{"operation", "result"})
+	requestDuration = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "ringstore_s3_request_duration_seconds", Help: "Time from a request's headers to the end of its response.",
+		Buckets: activity.LatencyBounds,
+	}, []string{"operation"})
+	serverErrorCounter  = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_s3_server_errors_total", Help: "Responses with the status 500 or 503."})
+	receivedByteCounter = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_s3_received_bytes_total", Help: "Body bytes of finished requests."})
+	sentByteCounter     = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_s3_sent_bytes_total", Help: "Body bytes of finished responses."})
+
+	// metricsByOperation maps *operation, nil for a request that was not routed, to *operationMetrics.
+	// An operation has no series until its first request.
+	metricsByOperation sync.Map
+)
+
+// operationMetrics saves the lookup of labels for a successful request.
+type operationMetrics struct {
+	name      string
+	successes prometheus.Counter
+	durations prometheus.Histogram
+}
+
+func getOperationMetrics(routed *operation) *operationMetrics {
+	metrics, found := metricsByOperation.Load(routed)
+	if !found {
+		name := "Unknown"
+		if routed != nil {
+			name = routed.name
+		}
+		metrics = &operationMetrics{name, requestCounter.WithLabelValues(name, resultOK), requestDuration.WithLabelValues(name).(prometheus.Histogram)}
+		metricsByOperation.Store(routed, metrics)
+	}
+	return metrics.(*operationMetrics)
+}
+
+// recordResult adds the finished call to the metrics and the access log.
+func (c *call) recordResult(result string) {
+	metrics, duration := getOperationMetrics(c.operation), time.Since(c.startedAt)
+	metrics.durations.Observe(duration.Seconds())
+	if result == resultOK {
+		metrics.successes.Inc()
+	} else {
+		requestCounter.WithLabelValues(metrics.name, result).Inc()
+	}
+	if c.status == 500 || c.status == 503 {
+		serverErrorCounter.Inc()
+	}
+	if c.exchange.ReceivedBytes > 0 {
+		receivedByteCounter.Add(float64(c.exchange.ReceivedBytes))
+	}
+	if c.sentBytes > 0 {
+		sentByteCounter.Add(float64(c.sentBytes))
+	}
+	if c.handler.accessLog == nil {
+		return
+	}
+	entry := accesslog.Entry{
+		StartedAt: c.startedAt, Duration: duration, RequestID: c.requestID, RemoteAddress: c.remoteAddress,
+		Method: c.request.Method, Operation: metrics.name, Bucket: c.bucketName, Key: c.key, VersionID: c.parameter("versionId"),
+		Status: c.status, Result: result, ReceivedBytes: c.exchange.ReceivedBytes, SentBytes: c.sentBytes, UserAgent: c.header("user-agent"),
+	}
+	if c.credential != nil && c.credential != anonymousCredential {
+		entry.AccessKeyID, entry.TenantID = c.credential.ID, uint64(c.credential.Tenant)
+	}
+	c.handler.accessLog.Record(&entry)
+}
+
+// CollectMetrics adds the state of admission control to samples.
+func (h *Handler) CollectMetrics(samples telemetry.Samples) {
+	h.requests.collectMetrics(samples.WithLabel("resource", "requests"))
+	h.memory.collectMetrics(samples.WithLabel("resource", "bytes"))
+	h.scheduler.collectMetrics(samples)
+}
+
+func (s *scheduler) collectMetrics(samples telemetry.Samples) {
+	s.mutex.Lock()
+	limit, sharedCount, waitingCount, refusalCount := max(s.limit.estimate, minConcurrency), s.sharedCount, s.waitingCount, s.refusalCount
+	s.mutex.Unlock()
+	samples.AddGauge("s3_admission_slots", "Adaptive limit of the requests that wait for nodes.", limit)
+	addAdmissionMetrics(samples.WithLabel("resource", "slots"), min(float64(sharedCount)/limit, 1), waitingCount, refusalCount)
+}
+
+func (l *limiter) collectMetrics(samples telemetry.Samples) {
+	l.mutex.Lock()
+	free, used, waiterCount := l.free, int64(0), l.waiterCount
+	for _, amount := range l.used {
+		used += amount
+	}
+	l.mutex.Unlock()
+	addAdmissionMetrics(samples, float64(used)/float64(used+free), waiterCount, l.refusalCount.Load())
+}
+
+func addAdmissionMetrics(samples telemetry.Samples, utilization float64, waiterCount int, refusalCount uint64) {
+	samples.AddGauge("s3_admission_utilization_ratio", "Fraction of the gateway's capacity that requests in progress hold.", utilization)
+	samples.AddGauge("s3_admission_waiting_requests", "Requests that wait for capacity.", float64(waiterCount))
+	samples.AddCounter("s3_admission_refusals_total", "Requests that got SlowDown from this gateway's own limit.", refusalCount)
+}
+
+// SumTraffic returns the requests that all Handlers of the process have finished.
+func SumTraffic() activity.Traffic {
+	readCounter := func(counter prometheus.Counter) uint64 { return uint64(readMetric(counter).GetCounter().GetValue()) }
+	traffic := activity.Traffic{ServerErrorCount: readCounter(serverErrorCounter), ReceivedBytes: readCounter(receivedByteCounter), SentBytes: readCounter(sentByteCounter)}
+	// Several routes can share one name, and thereby one histogram.
+	histograms := map[string]prometheus.Histogram{}
+	for _, value := range metricsByOperation.Range {
+		metrics := value.(*operationMetrics)
+		histograms[metrics.name] = metrics.durations
+	}
+	for name, durations := range histograms {
+		histogram, counts, cumulativeCount := readMetric(durations).GetHistogram(), &traffic.Latencies[classifyOperation(name)], uint64(0)
+		for index, bucket := range histogram.GetBucket() {
+			counts[index] += bucket.GetCumulativeCount() - cumulativeCount
+			cumulativeCount = bucket.GetCumulativeCount()
+		}
+		counts[len(counts)-1] += histogram.GetSampleCount() - cumulativeCount
+	}
+	return traffic
+}
+
+func readMetric(metric prometheus.Metric) *dto.Metric {
+	value := new(dto.Metric)
+	_ = metric.Write(value) // Counters and histograms return no error.
+	return value
+}
+
+func classifyOperation(name string) int {
+	switch name {
+	case "GetObject", "HeadObject":
+		return activity.ClassRead
+	case "PutObject", "PostObject", "CopyObject", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload":
+		return activity.ClassWrite
+	case "DeleteObject", "DeleteObjects":
+		return activity.ClassDelete
+	case "ListObjects", "ListObjectsV2", "ListObjectVersions":
+		return activity.ClassList
+	}
+	return activity.ClassOther
+}

@@ -1,0 +1,239 @@
+package s3
+
+import (
+	"slices"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+// resourceKind is what the path of a request names.
+type resourceKind uint8
+
+const (
+	serviceResource resourceKind = iota
+	bucketResource
+	objectResource
+	// formResource is a bucket whose object a POST form names.
+	formResource
+)
+
+// operation is one S3 call. filterRequest refuses or removes the parameters and significant headers that it does not list.
+type operation struct {
+	name     string
+	resource resourceKind
+	method   string
+	// subresource is the query parameter that selects the operation, if any.
+	subresource string
+	// isCopy means that the header x-amz-copy-source selects the operation.
+	isCopy bool
+	action access.Action
+	// authorizesDocument means that handle completes the authorization, which depends on the body.
+	authorizesDocument bool
+	handle             func(*call) error
+
+	parameters []string
+	// headers holds names, where metadataPrefix stands for all user metadata.
+	headers []string
+	// streamsBody means that handle reads the body. Otherwise the body is a document of at most maxDocumentSize bytes.
+	streamsBody     bool
+	maxDocumentSize int64
+}
+
+const (
+	smallDocumentSize = 64 << 10
+	largeDocumentSize = 8 << 20
+
+	copySourceHeader       = "x-amz-copy-source"
+	versionIDHeader        = "x-amz-version-id"
+	bypassHeader           = "x-amz-bypass-governance-retention"
+	expectedOwnerHeader    = "x-amz-expected-bucket-owner"
+	annotationHeader       = "x-amz-object-annotation-directive"
+	taggingDirectiveHeader = "x-amz-tagging-directive"
+	metadataPrefix         = "x-amz-meta-"
+)
+
+var (
+	// commonHeaders describe the client or the signature, or are checked for every operation. No
+	// bucket charges the requester, and x-amz-te only offers an encoding of the response.
+	commonHeaders = []string{
+		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te",
+		expectedOwnerHeader, "x-amz-request-payer", "content-md5",
+	}
+	payloadHeaders = []string{
+		"x-amz-decoded-content-length", "x-amz-trailer", "x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm",
+		"x-amz-checksum-crc32", "x-amz-checksum-crc32c", "x-amz-checksum-crc64nvme", "x-amz-checksum-sha1", "x-amz-checksum-sha256",
+	}
+	attributeHeaders = slices.Concat(aclHeaders, []string{
+		metadataPrefix, "x-amz-storage-class", "x-amz-tagging", lockModeHeader, retainUntilHeader, legalHoldHeader,
+	})
+	writeConditionHeaders = []string{"if-match", "if-none-match"}
+	readConditionHeaders  = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since"}
+	readHeaders           = slices.Concat(readConditionHeaders, []string{"range", "if-range", "x-amz-checksum-mode"})
+	copySourceHeaders     = []string{
+		copySourceHeader, "x-amz-source-expected-bucket-owner", "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
+		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
+	}
+	listHeaders = []string{"x-amz-optional-object-attributes"}
+
+	versionParameters = []string{"versionId"}
+	readParameters    = []string{
+		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
+		"response-content-language", "response-content-type", "response-expires",
+	}
+)
+
+// operations is searched in order. An operation that a subresource or a header selects precedes the
+// plain one of its method, which refuses every subresource that no other operation has claimed.
+var operations = []operation{
+	{name: "GetObjectTagging", resource: objectResource, method: "GET", subresource: "tagging", action: "GetObjectTagging", handle: (*call).getObjectTagging,
+		parameters: versionParameters},
+	{name: "GetObjectAttributes", resource: objectResource, method: "GET", subresource: "attributes", action: "GetObject", handle: (*call).getObjectAttributes,
+		parameters: versionParameters, headers: slices.Concat(readConditionHeaders, []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"})},
+	{name: "GetObjectRetention", resource: objectResource, method: "GET", subresource: "retention", action: "GetObjectRetention", handle: (*call).getObjectRetention,
+		parameters: versionParameters},
+	{name: "GetObjectLegalHold", resource: objectResource, method: "GET", subresource: "legal-hold", action: "GetObjectLegalHold", handle: (*call).getObjectLegalHold,
+		parameters: versionParameters},
+	{name: "GetObjectAcl", resource: objectResource, method: "GET", subresource: "acl", action: "GetObjectAcl", handle: (*call).getObjectACL,
+		parameters: versionParameters},
+	{name: "ListParts", resource: objectResource, method: "GET", subresource: "uploadId", action: "ListMultipartUploadParts", handle: (*call).listParts,
+		parameters: []string{"max-parts", "part-number-marker"}},
+	{name: "GetObject", resource: objectResource, method: "GET", action: "GetObject", handle: (*call).getObject,
+		parameters: readParameters, headers: readHeaders},
+	{name: "HeadObject", resource: objectResource, method: "HEAD", action: "GetObject", handle: (*call).getObject,
+		parameters: readParameters, headers: readHeaders},
+
+	{name: "UploadPartCopy", resource: objectResource, method: "PUT", subresource: "uploadId", isCopy: true, action: "PutObject", handle: (*call).uploadPartCopy,
+		parameters: []string{"partNumber"}, headers: slices.Concat(copySourceHeaders, []string{"x-amz-copy-source-range"})},
+	{name: "UploadPart", resource: objectResource, method: "PUT", subresource: "uploadId", action: "PutObject", handle: (*call).uploadPart,
+		parameters: []string{"partNumber"}, streamsBody: true},
+	{name: "PutObjectTagging", resource: objectResource, method: "PUT", subresource: "tagging", action: "PutObjectTagging", handle: (*call).putObjectTagging,
+		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
+	{name: "PutObjectRetention", resource: objectResource, method: "PUT", subresource: "retention", action: "PutObjectRetention", handle: (*call).putObjectRetention,
+		authorizesDocument: true, parameters: versionParameters, headers: []string{bypassHeader}, maxDocumentSize: smallDocumentSize},
+	{name: "PutObjectLegalHold", resource: objectResource, method: "PUT", subresource: "legal-hold", action: "PutObjectLegalHold", handle: (*call).putObjectLegalHold,
+		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
+	{name: "PutObjectAcl", resource: objectResource, method: "PUT", subresource: "acl", action: "PutObjectAcl", handle: (*call).putObjectACL,
+		parameters: versionParameters, headers: aclHeaders, maxDocumentSize: smallDocumentSize},
+	{name: "CopyObject", resource: objectResource, method: "PUT", isCopy: true, action: "PutObject", handle: (*call).copyObject,
+		headers: slices.Concat(copySourceHeaders, attributeHeaders, writeConditionHeaders,
+			[]string{"x-amz-metadata-directive", taggingDirectiveHeader, annotationHeader, "x-amz-checksum-algorithm"})},
+	{name: "PutObject", resource: objectResource, method: "PUT", action: "PutObject", handle: (*call).putObject,
+		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
+
+	{name: "CreateMultipartUpload", resource: objectResource, method: "POST", subresource: "uploads", action: "PutObject", handle: (*call).createUpload,
+		headers: slices.Concat(attributeHeaders, []string{"x-amz-checksum-algorithm", "x-amz-checksum-type"})},
+	{name: completeUploadName, resource: objectResource, method: "POST", subresource: "uploadId", action: "PutObject", handle: (*call).completeUpload,
+		headers: slices.Concat(writeConditionHeaders, []string{"x-amz-checksum-type", "x-amz-mp-object-size"}), maxDocumentSize: largeDocumentSize},
+
+	{name: "AbortMultipartUpload", resource: objectResource, method: "DELETE", subresource: "uploadId", action: "AbortMultipartUpload", handle: (*call).abortUpload},
+	{name: "DeleteObjectTagging", resource: objectResource, method: "DELETE", subresource: "tagging", action: "DeleteObjectTagging", handle: (*call).deleteObjectTagging,
+		parameters: versionParameters},
+	{name: "DeleteObject", resource: objectResource, method: "DELETE", action: "DeleteObject", handle: (*call).deleteObject,
+		parameters: versionParameters, headers: []string{"if-match", "x-amz-if-match-size", "x-amz-if-match-last-modified-time", bypassHeader}},
+
+	{name: "GetBucketLocation", resource: bucketResource, method: "GET", subresource: "location", action: "GetBucketLocation", handle: (*call).getBucketLocation},
+	{name: "GetBucketVersioning", resource: bucketResource, method: "GET", subresource: "versioning", action: "GetBucketVersioning", handle: (*call).getBucketVersioning},
+	{name: "GetBucketTagging", resource: bucketResource, method: "GET", subresource: "tagging", action: "GetBucketTagging", handle: makeDocumentReader(taggingDocument, "NoSuchTagSet")},
+	{name: "GetBucketLifecycleConfiguration", resource: bucketResource, method: "GET", subresource: "lifecycle", action: "GetLifecycleConfiguration", handle: (*call).getBucketLifecycle},
+	{name: "GetObjectLockConfiguration", resource: bucketResource, method: "GET", subresource: "object-lock", action: "GetBucketObjectLockConfiguration", handle: (*call).getLockConfiguration},
+	{name: "GetBucketAcl", resource: bucketResource, method: "GET", subresource: "acl", action: "GetBucketAcl", handle: (*call).getBucketACL},
+	{name: "GetBucketPolicy", resource: bucketResource, method: "GET", subresource: "policy", action: "GetBucketPolicy", handle: (*call).getBucketPolicy},
+	{name: "GetBucketPolicyStatus", resource: bucketResource, method: "GET", subresource: "policyStatus", action: "GetBucketPolicyStatus", handle: (*call).getPolicyStatus},
+	{name: "GetBucketUsage", resource: bucketResource, method: "GET", subresource: "usage", action: "GetBucketUsage", handle: (*call).getBucketUsage},
+	{name: "GetBucketCors", resource: bucketResource, method: "GET", subresource: "cors", action: "GetBucketCORS",
+		handle: makeDocumentReader(corsDocument, "NoSuchCORSConfiguration")},
+	{name: "GetPublicAccessBlock", resource: bucketResource, method: "GET", subresource: "publicAccessBlock", action: "GetBucketPublicAccessBlock",
+		handle: makeDocumentReader(publicBlockDocument, "NoSuchPublicAccessBlockConfiguration")},
+	{name: "GetBucketOwnershipControls", resource: bucketResource, method: "GET", subresource: "ownershipControls", action: "GetBucketOwnershipControls",
+		handle: makeDocumentReader(ownershipDocument, "OwnershipControlsNotFoundError")},
+	{name: "GetBucketEncryption", resource: bucketResource, method: "GET", subresource: "encryption", action: "GetEncryptionConfiguration",
+		handle: makeAbsenceReader("encryption", codeNoEncryption)},
+	{name: "GetBucketReplication", resource: bucketResource, method: "GET", subresource: "replication",
+		action: "GetReplicationConfiguration", handle: makeAbsenceReader("replication", codeNoReplication)},
+	{name: "GetBucketWebsite", resource: bucketResource, method: "GET", subresource: "website", action: "GetBucketWebsite",
+		handle: makeAbsenceReader("website", codeNoWebsite)},
+	{name: "GetBucketLogging", resource: bucketResource, method: "GET", subresource: "logging", action: "GetBucketLogging",
+		handle: makeEmptyReader("BucketLoggingStatus")},
+	{name: "GetBucketNotificationConfiguration", resource: bucketResource, method: "GET", subresource: "notification",
+		action: "GetBucketNotification", handle: makeEmptyReader("NotificationConfiguration")},
+	{name: "GetBucketAccelerateConfiguration", resource: bucketResource, method: "GET", subresource: "accelerate",
+		action: "GetAccelerateConfiguration", handle: makeEmptyReader("AccelerateConfiguration")},
+	{name: "GetBucketRequestPayment", resource: bucketResource, method: "GET", subresource: "requestPayment",
+		action: "GetBucketRequestPayment", handle: (*call).getRequestPayment},
+	{name: "ListMultipartUploads", resource: bucketResource, method: "GET", subresource: "uploads", action: "ListBucketMultipartUploads", handle: (*call).listUploads,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
+	{name: "ListObjectVersions", resource: bucketResource, method: "GET", subresource: "versions", action: "ListBucketVersions", handle: (*call).listVersions,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"}, headers: listHeaders},
+	{name: "ListObjectsV2", resource: bucketResource, method: "GET", subresource: "list-type", action: "ListBucket", handle: (*call).listObjectsV2,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "continuation-token", "start-after", "fetch-owner"}, headers: listHeaders},
+	{name: "ListObjects", resource: bucketResource, method: "GET", action: "ListBucket", handle: (*call).listObjects,
+		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "marker"}, headers: listHeaders},
+	{name: "HeadBucket", resource: bucketResource, method: "HEAD", action: "ListBucket", handle: (*call).headBucket},
+
+	{name: "PutBucketVersioning", resource: bucketResource, method: "PUT", subresource: "versioning", action: "PutBucketVersioning", handle: (*call).putBucketVersioning,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketTagging", resource: bucketResource, method: "PUT", subresource: "tagging", action: "PutBucketTagging", handle: (*call).putBucketTagging,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketLifecycleConfiguration", resource: bucketResource, method: "PUT", subresource: "lifecycle", action: "PutLifecycleConfiguration", handle: (*call).putBucketLifecycle,
+		headers: []string{transitionSizeHeader}, maxDocumentSize: largeDocumentSize},
+	{name: "PutObjectLockConfiguration", resource: bucketResource, method: "PUT", subresource: "object-lock", action: "PutBucketObjectLockConfiguration", handle: (*call).putLockConfiguration,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketAcl", resource: bucketResource, method: "PUT", subresource: "acl", action: "PutBucketAcl", handle: (*call).putBucketACL,
+		headers: aclHeaders, maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketPolicy", resource: bucketResource, method: "PUT", subresource: "policy", action: "PutBucketPolicy", handle: (*call).putBucketPolicy,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketCors", resource: bucketResource, method: "PUT", subresource: "cors", action: "PutBucketCORS", handle: (*call).putBucketCORS,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutPublicAccessBlock", resource: bucketResource, method: "PUT", subresource: "publicAccessBlock", action: "PutBucketPublicAccessBlock", handle: (*call).putPublicAccessBlock,
+		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketOwnershipControls", resource: bucketResource, method: "PUT", subresource: "ownershipControls", action: "PutBucketOwnershipControls", handle: (*call).putOwnershipControls,
+		maxDocumentSize: smallDocumentSize},
+	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: "CreateBucket", handle: (*call).createBucket,
+		headers: slices.Concat(aclHeaders, []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}), maxDocumentSize: smallDocumentSize},
+	{name: "DeleteObjects", resource: bucketResource, method: "POST", subresource: "delete", action: "DeleteObject", handle: (*call).deleteObjects,
+		authorizesDocument: true, headers: []string{bypassHeader}, maxDocumentSize: largeDocumentSize},
+	{name: "DeleteBucketTagging", resource: bucketResource, method: "DELETE", subresource: "tagging", action: "PutBucketTagging", handle: makeDocumentDeleter(taggingDocument)},
+	{name: "DeleteBucketLifecycle", resource: bucketResource, method: "DELETE", subresource: "lifecycle", action: "PutLifecycleConfiguration", handle: makeDocumentDeleter(object.LifecycleDocument)},
+	{name: "DeleteBucketPolicy", resource: bucketResource, method: "DELETE", subresource: "policy", action: "DeleteBucketPolicy", handle: makeDocumentDeleter(policyDocument)},
+	{name: "DeleteBucketCors", resource: bucketResource, method: "DELETE", subresource: "cors", action: "PutBucketCORS",
+		handle: makeDocumentDeleter(corsDocument)},
+	{name: "DeletePublicAccessBlock", resource: bucketResource, method: "DELETE", subresource: "publicAccessBlock", action: "PutBucketPublicAccessBlock",
+		handle: makeDocumentDeleter(publicBlockDocument)},
+	{name: "DeleteBucketOwnershipControls", resource: bucketResource, method: "DELETE", subresource: "ownershipControls", action: "PutBucketOwnershipControls",
+		handle: makeDocumentDeleter(ownershipDocument)},
+	{name: "DeleteBucket", resource: bucketResource, method: "DELETE", action: "DeleteBucket", handle: (*call).deleteBucket},
+
+	{name: "PostObject", resource: formResource, method: "POST", action: "PutObject", handle: (*call).postObject,
+		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
+
+	{name: "GetTenantUsage", resource: serviceResource, method: "GET", subresource: "usage", action: "ListAllMyBuckets", handle: (*call).getTenantUsage},
+	{name: "ListBuckets", resource: serviceResource, method: "GET", action: "ListAllMyBuckets", handle: (*call).listBuckets,
+		parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
+}
+
+// route sets c.operation.
+func (c *call) route() error {
+	resource := objectResource
+	switch {
+	case c.form != nil:
+		resource = formResource
+	case c.bucketName == "":
+		resource = serviceResource
+	case c.key == "":
+		resource = bucketResource
+	}
+	for index := range operations {
+		candidate := &operations[index]
+		if candidate.resource == resource && candidate.method == c.request.Method &&
+			(candidate.subresource == "" || c.request.Query.Has(candidate.subresource)) &&
+			(!candidate.isCopy || c.request.Headers.Has(copySourceHeader)) {
+			c.operation = candidate
+			return candidate.filterRequest(&c.request)
+		}
+	}
+	if c.request.Method == "POST" && resource != serviceResource {
+		return newError(codeNotImplemented, "This POST operation is not implemented.")
+	}
+	return newError(object.CodeMethodNotAllowed, "The method %.16q is not allowed on this resource.", c.request.Method)
+}

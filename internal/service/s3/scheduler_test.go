@@ -1,0 +1,183 @@
+package s3
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+const busyTenant, quietTenant catalog.TenantID = 1, 2
+
+// modelCluster is a set of gateways in front of one first-in first-out queue, in virtual time.
+type modelCluster struct {
+	gateways []scheduler
+	// servers has one element for each request in service.
+	servers     chan struct{}
+	serviceTime time.Duration
+	// Requests count if they start between measureAt and endAt.
+	measureAt, endAt time.Time
+	clients          sync.WaitGroup
+}
+
+type modelReport struct {
+	mutex                      sync.Mutex
+	successCount, refusalCount int
+	maxLatency                 time.Duration
+}
+
+const modelDuration = probePeriod
+
+func newModelCluster(gatewayCount, serverCount int, serviceTime, warmup time.Duration) *modelCluster {
+	return &modelCluster{
+		gateways: make([]scheduler, gatewayCount), servers: make(chan struct{}, serverCount), serviceTime: serviceTime,
+		measureAt: time.Now().Add(warmup), endAt: time.Now().Add(warmup + modelDuration),
+	}
+}
+
+// startClosedLoop opens connectionCount connections to each gateway.
+func (c *modelCluster) startClosedLoop(tenant catalog.TenantID, connectionCount int) *modelReport {
+	report := &modelReport{}
+	for index := range connectionCount * len(c.gateways) {
+		c.clients.Go(func() {
+			for time.Now().Before(c.endAt) {
+				if !c.sendRequest(&c.gateways[index%len(c.gateways)], tenant, report) {
+					time.Sleep(200 * time.Millisecond)
+				}
+			}
+		})
+	}
+	return report
+}
+
+func (c *modelCluster) sendRequest(gateway *scheduler, tenant catalog.TenantID, report *modelReport) (isAdmitted bool) {
+	startedAt, entry := time.Now(), &slot{tenant: tenant}
+	if isAdmitted = gateway.admitRequest(tenant, startedAt); isAdmitted {
+		gateway.acquireSlot(entry)
+		c.servers <- struct{}{}
+		time.Sleep(c.serviceTime)
+		<-c.servers
+		gateway.releaseSlot(entry, true)
+	}
+	report.mutex.Lock()
+	defer report.mutex.Unlock()
+	if !isAdmitted {
+		report.refusalCount++
+	} else if !startedAt.Before(c.measureAt) {
+		report.successCount++
+		report.maxLatency = max(report.maxLatency, time.Since(startedAt))
+	}
+	return isAdmitted
+}
+
+// checkUtilization requires that report has kept 90% of serverCount servers busy.
+func (c *modelCluster) checkUtilization(t *testing.T, report *modelReport, serverCount int) {
+	t.Helper()
+	if minCount := serverCount * int(modelDuration/c.serviceTime) * 9 / 10; report.successCount < minCount {
+		t.Errorf("success_count=%d, expected at least %d", report.successCount, minCount)
+	}
+}
+
+func TestOverloadIsRefusedWithoutDelayingQuietTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The warm-up has several probes, so it would show an unloaded latency that drifts upward.
+		c := newModelCluster(2, 50, 50*time.Millisecond, 6*probePeriod)
+		busy, quiet := c.startClosedLoop(busyTenant, overloadRequestCount+50), c.startClosedLoop(quietTenant, 2*reservedSlotCount)
+		c.clients.Wait()
+		c.checkUtilization(t, &modelReport{successCount: busy.successCount + quiet.successCount}, 50)
+		checkEqual(t, "is the busy tenant refused", busy.refusalCount > 0, true)
+		checkEqual(t, "refusals of the quiet tenant", quiet.refusalCount, 0)
+		// Without a limit it is 43 times the service time.
+		if quiet.maxLatency > 5*c.serviceTime {
+			t.Errorf("the quiet tenant has max_latency=%v at service_time=%v", quiet.maxLatency, c.serviceTime)
+		}
+	})
+}
+
+func TestClosedLoopKeepsItsThroughput(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		serverCount int
+		serviceTime time.Duration
+	}{
+		"saturated nodes":                  {8, 20 * time.Millisecond},
+		"slow nodes without a queue":       {overloadRequestCount, 200 * time.Millisecond},
+		"requests longer than slotTimeout": {overloadRequestCount, 2500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newModelCluster(1, testCase.serverCount, testCase.serviceTime, 3*probePeriod)
+				busy, quiet := c.startClosedLoop(busyTenant, overloadRequestCount-1), c.startClosedLoop(quietTenant, 1)
+				c.clients.Wait()
+				c.checkUtilization(t, busy, testCase.serverCount)
+				checkEqual(t, "refusal count", busy.refusalCount+quiet.refusalCount, 0)
+				s := &c.gateways[0]
+				checkEqual(t, "remaining entries", len(s.runningCounts)+len(s.queues)+len(s.running)+s.sharedCount+s.waitingCount, 0)
+			})
+		})
+	}
+}
+
+func TestLimitFollowsSlowerNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fast := newModelCluster(1, 300, 5*time.Millisecond, 0)
+		fast.startClosedLoop(busyTenant, 1)
+		fast.clients.Wait()
+		c := newModelCluster(1, 300, 400*time.Millisecond, 2*probePeriod)
+		c.gateways = fast.gateways
+		busy, _ := c.startClosedLoop(busyTenant, 299), c.startClosedLoop(quietTenant, 1)
+		c.clients.Wait()
+		c.checkUtilization(t, busy, 300)
+	})
+}
+
+func TestWaitForStalledNodesIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s scheduler
+		for range 2 * overloadRequestCount {
+			if s.admitRequest(busyTenant, time.Now()) {
+				go s.acquireSlot(&slot{tenant: busyTenant})
+			}
+			s.admitRequest(quietTenant, time.Now())
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(maxSlotWait / 2)
+		synctest.Wait()
+		checkEqual(t, "has waiters", s.waitingCount > 0, true)
+		time.Sleep(maxSlotWait/2 + updateInterval)
+		synctest.Wait()
+		checkEqual(t, "remaining waiters", s.waitingCount+len(s.queues), 0)
+	})
+}
+
+func TestSoleTenantNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newModelCluster(1, overloadRequestCount, 200*time.Millisecond, 0)
+		report := c.startClosedLoop(busyTenant, overloadRequestCount)
+		c.clients.Wait()
+		checkEqual(t, "max latency", report.maxLatency, c.serviceTime)
+		checkEqual(t, "refusal count", report.refusalCount, 0)
+	})
+}
+
+func TestBusyTenantsShareEqually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newModelCluster(1, 20, 20*time.Millisecond, probePeriod)
+		first, second := c.startClosedLoop(1, 900), c.startClosedLoop(2, 60)
+		c.clients.Wait()
+		c.checkUtilization(t, first, 10)
+		c.checkUtilization(t, second, 10)
+	})
+}
+
+func BenchmarkScheduler(b *testing.B) {
+	var s scheduler
+	entry, now := &slot{tenant: busyTenant}, time.Now()
+	b.ReportAllocs()
+	for b.Loop() {
+		s.admitRequest(busyTenant, now)
+		s.acquireSlot(entry)
+		s.releaseSlot(entry, true)
+	}
+}

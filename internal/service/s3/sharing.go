@@ -1,0 +1,185 @@
+package s3
+
+import (
+	"bytes"
+	"errors"
+	"strconv"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+// The names of the documents in catalog.Bucket.Configurations that govern sharing. They are in S3's
+// own formats, except aclDocument, which is the result of access.ACL.Encode, and see validatedPolicyPrefix.
+const (
+	aclDocument         = "acl"
+	policyDocument      = "policy"
+	corsDocument        = "cors"
+	publicBlockDocument = "public-access-block"
+	ownershipDocument   = "ownership"
+	// sharedVersionsDocument is stored before the first version whose ACL has a grant to others. In
+	// a bucket without it, such requesters are refused without a read from storage.
+	sharedVersionsDocument = "shared-versions"
+)
+
+const (
+	maxCachedSharings = 16384
+	enforcedOwnership = "BucketOwnerEnforced"
+	// validatedPolicyPrefix is format 2 of policyDocument: the text that follows has passed
+	// access.Policy.Validate. Format 1 is the bare text.
+	validatedPolicyPrefix = "\x02"
+)
+
+// sharing holds the decoded documents of one revision of a bucket. It is immutable.
+type sharing struct {
+	access.Rules
+	corsRules []corsRule
+	revision  catalog.Revision
+}
+
+func (h *Handler) getSharing(bucket *catalog.Bucket) (*sharing, error) {
+	if cached, found := h.sharings.GetIfPresent(bucket.ID); found && cached.revision == bucket.Revision {
+		return cached, nil
+	}
+	documents := bucket.Configurations
+	decoded := &sharing{revision: bucket.Revision, Rules: access.Rules{
+		Owner: bucket.Tenant, AreACLsDisabled: documents[ownershipDocument] != nil, HasSharedVersions: documents[sharedVersionsDocument] != nil,
+	}}
+	var errs [4]error
+	decoded.ACL, errs[0] = access.DecodeACL(documents[aclDocument], bucket.Tenant)
+	if document := documents[policyDocument]; document != nil {
+		decoded.Policy, errs[1] = decodePolicy(document, bucket.Name)
+	}
+	if document := documents[publicBlockDocument]; document != nil {
+		decoded.Block, errs[2] = parsePublicAccessBlock(document)
+	}
+	if document := documents[corsDocument]; document != nil {
+		decoded.corsRules, errs[3] = decodeCORS(document)
+	}
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, newError(object.CodeInternalError, "decode the documents of bucket_id=%d: %v", bucket.ID, err)
+	}
+	h.sharings.Set(bucket.ID, decoded)
+	return decoded, nil
+}
+
+func decodePolicy(document []byte, bucketName string) (*access.Policy, error) {
+	text, isValidated := bytes.CutPrefix(document, []byte(validatedPolicyPrefix))
+	policy, err := access.ParsePolicy(text, bucketName, isConditionKey)
+	if err != nil || isValidated {
+		return policy, err
+	}
+	return policy.MakeFailClosed(), nil
+}
+
+// configureSharing is configureBucket for a document that depends on the other documents of this file.
+func (c *call) configureSharing(status int, name string, encode func(*sharing) ([]byte, error)) error {
+	return c.configureBucket(status, name, func(*object.Configuration) ([]byte, error) {
+		current, err := c.handler.getSharing(c.bucket)
+		if err != nil {
+			return nil, err
+		}
+		return encode(current)
+	})
+}
+
+func (c *call) getBucketPolicy() error {
+	document, found := c.bucket.Configurations[policyDocument]
+	if !found {
+		return newError("NoSuchBucketPolicy", "The bucket has no policy.")
+	}
+	document = bytes.TrimPrefix(document, []byte(validatedPolicyPrefix))
+	c.setHeader("Content-Type", "application/json")
+	c.setHeader("Content-Length", strconv.Itoa(len(document)))
+	return c.send(200, document)
+}
+
+func (c *call) putBucketPolicy() error {
+	policy, err := access.ParsePolicy(c.document, c.bucketName, isConditionKey)
+	if err == nil && policy.Validate(c.principalExists) != nil {
+		// A principal may be newer than the gateway's catalog.
+		if err := c.syncCatalog(); err != nil {
+			return err
+		}
+		err = policy.Validate(c.principalExists)
+	}
+	if err != nil {
+		return newError("MalformedPolicy", "The policy is invalid: %v", err)
+	}
+	return c.configureSharing(204, policyDocument, func(current *sharing) ([]byte, error) {
+		if current.Block.BlocksPolicy && policy.IsPublic() {
+			return nil, newError(object.CodeAccessDenied, "The bucket's BlockPublicPolicy setting refuses a public policy.")
+		}
+		return append([]byte(validatedPolicyPrefix), c.document...), nil
+	})
+}
+
+func (c *call) principalExists(tenant catalog.TenantID, accessKeyID string) bool {
+	if accessKeyID == "" {
+		return c.catalog.FindTenant(tenant) != nil
+	}
+	key := c.catalog.FindAccessKey(accessKeyID)
+	return key != nil && key.Tenant == tenant
+}
+
+func (c *call) getPolicyStatus() error {
+	current, err := c.handler.getSharing(c.bucket)
+	if err != nil {
+		return err
+	}
+	writer := newResultWriter("PolicyStatus")
+	writer.addBoolean("IsPublic", current.Policy.IsPublic() || current.ACL.IsPublic() && !current.Block.IgnoresACLs)
+	return c.sendXML(200, writer)
+}
+
+func parsePublicAccessBlock(document []byte) (access.PublicAccessBlock, error) {
+	root, err := parseXML(document, publicBlockShape, "PublicAccessBlockConfiguration")
+	if err != nil {
+		return access.PublicAccessBlock{}, err
+	}
+	return access.PublicAccessBlock{
+		BlocksACLs: root.getBoolean("BlockPublicAcls"), BlocksPolicy: root.getBoolean("BlockPublicPolicy"),
+		IgnoresACLs: root.getBoolean("IgnorePublicAcls"), RestrictsPolicy: root.getBoolean("RestrictPublicBuckets"),
+	}, nil
+}
+
+func (c *call) putPublicAccessBlock() error {
+	block, err := parsePublicAccessBlock(c.document)
+	if err != nil {
+		return err
+	}
+	writer := newResultWriter("PublicAccessBlockConfiguration")
+	writer.addBoolean("BlockPublicAcls", block.BlocksACLs)
+	writer.addBoolean("IgnorePublicAcls", block.IgnoresACLs)
+	writer.addBoolean("BlockPublicPolicy", block.BlocksPolicy)
+	writer.addBoolean("RestrictPublicBuckets", block.RestrictsPolicy)
+	return c.storeDocument(200, publicBlockDocument, writer.finish())
+}
+
+// encodeOwnership returns the ownershipDocument of a bucket of owner that has acl.
+func encodeOwnership(ownership string, acl access.ACL, owner catalog.TenantID) ([]byte, error) {
+	switch {
+	case ownership == "ObjectWriter" || ownership == "BucketOwnerPreferred":
+		return nil, newError(codeNotImplemented, "The object ownership %s is not implemented: a bucket's owner owns all of its objects.", ownership)
+	case ownership != enforcedOwnership:
+		return nil, newArgumentError("ObjectOwnership", ownership, enforcedOwnership)
+	case acl.IsShared(owner):
+		return nil, newError("InvalidBucketAclWithObjectOwnership", "%s requires a private bucket ACL.", enforcedOwnership)
+	}
+	writer := newResultWriter("OwnershipControls")
+	writer.openElement("Rule")
+	writer.addText("ObjectOwnership", ownership)
+	return writer.finish(), nil
+}
+
+func (c *call) putOwnershipControls() error {
+	root, err := parseXML(c.document, ownershipShape, "OwnershipControls")
+	if err != nil {
+		return err
+	}
+	ownership := root.findChild("Rule").getToken("ObjectOwnership")
+	return c.configureSharing(200, ownershipDocument, func(current *sharing) ([]byte, error) {
+		return encodeOwnership(ownership, current.ACL, current.Owner)
+	})
+}

@@ -1,0 +1,175 @@
+package s3
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/sigv4"
+)
+
+const (
+	httpTimeFormat = "Mon, 02 Jan 2006 15:04:05 GMT"
+	xmlTimeFormat  = "2006-01-02T15:04:05.000Z"
+)
+
+func formatHTTPTime(moment time.Time) string { return moment.UTC().Format(httpTimeFormat) }
+
+func formatXMLTime(moment time.Time) string { return moment.UTC().Format(xmlTimeFormat) }
+
+// parseHTTPTime returns the zero Time if text is in none of HTTP's formats.
+func parseHTTPTime(text string) time.Time {
+	if text != "" {
+		for _, layout := range [...]string{time.RFC1123, time.RFC1123Z, time.RFC850, time.ANSIC} {
+			if parsed, err := time.Parse(layout, text); err == nil {
+				return parsed
+			}
+		}
+	}
+	return time.Time{}
+}
+
+func quoteETag(etag string) string { return `"` + etag + `"` }
+
+// parseSize accepts only decimal digits.
+func parseSize(text string) (int64, bool) {
+	size, err := strconv.ParseUint(text, 10, 63)
+	return int64(size), err == nil
+}
+
+// parseOptionalSize returns nil if name is absent.
+func parseOptionalSize(fields sigv4.Fields, name string) (*int64, error) {
+	text, found := fields.Find(name)
+	if !found {
+		return nil, nil
+	}
+	size, isValid := parseSize(text)
+	if !isValid {
+		return nil, newArgumentError(name, text, "a non-negative integer")
+	}
+	return &size, nil
+}
+
+// parseCount returns defaultCount if name is absent or empty.
+func parseCount(fields sigv4.Fields, name string, defaultCount int) (int, error) {
+	text := fields.Get(name)
+	if text == "" {
+		return defaultCount, nil
+	}
+	count, isValid := parseSize(text)
+	if !isValid || count > math.MaxInt32 {
+		return 0, newArgumentError(name, text, "an integer from 0 to 2147483647")
+	}
+	return int(count), nil
+}
+
+// parseBoolean returns false if name is absent.
+func parseBoolean(fields sigv4.Fields, name string) (bool, error) {
+	text, found := fields.Find(name)
+	isTrue := strings.EqualFold(text, "true")
+	if found && !isTrue && !strings.EqualFold(text, "false") {
+		return false, newArgumentError(name, text, "true or false")
+	}
+	return isTrue, nil
+}
+
+// parseRange returns nil unless text is exactly one well-formed byte range.
+func parseRange(text string) *object.Range {
+	specification, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(specification, "-")
+	if !hasUnit || !hasDash {
+		return nil
+	}
+	first, isFirstValid := parseRangeBound(firstText)
+	last, isLastValid := parseRangeBound(lastText)
+	if !isFirstValid || !isLastValid || first < 0 && last < 0 || last >= 0 && last < first {
+		return nil
+	}
+	return &object.Range{First: first, Last: last}
+}
+
+// parseRangeBound returns -1 for an empty text. A bound beyond every object's size saturates.
+func parseRangeBound(text string) (int64, bool) {
+	if text == "" {
+		return -1, true
+	}
+	if strings.Trim(text, "0123456789") != "" {
+		return 0, false
+	}
+	bound, _ := strconv.ParseUint(text, 10, 62)
+	return int64(bound), true
+}
+
+func (c *call) parseVersionID() (object.VersionID, error) {
+	text, found := c.request.Query.Find("versionId")
+	if found && text == "" {
+		return "", newArgumentError("versionId", text, "a version ID")
+	}
+	return object.VersionID(text), nil
+}
+
+// parsePartNumber returns 0 if the parameter is absent and not required.
+func (c *call) parsePartNumber(isRequired bool) (int, error) {
+	text, found := c.request.Query.Find("partNumber")
+	if !found && !isRequired {
+		return 0, nil
+	}
+	number, isValid := parseSize(text)
+	if !isValid || number < 1 || number > object.MaxPartNumber {
+		return 0, newArgumentError("partNumber", text, "an integer from 1 to 10000")
+	}
+	return int(number), nil
+}
+
+// parseReadConditions ignores an invalid date, as RFC 9110 requires.
+func (c *call) parseReadConditions(prefix string) object.ReadConditions {
+	var conditions object.ReadConditions
+	for _, header := range c.request.Headers {
+		if name, found := strings.CutPrefix(header.Name, prefix); found {
+			switch name {
+			case "if-match":
+				conditions.IfMatch = header.Value
+			case "if-none-match":
+				conditions.IfNoneMatch = header.Value
+			case "if-modified-since":
+				conditions.IfModifiedSince = parseHTTPTime(header.Value)
+			case "if-unmodified-since":
+				conditions.IfUnmodifiedSince = parseHTTPTime(header.Value)
+			}
+		}
+	}
+	return conditions
+}
+
+// parseWriteConditions refuses an empty condition, which would otherwise make the write unconditional.
+func (c *call) parseWriteConditions() (object.WriteConditions, error) {
+	for _, name := range writeConditionHeaders {
+		if value, found := c.request.Headers.Find(name); found && value == "" {
+			return object.WriteConditions{}, newArgumentError(name, value, "an ETag or *")
+		}
+	}
+	conditions := object.WriteConditions{IfMatch: c.header("if-match"), IfNoneMatch: c.header("if-none-match")}
+	if conditions.IfNoneMatch != "" && conditions.IfNoneMatch != "*" {
+		// Any other value overwrites, and yet satisfies a policy that requires the header.
+		return conditions, newError(codeNotImplemented, "If-None-Match is %.64q, and a write implements only *.", conditions.IfNoneMatch)
+	}
+	if c.credential.IsAppendOnly {
+		conditions.IfNoneMatch = "*"
+	}
+	return conditions, nil
+}
+
+// explainImplicitCondition reports the failure of the condition that an append-only key adds as a denial.
+func (c *call) explainImplicitCondition(err error) error {
+	isCondition := func(header sigv4.Field) bool {
+		return strings.HasPrefix(header.Name, "if-") || strings.HasPrefix(header.Name, copySourceHeader+"-if-")
+	}
+	if c.credential.IsAppendOnly && object.GetCode(err) == object.CodePreconditionFailed &&
+		!slices.ContainsFunc(c.request.Headers, isCondition) {
+		return newError(object.CodeAccessDenied, "The access key is append-only, and key=%q exists.", c.key)
+	}
+	return err
+}

@@ -1,0 +1,234 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ringstore/internal/domain/object"
+)
+
+const (
+	// maxXMLTagSize bounds a tag with its attributes. encoding/xml allocates up to 50 times their size.
+	maxXMLTagSize = 1 << 10
+	// maxXMLTextSize bounds a text, comment or CDATA section. It admits a key in which every byte is escaped.
+	maxXMLTextSize   = 16 << 10
+	maxXMLAttributes = 4
+	// documentMemoryFactor is the multiple of its size that a request reserves for a document and its elements.
+	documentMemoryFactor = 3
+)
+
+var errXMLTokenTooLong = errors.New("a tag exceeds " + strconv.Itoa(maxXMLTagSize) + " bytes, or a text " + strconv.Itoa(maxXMLTextSize))
+
+// element is a node of a request document that has its shape. Its accessors accept a nil receiver.
+type element struct {
+	name, text string
+	children   []*element
+}
+
+func newMalformedXMLError(format string, arguments ...any) error {
+	return newError(object.CodeMalformedXML, format, arguments...)
+}
+
+// tokenSource gives the decoder the bytes of document before limit.
+type tokenSource struct {
+	*bytes.Reader
+	document []byte
+	limit    int
+}
+
+func (s *tokenSource) ReadByte() (byte, error) {
+	if len(s.document)-s.Len() > s.limit {
+		return 0, errXMLTokenTooLong
+	}
+	return s.Reader.ReadByte()
+}
+
+// xmlParser refuses an element as soon as it departs from its shape, so the shape bounds the depth
+// and the number of elements.
+type xmlParser struct {
+	source  tokenSource
+	decoder *xml.Decoder
+}
+
+// parseXML returns the root element, which has the shape content and one of rootNames. It ignores
+// namespaces, and refuses other attributes and document type declarations.
+func parseXML(document []byte, content *shape, rootNames ...string) (*element, error) {
+	document = bytes.TrimPrefix(document, []byte("\ufeff"))
+	parser := &xmlParser{source: tokenSource{Reader: bytes.NewReader(document), document: document}}
+	parser.decoder = xml.NewDecoder(&parser.source)
+	roots := &shape{requiresMember: true, isChoice: true}
+	for _, name := range rootNames {
+		roots.members = append(roots.members, makeOptional(name, content))
+	}
+	top, err := parser.parseElement("the document", roots)
+	if err != nil {
+		return nil, err
+	}
+	return top.children[0], nil
+}
+
+// readToken returns an xml.EndElement at the end of a well-formed document.
+func (p *xmlParser) readToken() (xml.Token, error) {
+	offset := int(p.decoder.InputOffset())
+	p.source.limit = offset + maxXMLTextSize
+	if rest := p.source.document[offset:]; len(rest) > 1 && rest[0] == '<' && rest[1] != '!' {
+		p.source.limit = offset + maxXMLTagSize
+	}
+	token, err := p.decoder.Token()
+	switch {
+	case errors.Is(err, io.EOF):
+		return xml.EndElement{}, nil
+	case err != nil:
+		return nil, newMalformedXMLError("The body is not well-formed XML: %.200v", err)
+	}
+	return token, nil
+}
+
+// parseElement consumes the content and the end tag of the element name.
+func (p *xmlParser) parseElement(name string, content *shape) (*element, error) {
+	parsed, counts := &element{name: name}, make([]int, len(content.members))
+	var text strings.Builder
+	for {
+		token, err := p.readToken()
+		if err != nil {
+			return nil, err
+		}
+		switch token := token.(type) {
+		case xml.StartElement:
+			child, err := p.parseChild(&token, name, content, counts)
+			if err != nil {
+				return nil, err
+			}
+			parsed.children = append(parsed.children, child)
+		case xml.CharData:
+			if content.isValidText != nil {
+				text.Write(token)
+			} else if len(bytes.Trim(token, " \t\r\n")) > 0 {
+				return nil, newMalformedXMLError("The text %.64q is in %s, which holds only elements.", token, name)
+			}
+			if text.Len() > maxXMLTextSize {
+				return nil, newMalformedXMLError("The text of %s exceeds %d bytes.", name, maxXMLTextSize)
+			}
+		case xml.Directive:
+			return nil, newMalformedXMLError("The document has a document type declaration.")
+		case xml.EndElement:
+			parsed.text = text.String()
+			return parsed, content.checkCompleteness(parsed, counts)
+		}
+	}
+}
+
+// parseChild increments the entry of counts that belongs to the child's member of parent.
+func (p *xmlParser) parseChild(start *xml.StartElement, parentName string, parent *shape, counts []int) (*element, error) {
+	index := slices.IndexFunc(parent.members, func(candidate member) bool { return candidate.name == start.Name.Local })
+	if index < 0 {
+		return nil, newMalformedXMLError("The element %.64q is not allowed in %s.", start.Name.Local, parentName)
+	}
+	found := &parent.members[index]
+	counts[index]++
+	if counts[index] > found.maxCount {
+		return nil, newMalformedXMLError("The element %s occurs too often in %s: the limit is %d.", found.name, parentName, found.maxCount)
+	}
+	for attributeIndex, attribute := range start.Attr {
+		isNamespace := attribute.Name.Space == "xmlns" || attribute.Name.Local == "xmlns"
+		if attributeIndex == maxXMLAttributes || !isNamespace && (found.shape != granteeShape || attribute.Name.Local != "type") {
+			return nil, newMalformedXMLError("The attribute %.64q is not allowed in %s.", attribute.Name.Local, found.name)
+		}
+	}
+	return p.parseElement(found.name, found.shape)
+}
+
+func (s *shape) checkCompleteness(parsed *element, counts []int) error {
+	switch {
+	case s.isValidText != nil && !s.isValidText(parsed.text):
+		return newMalformedXMLError("%s is %.64q, expected %s.", parsed.name, parsed.text, s.expectedText)
+	case s.requiresMember && len(parsed.children) == 0:
+		return newMalformedXMLError("There is no element in %s, expected for example %s.", parsed.name, s.members[0].name)
+	case s.isChoice && len(parsed.children) > 1:
+		return newMalformedXMLError("Both %s and %s are in %s, which holds one element.",
+			parsed.children[0].name, parsed.children[1].name, parsed.name)
+	}
+	for index := range s.members {
+		if counts[index] < s.members[index].minCount {
+			return newMalformedXMLError("The element %s is missing in %s.", s.members[index].name, parsed.name)
+		}
+	}
+	return nil
+}
+
+// findChild returns the first child with the name, or nil.
+func (e *element) findChild(name string) *element {
+	if e != nil {
+		for _, child := range e.children {
+			if child.name == name {
+				return child
+			}
+		}
+	}
+	return nil
+}
+
+func (e *element) findChildren(name string) (found []*element) {
+	if e != nil {
+		for _, child := range e.children {
+			if child.name == name {
+				found = append(found, child)
+			}
+		}
+	}
+	return found
+}
+
+// getText returns the exact text of a child, or "" if it is absent.
+func (e *element) getText(name string) string { return dereference(e.findChild(name)).text }
+
+// getToken is getText without surrounding white space.
+func (e *element) getToken(name string) string { return strings.TrimSpace(e.getText(name)) }
+
+// findValue returns nil if the child is absent. The child's shape has checked its text with parse.
+func findValue[Value any](parent *element, name string, parse func(string) (Value, error)) *Value {
+	value, err := parse(parent.getToken(name))
+	if err != nil {
+		return nil
+	}
+	return &value
+}
+
+func (e *element) findInteger(name string) *int64 { return findValue(e, name, parseXMLInteger) }
+
+func (e *element) findInteger32(name string) *int32 { return findValue(e, name, parseXMLInteger32) }
+
+func (e *element) findTime(name string) *time.Time { return findValue(e, name, parseXMLTime) }
+
+func (e *element) getBoolean(name string) bool {
+	return dereference(findValue(e, name, strconv.ParseBool))
+}
+
+func parseXMLInteger(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) }
+
+func parseXMLInteger32(text string) (int32, error) {
+	value, err := strconv.ParseInt(text, 10, 32)
+	return int32(value), err
+}
+
+// parseXMLTime accepts RFC 3339 and HTTP dates: the SDKs use both.
+func parseXMLTime(text string) (time.Time, error) {
+	if parsed := parseHTTPTime(text); !parsed.IsZero() {
+		return parsed, nil
+	}
+	return time.Parse(time.RFC3339, text)
+}
+
+// dereference returns the zero Value for nil.
+func dereference[Value any](pointer *Value) (value Value) {
+	if pointer != nil {
+		value = *pointer
+	}
+	return value
+}

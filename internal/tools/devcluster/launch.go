@@ -1,0 +1,158 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/transport/rpc"
+)
+
+// launch is idempotent, so a cluster whose first start was interrupted resumes too.
+func (c *Cluster) launch(ctx context.Context) (err error) {
+	if err := os.RemoveAll(c.getPath(DescriptionFileName)); err != nil {
+		return err
+	}
+	if c.layout, err = resolveLayout(c.getPath(layoutFileName), c.options); err != nil {
+		return err
+	}
+	if err := c.saveLayout(); err != nil {
+		return err
+	}
+	if err := c.openAdministration(); err != nil {
+		return err
+	}
+	if err := c.addProcesses(&c.controllers, ControllerCount, c.defineController); err != nil {
+		return err
+	}
+	status, err := c.waitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.provisionCatalog(status); err != nil {
+		return err
+	}
+	return c.launchNodes(ctx)
+}
+
+func (c *Cluster) saveLayout() error { return writeJSONFile(c.getPath(layoutFileName), c.layout) }
+
+// addProcesses defines, configures and starts processes until the list has count of them.
+func (c *Cluster) addProcesses(processes *[]*Process, count int, define func(index int) *Process) error {
+	var group errgroup.Group
+	group.SetLimit(launchConcurrency)
+	for index := len(*processes); index < count; index++ {
+		p := define(index)
+		c.mutex.Lock()
+		*processes = append(*processes, p)
+		c.mutex.Unlock()
+		group.Go(func() error {
+			if c.options.EditConfig != nil {
+				c.options.EditConfig(p.Name, p.file)
+			}
+			if _, err := c.issuer.WriteFiles(p.Name, p.peer, p.file); err != nil || p.peer.Role == rpc.RoleDaemon && c.options.AreDaemonsStopped {
+				return err
+			}
+			return p.Start()
+		})
+	}
+	return group.Wait()
+}
+
+// launchNodes starts the nodes of the layout that are not defined yet, and publishes cluster.json.
+func (c *Cluster) launchNodes(ctx context.Context) error {
+	if err := c.addProcesses(&c.nodes, c.layout.NodeCount, c.defineNode); err != nil {
+		return err
+	}
+	if err := c.addProcesses(&c.daemons, c.layout.NodeCount, c.defineDaemon); err != nil {
+		return err
+	}
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return writeJSONFile(c.getPath(DescriptionFileName), c.Describe())
+}
+
+// provisionCatalog makes the catalog, whose state is status, match the layout and the options.
+func (c *Cluster) provisionCatalog(status *controlapi.Status) error {
+	if c.layout.IsProvisioned && status.Revision == 0 {
+		return fmt.Errorf("the controllers in directory=%q have lost their state", c.options.Directory)
+	}
+	if !c.layout.IsProvisioned {
+		if err := c.createCatalog(); err != nil {
+			return err
+		}
+		c.layout.IsProvisioned = true
+		if err := c.saveLayout(); err != nil {
+			return err
+		}
+	}
+	var change controlapi.MembershipChange
+	for _, node := range status.Nodes {
+		if address := c.layout.getNodeAddress(int(node.ID)-1, portRPC); int(node.ID) <= c.layout.NodeCount && node.Address != address {
+			change.Readdress = append(change.Readdress, controlapi.NodeAddress{Node: node.Name, Address: address})
+		}
+	}
+	var err error
+	if len(change.Readdress) > 0 {
+		_, err = c.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change})
+	}
+	if err == nil && status.Revision > 0 && len(c.options.Settings) > 0 {
+		_, err = c.Admin.Administer(controlapi.AdminChange{ChangeSettings: c.options.Settings})
+	}
+	return err
+}
+
+func ignoreConflict(_ *controlapi.ChangeReply, err error) error {
+	if rpc.GetCode(err) == rpc.CodeConflict {
+		return nil
+	}
+	return err
+}
+
+func (c *Cluster) createCatalog() error {
+	// A resumed cluster starts every process, including removed nodes.
+	settings := append([]string{"revoke-after=87600h"}, c.options.Settings...)
+	spec := controlapi.ClusterSpec{Region: Region, PartitionCount: c.layout.PartitionCount, Settings: settings, Nodes: c.listNodeSpecs(0, c.layout.NodeCount)}
+	if err := ignoreConflict(c.Admin.WithTimeout(admin.InitializationTimeout).Administer(controlapi.AdminChange{Initialize: &spec})); err != nil {
+		return fmt.Errorf("initialize the cluster: %w", err)
+	}
+	tenant := controlapi.TenantCreation{Name: TenantName, AccessKey: catalog.AccessKey{ID: c.layout.AccessKey, Secret: c.layout.SecretKey}}
+	if err := ignoreConflict(c.Admin.Administer(controlapi.AdminChange{CreateTenant: &tenant})); err != nil {
+		return fmt.Errorf("create tenant=%q: %w", TenantName, err)
+	}
+	const firstTenantID = 1
+	for _, bucket := range []controlapi.BucketCreation{{Name: HotBucket, Policy: ring.Hot}, {Name: ColdBucket, Policy: ring.Cold}} {
+		if bucket.Tenant = firstTenantID; c.layout.NodeCount < bucket.Policy.MinListLength() {
+			continue
+		}
+		if err := ignoreConflict(c.Admin.ChangeBucket(controlapi.BucketChange{Create: &bucket})); err != nil {
+			return fmt.Errorf("create bucket=%q: %w", bucket.Name, err)
+		}
+	}
+	return nil
+}
+
+// AddNodes adds count nodes with their daemons in one membership change, and returns the nodes once they
+// are ready. Partitions move to them afterwards.
+func (c *Cluster) AddNodes(ctx context.Context, count int) ([]*Process, error) {
+	startIndex := c.layout.NodeCount
+	change := controlapi.MembershipChange{AddNodes: c.listNodeSpecs(startIndex, startIndex+count)}
+	if _, err := c.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change}); err != nil {
+		return nil, fmt.Errorf("add node_count=%d: %w", count, err)
+	}
+	c.layout.NodeCount += count
+	if err := c.saveLayout(); err != nil {
+		return nil, err
+	}
+	if err := c.launchNodes(ctx); err != nil {
+		return nil, err
+	}
+	return c.Nodes()[startIndex:], nil
+}

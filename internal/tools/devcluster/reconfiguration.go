@@ -1,0 +1,55 @@
+package devcluster
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"ringstore/internal/cluster/config"
+)
+
+// GetCredentialsPath returns the file that holds the certificate and key of p.
+func (p *Process) GetCredentialsPath() string { return p.cluster.getPath("config", p.Name+".pem") }
+
+// GetRPCAddress returns the address on which a node listens.
+func (p *Process) GetRPCAddress() string { return p.file.(*config.Node).RPCAddress }
+
+// ListDevices returns the names of the devices in the configuration of a node.
+func (p *Process) ListDevices() (names []string) {
+	for _, device := range p.file.(*config.Node).Devices {
+		names = append(names, device.Name)
+	}
+	return names
+}
+
+// SetDevices rewrites the configuration of a node, which applies from its next start until the cluster stops.
+// Each device has the directory with its name in DataDirectory, and otherwise the settings of the first.
+func (p *Process) SetDevices(names ...string) error {
+	file := p.file.(*config.Node)
+	file.Devices = slices.Repeat(file.Devices[:1], len(names))
+	for index, name := range names {
+		file.Devices[index].Name, file.Devices[index].Directory = name, filepath.Join(p.DataDirectory, name)
+	}
+	return config.Save(p.cluster.getPath("config", p.Name+".toml"), file)
+}
+
+// DefineClone returns a second node with the identity of p, its own ports and data directory, and no gateway.
+// It is no member of the Cluster, so the caller must end it.
+func (p *Process) DefineClone() (*Process, error) {
+	port, err := FindFreePorts(1)
+	if err != nil {
+		return nil, err
+	}
+	clone := p.cluster.newNamedProcess(p.peer, fmt.Sprintf("%s-clone-%d", p.Name, port))
+	file := *p.file.(*config.Node)
+	file.HasGateway, file.RPCAddress, file.MetricsAddress = false, formatAddress(port), formatAddress(port+1)
+	file.StateDirectory, clone.file = filepath.Join(clone.DataDirectory, "state"), &file
+	return clone, clone.SetDevices(p.ListDevices()...)
+}
+
+// PermitExit keeps CheckCrash from reporting the exit of the running process.
+func (p *Process) PermitExit() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isExitExpected = true
+}

@@ -1,0 +1,74 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLivenessDecisions(t *testing.T) {
+	const millisecond = time.Millisecond
+	var l liveness
+	l.recordCall(1000 * millisecond)
+	steps := []struct {
+		name             string
+		now, lastInbound instant
+		wasStalled       bool
+		expected         livenessAction
+	}{
+		{"before the ping delay", 1010, 900, false, actionNone},
+		{"after the ping delay", 1050, 900, false, actionPing},
+		{"before the suspicion delay", 1100, 900, false, actionNone},
+		{"a pause of this process is not silence of the peer", 60_000, 900, true, actionNone},
+		{"after the suspicion delay", 60_100, 900, false, actionSuspect},
+		{"inbound bytes answer the ping", 60_200, 60_150, false, actionNone},
+		{"the next ping has a longer delay", 60_350, 60_150, false, actionPing},
+		{"after the silence timeout", 75_350, 60_150, false, actionClose},
+	}
+	for _, step := range steps {
+		action, _ := l.decide(observation{
+			now: step.now * millisecond, lastInbound: step.lastInbound * millisecond, hasCalls: true, wasStalled: step.wasStalled,
+			suspicionDelay: minSuspicionDelay, silenceTimeout: defaultLimits.silenceTimeout,
+		})
+		if action != step.expected {
+			t.Fatalf("%s: action=%d, expected %d", step.name, action, step.expected)
+		}
+	}
+	if action, next := l.decide(observation{now: time.Hour, lastInbound: 2 * time.Minute}); action != actionNone || next != never {
+		t.Fatalf("idle connection: action=%d next=%v, expected no timer", action, next)
+	}
+}
+
+func TestPingDelayGrowsOnlyAboveTheBudget(t *testing.T) {
+	for spacing, expected := range map[time.Duration]time.Duration{pingSpacing: minPingDelay, pingSpacing / 2: minPingDelay << maxPingDoublingCount} {
+		var budget pingBudget
+		for now := instant(0); now < time.Minute; now += spacing {
+			budget.recordPing(now)
+		}
+		if delay, laterDelay := budget.getDelay(time.Minute), budget.getDelay(time.Minute+6*time.Second); delay != expected || laterDelay != minPingDelay {
+			t.Errorf("spacing=%v: delay=%v later_delay=%v, expected %v and %v", spacing, delay, laterDelay, expected, minPingDelay)
+		}
+		var l liveness
+		l.recordCall(time.Second)
+		if _, pingAt := l.decide(observation{now: time.Second, hasCalls: true, budgetDelay: expected}); pingAt != time.Second+expected {
+			t.Errorf("budget_delay=%v: ping_at=%v, expected %v", expected, pingAt, time.Second+expected)
+		}
+	}
+}
+
+func TestSharedSuspicionDelayFollowsOverloadAndIgnoresOnePause(t *testing.T) {
+	const sample = 2 * time.Second
+	var roundTrip sharedRoundTrip
+	requireDelay := func(now instant, minDelay, maxDelay time.Duration) {
+		t.Helper()
+		if delay := roundTrip.getSuspicionDelay(now); delay < minDelay || delay > maxDelay {
+			t.Fatalf("delay=%v, expected %v to %v", delay, minDelay, maxDelay)
+		}
+	}
+	roundTrip.addSample(time.Hour, 0)
+	requireDelay(0, minSuspicionDelay, 2*minSuspicionDelay)
+	for range 16 {
+		roundTrip.addSample(sample, 0)
+	}
+	requireDelay(0, 2*sample, maxSharedSuspicionDelay)
+	requireDelay(time.Hour, minSuspicionDelay, minSuspicionDelay)
+}

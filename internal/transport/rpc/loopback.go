@@ -1,0 +1,95 @@
+package rpc
+
+import (
+	"sync"
+
+	"ringstore/internal/base/buffer"
+)
+
+// loopback carries the calls of an Endpoint to itself, without encoding.
+type loopback struct {
+	endpoint *Endpoint
+
+	mutex    sync.Mutex
+	table    callTable
+	schedule sweepSchedule
+	isClosed bool
+}
+
+// localRequest is a job twice: first it runs the handler, then the callback. The second step keeps the
+// callback from running under the locks of whoever responds.
+type localRequest struct {
+	loopback *loopback
+	id       uint32
+	// handler is nil in the second step.
+	handler *Handler
+	// message is the request, then the reply.
+	message Message
+	owner   *buffer.Buffer
+	err     error
+}
+
+func (l *loopback) sendRequest(outgoing call, request Message) error {
+	e := l.endpoint
+	handler, err := e.findHandler(e.self, outgoing.method.ID)
+	if err != nil {
+		return err
+	}
+	outgoing.mayBeWritten = true
+	l.mutex.Lock()
+	if l.isClosed {
+		l.mutex.Unlock()
+		return Errorf(CodeUnreachable, "%v", errClosed)
+	}
+	id, err := l.table.add(outgoing, e.limits.callCount)
+	l.schedule.advance(&e.monitor, l, outgoing.deadline)
+	l.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	owner := getPayload(request).Owner
+	owner.Retain()
+	e.executor.submit(&localRequest{loopback: l, id: id, handler: handler, message: request, owner: owner})
+	return nil
+}
+
+func (r *localRequest) run() {
+	l := r.loopback
+	if r.handler != nil {
+		r.handler.serve(l.endpoint.self, r.message, r.respond)
+		return
+	}
+	l.mutex.Lock()
+	outgoing, found := l.table.remove(r.id)
+	l.mutex.Unlock()
+	if found {
+		outgoing.done(r.message, r.err)
+	} else {
+		getPayload(r.message).Owner.Release()
+	}
+}
+
+func (r *localRequest) respond(reply Message, err error) {
+	r.owner.Release()
+	r.handler, r.message = nil, reply
+	if err != nil {
+		r.message, r.err = nil, ToError(err)
+	}
+	r.loopback.endpoint.executor.submit(r)
+}
+
+func (l *loopback) sweep(now instant, _ bool) {
+	e := l.endpoint
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.schedule = 0
+	l.schedule.advance(&e.monitor, l, l.table.failExpired(e, e.self, now))
+}
+
+func (l *loopback) close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+	l.table.failAll(l.endpoint, l.endpoint.self, errClosed)
+	l.endpoint.monitor.unschedule(l)
+}
