@@ -28,16 +28,19 @@ The evidence needs no hash. The placement epoch fixes the list and loss generati
   does not: writes of the joint phase went to the other list.
 - **A sequence number orders results and requests.** A survey that began before `verify` found a missing copy must not confirm it.
 - **Recent writes.** A survey says nothing about later writes. They meet the write rule, but on 12 nodes a cold write during a restart
-  has 11 fragments. So a device event makes changed partitions due at once, and `ok` waits for each node's report of that.
+  has 11 fragments. So after a device event, `ok` waits until every primary has a checkpoint over the writes that it held.
+  The first version took the daemon's report that it had inspected its work list. The simulation refuted it three times: a delayed report
+  replaced a newer one (2% of the seeds), a superseded process took the report, and the list omitted a partition during an election, which
+  gave a false `ok` in about 1 of 600 seeds. The node's own markers need no report, and also cover records that were on a bare quorum.
 - **The heartbeat must be newer than the command.** A wrong guess was that ledger evidence alone makes `status --wait` sound. For 5 s after
   `systemctl stop`, the node is not marked down and its old evidence holds, and the runbook calls `status --wait` in exactly that window.
-  `status` now takes up to a second longer.
+  `status` now takes up to a second longer. The age counts on the leader's clock from the collection: counted from the receipt, a heartbeat
+  that had waited for a paused leader vouched for a dead node.
 - **Counts are the maximum of the ledger and the nodes' gauges.** Checkpoints must continue without controllers, so the node still stores
   what its daemon has found. Putting every count into Raft would make the temporary owner of a short outage hand its partitions back with
   counts whose keys nobody knows, which forces a scan.
 - **Only the process that has counted may lower a count.** The first version let any daemon of the reporting node lower it to what that node
   had stored. The simulation with cloned nodes found a false `ok`: a superseded process had stored the count, so the real node had none.
-- **The inspected revision only rises.** A delayed report replaced a newer one in about 2% of the simulated runbooks, and the health stayed at `attention`.
 
 ## The suspected loss in the move's verification
 

@@ -14,7 +14,7 @@ var healthGroups = []mutationGroup{
 		{"foreign-count-needs-survey", "service/daemon/repair_surveys.go", " || hasForeignCounts", " || false && hasForeignCounts"},
 		{"survey-ignores-earlier-page", "service/daemon/repair_backlog.go", "if entry.isRestarted {", "if false {"},
 		{"findings-of-substitute-stay", "service/daemon/repair_backlog.go", "isForeign && loaded.isUnfinished()", "isForeign && false"},
-		{"inspection-after-event", "service/daemon/repair_changes.go", "return found && differsFrom", "return found && false && differsFrom"},
+		{"inspection-after-event", "domain/repair/recent_writes.go", "revision = 0", "revision += 0"},
 		{"move-evidence-is-complete", "domain/repair/moves.go", "if !state.hasIncompleteObjects {", "if true {"},
 		{"lost-blob-excuses-only-itself", "domain/repair/moves.go", "return !isLost[id]", "return false"},
 	}},

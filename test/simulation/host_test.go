@@ -219,12 +219,14 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	disks.Register(mux)
 	f.endpoint.Serve(mux)
 	h.services.Records.Start()
+	var clock controlapi.LeaderClock
 	for ; ; f.Sleep(controlapi.HeartbeatInterval) {
 		heartbeat := new(h.services.MakeHeartbeat(disks))
-		heartbeat.Revision = f.current.Revision
+		heartbeat.Revision, heartbeat.CollectedAt = f.current.Revision, clock.ComputeTime(f.Now())
 		sentAt := f.Now()
 		controlapi.HeartbeatMethod.Send(f.endpoint, controlapi.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(controlapi.HeartbeatInterval), func(reply *controlapi.HeartbeatReply, err error) {
 			if err == nil {
+				clock.RecordReply(reply, f.Now())
 				f.lease.Renew(reply, sentAt, f.current.Revision)
 			}
 		})

@@ -182,15 +182,17 @@ func (f *Follower) WaitUntil(ctx context.Context, isReady func(*catalog.Map) boo
 
 // RunHeartbeat sends the result of collect to the leader at once and then every second, until Close.
 func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
+	var clock LeaderClock
 	for isAnswered := true; ; {
 		startedAt := time.Now()
 		heartbeat := collect()
-		heartbeat.Revision = f.Current().Revision
+		heartbeat.Revision, heartbeat.CollectedAt = f.Current().Revision, clock.ComputeTime(startedAt)
 		if !isAnswered {
 			f.client.broadcastHeartbeat(&heartbeat)
 		}
 		reply, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval)
 		if err == nil {
+			clock.RecordReply(reply, time.Now())
 			f.lease.Renew(reply, startedAt, f.Current().Revision)
 		}
 		if isAnswered = rpc.GetCode(err) != rpc.CodeUnavailable; err != nil && isAnswered {

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file node_messages.go -io=false -tests=false
 //msgp:limit arrays:1048576 maps:64
-//msgp:vartuple Position DevicePosition DeviceHeartbeat PeerProbe Heartbeat HeartbeatReply PartitionEpoch BucketObjectCount
+//msgp:vartuple Position DevicePosition DeviceHeartbeat PeerProbe LeaderTime Heartbeat HeartbeatReply PartitionEpoch BucketObjectCount
 
 // Position is how far a device's log is durable. It is zero for an empty disk.
 type Position struct {
@@ -103,6 +103,13 @@ type PeerProbe struct {
 	FailingFor time.Duration
 }
 
+// LeaderTime is a reading of the monotonic clock of one leader.
+type LeaderTime struct {
+	// ElectedAt, in Unix nanoseconds, identifies the leader.
+	ElectedAt int64
+	Elapsed   time.Duration
+}
+
 // Heartbeat is sent by every node once a second.
 type Heartbeat struct {
 	// Revision is the one that the node has persisted. The Follower sets it.
@@ -111,6 +118,8 @@ type Heartbeat struct {
 	Statistics Statistics
 	Probes     []PeerProbe
 	Repair     RepairState
+	// CollectedAt precedes the collection of the other fields. The Follower sets it.
+	CollectedAt LeaderTime
 	// Witnessed holds the positions that other nodes have announced to this one.
 	Witnessed []DevicePosition
 }
@@ -120,6 +129,7 @@ type HeartbeatReply struct {
 	Revision catalog.Revision
 	// CatalogLeaseDuration runs from before the Heartbeat was sent.
 	CatalogLeaseDuration time.Duration
+	Time                 LeaderTime
 }
 
 // PartitionEpoch names one placement of a partition.

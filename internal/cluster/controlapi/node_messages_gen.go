@@ -518,8 +518,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -554,6 +554,10 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Repair")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.CollectedAt.ElectedAt)
+	o = msgp.AppendDuration(o, z.CollectedAt.Elapsed)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
 	for za0003 := range z.Witnessed {
 		o, err = z.Witnessed[za0003].MarshalMsg(o)
@@ -677,17 +681,51 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "CollectedAt")
+			return
+		}
+		for zb0005 > 0 {
+			z.CollectedAt.ElectedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CollectedAt", "ElectedAt")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.CollectedAt.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CollectedAt", "Elapsed")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Witnessed")
 			return
 		}
-		if zb0005 > zc76a82f1limitArrays {
+		if zb0006 > zc76a82f1limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Witnessed) >= int(zb0005) {
-			z.Witnessed = (z.Witnessed)[:zb0005]
+		if cap(z.Witnessed) >= int(zb0006) {
+			z.Witnessed = (z.Witnessed)[:zb0006]
 		} else {
-			z.Witnessed = make([]DevicePosition, zb0005)
+			z.Witnessed = make([]DevicePosition, zb0006)
 		}
 		for za0003 := range z.Witnessed {
 			bts, err = z.Witnessed[za0003].UnmarshalMsg(bts)
@@ -721,7 +759,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0002 := range z.Probes {
 		s += 1 + z.Probes[za0002].Node.Msgsize() + msgp.DurationSize
 	}
-	s += z.Repair.Msgsize() + msgp.ArrayHeaderSize
+	s += z.Repair.Msgsize() + 1 + msgp.Int64Size + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Witnessed {
 		s += z.Witnessed[za0003].Msgsize()
 	}
@@ -731,14 +769,18 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeartbeatReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
 		return
 	}
 	o = msgp.AppendDuration(o, z.CatalogLeaseDuration)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Time.ElectedAt)
+	o = msgp.AppendDuration(o, z.Time.Elapsed)
 	return
 }
 
@@ -767,6 +809,40 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		for zb0002 > 0 {
+			z.Time.ElectedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time", "ElectedAt")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Time.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time", "Elapsed")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -781,7 +857,60 @@ func (z *HeartbeatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeartbeatReply) Msgsize() (s int) {
-	s = 1 + z.Revision.Msgsize() + msgp.DurationSize
+	s = 1 + z.Revision.Msgsize() + msgp.DurationSize + 1 + msgp.Int64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LeaderTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.ElectedAt)
+	o = msgp.AppendDuration(o, z.Elapsed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LeaderTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ElectedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ElectedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elapsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LeaderTime) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.DurationSize
 	return
 }
 

@@ -104,8 +104,8 @@ type RepairState struct {
 	SilentRoles []string `json:"silent_daemon_roles,omitempty"`
 	// UnservedRoles holds those of SilentRoles that no other daemon has taken over.
 	UnservedRoles []string `json:"unserved_daemon_roles,omitempty"`
-	// InspectedRevision is a catalog revision. In each partition that the node coordinates, the writes from before the last
-	// change of a device up to that revision have been inspected since that change.
+	// InspectedRevision is a catalog revision, or 0. In each partition of which the node is a primary, and whose primaries
+	// are up, a checkpoint covers the writes from before the last change of one of its devices up to that revision.
 	InspectedRevision    catalog.Revision `json:"inspected_revision"`
 	MisplacedObjectCount int64            `json:"misplaced_objects"`
 }

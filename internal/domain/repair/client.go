@@ -80,12 +80,6 @@ func (c Client) ExchangeSurveys(policy ring.Policy, token uint64, exchange contr
 	return reply.Surveys, nil
 }
 
-// ReportInspection states that the changes of policy have been inspected after every device event up to revision.
-func (c Client) ReportInspection(policy ring.Policy, revision catalog.Revision) error {
-	_, err := callNode(c, inspectionMethod, &inspectionReport{Policy: policy, Revision: revision})
-	return err
-}
-
 // PollAssignments tells the node that the daemon runs with roles, and works for assignedCount nodes besides its own.
 func (c Client) PollAssignments(roles []string, assignedCount int) (*Assignments, error) {
 	runtime, poll := c.Environment.Runtime, &assignmentPoll{Roles: roles, AssignedCount: assignedCount}

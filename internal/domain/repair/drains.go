@@ -16,11 +16,6 @@ import (
 // maxDrainPageSize ends a page of owners by the size of their local copies, so that the Pacer spreads the reads.
 const maxDrainPageSize = 32 << 20
 
-type drainKey struct {
-	device    ring.DeviceID
-	partition ring.PartitionID
-}
-
 // drainState is the verification that one partition no longer needs one device.
 type drainState struct {
 	placement       ring.Placement
@@ -59,7 +54,7 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 	slices.Sort(partitions)
 	var states []*drainState
 	for _, partition := range slices.Compact(partitions) {
-		key, scope := drainKey{disk.ID, partition}, makeEvidenceScope(m, partition)
+		key, scope := replicaKey{disk.ID, partition}, makeEvidenceScope(m, partition)
 		if state := s.drains[key]; state == nil || state.scope != scope {
 			placement, _ := m.FindPlacement(partition)
 			s.drains[key] = &drainState{placement: placement, scope: scope, needsCheckpoint: true, cursor: FirstCursor}

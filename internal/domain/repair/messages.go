@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:vartuple Counts Progress progressList loadRequest movesRequest requestCountReply
-//msgp:vartuple surveyRequest inspectionReport assignmentPoll Assignments substituteRequest substituteOffer partitionList
+//msgp:vartuple surveyRequest assignmentPoll Assignments substituteRequest substituteOffer partitionList
 //msgp:limit arrays:1024 maps:16
 
 const (
@@ -32,7 +32,6 @@ var (
 	countRequestsMethod = rpc.NewMethod[rpc.Empty, requestCountReply](firstMethod+4, "redundancy.count_client_requests", rpc.RoleDaemon)
 	finishDrainsMethod  = rpc.NewMethod[rpc.Empty, rpc.Empty](firstMethod+3, "redundancy.finish_drains", rpc.RoleDaemon)
 	surveysMethod       = rpc.NewMethod[surveyRequest, controlapi.SurveyList](firstMethod+5, "redundancy.exchange_surveys", rpc.RoleDaemon)
-	inspectionMethod    = rpc.NewMethod[inspectionReport, rpc.Empty](firstMethod+6, "redundancy.report_inspection", rpc.RoleDaemon)
 	assignmentsMethod   = rpc.NewMethod[assignmentPoll, Assignments](firstMethod+7, "redundancy.poll_assignments", rpc.RoleDaemon)
 	substituteMethod    = rpc.NewMethod[substituteRequest, substituteOffer](firstMethod+8, "redundancy.request_substitute", rpc.RoleNode)
 	degradedMethod      = rpc.NewMethod[loadRequest, partitionList](firstMethod+9, "redundancy.list_degraded", rpc.RoleAdmin)
@@ -89,12 +88,6 @@ type surveyRequest struct {
 	// Token is that of the latest load of the progress of Policy.
 	Token    uint64
 	Exchange controlapi.SurveyExchange
-}
-
-// inspectionReport sets controlapi.RepairState.InspectedRevision for one policy.
-type inspectionReport struct {
-	Policy   ring.Policy
-	Revision catalog.Revision
 }
 
 type assignmentPoll struct {

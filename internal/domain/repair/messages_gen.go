@@ -394,67 +394,6 @@ func (z *assignmentPoll) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *inspectionReport) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Policy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Policy")
-		return
-	}
-	o, err = z.Revision.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *inspectionReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Policy.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Policy")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Revision.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Revision")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *inspectionReport) Msgsize() (s int) {
-	s = 1 + z.Policy.Msgsize() + z.Revision.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *loadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"ringstore/internal/base/sched"
@@ -21,22 +20,19 @@ type Reporter interface {
 // Server is the part of repair that has the authority of a node. It finishes moves and drains only on a daemon's
 // requests, and takes no fact about them from it.
 type Server struct {
-	environment catalog.Environment
-	inspector   *Inspector
-	replicas    *register.Server
-	disks       []register.Disk
-	reporter    Reporter
-	pacer       *Pacer
-	progress    *progressStore
-	substitutes *substitutes
-	stopped     sched.Event
-
-	inspectionMutex sync.Mutex
-	// inspectedRevisions holds the highest inspectionReport of each policy.
-	inspectedRevisions [ring.PolicyCount]catalog.Revision
+	environment  catalog.Environment
+	inspector    *Inspector
+	replicas     *register.Server
+	disks        []register.Disk
+	reporter     Reporter
+	pacer        *Pacer
+	progress     *progressStore
+	substitutes  *substitutes
+	stopped      sched.Event
+	recentWrites recentWrites
 
 	// drains belongs to an exclusive handler.
-	drains map[drainKey]*drainState
+	drains map[replicaKey]*drainState
 }
 
 // NewServer loads the repair progress from disks, which must not be empty.
@@ -49,7 +45,7 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 	return &Server{
 		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
 		pacer:    NewPacer(NewThrottle(environment.Runtime, DefaultBytesPerSecond), func() (uint64, error) { return replicas.CountClientRequests(), nil }),
-		progress: progress, drains: map[drainKey]*drainState{},
+		progress: progress, drains: map[replicaKey]*drainState{},
 		substitutes: newSubstitutes(environment, environment.Maps.Current().FindDevice(disks[0].ID).Node),
 	}, nil
 }
@@ -64,7 +60,6 @@ func (s *Server) Register(mux *rpc.Mux) {
 	})
 	handleDaemon(s, mux, finishDrainsMethod, makeExclusive(s.finishDrains))
 	handleDaemon(s, mux, surveysMethod, s.handleExchangeSurveys)
-	handleDaemon(s, mux, inspectionMethod, s.handleInspection)
 	degradedMethod.Handle(mux, s.handleListDegraded)
 	assignmentsMethod.Handle(mux, s.substitutes.handlePoll)
 	substituteMethod.Handle(mux, s.substitutes.handleRequest)

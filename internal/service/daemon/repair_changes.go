@@ -1,13 +1,11 @@
 package daemon
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"ringstore/internal/base/sched"
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/register"
@@ -27,8 +25,7 @@ type changesJob struct {
 	*repairRole
 	partitions map[ring.PartitionID]*changedPartition
 	pollAt     time.Time
-	// reportedMap is that of the last ReportInspection, or nil.
-	reportedMap *catalog.Map
+	events     deviceEvents
 }
 
 // changedPartition exists while the partition is in the node's work list.
@@ -42,8 +39,6 @@ type changedPartition struct {
 	// skippedAvailability is 0 unless cursor has passed misplaced objects that the backlog lacks. It is then the
 	// digest of the availability at their inspection.
 	skippedAvailability uint64
-	// inspectedMap is the Map from before the last inspection, or nil.
-	inspectedMap *catalog.Map
 }
 
 func (p *changedPartition) isDue(now time.Time) bool {
@@ -57,7 +52,8 @@ func (p *changedPartition) isDue(now time.Time) bool {
 func (j *changesJob) runPass() (hasMore bool, err error) {
 	runtime, m := j.environment.Runtime, j.environment.Maps.Current()
 	now, interval := runtime.Now(), m.Settings.CheckpointInterval
-	if m.Rings[j.policy] == nil || len(j.partitions) == 0 && now.Before(j.pollAt) && m == j.reportedMap {
+	hasRecentEvent := j.events.observeMap(m, now)
+	if m.Rings[j.policy] == nil || len(j.partitions) == 0 && now.Before(j.pollAt) && !hasRecentEvent {
 		return false, nil
 	}
 	j.pollAt = now.Add(min(interval/4, idlePollInterval))
@@ -69,7 +65,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		return false, err
 	}
 	sparseInterval := m.Settings.ScaleCheckpointInterval(len(work), checkpointsPerInterval)
-	var due, affected []*changedPartition
+	var due []*changedPartition
 	previous := j.partitions
 	j.partitions = make(map[ring.PartitionID]*changedPartition, len(work))
 	for _, w := range work {
@@ -79,42 +75,22 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			state = &changedPartition{dueAt: now.Add(sched.Jitter(runtime, interval*2/3)), sparseDueAt: now.Add(sched.Jitter(runtime, sparseInterval*2/3))}
 		}
 		state.work, j.partitions[w.Partition] = w, state
-		isAffected := j.hasStaleSkips(state) || w.Latest != state.inspectedLatest && j.hasDeviceEvent(m, state)
-		if isAffected {
-			affected = append(affected, state)
-		}
-		if isAffected || state.isDue(now) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) {
+		isAffected := hasRecentEvent && w.CanCheckpoint && j.events.needsCheckpoint(m, w.Partition, now)
+		if isAffected || state.isDue(now) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) || j.hasStaleSkips(state) {
 			due = append(due, state)
 		}
 	}
 	_, err = processEach(j.Daemon, due, changesConcurrency, func(state *changedPartition) error {
-		if err := j.processChanges(m, state); err != nil {
+		if err := j.processChanges(state); err != nil {
 			return fmt.Errorf("partition=%v: %w", state.work.Partition, err)
+		}
+		if hasRecentEvent && state.work.CanCheckpoint && state.skippedAvailability == 0 {
+			j.events.recordCheckpoint(m, state.work.Partition)
 		}
 		state.dueAt, state.sparseDueAt = runtime.Now().Add(interval), runtime.Now().Add(sparseInterval)
 		return nil
 	})
-	if m != j.reportedMap && !slices.ContainsFunc(affected, func(state *changedPartition) bool { return state.inspectedMap != m }) {
-		reportErr := j.node.ReportInspection(j.policy, m.Revision)
-		if err = cmp.Or(err, reportErr); reportErr == nil {
-			j.reportedMap = m
-		}
-	}
 	return false, err
-}
-
-// hasDeviceEvent reports whether a device of the partition has failed, returned or restarted since the last report and the
-// last inspection. The writes from around that time may lack copies, so they do not wait for the checkpoint interval.
-func (j *changesJob) hasDeviceEvent(m *catalog.Map, state *changedPartition) bool {
-	placement, found := m.FindPlacement(state.work.Partition)
-	// Every change replaces the entry, so the pointers also differ after an outage that has ended.
-	differsFrom := func(previous *catalog.Map) bool {
-		return previous == nil || slices.ContainsFunc(placement.Devices(), func(id ring.DeviceID) bool {
-			device := m.FindDevice(id)
-			return device != previous.FindDevice(id) || m.FindNode(device.Node) != previous.FindNode(device.Node)
-		})
-	}
-	return found && differsFrom(j.reportedMap) && differsFrom(state.inspectedMap)
 }
 
 // hasStaleSkips reports whether a device has returned, restarted or failed since misplaced objects were skipped.
@@ -142,7 +118,7 @@ func (j *changesJob) makeBacklogFilter(state *changedPartition) func(repair.Heal
 	}
 }
 
-func (j *changesJob) processChanges(m *catalog.Map, state *changedPartition) error {
+func (j *changesJob) processChanges(state *changedPartition) error {
 	partition := state.work.Partition
 	if state.skippedAvailability != 0 && state.work.CanCheckpoint || j.hasStaleSkips(state) {
 		state.cursor, state.inspectedLatest, state.skippedAvailability = version.Version{}, version.Version{}, 0
@@ -165,7 +141,7 @@ func (j *changesJob) processChanges(m *catalog.Map, state *changedPartition) err
 	if err := j.backlog.save(); err != nil {
 		return err
 	}
-	if state.inspectedLatest, state.inspectedMap = state.work.Latest, m; !state.work.CanCheckpoint || state.skippedAvailability != 0 {
+	if state.inspectedLatest = state.work.Latest; !state.work.CanCheckpoint || state.skippedAvailability != 0 {
 		return nil
 	}
 	return j.records.Checkpoint(partition, state.cursor)

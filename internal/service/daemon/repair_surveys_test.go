@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -116,10 +117,33 @@ func TestWritesAreInspectedAtOnceAfterDeviceEvent(t *testing.T) {
 	c.World.RunFor(10 * time.Second)
 	c.putObjects(3)
 	c.Restart(id)
-	c.waitUntil("the coordinator reports the inspection", func() bool {
-		return c.servers[c.getNodeID(0)].DescribeRepair().InspectedRevision == c.Map().Revision
-	})
+	c.waitUntil("the coordinator reports the inspection", func() bool { return c.hasInspectedWrites(0) })
 	c.requireHealth(repair.Complete)
+}
+
+func (c *testCluster) hasInspectedWrites(position int) bool {
+	return c.servers[c.getNodeID(position)].DescribeRepair().InspectedRevision == c.Map().Revision
+}
+
+// The loss of a handoff leaves the survey current, but may cost a recent write a copy.
+func TestEveryPrimaryAwaitsCheckpointAfterLossOfHandoff(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.killDaemons()
+	isInspected := func() []bool {
+		return []bool{c.hasInspectedWrites(0), c.hasInspectedWrites(1), c.hasInspectedWrites(2)}
+	}
+	isInspected()
+	c.putObjects(3)
+	if results := isInspected(); slices.Contains(results, false) {
+		t.Errorf("is_inspected=%v without an event", results)
+	}
+	c.RestartWithLoss(c.getNodeID(3), nil)
+	c.World.RunFor(time.Minute)
+	if results := isInspected(); slices.Contains(results, true) {
+		t.Errorf("is_inspected=%v without a checkpoint", results)
+	}
+	c.restartDaemons()
+	c.waitUntil("every primary has the checkpoint", func() bool { return !slices.Contains(isInspected(), false) })
 }
 
 func TestPageOfEarlierScanDoesNotAdvanceSurvey(t *testing.T) {

@@ -50,7 +50,9 @@ func NewServices(d removal.Dependencies, machine register.Machine, shardOptions 
 // MakeHeartbeat returns the node's heartbeat. The caller repeats it every controlapi.HeartbeatInterval.
 func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat := disks.makeHeartbeat()
-	heartbeat.Statistics, heartbeat.Repair = s.Repairs.Statistics(), s.Repairs.DescribeRepair()
+	// The counts are read last, so that they include those of every checkpoint that Repair reports.
+	heartbeat.Repair = s.Repairs.DescribeRepair()
+	heartbeat.Statistics = s.Repairs.Statistics()
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
 	return heartbeat
 }

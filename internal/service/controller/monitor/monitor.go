@@ -86,7 +86,7 @@ func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *c
 	m.RecordRevision(node, min(heartbeat.Revision, s.Map().Revision))
 	// The lease runs from a time before the start of any later term, whose leader waits for it to lapse.
 	leaseDuration := max(0, m.confirmedAt.Add(controlapi.CatalogLeaseDuration).Sub(now))
-	return &controlapi.HeartbeatReply{Revision: s.Map().Revision, CatalogLeaseDuration: leaseDuration}, nil
+	return &controlapi.HeartbeatReply{Revision: s.Map().Revision, CatalogLeaseDuration: leaseDuration, Time: m.readClock(now)}, nil
 }
 
 // RecordStart notes that node has received new incarnations.
@@ -139,7 +139,7 @@ func (m *Monitor) Describe(s *state.State, now time.Time) *controlapi.Status {
 			continue
 		}
 		node.HasHeartbeat, node.Statistics = true, observed.heartbeat.Statistics
-		node.HeartbeatAge, node.Repair = now.Sub(observed.seenAt), observed.heartbeat.Repair
+		node.HeartbeatAge, node.Repair = m.computeAge(observed.heartbeat.CollectedAt, now), observed.heartbeat.Repair
 		if !node.IsDown {
 			status.Statistics.Add(node.Statistics)
 			status.Redundancy.MisplacedObjectCount += node.Repair.MisplacedObjectCount

@@ -1,0 +1,58 @@
+package daemon
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/repair"
+)
+
+// eventDuration covers the elections that follow a device event, during which the work list omits their partitions.
+const eventDuration = 20 * time.Second
+
+// deviceEvents selects the partitions that take a checkpoint at once, because one of their devices has failed, returned or
+// restarted. The health is not ok before that checkpoint. A miss only delays it until the regular one.
+type deviceEvents struct {
+	// before is the Map from before the recent events, or nil after a start. latest is the last one observed.
+	before, latest *catalog.Map
+	endAt          time.Time
+
+	mutex sync.Mutex
+	// checkpointed holds the Map from before the last checkpoint of each partition during the recent events.
+	checkpointed map[ring.PartitionID]*catalog.Map
+}
+
+// observeMap reports whether an event is recent.
+func (e *deviceEvents) observeMap(m *catalog.Map, now time.Time) bool {
+	if repair.HasAnyDeviceEvent(e.latest, m) {
+		e.endAt = now.Add(eventDuration)
+	}
+	if e.latest = m; now.Before(e.endAt) {
+		return true
+	}
+	e.before, e.checkpointed = m, nil
+	return false
+}
+
+// needsCheckpoint keeps the events recent for as long as it holds.
+func (e *deviceEvents) needsCheckpoint(m *catalog.Map, partition ring.PartitionID, now time.Time) bool {
+	placement, found := m.FindPlacement(partition)
+	isNeeded := found && repair.HasDeviceEvent(cmp.Or(e.checkpointed[partition], e.before), m, placement.Devices())
+	if isNeeded {
+		e.endAt = now.Add(eventDuration)
+	}
+	return isNeeded
+}
+
+// recordCheckpoint may run concurrently with itself, but with no other method.
+func (e *deviceEvents) recordCheckpoint(m *catalog.Map, partition ring.PartitionID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.checkpointed == nil {
+		e.checkpointed = map[ring.PartitionID]*catalog.Map{}
+	}
+	e.checkpointed[partition] = m
+}
