@@ -77,6 +77,27 @@ func testTransitionSize(f *fixture) {
 	f.send("GET", "?lifecycle", "").expectHeader(transitionSizeHeader, "all_storage_classes_128K")
 }
 
+func testLifecycleSyntax(f *fixture) {
+	const days, tag = "<Days>1</Days>", "<Tag><Key>k</Key><Value>v</Value></Tag>"
+	const falseFlag = "<ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker>"
+	formatRule := func(filter, expiration string) string {
+		return "<Rule><ID>a</ID><Filter>" + filter + "</Filter><Status>Enabled</Status><Expiration>" + expiration + "</Expiration></Rule>"
+	}
+	putRule := func(rule string) *reply {
+		return f.send("PUT", "?lifecycle", "<LifecycleConfiguration>"+rule+"</LifecycleConfiguration>")
+	}
+	for _, rule := range []string{
+		formatRule("", days), formatRule("<Prefix></Prefix>", days), formatRule("", days+falseFlag),
+		formatRule("<And>"+tag+"</And>", days), formatRule("<And><Prefix></Prefix>"+tag+"</And>", days),
+	} {
+		putRule(rule).expect("200")
+		f.send("GET", "?lifecycle", "").expect("200", rule)
+	}
+	putRule(formatRule("<Prefix>a</Prefix>"+tag, days)).expect("200")
+	f.send("GET", "?lifecycle", "").expect("200", formatRule("<And><Prefix>a</Prefix>"+tag+"</And>", days))
+	putRule(formatRule("<Prefix>a</Prefix><And>"+tag+"</And>", days)).expect("400 MalformedXML")
+}
+
 func testStorageClasses(f *fixture) {
 	for _, class := range []string{"STANDARD_IA", "REDUCED_REDUNDANCY"} {
 		f.send("PUT", "/key", class, storageClassHeader+": "+class).expect("200")

@@ -52,10 +52,18 @@ func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
 		return rule, newMalformedXMLError("A rule requires either Filter or Prefix. An empty Filter selects every object.")
 	}
 	expiration, noncurrent := entry.findChild("Expiration"), entry.findChild("NoncurrentVersionExpiration")
-	rule = lifecycle.Rule{
-		ID: cmp.Or(entry.getText("ID"), rand.Text()), IsEnabled: status == "Enabled", Filter: parseLifecycleFilter(entry),
-		ExpiredObjectDeleteMarker: expiration.getBoolean("ExpiredObjectDeleteMarker"), HasBarePrefix: entry.findChild("Filter") == nil,
+	filter := entry.findChild("Filter")
+	and := filter.findChild("And")
+	if and != nil && len(filter.children) > 1 {
+		return rule, newMalformedXMLError("A Filter with And cannot have another element.")
 	}
+	conditions := cmp.Or(and, filter, entry)
+	rule = lifecycle.Rule{
+		ID: cmp.Or(entry.getText("ID"), rand.Text()), IsEnabled: status == "Enabled", Filter: parseLifecycleFilter(conditions),
+		ExpiredObjectDeleteMarker: expiration.getBoolean("ExpiredObjectDeleteMarker"), HasBarePrefix: filter == nil, HasAnd: and != nil,
+	}
+	rule.HasEmptyPrefix = conditions.findChild("Prefix") != nil && rule.Filter.Prefix == ""
+	rule.HasFalseMarkerFlag = expiration.findChild("ExpiredObjectDeleteMarker") != nil && !rule.ExpiredObjectDeleteMarker
 	if date := expiration.findTime("Date"); date != nil {
 		if rule.ExpirationDate = date.UnixMilli(); rule.ExpirationDate == 0 {
 			return rule, newArgumentError("Date", expiration.getToken("Date"), "a date after 1970")
@@ -79,13 +87,8 @@ func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
 	return rule, nil
 }
 
-// parseLifecycleFilter also accepts the deprecated Prefix element of a rule that has no Filter.
-func parseLifecycleFilter(rule *element) lifecycle.Filter {
-	filter := rule.findChild("Filter")
-	if filter == nil {
-		return lifecycle.Filter{Prefix: rule.getText("Prefix")}
-	}
-	filter = cmp.Or(filter.findChild("And"), filter)
+// parseLifecycleFilter takes an And, a Filter, or a Rule with the deprecated Prefix element. All conditions in it must hold.
+func parseLifecycleFilter(filter *element) lifecycle.Filter {
 	return lifecycle.Filter{
 		Prefix: filter.getText("Prefix"), Tags: parseTagElements(filter.findChildren("Tag")),
 		SizeGreaterThan: filter.findInteger("ObjectSizeGreaterThan"), SizeLessThan: filter.findInteger("ObjectSizeLessThan"),
@@ -132,21 +135,22 @@ func (w *xmlWriter) addLifecycleRule(rule *lifecycle.Rule) {
 	if rule.HasBarePrefix {
 		w.addText("Prefix", rule.Filter.Prefix)
 	} else {
-		w.addLifecycleFilter(&rule.Filter)
+		w.addLifecycleFilter(rule)
 	}
 	if rule.IsEnabled {
 		w.addText("Status", "Enabled")
 	} else {
 		w.addText("Status", "Disabled")
 	}
-	if rule.ExpirationDays > 0 || rule.ExpirationDate > 0 || rule.ExpiredObjectDeleteMarker {
+	hasMarkerFlag := rule.ExpiredObjectDeleteMarker || rule.HasFalseMarkerFlag
+	if rule.ExpirationDays > 0 || rule.ExpirationDate > 0 || hasMarkerFlag {
 		w.openElement("Expiration")
 		w.addPositiveInteger("Days", int64(rule.ExpirationDays))
 		if rule.ExpirationDate > 0 {
 			w.addTime("Date", time.UnixMilli(rule.ExpirationDate))
 		}
-		if rule.ExpiredObjectDeleteMarker {
-			w.addBoolean("ExpiredObjectDeleteMarker", true)
+		if hasMarkerFlag {
+			w.addBoolean("ExpiredObjectDeleteMarker", rule.ExpiredObjectDeleteMarker)
 		}
 		w.closeElement()
 	}
@@ -164,20 +168,23 @@ func (w *xmlWriter) addLifecycleRule(rule *lifecycle.Rule) {
 	w.closeElement()
 }
 
-func (w *xmlWriter) addLifecycleFilter(filter *lifecycle.Filter) {
-	conditionCount := len(filter.Tags)
-	for _, isPresent := range []bool{filter.Prefix != "", filter.SizeGreaterThan != nil, filter.SizeLessThan != nil} {
+func (w *xmlWriter) addLifecycleFilter(rule *lifecycle.Rule) {
+	filter := &rule.Filter
+	conditionCount, hasPrefix := len(filter.Tags), filter.Prefix != "" || rule.HasEmptyPrefix
+	for _, isPresent := range []bool{hasPrefix, filter.SizeGreaterThan != nil, filter.SizeLessThan != nil} {
 		if isPresent {
 			conditionCount++
 		}
 	}
 	w.openElement("Filter")
 	defer w.closeElement()
-	if conditionCount > 1 {
+	if conditionCount > 1 || rule.HasAnd {
 		w.openElement("And")
 		defer w.closeElement()
 	}
-	w.addOptionalText("Prefix", filter.Prefix)
+	if hasPrefix {
+		w.addText("Prefix", filter.Prefix)
+	}
 	w.addTags(filter.Tags)
 	if filter.SizeGreaterThan != nil {
 		w.addInteger("ObjectSizeGreaterThan", *filter.SizeGreaterThan)

@@ -109,10 +109,9 @@ var (
 		makeRequired("AccessControlList", makeStructure(makeList("Grant", grantShape, 0, unlimitedCount))),
 	)
 
-	lifecycleFilterShape = &shape{
-		isChoice: true,
-		members:  append(listFilterMembers(1), makeOptional("And", makeNonEmptyStructure(listFilterMembers(maxFilterTags)...))),
-	}
+	lifecycleFilterShape = makeStructure(
+		append(listFilterMembers(1), makeOptional("And", makeNonEmptyStructure(listFilterMembers(maxFilterTags)...)))...,
+	)
 	// A rule with a transition is well formed, and parseLifecycleRule refuses it.
 	transitionShape = makeStructure(
 		makeOptional("Date", timeShape), makeOptional("Days", integer32Shape), makeOptional("StorageClass", tokenShape),

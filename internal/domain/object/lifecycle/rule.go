@@ -48,6 +48,10 @@ type Rule struct {
 	AbortUploadDays int32
 	// HasBarePrefix means that the client stated Filter.Prefix in S3's older syntax, without a filter.
 	HasBarePrefix bool
+	// These record elements that have no effect. Terraform waits until a read returns exactly the elements that it sent.
+	HasAnd             bool `msg:",omitempty"`
+	HasEmptyPrefix     bool `msg:",omitempty"`
+	HasFalseMarkerFlag bool `msg:",omitempty"`
 }
 
 // Filter matches a version that meets all of its conditions.
