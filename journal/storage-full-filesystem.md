@@ -1,5 +1,7 @@
 # Storage: starting on a full filesystem
 
+The headroom of the active segment was later replaced by a [write-ahead log](storage-write-ahead-log.md).
+
 A node must write three things before it answers: Pebble's new manifest, the catalog revisions that it has missed, and its incarnation.
 A ballast file paid for that once. Its space went to whichever program had filled the disk, and the catalog did not use it.
 

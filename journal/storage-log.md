@@ -1,5 +1,7 @@
 # Storage: writing the log and large blobs
 
+The zero padding was later replaced by a [write-ahead log](storage-write-ahead-log.md).
+
 Figures are single runs on a heavily loaded machine; docs/storage.md has the commands.
 
 ## Small frames

@@ -31,7 +31,8 @@ func readCached(descriptor uintptr, data []byte, offset int64) bool {
 	span := unix.CachestatRange{Off: uint64(offset), Len: uint64(len(data))}
 	pageCount := (offset+int64(len(data))-1)/pageBytes - offset/pageBytes + 1
 	var status unix.Cachestat_t
-	_, _, errno := syscall.RawSyscall6(unix.SYS_CACHESTAT, descriptor, uintptr(unsafe.Pointer(&span)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+	_, _, errno := syscall.RawSyscall6(unix.SYS_CACHESTAT, descriptor,
+		uintptr(unsafe.Pointer(&span)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
 	if errno != syscall.ENOSYS && (errno != 0 || int64(status.Cache) < pageCount) {
 		return false
 	}

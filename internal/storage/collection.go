@@ -34,7 +34,8 @@ func (f *blobFiles) runCollection() {
 				err = nil
 			}
 		}
-		if err == nil && (!f.life.sleep(f.options.tuning.maintenanceInterval) || len(unsweptIDs) == 0 && !f.waitForGarbageFiles(nextExpiry)) {
+		if err == nil && (!f.life.sleep(f.options.tuning.maintenanceInterval) ||
+			len(unsweptIDs) == 0 && !f.waitForGarbageFiles(nextExpiry)) {
 			return
 		}
 	}

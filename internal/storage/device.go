@@ -116,7 +116,9 @@ func (d *Device) load() error {
 	if err := d.applier.loadState(); err != nil {
 		return err
 	}
-	recovery := logRecovery{environment: d.environment, wal: d.wal, files: d.segmentFiles, log: d.log, segments: d.segments, applier: d.applier}
+	recovery := logRecovery{
+		environment: d.environment, wal: d.wal, files: d.segmentFiles, log: d.log, segments: d.segments, applier: d.applier,
+	}
 	if err := recovery.run(stored); err != nil {
 		return err
 	}

@@ -67,7 +67,8 @@ func TestStartOnFullFilesystemWhileIndexCompactionIsDue(t *testing.T) {
 	device := openDevice(t, buildFullOptions(filesystem))
 	testutil.RequireNoError(t, device.Close())
 	database := testutil.MustSucceed(pebble.Open(device.paths.getIndexPath(), &pebble.Options{
-		FS: filesystem, Logger: indexLogger{index: device.index}, DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: 2 * flushCount,
+		FS: filesystem, Logger: indexLogger{index: device.index}, DisableWAL: true,
+		DisableAutomaticCompactions: true, L0StopWritesThreshold: 2 * flushCount,
 	}))
 	for range flushCount {
 		testutil.RequireNoError(t, errors.Join(database.Set([]byte("key"), []byte("old"), pebble.NoSync), database.Flush()))

@@ -108,7 +108,8 @@ func (l *directoryLock) readIdentity() (identity, error) {
 		return stored, fmt.Errorf("%w: read %s: %w", ErrCorrupt, identityName, err)
 	}
 	if stored.FormatVersion < formatVersionWithoutWAL || stored.FormatVersion > formatVersion {
-		return stored, fmt.Errorf("unsupported format_version=%d, expected %d to %d", stored.FormatVersion, formatVersionWithoutWAL, formatVersion)
+		return stored, fmt.Errorf("unsupported format_version=%d, expected %d to %d",
+			stored.FormatVersion, formatVersionWithoutWAL, formatVersion)
 	}
 	return stored, nil
 }

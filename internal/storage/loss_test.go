@@ -98,7 +98,8 @@ func openDamagedDevice(filesystem *faultFS) (damageOutcome, error) {
 		}
 		restarted, err := readContents(device)
 		if device.Status().HasLostData != expectsLoss || !maps.Equal(restarted, state) {
-			err = errors.Join(err, fmt.Errorf("after a restart: status=%+v entry_count=%d, expected %d", device.Status(), len(restarted), len(state)))
+			err = errors.Join(err, fmt.Errorf("after a restart: status=%+v entry_count=%d, expected %d",
+				device.Status(), len(restarted), len(state)))
 		}
 		key := fmt.Sprint("new", len(state))
 		state["header "+key], state["data "+key] = "", "repaired"
@@ -155,7 +156,8 @@ func TestMissingOrTruncatedFileIsReported(t *testing.T) {
 func TestDeviceWithoutOldSegmentsReportsLoss(t *testing.T) {
 	filesystem := buildUncompactedDevice(t, true)
 	for segmentID := range uint64(2) {
-		filesystem = damageFile(filesystem, path.Join(testDirectory, logDirectoryName, formatID(firstSegmentID+segmentID)+segmentSuffix), nil)
+		name := formatID(firstSegmentID+segmentID) + segmentSuffix
+		filesystem = damageFile(filesystem, path.Join(testDirectory, logDirectoryName, name), nil)
 	}
 	readOnly := buildFaultOptions(filesystem)
 	readOnly.ReadOnly = true
@@ -217,7 +219,8 @@ func TestZeroedSectorOfLogIsReported(t *testing.T) {
 					if len(bytes.Trim(data[offset:end], "\x00")) == 0 {
 						continue
 					}
-					device := openDevice(t, buildFaultOptions(damageFile(filesystem, name, func(data []byte) []byte { clear(data[offset:end]); return data })))
+					damaged := damageFile(filesystem, name, func(data []byte) []byte { clear(data[offset:end]); return data })
+					device := openDevice(t, buildFaultOptions(damaged))
 					if status := device.Status(); status.HasLostData {
 						lossCount++
 					} else if status.Sequence != batchCount {

@@ -44,7 +44,8 @@ func TestFormat3OpensWholeAfterPowerLossAtEveryCallOfUpgrade(t *testing.T) {
 	for _, start := range loadFormat3Devices(t) {
 		points, err := start.recordCrashPoints(verifyRecovery)
 		testutil.RequireNoError(t, err)
-		if identity := start.filesystem.findInode(path.Join(testDirectory, identityName)).data; !bytes.Contains(identity, []byte(`"format_version":4`)) {
+		identity := start.filesystem.findInode(path.Join(testDirectory, identityName)).data
+		if !bytes.Contains(identity, []byte(`"format_version":4`)) {
 			t.Errorf("%s: identity=%s, expected the version that the previous release refuses", start.description, identity)
 		}
 		runCases(t, len(points), func(i int) error {

@@ -95,7 +95,8 @@ func decodeWALRecord(blocks []byte, salt uint64) (record walRecord, isValid bool
 		return walRecord{}, false
 	}
 	return walRecord{
-		ringOffset: int64(byteOrder.Uint64(blocks[8:])), position: decodePosition(blocks[16:]), frameBytes: int(frameBytes), blocks: blocks[:size],
+		ringOffset: int64(byteOrder.Uint64(blocks[8:])), position: decodePosition(blocks[16:]),
+		frameBytes: int(frameBytes), blocks: blocks[:size],
 	}, true
 }
 
