@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"ringstore/internal/service/admin"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/bench"
 	"ringstore/internal/tools/devcluster"
@@ -29,7 +30,7 @@ func TestDevicesWithMissingFilesAreRepaired(t *testing.T) {
 		h.requireNoError(node.Start())
 		h.requireNoError(h.WaitUntilReady(t.Context()))
 		h.waitUntilHealthy()
-		result := testutil.MustSucceed(h.Admin.VerifyCluster(t.Context(), 100, func(int, int) {}))
+		result := testutil.MustSucceed(h.Admin.VerifyObjects(t.Context(), admin.VerifyOptions{FindingLimit: admin.DefaultFindingLimit}))
 		if result.DegradedObjectCount+result.LostObjectCount > 0 {
 			t.Fatalf("the health is ok, but verification found %+v", result)
 		}

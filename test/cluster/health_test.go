@@ -21,7 +21,7 @@ func TestDisksAreReplacedByTheRunbookWhileMostDaemonsArePaused(t *testing.T) {
 		h.requireNoError(node.EmptyDataDirectory())
 		h.requireNoError(node.Start())
 		h.runCommand("status --wait 100s", 0, "daemon is silent")
-		result, err := h.Admin.VerifyCluster(t.Context(), admin.DefaultFindingLimit, func(int, int) {})
+		result, err := h.Admin.VerifyObjects(t.Context(), admin.VerifyOptions{FindingLimit: admin.DefaultFindingLimit})
 		if err != nil || result.MisplacedObjectCount+result.DegradedObjectCount+result.UnavailableObjectCount+result.LostObjectCount > 0 {
 			t.Fatalf("the health is ok after the replacement of %s, but verification=%+v error=%v", node.Name, result, err)
 		}

@@ -47,7 +47,7 @@ func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
 		h.waitForLogEntry(removal.ActionRemoved, reason)
 	}
 	h.waitUntil("every object is on its primaries", func() bool {
-		result, err := h.Admin.VerifyCluster(t.Context(), 100, func(int, int) {})
+		result, err := h.Admin.VerifyObjects(t.Context(), admin.VerifyOptions{FindingLimit: admin.DefaultFindingLimit})
 		if h.requireNoError(err); result.LostObjectCount > 0 {
 			t.Fatalf("verification found lost objects: %+v", result)
 		}

@@ -147,7 +147,7 @@ func TestLostQuorumIsNamedAndRebuilt(t *testing.T) {
 		h.requireNoError(err)
 		return len(m.RebuildOrders) > 0 && !slices.ContainsFunc(m.RebuildOrders, func(order *catalog.RebuildOrder) bool { return !order.IsFinished })
 	})
-	result, err := h.Admin.VerifyCluster(t.Context(), 100, func(int, int) {})
+	result, err := h.Admin.VerifyObjects(t.Context(), admin.VerifyOptions{FindingLimit: admin.DefaultFindingLimit})
 	if err != nil || result.UnreadablePartitionCount > 0 || result.ObjectCount == result.LostObjectCount {
 		t.Fatalf("verification=%+v error=%v, expected every partition and some objects to be readable", result, err)
 	}

@@ -44,6 +44,8 @@ func testCopies(s *shell) {
 
 	s.requireNoError(primaries[2].Kill())
 	s.requireJSON("verify", "degraded_objects=1 impaired.0.key=clip silent_nodes.0="+primaries[2].Name)
+	s.requireJSON("locate cold clip", "get_status=200 verified_copies=11 expected_copies=12 missing_copies.#=1 "+
+		"missing_copies.0.fragment_index=2 missing_copies.0.state=silent missing_copies.0.node="+primaries[2].Name)
 	s.requireNoError(primaries[2].EmptyDataDirectory())
 	s.requireNoError(primaries[2].Start())
 	waitUntilComplete()
@@ -54,4 +56,5 @@ func testCopies(s *shell) {
 		s.requireNoError(node.Kill())
 	}
 	s.runJSON("verify", 1).requireValues("unavailable_objects=1 lost_objects=0 impaired.0.health=unavailable")
+	s.requireJSON("locate cold clip", "get_status=503 verified_copies=7 missing_copies.#=5")
 }

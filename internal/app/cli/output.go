@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
@@ -9,13 +8,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+
+	"ringstore/internal/service/admin"
 )
 
 func writeJSON(writer io.Writer, document any) error {
-	encoder := json.NewEncoder(writer)
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(document)
+	return admin.WritePrintableJSON(writer, document, "  ")
 }
 
 // printResult writes document with --json, and otherwise calls writeText, whose tab-separated cells are

@@ -6,6 +6,7 @@ interface Overview {
   status: ClusterStatus | null;
   summary: string;
   stale: boolean;
+  status_age_ms: number;
   error: string;
   rebalance: Rebalance;
   traffic?: TrafficPoint[];
@@ -23,7 +24,10 @@ interface ClusterStatus {
   nodes_up: number;
   nodes_down: number;
   joint_partitions: number;
+  moving_partitions: number;
+  held_partitions: number;
   moves_held: boolean;
+  redundancy: { unsurveyed_partitions: number };
   removals_paused: boolean;
   refused_removals: number;
   cluster_breaker_tripped: boolean;
@@ -35,6 +39,7 @@ interface ClusterStatus {
 
 interface Statistics {
   recovering_partitions: number;
+  scanning_partitions: number;
   degraded_objects: number;
   lost_objects: number;
 }
@@ -45,7 +50,11 @@ interface NodeStatus {
   zone: string;
   address: string;
   down: boolean;
+  unreachable: boolean;
+  unreachable_peers?: string[];
+  awaits_approval: boolean;
   has_heartbeat: boolean;
+  repair: { silent_daemon_roles?: string[]; unserved_daemon_roles?: string[] };
   safe_to_switch_off: boolean;
   statistics: Statistics;
   devices: DeviceStatus[];
@@ -61,6 +70,7 @@ interface DeviceStatus {
   partitions: number;
   used_bytes: number;
   capacity_bytes: number;
+  corrupt_copies: number;
 }
 
 interface Rebalance {
@@ -105,16 +115,25 @@ interface ObjectLocation {
   moving: boolean;
   health: "complete" | "misplaced" | "degraded" | "unavailable" | "lost";
   extents: number;
-  copies: {
-    node: string;
-    device: string;
-    role: string;
-    fragment_index: number | null;
-    verified: boolean;
-    extents: number;
-  }[];
+  get_status: number;
+  get_answer: string;
+  noncurrent_versions: number;
+  open_uploads: number;
+  verified_copies: number;
+  expected_copies: number;
+  copies: StoredCopy[];
+  missing_copies: StoredCopy[];
   record_nodes: string[];
   silent_nodes: string[];
+}
+
+interface StoredCopy {
+  node: string;
+  device: string;
+  role: string;
+  fragment_index: number | null;
+  state: "verified" | "partial" | "corrupt" | "missing" | "silent";
+  extents: number;
 }
 
 interface Daemon {
@@ -136,6 +155,7 @@ interface DaemonJob {
 
 interface RemovalLog {
   entries: RemovalEntry[];
+  complete_since: string | null;
   silent_nodes: string[];
 }
 

@@ -84,6 +84,10 @@ func (s *Server) requireSession(next endpoint) endpoint {
 
 func (s *Server) limitConcurrency(next endpoint) endpoint {
 	return func(request *http.Request) (any, error) {
+		// A console that starts during an outage has no catalog, and each query would wait for one until its timeout.
+		if latest := s.sampler.getOverview(); latest.Status == nil && latest.Error != "" {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the controllers have not answered since the console started: %s", latest.Error)
+		}
 		select {
 		case s.querySlots <- struct{}{}:
 			defer func() { <-s.querySlots }()

@@ -25,6 +25,8 @@ type overview struct {
 	IsStale   bool      `json:"stale"`
 	Error     string    `json:"error"`
 	Rebalance rebalance `json:"rebalance"`
+	// StatusAge is the time since Status was requested, in milliseconds. Status shows every change confirmed before that.
+	StatusAge int64 `json:"status_age_ms"`
 
 	Traffic []trafficPoint `json:"traffic,omitempty"`
 	// SilentNodeCount counts the nodes that are up, but are missing from Traffic and Rings.
@@ -35,15 +37,19 @@ type overview struct {
 // sampler polls the cluster for all browsers together. Status and activity have separate loops, because
 // nodes keep serving while calls to the controllers time out.
 type sampler struct {
-	mutex    sync.Mutex
-	latest   overview
-	statusAt time.Time
+	mutex  sync.Mutex
+	latest overview
+	// statusRequestedAt and statusAt are the start and the end of the sample that returned latest.Status.
+	statusRequestedAt, statusAt time.Time
 }
 
 func (s *sampler) getOverview() overview {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.latest.IsStale = time.Since(s.statusAt) > maxStatusAge
+	if s.latest.Status != nil {
+		s.latest.StatusAge = time.Since(s.statusRequestedAt).Milliseconds()
+	}
 	return s.latest
 }
 
@@ -58,6 +64,7 @@ func repeatSample(ctx context.Context, takeSample func()) {
 func (s *sampler) sampleStatus(ctx context.Context, client *admin.Client) {
 	var moves rebalanceMeter
 	repeatSample(ctx, func() {
+		requestedAt := time.Now()
 		report, err := client.GetReport(ctx)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -66,7 +73,9 @@ func (s *sampler) sampleStatus(ctx context.Context, client *admin.Client) {
 			return
 		}
 		s.statusAt, s.latest.Status, s.latest.Summary, s.latest.Error = time.Now(), report, report.Health.Summary(), ""
-		s.latest.Rebalance = moves.addSample(s.statusAt, report.MovingPartitionCount)
+		s.statusRequestedAt = requestedAt
+		// An abort turns moves into held ones, which are not finished.
+		s.latest.Rebalance = moves.addSample(s.statusAt, report.MovingPartitionCount+report.HeldPartitionCount)
 	})
 }
 

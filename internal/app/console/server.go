@@ -7,6 +7,7 @@ package console
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"embed"
 	"errors"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -79,12 +83,26 @@ func Listen(client *admin.Client, options Options) (*Server, error) {
 	if s.listener, err = net.ListenTCP("tcp", address); err != nil {
 		return nil, err
 	}
-	scheme := "http"
+	s.url = fmt.Sprintf("http://%v/", s.listener.Addr())
 	if tlsConfig != nil {
-		scheme, s.listener = "https", tls.NewListener(s.listener, tlsConfig)
+		s.url = formatSecureURL(s.listener.Addr().(*net.TCPAddr), options.Address, tlsConfig.Certificates[0].Leaf)
+		s.listener = tls.NewListener(s.listener, tlsConfig)
 	}
-	s.url = fmt.Sprintf("%s://%v/", scheme, s.listener.Addr())
 	return s, nil
+}
+
+// formatSecureURL prefers a host that certificate names. The bound address may be a wildcard, which no browser can open.
+func formatSecureURL(bound *net.TCPAddr, requestedAddress string, certificate *x509.Certificate) string {
+	requestedHost, _, _ := net.SplitHostPort(requestedAddress) // Listen has resolved the address.
+	hosts := append([]string{requestedHost, bound.IP.String()}, certificate.DNSNames...)
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	index := slices.IndexFunc(hosts, func(host string) bool { return !strings.Contains(host, "*") && certificate.VerifyHostname(host) == nil })
+	if index < 0 {
+		return fmt.Sprintf("https://%v/", bound)
+	}
+	return fmt.Sprintf("https://%s/", net.JoinHostPort(hosts[index], strconv.Itoa(bound.Port)))
 }
 
 // loadTLSConfig returns nil for plain HTTP.

@@ -88,6 +88,29 @@ func TestLoginCodesAndSessionsExpire(t *testing.T) {
 	})
 }
 
+func TestExpiredLoginsAreRefusedOverHTTP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newDetachedServer()
+		makeLoginBody := func() string { return `{"credential":"` + strings.TrimPrefix(s.CreateLoginURL(), "#code=") + `"}` }
+		timelyBody, lateBody := makeLoginBody(), makeLoginBody()
+		time.Sleep(LoginCodeLifetime - time.Second)
+		var login struct{ Session string }
+		testutil.RequireNoError(t, json.Unmarshal(expectStatus(t, s, 200, "POST /api/session", timelyBody).Body.Bytes(), &login))
+		expectStatus(t, s, 401, "POST /api/session", timelyBody)
+		time.Sleep(time.Second)
+		expectStatus(t, s, 401, "POST /api/session", lateBody)
+
+		// Use does not extend a session.
+		time.Sleep(sessionLifetime - 2*time.Second)
+		expectStatus(t, s, 200, "GET /api/overview", "", "Authorization", "Bearer "+login.Session)
+		time.Sleep(time.Second)
+		for pattern := range s.listEndpoints() {
+			expectStatus(t, s, 401, pattern, "", "Authorization", "Bearer "+login.Session)
+		}
+		expectStatus(t, s, 200, "POST /api/session", `{"credential":"`+testToken+`"}`)
+	})
+}
+
 func TestTokenIsRandomPersistentAndPrivate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "token")
 	var tokens []string

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"fmt"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -29,6 +31,17 @@ func (h Health) String() string {
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Health) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Health) UnmarshalText(text []byte) error {
+	for *h = Complete; *h <= Lost; *h++ {
+		if h.String() == string(text) {
+			return nil
+		}
+	}
+	*h = Lost
+	return fmt.Errorf("health=%q is unknown", text)
+}
 
 // Object holds the copies of the blobs that the chosen record of one key references.
 type Object struct {

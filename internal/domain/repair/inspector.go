@@ -24,6 +24,8 @@ const (
 	PageLength = 256
 	// A batch of objects ends at maxBatchBlobCount blobs, which bounds the memory of a survey.
 	maxBatchBlobCount = 4096
+	// With a Throttle, a batch also ends at maxPacedBatchSize bytes, so that the disks see no long burst.
+	maxPacedBatchSize = 16 << 20
 	surveyTimeout     = 5 * time.Second
 	// verifyTimeout covers reading one page of an inventory from a slow disk.
 	verifyTimeout = time.Minute
@@ -56,11 +58,23 @@ type Inspector struct {
 	blobs        *blob.Client
 	objects      *object.Service
 	repairMemory *sched.Semaphore
+	// throttle is nil if surveys are not paced.
+	throttle *Throttle
 }
 
 // NewInspector returns an Inspector that starts no task while it is idle.
 func NewInspector(environment catalog.Environment, records *register.Client, blobs *blob.Client, objects *object.Service) *Inspector {
-	return &Inspector{environment, records, blobs, objects, sched.NewSemaphore(environment.Runtime, repairMemoryLimit)}
+	return &Inspector{
+		environment: environment, records: records, blobs: blobs, objects: objects,
+		repairMemory: sched.NewSemaphore(environment.Runtime, repairMemoryLimit),
+	}
+}
+
+// WithThrottle returns an Inspector that charges the size of each blob to throttle before it surveys the blob.
+func (i *Inspector) WithThrottle(throttle *Throttle) *Inspector {
+	paced := *i
+	paced.throttle = throttle
+	return &paced
 }
 
 // InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys.
@@ -87,7 +101,14 @@ func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, de
 // InspectPage passes the live objects among the next PageLength records to visit, in batches. next is
 // empty after the last page.
 func (i *Inspector) InspectPage(placement ring.Placement, cursor catalog.Key, depth Depth, visit func([]Object)) (next catalog.Key, err error) {
-	entries, next, err := i.records.Scan(placement.Partition, cursor, "", PageLength, register.ReadOptions{})
+	return i.InspectRange(placement, cursor, "", depth, visit)
+}
+
+// InspectRange is InspectPage for the keys below upper, or for all keys if upper is empty.
+func (i *Inspector) InspectRange(
+	placement ring.Placement, cursor, upper catalog.Key, depth Depth, visit func([]Object),
+) (next catalog.Key, err error) {
+	entries, next, err := i.records.Scan(placement.Partition, cursor, upper, PageLength, register.ReadOptions{})
 	if err == nil {
 		entries = slices.DeleteFunc(entries, func(entry register.Entry) bool {
 			return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive()
@@ -127,25 +148,42 @@ func (i *Inspector) listReferences(entry register.Entry) (object.References, err
 // surveyPrefix returns the objects of the first entries, at least one.
 func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.Entry, depth Depth) (objects []Object) {
 	var references []blob.Reference
-	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount; index++ {
+	var size uint64
+	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount && (i.throttle == nil || size < maxPacedBatchSize); index++ {
 		entry := entries[index]
 		listed, err := i.listReferences(entry)
 		objects = append(objects, Object{
 			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err, unreadable: listed.Unreadable,
 		})
 		for _, ref := range listed.Blobs {
-			references = append(references, blob.Reference{Owner: entry.Key, Ref: ref})
+			references, size = append(references, blob.Reference{Owner: entry.Key, Ref: ref}), size+ref.Size
 		}
 	}
 	options := blob.SurveyOptions{PageTimeout: surveyTimeout}
 	if depth == ReadContents {
 		options = blob.SurveyOptions{PageTimeout: verifyTimeout, Verify: true, IsExhaustive: true}
 	}
-	statuses := i.blobs.Survey(placement, references, options)
+	statuses := i.surveyBlobs(placement, references, options)
 	for _, surveyed := range objects {
 		statuses = statuses[copy(surveyed.Blobs, statuses):]
 	}
 	return objects
+}
+
+// surveyBlobs paces also within one key, which may have thousands of versions or parts.
+func (i *Inspector) surveyBlobs(placement ring.Placement, references []blob.Reference, options blob.SurveyOptions) (statuses []*blob.Status) {
+	if i.throttle == nil {
+		return i.blobs.Survey(placement, references, options)
+	}
+	for len(references) > 0 {
+		count, size := 0, 0
+		for ; count < len(references) && size < maxPacedBatchSize; count++ {
+			size += max(int(references[count].Ref.Size), minCost)
+		}
+		i.throttle.WaitForBudget(size)
+		statuses, references = append(statuses, i.blobs.Survey(placement, references[:count], options)...), references[count:]
+	}
+	return statuses
 }
 
 // mayBeCollected reports whether an incomplete blob has fewer live copies than silent devices explain.

@@ -21,6 +21,8 @@ const (
 	DefaultTimeout = 15 * time.Second
 	// InitializationTimeout covers building the largest rings.
 	InitializationTimeout = 5 * time.Minute
+	// querySyncTimeout bounds the wait for the controllers in a query that needs only the nodes.
+	querySyncTimeout = time.Second
 )
 
 // Client administers one cluster. It is safe for concurrent use.
@@ -70,19 +72,45 @@ func (c *Client) Close() {
 
 // Connect returns the connection that follows the catalog and reaches the nodes. Its Map contains every
 // change committed before the call. The Client owns it.
-func (c *Client) Connect(ctx context.Context) (_ *config.Connection, err error) {
+func (c *Client) Connect(ctx context.Context) (*config.Connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.connection == nil {
-		c.connection, err = c.configuration.Connect(ctx, rpc.RoleAdmin, "")
-		return c.connection, err
+	connection, isNew, err := c.openConnection(ctx)
+	if isNew {
+		return connection, err
 	}
-	return c.connection, PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
-		err := c.connection.Follower.Sync()
+	return connection, PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+		err := connection.Follower.Sync()
 		return rpc.GetCode(err) != rpc.CodeUnavailable, err
 	})
+}
+
+// connectForQuery is Connect for a query that only the nodes answer. If the controllers do not answer
+// within querySyncTimeout, an existing connection keeps its last Map, as the nodes do.
+func (c *Client) connectForQuery(ctx context.Context) (*config.Connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	connection, isNew, err := c.openConnection(ctx)
+	if isNew {
+		return connection, err
+	}
+	synced := make(chan error, 1)
+	go func() { synced <- connection.Follower.Sync() }()
+	select {
+	case <-synced:
+	case <-time.After(querySyncTimeout):
+	}
+	return connection, nil
+}
+
+// openConnection returns isNew if the call has tried to open the connection. Only then can it fail.
+func (c *Client) openConnection(ctx context.Context) (_ *config.Connection, isNew bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isNew = c.connection == nil; isNew {
+		c.connection, err = c.configuration.Connect(ctx, rpc.RoleAdmin, "")
+	}
+	return c.connection, isNew, err
 }
 
 // FetchMap returns a Map that contains every change committed before the call.

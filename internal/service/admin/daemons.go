@@ -45,7 +45,7 @@ func queryFences[Result any](environment catalog.Environment, nodeName string, q
 
 // ListDaemons asks every node for the ring epoch and the last passes of its daemon.
 func (c *Client) ListDaemons(ctx context.Context) ([]Daemon, error) {
-	connection, err := c.Connect(ctx)
+	connection, err := c.connectForQuery(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ type RemovalEntry struct {
 
 // QueryRemovalLog merges the logs of the nodes.
 func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*RemovalLog, error) {
-	connection, err := c.Connect(ctx)
+	connection, err := c.connectForQuery(ctx)
 	if err != nil {
 		return nil, err
 	}

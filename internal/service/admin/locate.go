@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
@@ -24,11 +25,23 @@ type ObjectLocation struct {
 	Partition int           `json:"partition"`
 	IsMoving  bool          `json:"moving"`
 	Health    repair.Health `json:"health"`
+	// GetStatus is the HTTP status of an authorized GET without a version ID. GetAnswer adds S3's error code and the cause.
+	GetStatus int    `json:"get_status"`
+	GetAnswer string `json:"get_answer"`
+	// NoncurrentCount includes the delete markers.
+	NoncurrentCount int64 `json:"noncurrent_versions"`
+	UploadCount     int64 `json:"open_uploads"`
 	// ExtentCount is 0 for an empty object, which has only a record.
-	ExtentCount int          `json:"extents"`
-	Copies      []StoredCopy `json:"copies"`
-	RecordNodes []string     `json:"record_nodes"`
-	SilentNodes []string     `json:"silent_nodes"`
+	ExtentCount int `json:"extents"`
+	// VerifiedCopyCount counts the distinct verified replicas or fragments of the worst extent, up to ExpectedCopyCount.
+	// Both are 0 if ExtentCount is.
+	VerifiedCopyCount int          `json:"verified_copies"`
+	ExpectedCopyCount int          `json:"expected_copies"`
+	Copies            []StoredCopy `json:"copies"`
+	// MissingCopies holds the primaries that have shown no extent of their copy.
+	MissingCopies []StoredCopy `json:"missing_copies"`
+	RecordNodes   []string     `json:"record_nodes"`
+	SilentNodes   []string     `json:"silent_nodes"`
 }
 
 // StoredCopy is the replicas, or the fragments with one index, that one device holds of an object.
@@ -42,25 +55,24 @@ type StoredCopy struct {
 	// IsVerified means that the node has just read every byte, and that they match the upload's digests.
 	IsVerified  bool `json:"verified"`
 	ExtentCount int  `json:"extents"`
+	// State is "verified", "partial" (it lacks extents) or "corrupt". In MissingCopies it is "missing" or "silent".
+	State string `json:"state"`
 }
 
-func (c *Client) connectInspector(ctx context.Context) (*repair.Inspector, catalog.Environment, error) {
-	connection, err := c.Connect(ctx)
-	if err != nil {
-		return nil, catalog.Environment{}, err
-	}
-	environment := connection.Environment
+func newInspector(environment catalog.Environment) *repair.Inspector {
 	blobs := blob.NewClient(environment)
 	records := register.NewClient(environment, blobs)
-	return repair.NewInspector(environment, records, blobs, object.NewService(environment, records, blobs)), environment, nil
+	return repair.NewInspector(environment, records, blobs, object.NewService(environment, records, blobs))
 }
 
 // LocateObject reads every copy of an object from the disks. It omits copies in the trash.
 func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*ObjectLocation, error) {
-	inspector, environment, err := c.connectInspector(ctx)
+	connection, err := c.connectForQuery(ctx)
 	if err != nil {
 		return nil, err
 	}
+	environment := connection.Environment
+	inspector := newInspector(environment)
 	bucket, err := FindBucket(environment.Maps.Current(), bucketName)
 	if err != nil {
 		return nil, err
@@ -79,7 +91,7 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 		return nil, err
 	}
 	if !inspected.Record.IsLive() {
-		return nil, rpc.Errorf(rpc.CodeNotFound, "key=%q does not exist in bucket=%q", name, bucketName)
+		return nil, rpc.Errorf(rpc.CodeNotFound, "key=%q does not exist in bucket=%q; a GET answers 404", name, bucketName)
 	}
 	m := environment.Maps.Current()
 	location := &ObjectLocation{
@@ -87,14 +99,56 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 		Health: inspected.ComputeHealth(m), RecordNodes: listNodeNames(m, placement.Primaries()), SilentNodes: listNodeNames(m, listSilentDevices(m, &inspected)),
 	}
 	location.addCopies(m, placement, inspected.Blobs)
+	location.addGetAnswer(bucket, &inspected, inspector.ListVersions(&inspected))
 	return location, nil
 }
 
+func (l *ObjectLocation) addGetAnswer(bucket *catalog.Bucket, inspected *repair.Object, versions []repair.Version) {
+	summary, err := object.Summarize(inspected.Record.State)
+	l.NoncurrentCount, l.UploadCount = summary.Hidden.NoncurrentCount, summary.Hidden.UploadCount
+	isReadable := summary.Current != nil && slices.ContainsFunc(versions, func(version repair.Version) bool {
+		return version.VersionID == summary.Current.VersionID && version.Health < repair.Unavailable
+	})
+	switch {
+	case bucket.State == catalog.BucketPurging:
+		l.GetStatus, l.GetAnswer = http.StatusNotFound, "NoSuchBucket: the bucket is under a purge order"
+	case isReadable:
+		l.GetStatus, l.GetAnswer = http.StatusOK, "OK"
+	case err != nil:
+		l.GetStatus, l.GetAnswer = http.StatusInternalServerError, "InternalError: the record does not decode"
+	case summary.Current != nil:
+		l.GetStatus, l.GetAnswer = http.StatusServiceUnavailable, "ServiceUnavailable: the current version has too few readable copies"
+	case summary.HasOtherVersions:
+		l.GetStatus, l.GetAnswer = http.StatusNotFound, "NoSuchKey: the current version is a delete marker"
+	case l.UploadCount > 0:
+		l.GetStatus, l.GetAnswer = http.StatusNotFound, "NoSuchKey: no upload of the key has been completed"
+	default:
+		l.GetStatus, l.GetAnswer = http.StatusNotFound, "NoSuchKey: the key has no version outside the trash"
+	}
+}
+
+// countVerifiedCopies counts each fragment index once, and each replica on its own device.
+func countVerifiedCopies(policy ring.Policy, extent blob.ExtentStatus) int {
+	distinct := map[blob.Receipt]bool{}
+	for _, found := range extent.Locations {
+		if found.IsLive() && policy == ring.Cold {
+			distinct[blob.Receipt{Fragment: found.Fragment}] = true
+		} else if found.IsLive() {
+			distinct[blob.Receipt{Device: found.Device}] = true
+		}
+	}
+	return len(distinct)
+}
+
 func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, statuses []*blob.Status) {
-	copies := map[blob.Receipt]*StoredCopy{}
+	policy, copies := placement.Partition.Policy(), map[blob.Receipt]*StoredCopy{}
+	if len(statuses) > 0 {
+		l.VerifiedCopyCount, l.ExpectedCopyCount = policy.CopyCount(), policy.CopyCount()
+	}
 	for _, status := range statuses {
 		l.ExtentCount += len(status.Extents)
 		for _, extent := range status.Extents {
+			l.VerifiedCopyCount = min(l.VerifiedCopyCount, countVerifiedCopies(policy, extent))
 			for _, found := range extent.Locations {
 				if found.IsTrashed {
 					continue
@@ -108,18 +162,36 @@ func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, sta
 			}
 		}
 	}
-	l.Copies = []StoredCopy{}
+	l.Copies, l.MissingCopies = []StoredCopy{}, []StoredCopy{}
 	compareIDs := func(a, b blob.Receipt) int {
 		return cmp.Or(cmp.Compare(a.Fragment, b.Fragment), cmp.Compare(a.Device, b.Device))
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(copies), compareIDs) {
-		l.Copies = append(l.Copies, *copies[id])
+		stored := copies[id]
+		if !stored.IsVerified {
+			stored.State = "corrupt"
+		} else if stored.ExtentCount < l.ExtentCount {
+			stored.State = "partial"
+		}
+		l.Copies = append(l.Copies, *stored)
+	}
+	for position, device := range placement.Target()[:l.ExpectedCopyCount] {
+		id := blob.Receipt{Device: device, Fragment: blob.GetPositionFragment(policy, position)}
+		if copies[id] != nil {
+			continue
+		}
+		missing := newStoredCopy(m, placement, id)
+		missing.IsVerified, missing.State = false, "missing"
+		if slices.ContainsFunc(statuses, func(status *blob.Status) bool { return slices.Contains(status.SilentDevices, device) }) {
+			missing.State = "silent"
+		}
+		l.MissingCopies = append(l.MissingCopies, *missing)
 	}
 }
 
 func newStoredCopy(m *catalog.Map, placement ring.Placement, id blob.Receipt) *StoredCopy {
 	policy, device := placement.Partition.Policy(), m.FindDevice(id.Device)
-	stored := &StoredCopy{Node: m.FindNode(device.Node).Name, Device: device.Name, Role: "handoff", IsVerified: true}
+	stored := &StoredCopy{Node: m.FindNode(device.Node).Name, Device: device.Name, Role: "handoff", IsVerified: true, State: "verified"}
 	for _, list := range []ring.List{placement.Current, placement.Next} {
 		if position := slices.Index(list, id.Device); position >= 0 && position < policy.CopyCount() && blob.GetPositionFragment(policy, position) == id.Fragment {
 			stored.Role = "primary"

@@ -52,7 +52,7 @@ func (c *Client) DescribePartition(ctx context.Context, name string) (Partition,
 	if err != nil {
 		return Partition{}, err
 	}
-	connection, err := c.Connect(ctx)
+	connection, err := c.connectForQuery(ctx)
 	if err != nil {
 		return Partition{}, err
 	}

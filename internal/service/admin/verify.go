@@ -3,8 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -22,7 +25,27 @@ const (
 	inspectionAttemptCount = 2
 	// DefaultFindingLimit bounds the lists of objects in a result.
 	DefaultFindingLimit = 100
+	// DefaultVerifyRatePerDevice is in object bytes per second. A device reads 3 times that for hot objects, and 1.5 times for cold ones.
+	DefaultVerifyRatePerDevice = 16 << 20
+	verifySaveInterval         = 2 * time.Second
+	verifyRequestInterval      = 10 * time.Second
 )
+
+// VerifyOptions configures VerifyObjects. The zero VerifyOptions verifies all objects, and names none.
+type VerifyOptions struct {
+	// Bucket is empty for all buckets. Prefix requires Bucket.
+	Bucket, Prefix string
+	// BytesPerSecond limits the total size of the objects, each counted once. 0 selects DefaultVerifyRatePerDevice,
+	// and math.MaxInt no limit.
+	BytesPerSecond int
+	// FindingLimit bounds each list of the result.
+	FindingLimit int
+	// ReportPath names the fixity report, which must not exist. StatePath names the file that holds the progress until
+	// every partition is verified; it defaults to a file beside the report. Both are optional.
+	ReportPath, StatePath string
+	// ReportProgress, if not nil, is called after each partition, one call at a time. It counts the partitions of this run.
+	ReportProgress func(doneCount, totalCount int)
+}
 
 // Verification is the result of reading every referenced copy.
 type Verification struct {
@@ -42,6 +65,11 @@ type Verification struct {
 	SilentNodes              []string `json:"silent_nodes"`
 	// Impaired holds the worst objects.
 	Impaired []ImpairedObject `json:"impaired"`
+	// ReportPath ends in ".partial" while a partition is unreadable.
+	ReportPath           string `json:"report,omitempty"`
+	ReportedVersionCount int64  `json:"reported_versions,omitempty"`
+	// StatePath is set if the state was kept, because a partition is unreadable.
+	StatePath string `json:"state,omitempty"`
 }
 
 // ImpairedObject names an object that is degraded, unavailable or lost.
@@ -52,49 +80,139 @@ type ImpairedObject struct {
 }
 
 type verifier struct {
-	inspector    *repair.Inspector
-	maps         catalog.Source
-	findingLimit int
+	options   VerifyOptions
+	inspector *repair.Inspector
+	maps      catalog.Source
+	// The selected keys are [lower, upper). upper is empty for all buckets.
+	lower, upper catalog.Key
+	partitions   []ring.PartitionID
+	stop         context.CancelCauseFunc
 
-	mutex         sync.Mutex
-	result        Verification
-	silentDevices map[ring.DeviceID]struct{}
-	// requests holds what the controllers must learn of each partition with an incomplete object.
-	requests map[ring.PartitionID]controlapi.SurveyReportKind
+	// mutex makes the counts, the cursors and the report advance together. Nothing changes them once the context has ended.
+	mutex sync.Mutex
+	verifyState
+	files *verifyFiles
 }
 
-// VerifyCluster makes the nodes read every copy that a chosen record references, and orders a survey of each
-// partition in which one is missing or corrupt.
-// findingLimit bounds each list of the result. reportProgress is called after each partition, one call at a time.
-func (c *Client) VerifyCluster(ctx context.Context, findingLimit int, reportProgress func(doneCount, totalCount int)) (*Verification, error) {
-	inspector, environment, err := c.connectInspector(ctx)
+// VerifyObjects makes the nodes read every copy that a chosen record references, and orders a survey of each
+// partition in which one is missing or corrupt. It resumes from options.StatePath if that file exists.
+func (c *Client) VerifyObjects(ctx context.Context, options VerifyOptions) (*Verification, error) {
+	connection, err := c.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	v := &verifier{
-		inspector: inspector, maps: environment.Maps, findingLimit: findingLimit, silentDevices: map[ring.DeviceID]struct{}{},
-		requests: map[ring.PartitionID]controlapi.SurveyReportKind{},
-		result:   Verification{PartitionErrors: []string{}, Impaired: []ImpairedObject{}},
+	v, err := newVerifier(connection.Environment, options)
+	if err != nil {
+		return nil, err
 	}
-	var partitions []ring.PartitionID
-	for placement := range environment.Maps.Current().AllPlacements() {
-		partitions = append(partitions, placement.Partition)
+	if v.files, err = openVerifyFiles(options, &v.verifyState); err != nil {
+		return nil, err
 	}
-	sched.ForEach(environment.Runtime, len(partitions), verifyConcurrency, func(index int) {
-		err := v.verifyPartition(ctx, partitions[index])
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
-		if err != nil {
-			if v.result.UnreadablePartitionCount++; len(v.result.PartitionErrors) < v.findingLimit {
-				v.result.PartitionErrors = append(v.result.PartitionErrors, partitions[index].String()+": "+err.Error())
-			}
-		}
-		v.result.PartitionCount++
-		reportProgress(v.result.PartitionCount, len(partitions))
+	defer v.files.close()
+
+	ctx, v.stop = context.WithCancelCause(ctx)
+	defer v.stop(nil)
+	go func() {
+		v.verifyPartitions(ctx, connection.Environment.Runtime)
+		v.stop(errAllPartitionsVisited)
+	}()
+	go func() {
+		// A long run must not delay the repair of what it has found. The last call below reports a lasting failure.
+		_ = PollUntil(ctx, verifyRequestInterval, func() (bool, error) { return false, v.sendRequests(c, false) })
+	}()
+	saveErr := PollUntil(ctx, verifySaveInterval, func() (bool, error) {
+		err := v.saveState()
+		return err != nil, err
 	})
+	// Reads in progress are abandoned, so an interruption saves the state at once.
+	v.stop(saveErr)
+	saveErr = v.saveState()
+	requestErr := v.sendRequests(c, true)
+	if cause := context.Cause(ctx); !errors.Is(cause, errAllPartitionsVisited) {
+		return nil, v.files.explainResumption(cause)
+	}
+	if err := cmp.Or(saveErr, requestErr); err != nil {
+		return nil, v.files.explainResumption(err)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	v.keepWorstObjects()
-	v.result.SilentNodes = listNodeNames(environment.Maps.Current(), slices.Collect(maps.Keys(v.silentDevices)))
-	return &v.result, cmp.Or(c.requestSurveys(v.requests), ctx.Err())
+	v.Result.PartitionCount = len(v.partitions)
+	v.Result.SilentNodes = listNodeNames(v.maps.Current(), slices.Collect(maps.Keys(v.SilentDevices)))
+	return &v.Result, v.files.finish(&v.verifyState)
+}
+
+var errAllPartitionsVisited = errors.New("all partitions were visited")
+
+func newVerifier(environment catalog.Environment, options VerifyOptions) (*verifier, error) {
+	m := environment.Maps.Current()
+	if options.Prefix != "" && (options.Bucket == "" || catalog.MakeObjectKey(1, options.Prefix).Kind() != catalog.KindObject) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "prefix=%.64q needs a bucket, and at most %d bytes of UTF-8", options.Prefix, catalog.MaxNameLength)
+	}
+	v := &verifier{options: options, maps: environment.Maps, lower: repair.FirstCursor}
+	scope := verifyScope{ClusterID: m.ClusterID, Bucket: options.Bucket, Prefix: options.Prefix}
+	var bucket *catalog.Bucket
+	if options.Bucket != "" {
+		var err error
+		if bucket, err = FindBucket(m, options.Bucket); err != nil {
+			return nil, err
+		}
+		start, _ := catalog.MakeObjectRange(bucket.ID)
+		scope.BucketID, v.lower = bucket.ID, start+catalog.Key(options.Prefix)
+		v.upper = v.lower.PrefixEnd()
+	}
+	for placement := range m.AllPlacements() {
+		if bucket == nil || placement.Partition.Policy() == bucket.Policy {
+			v.partitions = append(v.partitions, placement.Partition)
+		}
+	}
+	v.verifyState = makeVerifyState(scope)
+	deviceCount := 0
+	for device := range m.AllDevices() {
+		if !device.IsDrained && !m.IsDeviceDown(device.ID) {
+			deviceCount++
+		}
+	}
+	if v.inspector = newInspector(environment); options.BytesPerSecond != math.MaxInt {
+		rate := cmp.Or(options.BytesPerSecond, max(deviceCount, 1)*DefaultVerifyRatePerDevice)
+		v.inspector = v.inspector.WithThrottle(repair.NewThrottle(environment.Runtime, rate))
+	}
+	return v, nil
+}
+
+func (v *verifier) saveState() error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.files.save(&v.verifyState)
+}
+
+// update calls change under the mutex, unless ctx has ended.
+func (v *verifier) update(ctx context.Context, change func()) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if ctx.Err() == nil {
+		change()
+	}
+}
+
+// sendRequests skips the unfinished partitions unless isLast, because each request makes a survey in progress obsolete.
+func (v *verifier) sendRequests(client *Client, isLast bool) error {
+	v.mutex.Lock()
+	requests := maps.Clone(v.Requests)
+	maps.DeleteFunc(requests, func(partition ring.PartitionID, _ controlapi.SurveyReportKind) bool {
+		_, isUnfinished := v.Cursors[partition]
+		return isUnfinished && !isLast
+	})
+	v.mutex.Unlock()
+	if err := client.requestSurveys(requests); err != nil {
+		return err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for partition := range requests {
+		delete(v.Requests, partition)
+	}
+	return nil
 }
 
 func (c *Client) requestSurveys(requests map[ring.PartitionID]controlapi.SurveyReportKind) error {
@@ -120,18 +238,56 @@ func retryInspection(ctx context.Context, inspect func() error) error {
 	})
 }
 
-func (v *verifier) verifyPartition(ctx context.Context, partition ring.PartitionID) (err error) {
-	for cursor := repair.FirstCursor; cursor != "" && err == nil && ctx.Err() == nil; {
+// verifyPartitions visits the partitions that an earlier run has left unfinished, and then those that none has started.
+func (v *verifier) verifyPartitions(ctx context.Context, runtime sched.Runtime) {
+	var remaining []ring.PartitionID
+	var resumedCount, doneCount int
+	v.update(ctx, func() {
+		resumedCount = len(v.Cursors)
+		remaining = append(slices.Sorted(maps.Keys(v.Cursors)), v.partitions[min(v.StartedCount, len(v.partitions)):]...)
+	})
+	takenCount := 0
+	sched.ForEach(runtime, len(remaining), verifyConcurrency, func(int) {
+		var partition ring.PartitionID
+		var cursor catalog.Key
+		v.update(ctx, func() {
+			if partition = remaining[takenCount]; takenCount >= resumedCount {
+				v.Cursors[partition] = []byte(v.lower)
+				v.StartedCount++
+			}
+			cursor = catalog.Key(v.Cursors[partition])
+			takenCount++
+		})
+		err := v.verifyPartition(ctx, partition, cursor)
+		v.update(ctx, func() {
+			if err == nil {
+				delete(v.Cursors, partition)
+			} else if v.Result.UnreadablePartitionCount++; len(v.Result.PartitionErrors) < v.options.FindingLimit {
+				v.Result.PartitionErrors = append(v.Result.PartitionErrors, partition.String()+": "+err.Error())
+			}
+			if doneCount++; v.options.ReportProgress != nil {
+				v.options.ReportProgress(doneCount, len(remaining))
+			}
+		})
+	})
+}
+
+func (v *verifier) verifyPartition(ctx context.Context, partition ring.PartitionID, cursor catalog.Key) (err error) {
+	for cursor != "" && err == nil && ctx.Err() == nil {
 		err = retryInspection(ctx, func() error {
+			start := cursor
 			placement, _ := v.maps.Current().FindPlacement(partition)
-			next, err := v.inspector.InspectPage(placement, cursor, repair.ReadContents, func(objects []repair.Object) {
+			next, err := v.inspector.InspectRange(placement, cursor, v.upper, repair.ReadContents, func(objects []repair.Object) {
 				for index := range objects {
-					v.addObject(partition, &objects[index])
+					cursor = objects[index].Key.Next()
+					v.recordObject(ctx, partition, &objects[index])
 				}
-				cursor = objects[len(objects)-1].Key.Next()
 			})
 			if err == nil {
 				cursor = next
+			} else if cursor != start {
+				// A paced page can outlast several ring changes, so only attempts without progress count.
+				return nil
 			}
 			return err
 		})
@@ -139,51 +295,70 @@ func (v *verifier) verifyPartition(ctx context.Context, partition ring.Partition
 	return err
 }
 
-func (v *verifier) addObject(partition ring.PartitionID, inspected *repair.Object) {
+func (v *verifier) recordObject(ctx context.Context, partition ring.PartitionID, inspected *repair.Object) {
 	m := v.maps.Current()
 	health := inspected.ComputeHealth(m)
+	var versions []repair.Version
+	if v.options.ReportPath != "" {
+		versions = v.inspector.ListVersions(inspected)
+	}
+	for _, version := range versions {
+		// ListVersions reads manifests again. The totals must show a failure that the report shows.
+		if !version.IsDeleted {
+			health = max(health, version.Health)
+		}
+	}
+	v.update(ctx, func() {
+		v.addObject(m, partition, inspected, health)
+		v.Cursors[partition] = []byte(inspected.Key.Next())
+		for _, version := range versions {
+			v.Result.ReportedVersionCount++
+			v.files.appendRow(makeFixityRow(m, inspected.Key, version, time.Now()))
+		}
+	})
+}
+
+func (v *verifier) addObject(m *catalog.Map, partition ring.PartitionID, inspected *repair.Object, health repair.Health) {
 	// A record that does not decode is unavailable.
 	summary, _ := object.Summarize(inspected.Record.State)
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
 	if summary.Current != nil {
-		v.result.ObjectCount++
+		v.Result.ObjectCount++
 	}
 	for _, device := range listSilentDevices(m, inspected) {
-		v.silentDevices[device] = struct{}{}
+		v.SilentDevices[device] = true
 	}
 	for _, status := range inspected.Blobs {
-		v.result.ByteCount += int64(status.Ref.Size)
-		v.result.CorruptCopyCount += int64(status.CountCorruptCopies())
+		v.Result.ByteCount += int64(status.Ref.Size)
+		v.Result.CorruptCopyCount += int64(status.CountCorruptCopies())
 	}
 	switch health {
 	case repair.Misplaced:
-		v.result.MisplacedObjectCount++
+		v.Result.MisplacedObjectCount++
 	case repair.Degraded:
-		v.result.DegradedObjectCount++
+		v.Result.DegradedObjectCount++
 	case repair.Unavailable:
-		v.result.UnavailableObjectCount++
+		v.Result.UnavailableObjectCount++
 	case repair.Lost:
-		v.result.LostObjectCount++
+		v.Result.LostObjectCount++
 	}
 	if health == repair.Misplaced {
-		v.requests[partition] = cmp.Or(v.requests[partition], controlapi.SurveyRequested)
+		v.Requests[partition] = cmp.Or(v.Requests[partition], controlapi.SurveyRequested)
 	}
 	if health >= repair.Degraded {
-		v.requests[partition] = controlapi.SurveyRefuted
-		v.addImpaired(ImpairedObject{m.FindBucket(inspected.Key.Bucket()).Name, inspected.Key.Name(), health})
+		v.Requests[partition] = controlapi.SurveyRefuted
+		v.addImpaired(ImpairedObject{Bucket: m.FindBucket(inspected.Key.Bucket()).Name, Key: inspected.Key.Name(), Health: health})
 	}
 }
 
 func (v *verifier) addImpaired(added ImpairedObject) {
-	if v.result.Impaired = append(v.result.Impaired, added); len(v.result.Impaired)/2 > v.findingLimit {
+	if v.Result.Impaired = append(v.Result.Impaired, added); len(v.Result.Impaired)/2 > v.options.FindingLimit {
 		v.keepWorstObjects()
 	}
 }
 
 func (v *verifier) keepWorstObjects() {
-	slices.SortFunc(v.result.Impaired, func(a, b ImpairedObject) int {
+	slices.SortFunc(v.Result.Impaired, func(a, b ImpairedObject) int {
 		return cmp.Or(cmp.Compare(b.Health, a.Health), cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
 	})
-	v.result.Impaired = v.result.Impaired[:min(len(v.result.Impaired), v.findingLimit)]
+	v.Result.Impaired = v.Result.Impaired[:min(len(v.Result.Impaired), v.options.FindingLimit)]
 }

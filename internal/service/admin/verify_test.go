@@ -13,15 +13,15 @@ import (
 )
 
 func TestVerifierNamesTheWorstObjectsUpToItsLimit(t *testing.T) {
-	v := &verifier{findingLimit: 2}
+	v := &verifier{options: VerifyOptions{FindingLimit: 2}}
 	v.addImpaired(ImpairedObject{"bucket", "lost", repair.Lost})
 	for index := 9; index >= 0; index-- {
 		v.addImpaired(ImpairedObject{"bucket", strconv.Itoa(index), repair.Degraded})
 	}
 	v.keepWorstObjects()
 	expected := []ImpairedObject{{"bucket", "lost", repair.Lost}, {"bucket", "0", repair.Degraded}}
-	if !slices.Equal(v.result.Impaired, expected) {
-		t.Errorf("expected %v, got %v", expected, v.result.Impaired)
+	if !slices.Equal(v.Result.Impaired, expected) {
+		t.Errorf("expected %v, got %v", expected, v.Result.Impaired)
 	}
 }
 

@@ -1,5 +1,14 @@
 const SESSION_KEY = "ringstore-session";
 
+const EXPIRY_KEY = "ringstore-session-expired";
+
+/** Reports, once, whether the console has refused the previous session of this tab. */
+export function consumeSessionExpiry() {
+  const hasExpired = sessionStorage.getItem(EXPIRY_KEY) !== null;
+  sessionStorage.removeItem(EXPIRY_KEY);
+  return hasExpired;
+}
+
 export const hasSession = () => sessionStorage.getItem(SESSION_KEY) !== null;
 
 /** Reloads the page, which discards all that it has shown. */
@@ -16,7 +25,10 @@ export async function sendRequest(path, options) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(SESSION_KEY) ?? ""}` };
   const response = await fetch(`api/${path}`, { ...options, headers });
   if (response.ok) return response.json();
-  if (response.status === 401 && hasSession()) discardSession();
+  if (response.status === 401 && hasSession()) {
+    sessionStorage.setItem(EXPIRY_KEY, "true");
+    discardSession();
+  }
   const failure = await response.json().catch(() => ({ error: `status=${response.status}` }));
   throw new Error(failure.error);
 }
@@ -38,4 +50,9 @@ export async function openSession(credential) {
   sessionStorage.setItem(SESSION_KEY, session);
 }
 
-export const closeSession = () => sendRequest("session", { method: "DELETE" }).finally(discardSession);
+export function closeSession() {
+  const request = sendRequest("session", { method: "DELETE" });
+  // A refresh that the console refuses from now on is no expiry.
+  sessionStorage.removeItem(SESSION_KEY);
+  request.then(discardSession, discardSession);
+}

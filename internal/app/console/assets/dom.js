@@ -79,8 +79,10 @@ export function createFields(valuesByLabel) {
  * @param {Content[][]} rows
  */
 export function createTable(headings, rows) {
+  // A narrow screen shows data-label in place of the headings.
   /** @type {(tag: "th" | "td", cells: Content[]) => HTMLElement} */
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell, index) => createElement(tag, { "data-label": headings[index] }, cell)));
   return createElement(
     "table",
     {},
@@ -154,25 +156,37 @@ const latestLoads = new Map();
  * Shows the content or its error in an element, unless a later call for the element has superseded this one.
  * @param {string} id
  * @param {Content[] | Promise<Content[]>} content
+ * @param {boolean} [isRefresh] Keeps the previous content meanwhile.
  */
-export async function loadContent(id, content) {
+export async function loadContent(id, content, isRefresh) {
   latestLoads.set(id, content);
-  updateContent(id, createPlaceholder("Loading…"));
+  if (!isRefresh) updateContent(id, createPlaceholder("Loading…"));
   const children = await Promise.resolve(content).catch((error) => [
     createElement("p", { class: "error" }, describeError(error)),
   ]);
-  if (latestLoads.get(id) === content) updateContent(id, ...children);
+  if (latestLoads.get(id) !== content) return;
+  latestLoads.delete(id);
+  updateContent(id, ...children);
 }
 
 /** @param {string} id */
 export const openDialog = (id) => /** @type {HTMLDialogElement} */ (getElement(id)).showModal();
 
+/** @type {() => Content[] | Promise<Content[]>} */
+let describeDetails = () => [];
+
 /**
  * @param {string} title
- * @param {Content[] | Promise<Content[]>} content
+ * @param {() => Content[] | Promise<Content[]>} describe Called again by each refreshDetails.
  */
-export function showDetails(title, content) {
+export function showDetails(title, describe) {
+  describeDetails = describe;
   updateContent("details-title", title);
-  loadContent("details-body", content);
+  loadContent("details-body", describe());
   openDialog("details");
+}
+
+export function refreshDetails() {
+  if (getElement("details").hasAttribute("open") && !latestLoads.has("details-body"))
+    loadContent("details-body", describeDetails(), true);
 }

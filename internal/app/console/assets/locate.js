@@ -11,6 +11,7 @@ import {
   handleSubmissions,
   loadContent,
 } from "./dom.js";
+import { formatCount } from "./format.js";
 import { showPartition } from "./partitions.js";
 
 /** @type {Record<ObjectLocation["health"], Severity>} */
@@ -22,22 +23,49 @@ const SEVERITIES = {
   lost: "critical",
 };
 
+/** @type {Record<StoredCopy["state"], [Severity, string]>} */
+const COPY_STATES = {
+  verified: ["ok", "verified"],
+  partial: ["degraded", "partial"],
+  corrupt: ["critical", "corrupt"],
+  missing: ["critical", "missing"],
+  silent: ["degraded", "no answer"],
+};
+
+/** @type {(count: number, singular: string, plural: string) => string | false} */
+const describeCount = (count, singular, plural) =>
+  count > 0 && ` ${formatCount(count)} ${count === 1 ? singular : plural}.`;
+
+/** @param {ObjectLocation} object */
+function describeRedundancy(object) {
+  // Green would suggest that a GET succeeds.
+  const severity = object.health === "complete" && object.get_status !== 200 ? "neutral" : SEVERITIES[object.health];
+  const unit = object.policy === "cold" ? "fragments" : "replicas";
+  return createBadge(severity, `${object.health}: ${object.verified_copies} of ${object.expected_copies} ${unit}`);
+}
+
 /** @param {ObjectLocation} object */
 function describeLocation(object) {
   const partition = `${object.policy}/${object.partition}`;
-  const rows = object.copies.map((copy) => [
+  const [code, cause] = object.get_answer.split(": ");
+  const answerSeverity = object.get_status === 200 ? "ok" : object.get_status === 404 ? "attention" : "critical";
+  const copies = [...object.missing_copies, ...object.copies].sort(
+    (a, b) => Number(a.state === "verified") - Number(b.state === "verified"),
+  );
+  const rows = copies.map((copy) => [
     copy.fragment_index === null ? "replica" : `fragment ${copy.fragment_index}`,
+    createBadge(...COPY_STATES[copy.state]),
     copy.node,
     copy.device,
     copy.role,
     `${copy.extents} of ${object.extents}`,
-    copy.verified ? createBadge("ok", "verified") : createBadge("critical", "corrupt"),
   ]);
   return [
     createElement(
       "header",
       {},
-      createBadge(SEVERITIES[object.health], object.health),
+      createBadge(answerSeverity, `GET ${object.get_status} ${code}`),
+      object.extents > 0 && describeRedundancy(object),
       createCode(`${object.bucket}/${object.key}`),
       createElement(
         "button",
@@ -47,11 +75,18 @@ function describeLocation(object) {
       ),
     ),
     createNote(
+      cause && `${cause[0].toUpperCase()}${cause.slice(1)}. `,
       `Record on ${object.record_nodes.join(", ")}.`,
+      describeCount(
+        object.noncurrent_versions,
+        "noncurrent version or delete marker",
+        "noncurrent versions and delete markers",
+      ),
+      describeCount(object.open_uploads, "open upload", "open uploads"),
       object.silent_nodes.length > 0 && ` No answer from ${object.silent_nodes.join(", ")}.`,
     ),
     object.extents > 0
-      ? createTable(["Copy", "Node", "Device", "Role", "Extents", "Content"], rows)
+      ? createTable(["Copy", "State", "Node", "Device", "Role", "Extents"], rows)
       : createPlaceholder("The record references no data."),
   ];
 }

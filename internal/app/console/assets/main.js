@@ -1,6 +1,7 @@
-import { closeSession, fetchDocument, hasSession, openSession } from "./api.js";
-import { initializeDaemons, refreshDaemons } from "./daemons.js";
-import { describeError, getElement, handleSubmissions, updateContent } from "./dom.js";
+import { closeSession, consumeSessionExpiry, fetchDocument, hasSession, openSession } from "./api.js";
+import { getStatus, isStatusStale, storeOverview } from "./cluster.js";
+import { initializeDaemons, refreshDaemons, renderDaemons } from "./daemons.js";
+import { describeError, getElement, handleSubmissions, refreshDetails, updateContent } from "./dom.js";
 import { initializeLocator } from "./locate.js";
 import { initializeNodes, renderNodes } from "./nodes.js";
 import { initializePartitions, renderRings } from "./partitions.js";
@@ -11,9 +12,6 @@ import { renderTraffic } from "./traffic.js";
 const OVERVIEW_INTERVAL_MS = 2000;
 const OVERVIEW_TIMEOUT_MS = 8000;
 const DAEMON_INTERVAL_MS = 5000;
-
-/** @type {ClusterStatus | undefined} */
-let latestStatus;
 
 /**
  * Calls refresh at once, and again after each interval while the tab is visible.
@@ -39,18 +37,25 @@ function renderOverview(overview) {
   if (!status) return;
   renderTotals(status, traffic.at(-1));
   renderRebalance(status, overview.rebalance);
-  renderRemovalControls(status);
   renderNodes(status.nodes ?? []);
-  if (!latestStatus) repeatRefresh(() => refreshDaemons(latestStatus ?? status), DAEMON_INTERVAL_MS);
-  latestStatus = status;
 }
 
 async function refreshOverview() {
+  const requestedAtMs = performance.now();
+  const hadStatus = getStatus() !== undefined;
   try {
-    renderOverview(await fetchDocument("overview", {}, AbortSignal.timeout(OVERVIEW_TIMEOUT_MS)));
+    const overview = await fetchDocument("overview", {}, AbortSignal.timeout(OVERVIEW_TIMEOUT_MS));
+    storeOverview(overview, requestedAtMs);
+    renderOverview(overview);
   } catch (error) {
+    storeOverview(undefined, requestedAtMs);
     renderUnknownVerdict("the page cannot be refreshed.", describeError(error));
   }
+  if (!hadStatus && getStatus()) repeatRefresh(refreshDaemons, DAEMON_INTERVAL_MS);
+  getElement("details-stale").hidden = !isStatusStale();
+  renderRemovalControls();
+  renderDaemons();
+  refreshDetails();
 }
 
 function showDashboard() {
@@ -83,6 +88,7 @@ if (hasSession()) {
 } else {
   const input = /** @type {HTMLInputElement} */ (getElement("token"));
   handleSubmissions("login", () => submitCredential(input.value)).hidden = false;
+  if (consumeSessionExpiry()) updateContent("login-error", "The session has ended. Log in again.");
   input.focus();
 }
 addEventListener("hashchange", consumeLoginCode);

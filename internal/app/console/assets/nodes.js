@@ -3,6 +3,7 @@ import {
   createFields,
   createBadge,
   createNote,
+  createPlaceholder,
   createTable,
   getElement,
   handleClicks,
@@ -30,15 +31,28 @@ const isNeeded = (device) => !device.removed || device.partitions > 0;
 
 /** @type {(node: NodeStatus) => [Severity, string]} */
 function classifyNode(node) {
+  if (node.unreachable) return ["critical", "unreachable"];
   if (node.down) return ["critical", "down"];
   if (node.safe_to_switch_off) return ["neutral", "drained"];
   if (node.devices.some((device) => device.offline && isNeeded(device))) return ["degraded", "device offline"];
   if (!node.has_heartbeat) return ["attention", "no heartbeat"];
+  if (node.unreachable_peers?.length) return ["degraded", "links down"];
   if (node.statistics.recovering_partitions > 0) return ["degraded", "recovering"];
+  if (node.awaits_approval) return ["attention", "awaits approval"];
+  if (node.repair.unserved_daemon_roles?.length) return ["attention", "daemon silent"];
   if (node.devices.some((device) => device.removed && !device.drained && !device.offline))
     return ["moving", "draining"];
   return ["ok", "up"];
 }
+
+/** @type {Severity[]} */
+const UNHEALTHY_SEVERITIES = ["critical", "degraded", "attention"];
+
+/**
+ * Returns 0 for the most severe state, and -1 for a healthy node.
+ * @param {NodeStatus} node
+ */
+const rankNode = (node) => UNHEALTHY_SEVERITIES.indexOf(classifyNode(node)[0]);
 
 /** @type {(node: NodeStatus, hasLabel: boolean) => HTMLElement} */
 function createNodeButton(node, hasLabel) {
@@ -48,6 +62,7 @@ function createNodeButton(node, hasLabel) {
   const label = [
     createElement("strong", {}, node.name),
     createElement("span", {}, severity === "ok" ? formatBytes(usedBytes) : state),
+    rankNode(node) >= 0 && node.zone && createElement("small", { class: "note" }, node.zone),
     createElement("progress", { value: usedBytes, max: Math.max(capacityBytes, 1) }),
   ];
   return createElement("button", { class: `node ${severity}`, value: node.id, title }, ...(hasLabel ? label : []));
@@ -56,7 +71,8 @@ function createNodeButton(node, hasLabel) {
 /** @type {(zone: string, nodes: NodeStatus[]) => HTMLElement} */
 function createZone(zone, nodes) {
   const isLarge = latestNodes.length > MAX_LABELLED_NODE_COUNT;
-  const { labelled, compact } = Object.groupBy(nodes, (node) =>
+  const healthyNodes = nodes.filter((node) => rankNode(node) < 0);
+  const { labelled, compact } = Object.groupBy(healthyNodes, (node) =>
     isLarge && classifyNode(node)[0] === "ok" ? "compact" : "labelled",
   );
   const upCount = nodes.filter((node) => !node.down).length;
@@ -81,7 +97,18 @@ export function renderNodes(nodes) {
   const zones = [...Map.groupBy(latestNodes, (node) => node.zone)].sort(([a], [b]) =>
     a.localeCompare(b, "en", { numeric: true }),
   );
-  updateContent("zones", ...zones.map(([zone, members]) => createZone(zone, members)));
+  const unhealthyNodes = latestNodes.filter((node) => rankNode(node) >= 0).sort((a, b) => rankNode(a) - rankNode(b));
+  updateContent(
+    "zones",
+    unhealthyNodes.length > 0 &&
+      createElement(
+        "div",
+        { class: "zone" },
+        createElement("header", {}, createElement("h3", {}, "Unhealthy")),
+        createElement("div", { class: "nodes" }, ...unhealthyNodes.map((node) => createNodeButton(node, true))),
+      ),
+    ...zones.map(([zone, members]) => createZone(zone, members)),
+  );
 }
 
 /** @param {DeviceStatus} device */
@@ -91,21 +118,38 @@ function listDeviceCells(device) {
     device.capacity_bytes > 0
       ? `${formatBytes(device.used_bytes)} of ${formatBytes(device.capacity_bytes)}`
       : "unknown";
-  return [device.name, device.weight, formatCount(device.partitions), usage, flags.join(", ") || "–"];
+  return [
+    device.name,
+    device.weight,
+    formatCount(device.partitions),
+    usage,
+    formatCount(device.corrupt_copies),
+    flags.join(", ") || "–",
+  ];
+}
+
+/** @param {number} id */
+function describeNode(id) {
+  const node = latestNodes.find((candidate) => candidate.id === id);
+  if (!node) return [createPlaceholder("The node has left the cluster.")];
+  return [
+    createFields({
+      State: createBadge(...classifyNode(node)),
+      Address: node.address,
+      Zone: node.zone || "–",
+      "Recovering partitions": formatCount(node.statistics.recovering_partitions),
+      ...(node.unreachable_peers && { "Cannot reach": node.unreachable_peers.join(", ") }),
+    }),
+    createTable(
+      ["Device", "Weight", "Partitions", "Space", "Corrupt copies", "Flags"],
+      node.devices.map(listDeviceCells),
+    ),
+  ];
 }
 
 export function initializeNodes() {
   handleClicks(getElement("zones"), (id) => {
     const node = latestNodes.find((candidate) => candidate.id === Number(id));
-    if (!node) return;
-    showDetails(`Node ${node.name}`, [
-      createFields({
-        State: createBadge(...classifyNode(node)),
-        Address: node.address,
-        Zone: node.zone || "–",
-        "Recovering partitions": formatCount(node.statistics.recovering_partitions),
-      }),
-      createTable(["Device", "Weight", "Partitions", "Space", "Flags"], node.devices.map(listDeviceCells)),
-    ]);
+    if (node) showDetails(`Node ${node.name}`, () => describeNode(node.id));
   });
 }

@@ -174,7 +174,7 @@ function describePlacement({ placement_epoch: epoch, has_quorum: hasQuorum, curr
 
 /** @param {string} name */
 export function showPartition(name) {
-  showDetails(`Partition ${name}`, fetchDocument("partition", { name }).then(describePlacement));
+  showDetails(`Partition ${name}`, () => fetchDocument("partition", { name }).then(describePlacement));
 }
 
 export function initializePartitions() {

@@ -1,7 +1,10 @@
 import { fetchDocument, sendRequest } from "./api.js";
+import { getStatus, isStatusNewerThan } from "./cluster.js";
 import {
   createBadge,
   createCode,
+  createElement,
+  createNote,
   createFields,
   createPlaceholder,
   createTable,
@@ -13,6 +16,16 @@ import {
   updateContent,
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
+import { REASON_DESCRIPTIONS } from "./reasons.js";
+
+/** An error stays at least this long, unless the change takes effect. */
+const MIN_ERROR_DURATION_MS = 10000;
+
+/**
+ * The latest request to pause or resume, until a status supersedes it. endedAtMs is a value of performance.now().
+ * @type {{pauses: boolean, endedAtMs?: number, error?: string} | undefined}
+ */
+let latestChange;
 
 /** @type {Partial<Record<string, Severity>>} */
 const SEVERITIES = {
@@ -25,14 +38,28 @@ const SEVERITIES = {
 };
 
 /** @param {ClusterStatus} status */
-export function renderRemovalControls(status) {
+function discardSupersededChange(status) {
+  if (latestChange?.endedAtMs === undefined) return;
+  const { pauses, endedAtMs, error } = latestChange;
+  const delayMs = error && status.removals_paused !== pauses ? MIN_ERROR_DURATION_MS : 0;
+  if (isStatusNewerThan(endedAtMs + delayMs)) latestChange = undefined;
+}
+
+export function renderRemovalControls() {
+  const status = getStatus();
+  if (!status) return;
+  discardSupersededChange(status);
+  const isPending = latestChange !== undefined && latestChange.endedAtMs === undefined;
+  const isPaused = latestChange && !isPending && !latestChange.error ? latestChange.pauses : status.removals_paused;
+  for (const id of ["pause", "resume"]) {
+    getElement(id).hidden = isPaused === (id === "pause");
+    getElement(id).toggleAttribute("disabled", isPending);
+  }
+  let badge = isPaused ? createBadge("attention", "paused") : createBadge("ok", "running");
+  if (isPending) badge = createBadge("moving", latestChange?.pauses ? "pausing…" : "resuming…");
+  updateContent("removal-state", badge);
+  updateContent("control-error", latestChange?.error);
   const trippedCount = status.tripped_tenants?.length ?? 0;
-  getElement("pause").hidden = status.removals_paused;
-  getElement("resume").hidden = !status.removals_paused;
-  updateContent(
-    "removal-state",
-    status.removals_paused ? createBadge("attention", "paused") : createBadge("ok", "running"),
-  );
   updateContent(
     "breakers",
     createFields({
@@ -45,15 +72,15 @@ export function renderRemovalControls(status) {
 
 /** @param {"pause" | "resume"} change */
 async function changeRemovals(change) {
-  const button = /** @type {HTMLButtonElement} */ (getElement(change));
-  button.disabled = true;
-  updateContent("control-error");
-  try {
-    await sendRequest(`removals/${change}`, { method: "POST" });
-  } catch (error) {
-    updateContent("control-error", `The request to ${change} was not confirmed: ${describeError(error)}`);
-  }
-  button.disabled = false;
+  const pauses = change === "pause";
+  latestChange = { pauses };
+  renderRemovalControls();
+  const error = await sendRequest(`removals/${change}`, { method: "POST" }).then(
+    () => undefined,
+    (cause) => `The request to ${change} was not confirmed: ${describeError(cause)}`,
+  );
+  latestChange = { pauses, endedAtMs: performance.now(), error };
+  renderRemovalControls();
 }
 
 /** @param {RemovalEntry} entry */
@@ -70,16 +97,21 @@ function listEntryCells(entry) {
     formatTime(entry.time),
     entry.node,
     createBadge(SEVERITIES[entry.action] ?? "neutral", entry.action),
-    entry.reason,
+    createElement("p", {}, REASON_DESCRIPTIONS[entry.reason], " ", createNote(`(${entry.reason})`)),
     entry.bucket ? createCode(`${entry.bucket}/${entry.key ?? ""}`) : "–",
     createCode([evidence.join(" "), entry.detail].filter(Boolean).join(": ")),
   ];
 }
 
 /** @param {RemovalLog} log */
-function describeLog({ entries, silent_nodes: silentNodes }) {
+function describeLog({ entries, silent_nodes: silentNodes, complete_since: completeSince }) {
   const silence = silentNodes.length > 3 ? `${silentNodes.length} nodes` : silentNodes.join(", ");
-  updateContent("log-summary", `as of ${formatTime(Date.now())} UTC`, silence && `, without ${silence}`);
+  updateContent(
+    "log-summary",
+    `as of ${formatTime(Date.now())} UTC`,
+    completeSince !== null && `, complete since ${formatTime(completeSince)}`,
+    silence && `, without ${silence}`,
+  );
   if (entries.length === 0) return [createPlaceholder("No entry matches.")];
   return [
     createTable(

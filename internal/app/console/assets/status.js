@@ -51,6 +51,7 @@ function createTotal(label, value, note, severity) {
 export function renderTotals(status, traffic) {
   const { nodes_up: upCount, nodes_down: downCount } = status;
   const { degraded_objects: degradedCount, lost_objects: lostCount } = status.statistics;
+  const unconfirmedCount = Math.max(status.statistics.scanning_partitions, status.redundancy.unsurveyed_partitions);
   const controllers = status.controllers ?? [];
   const voterCount = controllers.filter((controller) => controller.reachable && controller.voter).length;
   const devices = (status.nodes ?? []).flatMap((node) => node.devices);
@@ -71,9 +72,11 @@ export function renderTotals(status, traffic) {
     ),
     createTotal(
       "Degraded objects",
-      formatCount(degradedCount),
-      `found by repair, ${formatCount(lostCount)} lost`,
-      lostCount > 0 ? "critical" : degradedCount > 0 && "degraded",
+      `${unconfirmedCount > 0 ? "≥ " : ""}${formatCount(degradedCount)}`,
+      unconfirmedCount > 0
+        ? `${formatCount(lostCount)} lost, ${formatCount(unconfirmedCount)} partitions not surveyed`
+        : `found by repair, ${formatCount(lostCount)} lost`,
+      lostCount > 0 ? "critical" : degradedCount + unconfirmedCount > 0 && "degraded",
     ),
     createTotal("Space used", formatBytes(usedBytes), `of ${formatBytes(capacityBytes)}`),
     createTotal(
@@ -90,6 +93,7 @@ export function renderTotals(status, traffic) {
 export function renderRebalance(status, { finished, remaining, partitions_per_second: rate }) {
   let badge = remaining > 0 ? createBadge("moving", "running") : createBadge("ok", "idle");
   if (status.moves_held) badge = createBadge("attention", "held by an abort");
+  const isMoving = rate > 0 && status.moving_partitions > 0;
   const progress =
     remaining > 0
       ? `${formatCount(finished)} of ${formatCount(finished + remaining)} partitions moved`
@@ -101,8 +105,9 @@ export function renderRebalance(status, { finished, remaining, partitions_per_se
     createFields({
       Remaining: formatCount(remaining),
       "In transfer": formatCount(status.joint_partitions),
-      Rate: rate > 0 ? `${formatRate(rate * 60)}/min` : "–",
-      "Time left": rate > 0 ? formatDuration(remaining / rate) : "–",
+      ...(status.moves_held && { Held: formatCount(status.held_partitions) }),
+      Rate: isMoving ? `${formatRate(rate * 60)}/min` : "–",
+      "Time left": isMoving && !status.moves_held ? formatDuration(remaining / rate) : "–",
     }),
   );
 }
