@@ -201,9 +201,10 @@ func (o *operator) waitForProgress(nodeName string) (progress admin.Progress) {
 // so that a refusal is the only reason for false.
 func (o *operator) administer(change controlapi.AdminChange) bool {
 	o.Heal()
-	o.observer.recordChange()
+	o.observer.isChanging = true
 	var err error
 	isFinished := o.admin.Run(progressTimeout, func() { _, err = o.admin.controller.WithTimeout(time.Minute).Administer(change) })
+	o.observer.isChanging = false
 	o.observer.recordChange()
 	o.Tracef("administer change=%+v error=%v", change, err)
 	if !isFinished {

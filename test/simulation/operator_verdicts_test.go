@@ -27,6 +27,8 @@ type observer struct {
 	requestCount, answeredCount, safeCount int
 	// changeCount rises with each loss of a disk and each change by the operator. A verdict that overlaps one is void.
 	changeCount int
+	// isChanging holds while a command of the operator is in progress.
+	isChanging bool
 	// since is the time of the latest change, on the clock of the administrator.
 	since     time.Time
 	isStopped bool
@@ -72,7 +74,7 @@ func (o *observer) requestReport() {
 		return
 	}
 	report := admin.BuildReport(o.admin.getEnvironment(), status)
-	if changeCount != o.changeCount || o.isStopped {
+	if changeCount != o.changeCount || o.isChanging || o.isStopped {
 		return
 	}
 	o.report, o.answeredCount = report, o.requestCount
