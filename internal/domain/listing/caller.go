@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// attemptTimeout bounds one request to a shard, and one operation of its Leader.
+	// attemptTimeout bounds one request to a shard, and one operation of its Coordinator.
 	attemptTimeout = 3 * time.Second
 	// callTimeout bounds all attempts of one call.
 	callTimeout = 15 * time.Second

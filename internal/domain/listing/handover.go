@@ -29,7 +29,7 @@ func (s *shard) collectHandovers() error {
 		return err
 	}
 	devices := placement.Primaries()
-	if former := s.leader.FormerCoordinator(); former != 0 && !slices.Contains(devices, former) {
+	if former := s.coordinator.FormerCoordinator(); former != 0 && !slices.Contains(devices, former) {
 		devices = append(slices.Clip(devices), former)
 	}
 	return sched.TryEach(s.runtime, len(devices), len(devices), func(index int) error {

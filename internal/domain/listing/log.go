@@ -63,7 +63,7 @@ func (s shardStore) replayLog(start version.Version) (replayed memtable, records
 	var values [][]byte
 	var decodeErr error
 	prefix := s.key.makeKey(logTag, "")
-	err = s.leader.Iterate(prefix, prefix.PrefixEnd(), func(key catalog.Key, state *register.State) (catalog.Key, bool) {
+	err = s.coordinator.Iterate(prefix, prefix.PrefixEnd(), func(key catalog.Key, state *register.State) (catalog.Key, bool) {
 		if !state.IsTombstone {
 			records.slots, values = append(records.slots, parseSlotKey(key)), append(values, bytes.Clone(state.Value))
 		}

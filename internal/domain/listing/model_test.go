@@ -45,7 +45,7 @@ func (p *modelPartition) reclaimIndexTombstones() {
 	}
 }
 
-// modelAccess implements register.Router, register.Leaders and the reads of register.Records for one process.
+// modelAccess implements register.Router, register.LocalCoordinators and the reads of register.Records for one process.
 type modelAccess struct {
 	register.Records
 	cluster *testCluster
@@ -60,12 +60,12 @@ func (a modelAccess) FindCoordinator(partition ring.PartitionID, _ catalog.Route
 	return catalog.Route{Partition: partition, Epoch: 1, Device: a.cluster.partitions[partition.Index()].latest.Ballot.Device}, nil
 }
 
-func (a modelAccess) FindLeader(_ rpc.Peer, route catalog.Route) (register.Leader, error) {
+func (a modelAccess) FindLocalCoordinator(_ rpc.Peer, route catalog.Route) (register.Coordinator, error) {
 	partition := a.cluster.partitions[route.Partition.Index()]
 	if partition.latest.Ballot.Device != route.Device {
 		return nil, rpc.Errorf(rpc.CodeNotLeader, "device=%d is not the coordinator", route.Device)
 	}
-	return modelLeader{a, partition, partition.latest.Ballot}, nil
+	return modelCoordinator{a, partition, partition.latest.Ballot}, nil
 }
 
 func (a modelAccess) ReadBatch(partition ring.PartitionID, keys []catalog.Key, _ register.ReadOptions) (entries []register.Entry, _ error) {
@@ -91,24 +91,24 @@ func (a modelAccess) Scan(partition ring.PartitionID, lower, upper catalog.Key, 
 	return entries, next, nil
 }
 
-type modelLeader struct {
+type modelCoordinator struct {
 	modelAccess
 	partition *modelPartition
 	ballot    version.Ballot
 }
 
-func (l modelLeader) IsCurrent() bool { return l.partition.latest.Ballot == l.ballot }
+func (l modelCoordinator) IsCurrent() bool { return l.partition.latest.Ballot == l.ballot }
 
-func (l modelLeader) FormerCoordinator() ring.DeviceID { return 0 }
+func (l modelCoordinator) FormerCoordinator() ring.DeviceID { return 0 }
 
-func (l modelLeader) checkBallot() error {
+func (l modelCoordinator) checkBallot() error {
 	if !l.IsCurrent() {
 		return rpc.Errorf(rpc.CodeNotLeader, "ballot=%v has ended", l.ballot)
 	}
 	return nil
 }
 
-func (l modelLeader) Observe() version.Version {
+func (l modelCoordinator) Observe() version.Version {
 	if !l.IsCurrent() {
 		return version.Version{Ballot: l.ballot, Sequence: math.MaxUint64}
 	}
@@ -116,7 +116,7 @@ func (l modelLeader) Observe() version.Version {
 }
 
 // Modify applies a random subset of the keys when it fails.
-func (l modelLeader) Modify(keys []catalog.Key, mayUseReserve bool, _ time.Time, modify func(int, *register.Record) *register.State) error {
+func (l modelCoordinator) Modify(keys []catalog.Key, mayUseReserve bool, _ time.Time, modify func(int, *register.Record) *register.State) error {
 	l.waitForQuorum()
 	if err := l.checkBallot(); err != nil {
 		return err
@@ -145,14 +145,14 @@ func (l modelLeader) Modify(keys []catalog.Key, mayUseReserve bool, _ time.Time,
 	return l.checkBallot()
 }
 
-func (l modelLeader) Confirm(time.Time) error {
+func (l modelCoordinator) Confirm(time.Time) error {
 	if l.waitForQuorum(); l.cluster.world.DrawBool(l.cluster.confirmFailureRate) {
 		return rpc.Errorf(rpc.CodeOverloaded, "coordinator is catching up")
 	}
 	return l.checkBallot()
 }
 
-func (l modelLeader) Iterate(lower, upper catalog.Key, visit func(catalog.Key, *register.State) (catalog.Key, bool)) error {
+func (l modelCoordinator) Iterate(lower, upper catalog.Key, visit func(catalog.Key, *register.State) (catalog.Key, bool)) error {
 	for lower != "" && l.IsCurrent() {
 		pivot := lower
 		lower = ""

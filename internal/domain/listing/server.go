@@ -34,7 +34,7 @@ type ServerOptions struct {
 // Lock order: Server.mutex, then shard.mutex.
 type Server struct {
 	caller
-	leaders register.Leaders
+	coordinators register.LocalCoordinators
 	// client finds the predecessors of shards.
 	client         *Client
 	splitThreshold int
@@ -51,9 +51,9 @@ type Server struct {
 }
 
 // NewServer returns a Server and registers its handlers with mux.
-func NewServer(environment catalog.Environment, leaders register.Leaders, router register.Router, mux *rpc.Mux, options ServerOptions) *Server {
+func NewServer(environment catalog.Environment, coordinators register.LocalCoordinators, router register.Router, mux *rpc.Mux, options ServerOptions) *Server {
 	s := &Server{
-		caller: caller{environment, router}, leaders: leaders, client: NewClient(environment, router, nil), splitThreshold: defaultSplitThreshold,
+		caller: caller{environment, router}, coordinators: coordinators, client: NewClient(environment, router, nil), splitThreshold: defaultSplitThreshold,
 		shards: map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
 	}
 	if options.SplitThreshold > 0 {
@@ -129,8 +129,8 @@ func (s *Server) findStore(peer rpc.Peer, address shardAddress, access catalog.A
 	if isFinished(m.FindBucket(key.bucket)) {
 		return shardStore{}, rpc.Errorf(rpc.CodeNotFound, "bucket_id=%d has been deleted", key.bucket)
 	}
-	leader, err := s.leaders.FindLeader(peer, address.Route)
-	return shardStore{s.Runtime, leader, key}, err
+	coordinator, err := s.coordinators.FindLocalCoordinator(peer, address.Route)
+	return shardStore{s.Runtime, coordinator, key}, err
 }
 
 // openShard returns the session of the shard at address, and starts one if necessary.

@@ -105,16 +105,16 @@ func (s shardStore) verifyRecords(stored checkpoint) error {
 // handleListShards returns the shards above request.Address.Shard that have a live record in the partition of the route.
 func (s *Server) handleListShards(peer rpc.Peer, request *shardRequest) (*shardList, error) {
 	address := request.Address
-	leader, err := s.leaders.FindLeader(peer, address.Route)
+	coordinator, err := s.coordinators.FindLocalCoordinator(peer, address.Route)
 	if err == nil {
-		err = leader.Confirm(s.makeDeadline(attemptTimeout))
+		err = coordinator.Confirm(s.makeDeadline(attemptTimeout))
 	}
 	if err != nil {
 		return nil, err
 	}
 	reply := &shardList{}
 	_, upper := catalog.MakeIndexRange(address.Bucket)
-	return reply, leader.Iterate(address.shardKey().makeHeaderKey().Owner().PrefixEnd(), upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
+	return reply, coordinator.Iterate(address.shardKey().makeHeaderKey().Owner().PrefixEnd(), upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
 		if state.IsTombstone {
 			return "", true
 		}

@@ -229,7 +229,7 @@ func (s *shard) updateHeader(change func(next *header), applyLocked func()) erro
 func (s *shard) handleMaintenanceError(step string, err error) {
 	switch code := rpc.GetCode(err); {
 	case err == nil || s.getFailure() != nil:
-	case !s.leader.IsCurrent():
+	case !s.coordinator.IsCurrent():
 		s.closeWithError(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of %v has ended", s.ballot, s.key))
 	case code == rpc.CodeNotFound || isFinished(s.server.Maps.Current().FindBucket(s.key.bucket)):
 		s.closeWithError(err)

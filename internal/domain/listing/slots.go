@@ -51,7 +51,7 @@ func decodeSlotValue(value []byte) (stamp version.Version, payload []byte, err e
 // appendPayload appends the payload of the local record of key, which must have expectedStamp, to buffer.
 func (s shardStore) appendPayload(buffer []byte, key catalog.Key, expectedStamp version.Version) ([]byte, error) {
 	isFound := false
-	err := s.leader.Iterate(key, key.Next(), func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
+	err := s.coordinator.Iterate(key, key.Next(), func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
 		stamp, payload, err := decodeSlotValue(state.Value)
 		buffer, isFound = append(buffer, payload...), err == nil && stamp == expectedStamp
 		return "", false

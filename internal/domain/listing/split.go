@@ -187,7 +187,7 @@ type splitCopier struct {
 func (c splitCopier) copyRange(end string) error {
 	for from := c.target.Name; from < end; {
 		updates, next, err := c.readEntries(from, end)
-		if rpc.GetCode(err) == rpc.CodeConflict && c.getFailure() == nil && c.leader.IsCurrent() {
+		if rpc.GetCode(err) == rpc.CodeConflict && c.getFailure() == nil && c.coordinator.IsCurrent() {
 			continue
 		}
 		if err == nil {

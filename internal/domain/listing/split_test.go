@@ -124,7 +124,7 @@ func (c *testCluster) checkMovedEntriesAreErased() error {
 	for start := rootOnlyMap[0]; start.Name != endOfNames; start = c.readHeader(start.Shard).Next {
 		key, stored := shardKey{testBucket, start.Shard}, c.readHeader(start.Shard)
 		_, partition, _ := c.locateKey(key.makeHeaderKey())
-		store := shardStore{c.gateway, modelLeader{modelAccess{cluster: c, process: c.gateway}, partition, partition.latest.Ballot}, key}
+		store := shardStore{c.gateway, modelCoordinator{modelAccess{cluster: c, process: c.gateway}, partition, partition.latest.Ballot}, key}
 		entries, _, err := store.replayLog(stored.Checkpoint.LogStart)
 		listed, directoryErr := store.readDirectory(stored.Checkpoint)
 		if err = errors.Join(err, directoryErr); err != nil {

@@ -14,9 +14,9 @@ import (
 
 // shardStore reads and writes the records of a shard under one ballot.
 type shardStore struct {
-	runtime sched.Runtime
-	leader  register.Leader
-	key     shardKey
+	runtime     sched.Runtime
+	coordinator register.Coordinator
+	key         shardKey
 }
 
 func encodeState(message rpc.Message) *register.State {
@@ -40,17 +40,17 @@ func makeMissingRecordError(key catalog.Key) error {
 }
 
 // observeVersion returns a version at or above that of every earlier proposal, and below all later ones.
-func (s shardStore) observeVersion() version.Version { return s.leader.Observe() }
+func (s shardStore) observeVersion() version.Version { return s.coordinator.Observe() }
 
 func (s shardStore) modifyKeys(keys []catalog.Key, modify func(index int, current *register.Record) *register.State) error {
-	return s.leader.Modify(keys, true, s.runtime.Now().Add(attemptTimeout), modify)
+	return s.coordinator.Modify(keys, true, s.runtime.Now().Add(attemptTimeout), modify)
 }
 
 // putValues first tries without the reserve, because a full coordinator then yields to one with space.
 // isFull reports whether that attempt lacked space.
 func (s shardStore) putValues(keys []catalog.Key, values [][]byte, mayUseReserve bool) (isFull bool, err error) {
 	put := func(index int, _ *register.Record) *register.State { return &register.State{Value: values[index]} }
-	err = s.leader.Modify(keys, false, s.runtime.Now().Add(attemptTimeout), put)
+	err = s.coordinator.Modify(keys, false, s.runtime.Now().Add(attemptTimeout), put)
 	if isFull = rpc.GetCode(err) == rpc.CodeNoSpace; isFull && mayUseReserve {
 		err = s.modifyKeys(keys, put)
 	}
@@ -63,7 +63,7 @@ func (s shardStore) confirmBallot() error { return s.modifyKeys(nil, nil) }
 // waitForReplica returns once the local replica holds every chosen record, or the ballot has ended.
 func (s shardStore) waitForReplica() error {
 	for ; ; s.runtime.Sleep(timerInterval) {
-		if err := s.leader.Confirm(s.runtime.Now().Add(attemptTimeout)); rpc.GetCode(err) != rpc.CodeOverloaded || !s.leader.IsCurrent() {
+		if err := s.coordinator.Confirm(s.runtime.Now().Add(attemptTimeout)); rpc.GetCode(err) != rpc.CodeOverloaded || !s.coordinator.IsCurrent() {
 			return err
 		}
 	}
@@ -81,7 +81,7 @@ func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) (wasAbsent
 
 // listLiveKeys returns the keys of the live local records in [lower, upper).
 func (s shardStore) listLiveKeys(lower, upper catalog.Key) (keys []catalog.Key, err error) {
-	err = s.leader.Iterate(lower, upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
+	err = s.coordinator.Iterate(lower, upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
 		if !state.IsTombstone {
 			keys = append(keys, catalog.Key(strings.Clone(string(key))))
 		}
@@ -138,7 +138,7 @@ func (s shardStore) modifyHeader(change func(stored header) header) (header, err
 func (s shardStore) readBoundaries(after string) ([]boundary, error) {
 	var boundaries []boundary
 	var decodeErr error
-	err := s.leader.Iterate(s.key.makeKey(boundaryTag, after).Next(), s.key.makeKey(boundaryTag, endOfNames), func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
+	err := s.coordinator.Iterate(s.key.makeKey(boundaryTag, after).Next(), s.key.makeKey(boundaryTag, endOfNames), func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
 		if !state.IsTombstone {
 			var stored boundary
 			decodeErr = decodeState(state, &stored)

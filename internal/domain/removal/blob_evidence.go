@@ -126,7 +126,7 @@ func (i *inspection) addCopy(info *blob.CopyInfo) {
 		if c.Name != name {
 			break
 		}
-		if first := &c.headers[0]; first.Fragment == info.Header.Fragment && first.TrashedAt == info.Header.TrashedAt && first.Origin.Birth == info.Header.Origin.Birth {
+		if first := &c.headers[0]; first.Fragment == info.Header.Fragment && first.TrashedAt == info.Header.TrashedAt && first.Origin.UploadStartVersion == info.Header.Origin.UploadStartVersion {
 			c.headers = append(c.headers, info.Header)
 			return
 		}
@@ -226,7 +226,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 	}
 }
 
-// findFencedOrphans exempts from orphan-age the blobs of absent keys that were born below a reclaimed
+// findFencedOrphans exempts from orphan-age the blobs of absent keys whose upload started below a reclaimed
 // tombstone. Their uploads can no longer commit, so raising the fence fails no client.
 func (i *inspection) findFencedOrphans(absent []*candidate) {
 	if len(absent) == 0 {
@@ -238,7 +238,7 @@ func (i *inspection) findFencedOrphans(absent []*candidate) {
 		return
 	}
 	for _, c := range absent {
-		if c.headers[0].Origin.Birth.Less(reclaimedThrough) {
+		if c.headers[0].Origin.UploadStartVersion.Less(reclaimedThrough) {
 			c.finding, c.reason = findingNeedsFence, ReasonOrphan
 		}
 	}

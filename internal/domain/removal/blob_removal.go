@@ -70,7 +70,7 @@ func (r *removal) raiseFences(inspections []*inspection, reason Reason, class co
 	var fences []*candidate
 	for index, i := range inspections {
 		selections[index] = slices.DeleteFunc(i.selectCandidates(findingNeedsFence), func(c *candidate) bool { return c.reason != reason })
-		fences = append(fences, selectLatestBirths(selections[index])...)
+		fences = append(fences, selectLatestUploads(selections[index])...)
 	}
 	for _, c := range fences {
 		volumes.addObject(c.Owner.Bucket(), c.sumExtentSizes())
@@ -89,13 +89,13 @@ func (r *removal) raiseFences(inspections []*inspection, reason Reason, class co
 	}
 }
 
-// selectLatestBirths returns one candidate for each owner and class, whose fence excludes the others too.
-func selectLatestBirths(candidates []*candidate) []*candidate {
+// selectLatestUploads returns one candidate for each owner and class, whose fence excludes the others too.
+func selectLatestUploads(candidates []*candidate) []*candidate {
 	compareFences := func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.headers[0].Origin.Class, b.headers[0].Origin.Class))
 	}
 	sorted := slices.SortedFunc(slices.Values(candidates), func(a, b *candidate) int {
-		return cmp.Or(compareFences(a, b), b.headers[0].Origin.Birth.Compare(a.headers[0].Origin.Birth))
+		return cmp.Or(compareFences(a, b), b.headers[0].Origin.UploadStartVersion.Compare(a.headers[0].Origin.UploadStartVersion))
 	})
 	return slices.CompactFunc(sorted, func(a, b *candidate) bool { return compareFences(a, b) == 0 })
 }

@@ -18,7 +18,7 @@ import (
 //
 // A stored header omits what the key holds. Its checksum is seeded with the hash of the key:
 //
-//	format_version(1) class(1) digest_count(1) has_upload(1) extent_size(4) birth(20) created_at(8)
+//	format_version(1) class(1) digest_count(1) has_upload(1) extent_size(4) upload_start_version(20) created_at(8)
 //	trashed_at(8) digests(8 each) [upload(16)] checksum(8)
 const (
 	partitionPrefixSize = 4
@@ -68,7 +68,7 @@ func EncodeHeader(storageKey []byte, header *Header) []byte {
 	order := binary.BigEndian
 	encoded := make([]byte, 0, fixedHeaderSize+8*len(header.Digests)+len(catalog.UploadID{})+checksumSize)
 	encoded = append(encoded, headerFormatVersion, byte(header.Origin.Class), byte(len(header.Digests)), 0)
-	encoded = header.Origin.Birth.AppendOrdered(order.AppendUint32(encoded, header.ExtentSize))
+	encoded = header.Origin.UploadStartVersion.AppendOrdered(order.AppendUint32(encoded, header.ExtentSize))
 	encoded = order.AppendUint64(order.AppendUint64(encoded, uint64(header.Origin.CreatedAt)), uint64(header.TrashedAt))
 	for _, digest := range header.Digests {
 		encoded = order.AppendUint64(encoded, digest)
@@ -95,7 +95,7 @@ func decodeHeader(storageKey, encoded []byte) (Header, error) {
 		return header, rpc.Errorf(rpc.CodeCorrupt, "%v: invalid header size=%d", parseStorageKey(storageKey), len(encoded))
 	}
 	header.ExtentSize = order.Uint32(encoded[4:])
-	header.Origin = Origin{Birth: version.ParseOrdered(encoded[8:]), Class: Class(encoded[1]), CreatedAt: int64(order.Uint64(encoded[fixedHeaderSize-16:]))}
+	header.Origin = Origin{UploadStartVersion: version.ParseOrdered(encoded[8:]), Class: Class(encoded[1]), CreatedAt: int64(order.Uint64(encoded[fixedHeaderSize-16:]))}
 	header.TrashedAt = int64(order.Uint64(encoded[fixedHeaderSize-8:]))
 	header.Digests = make([]uint64, encoded[2])
 	for index := range header.Digests {

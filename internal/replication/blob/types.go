@@ -43,9 +43,9 @@ const (
 
 // Origin is what garbage collection needs to know about a blob that no record names.
 type Origin struct {
-	// Birth is a version of the partition observed before the upload began.
-	Birth version.Version
-	Class Class
+	// UploadStartVersion is a version of the partition observed before the upload began.
+	UploadStartVersion version.Version
+	Class              Class
 	// CreatedAt is the catalog.Environment.GetStampTime of the upload's start, in Unix milliseconds.
 	CreatedAt int64
 	// Upload is the multipart upload of which the blob is a part, or nil.

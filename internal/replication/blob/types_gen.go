@@ -262,9 +262,9 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	o, err = z.Birth.MarshalMsg(o)
+	o, err = z.UploadStartVersion.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Birth")
+		err = msgp.WrapError(err, "UploadStartVersion")
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Class))
@@ -290,9 +290,9 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Birth.UnmarshalMsg(bts)
+		bts, err = z.UploadStartVersion.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Birth")
+			err = msgp.WrapError(err, "UploadStartVersion")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -351,7 +351,7 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Origin) Msgsize() (s int) {
-	s = 1 + z.Birth.Msgsize() + msgp.Uint8Size + msgp.Int64Size
+	s = 1 + z.UploadStartVersion.Msgsize() + msgp.Uint8Size + msgp.Int64Size
 	if z.Upload == nil {
 		s += msgp.NilSize
 	} else {

@@ -113,7 +113,7 @@ func (s *Server) RegisterAbandonment(mux *rpc.Mux, retire func(ring.PartitionID,
 // abandonWrite takes no fact from its caller: it adds the ID to the history of the key unless that write has
 // been applied, and no update applies an ID of the history. Unlike a fence, that fails no other upload.
 func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire func(ring.PartitionID, blob.Name, blob.Class)) error {
-	l, err := s.findLeader(caller, request.Route)
+	c, err := s.findCoordinator(caller, request.Route)
 	if err != nil {
 		return err
 	}
@@ -124,27 +124,27 @@ func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire f
 	if err := s.environment.Maps.Current().CheckKey(request.Route, request.Key, catalog.Access{}); err != nil {
 		return err
 	}
-	isAbandoned, err := l.recordAbandoned(request.Key, request)
+	isAbandoned, err := c.recordAbandoned(request.Key, request)
 	if isAbandoned && kind == catalog.KindPart {
 		// The holders of a part read only the record of its owner.
 		owner = request.Key.Owner()
-		isAbandoned, err = l.recordAbandoned(owner, request)
+		isAbandoned, err = c.recordAbandoned(owner, request)
 	}
 	if isAbandoned {
-		retire(l.placement.Partition, blob.Name{Owner: owner, ID: request.ID}, request.Origin.Class)
+		retire(c.placement.Partition, blob.Name{Owner: owner, ID: request.ID}, request.Origin.Class)
 	}
 	return err
 }
 
 // recordAbandoned reports whether the chosen record of key now shows the write of request as abandoned.
-func (l *leader) recordAbandoned(key catalog.Key, request *abandonRequest) (isAbandoned bool, err error) {
-	environment := l.server.environment
-	err = l.withKeysLocked([]catalog.Key{key}, environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := l.loadChosen([]change{{Key: key}})
+func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) (isAbandoned bool, err error) {
+	environment := c.server.environment
+	err = c.withKeysLocked([]catalog.Key{key}, environment.Runtime.Now().Add(callTimeout), func() error {
+		views, err := c.loadChosen([]change{{Key: key}})
 		if err != nil {
 			return err
 		}
-		p, err := l.makeReproposal(key, views[0])
+		p, err := c.makeReproposal(key, views[0])
 		if err != nil {
 			return err
 		}
@@ -154,7 +154,7 @@ func (l *leader) recordAbandoned(key catalog.Key, request *abandonRequest) (isAb
 			return nil
 		}
 		// A replaced part stays readable for CompleteUpload, so it must be certain that this one never applied.
-		if key.Kind() == catalog.KindPart && request.Origin.Birth.Less(version.Max(history.DiscardedThrough, history.AcknowledgedThrough)) {
+		if key.Kind() == catalog.KindPart && request.Origin.UploadStartVersion.Less(version.Max(history.DiscardedThrough, history.AcknowledgedThrough)) {
 			return nil
 		}
 		if p.Record.State.IsTombstone {
@@ -162,11 +162,11 @@ func (l *leader) recordAbandoned(key catalog.Key, request *abandonRequest) (isAb
 			p.Record.WrittenAt = environment.GetStampTime()
 		}
 		history.addWrite(AppliedWrite{
-			ID: request.ID, Version: version.Version{Ballot: l.ballot, Sequence: l.server.sequence.Add(1)},
+			ID: request.ID, Version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 			AppliedAt: uint32(environment.Maps.ReferenceTime().Unix()), Class: request.Origin.Class, Result: abandonedResult,
 		}, environment.Maps.Current().Settings.OrphanAge)
 		p.Record.History, isAbandoned = history, true
-		return l.proposeAll([]proposal{p}, true, true)
+		return c.proposeAll([]proposal{p}, true, true)
 	})
 	return isAbandoned && err == nil, err
 }

@@ -46,6 +46,6 @@ func TestHistoryKeepsOnlyUnacknowledgedWrites(t *testing.T) {
 		t.Error("the history lacks a write that was not acknowledged")
 	}
 	if !record.MayHaveAcknowledgedBlob(acknowledged.Origin) {
-		t.Errorf("acknowledged_through=%v does not cover birth=%v", record.History.AcknowledgedThrough, acknowledged.Origin.Birth)
+		t.Errorf("acknowledged_through=%v does not cover upload_start_version=%v", record.History.AcknowledgedThrough, acknowledged.Origin.UploadStartVersion)
 	}
 }

@@ -111,9 +111,9 @@ type Change struct {
 	Referenced []blob.Ref
 }
 
-// ErrBlobFenced means that the write had no effect because its blob was born below the record's
+// ErrBlobFenced means that the write had no effect because the upload of its blob started below the record's
 // fence. A buffered blob can be uploaded again under a new Write.
-var ErrBlobFenced = errors.New("blob was born below the fence of its record")
+var ErrBlobFenced = errors.New("the upload of the blob started below the fence of its record")
 
 // Records is the client side of the protocol. Client implements it.
 //
@@ -140,9 +140,9 @@ type Records interface {
 // MaxBatchSize is the limit of keys in one request.
 const MaxBatchSize = 1024
 
-// Leader is a partition that the local node coordinates under one ballot. Its methods fail with
+// Coordinator is a partition that the local node coordinates under one ballot. Its methods fail with
 // rpc.CodeNotLeader once the ballot has ended.
-type Leader interface {
+type Coordinator interface {
 	// Observe returns a version below all that this or any later ballot will assign. It never blocks.
 	Observe() version.Version
 	// IsCurrent reports whether the ballot is not known to have ended. It never blocks.
@@ -165,11 +165,11 @@ type Leader interface {
 	Iterate(lower, upper catalog.Key, visit func(key catalog.Key, state *State) (skipTo catalog.Key, proceed bool)) error
 }
 
-// Leaders gives services that run at the coordinator of a partition access to it. Server implements it.
-type Leaders interface {
-	// FindLeader validates route and returns the partition if route.Device coordinates it, or else
+// LocalCoordinators gives services that run at the coordinator of a partition access to it. Server implements it.
+type LocalCoordinators interface {
+	// FindLocalCoordinator validates route and returns the partition if route.Device coordinates it, or else
 	// an error such as rpc.CodeNotLeader. It never blocks.
-	FindLeader(caller rpc.Peer, route catalog.Route) (Leader, error)
+	FindLocalCoordinator(caller rpc.Peer, route catalog.Route) (Coordinator, error)
 }
 
 // Router finds coordinators. Client implements it.

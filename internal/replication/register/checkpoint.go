@@ -40,15 +40,15 @@ func areAllReachable(environment catalog.Environment, m *catalog.Map, devices ri
 
 func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 	m, reply := s.environment.Maps.Current(), &workReply{}
-	for _, r := range s.listReplicas(func(r *replica) bool { return r.leader.Load() != nil }) {
+	for _, r := range s.listReplicas(func(r *replica) bool { return r.coordinator.Load() != nil }) {
 		placement, _ := m.FindPlacement(r.partition)
 		r.mutex.Lock()
 		latest, isDue := r.highest, r.needsCheckpoint || r.state.Markers.CompleteThrough.Less(r.highest)
 		r.mutex.Unlock()
-		if l := r.findLeader(placement); isDue && !placement.IsJoint() && l != nil {
+		if c := r.findCoordinator(placement); isDue && !placement.IsJoint() && c != nil {
 			reply.Work = append(reply.Work, Work{
 				Partition: r.partition, Latest: latest, CanCheckpoint: areAllReachable(s.environment, m, placement.Primaries()),
-				IsUrgent: l.changeCount.Load() >= urgentChangeCount, IsSparse: l.changeCount.Load() < sparseChangeCount,
+				IsUrgent: c.changeCount.Load() >= urgentChangeCount, IsSparse: c.changeCount.Load() < sparseChangeCount,
 			})
 		}
 	}
@@ -67,31 +67,31 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 }
 
 // settleChanges returns a new version at or below which the local change index is final and durable.
-func (l *leader) settleChanges() (version.Version, error) {
-	err := l.resolveUncertain(l.server.environment.Runtime.Now().Add(maintenanceTimeout))
-	through := version.Version{Ballot: l.ballot, Sequence: l.server.sequence.Add(1)}
+func (c *coordinator) settleChanges() (version.Version, error) {
+	err := c.resolveUncertain(c.server.environment.Runtime.Now().Add(maintenanceTimeout))
+	through := version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)}
 	if err == nil {
-		err = l.waitForRounds()
+		err = c.waitForRounds()
 	}
 	if err == nil {
-		err = l.replica.drainPending()
+		err = c.replica.drainPending()
 	}
 	return through, err
 }
 
 func (s *Server) handleListChanges(caller rpc.Peer, request *changesRequest) (*ChangePage, error) {
-	l, err := s.findLeader(caller, request.Header.Route)
+	c, err := s.findCoordinator(caller, request.Header.Route)
 	if err != nil {
 		return nil, err
 	}
-	through, err := l.settleChanges()
+	through, err := c.settleChanges()
 	if err != nil {
 		return nil, err
 	}
 	// Index records reference no blobs. Pages of them would not keep up with the writes of a busy shard.
-	page := &ChangePage{Through: version.Max(request.After, l.replica.visible.Load().markers.CompleteThrough), HasMore: true}
+	page := &ChangePage{Through: version.Max(request.After, c.replica.visible.Load().markers.CompleteThrough), HasMore: true}
 	for scanCount := 0; page.HasMore && len(page.Keys) < MaxBatchSize/2 && scanCount < maxScansPerPage; scanCount++ {
-		listed, err := l.replica.listChanges(page.Through, through, MaxBatchSize-len(page.Keys))
+		listed, err := c.replica.listChanges(page.Through, through, MaxBatchSize-len(page.Keys))
 		if err != nil {
 			return nil, err
 		}
@@ -101,41 +101,41 @@ func (s *Server) handleListChanges(caller rpc.Peer, request *changesRequest) (*C
 		}
 	}
 	// A key that a later proposal has hidden from this page is on a later page once that is chosen.
-	return page, l.waitForRounds()
+	return page, c.waitForRounds()
 }
 
 func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {
-	l, err := s.findLeader(caller, request.Header.Route)
+	c, err := s.findCoordinator(caller, request.Header.Route)
 	if err != nil {
 		return nil, err
 	}
-	if l.placement.IsJoint() || request.Through.Ballot != l.ballot || l.observeVersion().Less(request.Through) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v cannot take checkpoint=%v under ballot=%v", l.placement.Partition, request.Through, l.ballot)
+	if c.placement.IsJoint() || request.Through.Ballot != c.ballot || c.observeVersion().Less(request.Through) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v cannot take checkpoint=%v under ballot=%v", c.placement.Partition, request.Through, c.ballot)
 	}
-	if !areAllReachable(s.environment, s.environment.Maps.Current(), l.placement.Primaries()) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "a primary of partition=%v is unreachable", l.placement.Partition)
+	if !areAllReachable(s.environment, s.environment.Maps.Current(), c.placement.Primaries()) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "a primary of partition=%v is unreachable", c.placement.Partition)
 	}
-	return l.runMaintenance(func() error { return l.takeCheckpoint(request.Through) })
+	return c.runMaintenance(func() error { return c.takeCheckpoint(request.Through) })
 }
 
 // takeCheckpoint seals, repairs and commits all primaries.
-func (l *leader) takeCheckpoint(through version.Version) error {
-	s, primaries := l.server, l.placement.Primaries()
-	l.changeCount.Store(0)
-	if err := l.waitUntilFed(); err != nil {
+func (c *coordinator) takeCheckpoint(through version.Version) error {
+	s, primaries := c.server, c.placement.Primaries()
+	c.changeCount.Store(0)
+	if err := c.waitUntilFed(); err != nil {
 		return err
 	}
-	seals, err := CallDevices(l, sealMethod, primaries, func(h header) *checkpointRequest { return &checkpointRequest{h, through} })
+	seals, err := callDevices(c, sealMethod, primaries, func(h header) *checkpointRequest { return &checkpointRequest{h, through} })
 	if err != nil {
 		return err
 	}
 	surveyed, err := makeSurvey(seals)
 	if err == nil {
-		err = l.installPrimaries(surveyed, seals)
+		err = c.installPrimaries(surveyed, seals)
 	}
 	if err == nil {
 		// The scan has no upper bound, because a later record hides the earlier one of its key.
-		err = l.copyChanges(surveyed, version.Highest, primaries, func(c heldChange) bool { return len(c.holders) < len(primaries) })
+		err = c.copyChanges(surveyed, version.Highest, primaries, func(changed heldChange) bool { return len(changed.holders) < len(primaries) })
 	}
 	if err != nil {
 		return err
@@ -145,16 +145,16 @@ func (l *leader) takeCheckpoint(through version.Version) error {
 		return &checkpointRequest{h, through}
 	}
 	// Without this round, a primary that crashed before its commit would need an Install of the whole partition.
-	if _, err = CallDevices(l, repairedMethod, primaries, makeRequest); err == nil {
-		_, err = CallDevices(l, commitMethod, primaries, makeRequest)
+	if _, err = callDevices(c, repairedMethod, primaries, makeRequest); err == nil {
+		_, err = callDevices(c, commitMethod, primaries, makeRequest)
 	}
-	if l.replica.setNeedsCheckpoint(err != nil); err != nil {
+	if c.replica.setNeedsCheckpoint(err != nil); err != nil {
 		return err
 	}
 	s.counters.checkpoints.Add(1)
 	// The first primary now holds every record, so it takes over at little cost.
-	if first := seals.find(primaries[0]); first.device != l.ballot.Device && !first.reply.IsFull && s.environment.Runtime.Now().After(l.handBackAt) {
-		l.retire()
+	if first := seals.find(primaries[0]); first.device != c.ballot.Device && !first.reply.IsFull && s.environment.Runtime.Now().After(c.handBackAt) {
+		c.retire()
 	}
 	return nil
 }

@@ -26,9 +26,9 @@ func (c *Client) Begin(key catalog.Key, class blob.Class) (Write, error) {
 		if err != nil {
 			return Write{}, err
 		}
-		birth, err := observe(m, placement, observeRequest{}, retry.makeAttemptDeadline())
+		startVersion, err := observe(m, placement, observeRequest{}, retry.makeAttemptDeadline())
 		if err == nil {
-			write := Write{Key: key, Origin: blob.Origin{Birth: birth, Class: class, CreatedAt: c.environment.GetStampTime()}}
+			write := Write{Key: key, Origin: blob.Origin{UploadStartVersion: startVersion, Class: class, CreatedAt: c.environment.GetStampTime()}}
 			binary.BigEndian.PutUint64(write.ID[:], c.environment.Runtime.Uint64())
 			binary.BigEndian.PutUint64(write.ID[8:], c.environment.Runtime.Uint64())
 			return write, nil

@@ -56,15 +56,15 @@ func (s *Server) handleRewrite(caller rpc.Peer, request *rewriteRequest) (*rpc.E
 	if len(request.Keys) > recordBatchSize {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "key_count=%d exceeds %d", len(request.Keys), recordBatchSize)
 	}
-	l, err := s.findLeader(caller, request.Route)
+	c, err := s.findCoordinator(caller, request.Route)
 	if err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, l.withKeysLocked(request.Keys, s.environment.Runtime.Now().Add(callTimeout), func() error {
+	return &rpc.Empty{}, c.withKeysLocked(request.Keys, s.environment.Runtime.Now().Add(callTimeout), func() error {
 		// The local record may be the wrong one. The primaries validate the keys.
-		views, err := l.readQuorum(request.Keys, l.placement.Primaries(), func(*readReply) bool { return true })
+		views, err := c.readQuorum(request.Keys, c.placement.Primaries(), func(*readReply) bool { return true })
 		if err == nil {
-			err = l.checkNotSuperseded(views)
+			err = c.checkNotSuperseded(views)
 		}
 		if err != nil {
 			return err
@@ -73,6 +73,6 @@ func (s *Server) handleRewrite(caller rpc.Peer, request *rewriteRequest) (*rpc.E
 		for index := range indexes {
 			indexes[index] = index
 		}
-		return l.repropose(makeChanges(request.Keys), indexes, views)
+		return c.repropose(makeChanges(request.Keys), indexes, views)
 	})
 }

@@ -88,11 +88,11 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 		err = rpc.Errorf(rpc.CodeInvalid, "ballot=%v is newer than placement_epoch=%d", request.Above, d.placement.Epoch)
 	}
 	for attempt := 0; reply == nil && err == nil; attempt++ {
-		if l := d.findLeader(d.placement); l != nil && request.Above.Less(l.ballot) {
+		if c := d.findCoordinator(d.placement); c != nil && request.Above.Less(c.ballot) {
 			if request.NeedsCheckpoint {
 				d.setNeedsCheckpoint(true)
 			}
-			reply = &observeReply{Observed: l.observeVersion()}
+			reply = &observeReply{Observed: c.observeVersion()}
 			if request.WithBallots {
 				reply.Ballots = d.device.listBallots()
 			}
@@ -111,9 +111,9 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 }
 
 func (d *device) listBallots() (ballots []partitionBallot) {
-	for _, r := range d.listReplicas(func(r *replica) bool { return r.leader.Load() != nil }) {
-		if l := r.leader.Load(); l != nil && !l.isClosed.Load() {
-			ballots = append(ballots, partitionBallot{r.partition, l.ballot})
+	for _, r := range d.listReplicas(func(r *replica) bool { return r.coordinator.Load() != nil }) {
+		if c := r.coordinator.Load(); c != nil && !c.isClosed.Load() {
+			ballots = append(ballots, partitionBallot{r.partition, c.ballot})
 		}
 	}
 	return ballots
@@ -183,23 +183,23 @@ func newStatusRound(environment catalog.Environment, placement ring.Placement, t
 }
 
 // takeOver wins a ballot that announces the given incarnations, and starts to serve clients under it.
-func (s *Server) takeOver(d destination, announced []deviceIncarnation) (*leader, votes[*statusReply], error) {
-	l, promises, err := s.prepareBallot(d, announced, nil)
+func (s *Server) takeOver(d destination, announced []deviceIncarnation) (*coordinator, votes[*statusReply], error) {
+	c, promises, err := s.prepareBallot(d, announced, nil)
 	if err != nil {
 		return nil, nil, err
 	}
-	l.startMerge(promises)
+	c.startMerge(promises)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.leader.Store(l); l.ballot.Less(d.state.Promise) {
-		l.end()
+	if d.coordinator.Store(c); c.ballot.Less(d.state.Promise) {
+		c.end()
 	}
-	return l, promises, nil
+	return c, promises, nil
 }
 
 // prepareBallot returns a new ballot and the promises that count for it.
-func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, participants votes[*statusReply]) (*leader, votes[*statusReply], error) {
-	d.leader.Load().retire()
+func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, participants votes[*statusReply]) (*coordinator, votes[*statusReply], error) {
+	d.coordinator.Load().retire()
 	ballot := version.Ballot{Epoch: d.placement.Epoch, Counter: 1, Device: d.device.ID}
 	if highest := d.findHighestBallot(); highest.Epoch == ballot.Epoch {
 		ballot.Counter = highest.Counter + 1
@@ -207,12 +207,12 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 		d.succession.Store(&succession{formerCoordinator: highest.Device, expiresAt: s.environment.Runtime.Now().Add(successionRetention)})
 	}
 	d.recordBallot(ballot)
-	l := &leader{
+	c := &coordinator{
 		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants,
 		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{},
 	}
 	// The offset spreads the feed checks of partitions whose ballots start together.
-	l.uncheckedCount.Store(int64(s.environment.Runtime.Uint64() % feedCheckInterval))
+	c.uncheckedCount.Store(int64(s.environment.Runtime.Uint64() % feedCheckInterval))
 	d.mutex.Lock()
 	sent := mergeIncarnations(d.placement, d.state.Incarnations, announced)
 	d.mutex.Unlock()
@@ -221,7 +221,7 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 	if announced != nil {
 		revision = d.m.Revision
 	}
-	f := newRound(l, prepareMethod, nil, func(h header) *prepareRequest {
+	f := newRound(c, prepareMethod, nil, func(h header) *prepareRequest {
 		return &prepareRequest{Header: h, Incarnations: sent, Revision: revision}
 	})
 	if participants == nil {
@@ -235,13 +235,13 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 	if err != nil {
 		return nil, nil, err
 	}
-	promises, l.incarnations = countPromises(d.placement, sent, promises)
+	promises, c.incarnations = countPromises(d.placement, sent, promises)
 	if len(promises) < len(participants) {
 		return nil, nil, rpc.Errorf(rpc.CodeConflict, "a voter of partition=%v restarted during its recovery", d.partition)
 	}
 	s.recordStatuses(d, promises)
 	s.counters.ballots.Add(1)
-	return l, promises, nil
+	return c, promises, nil
 }
 
 // countPromises drops the promises of superseded incarnations, whose disks may have forgotten them.

@@ -10,59 +10,59 @@ const feedCheckInterval = 64
 
 // scheduleFeedCheck counts proposals, and raises progress.FedThrough in the background when that is due.
 // So the changes that the next coordinator feeds again depend neither on a daemon nor on an absent primary.
-func (l *leader) scheduleFeedCheck(proposalCount int) {
-	if l.uncheckedCount.Add(int64(proposalCount)) < feedCheckInterval || l.isCheckingFeed.Swap(true) {
+func (c *coordinator) scheduleFeedCheck(proposalCount int) {
+	if c.uncheckedCount.Add(int64(proposalCount)) < feedCheckInterval || c.isCheckingFeed.Swap(true) {
 		return
 	}
-	l.uncheckedCount.Store(0)
-	l.server.environment.Runtime.Go(func() {
-		defer l.isCheckingFeed.Store(false)
+	c.uncheckedCount.Store(0)
+	c.server.environment.Runtime.Go(func() {
+		defer c.isCheckingFeed.Store(false)
 		// Later proposals or the checkpoint repeat a failed attempt.
-		_ = l.waitUntilFed()
+		_ = c.waitUntilFed()
 	})
 }
 
 // waitUntilFed succeeds once the listing index holds every change that was chosen before the call, and
 // the local change index is final and durable through those changes.
-func (l *leader) waitUntilFed() error {
-	r := l.replica
-	through, err := l.settleChanges()
+func (c *coordinator) waitUntilFed() error {
+	r := c.replica
+	through, err := c.settleChanges()
 	if err != nil {
 		return err
 	}
-	if !r.feedLock.Acquire(1, l.server.environment.Runtime.Now().Add(callTimeout)) {
-		return l.makeUnfedError()
+	if !r.feedLock.Acquire(1, c.server.environment.Runtime.Now().Add(callTimeout)) {
+		return c.makeUnfedError()
 	}
 	defer r.feedLock.Release(1)
-	if isFed, _ := l.waitForPublished(); !isFed {
-		return l.makeUnfedError()
+	if isFed, _ := c.waitForPublished(); !isFed {
+		return c.makeUnfedError()
 	}
 	r.mutex.Lock()
 	cursor := version.Max(r.progress.FedThrough, r.visible.Load().markers.CompleteThrough)
 	r.mutex.Unlock()
-	for end := version.Min(through, r.droppedThrough); cursor.Less(end); l.raiseFedThrough(cursor) {
-		if cursor, err = l.feedPage(cursor, end); err != nil {
+	for end := version.Min(through, r.droppedThrough); cursor.Less(end); c.raiseFedThrough(cursor) {
+		if cursor, err = c.feedPage(cursor, end); err != nil {
 			return err
 		}
 	}
-	l.raiseFedThrough(through)
+	c.raiseFedThrough(through)
 	return nil
 }
 
 // feedPage feeds the first page of the local changes in (after, through] again, and returns its end.
 // One page at a time keeps the Feed from dropping the same changes on every attempt.
-func (l *leader) feedPage(after, through version.Version) (version.Version, error) {
-	page, err := l.replica.listChanges(after, through, MaxBatchSize)
+func (c *coordinator) feedPage(after, through version.Version) (version.Version, error) {
+	page, err := c.replica.listChanges(after, through, MaxBatchSize)
 	if err != nil {
 		return after, err
 	}
 	// A proposal that hides a key from the page publishes that key once it is chosen.
-	if err := l.waitForRounds(); err != nil {
+	if err := c.waitForRounds(); err != nil {
 		return after, err
 	}
-	l.server.feed.PublishKeys(l.placement.Partition, listKeys(page.Changes))
-	if isFed, hasDropped := l.waitForPublished(); !isFed || hasDropped {
-		return after, l.makeUnfedError()
+	c.server.feed.PublishKeys(c.placement.Partition, listKeys(page.Changes))
+	if isFed, hasDropped := c.waitForPublished(); !isFed || hasDropped {
+		return after, c.makeUnfedError()
 	}
 	if page.HasMore {
 		return page.Changes[len(page.Changes)-1].Version, nil
@@ -71,23 +71,23 @@ func (l *leader) feedPage(after, through version.Version) (version.Version, erro
 }
 
 // waitForPublished is Feed.WaitUntilFed, and maintains droppedThrough. The caller holds feedLock.
-func (l *leader) waitForPublished() (isFed, hasDropped bool) {
-	s, r := l.server, l.replica
+func (c *coordinator) waitForPublished() (isFed, hasDropped bool) {
+	s, r := c.server, c.replica
 	if isFed, hasDropped = s.feed.WaitUntilFed(r.partition, s.environment.Runtime.Now().Add(callTimeout)); hasDropped {
 		r.droppedThrough = version.Version{Ballot: r.findHighestBallot(), Sequence: s.sequence.Load()}
 	}
 	return isFed, hasDropped
 }
 
-func (l *leader) raiseFedThrough(through version.Version) {
-	r := l.replica
+func (c *coordinator) raiseFedThrough(through version.Version) {
+	r := c.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.progress.FedThrough = version.Max(r.progress.FedThrough, through); r.progress.FedThrough.Ballot == l.ballot {
-		l.fedSequence.Store(r.progress.FedThrough.Sequence)
+	if r.progress.FedThrough = version.Max(r.progress.FedThrough, through); r.progress.FedThrough.Ballot == c.ballot {
+		c.fedSequence.Store(r.progress.FedThrough.Sequence)
 	}
 }
 
-func (l *leader) makeUnfedError() error {
-	return rpc.Errorf(rpc.CodeOverloaded, "the listing index lacks changes of partition=%v", l.placement.Partition)
+func (c *coordinator) makeUnfedError() error {
+	return rpc.Errorf(rpc.CodeOverloaded, "the listing index lacks changes of partition=%v", c.placement.Partition)
 }

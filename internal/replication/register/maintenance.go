@@ -120,7 +120,7 @@ func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[c
 }
 
 // RaiseFence updates the record of key so that it excludes every blob with the class of origin and
-// a birth no later than that of origin. The caller reads the record again as its evidence. Only a
+// an upload start version no higher than that of origin. The caller reads the record again as its evidence. Only a
 // node may call it.
 func (c *Client) RaiseFence(key catalog.Key, origin blob.Origin) error {
 	placement, err := c.environment.Maps.Current().Locate(key)

@@ -76,9 +76,9 @@ func stripHolders(held []heldChange) []change {
 }
 
 // scanChanges visits, page by page, the changes in (after, through] of all members that are above their checkpoint.
-func (l *leader) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
+func (c *coordinator) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
 	for cursor := version.Max(after, surveyed.checkpoint); surveyed.hasChanges && cursor.Less(through); {
-		replies, err := CallDevices(l, changesMethod, surveyed.members, func(h header) *changesRequest {
+		replies, err := callDevices(c, changesMethod, surveyed.members, func(h header) *changesRequest {
 			if added := surveyed.added.find(h.Route.Device); added != nil {
 				h.Incarnation = added.reply.Incarnation
 			}
@@ -123,17 +123,17 @@ func combineChanges(replies votes[*changesReply], through version.Version) (chan
 }
 
 // startMerge enables local reads: at once if promises show no changes, or else in the background.
-func (l *leader) startMerge(promises votes[*statusReply]) {
-	local := promises.find(l.ballot.Device)
+func (c *coordinator) startMerge(promises votes[*statusReply]) {
+	local := promises.find(c.ballot.Device)
 	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil && local.reply.Markers.CompleteThrough == surveyed.checkpoint {
-		l.finishMerge(nil)
-		l.mergeFinished.Set()
+		c.finishMerge(nil)
+		c.mergeFinished.Set()
 		return
 	}
-	runtime := l.server.environment.Runtime
+	runtime := c.server.environment.Runtime
 	runtime.Go(func() {
-		defer l.mergeFinished.Set()
-		for delay := minRetryDelay; l.IsCurrent() && l.mergeChanges() != nil; delay = min(2*delay, unreachableTimeout) {
+		defer c.mergeFinished.Set()
+		for delay := minRetryDelay; c.IsCurrent() && c.mergeChanges() != nil; delay = min(2*delay, unreachableTimeout) {
 			runtime.Sleep(sched.Jitter(runtime, delay))
 		}
 	})
@@ -141,109 +141,109 @@ func (l *leader) startMerge(promises votes[*statusReply]) {
 
 // mergeChanges finds the keys for which a quorum may hold another record of an earlier ballot than
 // the local replica does. It also feeds the changes that their coordinator may not have fed.
-func (l *leader) mergeChanges() error {
-	self := l.ballot.Device
-	f := newRound(l, statusMethod, nil, makeStatusRequest)
+func (c *coordinator) mergeChanges() error {
+	self := c.ballot.Device
+	f := newRound(c, statusMethod, nil, makeStatusRequest)
 	f.isDone = func(statuses votes[*statusReply]) bool {
-		return statuses.hasSucceeded(self) && l.placement.HasQuorum(statuses.hasSucceeded)
+		return statuses.hasSucceeded(self) && c.placement.HasQuorum(statuses.hasSucceeded)
 	}
-	statuses, err := runRound(l, f)
+	statuses, err := runRound(c, f)
 	if err != nil {
 		return err
 	}
 	surveyed, err := makeSurvey(statuses)
 	if err == nil {
-		err = l.installPrimaries(surveyed, votes[*statusReply]{*statuses.find(self)})
+		err = c.installPrimaries(surveyed, votes[*statusReply]{*statuses.find(self)})
 	}
 	if err != nil {
 		return err
 	}
-	settledThrough, uncertain := l.replica.lastMerged.Load().exportMerge()
-	known := l.replica.learnProgress(statuses)
-	err = l.scanChanges(surveyed, settledThrough, version.Version{Ballot: l.ballot}, func(changes []heldChange) error {
-		if !l.IsCurrent() {
-			return l.makeEndedError()
+	settledThrough, uncertain := c.replica.lastMerged.Load().exportMerge()
+	known := c.replica.learnProgress(statuses)
+	err = c.scanChanges(surveyed, settledThrough, version.Version{Ballot: c.ballot}, func(changes []heldChange) error {
+		if !c.IsCurrent() {
+			return c.makeEndedError()
 		}
-		return l.mergePage(changes, known, uncertain)
+		return c.mergePage(changes, known, uncertain)
 	})
 	if err != nil {
 		return err
 	}
-	l.finishMerge(uncertain)
+	c.finishMerge(uncertain)
 	return nil
 }
 
 // mergePage adds to uncertain the keys of the changes that may not be chosen, or that the local replica
 // lacks and cannot copy.
-func (l *leader) mergePage(changes []heldChange, known progress, uncertain map[catalog.Key]version.Version) error {
+func (c *coordinator) mergePage(changes []heldChange, known progress, uncertain map[catalog.Key]version.Version) error {
 	var unfed []catalog.Key
 	var missing, unresolved []heldChange
-	for _, c := range changes {
-		if known.FedThrough.Less(c.Version) {
-			unfed = append(unfed, c.Key)
+	for _, changed := range changes {
+		if known.FedThrough.Less(changed.Version) {
+			unfed = append(unfed, changed.Key)
 		}
-		if !known.isChosen(c.Version) && !l.placement.HasQuorum(c.isHeldBy) {
-			unresolved = append(unresolved, c)
-		} else if !c.isHeldBy(l.ballot.Device) {
-			missing = append(missing, c)
+		if !known.isChosen(changed.Version) && !c.placement.HasQuorum(changed.isHeldBy) {
+			unresolved = append(unresolved, changed)
+		} else if !changed.isHeldBy(c.ballot.Device) {
+			missing = append(missing, changed)
 		}
 	}
 	for batch := range slices.Chunk(missing, recordBatchSize) {
-		remaining, err := l.fetchChosen(batch)
+		remaining, err := c.fetchChosen(batch)
 		if err != nil {
 			return err
 		}
 		unresolved = append(unresolved, remaining...)
 	}
-	for _, c := range unresolved {
-		uncertain[c.Key] = version.Max(uncertain[c.Key], c.Version)
+	for _, changed := range unresolved {
+		uncertain[changed.Key] = version.Max(uncertain[changed.Key], changed.Version)
 	}
 	if len(uncertain) >= maxUncertainCount {
 		pending := makeChanges(slices.Sorted(maps.Keys(uncertain)))
 		for index := range pending {
 			pending[index].Version = uncertain[pending[index].Key]
 		}
-		if err := forEachBatch(l, pending, func(batch []change) error { _, err := l.resolve(batch); return err }); err != nil {
+		if err := forEachBatch(c, pending, func(batch []change) error { _, err := c.resolve(batch); return err }); err != nil {
 			return err
 		}
 		clear(uncertain)
 	}
 	slices.Sort(unfed)
-	l.server.feed.PublishKeys(l.placement.Partition, slices.Compact(unfed))
+	c.server.feed.PublishKeys(c.placement.Partition, slices.Compact(unfed))
 	return nil
 }
 
 // fetchChosen copies the records of chosen changes from their holders to the local replica. It returns the
 // changes that need a re-proposal instead.
-func (l *leader) fetchChosen(changes []heldChange) (remaining []heldChange, err error) {
+func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange, err error) {
 	var entries []Entry
 	var absent []heldChange
 	bySource := map[ring.DeviceID][]heldChange{}
-	for _, c := range keepLatestChanges(changes) {
-		if local, _, err := l.replica.readLatest(c.Key); err != nil || local.GetVersion().Less(c.Version) {
-			absent, bySource[c.holders[0]] = append(absent, c), append(bySource[c.holders[0]], c)
+	for _, changed := range keepLatestChanges(changes) {
+		if local, _, err := c.replica.readLatest(changed.Key); err != nil || local.GetVersion().Less(changed.Version) {
+			absent, bySource[changed.holders[0]] = append(absent, changed), append(bySource[changed.holders[0]], changed)
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(bySource)) {
 		keys := listKeys(stripHolders(bySource[source]))
-		replies, err := CallDevices(l, fetchMethod, ring.List{source}, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
+		replies, err := callDevices(c, fetchMethod, ring.List{source}, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
 		if err != nil {
 			return nil, err
 		}
-		for index, c := range bySource[source] {
+		for index, changed := range bySource[source] {
 			// Any other record of the key may not be chosen.
-			if records := replies[0].reply.Records; index < len(records) && records[index].Record.GetVersion() == c.Version {
-				entries = append(entries, Entry{c.Key, records[index].Record})
+			if records := replies[0].reply.Records; index < len(records) && records[index].Record.GetVersion() == changed.Version {
+				entries = append(entries, Entry{changed.Key, records[index].Record})
 			} else {
-				remaining = append(remaining, c)
+				remaining = append(remaining, changed)
 			}
 		}
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
 	if len(entries) > 0 {
-		m := l.server.environment.Maps.Current()
+		m := c.server.environment.Maps.Current()
 		var d destination
-		if d, err = l.server.checkEntries(m.DevicePeer(l.ballot.Device), m.MakeRoute(l.placement, l.ballot.Device), entries); err == nil {
+		if d, err = c.server.checkEntries(m.DevicePeer(c.ballot.Device), m.MakeRoute(c.placement, c.ballot.Device), entries); err == nil {
 			err = d.device.runCopy(d.device.mergePermits, func() error { return d.storeCopies(entries, true) })
 		}
 	}
@@ -254,26 +254,26 @@ func (l *leader) fetchChosen(changes []heldChange) (remaining []heldChange, err 
 	return remaining, err
 }
 
-func (l *leader) finishMerge(uncertain map[catalog.Key]version.Version) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isMerged, l.uncertain = true, uncertain
-	l.replica.lastMerged.Store(l)
+func (c *coordinator) finishMerge(uncertain map[catalog.Key]version.Version) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isMerged, c.uncertain = true, uncertain
+	c.replica.lastMerged.Store(c)
 }
 
 // exportMerge returns what a later ballot of the same replica need not find out again: this process
 // has fed every chosen change through settledThrough, and each such local record is chosen unless its
-// key is uncertain. l is merged, or nil.
-func (l *leader) exportMerge() (settledThrough version.Version, uncertain map[catalog.Key]version.Version) {
+// key is uncertain. c is merged, or nil.
+func (c *coordinator) exportMerge() (settledThrough version.Version, uncertain map[catalog.Key]version.Version) {
 	uncertain = map[catalog.Key]version.Version{}
-	if l == nil {
+	if c == nil {
 		return version.Version{}, uncertain
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	maps.Copy(uncertain, l.uncertain)
-	settledThrough = l.observeVersion()
-	for _, r := range slices.Concat(l.rounds, l.failedRounds) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.Copy(uncertain, c.uncertain)
+	settledThrough = c.observeVersion()
+	for _, r := range slices.Concat(c.rounds, c.failedRounds) {
 		settledThrough.Sequence = min(settledThrough.Sequence, r.first-1)
 	}
 	return settledThrough, uncertain

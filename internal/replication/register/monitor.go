@@ -37,16 +37,16 @@ func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettle
 	if r.install != nil && now.After(r.install.expiresAt) {
 		r.install = nil
 	}
-	if l := r.leader.Load(); l != nil && (l.isEnded.Load() || l.ballot.Epoch < placement.Epoch) {
-		l.end()
-		r.leader.Store(nil)
+	if c := r.coordinator.Load(); c != nil && (c.isEnded.Load() || c.ballot.Epoch < placement.Epoch) {
+		c.end()
+		r.coordinator.Store(nil)
 	}
 	if held := r.state.Markers; slices.Contains(placement.Primaries(), r.device.ID) {
 		isUnsettled = r.needsCheckpoint || held.CompleteThrough.Less(r.highest) || hasMissedRebuild(m, r.partition, held.CompleteThrough)
 	} else {
 		isUnsettled = held.Floor.Less(r.highest) || !held.CompleteThrough.IsZero() && !held.CompleteThrough.Less(held.Floor)
 	}
-	if isUnsettled = isUnsettled && !placement.IsJoint() && !r.isRecovering.Load() && r.leader.Load() == nil; !isUnsettled {
+	if isUnsettled = isUnsettled && !placement.IsJoint() && !r.isRecovering.Load() && r.coordinator.Load() == nil; !isUnsettled {
 		r.reportAt = time.Time{}
 	}
 	return isUnsettled

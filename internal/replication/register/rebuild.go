@@ -53,59 +53,59 @@ func hasMissedRebuild(m *catalog.Map, partition ring.PartitionID, checkpoint ver
 
 // rebuildPartition declares the records of the most complete primary, and the later changes of all participants, to be
 // the whole partition. It returns the statuses that follow. A repetition under a higher ballot is harmless.
-func (l *leader) rebuildPartition(promises votes[*statusReply]) (votes[*statusReply], error) {
+func (c *coordinator) rebuildPartition(promises votes[*statusReply]) (votes[*statusReply], error) {
 	surveyed, floorErr := makeSurvey(promises)
-	if floorErr != nil && surveyed.floor.Ballot.Epoch == l.ballot.Epoch {
+	if floorErr != nil && surveyed.floor.Ballot.Epoch == c.ballot.Epoch {
 		// Clients may have seen the result of an earlier attempt, whose loss needs another order.
 		return nil, floorErr
 	}
-	slog.Warn("rebuilding a partition from a minority: later changes may be lost", "partition", l.placement.Partition.String(),
+	slog.Warn("rebuilding a partition from a minority: later changes may be lost", "partition", c.placement.Partition.String(),
 		"surviving_checkpoint", surveyed.checkpoint.String(), "latest_known_checkpoint", surveyed.floor.String())
-	for _, participant := range l.participants {
+	for _, participant := range c.participants {
 		participant.reply.IsIntact = true
 	}
-	source := l.selectRebuildSource(promises)
+	source := c.selectRebuildSource(promises)
 	if floorErr == nil {
 		// The checkpoint may have survived only on a former primary.
-		if err := l.installPrimaries(surveyed, votes[*statusReply]{source}); err != nil {
+		if err := c.installPrimaries(surveyed, votes[*statusReply]{source}); err != nil {
 			return nil, err
 		}
 	}
-	checkpoint := l.observeVersion()
+	checkpoint := c.observeVersion()
 	makeRequest := func(h header) *checkpointRequest { return &checkpointRequest{Header: h, Through: checkpoint} }
 	// The changes stay above the checkpoint, where the listing feed and the repair of blobs find them.
 	surveyed.checkpoint = version.Max(surveyed.checkpoint, surveyed.floor)
-	err := l.scanChanges(surveyed, surveyed.checkpoint, checkpoint, func(page []heldChange) error {
-		return forEachBatch(l, stripHolders(keepLatestChanges(page)), l.proposeSurvivors)
+	err := c.scanChanges(surveyed, surveyed.checkpoint, checkpoint, func(page []heldChange) error {
+		return forEachBatch(c, stripHolders(keepLatestChanges(page)), c.proposeSurvivors)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := CallDevices(l, commitMethod, ring.List{source.device}, makeRequest); err != nil {
+	if _, err := callDevices(c, commitMethod, ring.List{source.device}, makeRequest); err != nil {
 		return nil, err
 	}
-	if promises, err = CallDevices(l, statusMethod, nil, makeStatusRequest); err != nil {
+	if promises, err = callDevices(c, statusMethod, nil, makeStatusRequest); err != nil {
 		return nil, err
 	}
 	if surveyed, err = makeSurvey(promises); err != nil {
 		return nil, err
 	}
-	if err := l.installPrimaries(surveyed, promises); err != nil {
+	if err := c.installPrimaries(surveyed, promises); err != nil {
 		return nil, err
 	}
 	// Every later quorum contains a participant, whose floor makes it wait for a primary that has the checkpoint.
-	if _, err := CallDevices(l, floorMethod, nil, makeRequest); err != nil {
+	if _, err := callDevices(c, floorMethod, nil, makeRequest); err != nil {
 		return nil, err
 	}
-	return CallDevices(l, statusMethod, nil, makeStatusRequest)
+	return callDevices(c, statusMethod, nil, makeStatusRequest)
 }
 
 // selectRebuildSource returns the status of the primary with the highest checkpoint. The coordinator is a candidate.
-func (l *leader) selectRebuildSource(promises votes[*statusReply]) vote[*statusReply] {
-	source := *promises.find(l.ballot.Device)
+func (c *coordinator) selectRebuildSource(promises votes[*statusReply]) vote[*statusReply] {
+	source := *promises.find(c.ballot.Device)
 	for _, status := range promises {
 		isMoreComplete := source.reply.Markers.CompleteThrough.Less(status.reply.Markers.CompleteThrough)
-		if isMoreComplete && slices.Contains(l.placement.Primaries(), status.device) {
+		if isMoreComplete && slices.Contains(c.placement.Primaries(), status.device) {
 			source = status
 		}
 	}
@@ -114,9 +114,9 @@ func (l *leader) selectRebuildSource(promises votes[*statusReply]) vote[*statusR
 
 // proposeSurvivors proposes the highest record that any participant holds for each key of changes. An empty disk does
 // not show that a record was never chosen, so none is dropped, and its blob is left to repair.
-func (l *leader) proposeSurvivors(changes []change) error {
+func (c *coordinator) proposeSurvivors(changes []change) error {
 	keys := listKeys(changes)
-	replies, err := CallDevices(l, fetchMethod, nil, func(h header) *readRequest {
+	replies, err := callDevices(c, fetchMethod, nil, func(h header) *readRequest {
 		return &readRequest{Header: h, Keys: keys, WithHistory: true}
 	})
 	if err != nil {
@@ -135,13 +135,13 @@ func (l *leader) proposeSurvivors(changes []change) error {
 	}
 	var proposals []proposal
 	for index, held := range latest {
-		if held != nil && held.Version.Ballot.Less(l.ballot) {
+		if held != nil && held.Version.Ballot.Less(c.ballot) {
 			record := *held
 			record.Attached, record.Revision = nil, 0
 			proposals = append(proposals, proposal{Key: keys[index], Record: &record})
 		}
 	}
-	return l.proposeAll(proposals, true, false)
+	return c.proposeAll(proposals, true, false)
 }
 
 func (s *Server) handleRaiseFloor(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {

@@ -44,7 +44,7 @@ type History struct {
 	// DiscardedThrough is at or above the version of every applied write that Writes lacks, except
 	// those that their gateways have acknowledged.
 	DiscardedThrough version.Version
-	// BlobFences holds, for each class, the lowest birth of a blob that an update may introduce.
+	// BlobFences holds, for each class, the lowest upload start version of a blob that an update may introduce.
 	BlobFences [blob.ClassCount]version.Version
 	// AcknowledgedThrough is the highest version of a write that left Writes because it was acknowledged.
 	AcknowledgedThrough version.Version
@@ -80,11 +80,11 @@ func (r *Record) IsLive() bool { return r != nil && !r.State.IsTombstone }
 // MayHaveAcknowledgedBlob reports whether a blob of origin may belong to a write that has left the history
 // early. Raising the fence above such a blob fails no client, because a buffered upload is repeated.
 func (r *Record) MayHaveAcknowledgedBlob(origin blob.Origin) bool {
-	return r != nil && r.History != nil && origin.Class == blob.Buffered && origin.Birth.Less(r.History.AcknowledgedThrough)
+	return r != nil && r.History != nil && origin.Class == blob.Buffered && origin.UploadStartVersion.Less(r.History.AcknowledgedThrough)
 }
 
 // ExcludesBlob reports whether no update after the chosen record r can introduce the blob: its
-// write has been applied, or it was born below the fence. r must have its History.
+// write has been applied, or its upload started below the fence. r must have its History.
 func (r *Record) ExcludesBlob(id blob.ID, origin blob.Origin) bool {
-	return r.History.findWrite(id) != nil || origin.Birth.Less(r.History.BlobFences[origin.Class])
+	return r.History.findWrite(id) != nil || origin.UploadStartVersion.Less(r.History.BlobFences[origin.Class])
 }

@@ -98,10 +98,10 @@ func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, er
 	if err != nil {
 		return nil, err
 	}
-	if d.isLeadingRecovery.Swap(true) {
+	if d.isCoordinatingRecovery.Swap(true) {
 		return nil, rpc.Errorf(rpc.CodeConflict, "recovery of partition=%v is in progress", d.partition)
 	}
-	defer d.isLeadingRecovery.Store(false)
+	defer d.isCoordinatingRecovery.Store(false)
 	if err = s.recoverVoters(d); err != nil {
 		slog.Debug("recovery failed", "partition", d.partition.String(), "device", d.device.ID, "error", err)
 	}
@@ -133,7 +133,7 @@ func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ri
 // findOtherCoordinator returns 0 unless another device than that of d coordinates the partition.
 func findOtherCoordinator(d destination, statuses votes[*statusReply]) ring.DeviceID {
 	for _, status := range statuses {
-		if status.reply.IsCoordinating && status.device != d.device.ID && d.findLeader(d.placement) == nil {
+		if status.reply.IsCoordinating && status.device != d.device.ID && d.findCoordinator(d.placement) == nil {
 			return status.device
 		}
 	}
@@ -144,9 +144,9 @@ func findOtherCoordinator(d destination, statuses votes[*statusReply]) ring.Devi
 func (s *Server) recoverVoters(d destination) error {
 	statuses := s.collectStatuses(d)
 	// This primary may lack many changes, which it would have to copy if it took over.
-	if coordinator := findOtherCoordinator(d, statuses); coordinator != 0 {
-		if err := s.callRecovery(d.m, d.placement, coordinator); mayBeRecovering(err) {
-			return rpc.Errorf(rpc.CodeConflict, "device=%d recovers partition=%v: %v", coordinator, d.partition, err)
+	if other := findOtherCoordinator(d, statuses); other != 0 {
+		if err := s.callRecovery(d.m, d.placement, other); mayBeRecovering(err) {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d recovers partition=%v: %v", other, d.partition, err)
 		}
 		// The coordinator may not reach every recovering voter.
 		statuses = s.collectStatuses(d)
@@ -168,28 +168,28 @@ func (s *Server) recoverVoters(d destination) error {
 		return nil
 	}
 	hasLoss := slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !target.reply.IsIntact })
-	previous := d.findLeader(d.placement)
+	previous := d.findCoordinator(d.placement)
 	wasMerged := previous != nil && previous == d.lastMerged.Load()
-	l, promises, err := s.prepareRecovery(d, statuses, announced)
+	c, promises, err := s.prepareRecovery(d, statuses, announced)
 	if err != nil {
 		return err
 	}
 	if previous == nil {
 		// A new merge uses a quorum without the targets, so it may find more uncertain keys than a later one.
-		defer l.retire()
-	} else if wasMerged && l.participants == nil {
+		defer c.retire()
+	} else if wasMerged && c.participants == nil {
 		// An inherited merge takes two rounds, and saves synchronize a quorum read of each record that it copies.
-		l.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
+		c.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
 	}
-	if err := l.synchronize(promises, targets, statuses); err != nil {
+	if err := c.synchronize(promises, targets, statuses); err != nil {
 		return err
 	}
 	// synchronize has applied read rule 1.
 	surveyed, _ := makeSurvey(promises)
-	_, err = CallDevices(l, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
+	_, err = callDevices(c, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
 		return &prepareRequest{
-			Header: h, Incarnations: l.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
+			Header: h, Incarnations: c.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
 		}
 	})
 	if hasLoss && surveyed.hasChanges {
@@ -200,7 +200,7 @@ func (s *Server) recoverVoters(d destination) error {
 }
 
 // prepareRecovery wins a ballot from a quorum of active voters or, if there is none, from all voters.
-func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], announced []deviceIncarnation) (l *leader, promises votes[*statusReply], err error) {
+func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], announced []deviceIncarnation) (c *coordinator, promises votes[*statusReply], err error) {
 	hasActiveQuorum := hasCompleteActiveQuorum(d.placement, statuses)
 	if hasActiveQuorum {
 		err = d.checkActive(header{})
@@ -213,20 +213,20 @@ func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], an
 	err = rpc.Errorf(rpc.CodeConflict, "an election of partition=%v was in progress", d.partition)
 	d.runElection(func() {
 		if hasActiveQuorum {
-			l, promises, err = s.takeOver(d, announced)
+			c, promises, err = s.takeOver(d, announced)
 		} else {
-			l, promises, err = s.prepareBallot(d, announced, statuses)
+			c, promises, err = s.prepareBallot(d, announced, statuses)
 		}
 	})
 	switch {
 	case err != nil || hasActiveQuorum:
 	case d.m.FindRebuildOrder(d.placement) != nil:
-		promises, err = l.rebuildPartition(promises)
+		promises, err = c.rebuildPartition(promises)
 	default:
 		// Unlike a status, a promise follows every loss that the start of any participant has revealed.
 		err = checkParticipants(d, promises)
 	}
-	return l, promises, err
+	return c, promises, err
 }
 
 // hasCompleteActiveQuorum also applies read rule 1. After a rebuild that omitted primaries, only a recovering voter may

@@ -124,12 +124,12 @@ func TestCoordinatorFindsProposalOfBucketThatItLacks(t *testing.T) {
 		route, err = c.daemon.Records.FindCoordinator(hotPartition, catalog.Route{}, c.World.Now().Add(time.Minute))
 		return err
 	}))
-	leader, err := c.Node(2).Server.FindLeader(rpc.NodePeer(2), route)
+	coordinator, err := c.Node(2).Server.FindLocalCoordinator(rpc.NodePeer(2), route)
 	c.requireNoError(err)
 	if c.Node(2).Source.Current().FindBucket(bucket.ID) != nil {
 		t.Fatal("the coordinator already has the bucket")
 	}
-	if c.runTask(&c.Node(2).Client, func() error { return leader.Confirm(c.World.Now().Add(time.Minute)) }) == nil {
+	if c.runTask(&c.Node(2).Client, func() error { return coordinator.Confirm(c.World.Now().Add(time.Minute)) }) == nil {
 		t.Error("the coordinator resolved a key of a bucket that it lacks")
 	}
 	c.requireValue(key, 2)
@@ -171,11 +171,11 @@ func TestInstallDropsMoreVoidRecordsThanOneBatchHolds(t *testing.T) {
 // storeState writes keys through the coordinator on node 1, and takes a checkpoint.
 func (c *scriptedCluster) storeState(keys []catalog.Key, state register.State) {
 	c.t.Helper()
-	leader, err := c.Node(1).Server.FindLeader(rpc.NodePeer(1), c.Map().MakeRoute(catalogtest.GetPlacement(c.Map(), hotPartition), 1))
+	coordinator, err := c.Node(1).Server.FindLocalCoordinator(rpc.NodePeer(1), c.Map().MakeRoute(catalogtest.GetPlacement(c.Map(), hotPartition), 1))
 	c.requireNoError(err)
 	for batch := range slices.Chunk(keys, register.MaxBatchSize) {
 		c.requireNoError(c.runTask(&c.Node(1).Client, func() error {
-			return leader.Modify(batch, false, time.Time{}, func(int, *register.Record) *register.State { return &state })
+			return coordinator.Modify(batch, false, time.Time{}, func(int, *register.Record) *register.State { return &state })
 		}))
 	}
 	c.requireNoError(c.takeCheckpoint())

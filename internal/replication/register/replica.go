@@ -24,14 +24,14 @@ type replica struct {
 	// hasLostData means that the replica is not intact until it has been activated. It never changes.
 	hasLostData  bool
 	isRecovering atomic.Bool
-	// isLeadingRecovery is set while this replica, as a primary, recovers the voters of its partition.
-	isLeadingRecovery atomic.Bool
+	// isCoordinatingRecovery is set while this replica, as a primary, recovers the voters of its partition.
+	isCoordinatingRecovery atomic.Bool
 	// visible is replaced whenever a marker changes, so a reader that finds the same pointer before
 	// and after reading records has one snapshot.
-	visible atomic.Pointer[visibleState]
-	leader  atomic.Pointer[leader]
+	visible     atomic.Pointer[visibleState]
+	coordinator atomic.Pointer[coordinator]
 	// lastMerged is the ballot of this replica that has merged last.
-	lastMerged atomic.Pointer[leader]
+	lastMerged atomic.Pointer[coordinator]
 	// succession is set by the first ballot of this replica in a placement epoch.
 	succession atomic.Pointer[succession]
 	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
@@ -196,8 +196,8 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	if batch.state != nil {
 		r.state = *batch.state
 		r.progress.dropThrough(r.state.Markers.Floor)
-		if l := r.leader.Load(); l != nil && l.ballot.Less(r.state.Promise) {
-			l.end()
+		if c := r.coordinator.Load(); c != nil && c.ballot.Less(r.state.Promise) {
+			c.end()
 		}
 	}
 	if r.pending == nil && len(batch.entries) > 0 {
@@ -374,13 +374,13 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isRecovering, l := r.isRecovering.Load(), r.leader.Load()
+	isRecovering, c := r.isRecovering.Load(), r.coordinator.Load()
 	return &statusReply{
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
 		IsIntact: r.isIntactLocked(m),
-		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: l != nil && l.IsCurrent(),
+		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
 	}, nil
 }
 

@@ -86,8 +86,8 @@ func (r *replica) readProbeBlob(key catalog.Key, record *Record, known *blob.ID)
 }
 
 func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers) {
-	if l := r.leader.Load(); l != nil && snapshot.CompleteThrough.Less(held.Record.GetVersion()) {
-		held.IsChosen = l.isKnownChosen(key, held.Record.Version)
+	if c := r.coordinator.Load(); c != nil && snapshot.CompleteThrough.Less(held.Record.GetVersion()) {
+		held.IsChosen = c.isKnownChosen(key, held.Record.Version)
 	}
 }
 

@@ -39,12 +39,12 @@ func makeChanges(keys []catalog.Key) []change {
 
 // loadChosen returns the latest chosen record of each key, whose locks the caller holds. It first
 // re-proposes a record that is not known to be chosen or is below the version of its change.
-func (l *leader) loadChosen(changes []change) ([]view, error) {
+func (c *coordinator) loadChosen(changes []change) ([]view, error) {
 	views := make([]view, len(changes))
 	var remoteIndexes []int
-	for index, c := range changes {
-		isMerged, uncertain := l.findUncertain(c.Key)
-		record, latest, err := l.replica.readLatest(c.Key)
+	for index, changed := range changes {
+		isMerged, uncertain := c.findUncertain(changed.Key)
+		record, latest, err := c.replica.readLatest(changed.Key)
 		if err != nil {
 			return nil, err
 		}
@@ -54,15 +54,15 @@ func (l *leader) loadChosen(changes []change) ([]view, error) {
 		views[index] = view{record, uncertain.IsZero(), latest}
 	}
 	// The local replica of an ended ballot may hold proposals that are not chosen.
-	if l.isEnded.Load() {
-		return nil, l.makeEndedError()
+	if c.isEnded.Load() {
+		return nil, c.makeEndedError()
 	}
 	for indexes := range slices.Chunk(remoteIndexes, recordBatchSize) {
-		if err := l.loadRemoteViews(changes, indexes, views); err != nil {
+		if err := c.loadRemoteViews(changes, indexes, views); err != nil {
 			return nil, err
 		}
 	}
-	if err := l.checkNotSuperseded(views); err != nil {
+	if err := c.checkNotSuperseded(views); err != nil {
 		return nil, err
 	}
 	var staleIndexes []int
@@ -72,7 +72,7 @@ func (l *leader) loadChosen(changes []change) ([]view, error) {
 		}
 	}
 	for indexes := range slices.Chunk(staleIndexes, recordBatchSize) {
-		if err := l.repropose(changes, indexes, views); err != nil {
+		if err := c.repropose(changes, indexes, views); err != nil {
 			return nil, err
 		}
 	}
@@ -80,35 +80,35 @@ func (l *leader) loadChosen(changes []change) ([]view, error) {
 }
 
 // checkNotSuperseded ends the ballot if one of views has a record of a higher one.
-func (l *leader) checkNotSuperseded(views []view) error {
-	if slices.ContainsFunc(views, func(v view) bool { return l.ballot.Less(v.record.GetVersion().Ballot) }) {
-		l.end()
-		return l.makeEndedError()
+func (c *coordinator) checkNotSuperseded(views []view) error {
+	if slices.ContainsFunc(views, func(v view) bool { return c.ballot.Less(v.record.GetVersion().Ballot) }) {
+		c.end()
+		return c.makeEndedError()
 	}
 	return nil
 }
 
 // loadRemoteViews replaces the local views at indexes with those of a quorum. If the two differ, it
 // raises the version of the change, so that a re-proposal brings the local replica up to date.
-func (l *leader) loadRemoteViews(changes []change, indexes []int, views []view) error {
+func (c *coordinator) loadRemoteViews(changes []change, indexes []int, views []view) error {
 	keys := make([]catalog.Key, len(indexes))
 	for position, index := range indexes {
 		keys[position] = changes[index].Key
 	}
-	remoteViews, err := l.readQuorum(keys, nil, func(*readReply) bool { return true })
+	remoteViews, err := c.readQuorum(keys, nil, func(*readReply) bool { return true })
 	if err != nil {
 		return err
 	}
-	known := l.replica.learnProgress(nil)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	known := c.replica.learnProgress(nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for position, index := range indexes {
 		local, remote := views[index], remoteViews[position]
 		remote.isChosen = remote.isChosen || known.isChosen(remote.record.GetVersion())
 		if local.record.GetVersion() != remote.record.GetVersion() {
 			changes[index].Version = version.Highest
 		} else if remote.isChosen && local.markers.CompleteThrough == remote.markers.CompleteThrough {
-			delete(l.uncertain, keys[position])
+			delete(c.uncertain, keys[position])
 		}
 		views[index] = remote
 	}
@@ -117,27 +117,27 @@ func (l *leader) loadRemoteViews(changes []change, indexes []int, views []view) 
 
 // readQuorum evaluates the replies of a quorum that has promised the ballot and satisfies isCounted.
 // The quorum consists of targets, unless that is nil.
-func (l *leader) readQuorum(keys []catalog.Key, targets ring.List, isCounted func(*readReply) bool) ([]view, error) {
-	f := newRound(l, fetchMethod, targets, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
+func (c *coordinator) readQuorum(keys []catalog.Key, targets ring.List, isCounted func(*readReply) bool) ([]view, error) {
+	f := newRound(c, fetchMethod, targets, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
 	f.isDone = func(replies votes[*readReply]) bool {
 		isMissing := func(device ring.DeviceID) bool { return !replies.hasSucceeded(device) }
-		return !slices.ContainsFunc(f.targets, isMissing) && l.placement.HasQuorum(func(device ring.DeviceID) bool {
-			participant := l.participants.find(device)
+		return !slices.ContainsFunc(f.targets, isMissing) && c.placement.HasQuorum(func(device ring.DeviceID) bool {
+			participant := c.participants.find(device)
 			return replies.hasSucceeded(device) && isCounted(replies.find(device).reply) && (participant == nil || participant.reply.IsIntact)
 		})
 	}
-	replies, err := runRound(l, f)
+	replies, err := runRound(c, f)
 	if err != nil {
 		return nil, err
 	}
-	return evaluateKeys(l.placement, slices.DeleteFunc(replies, func(v vote[*readReply]) bool { return !isCounted(v.reply) }), len(keys))
+	return evaluateKeys(c.placement, slices.DeleteFunc(replies, func(v vote[*readReply]) bool { return !isCounted(v.reply) }), len(keys))
 }
 
 // repropose proposes the contents of the views at indexes again, and replaces their records.
-func (l *leader) repropose(changes []change, indexes []int, views []view) error {
+func (c *coordinator) repropose(changes []change, indexes []int, views []view) error {
 	proposals, errs := make([]proposal, len(indexes)), make([]error, len(indexes))
-	sched.ForEach(l.server.environment.Runtime, len(indexes), blobFetchConcurrency, func(position int) {
-		proposals[position], errs[position] = l.makeReproposal(changes[indexes[position]].Key, views[indexes[position]])
+	sched.ForEach(c.server.environment.Runtime, len(indexes), blobFetchConcurrency, func(position int) {
+		proposals[position], errs[position] = c.makeReproposal(changes[indexes[position]].Key, views[indexes[position]])
 	})
 	for position, index := range indexes {
 		if errs[position] != nil {
@@ -145,36 +145,36 @@ func (l *leader) repropose(changes []change, indexes []int, views []view) error 
 		}
 		views[index].record, views[index].isChosen = proposals[position].Record, true
 	}
-	l.server.counters.reproposals.Add(uint64(len(proposals)))
-	return l.proposeAll(proposals, true, l.participants == nil)
+	c.server.counters.reproposals.Add(uint64(len(proposals)))
+	return c.proposeAll(proposals, true, c.participants == nil)
 }
 
 // makeReproposal attaches the inline blobs of a record that may not be chosen. If one is
 // unreadable, a quorum without that record proves that it was not chosen, and supplies an older one.
-func (l *leader) makeReproposal(key catalog.Key, v view) (proposal, error) {
-	for v = l.dropUnauthorized(key, v); ; {
+func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) {
+	for v = c.dropUnauthorized(key, v); ; {
 		record := v.getContents()
 		record.Revision = 0
 		// The blobs of a finished bucket are removed whatever its records say.
-		if bucket := l.server.environment.Maps.Current().FindBucket(key.Bucket()); v.isChosen || bucket != nil && bucket.IsFinished() {
+		if bucket := c.server.environment.Maps.Current().FindBucket(key.Bucket()); v.isChosen || bucket != nil && bucket.IsFinished() {
 			record.Attached = nil
 		}
 		if v.record == nil {
-			record.WrittenAt = l.server.environment.GetStampTime()
+			record.WrittenAt = c.server.environment.GetStampTime()
 		}
-		blobs, err := l.fetchInlineBlobs(key, record.Attached)
+		blobs, err := c.fetchInlineBlobs(key, record.Attached)
 		if err == nil {
 			return proposal{key, &record, blobs}, nil
 		}
-		if v, err = l.readBelow(key, record.Version); err != nil {
+		if v, err = c.readBelow(key, record.Version); err != nil {
 			return proposal{}, err
 		}
 	}
 }
 
 // readBelow reads key from a quorum that holds only versions below bound.
-func (l *leader) readBelow(key catalog.Key, bound version.Version) (view, error) {
-	views, err := l.readQuorum([]catalog.Key{key}, nil, func(reply *readReply) bool {
+func (c *coordinator) readBelow(key catalog.Key, bound version.Version) (view, error) {
+	views, err := c.readQuorum([]catalog.Key{key}, nil, func(reply *readReply) bool {
 		return len(reply.Records) == 1 && reply.Records[0].Record.GetVersion().Less(bound)
 	})
 	if err != nil {
@@ -185,29 +185,29 @@ func (l *leader) readBelow(key catalog.Key, bound version.Version) (view, error)
 
 // dropUnauthorized returns the view before a proposal that predates a restricting change of its
 // bucket or tenant, if a quorum proves that it was not chosen. Otherwise it must be completed.
-func (l *leader) dropUnauthorized(key catalog.Key, v view) view {
+func (c *coordinator) dropUnauthorized(key catalog.Key, v view) view {
 	if v.isChosen || v.record.Revision == 0 {
 		return v
 	}
-	m := l.server.environment.Maps.Current()
+	m := c.server.environment.Maps.Current()
 	// A Map from before the proposal holds no later change, and may lack the bucket.
 	if m.Revision <= v.record.Revision {
 		return v
 	}
 	access := catalog.Access{Tenant: m.FindBucket(key.Bucket()).Tenant, Revision: v.record.Revision}
-	if checkAccess(m, m.MakeRoute(l.placement, l.ballot.Device), key, access) != nil && areAllReachable(l.server.environment, m, l.placement.Voters()) {
-		if earlier, err := l.readBelow(key, v.record.Version); err == nil {
+	if checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access) != nil && areAllReachable(c.server.environment, m, c.placement.Voters()) {
+		if earlier, err := c.readBelow(key, v.record.Version); err == nil {
 			return earlier
 		}
 	}
 	return v
 }
 
-func (l *leader) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []*blob.Copy, err error) {
+func (c *coordinator) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []*blob.Copy, err error) {
 	for _, id := range ids {
-		inline, err := l.replica.device.Blobs.ReadSmallCopy(l.placement.Partition, key.Owner(), id)
+		inline, err := c.replica.device.Blobs.ReadSmallCopy(c.placement.Partition, key.Owner(), id)
 		if err != nil || inline == nil || inline.Header.TrashedAt != 0 {
-			inline, err = l.server.blobs.FetchInline(key.Owner(), id, l.server.environment.Runtime.Now().Add(unreachableTimeout))
+			inline, err = c.server.blobs.FetchInline(key.Owner(), id, c.server.environment.Runtime.Now().Add(unreachableTimeout))
 		}
 		if err != nil {
 			return nil, err
@@ -219,15 +219,15 @@ func (l *leader) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []*blob
 
 // findChosen returns a chosen local record at or above the version of c, or nil. It waits for that
 // record's round, but not for queued updates.
-func (l *leader) findChosen(c change) *Record {
-	record, _, err := l.replica.readLatest(c.Key)
-	if err != nil || record == nil || record.Version.Less(c.Version) {
+func (c *coordinator) findChosen(changed change) *Record {
+	record, _, err := c.replica.readLatest(changed.Key)
+	if err != nil || record == nil || record.Version.Less(changed.Version) {
 		return nil
 	}
-	if r := l.findRound(record.Version); r != nil {
-		r.finished.Wait(l.server.environment.Runtime, time.Time{})
+	if r := c.findRound(record.Version); r != nil {
+		r.finished.Wait(c.server.environment.Runtime, time.Time{})
 	}
-	if !l.isKnownChosen(c.Key, record.Version) {
+	if !c.isKnownChosen(changed.Key, record.Version) {
 		return nil
 	}
 	return record
@@ -235,22 +235,22 @@ func (l *leader) findChosen(c change) *Record {
 
 // resolve returns, for each distinct key, a chosen record at or above the version of its change and
 // at or above every record that was chosen under this or a lower ballot before the call.
-func (l *leader) resolve(changes []change) ([]view, error) {
+func (c *coordinator) resolve(changes []change) ([]view, error) {
 	views := make([]view, len(changes))
 	var indexes []int
 	var remaining []change
-	for index, c := range changes {
-		if record := l.findChosen(c); record != nil {
+	for index, changed := range changes {
+		if record := c.findChosen(changed); record != nil {
 			views[index] = view{record: record, isChosen: true}
 		} else {
-			indexes, remaining = append(indexes, index), append(remaining, c)
+			indexes, remaining = append(indexes, index), append(remaining, changed)
 		}
 	}
 	if len(remaining) == 0 {
 		return views, nil
 	}
-	return views, l.withKeysLocked(listKeys(remaining), l.server.environment.Runtime.Now().Add(callTimeout), func() error {
-		loaded, err := l.loadChosen(remaining)
+	return views, c.withKeysLocked(listKeys(remaining), c.server.environment.Runtime.Now().Add(callTimeout), func() error {
+		loaded, err := c.loadChosen(remaining)
 		for position, v := range loaded {
 			views[indexes[position]] = v
 		}
@@ -259,10 +259,10 @@ func (l *leader) resolve(changes []change) ([]view, error) {
 }
 
 // forEachBatch calls process concurrently for batches of changes, until one fails.
-func forEachBatch[Change any](l *leader, changes []Change, process func([]Change) error) error {
+func forEachBatch[Change any](c *coordinator, changes []Change, process func([]Change) error) error {
 	var failure atomic.Pointer[error]
 	batches := slices.Collect(slices.Chunk(changes, recordBatchSize))
-	sched.ForEach(l.server.environment.Runtime, len(batches), batchConcurrency, func(index int) {
+	sched.ForEach(c.server.environment.Runtime, len(batches), batchConcurrency, func(index int) {
 		if failure.Load() == nil {
 			if err := process(batches[index]); err != nil {
 				failure.Store(&err)
@@ -276,28 +276,28 @@ func forEachBatch[Change any](l *leader, changes []Change, process func([]Change
 }
 
 // resolveUncertain returns once the local replica holds or has queued the latest record of every key.
-func (l *leader) resolveUncertain(deadline time.Time) error {
-	runtime := l.server.environment.Runtime
-	l.mergeFinished.Wait(runtime, deadline)
-	l.mutex.Lock()
-	isMerged, keys := l.isMerged, slices.Collect(maps.Keys(l.uncertain))
-	l.mutex.Unlock()
-	if l.isClosed.Load() {
-		return l.makeEndedError()
+func (c *coordinator) resolveUncertain(deadline time.Time) error {
+	runtime := c.server.environment.Runtime
+	c.mergeFinished.Wait(runtime, deadline)
+	c.mutex.Lock()
+	isMerged, keys := c.isMerged, slices.Collect(maps.Keys(c.uncertain))
+	c.mutex.Unlock()
+	if c.isClosed.Load() {
+		return c.makeEndedError()
 	}
 	makeTimeoutError := func() error {
-		return rpc.Errorf(rpc.CodeOverloaded, "the coordinator of partition=%v is still catching up", l.placement.Partition)
+		return rpc.Errorf(rpc.CodeOverloaded, "the coordinator of partition=%v is still catching up", c.placement.Partition)
 	}
 	if !isMerged {
 		return makeTimeoutError()
 	}
 	slices.Sort(keys)
-	return forEachBatch(l, makeChanges(keys), func(batch []change) error {
+	return forEachBatch(c, makeChanges(keys), func(batch []change) error {
 		if runtime.Now().After(deadline) {
 			return makeTimeoutError()
 		}
-		return l.withKeysLocked(listKeys(batch), deadline, func() error {
-			_, err := l.loadChosen(batch)
+		return c.withKeysLocked(listKeys(batch), deadline, func() error {
+			_, err := c.loadChosen(batch)
 			return err
 		})
 	})
@@ -307,28 +307,28 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 	if err := checkBatchSize(len(request.Changes)); err != nil {
 		return nil, err
 	}
-	l, err := s.findLeader(caller, request.Route)
+	c, err := s.findCoordinator(caller, request.Route)
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range request.Changes {
-		if err := s.environment.Maps.Current().CheckKey(request.Route, c.Key, request.Access); err != nil {
+	for _, changed := range request.Changes {
+		if err := s.environment.Maps.Current().CheckKey(request.Route, changed.Key, request.Access); err != nil {
 			return nil, err
 		}
-		if c.Version.Ballot.Epoch > l.ballot.Epoch {
-			return nil, rpc.Errorf(rpc.CodeStaleMap, "version=%v is newer than placement_epoch=%d", c.Version, l.ballot.Epoch)
+		if changed.Version.Ballot.Epoch > c.ballot.Epoch {
+			return nil, rpc.Errorf(rpc.CodeStaleMap, "version=%v is newer than placement_epoch=%d", changed.Version, c.ballot.Epoch)
 		}
-		if l.observeVersion().Less(c.Version) {
-			if err := l.confirmBallot(); err != nil {
+		if c.observeVersion().Less(changed.Version) {
+			if err := c.confirmBallot(); err != nil {
 				return nil, err
 			}
 			// A minority has promised a higher ballot, which the next one must exceed.
-			l.replica.recordBallot(c.Version.Ballot)
-			l.retire()
-			return nil, l.makeEndedError()
+			c.replica.recordBallot(changed.Version.Ballot)
+			c.retire()
+			return nil, c.makeEndedError()
 		}
 	}
-	views, err := l.resolve(request.Changes)
+	views, err := c.resolve(request.Changes)
 	if err != nil {
 		return nil, err
 	}
@@ -343,7 +343,7 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 		}
 	}
 	if request.WithBlob {
-		reply.Copy = l.replica.readProbeBlob(request.Changes[0].Key, reply.Records[0], nil)
+		reply.Copy = c.replica.readProbeBlob(request.Changes[0].Key, reply.Records[0], nil)
 	}
 	return reply, nil
 }

@@ -83,8 +83,8 @@ func (s *Server) Start() {
 // Resign finishes the proposals in progress and stops coordinating permanently. The node still votes.
 func (s *Server) Resign() {
 	s.isResigned.Store(true)
-	replicas := s.listReplicas(func(r *replica) bool { return r.leader.Load() != nil })
-	sched.ForEach(s.environment.Runtime, len(replicas), backgroundConcurrency, func(index int) { replicas[index].leader.Load().retire() })
+	replicas := s.listReplicas(func(r *replica) bool { return r.coordinator.Load() != nil })
+	sched.ForEach(s.environment.Runtime, len(replicas), backgroundConcurrency, func(index int) { replicas[index].coordinator.Load().retire() })
 }
 
 // Statistics returns the current counters.
@@ -161,30 +161,30 @@ func (s *Server) checkPrimaryRoute(caller rpc.Peer, route catalog.Route) (destin
 	return d, err
 }
 
-// FindLeader implements Leaders.
-func (s *Server) FindLeader(caller rpc.Peer, route catalog.Route) (Leader, error) {
-	l, err := s.findLeader(caller, route)
+// FindLocalCoordinator implements LocalCoordinators.
+func (s *Server) FindLocalCoordinator(caller rpc.Peer, route catalog.Route) (Coordinator, error) {
+	c, err := s.findCoordinator(caller, route)
 	if err != nil {
 		return nil, err
 	}
-	return l, nil
+	return c, nil
 }
 
-func (s *Server) findLeader(caller rpc.Peer, route catalog.Route) (*leader, error) {
+func (s *Server) findCoordinator(caller rpc.Peer, route catalog.Route) (*coordinator, error) {
 	d, err := s.checkRoute(caller, route)
 	if err != nil {
 		return nil, err
 	}
-	if l := d.findLeader(d.placement); l != nil {
-		return l, nil
+	if c := d.findCoordinator(d.placement); c != nil {
+		return c, nil
 	}
 	return nil, rpc.Errorf(rpc.CodeNotLeader, "device=%d does not coordinate partition=%v", route.Device, route.Partition)
 }
 
-// findLeader returns nil unless the replica coordinates placement.
-func (r *replica) findLeader(placement ring.Placement) *leader {
-	if l := r.leader.Load(); l != nil && l.ballot.Epoch == placement.Epoch && !l.isClosed.Load() {
-		return l
+// findCoordinator returns nil unless the replica coordinates placement.
+func (r *replica) findCoordinator(placement ring.Placement) *coordinator {
+	if c := r.coordinator.Load(); c != nil && c.ballot.Epoch == placement.Epoch && !c.isClosed.Load() {
+		return c
 	}
 	return nil
 }

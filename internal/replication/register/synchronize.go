@@ -12,11 +12,11 @@ import (
 )
 
 // installPrimaries makes the primaries among candidates complete through surveyed.checkpoint.
-func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply]) error {
+func (c *coordinator) installPrimaries(surveyed survey, candidates votes[*statusReply]) error {
 	var repaired, targets ring.List
 	for _, status := range candidates {
 		switch {
-		case !slices.Contains(l.placement.Primaries(), status.device) || !status.reply.Markers.CompleteThrough.Less(surveyed.checkpoint):
+		case !slices.Contains(c.placement.Primaries(), status.device) || !status.reply.Markers.CompleteThrough.Less(surveyed.checkpoint):
 		case status.reply.RepairedThrough == surveyed.checkpoint:
 			repaired = append(repaired, status.device)
 		default:
@@ -24,21 +24,21 @@ func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply
 		}
 	}
 	if repaired != nil {
-		if _, err := CallDevices(l, adoptMethod, repaired, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.checkpoint} }); err != nil {
+		if _, err := callDevices(c, adoptMethod, repaired, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.checkpoint} }); err != nil {
 			return err
 		}
 	}
 	if targets == nil {
 		return nil
 	}
-	installID := l.server.environment.Runtime.Uint64()
+	installID := c.server.environment.Runtime.Uint64()
 	var reclaimedThrough version.Version
 	for lower := catalog.Key(""); ; {
-		entries, upper, err := l.readInstallPage(surveyed, lower, &reclaimedThrough)
+		entries, upper, err := c.readInstallPage(surveyed, lower, &reclaimedThrough)
 		if err != nil {
 			return err
 		}
-		_, err = CallDevices(l, stageMethod, targets, func(h header) *stageRequest {
+		_, err = callDevices(c, stageMethod, targets, func(h header) *stageRequest {
 			return &stageRequest{h, installID, surveyed.checkpoint, lower, upper, entries}
 		})
 		if err != nil {
@@ -48,8 +48,8 @@ func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply
 			break
 		}
 	}
-	l.server.counters.installs.Add(1)
-	_, err := CallDevices(l, switchMethod, targets, func(h header) *switchRequest { return &switchRequest{h, installID, reclaimedThrough} })
+	c.server.counters.installs.Add(1)
+	_, err := callDevices(c, switchMethod, targets, func(h header) *switchRequest { return &switchRequest{h, installID, reclaimedThrough} })
 	return err
 }
 
@@ -58,8 +58,8 @@ func (l *leader) installPrimaries(surveyed survey, candidates votes[*statusReply
 //
 // The pages need not come from one snapshot. While the checkpoint of the source stays the same, a
 // record at or below it can only be reclaimed, or replaced by one above it, which is resolved here.
-func (l *leader) readInstallPage(surveyed survey, lower catalog.Key, reclaimedThrough *version.Version) (entries []Entry, upper catalog.Key, err error) {
-	replies, err := CallDevices(l, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
+func (c *coordinator) readInstallPage(surveyed survey, lower catalog.Key, reclaimedThrough *version.Version) (entries []Entry, upper catalog.Key, err error) {
+	replies, err := callDevices(c, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
 		return &scanRequest{Header: h, Lower: lower, Limit: recordBatchSize, WithHistory: true}
 	})
 	if err != nil {
@@ -74,18 +74,18 @@ func (l *leader) readInstallPage(surveyed survey, lower catalog.Key, reclaimedTh
 			entries = append(entries, Entry{held.Key, held.Record})
 		}
 	}
-	views, err := l.resolve(changes)
+	views, err := c.resolve(changes)
 	if err != nil {
 		return nil, "", err
 	}
-	used := mergeMarkers(page.Markers, l.replica.visible.Load().markers)
+	used := mergeMarkers(page.Markers, c.replica.visible.Load().markers)
 	for index, v := range views {
 		if used = mergeMarkers(used, v.markers); v.record != nil {
 			entries = append(entries, Entry{changes[index].Key, v.record})
 		}
 	}
 	if page.Markers.CompleteThrough != surveyed.checkpoint || used.CompleteThrough != surveyed.checkpoint {
-		return nil, "", rpc.Errorf(rpc.CodeConflict, "checkpoint=%v of partition=%v is no longer the latest", surveyed.checkpoint, l.placement.Partition)
+		return nil, "", rpc.Errorf(rpc.CodeConflict, "checkpoint=%v of partition=%v is no longer the latest", surveyed.checkpoint, c.placement.Partition)
 	}
 	*reclaimedThrough = version.Max(*reclaimedThrough, used.ReclaimedThrough)
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
@@ -97,29 +97,29 @@ func (l *leader) readInstallPage(surveyed survey, lower catalog.Key, reclaimedTh
 
 // copyChanges scans the changes through the given version, and gives targets a chosen record at or
 // above each one for which isNeeded holds.
-func (l *leader) copyChanges(surveyed survey, through version.Version, targets ring.List, isNeeded func(heldChange) bool) error {
-	return l.scanChanges(surveyed, surveyed.checkpoint, through, func(page []heldChange) error {
-		needed := keepLatestChanges(slices.DeleteFunc(page, func(c heldChange) bool { return !isNeeded(c) }))
-		return forEachBatch(l, needed, func(batch []heldChange) error { return l.copyBatch(batch, targets) })
+func (c *coordinator) copyChanges(surveyed survey, through version.Version, targets ring.List, isNeeded func(heldChange) bool) error {
+	return c.scanChanges(surveyed, surveyed.checkpoint, through, func(page []heldChange) error {
+		needed := keepLatestChanges(slices.DeleteFunc(page, func(changed heldChange) bool { return !isNeeded(changed) }))
+		return forEachBatch(c, needed, func(batch []heldChange) error { return c.copyBatch(batch, targets) })
 	})
 }
 
 // copyBatch resolves changes, and sends each target the chosen records that it is not known to hold.
-func (l *leader) copyBatch(changes []heldChange, targets ring.List) error {
-	views, err := l.resolve(stripHolders(changes))
+func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
+	views, err := c.resolve(stripHolders(changes))
 	if err != nil {
 		return err
 	}
 	entries := make(map[ring.DeviceID][]Entry, len(targets))
-	for index, c := range changes {
+	for index, changed := range changes {
 		for _, target := range targets {
-			if record := views[index].record; record.GetVersion() != c.Version || !c.isHeldBy(target) {
-				entries[target] = append(entries[target], Entry{c.Key, record})
+			if record := views[index].record; record.GetVersion() != changed.Version || !changed.isHeldBy(target) {
+				entries[target] = append(entries[target], Entry{changed.Key, record})
 			}
 		}
 	}
 	if len(entries) > 0 {
-		_, err = CallDevices(l, copyMethod, slices.Sorted(maps.Keys(entries)), func(h header) *copyRequest { return &copyRequest{h, entries[h.Route.Device]} })
+		_, err = callDevices(c, copyMethod, slices.Sorted(maps.Keys(entries)), func(h header) *copyRequest { return &copyRequest{h, entries[h.Route.Device]} })
 	}
 	return err
 }
@@ -129,58 +129,58 @@ func (l *leader) copyBatch(changes []heldChange, targets ring.List) error {
 //
 // A recovery passes the status of every voter that answers, and a move passes none. So a recovery skips the
 // changes that all targets still hold, and those that any quorum has accepted in their absence.
-func (l *leader) synchronize(promises, targets, voters votes[*statusReply]) error {
+func (c *coordinator) synchronize(promises, targets, voters votes[*statusReply]) error {
 	surveyed, err := makeSurvey(promises)
-	voters, _ = countPromises(l.placement, l.incarnations, voters)
+	voters, _ = countPromises(c.placement, c.incarnations, voters)
 	surveyed.addMembers(voters)
-	isNeeded := func(c heldChange) bool {
-		if voters != nil && !slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !c.isHeldBy(target.device) }) {
+	isNeeded := func(changed heldChange) bool {
+		if voters != nil && !slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !changed.isHeldBy(target.device) }) {
 			return false
 		}
 		isCounted := func(device ring.DeviceID) bool {
-			return c.isHeldBy(device) && (promises.hasSucceeded(device) || !targets.hasSucceeded(device))
+			return changed.isHeldBy(device) && (promises.hasSucceeded(device) || !targets.hasSucceeded(device))
 		}
-		return slices.ContainsFunc(c.holders, promises.hasSucceeded) && !l.placement.HasQuorum(isCounted)
+		return slices.ContainsFunc(changed.holders, promises.hasSucceeded) && !c.placement.HasQuorum(isCounted)
 	}
 	if err == nil {
-		err = l.installPrimaries(surveyed, targets)
+		err = c.installPrimaries(surveyed, targets)
 	}
 	if err == nil {
-		err = l.copyChanges(surveyed, version.Version{Ballot: l.ballot}, targets.listDevices(), isNeeded)
+		err = c.copyChanges(surveyed, version.Version{Ballot: c.ballot}, targets.listDevices(), isNeeded)
 	}
 	if err != nil {
 		return err
 	}
 	// A proposal in progress may have hidden an earlier record of its key from the scan.
-	return l.waitForRounds()
+	return c.waitForRounds()
 }
 
 // runMaintenance runs body unless a checkpoint or a move is in progress.
-func (l *leader) runMaintenance(body func() error) (*rpc.Empty, error) {
-	if l.replica.isMaintaining.Swap(true) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "maintenance of partition=%v is in progress", l.placement.Partition)
+func (c *coordinator) runMaintenance(body func() error) (*rpc.Empty, error) {
+	if c.replica.isMaintaining.Swap(true) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "maintenance of partition=%v is in progress", c.placement.Partition)
 	}
-	defer l.replica.isMaintaining.Store(false)
+	defer c.replica.isMaintaining.Store(false)
 	return &rpc.Empty{}, body()
 }
 
 func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error) {
-	l, err := s.findLeader(caller, request.Route)
+	c, err := s.findCoordinator(caller, request.Route)
 	if err != nil {
 		return nil, err
 	}
-	if !l.placement.IsJoint() {
-		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v is not moving", l.placement.Partition)
+	if !c.placement.IsJoint() {
+		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v is not moving", c.placement.Partition)
 	}
-	return l.runMaintenance(func() error {
-		targets, err := CallDevices(l, statusMethod, l.placement.Next[:l.placement.Partition.Policy().QuorumSize()], makeStatusRequest)
+	return c.runMaintenance(func() error {
+		targets, err := callDevices(c, statusMethod, c.placement.Next[:c.placement.Partition.Policy().QuorumSize()], makeStatusRequest)
 		if err != nil {
 			return err
 		}
-		promises, err := CallDevices(l, statusMethod, nil, makeStatusRequest)
+		promises, err := callDevices(c, statusMethod, nil, makeStatusRequest)
 		if err != nil {
 			return err
 		}
-		return l.synchronize(promises, targets, nil)
+		return c.synchronize(promises, targets, nil)
 	})
 }

@@ -32,22 +32,22 @@ type queuedUpdate struct {
 }
 
 func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond func(*updateReply, error)) {
-	l, err := s.findLeader(caller, request.Route)
+	c, err := s.findCoordinator(caller, request.Route)
 	if err == nil {
-		err = l.checkUpdate(caller, request)
+		err = c.checkUpdate(caller, request)
 	}
 	if err == nil {
 		s.recordAccess(request.Access)
 		s.acknowledgments.addWrites(request.Acknowledged)
-		err = l.enqueueUpdate(&queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond})
+		err = c.enqueueUpdate(&queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond})
 	}
 	if err != nil {
 		respond(nil, err)
 	}
 }
 
-func (l *leader) checkUpdate(caller rpc.Peer, request *updateRequest) error {
-	m := l.server.environment.Maps.Current()
+func (c *coordinator) checkUpdate(caller rpc.Peer, request *updateRequest) error {
+	m := c.server.environment.Maps.Current()
 	if err := checkRevision(m, request.BucketRevision); err != nil {
 		return err
 	}
@@ -59,24 +59,24 @@ func (l *leader) checkUpdate(caller rpc.Peer, request *updateRequest) error {
 	case caller.Role != rpc.RoleNode && !isClient:
 		return rpc.Errorf(rpc.CodeForbidden, "role=%v may write only for a client", caller.Role)
 	case origin != nil && origin.Class >= blob.ClassCount,
-		inline != nil && (origin == nil || inline.Header.ID != request.ID || l.placement.Partition.Policy() != ring.Hot):
+		inline != nil && (origin == nil || inline.Header.ID != request.ID || c.placement.Partition.Policy() != ring.Hot):
 		return rpc.Errorf(rpc.CodeInvalid, "blob of write_id=%x does not match its write", request.ID)
-	case request.Observed.Ballot != l.ballot || l.observeVersion().Less(request.Observed):
-		return rpc.Errorf(rpc.CodeNotLeader, "attempt names version=%v, but partition=%v has ballot=%v", request.Observed, l.placement.Partition, l.ballot)
-	case isClient && request.RetryBound.IsZero() && l.server.feed.IsBacklogged():
+	case request.Observed.Ballot != c.ballot || c.observeVersion().Less(request.Observed):
+		return rpc.Errorf(rpc.CodeNotLeader, "attempt names version=%v, but partition=%v has ballot=%v", request.Observed, c.placement.Partition, c.ballot)
+	case isClient && request.RetryBound.IsZero() && c.server.feed.IsBacklogged():
 		return rpc.Errorf(rpc.CodeOverloaded, "the listing index is too far behind")
 	}
 	return nil
 }
 
-func (l *leader) enqueueUpdate(update *queuedUpdate) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	state := l.keys[update.Key]
+func (c *coordinator) enqueueUpdate(update *queuedUpdate) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := c.keys[update.Key]
 	if state == nil || !state.isServing {
-		state = l.retainKeyLocked(update.Key)
+		state = c.retainKeyLocked(update.Key)
 		state.isServing = true
-		l.server.environment.Runtime.Go(func() { l.serveUpdates(update.Key, state) })
+		c.server.environment.Runtime.Go(func() { c.serveUpdates(update.Key, state) })
 	}
 	if len(state.updates) == maxQueuedUpdates {
 		return rpc.Errorf(rpc.CodeOverloaded, "key=%v has %d queued writes", update.Key, maxQueuedUpdates)
@@ -86,24 +86,24 @@ func (l *leader) enqueueUpdate(update *queuedUpdate) error {
 }
 
 // serveUpdates runs until the queue of key is empty.
-func (l *leader) serveUpdates(key catalog.Key, state *keyState) {
+func (c *coordinator) serveUpdates(key catalog.Key, state *keyState) {
 	for isServing := true; isServing; {
 		state.lock.Acquire(1, time.Time{})
-		l.mutex.Lock()
+		c.mutex.Lock()
 		count := min(len(state.updates), maxSharedUpdates)
 		updates := state.updates[:count:count]
 		state.updates = state.updates[count:]
-		l.mutex.Unlock()
+		c.mutex.Unlock()
 
-		l.applyUpdates(key, updates)
+		c.applyUpdates(key, updates)
 		state.lock.Release(1)
 
-		l.mutex.Lock()
+		c.mutex.Lock()
 		if isServing = len(state.updates) > 0; !isServing {
 			state.isServing = false
-			l.releaseKeyLocked(key, state)
+			c.releaseKeyLocked(key, state)
 		}
-		l.mutex.Unlock()
+		c.mutex.Unlock()
 	}
 }
 
@@ -124,91 +124,91 @@ type draft struct {
 }
 
 // applyUpdates evaluates updates in order, with at most one proposal, and answers them.
-func (l *leader) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
-	s := l.server
+func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
+	s := c.server
 	// The lease is checked after the updates have arrived, and before the Map that evaluates them is read.
 	holdsLease := s.environment.Maps.HoldsCatalogLease()
-	views, err := l.loadChosen([]change{{Key: key}})
+	views, err := c.loadChosen([]change{{Key: key}})
 	if err != nil {
-		l.answerUpdates(updates, toRefusal(err))
+		c.answerUpdates(updates, toRefusal(err))
 		return
 	}
-	d := &draft{record: views[0].getContents(), version: version.Version{Ballot: l.ballot, Sequence: s.sequence.Add(1)}}
+	d := &draft{record: views[0].getContents(), version: version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}}
 	d.record.Attached, d.record.Revision, d.record.History = nil, 0, d.record.History.clone()
 	s.acknowledgments.trimHistory(d.record.History)
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
-		err := l.evaluateUpdate(d, update)
+		err := c.evaluateUpdate(d, update)
 		if err != nil {
 			update.respond(nil, err)
 		}
 		return err != nil
 	})
 	if !holdsLease {
-		err = l.confirmAccesses(key, d.accesses)
+		err = c.confirmAccesses(key, d.accesses)
 	}
 	switch {
 	case len(evaluated) == 0:
 	case err != nil:
-		l.answerUpdates(evaluated, toRefusal(err))
+		c.answerUpdates(evaluated, toRefusal(err))
 	case !d.isRequired:
-		l.answerWithoutChange(Entry{key, views[0].record}, evaluated)
+		c.answerWithoutChange(Entry{key, views[0].record}, evaluated)
 	default:
 		for _, inline := range d.blobs {
 			d.record.Attached = append(d.record.Attached, inline.Header.ID)
 		}
 		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth)
 		since := s.environment.Runtime.Now()
-		err := l.propose(acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}, func() {
+		err := c.propose(acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}, func() {
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
-				s.OnRetirement(l.placement.Partition, key, d.retired, d.retiresUnlisted)
+				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
 			}
-			s.feed.PublishRecord(l.placement.Partition, Entry{key, &d.record}, since, func() { l.answerUpdates(evaluated, nil) })
+			s.feed.PublishRecord(c.placement.Partition, Entry{key, &d.record}, since, func() { c.answerUpdates(evaluated, nil) })
 		})
 		if err != nil {
-			l.answerUpdates(evaluated, err)
+			c.answerUpdates(evaluated, err)
 		}
 	}
 }
 
 // answerWithoutChange answers updates that leave current as it is. The Feed may not have delivered a recent
 // record yet, and a listing must reflect a repeated DELETE even while the first is unanswered.
-func (l *leader) answerWithoutChange(current Entry, updates []*queuedUpdate) {
-	environment := l.server.environment
+func (c *coordinator) answerWithoutChange(current Entry, updates []*queuedUpdate) {
+	environment := c.server.environment
 	since := environment.Runtime.Now()
-	err := toRefusal(l.confirmBallot())
+	err := toRefusal(c.confirmBallot())
 	if err != nil || current.Record == nil || current.Record.WrittenAt < environment.Maps.ReferenceTime().Add(-maxFeedDelay).UnixMilli() {
-		l.answerUpdates(updates, err)
+		c.answerUpdates(updates, err)
 		return
 	}
-	l.server.feed.PublishRecord(l.placement.Partition, current, since, func() { l.answerUpdates(updates, nil) })
+	c.server.feed.PublishRecord(c.placement.Partition, current, since, func() { c.answerUpdates(updates, nil) })
 }
 
 // confirmAccesses fails if a restricting change that returned before the call voids one of accesses. The
 // check of an Accept is too late for that, because a proposal on a minority may have to be completed.
-func (l *leader) confirmAccesses(key catalog.Key, accesses []catalog.Access) error {
+func (c *coordinator) confirmAccesses(key catalog.Key, accesses []catalog.Access) error {
 	for _, access := range accesses {
-		f := newRound(l, fetchMethod, nil, func(h header) *readRequest { return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access} })
+		f := newRound(c, fetchMethod, nil, func(h header) *readRequest { return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access} })
 		f.check = func(m *catalog.Map) error {
-			return checkAccess(m, m.MakeRoute(l.placement, l.ballot.Device), key, access)
+			return checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access)
 		}
-		if _, err := runRound(l, f); err != nil {
+		if _, err := runRound(c, f); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *leader) answerUpdates(updates []*queuedUpdate, err error) {
+func (c *coordinator) answerUpdates(updates []*queuedUpdate, err error) {
 	for _, update := range updates {
-		update.reply.Sequence = l.server.sequence.Load()
+		update.reply.Sequence = c.server.sequence.Load()
 		update.respond(&update.reply, err)
 	}
 }
 
 // evaluateUpdate applies update to d and sets its reply. After an error, d is unchanged.
-func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
-	maps := l.server.environment.Maps
+func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
+	maps := c.server.environment.Maps
 	clusterTime := maps.ClusterTime()
 	m, now, history, isRetry := maps.Current(), maps.ReferenceTime(), d.record.History, !update.RetryBound.IsZero()
 	if err := checkAccess(m, update.Route, update.Key, update.Access); err != nil {
@@ -221,10 +221,10 @@ func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
 		update.reply.Status = statusForgotten
 	case now.UnixMilli() > update.Deadline:
 		return rpc.Errorf(rpc.CodeOverloaded, "write to key=%v has passed its deadline", update.Key)
-	case update.Origin != nil && update.Origin.Birth.Less(history.BlobFences[update.Origin.Class]):
+	case update.Origin != nil && update.Origin.UploadStartVersion.Less(history.BlobFences[update.Origin.Class]):
 		update.reply.Status = statusBlobFenced
-	case !blob.CheckWriteRule(l.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
-		return max(m.FindDevice(device).GetSurveyIncarnation(), findIncarnation(l.incarnations, device))
+	case !blob.CheckWriteRule(c.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
+		return max(m.FindDevice(device).GetSurveyIncarnation(), findIncarnation(c.incarnations, device))
 	}):
 		update.reply.Status = statusMissingCopies
 	default:
@@ -232,7 +232,7 @@ func (l *leader) evaluateUpdate(d *draft, update *queuedUpdate) error {
 			Key: update.Key, Command: update.Command, Current: d.record.State, WrittenAt: d.record.WrittenAt, Version: d.version,
 			Map: m, ClusterTime: clusterTime, ReferenceTime: now, Caller: update.caller,
 		}
-		if err := d.applyCommand(l.server.machine, input, update); err != nil {
+		if err := d.applyCommand(c.server.machine, input, update); err != nil {
 			return err
 		}
 	}
@@ -278,9 +278,9 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	return nil
 }
 
-// handleRaiseFence makes the record of a key exclude every blob of the given class and birth.
+// handleRaiseFence makes the record of a key exclude every blob of the given class and upload start version.
 func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*rpc.Empty, error) {
-	l, err := s.findLeader(caller, request.Route)
+	c, err := s.findCoordinator(caller, request.Route)
 	if err == nil {
 		err = s.environment.Maps.Current().CheckKey(request.Route, request.Key, catalog.Access{})
 	}
@@ -290,19 +290,19 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*rpc.
 	if request.Origin.Class >= blob.ClassCount {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "unknown blob class=%d", request.Origin.Class)
 	}
-	return &rpc.Empty{}, l.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := l.loadChosen([]change{{Key: request.Key}})
+	return &rpc.Empty{}, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
+		views, err := c.loadChosen([]change{{Key: request.Key}})
 		if err != nil {
 			return err
 		}
-		p, err := l.makeReproposal(request.Key, views[0])
+		p, err := c.makeReproposal(request.Key, views[0])
 		if err != nil {
 			return err
 		}
 		p.Record.History = p.Record.History.clone()
-		// The bound keeps a birth from the future from fencing later writes.
-		bound := version.Version{Ballot: l.ballot, Sequence: s.sequence.Add(1)}
-		p.Record.History.raiseFence(request.Origin.Class, version.Min(request.Origin.Birth.Next(), bound))
-		return l.proposeAll([]proposal{p}, true, true)
+		// The bound keeps an upload start version from the future from fencing later writes.
+		bound := version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}
+		p.Record.History.raiseFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))
+		return c.proposeAll([]proposal{p}, true, true)
 	})
 }

@@ -13,14 +13,14 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// leader is the volatile state of one ballot.
+// coordinator is the volatile state of one ballot.
 //
 // Invariants, until isEnded:
 //   - The local replica has queued every proposal before any other device sees it.
 //   - Every proposal that is not in rounds is chosen, because an unknown outcome ends the ballot.
 //   - Once merged, the latest local record of a key that is neither uncertain nor in a round is the
 //     latest chosen record of that key.
-type leader struct {
+type coordinator struct {
 	server    *Server
 	replica   *replica
 	placement ring.Placement
@@ -73,55 +73,55 @@ type round struct {
 }
 
 // end may be called under replica.mutex.
-func (l *leader) end() {
-	l.isClosed.Store(true)
-	l.isEnded.Store(true)
+func (c *coordinator) end() {
+	c.isClosed.Store(true)
+	c.isEnded.Store(true)
 }
 
 // retire ends the ballot, if there is one, without giving any write an unknown outcome.
-func (l *leader) retire() {
-	if l != nil {
-		l.isClosed.Store(true)
+func (c *coordinator) retire() {
+	if c != nil {
+		c.isClosed.Store(true)
 		// The ballot ends whatever the outcome of its last rounds is.
-		_ = l.waitForRounds()
-		l.end()
+		_ = c.waitForRounds()
+		c.end()
 	}
 }
 
-func (l *leader) makeEndedError() error {
-	return rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of partition=%v has ended", l.ballot, l.placement.Partition)
+func (c *coordinator) makeEndedError() error {
+	return rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of partition=%v has ended", c.ballot, c.placement.Partition)
 }
 
-// IsCurrent implements Leader.
-func (l *leader) IsCurrent() bool {
-	return !l.isClosed.Load() && checkPlacement(l.server.environment.Maps.Current(), l.placement) == nil
+// IsCurrent implements Coordinator.
+func (c *coordinator) IsCurrent() bool {
+	return !c.isClosed.Load() && checkPlacement(c.server.environment.Maps.Current(), c.placement) == nil
 }
 
 // observeVersion returns a version below all that the ballot has yet to assign.
-func (l *leader) observeVersion() version.Version {
-	return version.Version{Ballot: l.ballot, Sequence: l.server.sequence.Load()}
+func (c *coordinator) observeVersion() version.Version {
+	return version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Load()}
 }
 
 // waitForRounds succeeds if every proposal that began before the call is chosen.
-func (l *leader) waitForRounds() error {
-	l.mutex.Lock()
-	rounds := slices.Clone(l.rounds)
-	l.mutex.Unlock()
+func (c *coordinator) waitForRounds() error {
+	c.mutex.Lock()
+	rounds := slices.Clone(c.rounds)
+	c.mutex.Unlock()
 	for _, r := range rounds {
-		r.finished.Wait(l.server.environment.Runtime, time.Time{})
+		r.finished.Wait(c.server.environment.Runtime, time.Time{})
 	}
-	if l.isEnded.Load() {
-		return l.makeEndedError()
+	if c.isEnded.Load() {
+		return c.makeEndedError()
 	}
 	return nil
 }
 
 // findRound returns the round in progress that proposes v, or nil.
-func (l *leader) findRound(v version.Version) *round {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, r := range l.rounds {
-		if v.Ballot == l.ballot && r.first <= v.Sequence && v.Sequence <= r.last {
+func (c *coordinator) findRound(v version.Version) *round {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, r := range c.rounds {
+		if v.Ballot == c.ballot && r.first <= v.Sequence && v.Sequence <= r.last {
 			return r
 		}
 	}
@@ -129,61 +129,61 @@ func (l *leader) findRound(v version.Version) *round {
 }
 
 // findUncertain returns the zero version unless key is uncertain.
-func (l *leader) findUncertain(key catalog.Key) (isMerged bool, highest version.Version) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.isMerged, l.uncertain[key]
+func (c *coordinator) findUncertain(key catalog.Key) (isMerged bool, highest version.Version) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isMerged, c.uncertain[key]
 }
 
 // isKnownChosen judges a version of key that the local replica has held.
-func (l *leader) isKnownChosen(key catalog.Key, held version.Version) bool {
-	if held.Ballot == l.ballot {
-		return l.findRound(held) == nil && !l.isEnded.Load()
+func (c *coordinator) isKnownChosen(key catalog.Key, held version.Version) bool {
+	if held.Ballot == c.ballot {
+		return c.findRound(held) == nil && !c.isEnded.Load()
 	}
-	if isMerged, uncertain := l.findUncertain(key); l.ballot.Less(held.Ballot) || !isMerged || !uncertain.IsZero() {
+	if isMerged, uncertain := c.findUncertain(key); c.ballot.Less(held.Ballot) || !isMerged || !uncertain.IsZero() {
 		return false
 	}
 	// The key may have been uncertain when held was read.
-	latest, _, err := l.replica.readLatest(key)
-	return err == nil && latest.GetVersion() == held && !l.isEnded.Load()
+	latest, _, err := c.replica.readLatest(key)
+	return err == nil && latest.GetVersion() == held && !c.isEnded.Load()
 }
 
-func (l *leader) retainKeyLocked(key catalog.Key) *keyState {
-	state := l.keys[key]
+func (c *coordinator) retainKeyLocked(key catalog.Key) *keyState {
+	state := c.keys[key]
 	if state == nil {
-		state = &keyState{lock: sched.NewSemaphore(l.server.environment.Runtime, 1)}
-		l.keys[key] = state
+		state = &keyState{lock: sched.NewSemaphore(c.server.environment.Runtime, 1)}
+		c.keys[key] = state
 	}
 	state.referenceCount++
 	return state
 }
 
-func (l *leader) releaseKeyLocked(key catalog.Key, state *keyState) {
+func (c *coordinator) releaseKeyLocked(key catalog.Key, state *keyState) {
 	if state.referenceCount--; state.referenceCount == 0 {
-		delete(l.keys, key)
+		delete(c.keys, key)
 	}
 }
 
 // withKeysLocked runs body while it holds the lock of each of the distinct keys.
-func (l *leader) withKeysLocked(keys []catalog.Key, deadline time.Time, body func() error) error {
+func (c *coordinator) withKeysLocked(keys []catalog.Key, deadline time.Time, body func() error) error {
 	keys = slices.Sorted(slices.Values(keys))
 	if keyCount := len(keys); len(slices.Compact(keys)) != keyCount {
-		return rpc.Errorf(rpc.CodeInvalid, "a batch for partition=%v names a key twice", l.placement.Partition)
+		return rpc.Errorf(rpc.CodeInvalid, "a batch for partition=%v names a key twice", c.placement.Partition)
 	}
 	states, lockedCount := make([]*keyState, len(keys)), 0
-	l.mutex.Lock()
+	c.mutex.Lock()
 	for index, key := range keys {
-		states[index] = l.retainKeyLocked(key)
+		states[index] = c.retainKeyLocked(key)
 	}
-	l.mutex.Unlock()
+	c.mutex.Unlock()
 	defer func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		for index, state := range states {
 			if index < lockedCount {
 				state.lock.Release(1)
 			}
-			l.releaseKeyLocked(keys[index], state)
+			c.releaseKeyLocked(keys[index], state)
 		}
 	}()
 	for ; lockedCount < len(keys); lockedCount++ {
@@ -194,56 +194,56 @@ func (l *leader) withKeysLocked(keys []catalog.Key, deadline time.Time, body fun
 	return body()
 }
 
-func (l *leader) makeHeader(m *catalog.Map, device ring.DeviceID) header {
-	h := header{Route: m.MakeRoute(l.placement, device), Ballot: l.ballot}
-	h.Route.Incarnation = max(h.Route.Incarnation, findIncarnation(l.incarnations, device))
-	if participant := l.participants.find(device); participant != nil {
+func (c *coordinator) makeHeader(m *catalog.Map, device ring.DeviceID) header {
+	h := header{Route: m.MakeRoute(c.placement, device), Ballot: c.ballot}
+	h.Route.Incarnation = max(h.Route.Incarnation, findIncarnation(c.incarnations, device))
+	if participant := c.participants.find(device); participant != nil {
 		h.Incarnation = participant.reply.Incarnation
 	}
 	return h
 }
 
-// newBallotFanOut returns a fan-out under the ballot of l: to all targets or, if there are none, to a quorum.
+// newBallotFanOut returns a fan-out under the ballot of c: to all targets or, if there are none, to a quorum.
 // The caller sets its send function.
-func newBallotFanOut[Reply any](l *leader, targets ring.List) *fanOut[Reply] {
-	environment := l.server.environment
-	f := &fanOut[Reply]{environment: environment, placement: l.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets, blocksRecovery: true}
+func newBallotFanOut[Reply any](c *coordinator, targets ring.List) *fanOut[Reply] {
+	environment := c.server.environment
+	f := &fanOut[Reply]{environment: environment, placement: c.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets, blocksRecovery: true}
 	if targets == nil {
-		f.targets = l.participants.listDevices()
+		f.targets = c.participants.listDevices()
 	}
 	if f.targets == nil {
-		f.first, f.hedge = l.replica.device.ID, &l.server.readHedge
+		f.first, f.hedge = c.replica.device.ID, &c.server.readHedge
 	}
 	return f
 }
 
 // newRound is newBallotFanOut for the requests of one method.
-func newRound[Request, Reply rpc.Message](l *leader, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) *fanOut[Reply] {
-	f, environment := newBallotFanOut[Reply](l, targets), l.server.environment
+func newRound[Request, Reply rpc.Message](c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) *fanOut[Reply] {
+	f, environment := newBallotFanOut[Reply](c, targets), c.server.environment
 	f.send = func(m *catalog.Map, device ring.DeviceID, done func(Reply, error)) {
-		method.Send(environment.Transport, m.DevicePeer(device), makeRequest(l.makeHeader(m, device)), f.deadline, done)
+		method.Send(environment.Transport, m.DevicePeer(device), makeRequest(c.makeHeader(m, device)), f.deadline, done)
 	}
 	return f
 }
 
 // runRound ends the ballot if f shows that it has been superseded.
-func runRound[Reply any](l *leader, f *fanOut[Reply]) (votes[Reply], error) {
+func runRound[Reply any](c *coordinator, f *fanOut[Reply]) (votes[Reply], error) {
 	replies, err := f.run()
 	if rpc.GetCode(err) == rpc.CodeNotLeader {
-		l.end()
+		c.end()
 	}
 	return replies, err
 }
 
-// CallDevices runs newRound.
-func CallDevices[Request, Reply rpc.Message](l *leader, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) (votes[Reply], error) {
-	return runRound(l, newRound(l, method, targets, makeRequest))
+// callDevices runs newRound.
+func callDevices[Request, Reply rpc.Message](c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) (votes[Reply], error) {
+	return runRound(c, newRound(c, method, targets, makeRequest))
 }
 
 func makeStatusRequest(h header) *header { return &h }
 
 // confirmBallot succeeds if no higher ballot had chosen a record when it was called.
-func (l *leader) confirmBallot() error {
-	_, err := CallDevices(l, statusMethod, nil, makeStatusRequest)
+func (c *coordinator) confirmBallot() error {
+	_, err := callDevices(c, statusMethod, nil, makeStatusRequest)
 	return err
 }
