@@ -3,6 +3,7 @@ package ring
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -71,7 +72,7 @@ func startMoves(t rapid.TB, r *Ring, moves []Move) *Ring {
 }
 
 // checkConstraints requires full lists on distinct nodes. If the zones allow it, no zone may hold more
-// copies or voters of a partition than it can lose.
+// copies or voters of a partition than it can lose. It also applies checkZoneSpread to the copies and the whole list.
 func checkConstraints(t rapid.TB, r *Ring, members []Member) {
 	devices, isNodeCounted, zoneSizes := map[DeviceID]Member{}, map[NodeID]bool{}, map[string]int{}
 	for _, member := range members {
@@ -104,6 +105,40 @@ func checkConstraints(t rapid.TB, r *Ring, members []Member) {
 				t.Fatalf("prefix=%v has zone_counts=%v with zone_sizes=%v", list[:position+1], zoneCounts, zoneSizes)
 			}
 		}
+	}
+	checkZoneSpread(t, r, devices, policy.CopyCount())
+	checkZoneSpread(t, r, devices, len(r.Placement(0).Target()))
+}
+
+// checkZoneSpread requires that the number of positions that a zone holds among the first prefixLength differs by at
+// most 1 between partitions. If all zones have equal nodes, it also differs by at most 1 between zones.
+func checkZoneSpread(t rapid.TB, r *Ring, devices map[DeviceID]Member, prefixLength int) {
+	nodeWeights := map[string]map[NodeID]int64{}
+	for _, member := range devices {
+		if nodeWeights[member.Zone] == nil {
+			nodeWeights[member.Zone] = map[NodeID]int64{}
+		}
+		nodeWeights[member.Zone][member.Node] += int64(member.Weight)
+	}
+	var allCounts []int
+	var zoneShapes [][]int64
+	for zone, weights := range nodeWeights {
+		counts := make([]int, r.PartitionCount())
+		for index := range counts {
+			for _, device := range r.Placement(index).Target()[:prefixLength] {
+				if devices[device].Zone == zone {
+					counts[index]++
+				}
+			}
+		}
+		minCount, maxCount := slices.Min(counts), slices.Max(counts)
+		if maxCount-minCount > 1 {
+			t.Fatalf("zone=%q holds from %d to %d of the first %d positions", zone, minCount, maxCount, prefixLength)
+		}
+		allCounts, zoneShapes = append(allCounts, minCount, maxCount), append(zoneShapes, slices.Sorted(maps.Values(weights)))
+	}
+	if len(slices.CompactFunc(zoneShapes, slices.Equal)) == 1 && slices.Max(allCounts)-slices.Min(allCounts) > 1 {
+		t.Fatalf("equal zones hold from %d to %d of the first %d positions", slices.Min(allCounts), slices.Max(allCounts), prefixLength)
 	}
 }
 
