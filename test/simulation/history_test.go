@@ -36,6 +36,8 @@ type history struct {
 	purgeTimes map[catalog.BucketID]int64
 	// finishTimes holds the logical time at which each bucket was deleted or purged.
 	finishTimes map[catalog.BucketID]int64
+	// undeletedKeys holds the keys for which a restore with undeletes was requested.
+	undeletedKeys map[catalog.Key]bool
 	// beforeCommit, if set, runs in the task of each write after the upload of its blob.
 	beforeCommit func()
 }
@@ -58,6 +60,7 @@ func newHistory(c *cluster) *history {
 	return &history{
 		cluster: c, operations: map[catalog.Key][]*operation{}, writes: map[blob.ID]*observedWrite{}, effects: map[attemptID]object.Effect{},
 		contents: map[string][]byte{}, purgeTimes: map[catalog.BucketID]int64{}, finishTimes: map[catalog.BucketID]int64{},
+		undeletedKeys: map[catalog.Key]bool{},
 	}
 }
 
@@ -168,7 +171,7 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 	}
 	o.chosenAt, o.clusterTime, o.added, o.trashed = h.advanceClock(), h.getClusterTime(), added, makeModelVersion(effect.Trashed)
 	if o.kind == kindInternal {
-		o.uploadID, o.isRestore = effect.ClosedUpload, effect.IsRestore
+		o.uploadID, o.isRestore, o.mayUndelete = effect.ClosedUpload, effect.IsRestore, h.undeletedKeys[o.key]
 		for index := range effect.Versions {
 			o.found = append(o.found, makeModelVersion(&effect.Versions[index]))
 		}

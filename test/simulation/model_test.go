@@ -72,7 +72,8 @@ type operation struct {
 	code        object.Code
 	// added is the version that a write created, and trashed the one that a node removed.
 	added, trashed modelVersion
-	isRestore      bool
+	// mayUndelete means that a restore of the key was requested with undeletes before this one took effect.
+	isRestore, mayUndelete bool
 	// found holds the versions that a read returned or a restore left, newest first.
 	found []modelVersion
 }
@@ -101,6 +102,8 @@ type writtenVersion struct {
 	modelVersion
 	// isTrashed means that a node has removed the version, and isExpiryMarker that a node has added it.
 	isTrashed, isExpiryMarker bool
+	// isDeleted means that a client has deleted or replaced the version while it was in the trash.
+	isDeleted bool
 }
 
 var keyModel = porcupine.Model{
@@ -132,8 +135,17 @@ func (s *keyState) removeVersion(id object.VersionID, clusterTime int64) bool {
 	return !removed.isHeld && removed.retainUntil <= clusterTime
 }
 
+// deleteVersion is removeVersion that also applies to the trash, if o comes from a client.
+func (s *keyState) deleteVersion(id object.VersionID, o *operation) bool {
+	s.written = slices.Clone(s.written)
+	for index, w := range s.written {
+		s.written[index].isDeleted = w.isDeleted || w.isTrashed && w.id == id && o.kind != kindInternal
+	}
+	return s.removeVersion(id, o.clusterTime)
+}
+
 func (s *keyState) addVersion(o *operation) bool {
-	isValid := s.removeVersion(o.added.id, o.clusterTime)
+	isValid := s.deleteVersion(o.added.id, o)
 	s.versions = slices.Insert(s.versions, 0, o.added)
 	s.written = slices.Insert(slices.Clone(s.written), 0, writtenVersion{modelVersion: o.added, isExpiryMarker: o.kind == kindInternal})
 	return isValid && !s.isFinished
@@ -187,7 +199,7 @@ func (s *keyState) applyOperation(o *operation) bool {
 		return slices.Equal(o.found, s.versions)
 	case kindDelete:
 		if o.added.id == "" {
-			return s.removeVersion(object.NullVersion, o.clusterTime) && len(s.versions) == 0
+			return s.deleteVersion(object.NullVersion, o) && len(s.versions) == 0
 		}
 		return s.addVersion(o)
 	case kindDeleteVersion:
@@ -195,12 +207,12 @@ func (s *keyState) applyOperation(o *operation) bool {
 			// The coordinator may know only an earlier cluster time.
 			return code == object.CodeAccessDenied && (selected.isHeld || selected.retainUntil != 0)
 		}
-		return s.removeVersion(o.versionID, o.clusterTime)
+		return s.deleteVersion(o.versionID, o)
 	case kindLegalHold:
 		return code == s.findReadError(o.versionID) && (code != "" || s.setLegalHold(o))
 	case kindInternal:
 		if o.isRestore {
-			return s.restoreVersions(o.found)
+			return s.restoreVersions(o.found, o.mayUndelete)
 		}
 		s.closeUpload(o.uploadID)
 		isValid := o.trashed.id == "" || s.findVersion(o.trashed.id) == o.trashed && s.trashVersion(o)
@@ -226,15 +238,18 @@ func (s *keyState) trashVersion(o *operation) bool {
 }
 
 // restoreVersions requires that next is in the order of writing, has at most one null version, adds only unchanged
-// versions that a node has removed, and lacks only delete markers that a node has added.
-func (s *keyState) restoreVersions(next []modelVersion) bool {
+// versions that a node has removed, and lacks only delete markers that a node has added. Unless mayUndelete, it adds
+// no version that a client has deleted since.
+func (s *keyState) restoreVersions(next []modelVersion, mayUndelete bool) bool {
 	written, remaining, nullCount := slices.Clone(s.written), next, 0
 	for index, w := range s.written {
 		live := s.findVersion(w.id)
 		exists := live.id != "" && s.findWrittenIndex(live) == index
+		mayReturn := w.isTrashed && (mayUndelete || !w.isDeleted)
 		switch {
-		case len(remaining) > 0 && (exists && remaining[0] == live || w.isTrashed && remaining[0] == w.modelVersion):
-			if written[index].isTrashed, remaining = false, remaining[1:]; w.id == object.NullVersion {
+		case len(remaining) > 0 && (exists && remaining[0] == live || mayReturn && remaining[0] == w.modelVersion):
+			written[index].isTrashed, written[index].isDeleted, remaining = false, false, remaining[1:]
+			if w.id == object.NullVersion {
 				nullCount++
 			}
 		case exists && !w.isExpiryMarker:

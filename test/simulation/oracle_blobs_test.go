@@ -198,6 +198,7 @@ func (o *diskOracle) updateReferences(owner *storedKey) {
 	}
 	if owner.chosen.IsLive() {
 		removed := testutil.MustSucceed(object.ListRemovedBlobs(owner.chosen.State, o.readPage))
+		o.Counts["object.page_with_removal"] += len(removed)
 		markReferenced(owner.findNamedBlobs(owner.chosen.State.Value), removed)
 	}
 	for _, part := range owner.parts {

@@ -17,7 +17,7 @@ const (
 )
 
 var requiredCounters = strings.Fields(`
-	policy.hot policy.cold
+	policy.hot policy.cold fault.stop_node object.page_with_removal
 	fault.crash_node fault.crash_daemon fault.crash_gateway fault.cut_power fault.pause_node fault.pause_daemon fault.pause_gateway
 	fault.pause_controller fault.pause_for_days fault.depose_controller fault.cut_links fault.split_network fault.empty_disk
 	fault.old_disk fault.full_disk fault.offline_disk fault.destroy_host fault.corrupt_copy fault.jump_clock

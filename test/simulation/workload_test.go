@@ -225,19 +225,22 @@ func (w *workload) listBucket(g *gateway, key catalog.Key) {
 	}
 }
 
-// restoreKey deletes the lifecycle rule for the duration of the restore, which the rule would otherwise prevent.
+// restoreKey mostly deletes the lifecycle rule for the duration of the restore, which the rule could prevent. With the
+// rule, the restore runs concurrently with expiries.
 func (w *workload) restoreKey(_ *gateway, key catalog.Key) {
 	client := removal.Client{Environment: w.admin.getEnvironment(), Node: sim.DrawElement(w.world, w.hosts...).id}
 	if w.getMap().FindBucket(key.Bucket()).Name != transientBucket {
 		key = catalog.MakeObjectKey(key.Bucket(), fmt.Sprint(expiringPrefix, w.world.Random.IntN(2)))
 	}
 	w.admin.Go(func() {
-		if rules := w.getMap().FindBucket(key.Bucket()).Configurations[object.LifecycleDocument]; rules != nil {
+		keepsRules, undeletes := w.world.DrawBool(0.3), w.world.DrawBool(0.4)
+		w.history.undeletedKeys[key] = w.history.undeletedKeys[key] || undeletes
+		if rules := w.getMap().FindBucket(key.Bucket()).Configurations[object.LifecycleDocument]; rules != nil && !keepsRules {
 			w.configureLifecycle(key.Bucket(), nil)
 			defer w.configureLifecycle(key.Bucket(), rules)
 		}
 		// The history sees the writes of the node, whatever the reply is.
-		_, _ = client.Restore(key, w.world.DrawBool(0.7))
+		_, _ = client.Restore(key, undeletes)
 	})
 }
 
