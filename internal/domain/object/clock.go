@@ -27,9 +27,10 @@ func (c clock) getTimeSince(start time.Time) time.Time {
 	return c.clusterTime.Add(-c.m.TimeGaps.SumSince(start))
 }
 
-// getLockTime returns the time against which the retention of version is checked.
+// getLockTime returns the time against which the retention of version is checked. A client's retain-until date does
+// not move with a Timestamp from clocks that are ahead, so the gaps count from the cluster time of the commit.
 func (c clock) getLockTime(version *descriptor) time.Time {
-	return c.getTimeSince(convertTimestamp(version.Timestamp))
+	return c.getTimeSince(convertTimestamp(version.Timestamp).Add(-time.Duration(version.ClusterTimeLag) * time.Second))
 }
 
 func (c clock) checkLock(version *descriptor, bypassGovernance bool) error {

@@ -48,6 +48,19 @@ func TestClockErrorShortensNoLockOrAge(t *testing.T) {
 	}
 }
 
+func TestStepToClocksThatAreAheadShortensNoLock(t *testing.T) {
+	f := newMachineFixture(t, setLock(LockConfiguration{}))
+	put := makePut(1)
+	put.Version.Attributes.Lock.Retention = Retention{Mode: Compliance, RetainUntil: f.input.ClusterTime.Add(30 * day).UnixMilli()}
+	f.input.ReferenceTime = f.input.ReferenceTime.Add(40 * day)
+	deletion := command{Delete: &deleteCommand{Selector: selector{Timestamp: f.applyCommand(command{Put: put}, "").Timestamp}}}
+	f.stepClusterTime(f.input.ReferenceTime)
+	f.advanceTime(30*day - time.Second)
+	f.applyCommand(deletion, CodeAccessDenied)
+	f.advanceTime(time.Second)
+	f.applyCommand(deletion, "")
+}
+
 func TestTrashRetentionExcludesStepsAndStaleClusterTime(t *testing.T) {
 	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
 	selected := f.putVersion(1)

@@ -71,6 +71,8 @@ type descriptor struct {
 	TrashedBy RemovalKind
 	// WasAdded marks the trash entry of a delete marker that an expiry added. Restoring the entry removes the marker.
 	WasAdded bool
+	// ClusterTimeLag is the number of whole seconds by which cluster time was behind Timestamp at the commit.
+	ClusterTimeLag uint32
 }
 
 // pageRef names a page and bounds the timestamps in it.

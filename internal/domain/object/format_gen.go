@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendUint32(o, z.Nonce)
 	o = msgp.AppendBool(o, z.IsNull)
@@ -60,6 +60,7 @@ func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.WasAdded)
+	o = msgp.AppendUint32(o, z.ClusterTimeLag)
 	return
 }
 
@@ -211,6 +212,14 @@ func (z *descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterTimeLag, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTimeLag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -231,7 +240,7 @@ func (z *descriptor) Msgsize() (s int) {
 	} else {
 		s += z.Upload.Msgsize()
 	}
-	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize() + msgp.BoolSize
+	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize() + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

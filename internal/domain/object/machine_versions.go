@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"ringstore/internal/transport/rpc"
 )
@@ -130,6 +131,7 @@ func (u *update) addVersion(version descriptor) error {
 		return &Error{Code: codeNeedsSpill}
 	}
 	version.Timestamp, version.Nonce, version.NoncurrentSince = u.issueTimestamp(), u.command.Nonce, 0
+	version.ClusterTimeLag = uint32(convertTimestamp(version.Timestamp).Sub(u.input.ClusterTime) / time.Second)
 	if current := u.value.findCurrent(); current != nil {
 		current.NoncurrentSince = version.Timestamp
 	}
