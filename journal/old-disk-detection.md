@@ -49,7 +49,3 @@ Exiting is not enough: the process may be cut off from the controllers, and so m
 - That the simulation could now restore images of any age. Seed 167 of 300 restored one that was about a second old while two other voters were
   marked down, and lost a write. That is three faults, and no position can show it; the limit is in `docs/safety.md`. The simulation kept its restriction.
 - That a survey after every crash only adds coverage. It would hide faults of the repair from the change index, so the simulation gained a clean stop.
-
-## Open
-
-Two processes that make the very first start of one device at the same moment both get incarnation 1.

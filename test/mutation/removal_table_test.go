@@ -57,6 +57,8 @@ var removalGroups = []mutationGroup{
 		{"version-removal-due-time", "domain/object/machine_removals.go", "u.command.Remove.DueAt > check.DueAt.UnixMilli()", "false"},
 		{"stamp-not-before-cluster-time", "domain/object/machine.go", "u.input.ClusterTime.UnixMicro(), ", ""},
 		{"age-excludes-time-gaps", "domain/object/clock.go", "-c.m.TimeGaps.SumSince(start)", "0"},
+		{"lock-excludes-gaps-below-stamp", "domain/object/clock.go", "version.ClusterTimeLag", "0"},
+		{"format-1-trash-shows-deletion", "domain/object/value.go", "len(v.Versions) == 0 && writtenAt", "false && writtenAt"},
 		{"restore-of-unchanged-key", "domain/object/machine_trash.go", "request.Digest != value.computeRestoreDigest()", "false"},
 		{"restore-respects-client-delete", "domain/object/restore_plan.go", "isDeleted && !p.undeletes", "isDeleted && false"},
 		{"restore-keeps-null-version", "domain/object/restore_plan.go", "version.IsNull && hasNullVersion", "false"},

@@ -44,6 +44,7 @@ var requestGroups = []mutationGroup{
 		{"listing-retired-shard-refuses", "domain/listing/merge.go", "case !s.header.IsRetired:", "case true:"},
 		{"listing-feeds-repeated-delete", "replication/register/update.go", "current.Record == nil ||", "true ||"},
 		{"listing-collects-handovers", "domain/listing/shard.go", "s.collectHandovers,", ""},
+		{"listing-asks-former-coordinator", "domain/listing/handover.go", "former != 0 &&", "false &&"},
 		{"listing-reads-after-observation", "domain/listing/feeder_stream.go", " || queued.since.Before(s.observed.time)", ""},
 		{"listing-keeps-highest-version", "domain/listing/entry.go", "return order > 0", "return true"},
 	}},

@@ -3,6 +3,7 @@ package mutation_test
 var startGroups = []mutationGroup{
 	{packages: []string{"internal/service/controller/state", "internal/service/controller/monitor"}, mutations: []mutation{
 		{"crash-causes-survey", "service/controller/state/devices.go", "!slices.Contains(start.Stopped, device.ID)", "false"},
+		{"first-starts-differ", "service/controller/state/devices.go", "Incarnation: device.Incarnation + 1,", "Incarnation: 1,"},
 		{"damage-is-loss", "service/controller/state/devices.go", "slices.Contains(start.Damaged, device.ID)", "false"},
 		{"start-reveals-loss", "service/controller/state/devices.go", "t.markRevealedLosses(e, start.Observed)", ""},
 		{"tick-reveals-loss", "service/controller/state/tick.go", "t.markRevealedLosses(e, tick.Positions)", ""},

@@ -227,10 +227,13 @@ func (w *workload) listBucket(g *gateway, key catalog.Key) {
 
 // restoreKey mostly deletes the lifecycle rule for the duration of the restore, which the rule could prevent. With the
 // rule, the restore runs concurrently with expiries.
-func (w *workload) restoreKey(_ *gateway, key catalog.Key) {
+func (w *workload) restoreKey(g *gateway, key catalog.Key) {
 	client := removal.Client{Environment: w.admin.getEnvironment(), Node: sim.DrawElement(w.world, w.hosts...).id}
 	if w.getMap().FindBucket(key.Bucket()).Name != transientBucket {
 		key = catalog.MakeObjectKey(key.Bucket(), fmt.Sprint(expiringPrefix, w.world.Random.IntN(2)))
+	}
+	if w.world.DrawBool(0.3) {
+		w.deleteObject(g, key)
 	}
 	w.admin.Go(func() {
 		keepsRules, undeletes := w.world.DrawBool(0.3), w.world.DrawBool(0.4)

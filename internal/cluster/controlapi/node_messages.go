@@ -52,7 +52,6 @@ type StartedDevice struct {
 	// HasLostData means that the disk is old or empty. Device.LostIncarnation is then Incarnation.
 	HasLostData bool
 	// IsFirst means that no incarnation of the device was ever confirmed, so it has never voted.
-	// Incarnation is then 1.
 	IsFirst bool
 }
 
