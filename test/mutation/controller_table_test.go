@@ -41,7 +41,7 @@ var controllerGroups = []mutationGroup{
 		{"restriction-awaits-quorums", "service/controller/handlers_admin.go", "result.IsRestricting &&", "false &&"},
 		{"sync-raft-frames", "service/controller/log_file.go", "l.syncFile(l.file); err != nil", "error(nil); err != nil"},
 		{"sync-raft-header", "service/controller/log_file.go", "l.commitSize(l.file, l.size+int64(len(frames)))", "error(nil)"},
-		{"sync-raft-directory", "service/controller/log_file.go", "l.syncFile(directory)", "nil"},
+		{"sync-raft-directory", "service/controller/log_file.go", "Dir(l.path), l.syncFile)", "Dir(l.path), func(*os.File) error { return nil })"},
 		{"raft-frame-checksum", "service/controller/log_file.go", "err == nil && (len(body) == 0 ||", "false && (len(body) == 0 ||"},
 		{"raft-snapshot-metadata", "service/controller/snapshot_store.go", "!isMetadataConsistent(meta, id, info.Size())", "info == nil"},
 		{"raft-group-identity", "service/controller/group.go", "own.GroupID != peer.GroupID", "false"},
@@ -58,13 +58,13 @@ var controllerGroups = []mutationGroup{
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
 		{"sync-catalog-file", "cluster/controlapi/catalog_file.go", "syncFile(f.file)", "nil"},
-		{"sync-catalog-directory", "cluster/controlapi/catalog_file.go", "syncFile(directory)", "nil"},
+		{"sync-catalog-directory", "cluster/controlapi/catalog_file.go", "(f.directory, syncFile)", "(f.directory, func(*os.File) error { return nil })"},
 		{"catalog-persists-before-use", "cluster/controlapi/follower.go", "f.file.save(m, deltas); err != nil", "f.file.save(m, deltas); false"},
 		{"catalog-lease-revision", "cluster/controlapi/catalog_lease.go", "grant.revision <= known && ", ""},
 		{"catalog-lease-expiry", "cluster/controlapi/catalog_lease.go", " && now.Before(grant.expiresAt)", ""},
 	}},
 	{[]string{"internal/transport/pki"}, []mutation{
-		{"sync-secret-file", "transport/pki/file.go", "syncFile(file)", "nil"},
-		{"sync-secret-directory", "transport/pki/file.go", "syncFile(directory)", "nil"},
+		{"sync-secret-file", "base/atomicfile/atomicfile.go", "err = sync(file)", "err = nil"},
+		{"sync-secret-directory", "base/atomicfile/atomicfile.go", "sync(directory)", "nil"},
 	}},
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ringstore/internal/base/atomicfile"
 	"ringstore/internal/cluster/catalog"
 )
 
@@ -145,7 +147,7 @@ func (f *catalogFile) resumeFile(frames []byte) (err error) {
 	if _, err := f.file.Write(data); err != nil {
 		return err
 	}
-	if err := f.syncDirectory(); err != nil {
+	if err := atomicfile.SyncDirectory(f.directory, syncFile); err != nil {
 		return err
 	}
 	f.appendBudget = headroomSize
@@ -161,40 +163,28 @@ func (f *catalogFile) writeDurably(parts ...[]byte) error {
 	return syncFile(f.file)
 }
 
-// rewrite syncs a temporary file, renames it, then syncs the directory.
+// rewrite replaces the file with a snapshot of m.
 func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
 	f.close()
 	if err := os.MkdirAll(f.directory, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(f.directory, catalogFileName)
-	if f.file, err = os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
-		return err
-	}
 	body := m.Snapshot().Append(nil)
 	header := appendFrameHeader([]byte{catalogFileVersion, ^byte(catalogFileVersion)}, body)
 	size := len(header) + len(body)
-	if err := f.writeDurably(header, body); err != nil {
-		return errors.Join(err, os.Remove(path+".tmp"))
-	}
-	if err := os.Rename(path+".tmp", path); err != nil {
+	f.file, err = atomicfile.Replace(filepath.Join(f.directory, catalogFileName), syncFile, func(file *os.File) error {
+		_, err := (&net.Buffers{header, body}).WriteTo(file)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	f.intactSize, f.appendBudget = 0, max(minRewriteSize, size)
-	if err := f.syncDirectory(); err != nil {
+	if err := atomicfile.SyncDirectory(f.directory, syncFile); err != nil {
 		return err
 	}
 	f.setIntactSize(size)
 	return nil
-}
-
-func (f *catalogFile) syncDirectory() error {
-	directory, err := os.Open(f.directory)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return syncFile(directory)
 }
 
 func (f *catalogFile) close() {

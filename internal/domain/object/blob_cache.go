@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
 )
@@ -45,7 +46,7 @@ func (b *cachedBlob) getSize() int64 {
 	if b == nil {
 		return 0
 	}
-	return int64(len(b.key) + len(b.data) + cacheEntryOverhead)
+	return int64(len(b.key) + len(b.data) + lru.EntryOverhead)
 }
 
 func (c *blobCache) selectSlot(key catalog.Key) (slot *blobCacheSlot, hash uint64) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"ringstore/internal/base/lru"
 	"ringstore/internal/replication/blob"
 )
 
@@ -21,8 +22,8 @@ const (
 func readMetadataBlob[T any, P interface {
 	*T
 	msgp.Unmarshaler
-}](h *handle, decoded *cache[blob.ID, P], ref blob.Ref) (P, error) {
-	if message, found := decoded.find(ref.ID); found {
+}](h *handle, decoded *lru.Cache[blob.ID, P], ref blob.Ref) (P, error) {
+	if message, found := decoded.Find(ref.ID); found {
 		return message, nil
 	}
 	encoded, err := h.blobs.ReadAll(h.key, ref, nil)
@@ -33,13 +34,13 @@ func readMetadataBlob[T any, P interface {
 	if err := decode(encoded, message); err != nil {
 		return nil, err
 	}
-	decoded.add(ref.ID, message, decodedSizeFactor*len(encoded), metadataCacheCapacity)
+	decoded.Add(ref.ID, message, decodedSizeFactor*len(encoded)+lru.EntryOverhead)
 	return message, nil
 }
 
 // readRawPage includes the removed versions. The caller must not modify the result.
 func (h *handle) readRawPage(ref pageRef) ([]descriptor, error) {
-	decoded, err := readMetadataBlob(h, &h.pages, ref.Blob)
+	decoded, err := readMetadataBlob(h, h.pages, ref.Blob)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +71,7 @@ func (h *handle) readVersionParts(version *descriptor) ([]part, error) {
 	if version.PartCount == 0 {
 		return []part{{Number: 1, Timestamp: version.Timestamp, MD5: version.MD5, Checksum: version.Checksum, Blob: version.Blob}}, nil
 	}
-	decoded, err := readMetadataBlob(h, &h.manifests, version.Blob)
+	decoded, err := readMetadataBlob(h, h.manifests, version.Blob)
 	if err != nil {
 		return nil, err
 	}

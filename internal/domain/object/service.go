@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"ringstore/internal/base/lru"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -44,9 +45,9 @@ type Service struct {
 
 	configurations configurationCache
 	smallBlobs     blobCache
-	pages          cache[blob.ID, *page]
-	uploadPages    cache[blob.ID, *uploadPage]
-	manifests      cache[blob.ID, *manifest]
+	pages          *lru.Cache[blob.ID, *page]
+	uploadPages    *lru.Cache[blob.ID, *uploadPage]
+	manifests      *lru.Cache[blob.ID, *manifest]
 	// pagingLocks, selected by a hash of the key, keep local requests from rewriting one page at once.
 	pagingLocks [pagingLockCount]*sched.Semaphore
 	minPartSize uint64
@@ -57,6 +58,9 @@ type Service struct {
 // NewService returns a Service with empty caches.
 func NewService(environment catalog.Environment, records Records, blobs *blob.Client) *Service {
 	s := &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize, streamingThreshold: maxBufferedSize}
+	s.pages = lru.New[blob.ID, *page](metadataCacheCapacity, nil)
+	s.uploadPages = lru.New[blob.ID, *uploadPage](metadataCacheCapacity, nil)
+	s.manifests = lru.New[blob.ID, *manifest](metadataCacheCapacity, nil)
 	for index := range s.pagingLocks {
 		s.pagingLocks[index] = sched.NewSemaphore(s.runtime, 1)
 	}

@@ -30,7 +30,7 @@ func (s *Service) ListUploads(target Target) ([]UploadInfo, error) {
 
 // readUploadPage returns the uploads that remain in a page, with the size of all their parts.
 func (h *handle) readUploadPage(ref *uploadPageRef) ([]openUpload, error) {
-	decoded, err := readMetadataBlob(h, &h.uploadPages, ref.Page.Blob)
+	decoded, err := readMetadataBlob(h, h.uploadPages, ref.Page.Blob)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (h *handle) findUpload(value *objectValue, id catalog.UploadID) (upload *op
 		return &value.Uploads[index], nil, nil
 	}
 	for _, ref := range slices.Backward(value.UploadPages) {
-		decoded, err := readMetadataBlob(h, &h.uploadPages, ref.Page.Blob)
+		decoded, err := readMetadataBlob(h, h.uploadPages, ref.Page.Blob)
 		if err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue

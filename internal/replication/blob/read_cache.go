@@ -4,9 +4,9 @@ import (
 	"math"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/simplelru"
 	"github.com/zeebo/xxh3"
 
+	"ringstore/internal/base/lru"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -38,8 +38,8 @@ type readCache struct {
 	capacity int
 
 	mutex sync.Mutex
-	// entries maps a chunkID to an rpc.Payload, and holds one reference to its Owner.
-	entries *simplelru.LRU
+	// entries holds one reference to the Owner of each payload.
+	entries *lru.Cache[chunkID, rpc.Payload]
 	// readCounts is indexed by the hash of a chunkID. The first read allocates it.
 	readCounts []uint16
 	statistics CacheStatistics
@@ -55,12 +55,7 @@ type CacheStatistics struct {
 func (c *Client) EnableReadCache(capacity int) {
 	cache := &c.cache
 	cache.capacity = capacity
-	// NewLRU fails only for a size below 1.
-	cache.entries, _ = simplelru.NewLRU(math.MaxInt, func(_, entry any) {
-		contents := entry.(rpc.Payload)
-		cache.statistics.Size -= cap(contents.Data)
-		contents.Owner.Release()
-	})
+	cache.entries = lru.New[chunkID](capacity, func(contents rpc.Payload) { contents.Owner.Release() })
 }
 
 // CacheStatistics returns the current state of the read cache.
@@ -87,11 +82,10 @@ func (c *readCache) findChunk(id chunkID) (contents rpc.Payload, isAdmitted bool
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	readCount := c.countReadLocked(id)
-	if entry, found := c.entries.Get(id); found {
+	if cached, found := c.entries.Find(id); found {
 		c.statistics.HitCount++
-		contents = entry.(rpc.Payload)
-		contents.Owner.Retain()
-		return contents, false
+		cached.Owner.Retain()
+		return cached, false
 	}
 	c.statistics.MissCount++
 	return contents, readCount >= minAdmissionCount && c.canAdmitLocked(readCount)
@@ -110,13 +104,13 @@ func (c *readCache) countReadLocked(id chunkID) int {
 
 // canAdmitLocked reports whether a chunk with readCount fits, or may displace the oldest entry.
 func (c *readCache) canAdmitLocked(readCount int) bool {
-	oldest, _, found := c.entries.GetOldest()
-	if !found || c.statistics.Size+2*maxHotSpanSize <= c.capacity ||
-		readCount >= admissionFactor*(int(*c.selectCounterLocked(oldest.(chunkID)))+minAdmissionCount) {
+	oldest, found := c.entries.FindOldest()
+	if !found || c.entries.Size()+2*maxHotSpanSize <= c.capacity ||
+		readCount >= admissionFactor*(int(*c.selectCounterLocked(oldest))+minAdmissionCount) {
 		return true
 	}
 	// The next candidate competes with another entry.
-	c.entries.Get(oldest)
+	c.entries.Find(oldest)
 	return false
 }
 
@@ -124,12 +118,7 @@ func (c *readCache) canAdmitLocked(readCount int) bool {
 func (c *readCache) addChunk(id chunkID, contents rpc.Payload) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.entries.Contains(id) {
-		return
-	}
 	contents.Owner.Retain()
-	c.entries.Add(id, contents)
-	for c.statistics.Size += cap(contents.Data); c.statistics.Size > c.capacity; {
-		c.entries.RemoveOldest()
-	}
+	c.entries.Add(id, contents, cap(contents.Data))
+	c.statistics.Size = c.entries.Size()
 }

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 
+	"ringstore/internal/base/atomicfile"
+
 	"github.com/hashicorp/raft"
 )
 
@@ -153,11 +155,16 @@ func (l *logFile) load() error {
 }
 
 func (l *logFile) commitSize(file *os.File, size int64) error {
-	header := binary.LittleEndian.AppendUint64(nil, uint64(size))
-	if _, err := file.WriteAt(binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoliTable)), 0); err != nil {
+	if err := writeCommittedSize(file, size); err != nil {
 		return err
 	}
 	return l.syncFile(file)
+}
+
+func writeCommittedSize(file *os.File, size int64) error {
+	header := binary.LittleEndian.AppendUint64(nil, uint64(size))
+	_, err := file.WriteAt(binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoliTable)), 0)
+	return err
 }
 
 func (l *logFile) appendFrames(bodies ...[]byte) error {
@@ -187,39 +194,26 @@ func (l *logFile) appendFrames(bodies ...[]byte) error {
 // replaceContents syncs a new file with values and entries, renames it, then syncs the directory. The caller holds
 // writeMutex, or is the only user of l.
 func (l *logFile) replaceContents(values map[string][]byte, entries iter.Seq2[*raft.Log, error]) error {
-	file, err := os.OpenFile(l.path+".tmp", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	var contents logContents
+	file, err := atomicfile.Replace(l.path, l.syncFile, func(file *os.File) error {
+		contents = makeLogContents(file)
+		if err := contents.writeFrames(values, entries); err != nil {
+			return err
+		}
+		return writeCommittedSize(file, contents.size)
+	})
 	if err != nil {
 		return err
-	}
-	contents := makeLogContents(file)
-	err = contents.writeFrames(values, entries)
-	if err == nil {
-		err = l.commitSize(file, contents.size)
-	}
-	if err == nil {
-		err = os.Rename(file.Name(), l.path)
-	}
-	if err != nil {
-		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
 	l.mutex.Lock()
 	l.close()
 	l.logContents = contents
 	l.mutex.Unlock()
-	if err := l.syncDirectory(); err != nil {
+	if err := atomicfile.SyncDirectory(filepath.Dir(l.path), l.syncFile); err != nil {
 		// A later append would be acknowledged in a file that a power loss may unlink.
 		return errors.Join(err, file.Close())
 	}
 	return nil
-}
-
-func (l *logFile) syncDirectory() error {
-	directory, err := os.Open(filepath.Dir(l.path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return l.syncFile(directory)
 }
 
 func (c *logContents) writeFrames(values map[string][]byte, entries iter.Seq2[*raft.Log, error]) error {

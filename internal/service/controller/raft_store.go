@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/base/atomicfile"
 	"ringstore/internal/transport/pki"
 )
 
@@ -169,7 +170,7 @@ func (s *raftStore) quarantine(reason error) error {
 		return err
 	}
 	// An empty log must not become durable beside the old snapshots.
-	if err := errors.Join(os.Mkdir(s.snapshots.directory, 0o700), s.syncDirectory()); err != nil {
+	if err := errors.Join(os.Mkdir(s.snapshots.directory, 0o700), atomicfile.SyncDirectory(filepath.Dir(s.path), s.syncFile)); err != nil {
 		return err
 	}
 	return s.replaceContents(map[string][]byte{dataLossKey: encodeCounter(1)}, noEntries)

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
@@ -80,8 +80,8 @@ type Handler struct {
 	requests, memory *limiter
 	scheduler        scheduler
 	refusals         refusalBudget
-	sharings         *otter.Cache[catalog.BucketID, *sharing]
-	usages           *otter.Cache[quotaScope, *usageEstimate]
+	sharings         *lru.Cache[catalog.BucketID, *sharing]
+	usages           *lru.Cache[quotaScope, *usageEstimate]
 	failureLog       rate.Sometimes
 }
 
@@ -102,8 +102,8 @@ func NewHandler(dependencies Dependencies) *Handler {
 		maxSilence: cmp.Or(limits.MaxSilence, 20*time.Second),
 		domains:    domains,
 		accessLog:  dependencies.AccessLog,
-		sharings:   otter.Must(&otter.Options[catalog.BucketID, *sharing]{MaximumSize: maxCachedSharings}),
-		usages:     otter.Must(&otter.Options[quotaScope, *usageEstimate]{MaximumSize: maxCachedUsages}),
+		sharings:   lru.New[catalog.BucketID, *sharing](maxCachedSharings, nil),
+		usages:     lru.New[quotaScope, *usageEstimate](maxCachedUsages, nil),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 }

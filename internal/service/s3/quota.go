@@ -97,7 +97,7 @@ func (c *call) visitQuotas(visit func(quotaScope, catalog.Quota, *usageEstimate)
 			continue
 		}
 		scope := quotaScope{c.bucket.Tenant, [...]catalog.BucketID{0, c.bucket.ID}[index]}
-		estimate, _ := c.handler.usages.SetIfAbsent(scope, &usageEstimate{})
+		estimate := c.handler.usages.FindOrAdd(scope, &usageEstimate{}, 1)
 		estimate.mutex.Lock()
 		visit(scope, quota, estimate)
 		estimate.mutex.Unlock()

@@ -39,7 +39,7 @@ type sharing struct {
 }
 
 func (h *Handler) getSharing(bucket *catalog.Bucket) (*sharing, error) {
-	if cached, found := h.sharings.GetIfPresent(bucket.ID); found && cached.revision == bucket.Revision {
+	if cached, found := h.sharings.Find(bucket.ID); found && cached.revision == bucket.Revision {
 		return cached, nil
 	}
 	documents := bucket.Configurations
@@ -60,7 +60,7 @@ func (h *Handler) getSharing(bucket *catalog.Bucket) (*sharing, error) {
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, newError(object.CodeInternalError, "decode the documents of bucket_id=%d: %v", bucket.ID, err)
 	}
-	h.sharings.Set(bucket.ID, decoded)
+	h.sharings.Add(bucket.ID, decoded, 1)
 	return decoded, nil
 }
 

@@ -1,11 +1,12 @@
 package bench
 
 import (
-	"cmp"
 	"encoding/gob"
 	"fmt"
 	"os"
 	"slices"
+
+	"ringstore/internal/base/atomicfile"
 )
 
 // A state file is a gob stream: one stateHeader, then the keys of each key set in batches of savedKey.
@@ -32,13 +33,7 @@ type savedKey struct {
 
 // SaveState atomically writes the candidates of every key to path. The file contains no credentials.
 func (g *Generator) SaveState(path string) error {
-	file, err := os.Create(path + ".tmp")
-	if err == nil {
-		err = cmp.Or(g.encodeState(gob.NewEncoder(file)), file.Sync(), file.Close())
-	}
-	if err == nil {
-		err = os.Rename(file.Name(), path)
-	}
+	err := atomicfile.Write(path, (*os.File).Sync, func(file *os.File) error { return g.encodeState(gob.NewEncoder(file)) })
 	if err != nil {
 		return fmt.Errorf("save state to path=%s: %w", path, err)
 	}

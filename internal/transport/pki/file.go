@@ -4,10 +4,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+
+	"ringstore/internal/base/atomicfile"
 )
 
 // syncFile is replaced in tests.
@@ -15,31 +15,14 @@ var syncFile = (*os.File).Sync
 
 // WriteSecretFile atomically and durably replaces the file at path with one that has mode 0600.
 func WriteSecretFile(path string, content []byte) error {
-	if err := replaceFile(path, content); err != nil {
+	err := atomicfile.Write(path, syncFile, func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("write path=%q: %w", path, err)
 	}
 	return nil
-}
-
-// replaceFile syncs the file, renames it, then syncs the directory.
-func replaceFile(path string, content []byte) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, syncFile(file), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return syncFile(directory)
 }
 
 // ReadSecretFile refuses a file that its group or other users can access.
