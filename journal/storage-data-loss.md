@@ -29,5 +29,8 @@ An index that was restored from an old image also makes the log look damaged, an
 
 **Found by the tests:** the batches that removed lost entries raised the log position, which could have made up for dropped batches. They no longer count.
 
+**Found by a second reader:** a cut erased only the live records of the ring. It also lowers the synced position, which made freed records live again, and the next start replayed
+the dropped frames in place of new ones without reporting a loss. A cut now erases every record past it.
+
 Five of 47 mutations survived the first run: the check of a record's frame, its rewrite, its liveness after recovery, the ordinary share of the ring, and the sum of file sizes. Each has a test now.
 The upgrade was also run once on all 440 states that the crash test of 20e8039 produces; five of them are in `testdata`.

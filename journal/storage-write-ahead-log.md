@@ -76,6 +76,7 @@ The ring alone is about 900 commits, and a delete frees nothing until the trash 
 Pebble still writes a manifest while it opens, and waits for a due compaction, so its deferred writes and the scheduler stay. So does the catalog file's allocation.
 
 Five nodes, each on its own 400 MiB ext4, were filled under load, shut down without a flush, filled again and started, twice. They served after 1.3 and 1.1 s with 0 bytes free.
-All 3,026 objects were read and deleted without a retry, and writes resumed.
+All 3,026 objects were read and deleted without a retry, and writes resumed. 20e8039 passed this run too: its 16 writers were too few.
+It fails `TestStartAfterPowerLossUnderLoadOnFullFilesystem`, in which 2 MB are admitted before the first write lacks space. The failure on real machines was not repeated, so that cause is inferred.
 
 The test on ext4 also found that an index that closed with deferred writes leaked their descriptors, so the filesystem could not be unmounted.

@@ -166,6 +166,13 @@ func TestPowerLossAtEveryCallAfterOpenOnFullFilesystem(t *testing.T) {
 
 // Writers outrun the estimate of the free space, which must not let them take the space that a start needs.
 func TestStartAfterPowerLossUnderLoadOnFullFilesystem(t *testing.T) {
+	// A large frame stands for the batches that were all admitted before the first write lacked space.
+	for _, frameBytes := range []int{4 << 10, 400 << 10, 2000 << 10, 5 << 20} {
+		t.Run(fmt.Sprint(frameBytes), func(t *testing.T) { verifyStartAfterPowerLossUnderLoad(t, frameBytes) })
+	}
+}
+
+func verifyStartAfterPowerLossUnderLoad(t *testing.T, frameBytes int) {
 	filesystem := newFaultFS()
 	options := buildFullOptions(filesystem)
 	options.tuning.maintenanceInterval, options.tuning.minSegmentBytes = 100*time.Millisecond, 1<<30
@@ -176,7 +183,7 @@ func TestStartAfterPowerLossUnderLoadOnFullFilesystem(t *testing.T) {
 	var isRefused atomic.Bool
 	filesystem.runLocked(func() { filesystem.capacityBytes, filesystem.hasHiddenQuota = 1, true })
 	go func() {
-		for key := 0; putBlob(device, fmt.Sprint(key), make([]byte, 4096)) == nil; key++ {
+		for key := 0; putBlob(device, fmt.Sprint(key), make([]byte, frameBytes)) == nil; key++ {
 			acknowledgedCount.Add(1)
 		}
 		isRefused.Store(true)

@@ -34,6 +34,9 @@ type writeAheadLog struct {
 	head, tail  atomic.Int64
 	hasLostData atomic.Bool
 
+	// image is the file as loadRecords has read it, until resumeAt.
+	image []byte
+
 	headerMutex sync.Mutex
 	header      walHeader
 }
@@ -187,12 +190,8 @@ func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err e
 		return nil, false, nil
 	}
 	w.hasLostData.Store(w.header.hasLostData)
-	ringEnd := w.fileBytes - blockBytes
-	for offset := int64(blockBytes); offset < ringEnd; offset += blockBytes {
-		if record, isValid := decodeWALRecord(image[offset:ringEnd], w.salt); isValid && w.getFileOffset(record.ringOffset) == offset {
-			records = append(records, record)
-		}
-	}
+	w.image = image
+	records = w.decodeRecords()
 	slices.SortFunc(records, func(a, b walRecord) int { return cmp.Compare(a.ringOffset, b.ringOffset) })
 	if len(records) > 0 {
 		w.head.Store(records[len(records)-1].getRingEnd())
@@ -203,20 +202,45 @@ func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err e
 	}), true, nil
 }
 
+// decodeRecords returns every record of image, live or not, in the order of the file.
+func (w *writeAheadLog) decodeRecords() (records []walRecord) {
+	ringEnd := int64(len(w.image)) - blockBytes
+	for offset := int64(blockBytes); offset < ringEnd; offset += blockBytes {
+		if record, isValid := decodeWALRecord(w.image[offset:ringEnd], w.salt); isValid && w.getFileOffset(record.ringOffset) == offset {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
 // rewriteRecord makes a loaded record durable, which a killed process may have left in a cache.
 func (w *writeAheadLog) rewriteRecord(record walRecord) error {
 	return w.writeBlocks(record.blocks, w.getFileOffset(record.ringOffset))
 }
 
-// resumeAt erases the records from end on, so that no later recovery takes them for frames of the new log.
-func (w *writeAheadLog) resumeAt(records []walRecord, end logPosition) error {
+// eraseRecordsFrom erases the records from end on, so that no later recovery takes them for frames of the new log.
+// That includes freed ones, which would be live again once a cut has lowered the synced position.
+func (w *writeAheadLog) eraseRecordsFrom(end logPosition) error {
+	erased := slices.DeleteFunc(w.decodeRecords(), func(record walRecord) bool { return record.position.compare(end) < 0 })
+	if len(erased) == 0 {
+		return nil
+	}
+	for _, record := range erased {
+		clear(record.blocks[:blockBytes])
+	}
+	first, last := w.getFileOffset(erased[0].ringOffset), w.getFileOffset(erased[len(erased)-1].ringOffset)
+	return w.writeBlocks(w.image[first:last+blockBytes], first)
+}
+
+// resumeAt continues the log at end. liveRecords is the result of loadRecords.
+func (w *writeAheadLog) resumeAt(liveRecords []walRecord, end logPosition) error {
+	if err := w.eraseRecordsFrom(end); err != nil {
+		return err
+	}
+	w.image = nil
 	w.tail.Store(w.head.Load())
-	for _, record := range slices.Backward(records) {
-		if record.position.compare(end) < 0 {
-			w.tail.Store(record.ringOffset)
-		} else if err := w.writeBlocks(allocateBlocks(blockBytes), w.getFileOffset(record.ringOffset)); err != nil {
-			return err
-		}
+	if len(liveRecords) > 0 && liveRecords[0].position.compare(end) < 0 {
+		w.tail.Store(liveRecords[0].ringOffset)
 	}
 	return w.updateHeader(func(header *walHeader) {
 		if header.durableEnd = end; header.synced.compare(end) > 0 {
