@@ -73,7 +73,15 @@ func (l *leader) answerIdentityQuery(_ rpc.Peer, query *controlapi.IdentityQuery
 	if err := cmp.Or(err, l.confirmations.Run(), l.checkTrusted()); err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, state.CheckNotRevoked(l.machine.getMap(), peer)
+	return &rpc.Empty{}, cmp.Or(l.checkNoRestoreIsDue(), state.CheckNotRevoked(l.machine.getMap(), peer))
+}
+
+// checkNoRestoreIsDue refuses while only the nodes hold the catalog, with its IDs and revocations.
+func (l *leader) checkNoRestoreIsDue() error {
+	if l.machine.getMap().Revision > 0 {
+		return nil
+	}
+	return l.restoration.checkNoOffers()
 }
 
 // checkAuthority keeps a holder of a replaced authority's key from obtaining a certificate of the new one.
@@ -90,7 +98,7 @@ func (c *controller) renewOwnCertificate(ctx context.Context) {
 
 func (l *leader) admitNode(_ rpc.Peer, admission *controlapi.NodeAdmission) (*controlapi.NodeSpec, error) {
 	// Controllers that have lost their state would issue the ID of an existing node.
-	if err := l.restoration.checkNoOffers(); err != nil && l.machine.getMap().Revision == 0 {
+	if err := l.checkNoRestoreIsDue(); err != nil {
 		return nil, err
 	}
 	result, err := l.proposeAdmission(*admission)

@@ -76,3 +76,17 @@ func TestRevokedAdministratorCannotRestore(t *testing.T) {
 	_, err := c.newClient(revoked).Restore(backup, true)
 	requireCode(t, err, rpc.CodeForbidden)
 }
+
+func TestRevokedAdministratorGetsNoTokenBeforeTheRestore(t *testing.T) {
+	t.Parallel()
+	c, revoked := startIssuingCluster(t), pki.NewIdentity(rpc.RoleAdmin)
+	c.startNodes(5)
+	c.administer(controlapi.AdminChange{RevokeIdentity: revoked.String()})
+	c.eraseControllers(1, 2, 3)
+	c.startControllers(1, 2, 3)
+	client := c.newClient(revoked)
+	testutil.WaitUntil(t, testTimeout, "tokens were refused", func() bool {
+		_, err := client.CreateToken(adminTokenSpec)
+		return rpc.GetCode(err) == rpc.CodeConflict
+	})
+}

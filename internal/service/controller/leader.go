@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	enqueueTimeout     = 5 * time.Second
 	minConfirmInterval = 2 * time.Millisecond
 	maxWaitInterval    = 10 * time.Millisecond
+	// followerTimeoutFactor, times the election timeout, is the time in which every running node polls a new leader.
+	followerTimeoutFactor = 3
 )
 
 // leader is the work of a controller during one Raft term.
@@ -35,6 +38,8 @@ type leader struct {
 	downloads     downloadCache
 	restoration   restoration
 	followers     followerSet
+	// followersDueAt is zero unless the leader's state may be an old copy that no running controller could recognize.
+	followersDueAt time.Time
 
 	// membershipMutex orders the changes that add nodes, so that each is judged with those before it.
 	membershipMutex sync.Mutex
@@ -78,6 +83,9 @@ func (c *controller) runLeader(ctx context.Context) {
 		_, err := l.appendEntry(nil)
 		return err
 	})
+	if !c.isAdmitted.Load() && c.machine.getMap().Revision > 0 {
+		l.followersDueAt = time.Now().Add(cmp.Or(c.options.followerTimeout, followerTimeoutFactor*c.options.ElectionTimeout))
+	}
 	c.leader.Store(l)
 	c.logger.Info("leading the controllers", "term", l.term, "revision", c.machine.getMap().Revision)
 	// These may outlive the term while they plan a ring. Command.Term voids what they then propose.
@@ -127,7 +135,17 @@ func (l *leader) appendCommand(command state.Command) (*outcome, error) {
 	return response, err
 }
 
+// waitForFollowers gives the running nodes the time to show that the controllers have lost state.
+func (l *leader) waitForFollowers() {
+	if timeout := time.Until(l.followersDueAt); timeout > 0 {
+		l.waitUntil(timeout, func() bool { return l.followers.isMajority(l.machine.getMap()) || l.checkTrusted() != nil })
+	}
+}
+
 func (l *leader) propose(command state.Command) (state.Result, error) {
+	if command.Fork == nil && command.SeenClusterTime == 0 {
+		l.waitForFollowers()
+	}
 	if err := l.checkTrusted(); err != nil {
 		return state.Result{}, err
 	}

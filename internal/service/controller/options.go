@@ -37,6 +37,8 @@ type Options struct {
 	// Raft takes a snapshot at most every snapshotInterval, after snapshotThreshold entries.
 	snapshotInterval  time.Duration
 	snapshotThreshold uint64
+	// followerTimeout defaults to followerTimeoutFactor times ElectionTimeout.
+	followerTimeout time.Duration
 	// supportedVersion defaults to rpc.SupportedClusterVersion.
 	supportedVersion rpc.ClusterVersion
 	// readWallClock, if set, replaces time.Now in probe replies.

@@ -49,6 +49,10 @@ func (l *leader) startPoll(caller rpc.Peer, request *controlapi.PollRequest, res
 		return
 	}
 	if node := ring.NodeID(caller.ID); caller.Role == rpc.RoleNode {
+		if request.ClusterTime > accessState(l, (*state.State).ClusterTime) && current.Revision > 0 {
+			go l.answerLaterClusterTime(node, request.ClusterTime, poll)
+			return
+		}
 		l.updateMonitor(func(*state.State) { l.monitor.RecordRevision(node, request.Revision) })
 		if request.Revision == current.Revision {
 			l.followers.add(node)
@@ -87,6 +91,16 @@ func (l *leader) answerUnknownRevision(caller rpc.Peer, held state.HeldCatalog, 
 		poll.respond(nil, err)
 		return
 	}
+	l.answerPolls(poll)
+}
+
+// answerLaterClusterTime leaves the comparison to the state machine, because a later leader may have issued seenTime.
+func (l *leader) answerLaterClusterTime(node ring.NodeID, seenTime int64, poll heldPoll) {
+	if _, err := l.propose(state.Command{Node: node, SeenClusterTime: seenTime}); err != nil {
+		poll.respond(nil, err)
+		return
+	}
+	l.logger.Warn("the controllers have lost state: a node has seen a later cluster time", "node_id", node, "seen_time_ms", seenTime)
 	l.answerPolls(poll)
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -150,5 +151,41 @@ func TestPowerLossKeepsAcknowledgedEntriesAndIsNoCorruption(t *testing.T) {
 	}
 	if !isRenameSynced {
 		t.Error("the directory was not synced")
+	}
+}
+
+func TestEveryChangeOfTheStoreIsSyncedBeforeItReturns(t *testing.T) {
+	store := openStore(makeStoreOptions(t))
+	defer store.Close()
+	if reflect.ValueOf(store.syncFile).Pointer() != reflect.ValueOf((*os.File).Sync).Pointer() {
+		t.Error("syncFile is not (*os.File).Sync")
+	}
+	// durableName is the file that the directory has held since its last sync.
+	durableName, images := testutil.MustSucceed(os.Stat(store.path)), map[*os.File][]byte{}
+	requireSynced := func(step string) {
+		if !bytes.Equal(images[store.file], testutil.MustSucceed(os.ReadFile(store.path))) {
+			t.Errorf("%s: the file has unsynced contents", step)
+		}
+	}
+	store.syncFile = func(file *os.File) error {
+		if file.Name() == filepath.Dir(store.path) {
+			requireSynced("rename")
+			durableName = testutil.MustSucceed(os.Stat(store.path))
+		} else {
+			images[file] = testutil.MustSucceed(io.ReadAll(io.NewSectionReader(file, 0, 1<<20)))
+		}
+		return nil
+	}
+	for index, change := range []func() error{
+		func() error { return store.StoreLogs([]*raft.Log{{Index: 1}, {Index: 2}}) },
+		func() error { return store.SetUint64([]byte("term"), 2) },
+		func() error { return store.DeleteRange(2, 2) },
+		func() error { return store.Set([]byte("vote"), []byte("1")) },
+	} {
+		testutil.RequireNoError(t, change())
+		requireSynced(fmt.Sprint("change_index=", index))
+		if !os.SameFile(durableName, testutil.MustSucceed(os.Stat(store.path))) {
+			t.Errorf("change_index=%d: the directory has an unsynced rename", index)
+		}
 	}
 }

@@ -228,6 +228,7 @@ func TestRestoreUploadsAgainToNewLeader(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, useShortTimeouts)
 	c.initialize(5, 16)
+	c.startNodes(5)
 	c.createBucket("first")
 	backup, err := c.admin.Backup()
 	testutil.RequireNoError(t, err)
@@ -237,7 +238,7 @@ func TestRestoreUploadsAgainToNewLeader(t *testing.T) {
 		c.stopControllers(1)
 		c.startControllers(1)
 	})}
-	_, err = controlapi.NewClient(sched.System{}, transport, 1).WithTimeout(testTimeout).Restore(backup, true)
+	_, err = controlapi.NewClient(sched.System{}, transport, 1).WithTimeout(testTimeout).Restore(backup, false)
 	testutil.RequireNoError(t, err)
 	c.requireBucket("first")
 }

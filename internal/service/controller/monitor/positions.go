@@ -11,7 +11,7 @@ import (
 	"ringstore/internal/service/controller/state"
 )
 
-// WitnessTimeout is the part of a term in which every running node finds the leader and sends it a heartbeat.
+// WitnessTimeout is the time after an election or a restore in which every running node sends the leader a heartbeat.
 const WitnessTimeout = 3 * controlapi.HeartbeatInterval
 
 // RecordWitnessed notes the positions of other nodes that node has reported.
@@ -21,7 +21,7 @@ func (m *Monitor) RecordWitnessed(node ring.NodeID, positions []controlapi.Devic
 
 // MayStart reports whether the leader knows the positions that the running nodes have recorded for the devices of request.
 func (m *Monitor) MayStart(current *catalog.Map, request *controlapi.StartRequest, now time.Time) bool {
-	if now.Sub(m.electedAt) >= WitnessTimeout || !slices.ContainsFunc(request.Devices, func(found controlapi.DevicePosition) bool {
+	if now.Sub(m.listeningSince) >= WitnessTimeout || !slices.ContainsFunc(request.Devices, func(found controlapi.DevicePosition) bool {
 		return found.Position.Incarnation > 0 && !slices.Contains(request.Stopped, found.Device)
 	}) {
 		return true

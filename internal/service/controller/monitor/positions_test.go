@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/state"
 )
 
 func TestStartAfterCrashWaitsForWitnesses(t *testing.T) {
@@ -29,5 +30,16 @@ func TestStartAfterCrashWaitsForWitnesses(t *testing.T) {
 	observed := l.monitor.PlanStart(l.State, 1, crashed).Observed
 	if !l.monitor.MayStart(l.Map(), crashed, l.now) || !slices.Equal(observed, makePositions(199)) {
 		t.Errorf("observed=%v, expected a start with the highest witnessed position", observed)
+	}
+}
+
+// Controllers that await a restore refuse heartbeats, however long they have led.
+func TestStartAfterRestoreWaitsForWitnesses(t *testing.T) {
+	l := newTestLeader(t)
+	l.monitor = New(l.now.Add(-time.Hour))
+	l.monitor.PlanTick(state.New(), l.now, 0)
+	crashed := &controlapi.StartRequest{Devices: []controlapi.DevicePosition{{Device: 1, Position: controlapi.Position{Incarnation: 1}}}}
+	if l.monitor.MayStart(l.Map(), crashed, l.now.Add(PlanInterval)) {
+		t.Error("a start does not wait for the first heartbeats after the restore")
 	}
 }

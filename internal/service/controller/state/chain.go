@@ -40,6 +40,16 @@ func (t *transaction) recordFork(held *HeldCatalog) {
 	}
 }
 
+// recoverClusterTime repairs a rollback that has lost no catalog revision, and so only changes of the ledger. The
+// step is a time gap, because a process may have stamped something with the older time.
+func (t *transaction) recoverClusterTime(seenTime int64) {
+	if size := seenTime - t.ledger.ClusterTime; size > 0 {
+		t.ledger.ClusterTime = seenTime
+		t.recordTimeGap(size)
+		t.ledger.discardOutdatedGrants(t.delta.Revision)
+	}
+}
+
 func (t *transaction) activateVersion(version uint8) {
 	if rpc.ClusterVersion(version) > t.current.ClusterVersion {
 		t.editCatalog().ClusterVersion = version

@@ -43,6 +43,8 @@ type Command struct {
 	Epoch        *EpochChange               `msg:",omitempty"`
 	// Fork is the catalog of Node, which the leader has not found in its history.
 	Fork *HeldCatalog `msg:",omitempty"`
+	// SeenClusterTime is a cluster time that Node has received, and that the leader has found to be above its own.
+	SeenClusterTime int64 `msg:",omitempty"`
 	// ActivateVersion is an rpc.ClusterVersion that all processes support.
 	ActivateVersion uint8 `msg:",omitempty"`
 	// ComputeDigest makes each controller hash its state. It is not for State.Apply.

@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Administrator == "" {
 		zb0001Len--
@@ -73,17 +73,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.ActivateVersion == 0 {
+	if z.SeenClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.ComputeDigest == false {
+	if z.ActivateVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Restore == nil {
+	if z.ComputeDigest == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -290,16 +294,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "SeenClusterTime"
+			o = append(o, 0xaf, 0x53, 0x65, 0x65, 0x6e, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
+			o = msgp.AppendInt64(o, z.SeenClusterTime)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "ActivateVersion"
 			o = append(o, 0xaf, 0x41, 0x63, 0x74, 0x69, 0x76, 0x61, 0x74, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint8(o, z.ActivateVersion)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "ComputeDigest"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.ComputeDigest)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
@@ -608,6 +617,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "SeenClusterTime":
+			z.SeenClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SeenClusterTime")
+				return
+			}
 		case "ActivateVersion":
 			z.ActivateVersion, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
@@ -716,7 +731,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 9 + z.Fork.Revision.Msgsize() + 5 + msgp.Uint64Size
 	}
-	s += 16 + msgp.Uint8Size + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore)
+	s += 16 + msgp.Int64Size + 16 + msgp.Uint8Size + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore)
 	return
 }
 

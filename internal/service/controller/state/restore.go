@@ -48,14 +48,19 @@ func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
 	ledger.LastTenant += entityIDGap
 	ledger.LastBucket += entityIDGap
 	ledger.IncarnationFloor += incarnationGap
-	ledger.LastLeaseToken = max(ledger.LastLeaseToken, uint64(restored.Revision)<<leaseTokenShift)
 	ledger.CachedResults, ledger.ForkEvidence = nil, ""
-	// A survey of the backup may have been refuted since.
-	ledger.Surveys = SurveyTable{}
-	clear(ledger.Leases)
-	clear(ledger.Purges)
-	ledger.revokeAllowances()
+	ledger.discardOutdatedGrants(restored.Revision)
 	return backup.Snapshot().Encode(), nil
+}
+
+// discardOutdatedGrants ends the leases, allowances and evidence of an old ledger, which lost commands may have
+// superseded, spent or refuted. revision is above all that the lost controllers have issued.
+func (l *ledger) discardOutdatedGrants(revision catalog.Revision) {
+	l.LastLeaseToken = max(l.LastLeaseToken, uint64(revision)<<leaseTokenShift)
+	l.Surveys = SurveyTable{}
+	clear(l.Leases)
+	clear(l.Purges)
+	l.revokeAllowances()
 }
 
 func (t *transaction) restore(encoded []byte) error {

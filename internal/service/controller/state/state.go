@@ -204,6 +204,9 @@ func (t *transaction) execute() error {
 	case c.Fork != nil:
 		t.recordFork(c.Fork)
 		return nil
+	case c.SeenClusterTime != 0:
+		t.recoverClusterTime(c.SeenClusterTime)
+		return nil
 	case c.ActivateVersion != 0:
 		t.activateVersion(c.ActivateVersion)
 		return nil

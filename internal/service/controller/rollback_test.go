@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
+)
+
+func TestRollbackWithinOneRevisionRenewsNoAllowance(t *testing.T) {
+	t.Parallel()
+	const allowance = 20_000
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16, "node-down-after=1h")
+	nodes, bucket := c.startNodes(5), c.createBucket("footage")
+	c.administer(controlapi.AdminChange{ResetBreaker: &controlapi.BreakerReset{Tenant: 1, Allowance: allowance}})
+	expireAllowance := func() error {
+		lease := testutil.MustSucceed(c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1}).AcquireLease("expirer"))
+		removal := controlapi.BucketRemoval{
+			Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalExpiry, ObjectCount: allowance,
+		}
+		_, err := c.newClient(rpc.NodePeer(1)).RequestPermit(controlapi.PermitRequest{
+			Epoch: 1, Lease: lease, ClusterTime: c.getStatus().ClusterTime, Removals: []controlapi.BucketRemoval{removal},
+		})
+		return err
+	}
+	c.stopControllers(1)
+	revert := c.copyDisks(1)
+	c.startControllers(1)
+	testutil.RequireNoError(t, expireAllowance())
+	spentAt := time.UnixMilli(c.getStatus().ClusterTime)
+	testutil.WaitUntil(t, testTimeout, "cluster time advanced", func() bool { return nodes[1].ClusterTime().Sub(spentAt) > 3*time.Second })
+
+	revert()
+	seenTime := nodes[1].ClusterTime().UnixMilli()
+	c.startControllers(1)
+	c.syncFollower(nodes[1].Follower)
+	if clusterTime := c.getStatus().ClusterTime; clusterTime < seenTime {
+		t.Errorf("cluster_time_ms=%d, expected at least %d", clusterTime, seenTime)
+	}
+	requireCode(t, expireAllowance(), rpc.CodeConflict)
+}
+
+func TestRestartedControllersAcceptNoChangeBeforeTheNodesPoll(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16, "node-down-after=1h")
+	nodes := c.startNodes(5)
+	c.stopControllers(1)
+	revert := c.copyDisks(1)
+	c.startControllers(1)
+	c.createBucket("footage")
+	for _, node := range nodes[1:] {
+		c.syncFollower(node.Follower)
+		node.Close()
+	}
+	revert()
+	c.configure = func(options *Options) {
+		useShortTimeouts(options)
+		options.followerTimeout = testTimeout
+	}
+	c.startControllers(1)
+	revision := c.getStatus().Revision
+	_, err := c.admin.WithTimeout(time.Second).ChangeBucket(makeBucketCreation("scratch"))
+	requireCode(t, err, rpc.CodeUnavailable)
+	c.startWaitingFollower(rpc.NodePeer(ring.NodeID(1)))
+	testutil.WaitUntil(t, testTimeout, "the fork was found", func() bool { return c.getStatus().ForkEvidence != "" })
+	if actual := c.getStatus().Revision; actual != revision {
+		t.Errorf("revision=%d, expected %d", actual, revision)
+	}
+}
