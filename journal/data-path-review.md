@@ -42,8 +42,8 @@ The second pass covered these again, by reading only.
 
 | Test | Result |
 |---|---|
-| The simulation's `restoreKey` | Weaker: no restore ran under a lifecycle rule. Now 30% do. |
-| Its model and history check | Stricter than before on identity and order, but blind to a revived key. It now requires that a client's delete wins. |
+| The simulation's `restoreKey` | Weaker: no restore ran under a lifecycle rule. Now 30% do. Only 4 restores took effect in 256 seeds; with the latest expired key and twice the weight, 36 do. |
+| Its model and history check | Stricter than before on identity and order, but blind to a revived key. It now requires that a client's delete wins, and a mutant that ignores deletes fails 2 of 256 seeds. |
 | Its blob oracle | It trusts the bitmap that reads use, and the model checks those reads. A mutant that sets a second bit failed 3 of 256 seeds. A counter now requires that pages with removals occur. |
 | `stop_node` | As strict: it drops unsynced writes like a crash, and then suppresses the survey. Its counter is now required. |
 | `skipTime` | It ticks in place of a step, so that retentions still pass. No oracle is weaker. Steps remain in the operator's restores and in directed tests. |

@@ -36,6 +36,8 @@ type history struct {
 	purgeTimes map[catalog.BucketID]int64
 	// finishTimes holds the logical time at which each bucket was deleted or purged.
 	finishTimes map[catalog.BucketID]int64
+	// lastExpiredKey is that of the latest version that an expiry has moved to the trash, or "".
+	lastExpiredKey catalog.Key
 	// undeletedKeys holds the keys for which a restore with undeletes was requested.
 	undeletedKeys map[catalog.Key]bool
 	// beforeCommit, if set, runs in the task of each write after the upload of its blob.
@@ -205,6 +207,7 @@ func (h *history) checkInternalEffect(o *operation, effect object.Effect) {
 		dueAt := effect.Trashed.LastModified.Add(h.getMap().Settings.LifecycleDay).UnixMilli()
 		// The delete marker of an expiry replaces a null version of any age.
 		isPermitted = strings.HasPrefix(o.key.Name(), expiringPrefix) && (dueAt <= o.clusterTime || !effect.Trashed.IsLatest && o.added.id != "")
+		h.lastExpiredKey = o.key
 		h.Counts["removal.expired_version"]++
 	case o.added.etag != "":
 		isPermitted = false

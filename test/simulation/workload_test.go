@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -56,7 +57,7 @@ func startWorkload(c *cluster, needsMultiExtent bool) *workload {
 		run    func(*gateway, catalog.Key)
 	}{
 		{8, w.putObject}, {8, w.getObject}, {3, w.deleteObject}, {6, w.advanceUpload}, {1, w.changeLegalHold},
-		{1, w.listBucket}, {1, w.changeBucket}, {1, w.restoreKey},
+		{1, w.listBucket}, {1, w.changeBucket}, {2, w.restoreKey},
 		{1, func(g *gateway, key catalog.Key) { g.listVersions(key) }},
 		{1, func(g *gateway, key catalog.Key) { g.copyObject(w.drawKey(g.current.FindBucket(key.Bucket())), key) }},
 	} {
@@ -230,10 +231,11 @@ func (w *workload) listBucket(g *gateway, key catalog.Key) {
 func (w *workload) restoreKey(g *gateway, key catalog.Key) {
 	client := removal.Client{Environment: w.admin.getEnvironment(), Node: sim.DrawElement(w.world, w.hosts...).id}
 	if w.getMap().FindBucket(key.Bucket()).Name != transientBucket {
-		key = catalog.MakeObjectKey(key.Bucket(), fmt.Sprint(expiringPrefix, w.world.Random.IntN(2)))
+		// The trash retention is short, so most other keys have no trash.
+		key = cmp.Or(w.history.lastExpiredKey, key)
 	}
 	if w.world.DrawBool(0.3) {
-		w.deleteObject(g, key)
+		g.deleteObject(key, "")
 	}
 	w.admin.Go(func() {
 		keepsRules, undeletes := w.world.DrawBool(0.3), w.world.DrawBool(0.4)
