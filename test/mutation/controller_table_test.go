@@ -58,7 +58,7 @@ var controllerGroups = []mutationGroup{
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
 		{"sync-catalog-file", "cluster/controlapi/catalog_file.go", "syncFile(f.file)", "nil"},
-		{"sync-catalog-directory", "cluster/controlapi/catalog_file.go", "(f.directory, syncFile)", "(f.directory, func(*os.File) error { return nil })"},
+		{"sync-catalog-directory", "cluster/controlapi/catalog_file.go", "atomicfile.SyncDirectory(f.directory, syncFile); err != nil {\n\t\treturn err\n\t}\n\tf.setIntactSize(size)", "error(nil); err != nil {\nreturn err\n}\nf.setIntactSize(size)"},
 		{"catalog-persists-before-use", "cluster/controlapi/follower.go", "f.file.save(m, deltas); err != nil", "f.file.save(m, deltas); false"},
 		{"catalog-lease-revision", "cluster/controlapi/catalog_lease.go", "grant.revision <= known && ", ""},
 		{"catalog-lease-expiry", "cluster/controlapi/catalog_lease.go", " && now.Before(grant.expiresAt)", ""},

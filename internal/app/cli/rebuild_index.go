@@ -6,9 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringstore/internal/cluster/config"
-	"ringstore/internal/domain/listing"
-	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
+	"ringstore/internal/cluster/member"
+	"ringstore/internal/domain/client"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/transport/rpc"
 )
@@ -23,7 +22,7 @@ func newRebuildIndexCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), admin.DefaultTimeout)
 		defer cancel()
-		connection, err := file.Connect(ctx, rpc.RoleDaemon, "")
+		connection, err := member.Connect(ctx, file.Cluster, rpc.RoleDaemon, "")
 		if err != nil {
 			return err
 		}
@@ -32,9 +31,8 @@ func newRebuildIndexCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		records := register.NewClient(connection.Environment, blob.NewClient(connection.Environment))
-		index := listing.NewClient(connection.Environment, records, nil)
-		if err := runInterruptibly(command.Context(), func() error { return index.Rebuild(records, bucket.ID) }); err != nil {
+		stack := client.NewStack(connection.Environment)
+		if err := runInterruptibly(command.Context(), func() error { return stack.Listings.Rebuild(stack.Records, bucket.ID) }); err != nil {
 			return err
 		}
 		return printMessage(command, changeResult{IsApplied: true}, "Rebuilt the listing index of "+bucket.Name+".")

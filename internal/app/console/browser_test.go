@@ -21,6 +21,7 @@ import (
 
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/bench"
@@ -87,7 +88,7 @@ func startLoad(t *testing.T, directory string, requestsPerSecond float64) (stop 
 func sendStaleRemoval(t *testing.T, directory string) {
 	var file config.Daemon
 	testutil.RequireNoError(t, config.Load(filepath.Join(directory, "config", "daemon-0.toml"), &file, nil))
-	connection, err := file.Connect(t.Context(), rpc.RoleDaemon, "")
+	connection, err := member.Connect(t.Context(), file.Cluster, rpc.RoleDaemon, "")
 	testutil.RequireNoError(t, err)
 	defer connection.Close()
 	request := &removal.Request{Lease: controlapi.Lease{Node: 1, Name: config.RoleReplicator, Token: 1}, Epoch: 1, Revision: connection.Follower.Current().Revision}

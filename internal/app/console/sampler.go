@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/activity"
-	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/service/admin"
 )
 
@@ -80,7 +80,7 @@ func (s *sampler) sampleStatus(ctx context.Context, client *admin.Client) {
 }
 
 func (s *sampler) sampleActivity(ctx context.Context, client *admin.Client) {
-	var connection *config.Connection
+	var connection *member.Connection
 	var traffic trafficMeter
 	repeatSample(ctx, func() {
 		if connection == nil {

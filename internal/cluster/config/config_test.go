@@ -127,14 +127,14 @@ func TestDaemonRoles(t *testing.T) {
 	checkErrorText(t, loadWithArguments(t, path, new(Daemon), "--roles=reaper"), `"reaper" is not one of`)
 }
 
-func TestConnectRefusesCredentialsOfAnotherRole(t *testing.T) {
+func TestCredentialsOfAnotherRoleAreRefused(t *testing.T) {
 	authority, err := pki.NewAuthority("test")
 	testutil.RequireNoError(t, err)
 	credentials, err := authority.Issue(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
 	testutil.RequireNoError(t, err)
 	cluster := Cluster{CredentialsPath: filepath.Join(t.TempDir(), "daemon.pem")}
 	testutil.RequireNoError(t, credentials.Save(cluster.CredentialsPath))
-	_, err = cluster.Connect(t.Context(), rpc.RoleAdmin, "")
+	_, err = cluster.LoadCredentials(rpc.RoleAdmin)
 	checkErrorText(t, err, "issued to daemon(node_id=1), expected role=admin")
 }
 

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
 )
@@ -35,7 +36,7 @@ type Client struct {
 	endpoint *rpc.Endpoint
 
 	mutex      sync.Mutex
-	connection *config.Connection
+	connection *member.Connection
 }
 
 // Open loads the credentials and renews them if that is due. timeout bounds each call to the
@@ -72,7 +73,7 @@ func (c *Client) Close() {
 
 // Connect returns the connection that follows the catalog and reaches the nodes. Its Map contains every
 // change committed before the call. The Client owns it.
-func (c *Client) Connect(ctx context.Context) (*config.Connection, error) {
+func (c *Client) Connect(ctx context.Context) (*member.Connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	connection, isNew, err := c.openConnection(ctx)
@@ -87,7 +88,7 @@ func (c *Client) Connect(ctx context.Context) (*config.Connection, error) {
 
 // connectForQuery is Connect for a query that only the nodes answer. If the controllers do not answer
 // within querySyncTimeout, an existing connection keeps its last Map, as the nodes do.
-func (c *Client) connectForQuery(ctx context.Context) (*config.Connection, error) {
+func (c *Client) connectForQuery(ctx context.Context) (*member.Connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	connection, isNew, err := c.openConnection(ctx)
@@ -104,11 +105,11 @@ func (c *Client) connectForQuery(ctx context.Context) (*config.Connection, error
 }
 
 // openConnection returns isNew if the call has tried to open the connection. Only then can it fail.
-func (c *Client) openConnection(ctx context.Context) (_ *config.Connection, isNew bool, err error) {
+func (c *Client) openConnection(ctx context.Context) (_ *member.Connection, isNew bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isNew = c.connection == nil; isNew {
-		c.connection, err = c.configuration.Connect(ctx, rpc.RoleAdmin, "")
+		c.connection, err = member.Connect(ctx, c.configuration.Cluster, rpc.RoleAdmin, "")
 	}
 	return c.connection, isNew, err
 }

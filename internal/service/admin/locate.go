@@ -9,10 +9,10 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/client"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -60,9 +60,7 @@ type StoredCopy struct {
 }
 
 func newInspector(environment catalog.Environment) *repair.Inspector {
-	blobs := blob.NewClient(environment)
-	records := register.NewClient(environment, blobs)
-	return repair.NewInspector(environment, records, blobs, object.NewService(environment, records, blobs))
+	return client.NewStack(environment).Inspector
 }
 
 // LocateObject reads every copy of an object from the disks. It omits copies in the trash.

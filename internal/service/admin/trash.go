@@ -12,9 +12,9 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/client"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
-	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
@@ -66,9 +66,7 @@ type Restoration struct {
 
 // trashScanner visits the selected keys that have a trash.
 type trashScanner struct {
-	environment  catalog.Environment
-	records      *register.Client
-	objects      *object.Service
+	*client.Stack
 	bucket       *catalog.Bucket
 	partitions   []ring.PartitionID
 	lower, upper catalog.Key
@@ -81,9 +79,7 @@ func (c *Client) newTrashScanner(ctx context.Context, selector TrashSelector) (*
 	if err != nil {
 		return nil, err
 	}
-	m, blobs := connection.Follower.Current(), blob.NewClient(connection.Environment)
-	s := &trashScanner{environment: connection.Environment, records: register.NewClient(connection.Environment, blobs)}
-	s.objects = object.NewService(s.environment, s.records, blobs)
+	m, s := connection.Follower.Current(), &trashScanner{Stack: client.NewStack(connection.Environment)}
 	if s.bucket, err = FindBucket(m, selector.Bucket); err != nil {
 		return nil, err
 	}
@@ -96,7 +92,7 @@ func (c *Client) newTrashScanner(ctx context.Context, selector TrashSelector) (*
 	s.lower, _ = catalog.MakeObjectRange(s.bucket.ID)
 	s.lower += catalog.Key(selector.Prefix)
 	s.upper = s.lower.PrefixEnd()
-	s.partitions, err = s.records.FindBucketPartitions(s.bucket.ID, m.Revision)
+	s.partitions, err = s.Records.FindBucketPartitions(s.bucket.ID, m.Revision)
 	return s, err
 }
 
@@ -121,7 +117,7 @@ func (s *trashScanner) visitKeys(ctx context.Context, reportProgress func(doneCo
 
 func (s *trashScanner) visitPartition(ctx context.Context, partition ring.PartitionID, visit func(catalog.Key, []object.TrashedVersion)) (firstErr error) {
 	for cursor := s.lower; cursor != "" && ctx.Err() == nil; {
-		entries, next, err := s.records.Scan(partition, cursor, s.upper, trashPageLength, register.ReadOptions{})
+		entries, next, err := s.Records.Scan(partition, cursor, s.upper, trashPageLength, register.ReadOptions{})
 		if cursor = next; err != nil {
 			return err
 		}
@@ -129,7 +125,7 @@ func (s *trashScanner) visitPartition(ctx context.Context, partition ring.Partit
 			if entry.Key.Kind() != catalog.KindObject {
 				continue
 			}
-			trash, err := s.objects.ListTrash(entry.Key, entry.Record)
+			trash, err := s.Objects.ListTrash(entry.Key, entry.Record)
 			if firstErr = cmp.Or(firstErr, err); len(trash) > 0 {
 				visit(entry.Key, trash)
 			}
@@ -147,7 +143,7 @@ func (c *Client) ListTrash(ctx context.Context, selector TrashSelector, limit in
 	if err != nil {
 		return nil, err
 	}
-	listing, m := &TrashListing{Versions: []TrashedVersion{}}, s.environment.Maps.Current()
+	listing, m := &TrashListing{Versions: []TrashedVersion{}}, s.Environment.Maps.Current()
 	truncateListing := func() {
 		slices.SortStableFunc(listing.Versions, func(a, b TrashedVersion) int { return cmp.Compare(a.Key, b.Key) })
 		listing.Versions = listing.Versions[:min(len(listing.Versions), limit)]
@@ -198,12 +194,12 @@ func (c *Client) RestoreTrash(
 }
 
 func (s *trashScanner) restoreKey(key catalog.Key, undeletes bool) (result *removal.RestoreResult, err error) {
-	m := s.environment.Maps.Current()
+	m := s.Environment.Maps.Current()
 	placement, _ := m.Locate(key)
-	devices := slices.DeleteFunc(slices.Clone(placement.Current), func(id ring.DeviceID) bool { return !s.environment.IsReachable(m, id) })
+	devices := slices.DeleteFunc(slices.Clone(placement.Current), func(id ring.DeviceID) bool { return !s.Environment.IsReachable(m, id) })
 	err = rpc.Errorf(rpc.CodeUnavailable, "no device of partition=%v is reachable", placement.Partition)
 	for index := 0; err != nil && index < min(len(devices), restoreAttemptCount); index++ {
-		result, err = removal.Client{Environment: s.environment, Node: m.FindDevice(devices[index]).Node}.Restore(key, undeletes)
+		result, err = removal.Client{Environment: s.Environment, Node: m.FindDevice(devices[index]).Node}.Restore(key, undeletes)
 	}
 	return result, err
 }

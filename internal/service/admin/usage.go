@@ -6,9 +6,8 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/client"
 	"ringstore/internal/domain/listing"
-	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
 )
 
 // Usage is a listing.Usage with a JSON form. It counts no redundancy, metadata or trash.
@@ -74,7 +73,7 @@ func (c *Client) measureBuckets(ctx context.Context, buckets []Bucket) ([]Bucket
 		return nil, err
 	}
 	environment, usages := connection.Environment, make([]BucketUsage, len(buckets))
-	indexes := listing.NewClient(environment, register.NewClient(environment, blob.NewClient(environment)), nil)
+	indexes := client.NewStack(environment).Listings
 	sched.ForEach(environment.Runtime, len(buckets), nodeQueryConcurrency, func(index int) {
 		if ctx.Err() != nil {
 			return

@@ -16,7 +16,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/client"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -77,10 +77,9 @@ type Daemon struct {
 // Start starts the jobs of options.Roles for options.Node, and later for each node that asks for a substitute.
 func Start(environment catalog.Environment, options Options) *Daemon {
 	options.Logger, options.Roles = cmp.Or(options.Logger, slog.Default()), slices.Compact(slices.Sorted(slices.Values(options.Roles)))
-	c := clients{environment: environment, blobs: blob.NewClient(environment)}
-	c.blobs.LocalNode = options.Node
-	c.records = register.NewClient(environment, c.blobs)
-	c.inspector = repair.NewInspector(environment, c.records, c.blobs, object.NewService(environment, c.records, c.blobs))
+	stack := client.NewStack(environment)
+	stack.Blobs.LocalNode = options.Node
+	c := clients{environment: environment, blobs: stack.Blobs, records: stack.Records, inspector: stack.Inspector}
 	c.leases = &leaseHolder{
 		runtime: environment.Runtime, issuer: options.Controller, name: strings.Join(options.Roles, ","),
 		lock: sched.NewSemaphore(environment.Runtime, 1),

@@ -7,13 +7,14 @@ import (
 
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
 
 // Run runs the roles of settings until ctx ends.
 func Run(ctx context.Context, settings config.Daemon) error {
-	connection, err := settings.Connect(ctx, rpc.RoleDaemon, "")
+	connection, err := member.Connect(ctx, settings.Cluster, rpc.RoleDaemon, "")
 	if err != nil {
 		return err
 	}

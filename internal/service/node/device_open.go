@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
@@ -28,7 +29,7 @@ type deviceOpener struct {
 	stallTimeout time.Duration
 }
 
-func openDevices(connection *config.Connection, settings []config.Device, allowEmpty bool) (deviceSet, error) {
+func openDevices(connection *member.Connection, settings []config.Device, allowEmpty bool) (deviceSet, error) {
 	return deviceOpener{
 		catalogMap: connection.Follower.Current(), node: ring.NodeID(connection.Credentials.Peer().ID),
 		allowEmpty: allowEmpty, stallTimeout: diskStallTimeout,

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -21,7 +21,7 @@ type device struct {
 type deviceSet []*device
 
 // start is StartDisks. It waits for the controllers until ctx ends, and removes from s the devices that do not start.
-func (s *deviceSet) start(ctx context.Context, connection *config.Connection) (*DiskSet, error) {
+func (s *deviceSet) start(ctx context.Context, connection *member.Connection) (*DiskSet, error) {
 	opened := mapDevices(*s, func(d *device) register.Disk { return d.Disk })
 	disks, err := StartDisks(connection.Environment, connection.Client, opened)
 	for rpc.GetCode(err) == rpc.CodeUnavailable && ctx.Err() == nil {

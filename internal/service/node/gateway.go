@@ -12,36 +12,28 @@ import (
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/activity"
 	"ringstore/internal/cluster/config"
-	"ringstore/internal/domain/listing"
-	"ringstore/internal/domain/object"
+	"ringstore/internal/cluster/member"
+	"ringstore/internal/domain/client"
 	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
 	"ringstore/internal/service/s3"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/transport/rpc"
 )
 
-// clients holds the client side of every layer.
+// clients is the client side of a node or gateway.
 type clients struct {
-	connection *config.Connection
-	blobs      *blob.Client
-	records    *register.Client
-	objects    *object.Service
-	listings   *listing.Client
+	*client.Stack
+	connection *member.Connection
 }
 
-func newClients(connection *config.Connection, settings config.S3) *clients {
-	environment := connection.Environment
-	c := &clients{connection: connection, blobs: blob.NewClient(environment)}
-	c.blobs.EnableReadCache(cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes))
-	c.records = register.NewClient(environment, c.blobs)
-	c.objects = object.NewService(environment, c.records, c.blobs)
-	c.listings = listing.NewClient(environment, c.records, c.objects)
+func newClients(connection *member.Connection, settings config.S3) *clients {
+	c := &clients{Stack: client.NewStack(connection.Environment), connection: connection}
+	c.Blobs.EnableReadCache(cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes))
 	return c
 }
 
 func (c *clients) collectCacheMetrics(samples telemetry.Samples) {
-	statistics := c.blobs.CacheStatistics()
+	statistics := c.Blobs.CacheStatistics()
 	samples.AddCounter("read_cache_hits_total", "Chunks of large objects that were read from the cache.", uint64(statistics.HitCount))
 	samples.AddCounter("read_cache_misses_total", "Chunks of large objects that the cache lacked.", uint64(statistics.MissCount))
 	samples.AddGauge("read_cache_bytes", "Memory that the cached chunks occupy.", float64(statistics.Size))
@@ -49,7 +41,7 @@ func (c *clients) collectCacheMetrics(samples telemetry.Samples) {
 
 // RunGateway serves S3 without any device until ctx ends.
 func RunGateway(ctx context.Context, settings config.Gateway) error {
-	connection, err := settings.Connect(ctx, rpc.RoleGateway, "")
+	connection, err := member.Connect(ctx, settings.Cluster, rpc.RoleGateway, "")
 	if err != nil {
 		return err
 	}
@@ -70,7 +62,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		defer accessLog.Close()
 	}
 	handler := s3.NewHandler(s3.Dependencies{
-		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.objects, Listings: c.listings,
+		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.Objects, Listings: c.Listings,
 		IsReady: func() bool {
 			return ctx.Err() == nil && !c.connection.Follower.Current().IsRevoked(c.connection.Credentials.Peer()) && isReady()
 		},

@@ -10,7 +10,7 @@ import (
 
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/activity"
-	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/register"
@@ -38,7 +38,7 @@ func newCommitObserver(deviceName string) func(time.Duration, int) {
 
 // monitor reads the state of a node's components for probes, scrapes and the web console.
 type monitor struct {
-	connection *config.Connection
+	connection *member.Connection
 	devices    deviceSet
 	records    *register.Server
 	repairs    *repair.Server

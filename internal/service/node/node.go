@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
@@ -33,7 +34,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 		return fmt.Errorf("listen on rpc_address: %w", err)
 	}
 	defer listener.Close()
-	connection, err := settings.Connect(ctx, rpc.RoleNode, settings.StateDirectory)
+	connection, err := member.Connect(ctx, settings.Cluster, rpc.RoleNode, settings.StateDirectory)
 	if err != nil {
 		return err
 	}
@@ -61,10 +62,10 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	}()
 
 	c, mux := newClients(connection, settings.S3), rpc.NewMux()
-	c.blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
+	c.Blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
 	services, err := NewServices(removal.Dependencies{
-		Environment: connection.Environment, Controller: connection.Client, Blobs: c.blobs, Records: c.records, Objects: c.objects,
-		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
+		Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
+		Disks: disks.Disks, GetUsage: c.Listings.GetUsage,
 	}, &object.Machine{}, listing.ServerOptions{}, mux)
 	if err != nil {
 		return err

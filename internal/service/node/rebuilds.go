@@ -8,8 +8,8 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 )
@@ -33,7 +33,7 @@ func listOrderedPlacements(m *catalog.Map, node ring.NodeID) (placements []ring.
 
 // reportFinishedRebuilds closes each rebuild order once its partition has an active quorum, so that the
 // order cannot permit a second loss.
-func reportFinishedRebuilds(ctx context.Context, connection *config.Connection) {
+func reportFinishedRebuilds(ctx context.Context, connection *member.Connection) {
 	node := ring.NodeID(connection.Credentials.Peer().ID)
 	for sched.SleepContext(ctx, rebuildReportInterval) {
 		m, err := connection.Follower.WaitUntil(ctx, func(m *catalog.Map) bool { return len(listOrderedPlacements(m, node)) > 0 })

@@ -23,6 +23,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	clustermember "ringstore/internal/cluster/member"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
@@ -82,7 +83,7 @@ func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
 	testutil.RequireNoError(t, err)
 	settings := config.Cluster{CredentialsPath: filepath.Join(t.TempDir(), "gateway.pem"), Controllers: administrator.Controllers}
 	testutil.RequireNoError(t, issued.Save(settings.CredentialsPath))
-	connection, err := settings.Connect(t.Context(), rpc.RoleGateway, "")
+	connection, err := clustermember.Connect(t.Context(), settings, rpc.RoleGateway, "")
 	testutil.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
 	blobs := blob.NewClient(connection.Environment)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/scenario/history"
@@ -77,7 +78,7 @@ type run struct {
 	random  *rand.Rand
 	cluster *devcluster.Cluster
 	// administrator follows the catalog.
-	administrator *config.Connection
+	administrator *member.Connection
 	// gateways has the index of cluster.Nodes, without the nodes that an operator adds.
 	gateways history.Gateways
 	// operator is set only in Chaos.

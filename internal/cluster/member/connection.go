@@ -1,4 +1,5 @@
-package config
+// Package member connects a process to its cluster: credentials, transport, controllers and the cached catalog.
+package member
 
 import (
 	"context"
@@ -7,6 +8,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
@@ -27,12 +29,12 @@ type Connection struct {
 // Connect waits until the controllers answer, the cluster is initialized and the catalog is current. ctx
 // bounds only that wait. stateDirectory is where a node persists the catalog, and is empty for other
 // roles. The caller must Close the result.
-func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory string) (*Connection, error) {
-	credentials, err := c.LoadCredentials(role)
+func Connect(ctx context.Context, settings config.Cluster, role rpc.Role, stateDirectory string) (*Connection, error) {
+	credentials, err := settings.LoadCredentials(role)
 	if err != nil {
 		return nil, err
 	}
-	follower, err := controlapi.NewFollower(controlapi.FollowerConfig{ControllerAddresses: c.Controllers, StateDirectory: stateDirectory, Logger: slog.Default()})
+	follower, err := controlapi.NewFollower(controlapi.FollowerConfig{ControllerAddresses: settings.Controllers, StateDirectory: stateDirectory, Logger: slog.Default()})
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +47,7 @@ func (c Cluster) Connect(ctx context.Context, role rpc.Role, stateDirectory stri
 		Environment: catalog.Environment{Runtime: sched.System{}, Transport: endpoint, Maps: follower},
 	}
 	// The certificate may become due during the wait for the initialization.
-	go credentials.RunRenewal(lifetime, controlapi.NewClient(sched.System{}, endpoint, len(c.Controllers)).RenewCertificate)
+	go credentials.RunRenewal(lifetime, controlapi.NewClient(sched.System{}, endpoint, len(settings.Controllers)).RenewCertificate)
 	if stored := follower.Current().ClusterID; stored != "" && stored != credentials.ClusterID() {
 		err = fmt.Errorf("state_directory=%q belongs to cluster_id=%q, expected %q", stateDirectory, stored, credentials.ClusterID())
 	} else {
