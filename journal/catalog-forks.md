@@ -19,7 +19,8 @@ The verdict is a log entry, so it outlasts the leader and the node that showed i
 authority, and gateways persist nothing.
 
 We considered treating a node's higher cluster time as a fork too, which would catch a rollback that loses no revision. A node
-that missed a forced restore legitimately has a higher time, and would stop the cluster again. That case is a stated limit.
+that missed a forced restore legitimately has a higher time, and would stop the cluster again. So a higher time only
+causes a step, and ends the allowances ([control-path-review.md](control-path-review.md)).
 
 ## Leaving a fork
 

@@ -29,11 +29,14 @@ func TestDescribeDrain(t *testing.T) {
 		"dead":       {nodes{deadNode}, Progress{IsDone: true, Message: "all partitions have left a, but the disks cannot be checked"}},
 		"drained":    {nodes{makeNode(drained)}, Progress{IsDone: true, IsSafeToSwitchOff: true, Message: "a is safe to switch off"}},
 
-		"one drained device": {nodes{makeNode(inService, drained)}, Progress{IsDone: true, Message: "disk1 (device_id=0); keep a running"}},
-		"one failed device":  {nodes{makeNode(inService, failed)}, Progress{IsDone: true, Message: "all partitions have left disk1 ("}},
-		"reused name":        {nodes{makeNode(drained), makeNode(inService)}, Progress{IsDone: true, Message: "keep a running"}},
-		"predecessor moving": {nodes{makeNode(moving), makeNode(drained)}, Progress{RemainingPartitionCount: 3, Message: "NOT safe"}},
-		"predecessor dead":   {nodes{deadNode, makeNode(drained)}, Progress{IsDone: true, IsSafeToSwitchOff: true, Message: "a is safe"}},
+		"one drained device":  {nodes{makeNode(inService, drained)}, Progress{IsDone: true, Message: "disk1 (device_id=0); keep a running"}},
+		"one failed device":   {nodes{makeNode(inService, failed)}, Progress{IsDone: true, Message: "all partitions have left disk1 ("}},
+		"reused name":         {nodes{makeNode(drained), makeNode(inService)}, Progress{IsDone: true, Message: "keep a running"}},
+		"reused while moving": {nodes{makeNode(moving), makeNode(inService)}, Progress{RemainingPartitionCount: 3, Message: "NOT safe"}},
+		"reused, confirming":  {nodes{makeNode(unlisted), makeNode(inService)}, Progress{Message: "it is confirming"}},
+		"reused while dead":   {nodes{deadNode, makeNode(inService)}, Progress{IsDone: true, Message: "keep them until"}},
+		"predecessor moving":  {nodes{makeNode(moving), makeNode(drained)}, Progress{RemainingPartitionCount: 3, Message: "NOT safe"}},
+		"predecessor dead":    {nodes{deadNode, makeNode(drained)}, Progress{IsDone: true, IsSafeToSwitchOff: true, Message: "a is safe"}},
 	} {
 		progress, err := DescribeProgress(&controlapi.Status{Nodes: testCase.nodes}, "a")
 		if strings.Contains(progress.Message, testCase.expected.Message) {
