@@ -45,7 +45,8 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	}
 	clear(a.blobEntries)
 	a.deletedBlobFiles, a.deadLocations = a.deletedBlobFiles[:0], a.deadLocations[:0]
-	if a.batch = a.index.overlay; a.batch == nil {
+	a.batch = a.index.overlay
+	if a.batch == nil {
 		a.batch = a.index.database.NewBatch()
 		defer a.batch.Close()
 	}

@@ -97,7 +97,8 @@ func reportReads(b *testing.B, device *Device, objectCount, readCount int) {
 	})
 	reportCPU(b, "cpu-µs/ReadBlob", readCount, func() {
 		for range readCount {
-			if _, _, err := device.ReadBlob(makeObjectKey('b', rand.IntN(objectCount)), 0, func(size int) []byte { return data[:size] }); err != nil {
+			if _, _, err := device.ReadBlob(makeObjectKey('b', rand.IntN(objectCount)), 0,
+				func(size int) []byte { return data[:size] }); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -37,7 +37,8 @@ func (c *blobCheck) run() error {
 	var visitErr error
 	entryCount := 0
 	err := c.index.scan([]byte(blobKeyPrefix), []byte(blobKeyLimit), func(key, entry []byte) bool {
-		if entryCount++; entryCount%progressEntryCount == 0 {
+		entryCount++
+		if entryCount%progressEntryCount == 0 {
 			c.options.ObserveProgress()
 		}
 		address := decodeLocation(entry)
@@ -101,7 +102,8 @@ func (c *blobCheck) measureBlobFile(fileID uint64) (int64, error) {
 }
 
 func (c *blobCheck) dropBlob(key []byte, address location) error {
-	if c.lostCount++; c.lostCount == 1 {
+	c.lostCount++
+	if c.lostCount == 1 {
 		c.options.Logger.Error("a file of the device is missing or truncated", "path", c.paths.getFilePath(address.fileName))
 		if err := c.committer.log.wal.setDataLoss(true); err != nil {
 			return err
@@ -110,7 +112,8 @@ func (c *blobCheck) dropBlob(key []byte, address location) error {
 	if c.options.ReadOnly {
 		return nil
 	}
-	if c.dropped = append(c.dropped, Operation{Kind: OperationDeleteBlob, Key: bytes.Clone(key)}); len(c.dropped) < droppedBlobsPerBatch {
+	c.dropped = append(c.dropped, Operation{Kind: OperationDeleteBlob, Key: bytes.Clone(key)})
+	if len(c.dropped) < droppedBlobsPerBatch {
 		return nil
 	}
 	return c.commitDropped()

@@ -90,7 +90,8 @@ func (a *applier) writeCheckpoint(header *frameHeader) error {
 		a.key = appendNumberKey(a.key[:0], segmentKeyPrefix, segmentID)
 		entry := a.segments.getSegment(segmentID)
 		var err error
-		if entry.applyChange(change); entry.liveBytes == 0 {
+		entry.applyChange(change)
+		if entry.liveBytes == 0 {
 			err = a.batch.Delete(a.key, nil)
 		} else {
 			a.value = byteOrder.AppendUint64(byteOrder.AppendUint64(a.value[:0], uint64(entry.liveBytes)), uint64(entry.requiredBytes))

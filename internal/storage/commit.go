@@ -209,7 +209,8 @@ func (c *committer) commitGroup(group []queuedBatch) {
 		blobFileBytes += batch.blobFileBytes
 		groupBytes += batch.size
 		header.dataBytes += uint32(batch.dataBytes)
-		if class.share = max(class.share, batch.share); batch.share == ordinaryShare {
+		class.share = max(class.share, batch.share)
+		if batch.share == ordinaryShare {
 			class.ordinaryBytes += batch.size
 		}
 	}

@@ -91,7 +91,8 @@ func (f *storeFixture) expectBlob(key, expectedHeader string, expected []byte) {
 			return data
 		})
 		if err != nil || string(header) != expectedHeader || size != len(expected) || !bytes.Equal(data, expected[offset:]) {
-			f.Fatalf("ReadBlob(%q, %d) = %q, %d, %v, expected %q and the %d stored bytes", key, offset, header, size, err, expectedHeader, len(expected))
+			f.Fatalf("ReadBlob(%q, %d) = %q, %d, %v, expected %q and the %d stored bytes", key, offset, header, size,
+				err, expectedHeader, len(expected))
 		}
 	}
 }

@@ -135,7 +135,8 @@ func (p crashPoint) verifyInjectedError(run func(*faultFS, *atomic.Uint64) error
 	mustFail := false
 	p.filesystem = p.filesystem.clone()
 	p.filesystem.intercept = func(call, name string) error {
-		if callIndex--; callIndex != -1 {
+		callIndex--
+		if callIndex != -1 {
 			return nil
 		}
 		p.description += fmt.Sprintf(", %v in %s %s", injected, call, name)

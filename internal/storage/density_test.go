@@ -154,7 +154,9 @@ func BenchmarkDensity(b *testing.B) {
 			defer waitForCompaction()
 			return storeReplicas(device, &storedCount, densityStageObjectCount/densityWorkerCount)
 		})
-		reads := measureWorkers(b, densityReadCount, func(int) error { return readReplicas(device, objectCount, densityReadCount/densityWorkerCount) })
+		reads := measureWorkers(b, densityReadCount, func(int) error {
+			return readReplicas(device, objectCount, densityReadCount/densityWorkerCount)
+		})
 		fmt.Printf("objects=%d disk_bytes=%d peak_rss_mib=%d | put %s | get %s\n",
 			objectCount, int(device.Status().UsedBytes)/objectCount, getResourceUsage().Maxrss/1024, writes, reads)
 	}

@@ -157,7 +157,8 @@ func (d *Device) writeEmptyState() (err error) {
 
 func (d *Device) startMaintenance() {
 	estimate := d.space.measure()
-	if d.space.openedBytes = estimate.usedBytes; estimate.quotaBytes < 0 {
+	d.space.openedBytes = estimate.usedBytes
+	if estimate.quotaBytes < 0 {
 		d.options.Logger.Warn("device is above its capacity and refuses new data",
 			"used_bytes", estimate.usedBytes, "capacity_bytes", d.options.CapacityBytes)
 	}

@@ -191,7 +191,8 @@ func (f *faultFS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error)
 
 func (f *faultFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	file := &faultFile{fs: f, name: name}
-	if f.runLocked(func() { file.node = f.findInode(name) }); file.node == nil {
+	f.runLocked(func() { file.node = f.findInode(name) })
+	if file.node == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
 	return file, nil

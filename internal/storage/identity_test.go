@@ -15,7 +15,8 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 	options := Options{Directory: t.TempDir(), ClusterID: "a", DeviceID: 1, AllowEmpty: true}
 	expectRefusal := func(options Options, expectedMessage string) {
 		t.Helper()
-		if _, err := Open(options); err == nil || !strings.Contains(err.Error(), expectedMessage) || !strings.Contains(err.Error(), options.Directory) {
+		if _, err := Open(options); err == nil || !strings.Contains(err.Error(), expectedMessage) ||
+			!strings.Contains(err.Error(), options.Directory) {
 			t.Fatalf("Open() = %v, expected the directory and %q", err, expectedMessage)
 		}
 	}
@@ -27,7 +28,8 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 	device := openDevice(t, options)
 	expectRefusal(options, "another process may be using")
 	testutil.RequireNoError(t, device.Close())
-	expectRefusal(Options{Directory: options.Directory, ClusterID: "b", DeviceID: 1}, `found cluster_id="a" device_id=1, expected cluster_id="b"`)
+	expectRefusal(Options{Directory: options.Directory, ClusterID: "b", DeviceID: 1},
+		`found cluster_id="a" device_id=1, expected cluster_id="b"`)
 	expectRefusal(Options{Directory: options.Directory, ClusterID: "a", DeviceID: 2}, ErrWrongIdentity.Error())
 	for _, name := range []string{"log/0000000000000001.log", indexDirectoryName, identityName} {
 		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))

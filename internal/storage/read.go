@@ -98,7 +98,8 @@ func makeBlobLimit(ranges []KeyRange) []byte {
 func visitBlobs(iterator *pebble.Iterator, ranges []KeyRange, visit func(key, header []byte, size int) bool) {
 	var lower []byte
 	for index, keys := range ranges {
-		if lower = appendBlobKey(lower[:0], keys.Lower); index == 0 || string(iterator.Key()) < string(lower) {
+		lower = appendBlobKey(lower[:0], keys.Lower)
+		if index == 0 || string(iterator.Key()) < string(lower) {
 			iterator.SeekGE(lower)
 		}
 		for ; iterator.Valid(); iterator.Next() {

@@ -133,7 +133,8 @@ func (i *index) rebuildRecordFilter() error {
 		lower = nil
 		err = i.scan(start, upper, func(key, _ []byte) bool {
 			filter.addKey(key)
-			if scannedCount++; scannedCount%filterScanKeyCount == 0 {
+			scannedCount++
+			if scannedCount%filterScanKeyCount == 0 {
 				lower = bytes.Clone(key)
 			}
 			return lower == nil
@@ -148,7 +149,8 @@ func (i *index) rebuildRecordFilter() error {
 	defer i.applyMutex.Unlock()
 	// After a failed scan, the applier no longer adds keys to filter.
 	r.partial.Store(nil)
-	if r.next = nil; lower == nil && err == nil {
+	r.next = nil
+	if lower == nil && err == nil {
 		r.current.Store(filter)
 		r.scannedCount = scannedCount
 	}

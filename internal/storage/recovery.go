@@ -234,7 +234,8 @@ func (r *logRecovery) hasFrameAfter(position logPosition) (bool, error) {
 // alone would not do: after a failed sync, Linux keeps the pages readable but marks them clean.
 func (r *logRecovery) rewriteFrame(frame *recoveredFrame) error {
 	_, memory := r.files.acquirePending(frame.header.position)
-	if memory.Release(); memory != nil || r.options.ReadOnly {
+	memory.Release()
+	if memory != nil || r.options.ReadOnly {
 		return nil
 	}
 	return r.files.writeChunks([]pendingChunk{{position: frame.header.position, data: frame.encoded}})

@@ -181,7 +181,8 @@ func (s *segmentFiles) openSegment(segmentID uint64) error {
 
 func (s *segmentFiles) closeSegment() error {
 	file := s.file
-	if s.file = nil; file == nil {
+	s.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

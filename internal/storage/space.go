@@ -160,7 +160,8 @@ func (s *spaceAccount) retryWhileExhausted(write func() error) error {
 		}
 		// Nothing can stop a device that is still opening, so Open reports the error instead.
 		if !s.life.isOpen.Load() {
-			if s.options.ObserveProgress(); attempt >= maxOpenAttemptCount {
+			s.options.ObserveProgress()
+			if attempt >= maxOpenAttemptCount {
 				return err
 			}
 		}

@@ -75,7 +75,8 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 			for i := range 8 * keyCount {
 				key, data := fmt.Sprint(random.IntN(keyCount)), bytes.Repeat([]byte{byte(i)}, blobBytes)
 				commit := func() error { return putBlob(device, key, data) }
-				if expected["data "+key] = string(data); i%20 == 0 {
+				expected["data "+key] = string(data)
+				if i%20 == 0 {
 					commit = func() error { return deleteBlobWithReserve(device, key) }
 					delete(expected, "data "+key)
 				}

@@ -170,7 +170,8 @@ func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err e
 	if err != nil {
 		return nil, false, err
 	}
-	if w.fileBytes = info.Size(); w.fileBytes%blockBytes != 0 || w.fileBytes <= 2*blockBytes || w.fileBytes > maxWALBytes {
+	w.fileBytes = info.Size()
+	if w.fileBytes%blockBytes != 0 || w.fileBytes <= 2*blockBytes || w.fileBytes > maxWALBytes {
 		return nil, false, nil
 	}
 	if err := w.openFile(); err != nil {
@@ -243,7 +244,8 @@ func (w *writeAheadLog) resumeAt(liveRecords []walRecord, end logPosition) error
 		w.tail.Store(liveRecords[0].ringOffset)
 	}
 	return w.updateHeader(func(header *walHeader) {
-		if header.durableEnd = end; header.synced.compare(end) > 0 {
+		header.durableEnd = end
+		if header.synced.compare(end) > 0 {
 			header.synced = end
 		}
 	})
@@ -254,7 +256,8 @@ func (w *writeAheadLog) close() error {
 		w.asyncWriter.close()
 	}
 	file := w.file
-	if w.file, w.asyncWriter = nil, nil; file == nil {
+	w.file, w.asyncWriter = nil, nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

@@ -33,11 +33,15 @@ var restrictedNames = map[string][]string{
 	"OperationDeleteBlob":    {"storage/"},
 	"OperationSetBlobHeader": {"storage/"},
 	// An Install replaces the records of a replica with those of a later checkpoint.
-	"removeRecordLocked": {"replication/register/removal.go:ExecuteRecordRemoval", "replication/register/replica_checkpoint.go:switchPartLocked"},
+	"removeRecordLocked": {
+		"replication/register/removal.go:ExecuteRecordRemoval", "replication/register/replica_checkpoint.go:switchPartLocked",
+	},
 	// Only removeRecordLocked deletes a record. The others delete entries of their own indexes.
 	"Delete": {
-		"replication/register/replica.go:removeRecordLocked", "replication/register/replica.go:putRecordLocked", "replication/register/replica_checkpoint.go:pruneChanges",
-		"domain/repair/progress_store.go", "domain/removal/trash.go", "domain/removal/audit.go", "domain/removal/log_intent.go", "domain/removal/log_trim.go", "storage/",
+		"replication/register/replica.go:removeRecordLocked", "replication/register/replica.go:putRecordLocked",
+		"replication/register/replica_checkpoint.go:pruneChanges",
+		"domain/repair/progress_store.go", "domain/removal/trash.go", "domain/removal/audit.go", "domain/removal/log_intent.go",
+		"domain/removal/log_trim.go", "storage/",
 	},
 }
 
@@ -100,7 +104,8 @@ func TestOnlyPackageRemovalDestroysData(t *testing.T) {
 				if allowed == nil || selected == "Delete" && !canBuildBatch[path.Dir(name)] {
 					continue
 				}
-				if isUsed[selected] = true; !slices.ContainsFunc(allowed, func(prefix string) bool { return strings.HasPrefix(location, prefix) }) {
+				isUsed[selected] = true
+				if !slices.ContainsFunc(allowed, func(prefix string) bool { return strings.HasPrefix(location, prefix) }) {
 					t.Errorf("%s uses %s, which only %v may use", location, selected, allowed)
 				}
 			}

@@ -74,15 +74,21 @@ func TestEachCheckReportsItsViolation(t *testing.T) {
 		"concurrent write":           {"", buildConvergedHistory("b", slowPutB, getA, getB)},
 		"unknown write applies late": {"", buildConvergedHistory("b", unknownPutB, getA)},
 		"unknown write is dropped":   {"", buildConvergedHistory("a", unknownPutB)},
-		"conditions are honored":     {"", buildConvergedHistory("b", buildConditionalPut("a", "b", outcomeSuccess), buildConditionalPut("a", "c", outcomeConditionFailed))},
-		"lost object":                {checkDurability, buildConvergedHistory(absentDigest)},
-		"lost multipart upload":      {checkDurability, buildConvergedHistory("a", buildSuccess(kindMultipart, "b"))},
-		"unreadable object":          {checkDurability, buildHistory(buildOperation(kindFinalGet, "", outcomeUnknown), buildSuccess(kindListing, absentDigest))},
-		"stale read":                 {checkLinearizability, buildConvergedHistory("b", putB, getA)},
-		"revived object":             {checkLinearizability, buildConvergedHistory("a", deletion, getA)},
-		"unknown write is undone":    {checkLinearizability, buildConvergedHistory("a", unknownPutB, getB, getA)},
-		"ignored If-Match":           {checkLinearizability, buildConvergedHistory("c", putB, buildConditionalPut("a", "c", outcomeSuccess))},
-		"ignored If-None-Match":      {checkLinearizability, buildConvergedHistory("b", buildConditionalPut(absentDigest, "b", outcomeUnknown), getB)},
+		"conditions are honored": {
+			"", buildConvergedHistory("b", buildConditionalPut("a", "b", outcomeSuccess), buildConditionalPut("a", "c", outcomeConditionFailed)),
+		},
+		"lost object":           {checkDurability, buildConvergedHistory(absentDigest)},
+		"lost multipart upload": {checkDurability, buildConvergedHistory("a", buildSuccess(kindMultipart, "b"))},
+		"unreadable object": {
+			checkDurability, buildHistory(buildOperation(kindFinalGet, "", outcomeUnknown), buildSuccess(kindListing, absentDigest)),
+		},
+		"stale read":              {checkLinearizability, buildConvergedHistory("b", putB, getA)},
+		"revived object":          {checkLinearizability, buildConvergedHistory("a", deletion, getA)},
+		"unknown write is undone": {checkLinearizability, buildConvergedHistory("a", unknownPutB, getB, getA)},
+		"ignored If-Match":        {checkLinearizability, buildConvergedHistory("c", putB, buildConditionalPut("a", "c", outcomeSuccess))},
+		"ignored If-None-Match": {
+			checkLinearizability, buildConvergedHistory("b", buildConditionalPut(absentDigest, "b", outcomeUnknown), getB),
+		},
 		"wrong 412":                  {checkLinearizability, buildConvergedHistory("a", buildConditionalPut("a", "b", outcomeConditionFailed))},
 		"mixed bytes":                {checkWholeBytes, buildConvergedHistory("b", putB, buildSuccess(kindGet, "ab"))},
 		"malformed write succeeds":   {checkMalformed, buildConvergedHistory("a", buildSuccess(kindMalformed, "b"))},
@@ -202,7 +208,9 @@ func TestRecordingDetectsAServerThatDiscardsWrites(t *testing.T) {
 }
 
 func TestProbesDetectAServerThatIgnoresConfigurationChanges(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) }))
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+	}))
 	defer server.Close()
 	load := workload{
 		options: options{maxObjectSize: 64, createKeyCommand: `echo {"access_key":"a","secret_key":"s"}`, revokeKeyCommand: "true"},

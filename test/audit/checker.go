@@ -71,12 +71,14 @@ func (r *report) checkResponses(operations []operation) {
 			r.addViolation(checkMalformed, recorded.objectName, "variant=%s succeeded", recorded.Variant)
 		case recorded.Kind == kindRevoked && recorded.Outcome == outcomeSuccess:
 			r.addViolation(checkRevocation, recorded.objectName, "variant=%s succeeded at endpoint=%s", recorded.Variant, recorded.Endpoint)
-		case recorded.Variant == variantVersioning && recorded.Outcome == outcomeSuccess && (recorded.VersionID == "" || recorded.VersionID == "null"):
+		case recorded.Variant == variantVersioning && recorded.Outcome == outcomeSuccess &&
+			(recorded.VersionID == "" || recorded.VersionID == "null"):
 			r.addViolation(checkVersioning, recorded.objectName, "endpoint=%s returned version_id=%q", recorded.Endpoint, recorded.VersionID)
 		case recorded.ErrorCode == "404 NoSuchBucket":
 			r.addViolation(checkLinearizability, recorded.objectName, "endpoint=%s returned NoSuchBucket", recorded.Endpoint)
 		case strings.HasPrefix(recorded.ErrorCode, "500"):
-			r.addViolation(checkErrorStatus, recorded.objectName, "kind=%s expected 503, got %s: %s", recorded.Kind, recorded.ErrorCode, recorded.ErrorMessage)
+			r.addViolation(checkErrorStatus, recorded.objectName, "kind=%s expected 503, got %s: %s", recorded.Kind,
+				recorded.ErrorCode, recorded.ErrorMessage)
 		}
 	}
 }
@@ -101,7 +103,8 @@ func (r *report) checkReadSources(operations []operation) (isValid bool) {
 		case write.Kind == kindRevoked:
 			r.addViolation(checkRevocation, read.objectName, "digest=%s is visible", read.Digest)
 		case write.Outcome == outcomeRefused || write.Outcome == outcomeConditionFailed:
-			r.addViolation(checkRefusedWrite, read.objectName, "digest=%s is visible after outcome=%s %s", read.Digest, write.Outcome, write.ErrorCode)
+			r.addViolation(checkRefusedWrite, read.objectName, "digest=%s is visible after outcome=%s %s", read.Digest,
+				write.Outcome, write.ErrorCode)
 		default:
 			continue
 		}

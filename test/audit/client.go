@@ -53,7 +53,11 @@ func (c *condition) getHeaders() (ifMatch, ifNoneMatch *string) {
 
 func newClient(endpoint string, credentials aws.Credentials) *client {
 	c := &client{endpoint: endpoint, credentials: credentials}
-	c.httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DialContext: c.dialEndpoint, MaxIdleConnsPerHost: 1024, IdleConnTimeout: 2 * time.Second}}
+	c.httpClient = &http.Client{
+		Timeout: requestTimeout, Transport: &http.Transport{
+			DialContext: c.dialEndpoint, MaxIdleConnsPerHost: 1024, IdleConnTimeout: 2 * time.Second,
+		},
+	}
 	c.s3 = s3.New(s3.Options{
 		BaseEndpoint: &endpoint,
 		Region:       region,

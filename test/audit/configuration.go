@@ -30,7 +30,9 @@ type configurationChange struct {
 }
 
 // changeConfiguration applies one change in each changeInterval. Once it has succeeded, every endpoint is probed.
-func (w *workload) changeConfiguration(ctx context.Context, variant string, prepareChange func(context.Context) (configurationChange, error)) {
+func (w *workload) changeConfiguration(
+	ctx context.Context, variant string, prepareChange func(context.Context) (configurationChange, error),
+) {
 	var (
 		queue  []configurationChange
 		probes sync.WaitGroup

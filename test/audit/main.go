@@ -106,14 +106,18 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "audit", Short: "Record S3 client histories and check them", SilenceUsage: true}
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&settings.endpoints, "endpoint", nil, "HOST:PORT or URL of each S3 endpoint")
-	flags.StringSliceVar(&settings.bucketSpecifications, "bucket", []string{"audit-hot", "audit-cold=cold"}, "NAME[=LOCATION_CONSTRAINT]; created if missing")
-	flags.StringVar(&settings.readinessPath, "readiness-path", "", "skip an endpoint while this path does not return 200, as a load balancer does")
+	flags.StringSliceVar(&settings.bucketSpecifications, "bucket", []string{"audit-hot", "audit-cold=cold"},
+		"NAME[=LOCATION_CONSTRAINT]; created if missing")
+	flags.StringVar(&settings.readinessPath, "readiness-path", "",
+		"skip an endpoint while this path does not return 200, as a load balancer does")
 	flags.IntVar(&settings.workerCount, "workers", 32, "concurrent clients")
 	flags.IntVar(&settings.maxObjectSize, "max-size", 12<<20, "largest object in bytes")
 	flags.DurationVar(&settings.duration, "duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it earlier")
 	flags.DurationVar(&settings.requestInterval, "request-interval", 20*time.Millisecond, "delay between the requests of one worker")
-	flags.DurationVar(&settings.changeInterval, "change-interval", 0, "delay between configuration changes; 0 for none, because each leaves a bucket behind")
-	flags.StringVar(&settings.createKeyCommand, "create-key-command", "", "command that prints a new key as JSON with access_key and secret_key")
+	flags.DurationVar(&settings.changeInterval, "change-interval", 0,
+		"delay between configuration changes; 0 for none, because each leaves a bucket behind")
+	flags.StringVar(&settings.createKeyCommand, "create-key-command", "",
+		"command that prints a new key as JSON with access_key and secret_key")
 	flags.StringVar(&settings.revokeKeyCommand, "revoke-key-command", "", "command that revokes the access key in its last argument")
 	root.MarkFlagsRequiredTogether("create-key-command", "revoke-key-command")
 	flags.DurationVar(&settings.readTimeout, "read-timeout", 3*time.Minute, "time during which the final GETs are retried")

@@ -49,7 +49,8 @@ func summarizeHistory(recorded *history) *report {
 		}
 		if current.ErrorCode != "" && !current.isInvalid() && current.Kind != kindChange {
 			summary := result.errors[current.ErrorCode]
-			if summary.count++; summary.count == 1 {
+			summary.count++
+			if summary.count == 1 {
 				summary.firstTime = current.EndTime
 			}
 			summary.lastTime = current.EndTime
@@ -76,14 +77,16 @@ func (r *report) String() string {
 	}
 	for _, code := range slices.Sorted(maps.Keys(r.errors)) {
 		summary := r.errors[code]
-		fmt.Fprintf(&text, "  error %q count=%d %s-%s\n", code, summary.count, formatTimestamp(summary.firstTime), formatTimestamp(summary.lastTime))
+		fmt.Fprintf(&text, "  error %q count=%d %s-%s\n", code, summary.count, formatTimestamp(summary.firstTime),
+			formatTimestamp(summary.lastTime))
 	}
 	for _, listing := range r.listings {
 		fmt.Fprintf(&text, "  listing %s\n", listing)
 	}
 	for _, check := range slices.Sorted(maps.Keys(r.violations)) {
 		messages := r.violations[check]
-		fmt.Fprintf(&text, "  FAILED %s count=%d\n    %s\n", check, len(messages), strings.Join(messages[:min(len(messages), maxPrintedViolations)], "\n    "))
+		fmt.Fprintf(&text, "  FAILED %s count=%d\n    %s\n", check, len(messages),
+			strings.Join(messages[:min(len(messages), maxPrintedViolations)], "\n    "))
 	}
 	return text.String()
 }

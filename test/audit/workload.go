@@ -177,7 +177,8 @@ func (w *workload) acquireKey() (*sharedKey, condition) {
 	defer w.mutex.Unlock()
 	index := rand.IntN(1 + rand.IntN(1+rand.IntN(len(w.sharedKeys))))
 	key := w.sharedKeys[index]
-	if key == nil || key.operationCount >= maxOperationsPerKey || key.unknownWriteCount >= maxUnknownWritesPerKey || key.activeCount >= maxConcurrencyPerKey {
+	if key == nil || key.operationCount >= maxOperationsPerKey || key.unknownWriteCount >= maxUnknownWritesPerKey ||
+		key.activeCount >= maxConcurrencyPerKey {
 		key = &sharedKey{name: w.createName(), hasLargeObjects: rand.IntN(25) == 0}
 		w.sharedKeys[index] = key
 	}

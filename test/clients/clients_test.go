@@ -52,7 +52,8 @@ func testPyarrow(f *fixture) { f.runScript("check_pyarrow.py") }
 
 func testRclone(f *fixture) {
 	writeFile(f.T, filepath.Join(f.directory, ".rclone.conf"), fmt.Appendf(nil,
-		"[store]\ntype = s3\nprovider = Other\nendpoint = %s\naccess_key_id = %s\nsecret_access_key = %s\n", f.endpoint(), f.cluster.AccessKey, f.cluster.SecretKey))
+		"[store]\ntype = s3\nprovider = Other\nendpoint = %s\naccess_key_id = %s\nsecret_access_key = %s\n", f.endpoint(),
+		f.cluster.AccessKey, f.cluster.SecretKey))
 	runRclone, remote := f.bindProgram("rclone"), "store:"+f.path
 	runRclone("sync", inputDirectory, remote+"/original")
 	// rclone stores a new modification time by copying the object onto itself.
@@ -129,7 +130,8 @@ func testFFmpeg(f *fixture) {
 	runAWS := f.bindAWSCLI()
 	runAWS("cp", name, f.formatURL(name))
 	hashFrame := func(input ...string) (digest, log string) {
-		return f.runProgram("ffmpeg", append(append([]string{"-loglevel", "debug", "-ss", "12"}, input...), "-frames:v", "1", "-f", "framemd5", "-")...)
+		return f.runProgram("ffmpeg",
+			append(append([]string{"-loglevel", "debug", "-ss", "12"}, input...), "-frames:v", "1", "-f", "framemd5", "-")...)
 	}
 	input := []string{"-i", strings.TrimSpace(runAWS("presign", f.formatURL(name)))}
 	if f.scheme == "https" {

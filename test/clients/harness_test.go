@@ -99,7 +99,9 @@ func writeFile(t *testing.T, path string, content []byte) {
 }
 
 func (f *fixture) writeInputFiles(clientName string) {
-	sizes := map[string]int{"empty": 0, "one": 1, "reel 1/a b+c=d&é%41.txt": 4096, "reel 1/proxies/proxy.bin": 1<<20 + 1, largeFileName: defaultLargeSize}
+	sizes := map[string]int{
+		"empty": 0, "one": 1, "reel 1/a b+c=d&é%41.txt": 4096, "reel 1/proxies/proxy.bin": 1<<20 + 1, largeFileName: defaultLargeSize,
+	}
 	if size, found := largeSizes[clientName]; found && !testing.Short() {
 		sizes[largeFileName] = size
 	}

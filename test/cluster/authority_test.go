@@ -39,7 +39,8 @@ func TestAuthorityIsReplacedWithoutClientError(t *testing.T) {
 				h.waitUntil("the process is ready", func() bool { return isBackendReady(processes[0].MetricsAddress) })
 				h.runCommand("status --wait 90s", 0, "OK")
 			}
-			if installStage("admin"); stage == 2 {
+			installStage("admin")
+			if stage == 2 {
 				h.requireNoError(os.Rename(getPath("new-authority"), filepath.Join(directory, admin.AuthorityFileName)))
 				h.runCommand("token create admin", 1, "two certificate authorities")
 			}

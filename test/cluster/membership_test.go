@@ -55,7 +55,8 @@ func TestDisproportionateJoinAwaitsApproval(t *testing.T) {
 	h.runCommand("node approve small", 0, "Applied")
 	h.runCommand("ring abort --all", 0, "Aborted")
 	h.runCommand("ring progress --wait", 1, "an abort holds")
-	if report := testutil.MustSucceed(h.Admin.GetReport(t.Context())); hasFinding(report, "nodes_await_approval") || report.HeldPartitionCount == 0 {
+	if report := testutil.MustSucceed(h.Admin.GetReport(t.Context())); hasFinding(report, "nodes_await_approval") ||
+		report.HeldPartitionCount == 0 {
 		t.Errorf("held_partitions=%d findings=%+v, expected held moves to the approved node", report.HeldPartitionCount, report.Findings)
 	}
 }

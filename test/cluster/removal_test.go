@@ -43,12 +43,15 @@ func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
 	h.runLoad(node.Start)
 	h.waitForLogEntry(removal.ActionRemoved, removal.ReasonGarbage)
 	h.runLoad(nil)
-	for _, reason := range []removal.Reason{removal.ReasonSurplus, removal.Reason(register.ReasonSurplus), removal.Reason(register.ReasonTombstone)} {
+	for _, reason := range []removal.Reason{
+		removal.ReasonSurplus, removal.Reason(register.ReasonSurplus), removal.Reason(register.ReasonTombstone),
+	} {
 		h.waitForLogEntry(removal.ActionRemoved, reason)
 	}
 	h.waitUntil("every object is on its primaries", func() bool {
 		result, err := h.Admin.VerifyObjects(t.Context(), admin.VerifyOptions{FindingLimit: admin.DefaultFindingLimit})
-		if h.requireNoError(err); result.LostObjectCount > 0 {
+		h.requireNoError(err)
+		if result.LostObjectCount > 0 {
 			t.Fatalf("verification found lost objects: %+v", result)
 		}
 		return result.DegradedObjectCount+result.MisplacedObjectCount+result.UnavailableObjectCount == 0
@@ -84,7 +87,8 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 	restoredCount := 0
 	for bucket := range m.AllBuckets() {
 		result, err := h.Admin.RestoreTrash(t.Context(), admin.TrashSelector{Bucket: bucket.Name}, false, func(int, int) {})
-		if h.requireNoError(err); result.FailedKeyCount > 0 {
+		h.requireNoError(err)
+		if result.FailedKeyCount > 0 {
 			t.Fatalf("restore failed: %+v", result)
 		}
 		restoredCount += result.RestoredCount

@@ -62,7 +62,8 @@ func (h *harness) runUnderLoad(procedure func()) {
 	defer func() { cancel(); <-done }()
 	go func() {
 		defer close(done)
-		if report, err := h.generator.Run(ctx); err != nil || report.Total.LiveErrorCount+report.Total.DeadEndpointErrorCount > 0 || report.Total.SuccessCount == 0 {
+		if report, err := h.generator.Run(ctx); err != nil || report.Total.LiveErrorCount+report.Total.DeadEndpointErrorCount > 0 ||
+			report.Total.SuccessCount == 0 {
 			h.t.Errorf("load failed: %v\n%v", err, report)
 		}
 	}()
@@ -131,7 +132,9 @@ func TestAddedNodeReplacesRemovedNode(t *testing.T) {
 func TestLostQuorumIsNamedAndRebuilt(t *testing.T) {
 	h := startRunbookHarness(t, nil)
 	h.runCommand("partition rebuild hot/0 --dry-run", 1, "needs no rebuild")
-	for _, action := range []func(*devcluster.Process) error{(*devcluster.Process).Kill, (*devcluster.Process).EmptyDataDirectory, (*devcluster.Process).Start} {
+	for _, action := range []func(*devcluster.Process) error{
+		(*devcluster.Process).Kill, (*devcluster.Process).EmptyDataDirectory, (*devcluster.Process).Start,
+	} {
 		h.requireNoError(applyToAll(h.Nodes()[:3], action))
 	}
 	h.waitForReport(func(report *admin.Report) bool {
@@ -145,7 +148,8 @@ func TestLostQuorumIsNamedAndRebuilt(t *testing.T) {
 	h.waitUntil("every rebuild order is finished", func() bool {
 		m, err := h.Admin.FetchMap(t.Context())
 		h.requireNoError(err)
-		return len(m.RebuildOrders) > 0 && !slices.ContainsFunc(m.RebuildOrders, func(order *catalog.RebuildOrder) bool { return !order.IsFinished })
+		return len(m.RebuildOrders) > 0 &&
+			!slices.ContainsFunc(m.RebuildOrders, func(order *catalog.RebuildOrder) bool { return !order.IsFinished })
 	})
 	result, err := h.Admin.VerifyObjects(t.Context(), admin.VerifyOptions{FindingLimit: admin.DefaultFindingLimit})
 	if err != nil || result.UnreadablePartitionCount > 0 || result.ObjectCount == result.LostObjectCount {

@@ -63,7 +63,8 @@ func TestSDKWritesMeetWriteRule(t *testing.T) {
 			killHolders(testCase.candidateCount - testCase.requiredCount + 1 - len(killed))
 			for _, size := range []int{4096, 2 << 20} {
 				err := f.uploadObject(make([]byte, size))
-				if refusal, isRefusal := errors.AsType[*awshttp.ResponseError](err); !isRefusal || refusal.HTTPStatusCode() != http.StatusServiceUnavailable {
+				if refusal, isRefusal := errors.AsType[*awshttp.ResponseError](err); !isRefusal ||
+					refusal.HTTPStatusCode() != http.StatusServiceUnavailable {
 					t.Errorf("size=%d killed_count=%d: err=%v, expected status 503", size, len(killed), err)
 				}
 			}
@@ -83,12 +84,15 @@ func (f *sdkFixture) newTransferManager() *transfermanager.Client {
 	return transfermanager.New(s3.New(s3.Options{
 		Region: description.Region, BaseEndpoint: new("http://" + description.Endpoints[gatewayIndex]), Retryer: aws.NopRetryer{},
 		Credentials:                credentials.NewStaticCredentialsProvider(description.AccessKey, description.SecretKey, ""),
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 	}))
 }
 
 func (f *sdkFixture) uploadObject(content []byte) error {
-	output, err := f.newTransferManager().UploadObject(f.t.Context(), &transfermanager.UploadObjectInput{Bucket: &f.bucket, Key: &f.key, Body: bytes.NewReader(content)})
+	output, err := f.newTransferManager().UploadObject(f.t.Context(), &transfermanager.UploadObjectInput{
+		Bucket: &f.bucket, Key: &f.key, Body: bytes.NewReader(content),
+	})
 	if err == nil && (len(output.CompletedParts) > 1) != (len(content) >= multipartSize) {
 		return fmt.Errorf("size=%d was uploaded with an unexpected part_count=%d", len(content), len(output.CompletedParts))
 	}

@@ -46,7 +46,9 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 			testutil.RequireNoError(t, os.CopyFS(directory, archive))
 			testutil.RequireNoError(t, os.Chmod(filepath.Join(directory, "config", admin.AuthorityFileName), 0o600))
 			executable := devclustertest.BuildExecutable(t)
-			cluster := devclustertest.Start(t, devcluster.Options{Directory: directory, Executable: executable, BasePort: testutil.MustSucceed(devcluster.FindFreePorts(nodeCount))})
+			cluster := devclustertest.Start(t, devcluster.Options{
+				Directory: directory, Executable: executable, BasePort: testutil.MustSucceed(devcluster.FindFreePorts(nodeCount)),
+			})
 
 			expected := testutil.MustSucceed(os.ReadFile(filepath.Join(directory, descriptionName)))
 			if actual := describeContents(t, newClient(cluster)); actual != string(expected) {
@@ -67,28 +69,38 @@ func describeContents(t *testing.T, client *s3.Client) string {
 	var text strings.Builder
 	ctx := t.Context()
 	for _, bucket := range testutil.MustSucceed(client.ListBuckets(ctx, &s3.ListBucketsInput{})).Buckets {
-		fmt.Fprintln(&text, "bucket", *bucket.Name, testutil.MustSucceed(client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: bucket.Name})).Status)
+		fmt.Fprintln(&text, "bucket", *bucket.Name,
+			testutil.MustSucceed(client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: bucket.Name})).Status)
 		listing := testutil.MustSucceed(client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket.Name}))
 		for _, marker := range listing.DeleteMarkers {
 			fmt.Fprintln(&text, "marker", *marker.Key, *marker.VersionId)
 		}
 		for _, version := range listing.Versions {
-			object := testutil.MustSucceed(client.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId}))
+			object := testutil.MustSucceed(client.GetObject(ctx, &s3.GetObjectInput{
+				Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId,
+			}))
 			fmt.Fprintf(&text, "version %s %s %s %d %x %v %s %s %s", *version.Key, *version.VersionId, *object.ETag, object.LastModified.Unix(),
-				sha256.Sum256(testutil.MustSucceed(io.ReadAll(object.Body))), object.Metadata, *object.ContentType, aws.ToString(object.ChecksumCRC32), object.ObjectLockLegalHoldStatus)
-			for _, tag := range testutil.MustSucceed(client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId})).TagSet {
+				sha256.Sum256(testutil.MustSucceed(io.ReadAll(object.Body))), object.Metadata, *object.ContentType,
+				aws.ToString(object.ChecksumCRC32), object.ObjectLockLegalHoldStatus)
+			for _, tag := range testutil.MustSucceed(client.GetObjectTagging(ctx,
+				&s3.GetObjectTaggingInput{Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId})).TagSet {
 				fmt.Fprint(&text, " ", *tag.Key, "=", *tag.Value)
 			}
 			fmt.Fprintln(&text)
 		}
-		for _, upload := range testutil.MustSucceed(client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: bucket.Name})).Uploads {
-			for _, part := range testutil.MustSucceed(client.ListParts(ctx, &s3.ListPartsInput{Bucket: bucket.Name, Key: upload.Key, UploadId: upload.UploadId})).Parts {
+		for _, upload := range testutil.MustSucceed(client.ListMultipartUploads(ctx,
+			&s3.ListMultipartUploadsInput{Bucket: bucket.Name})).Uploads {
+			for _, part := range testutil.MustSucceed(client.ListParts(ctx, &s3.ListPartsInput{
+				Bucket: bucket.Name, Key: upload.Key, UploadId: upload.UploadId,
+			})).Parts {
 				fmt.Fprintln(&text, "part", *upload.Key, *upload.UploadId, *part.PartNumber, *part.ETag)
 			}
 		}
 	}
-	rule := testutil.MustSucceed(client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: new(lockedBucket)})).Rules[0]
+	rule := testutil.MustSucceed(client.GetBucketLifecycleConfiguration(ctx,
+		&s3.GetBucketLifecycleConfigurationInput{Bucket: new(lockedBucket)})).Rules[0]
 	fmt.Fprintln(&text, "rule", *rule.Filter.Prefix, *rule.Expiration.Days)
-	fmt.Fprintln(&text, "policy", *testutil.MustSucceed(client.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: new(lockedBucket)})).Policy)
+	fmt.Fprintln(&text, "policy",
+		*testutil.MustSucceed(client.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: new(lockedBucket)})).Policy)
 	return text.String()
 }

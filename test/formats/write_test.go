@@ -32,7 +32,9 @@ func TestWriteArchive(t *testing.T) {
 	if *archivePath == "" {
 		t.Skip("-archive is not set")
 	}
-	options := devcluster.Options{Directory: t.TempDir(), NodeCount: nodeCount, PartitionCount: 16, Settings: []string{"checkpoint-interval=1s"}}
+	options := devcluster.Options{
+		Directory: t.TempDir(), NodeCount: nodeCount, PartitionCount: 16, Settings: []string{"checkpoint-interval=1s"},
+	}
 	cluster := devclustertest.Start(t, options)
 	createLockedBucket(t, newClient(cluster))
 	writeObjects(t, newClient(cluster), "indexed/")
@@ -41,7 +43,8 @@ func TestWriteArchive(t *testing.T) {
 	// A crash leaves these objects only in the tails of the logs.
 	cluster = devclustertest.Start(t, options)
 	writeObjects(t, newClient(cluster), "logged/")
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, descriptionName), []byte(describeContents(t, newClient(cluster))), 0o600))
+	testutil.RequireNoError(t,
+		os.WriteFile(filepath.Join(options.Directory, descriptionName), []byte(describeContents(t, newClient(cluster))), 0o600))
 	for _, process := range cluster.Processes() {
 		testutil.RequireNoError(t, process.Kill())
 	}
@@ -62,7 +65,10 @@ func TestWriteArchive(t *testing.T) {
 func createLockedBucket(t *testing.T, client *s3.Client) {
 	ctx, bucket := t.Context(), new(lockedBucket)
 	testutil.MustSucceed(client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket, ObjectLockEnabledForBucket: new(true)}))
-	rule := types.LifecycleRule{Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("temporary/")}, Expiration: &types.LifecycleExpiration{Days: new(int32(30))}}
+	rule := types.LifecycleRule{
+		Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("temporary/")},
+		Expiration: &types.LifecycleExpiration{Days: new(int32(30))},
+	}
 	testutil.MustSucceed(client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}},
 	}))
@@ -81,7 +87,10 @@ func writeObjects(t *testing.T, client *s3.Client, prefix string) {
 	for _, bucket := range []string{devcluster.HotBucket, devcluster.ColdBucket, lockedBucket} {
 		for _, size := range []int{0, 1, 1000, 200 << 10, 1 << 20} {
 			key := fmt.Sprint(prefix, size)
-			input := &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: makeBody(key, size), ContentType: new("video/mp4"), Metadata: map[string]string{"take": key}, Tagging: new("reel=7")}
+			input := &s3.PutObjectInput{
+				Bucket: &bucket, Key: &key, Body: makeBody(key, size), ContentType: new("video/mp4"), Metadata: map[string]string{"take": key},
+				Tagging: new("reel=7"),
+			}
 			if bucket == lockedBucket {
 				input.ObjectLockLegalHoldStatus = types.ObjectLockLegalHoldStatusOn
 			}
@@ -92,7 +101,9 @@ func writeObjects(t *testing.T, client *s3.Client, prefix string) {
 		testutil.MustSucceed(client.CompleteMultipartUpload(ctx, uploadParts(t, client, bucket, prefix+"multipart", 5<<20, 100)))
 	}
 	for size := range pagedVersionCount {
-		testutil.MustSucceed(client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(lockedBucket), Key: new(prefix + "versions"), Body: makeBody(prefix, size)}))
+		testutil.MustSucceed(client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: new(lockedBucket), Key: new(prefix + "versions"), Body: makeBody(prefix, size),
+		}))
 	}
 }
 
@@ -100,8 +111,14 @@ func uploadParts(t *testing.T, client *s3.Client, bucket, key string, sizes ...i
 	upload := testutil.MustSucceed(client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key}))
 	var parts []types.CompletedPart
 	for index, size := range sizes {
-		input := &s3.UploadPartInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(index + 1)), Body: makeBody(key, size)}
-		parts = append(parts, types.CompletedPart{PartNumber: input.PartNumber, ETag: testutil.MustSucceed(client.UploadPart(t.Context(), input)).ETag})
+		input := &s3.UploadPartInput{
+			Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(index + 1)), Body: makeBody(key, size),
+		}
+		parts = append(parts, types.CompletedPart{
+			PartNumber: input.PartNumber, ETag: testutil.MustSucceed(client.UploadPart(t.Context(), input)).ETag,
+		})
 	}
-	return &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}}
+	return &s3.CompleteMultipartUploadInput{
+		Bucket: &bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	}
 }

@@ -36,9 +36,13 @@ type accessLine struct {
 
 // sendRequests writes, reads and deletes one object, and returns the expected lines of the access log.
 func sendRequests(t *testing.T, description devcluster.Description, address string) []accessLine {
-	client := devclustertest.NewS3Client(address, description.AccessKey, description.SecretKey, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
+	client := devclustertest.NewS3Client(address, description.AccessKey, description.SecretKey, func(options *s3.Options) {
+		options.RetryMaxAttempts = 1
+	})
 	bucket, key := new(devcluster.HotBucket), new(objectKey)
-	written, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(make([]byte, objectSize))})
+	written, err := client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: bucket, Key: key, Body: bytes.NewReader(make([]byte, objectSize)),
+	})
 	testutil.RequireNoError(t, err)
 	read, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: key})
 	testutil.RequireNoError(t, err)
@@ -83,7 +87,10 @@ func checkRequestAccounting(t *testing.T, cluster *devcluster.Cluster, gateway c
 
 	metrics, err := fetchText(gateway.MetricsAddress, "/metrics", 200)
 	testutil.RequireNoError(t, err)
-	for _, series := range []string{`requests_total{operation="GetObject",result="AccessDenied"} 1`, `request_duration_seconds_count{operation="GetObject"} 2`, "received_bytes_total 5e+06", "server_errors_total 0"} {
+	for _, series := range []string{
+		`requests_total{operation="GetObject",result="AccessDenied"} 1`, `request_duration_seconds_count{operation="GetObject"} 2`,
+		"received_bytes_total 5e+06", "server_errors_total 0",
+	} {
 		if !strings.Contains(metrics, "\nringstore_s3_"+series+"\n") {
 			t.Errorf("the gateway does not export ringstore_s3_%s", series)
 		}

@@ -21,7 +21,8 @@ type mutationGroup struct {
 	mutations []mutation
 }
 
-var groups = slices.Concat(registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups, storageGroups, healthGroups)
+var groups = slices.Concat(registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups,
+	storageGroups, healthGroups)
 
 func (m mutation) getPath() string { return filepath.Join(moduleDirectory, "internal", m.file) }
 
@@ -45,7 +46,8 @@ func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages 
 func TestMutationsMatchSource(t *testing.T) {
 	isUsed := map[string]bool{}
 	runForMutations(t, func(t *testing.T, m mutation, _ []string) {
-		if m.mutateSource(t); isUsed[m.name] || m.oldText == m.newText {
+		m.mutateSource(t)
+		if isUsed[m.name] || m.oldText == m.newText {
 			t.Errorf("name=%q is used twice, or its mutation changes nothing", m.name)
 		}
 		isUsed[m.name] = true

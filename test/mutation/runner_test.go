@@ -23,13 +23,15 @@ var (
 
 // runTests returns the first failure of packagePath, or "" if it passes. overlayPath may be empty.
 func runTests(packagePath, overlayPath string) (failure string, err error) {
-	command := exec.Command("go", "test", "-overlay="+overlayPath, "-count=1", "-failfast", "-timeout=10m", "-vet=off", "-ldflags=-s -w", "./"+packagePath)
+	command := exec.Command("go", "test", "-overlay="+overlayPath, "-count=1", "-failfast", "-timeout=10m", "-vet=off",
+		"-ldflags=-s -w", "./"+packagePath)
 	command.Dir, command.Env = moduleDirectory, append(os.Environ(), "GOMAXPROCS=2")
 	output, err := command.CombinedOutput()
 	if err == nil {
 		return "", nil
 	}
-	if failure = string(failurePattern.Find(output)); failure == "" || inconclusivePattern.MatchString(failure) {
+	failure = string(failurePattern.Find(output))
+	if failure == "" || inconclusivePattern.MatchString(failure) {
 		return "", fmt.Errorf("package=%s has no result: %w\n%.4000s", packagePath, err, output)
 	}
 	return failure, nil
@@ -40,7 +42,8 @@ func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
 	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
 	sourcePath, pathErr := filepath.Abs(m.getPath())
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutantPath}})
-	if err := errors.Join(pathErr, err, os.WriteFile(mutantPath, m.mutateSource(t), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	if err := errors.Join(pathErr, err, os.WriteFile(mutantPath, m.mutateSource(t), 0o600),
+		os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	return overlayPath

@@ -46,7 +46,7 @@ var storageGroups = []mutationGroup{
 		{"segment-is-empty", "storage/segments.go", "case entry.liveBytes == 0:", "case entry.liveBytes < 1000:"},
 		{"blob-file-is-unreferenced", "storage/collection.go", " && !isLive[fileID]", ""},
 		{"relocation-compares-location", "storage/apply.go", "case bytes.HasPrefix(previous, operation.value):", "case true:"},
-		{"recovery-detects-lost-frame", "storage/recovery.go", "if err != nil || !wasDurable {", "if _ = wasDurable; true {"},
+		{"recovery-detects-lost-frame", "storage/recovery.go", "if err != nil || !wasDurable", "_ = wasDurable\n\tif true"},
 		{"frame-data-checksum", "storage/recovery.go", " && xxh3.Hash(data) == header.dataChecksum", " && len(data) >= 0"},
 		{"frame-operation-checksum", "storage/recovery.go", "xxh3.Hash(operations) == header.operationChecksum", "len(operations) >= 0"},
 		{"cache-hides-unapplied-frame", "storage/valuecache.go", "if slot.frameNumber <= appliedFrameCount {", "if appliedFrameCount >= 0 {"},

@@ -15,7 +15,8 @@ import (
 func runScenario(t *testing.T, executable, removedGuard string, arguments ...string) (report *scenario.Report, exitCode int) {
 	t.Parallel()
 	devclustertest.ReserveProcessors(t)
-	command := exec.CommandContext(t.Context(), executable, append(append([]string{"scenario"}, arguments...), "--nodes=14", "--partitions=64", "--objects=600", "--rate=50", "--seed=1", "--json")...)
+	command := exec.CommandContext(t.Context(), executable, append(append([]string{"scenario"}, arguments...),
+		"--nodes=14", "--partitions=64", "--objects=600", "--rate=50", "--seed=1", "--json")...)
 	command.Env = append(os.Environ(), "REMOVED_GUARD="+removedGuard, "TMPDIR="+t.TempDir())
 	command.Stderr, command.SysProcAttr = t.Output(), devcluster.MakeChildAttributes()
 	output, err := command.Output()
@@ -33,7 +34,8 @@ func TestScenarios(t *testing.T) {
 		{"misrouted-purge", "restored_objects", "purge-orders", "lost-object"},
 	}
 	expectPass := func(t *testing.T, guard, expectedCount string, arguments ...string) {
-		if report, exitCode := runScenario(t, release, guard, arguments...); exitCode != 0 || !report.HasPassed || report.Counts[expectedCount] == 0 || report.Counts["verified_copies_on_disk"] == 0 {
+		if report, exitCode := runScenario(t, release, guard, arguments...); exitCode != 0 || !report.HasPassed ||
+			report.Counts[expectedCount] == 0 || report.Counts["verified_copies_on_disk"] == 0 {
 			t.Errorf("exit_code=%d violations=%v counts=%v, expected a pass with %s", exitCode, report.Violations, report.Counts, expectedCount)
 		}
 	}
@@ -41,7 +43,8 @@ func TestScenarios(t *testing.T) {
 		// A release build ignores the variable that names the guard.
 		t.Run(testCase.name, func(t *testing.T) { expectPass(t, testCase.guard, testCase.expectedCount, testCase.name) })
 		t.Run(testCase.name+"-unguarded", func(t *testing.T) {
-			if report, exitCode := runScenario(t, unguarded, testCase.guard, testCase.name); exitCode != 1 || report.Violations[testCase.expectedViolation].Count == 0 {
+			if report, exitCode := runScenario(t, unguarded, testCase.guard, testCase.name); exitCode != 1 ||
+				report.Violations[testCase.expectedViolation].Count == 0 {
 				t.Errorf("exit_code=%d violations=%v, expected %s", exitCode, report.Violations, testCase.expectedViolation)
 			}
 		})

@@ -90,7 +90,9 @@ func newCluster(world *sim.World, options clusterOptions) *cluster {
 	testutil.MustSucceed(c.controllers.applyCommand(state.Command{
 		Initialize: &state.Initialization{Spec: spec, ClusterID: "simulation", HashSecret: [2]uint64{world.Random.Uint64(), 1}},
 	}))
-	c.applyChange(controlapi.AdminChange{CreateTenant: &controlapi.TenantCreation{Name: "test", AccessKey: catalog.AccessKey{ID: "test", Secret: "test-secret"}}})
+	c.applyChange(controlapi.AdminChange{
+		CreateTenant: &controlapi.TenantCreation{Name: "test", AccessKey: catalog.AccessKey{ID: "test", Secret: "test-secret"}},
+	})
 	c.controllers.startLeader(1)
 	c.admin = c.startFollower(rpc.Peer{Role: rpc.RoleAdmin, ID: 1}, func(*follower) {})
 	c.runUntil(time.Minute, c.checkNodesAreActive)
@@ -165,7 +167,8 @@ func (c *cluster) observeDelta(previous *catalog.Map, delta *catalog.Delta) {
 		}
 	}
 	for _, bucket := range delta.Buckets {
-		if c.Tracef("revision=%d bucket_id=%d state=%v", m.Revision, bucket.ID, bucket.State); bucket.IsFinished() {
+		c.Tracef("revision=%d bucket_id=%d state=%v", m.Revision, bucket.ID, bucket.State)
+		if bucket.IsFinished() {
 			c.Counts["bucket."+bucket.State.String()]++
 		}
 		c.history.observeBucket(bucket)

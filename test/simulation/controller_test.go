@@ -106,7 +106,9 @@ func (c *controllers) startLeader(id uint32) {
 	c.leader = l
 }
 
-func handleNode[Request, Reply rpc.Message](mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(ring.NodeID, Request) (Reply, error)) {
+func handleNode[Request, Reply rpc.Message](
+	mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(ring.NodeID, Request) (Reply, error),
+) {
 	method.Handle(mux, func(caller rpc.Peer, request Request) (Reply, error) { return handle(ring.NodeID(caller.ID), request) })
 }
 
@@ -125,7 +127,8 @@ func (c *controllers) deposeLeader() bool {
 
 // confirmTerm takes the time of one round to a quorum.
 func (l *leader) confirmTerm() error {
-	if l.process.Sleep(sched.Jitter(l.process, time.Millisecond)); l.controllers.leader != l {
+	l.process.Sleep(sched.Jitter(l.process, time.Millisecond))
+	if l.controllers.leader != l {
 		return controlapi.MakeRedirect(l.id, 0)
 	}
 	return nil
@@ -168,7 +171,9 @@ func (l *leader) runTicks() {
 func (l *leader) runRebalancer() {
 	for planner := new(scheduler.Scheduler); ; l.process.Sleep(sched.Jitter(l.process, 200*time.Millisecond)) {
 		m := l.state.Map()
-		input := scheduler.Input{Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m)}
+		input := scheduler.Input{
+			Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m),
+		}
 		l.movingCount = testutil.MustSucceed(planner.UpdatePlan(input)).MovingCount
 		if change := testutil.MustSucceed(planner.SelectChanges(input)); change != nil {
 			// The next iteration plans a refused epoch again.
@@ -218,7 +223,8 @@ func (l *leader) waitForNodes(result state.Result, err error) (*controlapi.Chang
 	isPending := isRestricting && !waitUntil(l.process, monitor.EnforcementTimeout, func() bool {
 		m := l.state.Map()
 		staleDevices := l.monitor.ListStaleDevices(m, result.Revision)
-		return l.monitor.HaveCatalogLeasesLapsed(m, staleDevices, committedAt, l.process.Now()) && !new(monitor.QuorumFinder).ContainsQuorum(m, staleDevices)
+		return l.monitor.HaveCatalogLeasesLapsed(m, staleDevices, committedAt, l.process.Now()) &&
+			!new(monitor.QuorumFinder).ContainsQuorum(m, staleDevices)
 	})
 	if isRestricting && !isPending {
 		l.controllers.enforcedRevision = max(l.controllers.enforcedRevision, result.Revision)

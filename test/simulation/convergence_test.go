@@ -163,10 +163,13 @@ func (o *diskOracle) checkNoGarbage() error {
 			}
 		}
 		if actual != expected {
-			return fmt.Errorf("misplaced record: key=%v is_live=%v is on devices=%v, expected %v: placement=%+v", k.key, k.chosen.IsLive(), actual, expected, placement)
+			return fmt.Errorf("misplaced record: key=%v is_live=%v is on devices=%v, expected %v: placement=%+v", k.key,
+				k.chosen.IsLive(), actual, expected, placement)
 		}
 	}
-	return o.checkFragments("uncollected copy", func(f *storedFragment, expected deviceSet) bool { return (f.live|f.trashed|f.corrupt)&^expected == 0 })
+	return o.checkFragments("uncollected copy", func(f *storedFragment, expected deviceSet) bool {
+		return (f.live|f.trashed|f.corrupt)&^expected == 0
+	})
 }
 
 // requireCode reports a violation unless o ended with one of the expected codes.

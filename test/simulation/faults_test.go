@@ -50,7 +50,11 @@ func (f *faultSet) listFaults() []sim.Fault {
 		{Name: "pause_node", Weight: 4, Inject: onHost(func(h *host) bool { return w.PauseProcess(h.node.Process) })},
 		{Name: "pause_daemon", Weight: 2, Inject: onHost(func(h *host) bool { return w.PauseProcess(h.daemon.Process) })},
 		{Name: "pause_gateway", Weight: 2, Inject: func() bool { return w.PauseProcess(sim.DrawElement(w.world, w.gateways...).Process) }},
-		{Name: "pause_controller", Weight: 1, Inject: func() bool { return w.controllers.leader != nil && w.PauseProcess(w.controllers.leader.process) }},
+		{
+			Name: "pause_controller", Weight: 1, Inject: func() bool {
+				return w.controllers.leader != nil && w.PauseProcess(w.controllers.leader.process)
+			},
+		},
 		{Name: "pause_for_days", Weight: 1, Inject: onHost(f.pauseForDays)},
 		{Name: "depose_controller", Weight: 2, Inject: w.controllers.deposeLeader},
 		{Name: "cut_links", Weight: 4, Inject: onHost(func(h *host) bool { return w.CutLinks(rpc.NodePeer(h.id)) })},
@@ -72,7 +76,8 @@ func (f *faultSet) listFaults() []sim.Fault {
 }
 
 func (f *faultSet) crashNode(h *host) bool {
-	if h.killNode(); f.world.DrawBool(0.7) {
+	h.killNode()
+	if f.world.DrawBool(0.7) {
 		f.network.ResetConnections(rpc.NodePeer(h.id))
 	}
 	f.ScheduleUndo(h.startNode)
@@ -96,7 +101,8 @@ func (f *faultSet) cutPower() bool {
 	f.controllers.deposeLeader()
 	var together []*host
 	for _, h := range f.hosts {
-		if h.cutPower(); f.world.DrawBool(0.3) {
+		h.cutPower()
+		if f.world.DrawBool(0.3) {
 			f.ScheduleUndo(h.restorePower)
 		} else {
 			together = append(together, h)
@@ -152,7 +158,8 @@ func (c *cluster) toleratesDiskLoss(h *host) bool {
 	lost := makeDeviceSet(h.device)
 	for _, other := range c.hosts {
 		isSettled := other.isActive() || other.isDestroyed && !c.isListed(other.device) && !c.getMap().FindDevice(other.device).IsAssignable()
-		if other.hasLostData = other.hasLostData && !isSettled; other.hasLostData {
+		other.hasLostData = other.hasLostData && !isSettled
+		if other.hasLostData {
 			lost |= makeDeviceSet(other.device)
 		}
 	}
@@ -214,7 +221,8 @@ func (f *faultSet) hasSpareNode(h *host) bool {
 }
 
 func (f *faultSet) destroyHost(h *host) bool {
-	if h.isDestroyed = f.hasSpareNode(h) && h.services != nil && f.loseDisk(h, nil); h.isDestroyed {
+	h.isDestroyed = f.hasSpareNode(h) && h.services != nil && f.loseDisk(h, nil)
+	if h.isDestroyed {
 		h.cutPower()
 	}
 	return h.isDestroyed
@@ -248,7 +256,9 @@ func (h *host) makeSelector() controlapi.DeviceSelector {
 }
 
 func (f *faultSet) reweightDevice(h *host) bool {
-	return f.changeMembership(controlapi.MembershipChange{Reweight: []controlapi.DeviceWeight{{Selector: h.makeSelector(), Weight: sim.DrawElement[uint32](f.world, 1, 4, 16)}}})
+	return f.changeMembership(controlapi.MembershipChange{
+		Reweight: []controlapi.DeviceWeight{{Selector: h.makeSelector(), Weight: sim.DrawElement[uint32](f.world, 1, 4, 16)}},
+	})
 }
 
 func (f *faultSet) removeNode(h *host) bool {
@@ -256,7 +266,8 @@ func (f *faultSet) removeNode(h *host) bool {
 }
 
 func (f *faultSet) addNode() bool {
-	return len(f.devices)+1 < maxDeviceCount && f.changeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(len(f.hosts) + 1)}})
+	return len(f.devices)+1 < maxDeviceCount &&
+		f.changeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(len(f.hosts) + 1)}})
 }
 
 func (f *faultSet) abortMoves() bool {

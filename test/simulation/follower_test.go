@@ -33,7 +33,8 @@ func (c *cluster) startFollower(peer rpc.Peer, run func(*follower)) *follower {
 	f.controller = controlapi.NewClient(f.Process, f.endpoint, controllerCount)
 	f.Go(func() {
 		for isStarted, isConnected := false, false; ; {
-			if isConnected = f.pollLeader(!isConnected); !isConnected {
+			isConnected = f.pollLeader(!isConnected)
+			if !isConnected {
 				f.Sleep(200 * time.Millisecond)
 			} else if !isStarted {
 				isStarted = true
@@ -61,7 +62,8 @@ func (f *follower) pollLeader(isLinearizable bool) bool {
 		return false
 	}
 	isPrompt := f.Now().Sub(sentAt)-reply.WaitDuration <= time.Second
-	if f.clusterTime = max(f.clusterTime, reply.ClusterTime); isPrompt {
+	f.clusterTime = max(f.clusterTime, reply.ClusterTime)
+	if isPrompt {
 		f.referenceOffset = time.UnixMilli(reply.ReferenceTime).Sub(f.Now())
 	}
 	f.advanceRevision(reply.Revision)

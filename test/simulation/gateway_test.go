@@ -69,7 +69,9 @@ func (g *gateway) finishWrite(o *operation, output object.PutOutput, err error) 
 // putObject takes the conditions and the lock from input.
 func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *operation {
 	o := &operation{kind: kindPut, key: key, conditions: input.Conditions}
-	o.added = modelVersion{retainUntil: input.Attributes.Lock.Retention.RetainUntil, isHeld: input.Attributes.Lock.LegalHold == object.LegalHoldOn}
+	o.added = modelVersion{
+		retainUntil: input.Attributes.Lock.Retention.RetainUntil, isHeld: input.Attributes.Lock.LegalHold == object.LegalHoldOn,
+	}
 	input.Payload, o.added.etag = g.makePayload(size)
 	input.Target = g.beginOperation(o)
 	output, err := g.objects.Put(input)
@@ -79,7 +81,9 @@ func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *o
 func (g *gateway) copyObject(source, destination catalog.Key) *operation {
 	o := &operation{kind: kindCopy, key: destination}
 	sourceTarget := object.Target{Bucket: source.Bucket(), Name: source.Name(), Authorizer: &operation{kind: kindGet, key: source}}
-	output, err := g.objects.Copy(object.CopyInput{Target: g.beginOperation(o), Source: object.CopySource{Target: sourceTarget}, ReplacesHeaders: true})
+	output, err := g.objects.Copy(object.CopyInput{
+		Target: g.beginOperation(o), Source: object.CopySource{Target: sourceTarget}, ReplacesHeaders: true,
+	})
 	if err == nil && !g.hasAdded(source, output.ETag) {
 		g.reportViolation("source=%v never had the copied version: %v", source, o)
 	}
@@ -149,7 +153,8 @@ type upload struct {
 func (g *gateway) createUpload(key catalog.Key) *upload {
 	o := &operation{kind: kindCreateUpload, key: key}
 	info, err := g.objects.CreateUpload(object.CreateUploadInput{Target: g.beginOperation(o)})
-	if g.finishOperation(o, err); err != nil {
+	g.finishOperation(o, err)
+	if err != nil {
 		return nil
 	}
 	return &upload{key: key, id: info.UploadID}
@@ -158,7 +163,9 @@ func (g *gateway) createUpload(key catalog.Key) *upload {
 func (g *gateway) uploadPart(u *upload, partNumber, size int) *operation {
 	o := &operation{kind: kindUploadPart, key: u.key, uploadID: u.id}
 	payload, etag := g.makePayload(size)
-	_, err := g.objects.UploadPart(object.UploadPartInput{Target: g.beginOperation(o), UploadID: u.id, PartNumber: partNumber, Payload: payload})
+	_, err := g.objects.UploadPart(object.UploadPartInput{
+		Target: g.beginOperation(o), UploadID: u.id, PartNumber: partNumber, Payload: payload,
+	})
 	if err == nil {
 		u.etags[partNumber-1] = etag
 	}
@@ -175,7 +182,9 @@ func (g *gateway) completeUpload(u *upload) *operation {
 			digests, data = append(digests, testutil.MustSucceed(hex.DecodeString(etag))...), append(data, g.contents[etag]...)
 		}
 	}
-	o := &operation{kind: kindComplete, key: u.key, uploadID: u.id, added: modelVersion{etag: fmt.Sprintf("%x-%d", md5.Sum(digests), len(input.Parts))}}
+	o := &operation{
+		kind: kindComplete, key: u.key, uploadID: u.id, added: modelVersion{etag: fmt.Sprintf("%x-%d", md5.Sum(digests), len(input.Parts))},
+	}
 	// The ETag of a copy is the digest of its bytes.
 	g.contents[o.added.etag], g.contents[fmt.Sprintf("%x", md5.Sum(data))], input.Target = data, data, g.beginOperation(o)
 	output, err := g.objects.CompleteUpload(input)
@@ -212,8 +221,12 @@ func (g *gateway) emptyKey(key catalog.Key) {
 	}
 }
 
-func (g *gateway) setBucketState(id catalog.BucketID, revision catalog.Revision, state catalog.BucketState) (*controlapi.ChangeReply, error) {
-	return g.controller.ChangeBucket(controlapi.BucketChange{SetState: &controlapi.BucketTransition{Bucket: id, IfRevision: revision, State: state}})
+func (g *gateway) setBucketState(
+	id catalog.BucketID, revision catalog.Revision, state catalog.BucketState,
+) (*controlapi.ChangeReply, error) {
+	return g.controller.ChangeBucket(controlapi.BucketChange{
+		SetState: &controlapi.BucketTransition{Bucket: id, IfRevision: revision, State: state},
+	})
 }
 
 // deleteBucket has the steps of DeleteBucket in package s3, and reports whether it succeeded.

@@ -94,7 +94,8 @@ func (h *history) finishOperation(o *operation, err error) *operation {
 	o.returnedAt, o.code = h.advanceClock(), object.GetCode(err)
 	h.Tracef("return %v error=%v", o, err)
 	outcome := string(cmp.Or(o.code, "ok"))
-	if h.Counts["outcome."+outcome]++; err == nil {
+	h.Counts["outcome."+outcome]++
+	if err == nil {
 		h.Counts["operation."+string(o.kind)]++
 	}
 	isRead := o.kind == kindGet || o.kind == kindListVersions
@@ -168,7 +169,8 @@ func (h *history) recordEffect(o *operation, effect object.Effect) {
 		return
 	}
 	requested, added := o.added, makeModelVersion(effect.Added)
-	if requested.id = added.id; o.chosenAt != 0 || requested.etag != "" && requested != added {
+	requested.id = added.id
+	if o.chosenAt != 0 || requested.etag != "" && requested != added {
 		h.reportViolation("a second or wrong effect with added=%v: %v", added, o)
 	}
 	o.chosenAt, o.clusterTime, o.added, o.trashed = h.advanceClock(), h.getClusterTime(), added, makeModelVersion(effect.Trashed)
@@ -239,7 +241,8 @@ func (h *history) listEntries(key catalog.Key) (entries []porcupine.Operation) {
 		entry := porcupine.Operation{Input: o, Call: o.calledAt, Return: o.returnedAt}
 		switch isUnknown := o.hasUnknownOutcome(); {
 		case isUnknown && o.chosenAt != 0:
-			if entry.Return = o.chosenAt; finishedAt != 0 && o.kind != kindInternal {
+			entry.Return = o.chosenAt
+			if finishedAt != 0 && o.kind != kindInternal {
 				// A write that no client has seen may vanish with its bucket.
 				entry.Return = math.MaxInt64
 			}
@@ -274,7 +277,8 @@ func (h *history) checkLinearizability() {
 		narrowed := slices.Clone(entries)
 		for index, entry := range entries {
 			// A part has its own register, and takes effect on the key when it finds its upload open.
-			if o := entry.Input.(*operation); o.kind != kindUploadPart && entry.Call < o.chosenAt && o.chosenAt <= entry.Return && entry.Return != math.MaxInt64 {
+			if o := entry.Input.(*operation); o.kind != kindUploadPart && entry.Call < o.chosenAt && o.chosenAt <= entry.Return &&
+				entry.Return != math.MaxInt64 {
 				narrowed[index].Call, narrowed[index].Return = o.chosenAt, o.chosenAt
 			}
 		}

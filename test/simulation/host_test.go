@@ -154,7 +154,8 @@ func (d *disk) replaceDisk(image *memstore.Snapshot) {
 	h := d.owner
 	h.killNode()
 	h.Tracef("replace device=%d of node=%d has_image=%v", d.device, h.id, image != nil)
-	if d.hasLostData, d.store = true, memstore.New(nil, memstore.Options{}); image != nil {
+	d.hasLostData, d.store = true, memstore.New(nil, memstore.Options{})
+	if image != nil {
 		d.store = memstore.Open(nil, image, memstore.Options{})
 	}
 	h.disks.removeDevice(d.device, true)
@@ -224,11 +225,12 @@ func (h *host) runNode(f *follower, attached []*disk) {
 		heartbeat := new(h.services.MakeHeartbeat(disks))
 		heartbeat.Revision, heartbeat.CollectedAt = f.current.Revision, clock.ComputeTime(f.Now())
 		sentAt := f.Now()
-		controlapi.HeartbeatMethod.Send(f.endpoint, controlapi.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(controlapi.HeartbeatInterval), func(reply *controlapi.HeartbeatReply, err error) {
-			if err == nil {
-				clock.RecordReply(reply, f.Now())
-				f.lease.Renew(reply, sentAt, f.current.Revision)
-			}
-		})
+		controlapi.HeartbeatMethod.Send(f.endpoint, controlapi.ControllerPeer(f.leaderID), heartbeat, sentAt.Add(controlapi.HeartbeatInterval),
+			func(reply *controlapi.HeartbeatReply, err error) {
+				if err == nil {
+					clock.RecordReply(reply, f.Now())
+					f.lease.Renew(reply, sentAt, f.current.Revision)
+				}
+			})
 	}
 }

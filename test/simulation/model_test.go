@@ -42,7 +42,9 @@ func makeModelVersion(info *object.Info) modelVersion {
 	if info == nil {
 		return modelVersion{}
 	}
-	return modelVersion{normalizeVersionID(info.VersionID), info.ETag, info.Lock.Retention.RetainUntil, info.Lock.LegalHold == object.LegalHoldOn}
+	return modelVersion{
+		normalizeVersionID(info.VersionID), info.ETag, info.Lock.Retention.RetainUntil, info.Lock.LegalHold == object.LegalHoldOn,
+	}
 }
 
 func normalizeVersionID(id object.VersionID) object.VersionID {
@@ -79,7 +81,8 @@ type operation struct {
 }
 
 func (o *operation) String() string {
-	return fmt.Sprintf("[%d,%d] chosen_at=%d %s key=%v version_id=%q conditions=%v upload_id=%.8s is_held=%v: code=%q added=%v trashed=%v found=%v",
+	return fmt.Sprintf("[%d,%d] chosen_at=%d %s key=%v version_id=%q conditions=%v upload_id=%.8s is_held=%v: code=%q added=%v "+
+		"trashed=%v found=%v",
 		o.calledAt, o.returnedAt, o.chosenAt, o.kind, o.key, o.versionID, o.conditions, o.uploadID, o.isHeld, o.code, o.added, o.trashed, o.found)
 }
 
@@ -188,7 +191,8 @@ func (s *keyState) findReadError(id object.VersionID) object.Code {
 func (s *keyState) applyOperation(o *operation) bool {
 	code := o.code
 	if o.hasUnknownOutcome() {
-		if code = ""; s.isFinished {
+		code = ""
+		if s.isFinished {
 			return true
 		}
 	}

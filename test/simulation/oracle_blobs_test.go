@@ -56,7 +56,8 @@ func (f *storedFragment) removeCopy(device ring.DeviceID, isCredited bool) {
 }
 
 func (f *storedFragment) addCopy(device ring.DeviceID, header []byte) {
-	if f.removeCopy(device, false); binary.BigEndian.Uint64(header[trashedAtOffset:]) != 0 {
+	f.removeCopy(device, false)
+	if binary.BigEndian.Uint64(header[trashedAtOffset:]) != 0 {
 		f.trashed |= makeDeviceSet(device)
 	} else {
 		f.live |= makeDeviceSet(device)
@@ -68,7 +69,8 @@ func (b *storedBlob) String() string {
 	fmt.Fprintf(&text, "blob=%x key=%v is_part=%v is_referenced=%v", b.id[:4], b.owner.key, b.isPart, b.isReferenced)
 	for _, e := range b.extents {
 		for index, f := range e.fragments {
-			if fmt.Fprintf(&text, " %d:%v", index, f.live); f.trashed|f.corrupt|f.credited != 0 {
+			fmt.Fprintf(&text, " %d:%v", index, f.live)
+			if f.trashed|f.corrupt|f.credited != 0 {
 				fmt.Fprintf(&text, "(trashed=%v corrupt=%v credited=%v)", f.trashed, f.corrupt, f.credited)
 			}
 		}
@@ -224,7 +226,8 @@ func (e *storedExtent) matchCopies(listHolders func(*storedFragment) deviceSet) 
 	assignFragment = func(f *storedFragment) bool {
 		for device, holders := ring.DeviceID(1), listHolders(f); holders>>device != 0; device++ {
 			if (holders &^ visited).contains(device) {
-				if visited |= makeDeviceSet(device); assigned[device] == nil || assignFragment(assigned[device]) {
+				visited |= makeDeviceSet(device)
+				if assigned[device] == nil || assignFragment(assigned[device]) {
 					assigned[device] = f
 					return true
 				}
@@ -233,7 +236,8 @@ func (e *storedExtent) matchCopies(listHolders func(*storedFragment) deviceSet) 
 		return false
 	}
 	for index := range e.fragments {
-		if visited = 0; assignFragment(&e.fragments[index]) {
+		visited = 0
+		if assignFragment(&e.fragments[index]) {
 			count++
 		}
 	}

@@ -79,14 +79,18 @@ type proposal struct {
 }
 
 func newDiskOracle(c *cluster) *diskOracle {
-	return &diskOracle{cluster: c, placements: map[controlapi.PartitionEpoch]ring.Placement{}, keys: map[catalog.Key]*storedKey{}, blobs: map[blob.ID]*storedBlob{}}
+	return &diskOracle{
+		cluster: c, placements: map[controlapi.PartitionEpoch]ring.Placement{}, keys: map[catalog.Key]*storedKey{},
+		blobs: map[blob.ID]*storedBlob{},
+	}
 }
 
 func (o *diskOracle) getKey(key catalog.Key) *storedKey {
 	k := o.keys[key]
 	if k == nil {
 		k = &storedKey{key: key}
-		if o.keys[key], o.keyList = k, append(o.keyList, k); key.Kind() == catalog.KindPart {
+		o.keys[key], o.keyList = k, append(o.keyList, k)
+		if key.Kind() == catalog.KindPart {
 			owner := o.getKey(key.Owner())
 			owner.parts = append(owner.parts, k)
 		}
@@ -152,15 +156,19 @@ func (o *diskOracle) observeRecord(device ring.DeviceID, storageKey, value []byt
 	encodedHistory := testutil.MustSucceed(record.UnmarshalMsg(value[1:]))
 	isLowered := record.Version.Less(k.held[device])
 	o.Tracef("device=%d stores key=%v version=%v", device, k.key, &record.Version)
-	if k.held[device] = record.Version; k.chosen.GetVersion().Less(record.Version) {
+	k.held[device] = record.Version
+	if k.chosen.GetVersion().Less(record.Version) {
 		index := slices.IndexFunc(k.proposals, func(p *proposal) bool { return p.record.Version == record.Version })
 		if index < 0 {
 			record.State.Value, record.History = slices.Clone(record.State.Value), &register.History{}
 			testutil.MustSucceed(record.History.UnmarshalMsg(encodedHistory))
 			index = len(k.proposals)
-			k.proposals = append(k.proposals, &proposal{record: record, placement: controlapi.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch}})
+			k.proposals = append(k.proposals, &proposal{
+				record: record, placement: controlapi.PartitionEpoch{Partition: partition, Epoch: record.Version.Ballot.Epoch},
+			})
 		}
-		if k.proposals[index].acceptors |= makeDeviceSet(device); o.evaluateProposals(k) {
+		k.proposals[index].acceptors |= makeDeviceSet(device)
+		if o.evaluateProposals(k) {
 			return k
 		}
 	}
@@ -186,7 +194,9 @@ func (o *diskOracle) evaluateProposals(k *storedKey) bool {
 func (o *diskOracle) observePlacement(before, after ring.Placement) {
 	o.placements[controlapi.PartitionEpoch{Partition: after.Partition, Epoch: after.Epoch}] = after
 	if before.IsJoint() {
-		o.placements[controlapi.PartitionEpoch{Partition: before.Partition, Epoch: before.Epoch}] = ring.Placement{Partition: after.Partition, Current: after.Current}
+		o.placements[controlapi.PartitionEpoch{
+			Partition: before.Partition, Epoch: before.Epoch,
+		}] = ring.Placement{Partition: after.Partition, Current: after.Current}
 		for _, k := range o.keyList {
 			if o.evaluateProposals(k) {
 				o.checkDurability(k)

@@ -36,7 +36,8 @@ func newScenario(t *testing.T, policy ring.Policy, settings ...string) *scenario
 		}, settings...),
 	})
 	t.Cleanup(func() {
-		if c.history.checkLinearizability(); c.violation != nil {
+		c.history.checkLinearizability()
+		if c.violation != nil {
 			t.Error(c.violation)
 		}
 		world.Close()
@@ -134,7 +135,8 @@ func TestRebuildLosesItsSources(t *testing.T) {
 			readCount := 0
 			s.network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 				if method.Name == "blob.read" {
-					if readCount++; readCount > test.readCount && len(cut) < test.cutCount {
+					readCount++
+					if readCount > test.readCount && len(cut) < test.cutCount {
 						cut = append(cut, s.hosts[to.ID-1])
 						s.hosts[to.ID-1].killNode()
 						s.network.ResetConnections(to)
@@ -144,7 +146,8 @@ func TestRebuildLosesItsSources(t *testing.T) {
 			}
 			s.destroyDisks(2)
 			s.findHost(2).startNode()
-			if s.world.RunFor(30 * time.Second); len(cut) != test.cutCount {
+			s.world.RunFor(30 * time.Second)
+			if len(cut) != test.cutCount {
 				t.Fatalf("cut_count=%d, expected %d", len(cut), test.cutCount)
 			}
 			for _, h := range cut {
@@ -246,7 +249,8 @@ func TestHalfOfTheNodesStartLate(t *testing.T) {
 		}
 		s.history.controllers.deposeLeader()
 		for index, h := range s.hosts {
-			if h.startDaemon(); index%2 == 0 {
+			h.startDaemon()
+			if index%2 == 0 {
 				h.startNode()
 			}
 		}

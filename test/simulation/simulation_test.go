@@ -47,10 +47,15 @@ func drawOptions(world *sim.World) clusterOptions {
 		timeScale:      sim.DrawElement(world, 100*time.Millisecond, 400*time.Millisecond, time.Second),
 		maxClockError:  sim.DrawElement(world, 0, 48*time.Hour),
 		removalDelay:   sim.DrawElement(world, 0, 0, 0, 500*time.Millisecond),
-		settings:       []string{"node-down-after=2s", "max-out-percent=100", "checkpoint-interval=" + sim.DrawElement(world, "100ms", "500ms", "2s")},
+		settings: []string{
+			"node-down-after=2s", "max-out-percent=100", "checkpoint-interval=" + sim.DrawElement(world, "100ms", "500ms", "2s"),
+		},
 	}
-	for _, name := range strings.Fields("node-out-after repair-after tombstone-retention trash-retention purge-grace lifecycle-day orphan-age") {
-		options.settings = append(options.settings, fmt.Sprint(name, "=", sim.DrawElement(world, time.Millisecond, 500*time.Millisecond, 2*time.Second)))
+	for _, name := range strings.Fields(
+		"node-out-after repair-after tombstone-retention trash-retention purge-grace lifecycle-day orphan-age",
+	) {
+		options.settings = append(options.settings,
+			fmt.Sprint(name, "=", sim.DrawElement(world, time.Millisecond, 500*time.Millisecond, 2*time.Second)))
 	}
 	return options
 }

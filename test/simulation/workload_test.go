@@ -47,7 +47,9 @@ type workload struct {
 }
 
 func startWorkload(c *cluster, needsMultiExtent bool) *workload {
-	w := &workload{cluster: c, activeWorkers: map[*gateway]int{}, keyCount: sim.DrawElement(c.world, 1, 4, 12), needsMultiExtent: needsMultiExtent}
+	w := &workload{
+		cluster: c, activeWorkers: map[*gateway]int{}, keyCount: sim.DrawElement(c.world, 1, 4, 12), needsMultiExtent: needsMultiExtent,
+	}
 	for _, name := range []string{plainBucket, versionedBucket, transientBucket} {
 		c.createBucket(name, w.drawConfigurations(name))
 		w.bucketNames = append(w.bucketNames, slices.Repeat([]string{name}, sim.DrawElement(c.world, 1, 1, 8))...)
@@ -72,10 +74,14 @@ func startWorkload(c *cluster, needsMultiExtent bool) *workload {
 }
 
 func (w *workload) drawConfigurations(name string) map[string][]byte {
-	rule := lifecycle.Rule{ID: "expire", IsEnabled: true, Filter: lifecycle.Filter{Prefix: expiringPrefix}, ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 2}
+	rule := lifecycle.Rule{
+		ID: "expire", IsEnabled: true, Filter: lifecycle.Filter{Prefix: expiringPrefix}, ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 2,
+	}
 	documents := map[string][]byte{}
 	if name != transientBucket && w.world.DrawBool(0.5) {
-		documents[object.LifecycleDocument] = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
+		documents[object.LifecycleDocument] = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{
+			Rules: []lifecycle.Rule{rule},
+		}))
 	}
 	if name == versionedBucket || name == transientBucket && w.world.DrawBool(0.3) {
 		documents[object.VersioningDocument] = testutil.MustSucceed(new(object.Configuration).EncodeVersioning(object.VersioningEnabled))
@@ -96,7 +102,8 @@ func (w *workload) startWorkers(g *gateway) {
 				}
 				// Workers wake at multiples of one period, so that their operations overlap.
 				period := w.TimeScale / 2
-				g.Sleep(period*time.Duration(1+w.world.Random.IntN(2)) - w.world.Now().Sub(sim.StartTime)%period + w.world.DrawDuration(8*time.Millisecond))
+				g.Sleep(period*time.Duration(1+w.world.Random.IntN(2)) - w.world.Now().Sub(sim.StartTime)%period +
+					w.world.DrawDuration(8*time.Millisecond))
 			}
 			w.activeWorkers[g]--
 		})
@@ -139,7 +146,8 @@ func (w *workload) drawKey(bucket *catalog.Bucket) catalog.Key {
 func (w *workload) drawVersion(key catalog.Key, skipRate float64) (selected modelVersion) {
 	for _, o := range slices.Backward(w.history.operations[key]) {
 		if o.added.id != "" {
-			if selected = o.added; !w.world.DrawBool(skipRate) {
+			selected = o.added
+			if !w.world.DrawBool(skipRate) {
 				break
 			}
 		}
@@ -173,7 +181,9 @@ func (w *workload) putObject(g *gateway, key catalog.Key) {
 		input.Conditions.IfNoneMatch = "*"
 	}
 	if hasObjectLock(g, key) && w.world.DrawBool(0.4) {
-		input.Attributes.Lock.Retention = object.Retention{Mode: object.Compliance, RetainUntil: w.getClusterTime() + w.world.DrawDuration(10*time.Second).Milliseconds()}
+		input.Attributes.Lock.Retention = object.Retention{
+			Mode: object.Compliance, RetainUntil: w.getClusterTime() + w.world.DrawDuration(10*time.Second).Milliseconds(),
+		}
 	}
 	size, class := w.drawSize()
 	if g.putObject(key, size, input).code == "" {
@@ -267,9 +277,12 @@ func (w *workload) configureLifecycle(id catalog.BucketID, document []byte) {
 func (w *workload) changeBucket(g *gateway, key catalog.Key) {
 	switch bucket := g.current.FindBucket(key.Bucket()); {
 	case bucket.Name == versionedBucket && !hasObjectLock(g, key):
-		document := testutil.MustSucceed(new(object.Configuration).EncodeVersioning(sim.DrawElement(w.world, object.VersioningEnabled, object.VersioningSuspended)))
+		document := testutil.MustSucceed(new(object.Configuration).EncodeVersioning(sim.DrawElement(w.world, object.VersioningEnabled,
+			object.VersioningSuspended)))
 		_, _ = g.controller.ChangeBucket(controlapi.BucketChange{
-			Configure: &controlapi.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.VersioningDocument, Document: document},
+			Configure: &controlapi.BucketConfiguration{
+				Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.VersioningDocument, Document: document,
+			},
 		})
 	case bucket.Name != transientBucket:
 	case bucket.State == catalog.BucketPurging:

@@ -15,7 +15,8 @@ func testAdministration(s *shell) {
 	description := cluster.Describe()
 	s.environment = []string{"RINGSTORE_CONFIG=" + description.AdminConfigPath}
 	s.waitUntilHealthy()
-	s.requireJSON("status --check", "ring_epoch=1 nodes_up=6 nodes_down=0 moving_partitions=0 degraded_objects=0 refused_removals=0 findings.#=0")
+	s.requireJSON("status --check",
+		"ring_epoch=1 nodes_up=6 nodes_down=0 moving_partitions=0 degraded_objects=0 refused_removals=0 findings.#=0")
 	s.requireOutput("status", "OK: data is safe")
 	s.requireJSON("node can-stop node-0", "can_stop=true obstacles.#=0")
 	for _, daemon := range cluster.Daemons() {
@@ -52,7 +53,8 @@ func checkTenantCommands(s *shell, endpoint string) {
 	s.requireS3Error(limitErr, "TooManyBuckets")
 	s.requireJSON("settings set tenant-bucket-limit=100", "applied=true")
 	s.requireJSON("key list dev", "keys.#=2 keys.0.secret_key=<nil>")
-	s.requireJSON("key revoke --dry-run "+key.getText("access_key"), "applied=false plan.secret_key=<nil> plan.access_key="+key.getText("access_key"))
+	s.requireJSON("key revoke --dry-run "+key.getText("access_key"),
+		"applied=false plan.secret_key=<nil> plan.access_key="+key.getText("access_key"))
 	s.requireNoError(s.putObject(connect(key), "hot"))
 	s.requireJSON("key revoke "+key.getText("access_key"), "applied=true")
 	s.requireS3Error(s.putObject(connect(key), "hot"), "InvalidAccessKeyId")
@@ -121,7 +123,8 @@ func checkMembershipCommands(s *shell) {
 		"node remove node-1", "node reweight node-1 50", "node add new=127.0.0.1:1", "node replace node-1 new=127.0.0.1:1",
 		"device add node-1 disk1=50", "device remove node-1 disk0", "device replace node-1 disk0 disk1", "device reweight node-1 disk0 10",
 	} {
-		if result := s.runJSON(line+" --dry-run", 0); result.getText("applied") != "false" || result.getText("plan.policies.0.moving_partitions") == "0" {
+		if result := s.runJSON(line+" --dry-run", 0); result.getText("applied") != "false" ||
+			result.getText("plan.policies.0.moving_partitions") == "0" {
 			s.Fatalf("ringstore %s: result=%v, expected moves that are not applied", line, result.root)
 		}
 	}

@@ -17,21 +17,24 @@ type backupFile struct {
 }
 
 func newBackupCommand() *cobra.Command {
-	return newAdminCommand("backup FILE", "Write the controllers' state to a file, which holds the S3 secret keys", func(in *invocation) error {
-		backup, err := in.client.Backup()
-		if err != nil {
-			return err
-		}
-		file := backupFile{in.arguments[0], len(backup)}
-		if err := pki.WriteSecretFile(file.Path, backup); err != nil {
-			return err
-		}
-		return printMessage(in.Command, file, fmt.Sprintf("Wrote %s (%s). It holds the S3 secret keys. Back up %s too.", file.Path, formatBytes(int64(len(backup))), admin.AuthorityFileName))
-	})
+	return newAdminCommand("backup FILE", "Write the controllers' state to a file, which holds the S3 secret keys",
+		func(in *invocation) error {
+			backup, err := in.client.Backup()
+			if err != nil {
+				return err
+			}
+			file := backupFile{in.arguments[0], len(backup)}
+			if err := pki.WriteSecretFile(file.Path, backup); err != nil {
+				return err
+			}
+			return printMessage(in.Command, file, fmt.Sprintf("Wrote %s (%s). It holds the S3 secret keys. Back up %s too.",
+				file.Path, formatBytes(int64(len(backup))), admin.AuthorityFileName))
+		})
 }
 
 func newRestoreCommand() *cobra.Command {
-	command := addConfirmationFlags(newAdminCommand("restore FILE", "Load a backup into controllers that were started with empty data directories", restoreControllers))
+	command := addConfirmationFlags(newAdminCommand("restore FILE",
+		"Load a backup into controllers that were started with empty data directories", restoreControllers))
 	command.Flags().Bool("force", false, "restore although nodes that may hold a newer catalog are unreachable")
 	return command
 }

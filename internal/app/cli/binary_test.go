@@ -22,7 +22,8 @@ const testTimeout = 2 * time.Minute
 func TestBinary(t *testing.T) {
 	executable := devclustertest.BuildExecutable(t)
 	for name, test := range map[string]func(*shell){
-		"usage": testUsage, "dev": testDev, "deployment": testDeployment, "membership": testMembership, "renewal": testRenewal, "metrics_token": testMetricsToken,
+		"usage": testUsage, "dev": testDev, "deployment": testDeployment, "membership": testMembership, "renewal": testRenewal,
+		"metrics_token":  testMetricsToken,
 		"administration": testAdministration, "copies": testCopies, "verify": testVerify, "console": testConsole,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,7 +69,8 @@ func (s *shell) requireOutput(line, expected string) {
 func (s *shell) requireFailure(line string, expectedCode int, expected string) {
 	s.Helper()
 	output, errorOutput := s.runLine(line, expectedCode)
-	if message := s.runJSON(line, expectedCode).getText("error"); output != "" || !strings.Contains(errorOutput, expected) || !strings.Contains(message, expected) {
+	if message := s.runJSON(line, expectedCode).getText("error"); output != "" || !strings.Contains(errorOutput, expected) ||
+		!strings.Contains(message, expected) {
 		s.Fatalf("ringstore %s: stdout=%q stderr=%q error=%q, expected only the error %q", line, output, errorOutput, message, expected)
 	}
 }

@@ -41,9 +41,11 @@ func newClusterCommand() *cobra.Command {
 }
 
 func newClusterCreateCommand() *cobra.Command {
-	command := addOutputDirectoryFlag(newCommand("create", "On the first controller's host: write the certificate authority and the files of that controller and the administrator"))
+	command := addOutputDirectoryFlag(newCommand("create",
+		"On the first controller's host: write the certificate authority and the files of that controller and the administrator"))
 	command.Example = "  ringstore cluster create --controllers host1:7000,host2:7000,host3:7000 -o /etc/ringstore"
-	list := command.Flags().String("controllers", "", "`HOST:PORT` of each of the 3 or 5 controllers, comma-separated, starting with this host (required)")
+	list := command.Flags().String("controllers", "",
+		"`HOST:PORT` of each of the 3 or 5 controllers, comma-separated, starting with this host (required)")
 	host := admin.NewHost(rpc.RoleController)
 	config.AddTemplateFlags(command.Flags(), host.File)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -64,7 +66,8 @@ Start the controller:%s
 Then create a token, and run "ringstore join controller ID" with it on the other controllers' hosts:
   export %s=%s
   ringstore token create controller --uses %d`,
-			describeFiles(paths), admin.AuthorityFileName, describeStartCommands(controllerPath), configVariable, quoteShellWord(adminPath), len(controllers)-1))
+			describeFiles(paths), admin.AuthorityFileName, describeStartCommands(controllerPath), configVariable, quoteShellWord(adminPath),
+			len(controllers)-1))
 	}
 	return command
 }
@@ -91,14 +94,17 @@ func newClusterInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(in.Command, result, fmt.Sprintf("The cluster is initialized with %d nodes.%s", nodeCount, describeNodeFiles(result.Files)))
+		return printMessage(in.Command, result,
+			fmt.Sprintf("The cluster is initialized with %d nodes.%s", nodeCount, describeNodeFiles(result.Files)))
 	})
-	command.Long = command.Short + ".\n\nEach NODE, of the form " + nodeArgumentSyntax + ", adds a node without a token and writes its files for you to copy."
+	command.Long = command.Short + ".\n\nEach NODE, of the form " + nodeArgumentSyntax +
+		", adds a node without a token and writes its files for you to copy."
 	command.Example = "  ringstore cluster init --wait-for-nodes 14 --partitions 16384"
 	command.Flags().IntVar(&expectedCount, "wait-for-nodes", 0, "first wait until this `count` of nodes has joined")
 	command.Flags().StringSliceVar(&spec.ExcludedNodes, "exclude", nil, "`name` of a node that joined by mistake; repeatable")
 	command.Flags().StringVar(&spec.Region, "region", defaultRegion, "S3 region")
-	command.Flags().IntVar(&spec.PartitionCount, "partitions", defaultPartitionCount, "number of partitions, which never changes; allow 100 for each future device")
+	command.Flags().IntVar(&spec.PartitionCount, "partitions", defaultPartitionCount,
+		"number of partitions, which never changes; allow 100 for each future device")
 	command.Flags().StringArrayVar(&spec.Settings, "set", nil, "cluster setting `NAME=VALUE`; repeatable")
 	return addNodeSpecFlags(command)
 }

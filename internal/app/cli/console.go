@@ -31,7 +31,8 @@ func newConsoleCommand() *cobra.Command {
 			fmt.Fprintf(writer, "The console is at %s\nLog in with the token in %s\n", server.URL(), options.TokenPath)
 			// Any other output may be a log.
 			if isatty.IsTerminal(os.Stdout.Fd()) {
-				fmt.Fprintf(writer, "or open this link, which works once within %.0f minutes:\n\n  %s\n\nPress Ctrl-C to stop.\n", console.LoginCodeLifetime.Minutes(), server.CreateLoginURL())
+				fmt.Fprintf(writer, "or open this link, which works once within %.0f minutes:\n\n  %s\n\nPress Ctrl-C to stop.\n",
+					console.LoginCodeLifetime.Minutes(), server.CreateLoginURL())
 			}
 		})
 		if err != nil {
@@ -43,6 +44,7 @@ func newConsoleCommand() *cobra.Command {
 	flags.StringVar(&options.Address, "address", console.DefaultAddress, "`[HOST]:PORT` to listen on; any but a loopback address requires TLS")
 	flags.StringVar(&options.CertificatePath, "tls-certificate", "", "PEM `file` with the certificate chain for HTTPS")
 	flags.StringVar(&options.KeyPath, "tls-key", "", "PEM `file` with the private key of --tls-certificate")
-	flags.StringVar(&options.TokenPath, "token-file", "", "`file` with the login token, created if missing (default "+consoleTokenFileName+" beside --config)")
+	flags.StringVar(&options.TokenPath, "token-file", "",
+		"`file` with the login token, created if missing (default "+consoleTokenFileName+" beside --config)")
 	return command
 }

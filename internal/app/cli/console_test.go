@@ -41,7 +41,9 @@ func writeConsoleCertificate(s *shell) *x509.CertPool {
 // testConsole serves the wildcard address, which is not a loopback address. Its client dials only the console's port on 127.0.0.1.
 func testConsole(s *shell) {
 	cluster, s3Client := startSmallCluster(s)
-	testutil.MustSucceed(s3Client.PutObject(s.Context(), &s3.PutObjectInput{Bucket: new("hot"), Key: new("clip"), Body: strings.NewReader("clip")}))
+	testutil.MustSucceed(s3Client.PutObject(s.Context(), &s3.PutObjectInput{
+		Bucket: new("hot"), Key: new("clip"), Body: strings.NewReader("clip"),
+	}))
 	const line = "console --address 0.0.0.0:0 --token-file token"
 	s.requireFailure(line, 1, "requires --tls-certificate")
 	pool := writeConsoleCertificate(s)

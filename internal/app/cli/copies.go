@@ -27,7 +27,8 @@ func writeLocation(writer io.Writer, location *admin.ObjectLocation) {
 	writeRow(writer, "GET answers", fmt.Sprintf("%d %s", location.GetStatus, location.GetAnswer))
 	writeRow(writer, "Also stored", fmt.Sprintf("%d noncurrent versions and delete markers, %d open uploads",
 		location.NoncurrentCount, location.UploadCount))
-	writeRow(writer, "Health", fmt.Sprintf("%v, %d of %d copies verified", location.Health, location.VerifiedCopyCount, location.ExpectedCopyCount))
+	writeRow(writer, "Health",
+		fmt.Sprintf("%v, %d of %d copies verified", location.Health, location.VerifiedCopyCount, location.ExpectedCopyCount))
 	writeRow(writer, "Record nodes", strings.Join(location.RecordNodes, ", "))
 	writeRow(writer, "Silent nodes", strings.Join(location.SilentNodes, ", "))
 	if location.ExtentCount == 0 {

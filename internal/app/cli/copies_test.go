@@ -13,7 +13,9 @@ import (
 
 // testCopies has 12 nodes, so each holds one fragment of the cold object and there is no handoff.
 func testCopies(s *shell) {
-	cluster := devclustertest.Start(s, devcluster.Options{Executable: s.executable, NodeCount: 12, PartitionCount: 4, Settings: []string{"checkpoint-interval=1s"}})
+	cluster := devclustertest.Start(s, devcluster.Options{
+		Executable: s.executable, NodeCount: 12, PartitionCount: 4, Settings: []string{"checkpoint-interval=1s"},
+	})
 	description := cluster.Describe()
 	s.environment = []string{"RINGSTORE_CONFIG=" + description.AdminConfigPath}
 	client := devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
@@ -34,7 +36,9 @@ func testCopies(s *shell) {
 	for index := 0; len(primaries) < 12 && index < 24; index++ {
 		if path := fmt.Sprint("copies.", index); location.getText(path+".role") == "primary" {
 			location.requireValues(fmt.Sprintf("%s.fragment_index=%d %s.verified=true", path, len(primaries), path))
-			nodeIndex := slices.IndexFunc(cluster.Nodes(), func(node *devcluster.Process) bool { return node.Name == location.getText(path+".node") })
+			nodeIndex := slices.IndexFunc(cluster.Nodes(), func(node *devcluster.Process) bool {
+				return node.Name == location.getText(path+".node")
+			})
 			primaries = append(primaries, cluster.Nodes()[nodeIndex])
 		}
 	}

@@ -29,17 +29,18 @@ func newCredentialsCommand() *cobra.Command {
 			path, err := issuer.WriteControllerFiles(id)
 			return []string{path}, err
 		}),
-		newIssueCommand("node NAME", "Write the files of a node and its daemon again", func(in *invocation, issuer *admin.Issuer) ([]string, error) {
-			m, err := in.client.FetchMap(in.Context())
-			if err != nil {
-				return nil, err
-			}
-			spec, err := admin.DescribeNode(m, in.arguments[0])
-			if err != nil {
-				return nil, err
-			}
-			return issuer.WriteNodeFiles(spec)
-		}),
+		newIssueCommand("node NAME", "Write the files of a node and its daemon again",
+			func(in *invocation, issuer *admin.Issuer) ([]string, error) {
+				m, err := in.client.FetchMap(in.Context())
+				if err != nil {
+					return nil, err
+				}
+				spec, err := admin.DescribeNode(m, in.arguments[0])
+				if err != nil {
+					return nil, err
+				}
+				return issuer.WriteNodeFiles(spec)
+			}),
 	)
 }
 
@@ -58,7 +59,8 @@ func newIssueCommand(use, summary string, writeFiles func(*invocation, *admin.Is
 }
 
 func newReplaceAuthorityCommand() *cobra.Command {
-	command := newCommand("replace-authority NEW_AUTHORITY CREDENTIALS...", "Write the three stages that move each credentials file to a new certificate authority")
+	command := newCommand("replace-authority NEW_AUTHORITY CREDENTIALS...",
+		"Write the three stages that move each credentials file to a new certificate authority")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var paths []string
 		for _, credentialsPath := range arguments[1:] {
@@ -68,7 +70,8 @@ func newReplaceAuthorityCommand() *cobra.Command {
 			}
 			paths = append(paths, stagePaths...)
 		}
-		message := "Wrote these files. Restart every process with its stage 1 before any gets stage 2, and so on:\n  " + strings.Join(paths, "\n  ")
+		message := "Wrote these files. Restart every process with its stage 1 before any gets stage 2, and so on:\n  " + strings.Join(paths,
+			"\n  ")
 		return printMessage(command, map[string]any{"files": paths}, message)
 	}
 	return command

@@ -47,7 +47,8 @@ func (d *deployment) createToken(arguments string) {
 }
 
 func (d *deployment) formatNodeJoin(index int) string {
-	return fmt.Sprintf("join node --token-file token --name n%d --zone zone%[1]d --device n%[1]d/a,b=n%[1]d/b:50 --state-directory n%[1]d/state --gateway=false -o n%[1]d --rpc-address %s",
+	return fmt.Sprintf("join node --token-file token --name n%d --zone zone%[1]d --device n%[1]d/a,b=n%[1]d/b:50 "+
+		"--state-directory n%[1]d/state --gateway=false -o n%[1]d --rpc-address %s",
 		index, d.getAddress(firstNodeOffset+index))
 }
 
@@ -55,7 +56,8 @@ func startDeployment(s *shell, controllerFlags string) *deployment {
 	basePort, err := devcluster.FindFreePorts(2)
 	s.requireNoError(err)
 	d := &deployment{s, basePort, map[string]*exec.Cmd{}}
-	create := fmt.Sprintf("cluster create --controllers %s,%s,%s -o c1 --data-directory c1/data %s", d.getAddress(0), d.getAddress(1), d.getAddress(2), controllerFlags)
+	create := fmt.Sprintf("cluster create --controllers %s,%s,%s -o c1 --data-directory c1/data %s", d.getAddress(0),
+		d.getAddress(1), d.getAddress(2), controllerFlags)
 	d.requireJSON(create, "admin_config=c1/admin.toml files.#=2")
 	d.requireFailure(create, 1, "already holds the certificate authority")
 	d.environment = []string{"RINGSTORE_CONFIG=c1/admin.toml", "RINGSTORE_MAX_THREADS=2"}
@@ -64,7 +66,8 @@ func startDeployment(s *shell, controllerFlags string) *deployment {
 	d.startRole("c1", "controller")
 	d.createToken("controller --uses 2")
 	for id := 2; id <= 3; id++ {
-		d.requireOutput(fmt.Sprintf("join controller %d --token-file token -o c%[1]d --data-directory c%[1]d/data %s", id, controllerFlags), "Joined")
+		d.requireOutput(fmt.Sprintf("join controller %d --token-file token -o c%[1]d --data-directory c%[1]d/data %s", id, controllerFlags),
+			"Joined")
 		d.startRole(fmt.Sprint("c", id), "controller")
 	}
 	d.requireFailure("join controller 3 --token-file token -o c4 --data-directory c4/data", 1, "max_uses=2")

@@ -35,9 +35,11 @@ on the same DIR resumes the cluster, with its own node count, partition count an
 	command.Example = "  ringstore dev --data-dir ./cluster --set trash-retention=1m"
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "data-dir", "", "`DIR` for the data, configuration and logs (required)")
-	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("number of nodes, at least %d (default %d)", ring.Hot.MinListLength(), devcluster.DefaultNodeCount))
+	flags.IntVar(&options.NodeCount, "nodes", 0,
+		fmt.Sprintf("number of nodes, at least %d (default %d)", ring.Hot.MinListLength(), devcluster.DefaultNodeCount))
 	flags.IntVar(&options.PartitionCount, "partitions", 0, fmt.Sprintf("number of partitions (default %d)", devcluster.DefaultPartitionCount))
-	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of the 4*nodes+6 ports, and the S3 port of node-0 (default %d)", defaultBasePort))
+	flags.IntVar(&options.BasePort, "base-port", 0,
+		fmt.Sprintf("first of the 4*nodes+6 ports, and the S3 port of node-0 (default %d)", defaultBasePort))
 	flags.IntVar(&options.MaxThreads, "max-threads", 0, "max_threads of each node (default cores/nodes, at least 2)")
 	flags.StringArrayVar(&options.Settings, "set", nil, "cluster setting `NAME=VALUE`, as in 'ringstore settings list'; repeatable")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -66,7 +68,8 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 	ctx := command.Context()
 	options.ReportExit = func(process *devcluster.Process, state *os.ProcessState) {
 		if ctx.Err() == nil {
-			fmt.Fprintf(os.Stderr, "%s (pid %d) ended with %v and is not restarted; its log is %s\n", process.Name, state.Pid(), state, process.LogPath)
+			fmt.Fprintf(os.Stderr, "%s (pid %d) ended with %v and is not restarted; its log is %s\n", process.Name, state.Pid(),
+				state, process.LogPath)
 		}
 	}
 	fmt.Fprintf(os.Stderr, "Starting the cluster in %s ...\n", options.Directory)
@@ -77,7 +80,9 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 		return err
 	}
 	description := cluster.Describe()
-	if err := printResult(command, description, func(writer io.Writer) { writeConnectionHelp(writer, description, options.Directory) }); err != nil {
+	if err := printResult(command, description, func(writer io.Writer) {
+		writeConnectionHelp(writer, description, options.Directory)
+	}); err != nil {
 		fmt.Fprintf(os.Stderr, "cannot print how to connect: %v\n", err)
 	}
 	<-ctx.Done()
@@ -99,7 +104,8 @@ func writeConnectionHelp(writer io.Writer, description devcluster.Description, d
 
 %s lists every endpoint, process and log. Press Ctrl-C to stop the cluster.
 `, len(description.Endpoints), description.Endpoints[0], description.Region, description.AccessKey, description.SecretKey,
-		configVariable, quoteShellWord(description.AdminConfigPath), devcluster.HotBucket, filepath.Join(directory, devcluster.DescriptionFileName))
+		configVariable, quoteShellWord(description.AdminConfigPath), devcluster.HotBucket,
+		filepath.Join(directory, devcluster.DescriptionFileName))
 }
 
 func quoteShellWord(word string) string {

@@ -20,7 +20,9 @@ import (
 const objectContent = "content"
 
 func (s *shell) putObject(client *s3.Client, bucket string) error {
-	_, err := client.PutObject(s.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: aws.String("key"), Body: strings.NewReader(objectContent)})
+	_, err := client.PutObject(s.Context(), &s3.PutObjectInput{
+		Bucket: &bucket, Key: aws.String("key"), Body: strings.NewReader(objectContent),
+	})
 	return err
 }
 

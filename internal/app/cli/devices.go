@@ -9,29 +9,35 @@ import (
 func newDeviceCommand() *cobra.Command {
 	return newGroupCommand("device", "List, add, remove, replace and reweight the disks of nodes",
 		newAdminCommand("list", "List the devices with their state and usage", listDevices),
-		newMembershipCommand("add NODE DEVICE[=WEIGHT]...", "Add devices to a node", func(arguments []string, change *controlapi.MembershipChange) error {
-			return addDevices(change, arguments[0], arguments[1:])
-		}),
-		newMembershipCommand("remove NODE DEVICE...", "Start moving all partitions away from devices", func(arguments []string, change *controlapi.MembershipChange) error {
-			for _, name := range arguments[1:] {
-				change.Remove = append(change.Remove, controlapi.DeviceSelector{Node: arguments[0], Device: name})
-			}
-			return nil
-		}),
-		newMembershipCommand("replace NODE OLD_DEVICE DEVICE[=WEIGHT]", "Add a device and remove another in one change", func(arguments []string, change *controlapi.MembershipChange) error {
-			change.Remove = []controlapi.DeviceSelector{{Node: arguments[0], Device: arguments[1]}}
-			return addDevices(change, arguments[0], arguments[2:])
-		}),
-		newMembershipCommand("reweight NODE DEVICE WEIGHT", "Set the weight of a device; this also cancels its removal", func(arguments []string, change *controlapi.MembershipChange) error {
-			return addReweight(change, controlapi.DeviceSelector{Node: arguments[0], Device: arguments[1]}, arguments[2])
-		}),
+		newMembershipCommand("add NODE DEVICE[=WEIGHT]...", "Add devices to a node",
+			func(arguments []string, change *controlapi.MembershipChange) error {
+				return addDevices(change, arguments[0], arguments[1:])
+			}),
+		newMembershipCommand("remove NODE DEVICE...", "Start moving all partitions away from devices",
+			func(arguments []string, change *controlapi.MembershipChange) error {
+				for _, name := range arguments[1:] {
+					change.Remove = append(change.Remove, controlapi.DeviceSelector{Node: arguments[0], Device: name})
+				}
+				return nil
+			}),
+		newMembershipCommand("replace NODE OLD_DEVICE DEVICE[=WEIGHT]", "Add a device and remove another in one change",
+			func(arguments []string, change *controlapi.MembershipChange) error {
+				change.Remove = []controlapi.DeviceSelector{{Node: arguments[0], Device: arguments[1]}}
+				return addDevices(change, arguments[0], arguments[2:])
+			}),
+		newMembershipCommand("reweight NODE DEVICE WEIGHT", "Set the weight of a device; this also cancels its removal",
+			func(arguments []string, change *controlapi.MembershipChange) error {
+				return addReweight(change, controlapi.DeviceSelector{Node: arguments[0], Device: arguments[1]}, arguments[2])
+			}),
 	)
 }
 
 func addDevices(change *controlapi.MembershipChange, nodeName string, arguments []string) error {
 	specs, err := parseDeviceSpecs(arguments)
 	for _, spec := range specs {
-		change.AddDevices = append(change.AddDevices, controlapi.DeviceWeight{Selector: controlapi.DeviceSelector{Node: nodeName, Device: spec.Name}, Weight: spec.Weight})
+		change.AddDevices = append(change.AddDevices, controlapi.DeviceWeight{
+			Selector: controlapi.DeviceSelector{Node: nodeName, Device: spec.Name}, Weight: spec.Weight,
+		})
 	}
 	return err
 }

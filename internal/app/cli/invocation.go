@@ -153,7 +153,9 @@ func (in *invocation) requireConfirmation(expectedAnswer string, writePlan func(
 	return nil
 }
 
-func (in *invocation) commitConfirmedChange(change controlapi.AdminChange, expectedAnswer string, writePlan func(io.Writer)) (changeResult, error) {
+func (in *invocation) commitConfirmedChange(
+	change controlapi.AdminChange, expectedAnswer string, writePlan func(io.Writer),
+) (changeResult, error) {
 	if err := in.requireConfirmation(expectedAnswer, writePlan); err != nil {
 		return changeResult{}, err
 	}

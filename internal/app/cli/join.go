@@ -24,13 +24,15 @@ const tokenVariable = "RINGSTORE_JOIN_TOKEN"
 func newJoinCommand() *cobra.Command {
 	return newGroupCommand("join", "Make this host a member with a token, and write its credentials and configuration",
 		newJoinNodeCommand(),
-		newJoinRoleCommand(rpc.RoleController, " ID", "Join as the controller at position ID, from 1, of the controller list", func(host *admin.Host, arguments []string) error {
-			id, err := strconv.ParseUint(arguments[0], 10, 32)
-			if host.ControllerID = uint32(id); err != nil {
-				return newUsageError("controller_id=%.8q is not an integer", arguments[0])
-			}
-			return nil
-		}),
+		newJoinRoleCommand(rpc.RoleController, " ID", "Join as the controller at position ID, from 1, of the controller list",
+			func(host *admin.Host, arguments []string) error {
+				id, err := strconv.ParseUint(arguments[0], 10, 32)
+				host.ControllerID = uint32(id)
+				if err != nil {
+					return newUsageError("controller_id=%.8q is not an integer", arguments[0])
+				}
+				return nil
+			}),
 		newJoinRoleCommand(rpc.RoleGateway, "", "Join as a gateway without disks", nil),
 		newJoinRoleCommand(rpc.RoleAdmin, "", "Join as an administrator", nil),
 	)
@@ -67,15 +69,20 @@ func newJoinNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&spec.Name, "name", "", "name of the node (default the host name)")
 	flags.StringVar(&spec.Zone, "zone", "", "failure domain, such as a rack")
-	flags.StringVar(&spec.Address, "address", "", "`HOST:PORT` that other processes dial (default the IP address that reaches the controller, with the port of --rpc-address or 7001)")
-	flags.StringSliceVar(&devices, "device", nil, "`[NAME=]DIRECTORY[:WEIGHT]` of each disk; names default to disk0, disk1 and so on, and weights to 100 (required)")
+	flags.StringVar(&spec.Address, "address", "",
+		"`HOST:PORT` that other processes dial (default the IP address that reaches the controller, with the port of --rpc-address or 7001)")
+	flags.StringSliceVar(&devices, "device", nil,
+		"`[NAME=]DIRECTORY[:WEIGHT]` of each disk; names default to disk0, disk1 and so on, and weights to 100 (required)")
 	return command
 }
 
 // newJoinRoleCommand has a flag for each key of the role's file. describeHost may be nil.
-func newJoinRoleCommand(role rpc.Role, parameters, summary string, describeHost func(host *admin.Host, arguments []string) error) *cobra.Command {
+func newJoinRoleCommand(
+	role rpc.Role, parameters, summary string, describeHost func(host *admin.Host, arguments []string) error,
+) *cobra.Command {
 	command, host := addOutputDirectoryFlag(newCommand(role.String()+parameters, summary)), admin.NewHost(role)
-	tokenPath := command.Flags().String("token-file", "", "`file` with the token, or - for standard input (default the value of $"+tokenVariable+")")
+	tokenPath := command.Flags().String("token-file", "",
+		"`file` with the token, or - for standard input (default the value of $"+tokenVariable+")")
 	timeout := command.Flags().Duration("timeout", time.Minute, "timeout of the join")
 	if role != rpc.RoleAdmin {
 		config.AddTemplateFlags(command.Flags(), host.File)

@@ -45,7 +45,8 @@ func (in *invocation) changeMembership(change controlapi.MembershipChange) error
 	}
 	message := "Applied. Follow the moves with `ringstore ring progress --wait`."
 	if len(change.Remove) > 0 {
-		message = fmt.Sprintf("Applied. Keep the node running until `ringstore node progress %s --wait` says that it is safe.", change.Remove[0].Node)
+		message = fmt.Sprintf("Applied. Keep the node running until `ringstore node progress %s --wait` says that it is safe.",
+			change.Remove[0].Node)
 	}
 	if len(change.AddNodes) > 0 && !in.isFlagTrue("dry-run") && in.awaitsApproval(change.AddNodes[0].Name) {
 		message = "Added, but the change awaits approval: its zones make it move far more than its share. " +
@@ -60,7 +61,9 @@ func (in *invocation) changeMembership(change controlapi.MembershipChange) error
 // awaitsApproval reports false if the controllers do not answer, because `status` repeats the message.
 func (in *invocation) awaitsApproval(nodeName string) bool {
 	status, err := in.client.GetStatus()
-	return err == nil && slices.ContainsFunc(status.Nodes, func(node controlapi.NodeStatus) bool { return node.Name == nodeName && node.AwaitsApproval })
+	return err == nil && slices.ContainsFunc(status.Nodes, func(node controlapi.NodeStatus) bool {
+		return node.Name == nodeName && node.AwaitsApproval
+	})
 }
 
 // commitNewNodes commits change, which adds specs, and writes the configuration files of those nodes.
@@ -94,12 +97,15 @@ func describeNodeFiles(paths []string) string {
 func writePreview(writer io.Writer, preview *controlapi.Preview) {
 	fmt.Fprintln(writer, "RING\tPARTITIONS\tPARTITIONS TO MOVE\tPOSITIONS TO MOVE")
 	for _, policy := range preview.Policies {
-		writeRow(writer, policy.Policy+selectText(policy.IsNew, " (new)", ""), policy.PartitionCount, policy.MovingPartitionCount, policy.MovingPositionCount)
+		writeRow(writer, policy.Policy+selectText(policy.IsNew, " (new)", ""), policy.PartitionCount, policy.MovingPartitionCount,
+			policy.MovingPositionCount)
 	}
 	getDifference := func(device controlapi.DevicePreview) int {
 		return max(device.CountAfter-device.CountBefore, device.CountBefore-device.CountAfter)
 	}
-	devices := slices.DeleteFunc(slices.Clone(preview.Devices), func(device controlapi.DevicePreview) bool { return getDifference(device) == 0 })
+	devices := slices.DeleteFunc(slices.Clone(preview.Devices), func(device controlapi.DevicePreview) bool {
+		return getDifference(device) == 0
+	})
 	slices.SortStableFunc(devices, func(a, b controlapi.DevicePreview) int { return cmp.Compare(getDifference(b), getDifference(a)) })
 	if len(devices) > 0 {
 		fmt.Fprintln(writer, "\nNODE\tDEVICE\tPOSITIONS BEFORE\tAFTER")
@@ -136,7 +142,8 @@ func parseDeviceSpecs(arguments []string) ([]controlapi.DeviceSpec, error) {
 
 // addNodeSpecFlags defines the flags that parseNodeSpecs and commitNewNodes read.
 func addNodeSpecFlags(command *cobra.Command) *cobra.Command {
-	command.Flags().StringSlice("device", []string{"disk0=" + defaultDeviceWeight}, "`NAME[=WEIGHT]` of a device of each new node, weighted by capacity; repeatable")
+	command.Flags().StringSlice("device", []string{"disk0=" + defaultDeviceWeight},
+		"`NAME[=WEIGHT]` of a device of each new node, weighted by capacity; repeatable")
 	return addOutputDirectoryFlag(command)
 }
 

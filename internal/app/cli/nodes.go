@@ -14,22 +14,26 @@ import (
 func listNodeSubcommands() []*cobra.Command {
 	return []*cobra.Command{
 		newAdminCommand("list", "List the nodes with their state and usage", listNodes),
-		addDryRunFlag(addNodeSpecFlags(newAdminCommand("add "+nodeArgumentSyntax+"...", "Add nodes and write their credentials and configuration", func(in *invocation) error {
-			return in.addNodes("", in.arguments)
-		}))),
-		addDryRunFlag(addNodeSpecFlags(newAdminCommand("replace OLD_NAME "+nodeArgumentSyntax, "Add a node with the zone and devices of another, and remove that one", func(in *invocation) error {
-			return in.addNodes(in.arguments[0], in.arguments[1:])
-		}))),
-		newMembershipCommand("remove NAME...", "Start moving all partitions away from nodes", func(names []string, change *controlapi.MembershipChange) error {
-			for _, name := range names {
-				change.Remove = append(change.Remove, controlapi.DeviceSelector{Node: name})
-			}
-			return nil
-		}),
+		addDryRunFlag(addNodeSpecFlags(newAdminCommand("add "+nodeArgumentSyntax+"...",
+			"Add nodes and write their credentials and configuration", func(in *invocation) error {
+				return in.addNodes("", in.arguments)
+			}))),
+		addDryRunFlag(addNodeSpecFlags(newAdminCommand("replace OLD_NAME "+nodeArgumentSyntax,
+			"Add a node with the zone and devices of another, and remove that one", func(in *invocation) error {
+				return in.addNodes(in.arguments[0], in.arguments[1:])
+			}))),
+		newMembershipCommand("remove NAME...", "Start moving all partitions away from nodes",
+			func(names []string, change *controlapi.MembershipChange) error {
+				for _, name := range names {
+					change.Remove = append(change.Remove, controlapi.DeviceSelector{Node: name})
+				}
+				return nil
+			}),
 		addConfirmationFlags(newAdminCommand("revoke NAME", "Remove a lost or compromised node, and refuse its credentials at once", revokeNode)),
-		newMembershipCommand("reweight NAME WEIGHT", "Set the weight of every device of a node; this also cancels its removal", func(arguments []string, change *controlapi.MembershipChange) error {
-			return addReweight(change, controlapi.DeviceSelector{Node: arguments[0]}, arguments[1])
-		}),
+		newMembershipCommand("reweight NAME WEIGHT", "Set the weight of every device of a node; this also cancels its removal",
+			func(arguments []string, change *controlapi.MembershipChange) error {
+				return addReweight(change, controlapi.DeviceSelector{Node: arguments[0]}, arguments[1])
+			}),
 		newAdminCommand("set-address NAME HOST:PORT", "Change the address at which other processes reach a node", func(in *invocation) error {
 			if err := config.CheckAddress(in.arguments[1]); err != nil {
 				return usageError{err}
@@ -37,14 +41,16 @@ func listNodeSubcommands() []*cobra.Command {
 			change := controlapi.MembershipChange{Readdress: []controlapi.NodeAddress{{Node: in.arguments[0], Address: in.arguments[1]}}}
 			return in.applyChange(controlapi.AdminChange{ChangeMembership: &change}, "The address of "+in.arguments[0]+" is "+in.arguments[1]+".")
 		}),
-		newMembershipCommand("set-zone NAME ZONE", "Correct the zone of a node", func(arguments []string, change *controlapi.MembershipChange) error {
-			change.Rezone = []controlapi.NodeZone{{Node: arguments[0], Zone: arguments[1]}}
-			return nil
-		}),
-		newMembershipCommand("approve NAME...", "Let nodes that await approval receive partitions", func(names []string, change *controlapi.MembershipChange) error {
-			change.Approve = names
-			return nil
-		}),
+		newMembershipCommand("set-zone NAME ZONE", "Correct the zone of a node",
+			func(arguments []string, change *controlapi.MembershipChange) error {
+				change.Rezone = []controlapi.NodeZone{{Node: arguments[0], Zone: arguments[1]}}
+				return nil
+			}),
+		newMembershipCommand("approve NAME...", "Let nodes that await approval receive partitions",
+			func(names []string, change *controlapi.MembershipChange) error {
+				change.Approve = names
+				return nil
+			}),
 		newCanStopCommand(),
 		newProgressCommand("progress NAME", "Show how far a node is drained and whether it is safe to switch off"),
 	}
@@ -78,10 +84,14 @@ func listNodes(in *invocation) error {
 	if err != nil {
 		return err
 	}
-	return printList(in.Command, "nodes", append(status.Nodes, status.PendingNodes...), "NODE\tID\tZONE\tADDRESS\tSTATE\tWEIGHT\tPARTITIONS\tSPACE", func(node controlapi.NodeStatus) []any {
-		total := sumDevices(node.Devices)
-		return []any{node.Name, node.ID, node.Zone, node.Address, selectText(status.Revision == 0, "joined", describeNodeState(node)), total.Weight, total.PartitionCount, formatUsage(total)}
-	})
+	return printList(in.Command, "nodes", append(status.Nodes, status.PendingNodes...),
+		"NODE\tID\tZONE\tADDRESS\tSTATE\tWEIGHT\tPARTITIONS\tSPACE", func(node controlapi.NodeStatus) []any {
+			total := sumDevices(node.Devices)
+			return []any{
+				node.Name, node.ID, node.Zone, node.Address, selectText(status.Revision == 0, "joined", describeNodeState(node)),
+				total.Weight, total.PartitionCount, formatUsage(total),
+			}
+		})
 }
 
 func describeNodeState(node controlapi.NodeStatus) string {

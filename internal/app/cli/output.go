@@ -48,7 +48,8 @@ func newTable(writer io.Writer) *tabwriter.Writer {
 func writeRow(writer io.Writer, cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		if texts[index] = fmt.Sprint(cell); texts[index] == "" {
+		texts[index] = fmt.Sprint(cell)
+		if texts[index] == "" {
 			texts[index] = "-"
 		}
 	}

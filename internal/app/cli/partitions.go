@@ -15,7 +15,8 @@ import (
 const maxListedRebuildCount = 40
 
 func newPartitionCommand() *cobra.Command {
-	rebuild := addConfirmationFlags(newAdminCommand("rebuild [PARTITION]...", "Rebuild partitions that have lost their quorum from the voters that remain", orderRebuilds))
+	rebuild := addConfirmationFlags(newAdminCommand("rebuild [PARTITION]...",
+		"Rebuild partitions that have lost their quorum from the voters that remain", orderRebuilds))
 	rebuild.Flags().String("reason", "", "justification, kept in the catalog as an audit record (required without --dry-run)")
 	rebuild.Flags().Bool("all", false, "select every partition that needs a rebuild")
 	return newGroupCommand("partition", "Show a partition, or rebuild one that has lost its quorum",
@@ -76,14 +77,16 @@ func writeRebuildPlan(writer io.Writer, partitions []admin.Partition) {
 	fmt.Fprintln(writer, "PARTITION\tINTACT VOTERS\tLOST DATA\tSILENT\tPOSSIBLE LOSS")
 	lossCounts := map[register.LossExtent]int{}
 	for index, partition := range partitions {
-		if lossCounts[partition.PossibleLoss]++; index >= maxListedRebuildCount {
+		lossCounts[partition.PossibleLoss]++
+		if index >= maxListedRebuildCount {
 			continue
 		}
 		counts := map[register.VoterState]int{}
 		for _, position := range partition.Current {
 			counts[position.VoterState]++
 		}
-		writeRow(writer, partition.Name, counts[register.VoterActive]+counts[register.VoterRecovering], counts[register.VoterLostData], counts[register.VoterSilent], partition.PossibleLoss)
+		writeRow(writer, partition.Name, counts[register.VoterActive]+counts[register.VoterRecovering], counts[register.VoterLostData],
+			counts[register.VoterSilent], partition.PossibleLoss)
 	}
 	if omittedCount := len(partitions) - maxListedRebuildCount; omittedCount > 0 {
 		fmt.Fprintf(writer, "and %d more partitions, which --json lists\n", omittedCount)

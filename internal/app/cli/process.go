@@ -54,7 +54,8 @@ func newProcessCommand(name, summary string, file config.File, process *config.P
 			}
 			defer server.Close()
 		}
-		slog.Info("starting", "role", name, "version", describeBuild().Version, "pid", os.Getpid(), "max_threads", runtime.GOMAXPROCS(0), "controllers", process.Controllers)
+		slog.Info("starting", "role", name, "version", describeBuild().Version, "pid", os.Getpid(), "max_threads",
+			runtime.GOMAXPROCS(0), "controllers", process.Controllers)
 		if err := run(command.Context()); err != nil && !errors.Is(err, context.Canceled) {
 			return err
 		}
@@ -102,7 +103,9 @@ func startMetricsServer(process *config.Process) (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("metrics_address: %w", err)
 	}
-	server := &http.Server{Handler: telemetry.AddHealthEndpoints(handler), ReadHeaderTimeout: metricsHeaderTimeout, IdleTimeout: metricsIdleTimeout}
+	server := &http.Server{
+		Handler: telemetry.AddHealthEndpoints(handler), ReadHeaderTimeout: metricsHeaderTimeout, IdleTimeout: metricsIdleTimeout,
+	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("the metrics server stopped", "error", err)

@@ -54,7 +54,8 @@ func listQuotas(in *invocation) error {
 	return printList(in.Command, "quotas", quotas, "TENANT\tBUCKET\tMAX SIZE\tMAX OBJECTS", func(quota admin.Quota) []any {
 		return []any{
 			quota.TenantName, quota.BucketName,
-			selectText(quota.MaxByteCount > 0, formatBytes(quota.MaxByteCount), ""), selectText(quota.MaxObjectCount > 0, fmt.Sprint(quota.MaxObjectCount), ""),
+			selectText(quota.MaxByteCount > 0, formatBytes(quota.MaxByteCount), ""),
+			selectText(quota.MaxObjectCount > 0, fmt.Sprint(quota.MaxObjectCount), ""),
 		}
 	})
 }

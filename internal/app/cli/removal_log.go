@@ -26,7 +26,8 @@ func newRemovalLogCommand() *cobra.Command {
 	command.Flags().StringVar(&query.Bucket, "bucket", "", "`name` of a bucket, which may be deleted")
 	command.Flags().StringVar(&query.Key, "key", "", "`name` of an object in --bucket")
 	command.Flags().StringVar(&query.Node, "node", "", "`name` of the only node to ask")
-	command.Flags().StringVar((*string)(&query.Action), "action", "", "one `action` of trashed, removed, restored, refused, quarantined, rebuilt and unknown")
+	command.Flags().StringVar((*string)(&query.Action), "action", "",
+		"one `action` of trashed, removed, restored, refused, quarantined, rebuilt and unknown")
 	command.Flags().StringVar((*string)(&query.Reason), "reason", "", "one `reason`, as the log prints it")
 	command.Flags().IntVar(&query.Limit, "limit", 100, "`count` of newest entries to print")
 	return command
@@ -51,23 +52,25 @@ func writeRemovalLog(writer io.Writer, log *admin.RemovalLog) {
 }
 
 func newDaemonListCommand() *cobra.Command {
-	return newAdminCommand("list [NODE]", "Show the ring epoch of each daemon, or the last pass of each job of one", func(in *invocation) error {
-		daemons, err := in.client.ListDaemons(in.Context())
-		if err != nil {
-			return err
-		}
-		if in.Flags().NArg() == 0 {
-			return printList(in.Command, "daemons", daemons, "NODE\tEPOCH\tLAST SEEN\tTRASHED\tREMOVED\tREFUSED\tERROR", listDaemonCells)
-		}
-		for _, daemon := range daemons {
-			if daemon.Node == in.Flags().Arg(0) && daemon.Error == "" {
-				return printList(in.Command, "jobs", daemon.Daemon.Jobs, "ROLE\tJOB\tLAST PASS\tPASSES\tREMOVED\tERROR", func(job removal.JobStatus) []any {
-					return []any{job.Role, job.Job, formatUnixMilliseconds(job.LastPassAt), job.PassCount, job.RemovedCount, job.LastError}
-				})
+	return newAdminCommand("list [NODE]", "Show the ring epoch of each daemon, or the last pass of each job of one",
+		func(in *invocation) error {
+			daemons, err := in.client.ListDaemons(in.Context())
+			if err != nil {
+				return err
 			}
-		}
-		return fmt.Errorf("node=%q does not exist or does not answer", in.Flags().Arg(0))
-	})
+			if in.Flags().NArg() == 0 {
+				return printList(in.Command, "daemons", daemons, "NODE\tEPOCH\tLAST SEEN\tTRASHED\tREMOVED\tREFUSED\tERROR", listDaemonCells)
+			}
+			for _, daemon := range daemons {
+				if daemon.Node == in.Flags().Arg(0) && daemon.Error == "" {
+					return printList(in.Command, "jobs", daemon.Daemon.Jobs, "ROLE\tJOB\tLAST PASS\tPASSES\tREMOVED\tERROR",
+						func(job removal.JobStatus) []any {
+							return []any{job.Role, job.Job, formatUnixMilliseconds(job.LastPassAt), job.PassCount, job.RemovedCount, job.LastError}
+						})
+				}
+			}
+			return fmt.Errorf("node=%q does not exist or does not answer", in.Flags().Arg(0))
+		})
 }
 
 func listDaemonCells(daemon admin.Daemon) []any {

@@ -17,7 +17,8 @@ func newRemovalsCommand() *cobra.Command {
 	return newGroupCommand("removals", "Show, pause and resume the removals by daemons",
 		newRemovalLogCommand(),
 		newAdminCommand("pause", "Stop every removal by daemons; client requests and repair continue", func(in *invocation) error {
-			return in.applyChange(controlapi.AdminChange{PauseRemovals: true}, "Removals are paused. No space is freed until `ringstore removals resume`.")
+			return in.applyChange(controlapi.AdminChange{PauseRemovals: true},
+				"Removals are paused. No space is freed until `ringstore removals resume`.")
 		}),
 		newAdminCommand("resume", "Let daemons remove data again", func(in *invocation) error {
 			return in.applyChange(controlapi.AdminChange{ResumeRemovals: true}, "Removals are running.")
@@ -117,7 +118,8 @@ func writePurgePlan(writer io.Writer, plan admin.PurgePlan) {
 		size = selectText(bucket.Error == "", size, "size unknown, not in the total: "+bucket.Error)
 		fmt.Fprintf(writer, "  %s\tbucket ID %d\ttenant %s\t%s\n", bucket.Name, bucket.ID, bucket.TenantName, size)
 	}
-	fmt.Fprintf(writer, "In total: %d objects, %s, with noncurrent versions and open uploads.\n", plan.ObjectCount, formatBytes(plan.ByteCount))
+	fmt.Fprintf(writer, "In total: %d objects, %s, with noncurrent versions and open uploads.\n", plan.ObjectCount,
+		formatBytes(plan.ByteCount))
 	fmt.Fprintln(writer, selectText(plan.Selector.IsAllowed, "NO circuit breaker counts this purge.",
 		"The circuit breakers count this purge, and stop it at their limit. Pass --allow to let it finish."))
 }

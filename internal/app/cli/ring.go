@@ -40,5 +40,6 @@ func abortMoves(in *invocation) error {
 		}
 		abort.Partitions = append(abort.Partitions, partition)
 	}
-	return in.applyChange(controlapi.AdminChange{AbortMoves: &abort}, "Aborted. The moves wait for `ringstore ring resume` or the next membership change.")
+	return in.applyChange(controlapi.AdminChange{AbortMoves: &abort},
+		"Aborted. The moves wait for `ringstore ring resume` or the next membership change.")
 }

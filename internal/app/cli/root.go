@@ -67,7 +67,8 @@ func newRootCommand() *cobra.Command {
 	)
 	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand(), newUsageCommand())
 	addSection("Cluster:",
-		newClusterCommand(), newTokenCommand(), newJoinCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(), newPartitionCommand(),
+		newClusterCommand(), newTokenCommand(), newJoinCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(),
+		newPartitionCommand(),
 		newSettingsCommand(), newTimeCommand(),
 	)
 	addSection("Removals:",
@@ -117,22 +118,23 @@ func (w *trackedWriter) Write(data []byte) (int, error) {
 func newCommand(use, summary string) *cobra.Command {
 	parameters := strings.Fields(use)[1:]
 	requiredCount := len(parameters) - strings.Count(use, " [")
-	return &cobra.Command{Use: use, Short: summary, SuggestionsMinimumDistance: 2, Args: func(command *cobra.Command, arguments []string) error {
-		switch {
-		case len(arguments) > 0 && command.HasSubCommands():
-			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
-				return newUsageError("unknown command %q; did you mean %q?", arguments[0], suggestions[0])
+	return &cobra.Command{Use: use, Short: summary, SuggestionsMinimumDistance: 2,
+		Args: func(command *cobra.Command, arguments []string) error {
+			switch {
+			case len(arguments) > 0 && command.HasSubCommands():
+				if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+					return newUsageError("unknown command %q; did you mean %q?", arguments[0], suggestions[0])
+				}
+				return newUsageError("unknown command %q", arguments[0])
+			case len(arguments) < requiredCount:
+				return newUsageError("missing argument %s", parameters[len(arguments)])
+			case len(arguments) > len(parameters) && !strings.HasSuffix(use, "..."):
+				return newUsageError("unexpected argument %q", arguments[len(parameters)])
+			case slices.Contains(arguments, ""):
+				return newUsageError("argument %d is empty", slices.Index(arguments, "")+1)
 			}
-			return newUsageError("unknown command %q", arguments[0])
-		case len(arguments) < requiredCount:
-			return newUsageError("missing argument %s", parameters[len(arguments)])
-		case len(arguments) > len(parameters) && !strings.HasSuffix(use, "..."):
-			return newUsageError("unexpected argument %q", arguments[len(parameters)])
-		case slices.Contains(arguments, ""):
-			return newUsageError("argument %d is empty", slices.Index(arguments, "")+1)
-		}
-		return nil
-	}}
+			return nil
+		}}
 }
 
 func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {

@@ -82,7 +82,9 @@ violation.`
 
 func newHistoryCommand() *cobra.Command {
 	var options history.Options
-	target := bench.Options{Tenants: []bench.Credentials{{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}}}
+	target := bench.Options{
+		Tenants: []bench.Credentials{{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}},
+	}
 	command := newCommand("history", "Record and check a client history on a running cluster, while you inject the faults")
 	command.Long = command.Short + `.
 

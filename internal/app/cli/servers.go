@@ -13,22 +13,24 @@ import (
 )
 
 func addAllowEmptyFlag(command *cobra.Command, allowEmpty *bool) {
-	command.Flags().BoolVar(allowEmpty, "allow-empty", false, "format an empty or missing data directory; without it, that is taken for a missing mount")
+	command.Flags().BoolVar(allowEmpty, "allow-empty", false,
+		"format an empty or missing data directory; without it, that is taken for a missing mount")
 }
 
 func newControllerCommand() *cobra.Command {
 	var file config.Controller
 	var allowEmpty bool
-	command := newProcessCommand("controller", "Run a controller, or back up and restore the controllers' state", &file, &file.Process, func(ctx context.Context) error {
-		credentials, authority, err := file.LoadIdentity()
-		if err != nil {
-			return err
-		}
-		return controller.Run(ctx, controller.Options{
-			Credentials: credentials, Authority: authority, ControllerAddresses: file.Controllers, ListenAddress: file.RPCAddress,
-			DataDirectory: file.DataDirectory, AllowEmpty: config.ConsumeEmptyMarker(file.DataDirectory) || allowEmpty, Logger: slog.Default(),
+	command := newProcessCommand("controller", "Run a controller, or back up and restore the controllers' state",
+		&file, &file.Process, func(ctx context.Context) error {
+			credentials, authority, err := file.LoadIdentity()
+			if err != nil {
+				return err
+			}
+			return controller.Run(ctx, controller.Options{
+				Credentials: credentials, Authority: authority, ControllerAddresses: file.Controllers, ListenAddress: file.RPCAddress,
+				DataDirectory: file.DataDirectory, AllowEmpty: config.ConsumeEmptyMarker(file.DataDirectory) || allowEmpty, Logger: slog.Default(),
+			})
 		})
-	})
 	addAllowEmptyFlag(command, &allowEmpty)
 	command.AddCommand(newBackupCommand(), newRestoreCommand())
 	return command
@@ -37,9 +39,10 @@ func newControllerCommand() *cobra.Command {
 func newNodeCommand() *cobra.Command {
 	var file config.Node
 	var allowEmpty bool
-	command := newProcessCommand("node", "Run a storage node, or list, add and remove nodes", &file, &file.Process, func(ctx context.Context) error {
-		return node.Run(ctx, file, allowEmpty)
-	})
+	command := newProcessCommand("node", "Run a storage node, or list, add and remove nodes", &file, &file.Process,
+		func(ctx context.Context) error {
+			return node.Run(ctx, file, allowEmpty)
+		})
 	addAllowEmptyFlag(command, &allowEmpty)
 	command.AddCommand(listNodeSubcommands()...)
 	return command

@@ -19,9 +19,10 @@ func newSettingsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printList(in.Command, "settings", m.Settings.Describe(), "SETTING\tVALUE\tMEANING", func(setting catalog.SettingDescription) []any {
-				return []any{setting.Name, setting.Value, setting.Summary}
-			})
+			return printList(in.Command, "settings", m.Settings.Describe(), "SETTING\tVALUE\tMEANING",
+				func(setting catalog.SettingDescription) []any {
+					return []any{setting.Name, setting.Value, setting.Summary}
+				})
 		}),
 		newAdminCommand("set NAME=VALUE...", "Change settings in one step, without a restart", func(in *invocation) error {
 			return in.applyChange(controlapi.AdminChange{ChangeSettings: in.arguments}, "Set "+strings.Join(in.arguments, " ")+".")

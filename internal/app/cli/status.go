@@ -66,10 +66,12 @@ func writeReport(writer io.Writer, report *admin.Report) {
 	writeRow(writer, "Controllers", describeControllers(report.Status))
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
 	writeRow(writer, "Space", formatUsage(sumDevices(devices)))
-	writeRow(writer, "Ring", fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
+	writeRow(writer, "Ring",
+		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
 	writeRow(writer, "Unconfirmed", fmt.Sprintf("%d partitions", report.Statistics.ScanningPartitionCount))
-	writeRow(writer, "Removals", fmt.Sprintf("%s, %d refused", selectText(report.AreRemovalsPaused, "paused", "running"), report.RefusedRemovalCount))
+	writeRow(writer, "Removals",
+		fmt.Sprintf("%s, %d refused", selectText(report.AreRemovalsPaused, "paused", "running"), report.RefusedRemovalCount))
 	for _, finding := range report.Findings {
 		label := selectText(finding.Severity == admin.HealthOK, "note", finding.Severity.String())
 		fmt.Fprintf(writer, "\n[%s] %s\n  next: %s\n", label, finding.Message, finding.Action)
@@ -108,5 +110,6 @@ func formatUsage(device controlapi.DeviceStatus) string {
 	if device.CapacityBytes == 0 {
 		return "unknown"
 	}
-	return fmt.Sprintf("%s of %s (%.0f%%)", formatBytes(device.UsedBytes), formatBytes(device.CapacityBytes), 100*float64(device.UsedBytes)/float64(device.CapacityBytes))
+	return fmt.Sprintf("%s of %s (%.0f%%)", formatBytes(device.UsedBytes), formatBytes(device.CapacityBytes),
+		100*float64(device.UsedBytes)/float64(device.CapacityBytes))
 }

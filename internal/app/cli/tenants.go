@@ -84,7 +84,8 @@ func revokeKey(in *invocation) error {
 	key, err := in.client.FetchKey(in.Context(), in.arguments[0])
 	if rpc.GetCode(err) == rpc.CodeNotFound && !in.isFlagTrue("dry-run") {
 		// An earlier command may have timed out after its commit. The controllers know such a key, and wait for the nodes again.
-		return in.applyChange(controlapi.AdminChange{RevokeAccessKey: in.arguments[0]}, in.arguments[0]+" is revoked, and the revocation is in force.")
+		return in.applyChange(controlapi.AdminChange{RevokeAccessKey: in.arguments[0]},
+			in.arguments[0]+" is revoked, and the revocation is in force.")
 	}
 	if err != nil {
 		return err

@@ -20,22 +20,24 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	var spec controlapi.TokenSpec
-	command := newAdminCommand("create ROLE", "Print a token for `ringstore join`; ROLE is node, controller, gateway or admin", func(in *invocation) error {
-		spec.Role = in.arguments[0]
-		token, status, err := in.client.CreateJoinToken(spec)
-		if err != nil {
-			return err
-		}
-		return printMessage(in.Command, struct {
-			controlapi.TokenStatus
-			Token string `json:"token"`
-		}{status, token.Encode()}, token.Encode())
-	})
+	command := newAdminCommand("create ROLE", "Print a token for `ringstore join`; ROLE is node, controller, gateway or admin",
+		func(in *invocation) error {
+			spec.Role = in.arguments[0]
+			token, status, err := in.client.CreateJoinToken(spec)
+			if err != nil {
+				return err
+			}
+			return printMessage(in.Command, struct {
+				controlapi.TokenStatus
+				Token string `json:"token"`
+			}{status, token.Encode()}, token.Encode())
+		})
 	command.Example = "  ringstore token create node --uses 240 > node.token"
 	command.ValidArgs = []string{"node", "controller", "gateway", "admin"}
 	command.Flags().IntVar(&spec.MaxUseCount, "uses", 1, "number of hosts that may join")
 	command.Flags().DurationVar(&spec.Lifetime, "lifetime", time.Hour, "time until the token expires")
-	command.Flags().StringVar(&spec.NodeName, "existing", "", "issue the credentials of the node with this `name` again, after they were lost or expired")
+	command.Flags().StringVar(&spec.NodeName, "existing", "",
+		"issue the credentials of the node with this `name` again, after they were lost or expired")
 	return command
 }
 
@@ -45,7 +47,10 @@ func listTokens(in *invocation) error {
 		fmt.Fprintf(os.Stderr, "The list omits the tokens of controllers=%v, which did not answer.\n", silentAddresses)
 	}
 	return printList(in.Command, "tokens", tokens, "ID\tROLE\tNODE\tUSES\tEXPIRES", func(token controlapi.TokenStatus) []any {
-		return []any{token.ID, token.Role, token.NodeName, fmt.Sprintf("%d of %d", token.UseCount, token.MaxUseCount), token.ExpiresAt.UTC().Format(time.RFC3339)}
+		return []any{
+			token.ID, token.Role, token.NodeName, fmt.Sprintf("%d of %d", token.UseCount, token.MaxUseCount),
+			token.ExpiresAt.UTC().Format(time.RFC3339),
+		}
 	})
 }
 

@@ -35,7 +35,8 @@ func newTrashCommand() *cobra.Command {
 func listTrash(in *invocation, selector admin.TrashSelector, limit int) error {
 	bar := newProgressBar()
 	listing, err := in.client.ListTrash(in.Context(), selector, limit, bar.update)
-	if bar.close(); err != nil {
+	bar.close()
+	if err != nil {
 		return err
 	}
 	return printResult(in.Command, listing, func(writer io.Writer) {
@@ -45,7 +46,8 @@ func listTrash(in *invocation, selector admin.TrashSelector, limit int) error {
 			keptUntil := selectText(v.IsFrozen, "frozen by a tripped breaker", v.KeptUntil.Format(time.RFC3339))
 			writeRow(writer, strconv.Quote(v.Key), v.VersionID, size, v.TrashedBy, keptUntil)
 		}
-		fmt.Fprintf(writer, "\nListed %d of %d versions, which hold %s.\n", len(listing.Versions), listing.VersionCount, formatBytes(listing.ByteCount))
+		fmt.Fprintf(writer, "\nListed %d of %d versions, which hold %s.\n", len(listing.Versions), listing.VersionCount,
+			formatBytes(listing.ByteCount))
 	})
 }
 
@@ -67,7 +69,8 @@ func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 	}
 	bar := newProgressBar()
 	result, err := in.client.RestoreTrash(in.Context(), selector, in.isFlagTrue("undelete"), bar.update)
-	switch bar.close(); {
+	bar.close()
+	switch {
 	case result == nil:
 		return err
 	case result.FailedKeyCount > 0:

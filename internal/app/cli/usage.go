@@ -10,17 +10,18 @@ import (
 )
 
 func newUsageCommand() *cobra.Command {
-	return newAdminCommand("usage [TENANT]", "Show the objects and bytes of all tenants and buckets, hot and cold", func(in *invocation) error {
-		report, err := in.client.GetUsage(in.Context(), in.Flags().Arg(0))
-		if err != nil {
+	return newAdminCommand("usage [TENANT]", "Show the objects and bytes of all tenants and buckets, hot and cold",
+		func(in *invocation) error {
+			report, err := in.client.GetUsage(in.Context(), in.Flags().Arg(0))
+			if err != nil {
+				return err
+			}
+			err = printResult(in.Command, report, func(writer io.Writer) { writeUsageReport(writer, report) })
+			if err == nil && report.FailedBucketCount > 0 {
+				return fmt.Errorf("the sums omit bucket_count=%d whose listing index did not answer", report.FailedBucketCount)
+			}
 			return err
-		}
-		err = printResult(in.Command, report, func(writer io.Writer) { writeUsageReport(writer, report) })
-		if err == nil && report.FailedBucketCount > 0 {
-			return fmt.Errorf("the sums omit bucket_count=%d whose listing index did not answer", report.FailedBucketCount)
-		}
-		return err
-	})
+		})
 }
 
 func writeUsageReport(writer io.Writer, report *admin.UsageReport) {

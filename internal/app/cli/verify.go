@@ -17,26 +17,27 @@ func newVerifyCommand() *cobra.Command {
 	var options admin.VerifyOptions
 	var findingLimit uint32
 	var rateText string
-	command := newAdminCommand("verify", "Read every copy of every object, and fail if any object is unreadable", func(in *invocation) (err error) {
-		if options.BytesPerSecond, err = parseVerifyRate(rateText); err != nil {
+	command := newAdminCommand("verify", "Read every copy of every object, and fail if any object is unreadable",
+		func(in *invocation) (err error) {
+			if options.BytesPerSecond, err = parseVerifyRate(rateText); err != nil {
+				return err
+			}
+			if options.Bucket == "" && (in.Flags().Changed("bucket") || options.Prefix != "") {
+				return newUsageError("--bucket is empty, expected the name of a bucket; --prefix requires it")
+			}
+			bar := newProgressBar()
+			options.FindingLimit, options.ReportProgress = int(findingLimit), bar.update
+			result, err := in.client.VerifyObjects(in.Context(), options)
+			bar.close()
+			if err == nil {
+				err = printResult(in.Command, result, func(writer io.Writer) { writeVerification(writer, result) })
+			}
+			if err == nil && (result.LostObjectCount > 0 || result.UnavailableObjectCount > 0 || result.UnreadablePartitionCount > 0) {
+				return fmt.Errorf("lost_objects=%d unavailable_objects=%d unreadable_partitions=%d",
+					result.LostObjectCount, result.UnavailableObjectCount, result.UnreadablePartitionCount)
+			}
 			return err
-		}
-		if options.Bucket == "" && (in.Flags().Changed("bucket") || options.Prefix != "") {
-			return newUsageError("--bucket is empty, expected the name of a bucket; --prefix requires it")
-		}
-		bar := newProgressBar()
-		options.FindingLimit, options.ReportProgress = int(findingLimit), bar.update
-		result, err := in.client.VerifyObjects(in.Context(), options)
-		bar.close()
-		if err == nil {
-			err = printResult(in.Command, result, func(writer io.Writer) { writeVerification(writer, result) })
-		}
-		if err == nil && (result.LostObjectCount > 0 || result.UnavailableObjectCount > 0 || result.UnreadablePartitionCount > 0) {
-			return fmt.Errorf("lost_objects=%d unavailable_objects=%d unreadable_partitions=%d",
-				result.LostObjectCount, result.UnavailableObjectCount, result.UnreadablePartitionCount)
-		}
-		return err
-	})
+		})
 	flags := command.Flags()
 	flags.Uint32Var(&findingLimit, "limit", admin.DefaultFindingLimit, "`count` of impaired objects, and of unreadable partitions, to name")
 	flags.StringVar(&options.Bucket, "bucket", "", "verify only the bucket with this `name`")
@@ -44,7 +45,8 @@ func newVerifyCommand() *cobra.Command {
 	flags.StringVar(&rateText, "rate", "", "`size` of the objects to verify per second, such as 200MiB, or unlimited (default "+
 		formatBytes(admin.DefaultVerifyRatePerDevice)+" for each device)")
 	flags.StringVar(&options.ReportPath, "report", "", "write a fixity report to this `file`: one line of JSON for each version")
-	flags.StringVar(&options.StatePath, "state", "", "save the progress in this `file`, and resume from it (default REPORT.state with --report)")
+	flags.StringVar(&options.StatePath, "state", "",
+		"save the progress in this `file`, and resume from it (default REPORT.state with --report)")
 	return command
 }
 

@@ -60,7 +60,8 @@ func (s *Server) listEndpoints() map[string]endpoint {
 		"GET /api/daemons": s.limitConcurrency(func(request *http.Request) (any, error) { return s.client.ListDaemons(request.Context()) }),
 		"GET /api/removals/log": s.limitConcurrency(func(request *http.Request) (any, error) {
 			return s.client.QueryRemovalLog(request.Context(), admin.RemovalQuery{
-				Action: removal.Action(request.FormValue("action")), Bucket: request.FormValue("bucket"), Key: request.FormValue("key"), Limit: removalLogLimit,
+				Action: removal.Action(request.FormValue("action")), Bucket: request.FormValue("bucket"), Key: request.FormValue("key"),
+				Limit: removalLogLimit,
 			})
 		}),
 		// A pause must not wait behind slow queries.

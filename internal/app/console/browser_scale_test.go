@@ -47,7 +47,9 @@ func TestBrowserShowsALargeCluster(t *testing.T) {
 	p.waitForText("#zones", "<i>rack</i>-1.*39 of 40 up")
 	p.expectTrue(`location.hash === "" && document.querySelectorAll(".node").length === 240 && !rings.innerText.includes("worst of")`)
 	p.expectTrue(`zones.scrollHeight <= zones.clientHeight`)
-	_, err := chromedp.Call(p.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: "dark"}}})
+	_, err := chromedp.Call(p.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
+		Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: "dark"}},
+	})
 	testutil.RequireNoError(t, err)
 	p.saveScreenshot("large")
 

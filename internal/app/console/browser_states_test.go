@@ -32,7 +32,9 @@ type mockConsole struct {
 func openMockConsole(t *testing.T) (*mockConsole, *page) {
 	large := makeLargeOverview()
 	m := &mockConsole{Server: newDetachedServer(), status: *large.Status.Status, pauseResults: make(chan error)}
-	m.documents = map[string]any{"daemons": []admin.Daemon{}, "removals/log": admin.RemovalLog{Entries: []admin.RemovalEntry{}, SilentNodes: []string{}}}
+	m.documents = map[string]any{
+		"daemons": []admin.Daemon{}, "removals/log": admin.RemovalLog{Entries: []admin.RemovalEntry{}, SilentNodes: []string{}},
+	}
 	m.status.ReferenceTime = 1e12
 	mux := http.NewServeMux()
 	mux.Handle("/", m.newHandler())
@@ -143,17 +145,23 @@ func TestBrowserShowsObjectsAndRemovalsOnANarrowScreen(t *testing.T) {
 	}
 	m.update(func() {
 		m.documents["object"] = location
-		m.documents["removals/log"] = admin.RemovalLog{SilentNodes: []string{}, CompleteSince: new(time.Unix(1e9, 0)), Entries: []admin.RemovalEntry{
-			{Node: "node-1", Action: removal.ActionTrashed, Reason: removal.ReasonGarbage, Bucket: "hot", Key: markupKey, Epoch: 3, Partition: "hot/1"},
-			{Node: "node-2", Action: removal.ActionRemoved, Reason: removal.ReasonAbandoned, Bucket: "cold", Key: coldKey, Epoch: 3},
-		}}
+		m.documents["removals/log"] = admin.RemovalLog{SilentNodes: []string{}, CompleteSince: new(time.Unix(1e9, 0)),
+			Entries: []admin.RemovalEntry{
+				{
+					Node: "node-1", Action: removal.ActionTrashed, Reason: removal.ReasonGarbage, Bucket: "hot", Key: markupKey,
+					Epoch: 3, Partition: "hot/1",
+				},
+				{Node: "node-2", Action: removal.ActionRemoved, Reason: removal.ReasonAbandoned, Bucket: "cold", Key: coldKey, Epoch: 3},
+			}}
 	})
 	p.submitForm("#locate-form", "cold", "key")
 	p.waitForText("#location", `GET 404 NoSuchKey.*12 of 12 fragments.*The current version is a delete marker`)
 	p.expectTrue(`!document.querySelector("#location header .ok")`)
 
 	location.GetStatus, location.GetAnswer, location.Health, location.VerifiedCopyCount = 200, "OK", repair.Degraded, 11
-	location.Copies, location.MissingCopies = location.Copies[:11], []admin.StoredCopy{{Node: "node-9", FragmentIndex: new(11), State: "missing"}}
+	location.Copies, location.MissingCopies = location.Copies[:11], []admin.StoredCopy{
+		{Node: "node-9", FragmentIndex: new(11), State: "missing"},
+	}
 	m.update(func() { m.documents["object"] = location })
 	p.submitForm("#locate-form", "cold", "key")
 	p.waitForText("#location", `GET 200 OK.*degraded: 11 of 12 fragments.*fragment 11\s+missing\s+node-9.*fragment 0`)
@@ -161,7 +169,9 @@ func TestBrowserShowsObjectsAndRemovalsOnANarrowScreen(t *testing.T) {
 	p.submitForm("#log-form")
 	p.waitForText("#removal-log", `Bytes of a write that failed.*Bytes that the key no longer uses.*\(garbage-blob\)`)
 	p.waitForText("#log-summary", "complete since 2001-09-09")
-	p.expectTrue(`[...document.querySelectorAll("#removal-log td, #location .badge")].every((cell) => cell.getBoundingClientRect().right <= 390)`)
+	p.expectTrue(
+		`[...document.querySelectorAll("#removal-log td, #location .badge")].every((cell) => cell.getBoundingClientRect().right <= 390)`,
+	)
 	p.expectTrue(`zones.scrollHeight <= zones.clientHeight && zones.querySelector(".node").matches(".critical")`)
 	p.expectTrue("document.documentElement.scrollWidth <= 390")
 	p.saveScreenshot("narrow-states")

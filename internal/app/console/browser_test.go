@@ -38,7 +38,8 @@ const (
 // startConsoleProcess runs `ringstore console`, and checks at the end of the test that it never printed the token.
 func startConsoleProcess(t *testing.T, cluster *devcluster.Cluster) (url, token string) {
 	var output, logs bytes.Buffer
-	command := exec.Command(cluster.Nodes()[0].Command[0], "console", "--json", "--address=127.0.0.1:0", "--config", cluster.Describe().AdminConfigPath)
+	command := exec.Command(cluster.Nodes()[0].Command[0], "console", "--json", "--address=127.0.0.1:0", "--config",
+		cluster.Describe().AdminConfigPath)
 	command.Stderr = &logs
 	pipe, err := command.StdoutPipe()
 	testutil.RequireNoError(t, err)
@@ -67,7 +68,8 @@ func putObject(t *testing.T, description devcluster.Description, bucket, key str
 func startLoad(t *testing.T, directory string, requestsPerSecond float64) (stop func()) {
 	options := bench.DefaultOptions()
 	testutil.RequireNoError(t, options.LoadCluster(filepath.Join(directory, devcluster.DescriptionFileName)))
-	options.Endpoints, options.Rate, options.Duration, options.KeyCount, options.ColdShare = options.Endpoints[:4], requestsPerSecond, 0, 500, 0.1
+	options.Endpoints, options.Rate, options.Duration, options.KeyCount, options.ColdShare = options.Endpoints[:4],
+		requestsPerSecond, 0, 500, 0.1
 	generator, err := bench.New(options)
 	testutil.RequireNoError(t, err)
 	_, err = generator.Preload(t.Context())
@@ -91,7 +93,9 @@ func sendStaleRemoval(t *testing.T, directory string) {
 	connection, err := member.Connect(t.Context(), file.Cluster, rpc.RoleDaemon, "")
 	testutil.RequireNoError(t, err)
 	defer connection.Close()
-	request := &removal.Request{Lease: controlapi.Lease{Node: 1, Name: config.RoleReplicator, Token: 1}, Epoch: 1, Revision: connection.Follower.Current().Revision}
+	request := &removal.Request{
+		Lease: controlapi.Lease{Node: 1, Name: config.RoleReplicator, Token: 1}, Epoch: 1, Revision: connection.Follower.Current().Revision,
+	}
 	request.Plan = removal.Plan{Job: removal.JobRecords, Targets: []removal.Target{{Device: 1}}}
 	if _, err := (removal.Client{Environment: connection.Environment, Node: 1}).Remove(request); err == nil {
 		t.Fatal("the node accepted a removal at a stale epoch")

@@ -78,7 +78,8 @@ func (p *page) clickElement(selector string) {
 // submitForm types the values into the inputs of a form, in order, and clicks its button.
 func (p *page) submitForm(selector string, values ...string) {
 	p.t.Helper()
-	p.runActions(chromedp.WaitVisible(chromedp.CSS(selector)), chromedp.Evaluate[chromedp.Void](fmt.Sprintf("document.querySelector(%q).reset()", selector)))
+	p.runActions(chromedp.WaitVisible(chromedp.CSS(selector)),
+		chromedp.Evaluate[chromedp.Void](fmt.Sprintf("document.querySelector(%q).reset()", selector)))
 	for index, value := range values {
 		p.runActions(chromedp.SendKeys(chromedp.CSS(fmt.Sprintf("%s input:nth-of-type(%d)", selector, index+1)), value))
 	}
@@ -110,6 +111,7 @@ func (p *page) expectTrue(expression string) {
 func (p *page) saveScreenshot(name string) {
 	p.t.Helper()
 	if *screenshotDirectory != "" {
-		testutil.RequireNoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), runAction(p, chromedp.FullScreenshot(100)), 0o644))
+		testutil.RequireNoError(p.t,
+			os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), runAction(p, chromedp.FullScreenshot(100)), 0o644))
 	}
 }

@@ -15,8 +15,10 @@ func TestRemovalReasonsHaveDescriptions(t *testing.T) {
 	script := testutil.MustSucceed(embeddedFiles.ReadFile("assets/reasons.js"))
 	reasons := []any{
 		removal.ReasonSurplus, removal.ReasonGarbage, removal.ReasonAbandoned, removal.ReasonOrphan, removal.ReasonFinishedBucket,
-		register.ReasonTombstone, register.ReasonSurplus, removal.JobGarbage, removal.JobSurplusReplicas, removal.JobSurplusFragments, removal.JobSweep,
-		removal.JobTrash, removal.JobRecords, removal.JobFinishedBuckets, removal.JobParts, removal.JobCleanup, removal.JobExpiry, removal.JobPurge,
+		register.ReasonTombstone, register.ReasonSurplus, removal.JobGarbage, removal.JobSurplusReplicas, removal.JobSurplusFragments,
+		removal.JobSweep,
+		removal.JobTrash, removal.JobRecords, removal.JobFinishedBuckets, removal.JobParts, removal.JobCleanup, removal.JobExpiry,
+		removal.JobPurge,
 	}
 	for kind := object.ExpireVersion; kind <= object.EmptyTrash; kind++ {
 		reasons = append(reasons, kind)

@@ -85,7 +85,8 @@ func (s *sampler) sampleActivity(ctx context.Context, client *admin.Client) {
 	repeatSample(ctx, func() {
 		if connection == nil {
 			// sampleStatus reports the same error.
-			if connection, _ = client.Connect(ctx); connection == nil {
+			connection, _ = client.Connect(ctx)
+			if connection == nil {
 				return
 			}
 		}

@@ -35,7 +35,8 @@ func expectStatus(t *testing.T, s *Server, expectedStatus int, pattern, body str
 	if response.Code != expectedStatus {
 		t.Errorf("%s with headers=%q: status=%d, expected %d", pattern, headers, response.Code, expectedStatus)
 	}
-	if header := response.Header(); header.Get("Content-Security-Policy") != contentSecurityPolicy || header.Get("Set-Cookie") != "" || header.Get("Access-Control-Allow-Origin") != "" {
+	if header := response.Header(); header.Get("Content-Security-Policy") != contentSecurityPolicy || header.Get("Set-Cookie") != "" ||
+		header.Get("Access-Control-Allow-Origin") != "" {
 		t.Errorf("%s: headers=%v, expected the policy, no cookie and no CORS", pattern, header)
 	}
 	return response
@@ -48,7 +49,8 @@ func TestEveryEndpointRequiresASession(t *testing.T) {
 	expectStatus(t, s, 401, "POST /api/session", `{"credential":"wrong"}`)
 	expectStatus(t, s, 400, "POST /api/session", `{"credential":"`+testToken+strings.Repeat(" ", maxRequestBytes)+`"}`)
 	var login struct{ Session string }
-	testutil.RequireNoError(t, json.Unmarshal(expectStatus(t, s, 200, "POST /api/session", `{"credential":"`+testToken+`\n"}`).Body.Bytes(), &login))
+	testutil.RequireNoError(t,
+		json.Unmarshal(expectStatus(t, s, 200, "POST /api/session", `{"credential":"`+testToken+`\n"}`).Body.Bytes(), &login))
 	for pattern := range s.listEndpoints() {
 		expectStatus(t, s, 401, pattern, "")
 		expectStatus(t, s, 401, pattern, "", "Authorization", "Bearer "+testToken)
@@ -147,7 +149,8 @@ func TestListenServesTLS(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "console.pem")
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw})
-	testutil.RequireNoError(t, os.WriteFile(path, append(certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	testutil.RequireNoError(t,
+		os.WriteFile(path, append(certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 	s, err := Listen(nil, Options{Address: "127.0.0.1:0", CertificatePath: path, KeyPath: path, TokenPath: path + ".token"})
 	testutil.RequireNoError(t, err)
 	defer s.listener.Close()

@@ -46,7 +46,9 @@ func (m *trafficMeter) addReports(now time.Time, reports map[rpc.Peer]*activity.
 			ReceivedRate: computeRate(increase.ReceivedBytes), SentRate: computeRate(increase.SentBytes),
 		}
 		for class, latencies := range increase.Latencies {
-			point.Classes[class] = classPoint{computeRate(latencies.CountRequests()), float32(latencies.EstimateQuantile(0.5)), float32(latencies.EstimateQuantile(0.99))}
+			point.Classes[class] = classPoint{
+				computeRate(latencies.CountRequests()), float32(latencies.EstimateQuantile(0.5)), float32(latencies.EstimateQuantile(0.99)),
+			}
 		}
 		m.points = appendBounded(m.points, point, maxTrafficPointCount)
 	}

@@ -20,7 +20,8 @@ type Window struct{ remainingCount int }
 
 // RecordBatch keeps the Window open only while items arrive concurrently, so a sequential caller never waits.
 func (w *Window) RecordBatch(itemCount int) {
-	if w.remainingCount = max(w.remainingCount-1, 0); itemCount > 1 {
+	w.remainingCount = max(w.remainingCount-1, 0)
+	if itemCount > 1 {
 		w.remainingCount = maxSingleCount
 	}
 }

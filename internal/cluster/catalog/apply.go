@@ -36,7 +36,8 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	if delta.Revision != m.Revision+1 {
 		return nil, fmt.Errorf("apply catalog delta: revision=%d does not follow current_revision=%d", delta.Revision, m.Revision)
 	}
-	if slices.Contains(delta.NewRings, nil) || slices.Contains(delta.Nodes, nil) || slices.Contains(delta.Devices, nil) || slices.Contains(delta.RebuildOrders, nil) ||
+	if slices.Contains(delta.NewRings, nil) || slices.Contains(delta.Nodes, nil) || slices.Contains(delta.Devices, nil) ||
+		slices.Contains(delta.RebuildOrders, nil) ||
 		slices.Contains(delta.Tenants, nil) || slices.Contains(delta.AccessKeys, nil) || slices.Contains(delta.Buckets, nil) {
 		return nil, fmt.Errorf("apply catalog delta: revision=%d holds a nil entity", delta.Revision)
 	}
@@ -48,7 +49,8 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	next.applyProperties(delta)
 	next.applyTimeGaps(delta)
 	next.applyTenants(delta)
-	if err := errors.Join(next.applyMembers(delta), next.applyRings(delta), next.applyBuckets(delta.Buckets), next.applyRevocations(delta.RevokedIdentities)); err != nil {
+	if err := errors.Join(next.applyMembers(delta), next.applyRings(delta), next.applyBuckets(delta.Buckets),
+		next.applyRevocations(delta.RevokedIdentities)); err != nil {
 		return nil, fmt.Errorf("apply catalog delta: revision=%d: %w", delta.Revision, err)
 	}
 	return &next, nil

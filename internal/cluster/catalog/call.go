@@ -9,7 +9,9 @@ import (
 const suspicionPollInterval = 25 * time.Millisecond
 
 // CallDevice calls route.Device. It gives up early, with an unknown outcome, if the device is suspected.
-func CallDevice[Request, Reply rpc.Message](environment Environment, method *rpc.Method[Request, Reply], route Route, request Request, deadline time.Time) (Reply, error) {
+func CallDevice[Request, Reply rpc.Message](
+	environment Environment, method *rpc.Method[Request, Reply], route Route, request Request, deadline time.Time,
+) (Reply, error) {
 	var result struct {
 		reply Reply
 		err   error

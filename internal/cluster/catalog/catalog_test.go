@@ -117,8 +117,11 @@ func TestRouteAndKeyChecks(t *testing.T) {
 
 func TestValidateBucketName(t *testing.T) {
 	for isValid, names := range map[bool][]string{
-		true:  {"abc", "a.b-c", "1.2.3", strings.Repeat("a", 63)},
-		false: {"", "ab", strings.Repeat("a", 64), "Abc", ".internal", "a..b", "a.-b", "../abc", "a%2fb", "a/b", "abc\n", "a\x00b", "10.0.0.1", "xn--abc", "abc-s3alias"},
+		true: {"abc", "a.b-c", "1.2.3", strings.Repeat("a", 63)},
+		false: {
+			"", "ab", strings.Repeat("a", 64), "Abc", ".internal", "a..b", "a.-b", "../abc", "a%2fb", "a/b", "abc\n",
+			"a\x00b", "10.0.0.1", "xn--abc", "abc-s3alias",
+		},
 	} {
 		for _, name := range names {
 			if err := catalog.ValidateBucketName(name); (err == nil) != isValid {
@@ -140,7 +143,8 @@ func TestSettings(t *testing.T) {
 		t.Errorf("parsed = %+v, expected %+v", parsed, defaults)
 	}
 	for _, assignment := range []string{"purge-grace", "purge-grace=-1s", "move-limit=0", "unknown=1"} {
-		if updated, err := defaults.WithAssignments([]string{"orphan-age=1s", assignment}); rpc.GetCode(err) != rpc.CodeInvalid || updated.OrphanAge == time.Second {
+		if updated, err := defaults.WithAssignments([]string{"orphan-age=1s", assignment}); rpc.GetCode(err) != rpc.CodeInvalid ||
+			updated.OrphanAge == time.Second {
 			t.Errorf("assignment=%q: error = %v orphan_age=%v, expected a refusal without effect", assignment, err, updated.OrphanAge)
 		}
 	}
@@ -149,7 +153,9 @@ func TestSettings(t *testing.T) {
 func TestAccessOlderThanTenantChangeIsRefused(t *testing.T) {
 	m, key := catalogtest.NewMap(catalogtest.Options{PartitionCount: 1}), catalog.MakeObjectKey(catalogtest.HotBucket, "key")
 	m, tenant := catalogtest.AddTenant(m, "other")
-	if err := m.CheckKey(catalog.Route{}, key, catalog.Access{Tenant: tenant, Revision: m.Revision - 1}); rpc.GetCode(err) != rpc.CodeStaleMap {
+	if err := m.CheckKey(catalog.Route{}, key, catalog.Access{
+		Tenant: tenant, Revision: m.Revision - 1,
+	}); rpc.GetCode(err) != rpc.CodeStaleMap {
 		t.Errorf("error=%v, expected CodeStaleMap", err)
 	}
 }

@@ -106,7 +106,9 @@ type settingField struct {
 	parse         func(text string) error
 }
 
-func bindSetting[T time.Duration | int64](name string, field *T, minimum, maximum T, summary, syntax string, parse func(string) (T, error)) settingField {
+func bindSetting[T time.Duration | int64](
+	name string, field *T, minimum, maximum T, summary, syntax string, parse func(string) (T, error),
+) settingField {
 	return settingField{name, summary, func() string { return fmt.Sprint(*field) }, func(text string) error {
 		value, err := parse(text)
 		if err != nil || value < minimum || value > maximum {
@@ -122,14 +124,17 @@ func bindDuration(name string, field *time.Duration, minimum time.Duration, summ
 }
 
 func bindCount(name string, field *int64, minimum, maximum int64, summary string) settingField {
-	return bindSetting(name, field, minimum, maximum, summary, "an integer", func(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) })
+	return bindSetting(name, field, minimum, maximum, summary, "an integer", func(text string) (int64, error) {
+		return strconv.ParseInt(text, 10, 64)
+	})
 }
 
 func (s *Settings) bindFields() []settingField {
 	return []settingField{
 		bindDuration("node-down-after", &s.NodeDownAfter, 2*time.Second, "time without a heartbeat after which a node is marked down"),
 		bindDuration("node-out-after", &s.NodeOutAfter, time.Millisecond, "time that a device stays down before its partitions move away"),
-		bindDuration("revoke-after", &s.RevokeAfter, 0, "time for which a removed node keeps its credentials once it is drained, or down without partitions"),
+		bindDuration("revoke-after", &s.RevokeAfter, 0,
+			"time for which a removed node keeps its credentials once it is drained, or down without partitions"),
 		bindDuration("repair-after", &s.RepairAfter, 0, "time that a device stays down before its older objects are copied to handoffs"),
 		bindDuration("checkpoint-interval", &s.CheckpointInterval, time.Millisecond, "time between the checkpoints of a partition that changes"),
 		bindDuration("tombstone-retention", &s.TombstoneRetention, 0, "minimum age of a tombstone that is reclaimed"),
@@ -142,12 +147,17 @@ func (s *Settings) bindFields() []settingField {
 		bindCount("max-out-percent", &s.MaxOutPercent, 0, 100, "share of devices that may be down for automatic move-out to continue"),
 		bindCount("tenant-bucket-limit", &s.TenantBucketLimit, 1, maxSettingCount, "buckets that one tenant may have"),
 		bindCount("tenant-catalog-bytes", &s.TenantCatalogBytes, 1, maxSettingCount, "bytes of bucket entries and documents of one tenant"),
-		bindCount("tenant-breaker-percent", &s.TenantBreakerPercent, 0, 100, "share of a tenant's objects and bytes that expiry, purge and orphan collection may remove per hour"),
+		bindCount("tenant-breaker-percent", &s.TenantBreakerPercent, 0, 100,
+			"share of a tenant's objects and bytes that expiry, purge and orphan collection may remove per hour"),
 		bindCount("tenant-breaker-minimum", &s.TenantBreakerMinimum, 0, maxSettingCount, "removals per hour that never trip a tenant's breaker"),
-		bindCount("cluster-breaker-percent", &s.ClusterBreakerPercent, 0, 100, "share of all objects and bytes that expiry, purge and orphan collection may remove per hour"),
-		bindCount("cluster-breaker-minimum", &s.ClusterBreakerMinimum, 0, maxSettingCount, "removals per hour that never trip the cluster's breaker"),
-		bindCount("tenant-breaker-minimum-gib", &s.TenantBreakerMinimumGiB, 0, maxSettingSize, "GiB removed per hour that never trip a tenant's breaker"),
-		bindCount("cluster-breaker-minimum-gib", &s.ClusterBreakerMinimumGiB, 0, maxSettingSize, "GiB removed per hour that never trip the cluster's breaker"),
+		bindCount("cluster-breaker-percent", &s.ClusterBreakerPercent, 0, 100,
+			"share of all objects and bytes that expiry, purge and orphan collection may remove per hour"),
+		bindCount("cluster-breaker-minimum", &s.ClusterBreakerMinimum, 0, maxSettingCount,
+			"removals per hour that never trip the cluster's breaker"),
+		bindCount("tenant-breaker-minimum-gib", &s.TenantBreakerMinimumGiB, 0, maxSettingSize,
+			"GiB removed per hour that never trip a tenant's breaker"),
+		bindCount("cluster-breaker-minimum-gib", &s.ClusterBreakerMinimumGiB, 0, maxSettingSize,
+			"GiB removed per hour that never trip the cluster's breaker"),
 		bindCount("daily-expiry-percent", &s.DailyExpiryPercent, 0, 100, "share of the objects and bytes that may expire on schedule per day"),
 		bindDuration("removal-log-retention", &s.RemovalLogRetention, time.Second, "time for which the removals log keeps an entry"),
 		bindCount("removal-log-mib", &s.RemovalLogMiB, 1, maxSettingSize, "MiB of the removals log on each device, up to 1% of the device"),

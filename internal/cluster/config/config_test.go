@@ -55,13 +55,17 @@ func TestLoadResolvesPathsAndSaveRoundTrips(t *testing.T) {
 		path := writeDocument(t, document)
 		var node, reloaded Node
 		testutil.RequireNoError(t, Load(path, &node, nil))
-		expectedDevices := []Device{{Name: "disk0", Directory: filepath.Join(filepath.Dir(path), "disk0")}, {Name: "disk1", Directory: "/disk1", IndexDirectory: "/flash"}}
-		if !node.HasGateway || node.CredentialsPath != filepath.Join(filepath.Dir(path), "node.pem") || !slices.Equal(node.Devices, expectedDevices) {
+		expectedDevices := []Device{
+			{Name: "disk0", Directory: filepath.Join(filepath.Dir(path), "disk0")}, {Name: "disk1", Directory: "/disk1", IndexDirectory: "/flash"},
+		}
+		if !node.HasGateway || node.CredentialsPath != filepath.Join(filepath.Dir(path), "node.pem") ||
+			!slices.Equal(node.Devices, expectedDevices) {
 			t.Fatalf("loaded %+v from %q", node, document)
 		}
 		node.HasGateway = false
 		testutil.RequireNoError(t, Save(path, &node))
-		if testutil.RequireNoError(t, Load(path, &reloaded, nil)); !reflect.DeepEqual(reloaded, node) {
+		testutil.RequireNoError(t, Load(path, &reloaded, nil))
+		if !reflect.DeepEqual(reloaded, node) {
 			t.Fatalf("reloaded %+v, expected %+v", reloaded, node)
 		}
 	}
@@ -108,7 +112,8 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	t.Setenv("RINGSTORE_RPC_ADDRESS", ":7002")
 	var node Node
 	testutil.RequireNoError(t, loadWithArguments(t, path, &node, "--rpc-address=:7003", "--gateway=false", "--controllers=x:1, y:1,z:1"))
-	if node.MaxThreads != 3 || node.RPCAddress != ":7003" || node.HasGateway || !slices.Equal(node.Controllers, []string{"x:1", "y:1", "z:1"}) {
+	if node.MaxThreads != 3 || node.RPCAddress != ":7003" || node.HasGateway ||
+		!slices.Equal(node.Controllers, []string{"x:1", "y:1", "z:1"}) {
 		t.Fatalf("loaded %+v", node)
 	}
 	checkErrorText(t, loadWithArguments(t, path, new(Node), "--rpc-address=x"), `--rpc-address: rpc_address: "x"`)

@@ -24,7 +24,8 @@ func (c Cluster) loadCredentials(role rpc.Role, loadAuthority func() (*pki.Autho
 	case time.Until(credentials.ExpiresAt()) > time.Second:
 		return credentials, nil
 	case loadAuthority == nil:
-		return nil, fmt.Errorf("credentials=%q expired at %v; check the clock, or obtain new ones with `ringstore join %v`", c.CredentialsPath, credentials.ExpiresAt(), role)
+		return nil, fmt.Errorf("credentials=%q expired at %v; check the clock, or obtain new ones with `ringstore join %v`",
+			c.CredentialsPath, credentials.ExpiresAt(), role)
 	}
 	authority, err := loadAuthority()
 	if err != nil {

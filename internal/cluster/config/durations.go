@@ -15,7 +15,8 @@ func parseDuration(text string) time.Duration {
 
 func (v *validator) checkDuration(key, text string, minimum time.Duration) {
 	duration, err := time.ParseDuration(text)
-	v.checkValue(text == "" || err == nil && duration >= minimum, key, "%q is not a duration, such as 30s or 720h, of at least %v", text, minimum)
+	v.checkValue(text == "" || err == nil && duration >= minimum, key,
+		"%q is not a duration, such as 30s or 720h, of at least %v", text, minimum)
 }
 
 // GetCertificateLifetime returns the key certificate_lifetime, or 0 for the default.

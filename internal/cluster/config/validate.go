@@ -34,7 +34,8 @@ func (v *validator) checkValue(isValid bool, key, format string, arguments ...an
 	if !isValid {
 		origin, found := v.origins[key]
 		if table, _, _ := strings.Cut(key, "."); !found {
-			if origin, found = v.origins[table]; !found {
+			origin, found = v.origins[table]
+			if !found {
 				origin = v.path
 			}
 		}
@@ -105,7 +106,8 @@ func (p *Process) validate(v *validator) {
 	if p.MetricsAddress != "" || p.HasProfiling {
 		v.checkListenAddress("metrics_address", p.MetricsAddress)
 		host, isValid := parseHost(p.MetricsAddress)
-		v.checkValue(!isValid || IsLoopback(host) || p.MetricsTokenPath != "", "metrics_address", "%q is not a loopback address, so metrics_token_file is required", p.MetricsAddress)
+		v.checkValue(!isValid || IsLoopback(host) || p.MetricsTokenPath != "", "metrics_address",
+			"%q is not a loopback address, so metrics_token_file is required", p.MetricsAddress)
 	}
 	v.checkValue(p.MaxThreads >= 0 && p.MaxThreads <= maxThreadCount, "max_threads", "%d is not from 0 to %d", p.MaxThreads, maxThreadCount)
 	v.checkChoice("log_level", p.LogLevel, "debug", "info", "warn", "error")

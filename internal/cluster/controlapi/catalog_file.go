@@ -73,7 +73,8 @@ func (f *catalogFile) load() (*catalog.Map, error) {
 	}
 	for len(data) > frameHeaderSize {
 		end := frameHeaderSize + int(binary.LittleEndian.Uint32(data))
-		if end == frameHeaderSize || end > len(data) || crc32.Checksum(data[frameHeaderSize:end], castagnoliTable) != binary.LittleEndian.Uint32(data[4:]) {
+		if end == frameHeaderSize || end > len(data) ||
+			crc32.Checksum(data[frameHeaderSize:end], castagnoliTable) != binary.LittleEndian.Uint32(data[4:]) {
 			break
 		}
 		if m.Revision == 0 {
@@ -99,7 +100,8 @@ func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
 		frames = append(appendFrameHeader(frames, delta), delta...)
 	}
 	var err error
-	if f.appendBudget -= len(frames); f.file == nil || len(frames) == 0 || f.appendBudget < 0 {
+	f.appendBudget -= len(frames)
+	if f.file == nil || len(frames) == 0 || f.appendBudget < 0 {
 		err = f.rewrite(m)
 		if isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); isFull && len(frames) > 0 && f.intactSize > 0 {
 			err = f.resumeFile(frames)

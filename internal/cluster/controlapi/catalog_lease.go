@@ -26,7 +26,8 @@ type catalogGrant struct {
 func (l *CatalogLease) Renew(reply *HeartbeatReply, sentAt time.Time, known catalog.Revision) {
 	grants := [2]catalogGrant{{reply.Revision, sentAt.Add(reply.CatalogLeaseDuration)}}
 	if previous := l.grants.Load(); previous != nil {
-		if grants[1] = previous[0]; known < previous[0].revision {
+		grants[1] = previous[0]
+		if known < previous[0].revision {
 			grants[1] = previous[1]
 		}
 	}

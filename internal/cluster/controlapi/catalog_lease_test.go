@@ -14,7 +14,8 @@ func TestCatalogLeaseNeedsTheRevisionOfItsGrant(t *testing.T) {
 		t.Error("the lease is live before its first grant")
 	}
 	for index := range 3 {
-		lease.Renew(&HeartbeatReply{Revision: catalog.Revision(5 + index), CatalogLeaseDuration: 3 * time.Second}, start.Add(time.Duration(index)*time.Second), 5)
+		lease.Renew(&HeartbeatReply{Revision: catalog.Revision(5 + index), CatalogLeaseDuration: 3 * time.Second},
+			start.Add(time.Duration(index)*time.Second), 5)
 	}
 	for _, testCase := range []struct {
 		known    catalog.Revision

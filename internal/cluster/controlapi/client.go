@@ -65,7 +65,8 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 	attemptTimeout time.Duration, deadline time.Time, failures controllerFailures) (reply Reply, err error) {
 	for range c.controllerCount {
 		id := c.leaderID.Load()
-		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request, sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
+		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request,
+			sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
 		if !isRetryable(err) {
 			break
 		}
@@ -82,7 +83,9 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 	return reply, err
 }
 
-func callLeader[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration) (Reply, error) {
+func callLeader[Request, Reply rpc.Message](
+	c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration,
+) (Reply, error) {
 	deadline, failures := c.runtime.Now().Add(c.timeout), controllerFailures{}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		reply, err := tryControllers(c, method, request, attemptTimeout, deadline, failures)
@@ -101,7 +104,8 @@ func callLeader[Request, Reply rpc.Message](c *Client, method *rpc.Method[Reques
 // to read a reply in time looks for another leader, and the real one must still hear from it.
 func (c *Client) broadcastHeartbeat(heartbeat *Heartbeat) {
 	for index := range c.controllerCount {
-		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout), func(*HeartbeatReply, error) {})
+		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout),
+			func(*HeartbeatReply, error) {})
 	}
 }
 

@@ -11,7 +11,9 @@ import (
 
 // ErrNotInForce means that a restricting change is committed, but too few nodes have confirmed it.
 // The call that returns it also returns its reply.
-var ErrNotInForce error = &rpc.Error{Code: rpc.CodeUnavailable, Message: "the change is committed but not yet in force: some partition has a quorum that has not confirmed it"}
+var ErrNotInForce error = &rpc.Error{
+	Code: rpc.CodeUnavailable, Message: "the change is committed but not yet in force: some partition has a quorum that has not confirmed it",
+}
 
 func checkInForce(reply *ChangeReply, err error) (*ChangeReply, error) {
 	if err == nil && reply.IsPending {
@@ -125,5 +127,6 @@ func (c *Client) RequestPermit(request PermitRequest) (Permit, error) {
 // ReturnPermit tells the leader, without blocking, that permit will not be used again, so that a ring
 // change need not wait for it. If the message is lost, the permit lapses.
 func (c *Client) ReturnPermit(permit Permit) {
-	ReturnPermitMethod.Send(c.transport, ControllerPeer(c.leaderID.Load()), &PermitReturn{permit.ID}, c.runtime.Now().Add(PermitDuration), func(*rpc.Empty, error) {})
+	ReturnPermitMethod.Send(c.transport, ControllerPeer(c.leaderID.Load()), &PermitReturn{permit.ID}, c.runtime.Now().Add(PermitDuration),
+		func(*rpc.Empty, error) {})
 }

@@ -195,7 +195,8 @@ func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
 			clock.RecordReply(reply, time.Now())
 			f.lease.Renew(reply, startedAt, f.Current().Revision)
 		}
-		if isAnswered = rpc.GetCode(err) != rpc.CodeUnavailable; err != nil && isAnswered {
+		isAnswered = rpc.GetCode(err) != rpc.CodeUnavailable
+		if err != nil && isAnswered {
 			f.config.Logger.Warn("the controller refused a heartbeat", "error", err)
 		}
 		if !sched.SleepContext(f.lifetime, HeartbeatInterval-time.Since(startedAt)) {

@@ -81,7 +81,8 @@ func (f *Follower) serveRevisionRequests() {
 
 func (f *Follower) fetchRevision(request revisionRequest) error {
 	if revision := f.Current().Revision; revision < request.revision && request.holder.Role == rpc.RoleNode {
-		reply, err := fetchPeerDeltasMethod.Call(sched.System{}, f.client.transport, request.holder, &PollRequest{Revision: revision}, time.Now().Add(peerFetchTimeout))
+		reply, err := fetchPeerDeltasMethod.Call(sched.System{}, f.client.transport, request.holder, &PollRequest{Revision: revision},
+			time.Now().Add(peerFetchTimeout))
 		if err == nil {
 			if err := f.applyDeltas(reply); err != nil {
 				return err
@@ -110,7 +111,8 @@ func (f *Follower) followLeader() {
 		case err != nil && !isFailing && f.lifetime.Err() == nil:
 			f.config.Logger.Warn("cannot follow the controllers; using the cached catalog", "revision", f.Current().Revision, "error", err)
 		}
-		if isFailing = err != nil; isFailing {
+		isFailing = err != nil
+		if isFailing {
 			sched.SleepContext(f.lifetime, sched.Jitter(sched.System{}, delay))
 			delay = min(delay+delay/4, maxPollRetryDelay)
 		} else {

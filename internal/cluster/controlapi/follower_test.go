@@ -36,7 +36,9 @@ func (t muxTransport) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Me
 
 func openFollower(t *testing.T, directory string) *Follower {
 	t.Helper()
-	follower, err := NewFollower(FollowerConfig{ControllerAddresses: []string{"unused"}, StateDirectory: directory, Logger: slog.New(slog.DiscardHandler)})
+	follower, err := NewFollower(FollowerConfig{
+		ControllerAddresses: []string{"unused"}, StateDirectory: directory, Logger: slog.New(slog.DiscardHandler),
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +61,9 @@ func startFollower(t *testing.T, m *catalog.Map, caller rpc.Peer, directory stri
 		return &SnapshotReply{m.Revision, m.Snapshot().Encode(), true}, nil
 	})
 	follower := openFollower(t, directory)
-	if err := follower.Start(t.Context(), muxTransport{caller, map[rpc.Peer]*rpc.Mux{ControllerPeer(1): mux, rpc.NodePeer(1): holder}}); err != nil {
+	if err := follower.Start(t.Context(), muxTransport{
+		caller, map[rpc.Peer]*rpc.Mux{ControllerPeer(1): mux, rpc.NodePeer(1): holder},
+	}); err != nil {
 		t.Fatal(err)
 	}
 	isDeposed.Store(true)
@@ -136,7 +140,8 @@ func TestClientRepeatsRequestUnderOneID(t *testing.T) {
 	for _, id := range []uint32{2, 3, 4} {
 		muxes[ControllerPeer(id)] = rpc.NewMux()
 		ChangeBucketMethod.Handle(muxes[ControllerPeer(id)], func(_ rpc.Peer, change *BucketChange) (*ChangeReply, error) {
-			if controllerIDs, requestIDs[change.ID] = append(controllerIDs, id), true; id != 4 {
+			controllerIDs, requestIDs[change.ID] = append(controllerIDs, id), true
+			if id != 4 {
 				return nil, MakeRedirect(id, 4)
 			}
 			return &ChangeReply{}, nil

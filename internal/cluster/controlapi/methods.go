@@ -13,12 +13,13 @@ const followerRoles = rpc.RoleNode | rpc.RoleGateway | rpc.RoleDaemon | rpc.Role
 
 // The methods of the controllers. Only the leader serves them.
 var (
-	PollMethod            = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+0, "control.poll", followerRoles).AsLongPoll()
-	FetchSnapshotMethod   = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+1, "control.fetch_snapshot", followerRoles)
-	GetStatusMethod       = rpc.NewMethod[rpc.Empty, Status](rpc.ControllerMethods+2, "control.get_status", rpc.RoleAdmin)
-	AdministerMethod      = rpc.NewMethod[AdminChange, ChangeReply](rpc.ControllerMethods+3, "control.administer", rpc.RoleAdmin)
-	PreviewMethod         = rpc.NewMethod[MembershipChange, Preview](rpc.ControllerMethods+4, "control.preview", rpc.RoleAdmin)
-	ChangeBucketMethod    = rpc.NewMethod[BucketChange, ChangeReply](rpc.ControllerMethods+5, "control.change_bucket", rpc.RoleNode|rpc.RoleGateway|rpc.RoleAdmin)
+	PollMethod          = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+0, "control.poll", followerRoles).AsLongPoll()
+	FetchSnapshotMethod = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+1, "control.fetch_snapshot", followerRoles)
+	GetStatusMethod     = rpc.NewMethod[rpc.Empty, Status](rpc.ControllerMethods+2, "control.get_status", rpc.RoleAdmin)
+	AdministerMethod    = rpc.NewMethod[AdminChange, ChangeReply](rpc.ControllerMethods+3, "control.administer", rpc.RoleAdmin)
+	PreviewMethod       = rpc.NewMethod[MembershipChange, Preview](rpc.ControllerMethods+4, "control.preview", rpc.RoleAdmin)
+	ChangeBucketMethod  = rpc.NewMethod[BucketChange, ChangeReply](rpc.ControllerMethods+5, "control.change_bucket",
+		rpc.RoleNode|rpc.RoleGateway|rpc.RoleAdmin)
 	StartDevicesMethod    = rpc.NewMethod[StartRequest, StartReply](rpc.ControllerMethods+6, "control.start_devices", rpc.RoleNode)
 	ConfirmDevicesMethod  = rpc.NewMethod[ConfirmRequest, rpc.Empty](rpc.ControllerMethods+7, "control.confirm_devices", rpc.RoleNode)
 	HeartbeatMethod       = rpc.NewMethod[Heartbeat, HeartbeatReply](rpc.ControllerMethods+8, "control.heartbeat", rpc.RoleNode)
@@ -42,7 +43,9 @@ func ControllerPeer(id uint32) rpc.Peer { return rpc.Peer{Role: rpc.RoleControll
 // MakeRedirect returns the refusal of a controller that does not lead. leaderID, or 0 if it is
 // unknown, travels in the error's Revision field.
 func MakeRedirect(controllerID, leaderID uint32) error {
-	return &rpc.Error{Code: rpc.CodeNotLeader, Message: fmt.Sprintf("controller_id=%d is not the leader", controllerID), Revision: uint64(leaderID)}
+	return &rpc.Error{
+		Code: rpc.CodeNotLeader, Message: fmt.Sprintf("controller_id=%d is not the leader", controllerID), Revision: uint64(leaderID),
+	}
 }
 
 func parseRedirect(err error) (leaderID uint32) {

@@ -22,7 +22,8 @@ import (
 // startServer returns a controller that refuses the node "duplicate", and a token with spec.
 func startServer(t *testing.T, spec controlapi.TokenSpec, createdAt time.Time) (*Server, Token) {
 	authority := testutil.MustSucceed(pki.NewAuthority("alpha"))
-	credentials, listener := testutil.MustSucceed(authority.Issue(controlapi.ControllerPeer(1))), testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	credentials, listener := testutil.MustSucceed(authority.Issue(controlapi.ControllerPeer(1))),
+		testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
 	var lastID atomic.Uint32
 	server := &Server{Authority: authority, Controllers: []string{listener.Addr().String()}, Logger: slog.New(slog.DiscardHandler)}
 	server.CheckCreator = func(rpc.Peer) error { return nil }
@@ -59,14 +60,16 @@ func TestConcurrentJoinsStopAtMaxUseCount(t *testing.T) {
 		joins.Go(func() {
 			switch membership, err := joinCluster(t, token, rpc.RoleNode, fmt.Sprint("n", index)); {
 			case rpc.GetCode(err) == rpc.CodeForbidden:
-			case err != nil || membership.Authority != nil || membership.Credentials[1].Peer() != rpc.Peer{Role: rpc.RoleDaemon, ID: membership.Credentials[0].Peer().ID}:
+			case err != nil || membership.Authority != nil ||
+				membership.Credentials[1].Peer() != rpc.Peer{Role: rpc.RoleDaemon, ID: membership.Credentials[0].Peer().ID}:
 				t.Errorf("membership=%+v error=%v, expected only the credentials of a node and its daemon", membership, err)
 			default:
 				successCount.Add(1)
 			}
 		})
 	}
-	if joins.Wait(); successCount.Load() != maxUseCount {
+	joins.Wait()
+	if successCount.Load() != maxUseCount {
 		t.Fatalf("success_count=%d, expected %d", successCount.Load(), maxUseCount)
 	}
 }

@@ -37,7 +37,8 @@ type Server struct {
 func (s *Server) ServeJoin(connection net.Conn) {
 	defer s.joinCount.Add(-1)
 	var received request
-	if s.joinCount.Add(1) > maxConcurrentJoinCount || connection.SetDeadline(time.Now().Add(transferTimeout)) != nil || readMessage(connection, &received) != nil {
+	if s.joinCount.Add(1) > maxConcurrentJoinCount || connection.SetDeadline(time.Now().Add(transferTimeout)) != nil ||
+		readMessage(connection, &received) != nil {
 		return
 	}
 	logger := s.Logger.With("role", received.Role.String(), "remote_address", connection.RemoteAddr().String())

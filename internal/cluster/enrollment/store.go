@@ -60,7 +60,8 @@ func (s *TokenStore) CreateToken(spec controlapi.TokenSpec, creator rpc.Peer, no
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.removeExpiredLocked(now); len(s.tokens) >= maxTokenCount {
+	s.removeExpiredLocked(now)
+	if len(s.tokens) >= maxTokenCount {
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "token_count=%d is at its limit; revoke some tokens", len(s.tokens))
 	}
 	secret := make([]byte, secretSize)
@@ -122,7 +123,9 @@ func (s *TokenStore) getCreator(secret []byte) (rpc.Peer, error) {
 }
 
 // reserveUse takes one use of a token, unless holder already has one. release undoes that.
-func (s *TokenStore) reserveUse(secret []byte, application Application, holder string, now time.Time) (admission controlapi.NodeAdmission, release func(), err error) {
+func (s *TokenStore) reserveUse(
+	secret []byte, application Application, holder string, now time.Time,
+) (admission controlapi.NodeAdmission, release func(), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	token := s.tokens[sha256.Sum256(secret)]
@@ -144,7 +147,8 @@ func (s *TokenStore) reserveUse(secret []byte, application Application, holder s
 	return admission, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if token.attemptCounts[holder]--; token.attemptCounts[holder] == 0 {
+		token.attemptCounts[holder]--
+		if token.attemptCounts[holder] == 0 {
 			delete(token.attemptCounts, holder)
 		}
 	}, nil

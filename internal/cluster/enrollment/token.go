@@ -53,7 +53,8 @@ func ReadToken(reader io.Reader) (Token, error) {
 	var token Token
 	decoded, err := base64.RawURLEncoding.DecodeString(string(encoded))
 	addressOffset, checksumOffset := len(token.Authority)+secretSize, len(decoded)-crc32.Size
-	if err != nil || checksumOffset <= addressOffset || crc32.ChecksumIEEE(decoded[:checksumOffset]) != binary.BigEndian.Uint32(decoded[checksumOffset:]) {
+	if err != nil || checksumOffset <= addressOffset ||
+		crc32.ChecksumIEEE(decoded[:checksumOffset]) != binary.BigEndian.Uint32(decoded[checksumOffset:]) {
 		return Token{}, errors.New("the token is truncated or altered")
 	}
 	token.Secret = decoded[copy(token.Authority[:], decoded):addressOffset]

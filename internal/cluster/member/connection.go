@@ -34,7 +34,9 @@ func Connect(ctx context.Context, settings config.Cluster, role rpc.Role, stateD
 	if err != nil {
 		return nil, err
 	}
-	follower, err := controlapi.NewFollower(controlapi.FollowerConfig{ControllerAddresses: settings.Controllers, StateDirectory: stateDirectory, Logger: slog.Default()})
+	follower, err := controlapi.NewFollower(controlapi.FollowerConfig{
+		ControllerAddresses: settings.Controllers, StateDirectory: stateDirectory, Logger: slog.Default(),
+	})
 	if err != nil {
 		return nil, err
 	}

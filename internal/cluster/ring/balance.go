@@ -105,7 +105,8 @@ func (e *rowEditor) isCandidate(position int) bool {
 
 func (e *rowEditor) hasCandidate() bool {
 	for position, device := range e.row {
-		if class := e.classes[position]; e.isCandidate(position) && (e.hasRecipient[class] || e.excess[class][device] > e.tolerance[class][device]) {
+		if class := e.classes[position]; e.isCandidate(position) &&
+			(e.hasRecipient[class] || e.excess[class][device] > e.tolerance[class][device]) {
 			return true
 		}
 	}
@@ -160,7 +161,8 @@ func (e *rowEditor) tryReplace(position int) bool {
 	e.occupied.removeDevice(position, previous)
 	device := e.drawUnderloaded(position, isAccepted)
 	if device == vacant && e.strategy != moveDirectly && e.getExcess(position, previous) > e.tolerance[e.classes[position]][previous] {
-		if device = e.chooseDevice(e.row, position); !isAccepted(device) {
+		device = e.chooseDevice(e.row, position)
+		if !isAccepted(device) {
 			device = vacant
 		}
 	}

@@ -69,11 +69,14 @@ func TestDeltasAndEncodingMatchAModel(t *testing.T) {
 			for _, change := range changes {
 				model[change.Index] = Placement{MakePartitionID(r.Policy(), change.Index), previous.Epoch() + 1, change.Current, change.Next}
 			}
-			checkPlacements("ListPlacements", slices.Values(cache.ListPlacements(r, 1)), func(placement Placement) bool { return slices.Contains(placement.Devices(), 1) })
+			checkPlacements("ListPlacements", slices.Values(cache.ListPlacements(r, 1)), func(placement Placement) bool {
+				return slices.Contains(placement.Devices(), 1)
+			})
 			decoded := new(Ring)
 			remainder, err := decoded.UnmarshalMsg(append(encodeRing(t, r), 7))
 			jointCount := len(slices.Collect(r.JointPlacements()))
-			if err != nil || len(remainder) != 1 || decoded.Epoch() != r.Epoch() || decoded.JointCount() != jointCount || r.JointCount() != jointCount {
+			if err != nil || len(remainder) != 1 || decoded.Epoch() != r.Epoch() || decoded.JointCount() != jointCount ||
+				r.JointCount() != jointCount {
 				t.Fatalf("err=%v remainder=%v decoded=%+v original=%+v joint_count=%d", err, remainder, decoded, r, jointCount)
 			}
 			device := changes[0].Current[0]
@@ -137,7 +140,8 @@ func TestApplyRejectsInvalidChanges(t *testing.T) {
 
 func TestJointPlacementRequiresBothQuorums(t *testing.T) {
 	placement := Placement{Partition: MakePartitionID(Hot, 0), Current: List{1, 2, 3, 4, 5}, Next: List{1, 6, 3, 4, 7}}
-	if primaries, voters := placement.Primaries(), placement.Voters(); !slices.Equal(primaries, List{1, 2, 3, 6}) || !slices.Equal(voters, List{1, 2, 3, 4, 5, 6, 7}) {
+	if primaries, voters := placement.Primaries(), placement.Voters(); !slices.Equal(primaries, List{1, 2, 3, 6}) ||
+		!slices.Equal(voters, List{1, 2, 3, 4, 5, 6, 7}) {
 		t.Errorf("primaries=%v voters=%v, expected the unions of both lists", primaries, voters)
 	}
 	for members, expected := range map[[4]DeviceID]bool{{1, 3, 4}: true, {1, 2, 3, 6}: true, {1, 2, 3, 5}: false, {1, 3, 6, 7}: false} {
@@ -186,7 +190,8 @@ func TestCompactChangesStartCommitAndAbortAMove(t *testing.T) {
 	for _, testCase := range testCases {
 		compacted := testCase.previous.CompactChanges([]Change{testCase.change})
 		placement := applyChanges(t, testCase.previous, compacted).Placement(1)
-		if !reflect.DeepEqual(compacted[0], testCase.expected) || !reflect.DeepEqual(Change{1, placement.Current, placement.Next}, testCase.change) {
+		if !reflect.DeepEqual(compacted[0], testCase.expected) ||
+			!reflect.DeepEqual(Change{1, placement.Current, placement.Next}, testCase.change) {
 			t.Errorf("change=%v gave placement=%+v through compacted=%v, expected %v", testCase.change, placement, compacted[0], testCase.expected)
 		}
 	}

@@ -20,11 +20,14 @@ func (c *PlacementCache) ListPlacements(r *Ring, devices ...DeviceID) []Placemen
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case r == nil || c.ring == nil || r.policy != c.ring.policy || r.partitionCount != c.ring.partitionCount || !slices.Equal(devices, c.devices):
+	case r == nil || c.ring == nil || r.policy != c.ring.policy || r.partitionCount != c.ring.partitionCount ||
+		!slices.Equal(devices, c.devices):
 		c.devices, c.placements = slices.Clone(devices), slices.Collect(r.PlacementsWithDevices(devices...))
 	case r != c.ring:
 		isChanged := func(chunkIndex int) bool { return r.chunks[chunkIndex] != c.ring.chunks[chunkIndex] }
-		unchanged := slices.DeleteFunc(slices.Clone(c.placements), func(placement Placement) bool { return isChanged(placement.Partition.Index() / chunkLength) })
+		unchanged := slices.DeleteFunc(slices.Clone(c.placements), func(placement Placement) bool {
+			return isChanged(placement.Partition.Index() / chunkLength)
+		})
 		c.placements = slices.AppendSeq(unchanged, r.filterByDevices(isChanged, devices))
 		slices.SortFunc(c.placements, func(a, b Placement) int { return a.Partition.Index() - b.Partition.Index() })
 	}

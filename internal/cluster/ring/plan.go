@@ -92,7 +92,9 @@ func substituteDevices(layout *topology, r *Ring) (rows rowTable, isSolved bool)
 			isAssigned[device] = true
 		}
 	}
-	leaving := slices.DeleteFunc(slices.Sorted(maps.Keys(isAssigned)), func(device DeviceID) bool { return layout.deviceIndexes[device] != vacant })
+	leaving := slices.DeleteFunc(slices.Sorted(maps.Keys(isAssigned)), func(device DeviceID) bool {
+		return layout.deviceIndexes[device] != vacant
+	})
 	joining := slices.DeleteFunc(slices.Sorted(maps.Keys(layout.deviceIndexes)), func(device DeviceID) bool { return isAssigned[device] })
 	if len(leaving) == 0 || len(leaving) != len(joining) {
 		return rows, false

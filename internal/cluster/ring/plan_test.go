@@ -77,7 +77,8 @@ func checkConstraints(t rapid.TB, r *Ring, members []Member) {
 	devices, isNodeCounted, zoneSizes := map[DeviceID]Member{}, map[NodeID]bool{}, map[string]int{}
 	for _, member := range members {
 		if member.Weight > 0 {
-			if devices[member.Device] = member; !isNodeCounted[member.Node] {
+			devices[member.Device] = member
+			if !isNodeCounted[member.Node] {
 				isNodeCounted[member.Node] = true
 				zoneSizes[member.Zone]++
 			}
@@ -249,7 +250,8 @@ func TestLoadFollowsWeightsAndChangesMoveLittle(t *testing.T) {
 		}
 		r := buildRing(t, policy, 400*nodeCount*devicesPerNode/policy.CopyCount(), before)
 		built, planned := Summarize(r, nil), Summarize(r, planMoves(t, r, after))
-		if imbalance := max(measureImbalance(built, before, getDeviceID, getCopyCount), measureImbalance(planned, after, getDeviceID, getCopyCount)); imbalance > 0.02 {
+		if imbalance := max(measureImbalance(built, before, getDeviceID, getCopyCount),
+			measureImbalance(planned, after, getDeviceID, getCopyCount)); imbalance > 0.02 {
 			t.Errorf("imbalance=%v exceeds 0.02", imbalance)
 		}
 		if ratio := measureMovement(planned, before, after); ratio > 1.1 {
@@ -280,7 +282,8 @@ func TestReplacingADeviceShiftsNoOther(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const newDevice = DeviceID(1000)
 		policy, zoneCount := drawPolicy(t), rapid.IntRange(1, 4).Draw(t, "zone_count")
-		members := createMembers(24+zoneCount*rapid.IntRange(0, 3).Draw(t, "extra_nodes_per_zone"), rapid.IntRange(1, 3).Draw(t, "devices_per_node"), zoneCount)
+		members := createMembers(24+zoneCount*rapid.IntRange(0, 3).Draw(t, "extra_nodes_per_zone"),
+			rapid.IntRange(1, 3).Draw(t, "devices_per_node"), zoneCount)
 		// Every share is an integer, so that no move comes from rounding.
 		r := buildRing(t, policy, len(members)*rapid.IntRange(1, 20).Draw(t, "partitions_per_device"), members)
 		index := rapid.IntRange(0, len(members)-1).Draw(t, "replaced_index")

@@ -89,13 +89,15 @@ func (s *solver) chooseDevice(row []deviceIndex, position int) deviceIndex {
 	// Independent draws spread the surplus. A scan would favour the first devices of each zone.
 	best, device := vacant, vacant
 	for range maxDrawCount {
-		if device = s.drawDevice(); s.occupied.canAdd(position, device) && s.isLessLoaded(position, device, best) {
+		device = s.drawDevice()
+		if s.occupied.canAdd(position, device) && s.isLessLoaded(position, device, best) {
 			best = device
 		}
 	}
 	if deviceCount := len(s.devices) - 1; best == vacant || deviceCount <= maxDrawCount {
 		for range deviceCount {
-			if device = device%deviceIndex(deviceCount) + 1; s.occupied.canAdd(position, device) && s.isLessLoaded(position, device, best) {
+			device = device%deviceIndex(deviceCount) + 1
+			if s.occupied.canAdd(position, device) && s.isLessLoaded(position, device, best) {
 				best = device
 			}
 		}

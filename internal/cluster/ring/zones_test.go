@@ -18,7 +18,8 @@ func TestFirstNodeOfAZoneGetsItsWeightedShare(t *testing.T) {
 			summary := Summarize(r, moves)
 			imbalance, ratio := measureImbalance(summary, after, getDeviceID, getCopyCount), measureMovement(summary, before, after)
 			if imbalance > 0.02 || ratio > 1.1 {
-				t.Errorf("policy=%v zone_count=%d: imbalance=%.3f movement_ratio=%.2f, expected at most 0.02 and 1.1", policy, zoneCount, imbalance, ratio)
+				t.Errorf("policy=%v zone_count=%d: imbalance=%.3f movement_ratio=%.2f, expected at most 0.02 and 1.1", policy,
+					zoneCount, imbalance, ratio)
 			}
 		}
 	}

@@ -16,7 +16,8 @@ func BenchmarkFeedEntry(b *testing.B) {
 	record := &register.Record{Version: c.partitions[0].latest, State: encodeTestState(makeObjectSummary(1))}
 	b.ReportAllocs()
 	for index := 100; b.Loop(); index++ {
-		node.feeder.PublishRecord(0, register.Entry{Key: catalog.MakeObjectKey(testBucket, formatName(index)), Record: record}, node.process.Now(), func() {})
+		node.feeder.PublishRecord(0, register.Entry{Key: catalog.MakeObjectKey(testBucket, formatName(index)), Record: record},
+			node.process.Now(), func() {})
 		if index%8 == 0 {
 			c.world.RunFor(5 * time.Millisecond)
 		}

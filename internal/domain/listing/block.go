@@ -60,7 +60,8 @@ func (r *blockReader) reset(encoded []byte) error {
 }
 
 func (r *blockReader) advance() (err error) {
-	if r.value = nil; len(r.remaining) == 0 {
+	r.value = nil
+	if len(r.remaining) == 0 {
 		return nil
 	}
 	var lengths [3]int

@@ -55,7 +55,8 @@ func callPartition[Request, Reply rpc.Message](
 	for failureCount := 0; ; failureCount++ {
 		var route catalog.Route
 		route, err = c.router.FindCoordinator(partition, failed, deadline)
-		if failed = (catalog.Route{}); err == nil {
+		failed = (catalog.Route{})
+		if err == nil {
 			m := c.Maps.Current()
 			route.Revision = m.Revision
 			request, requestErr := makeRequest(m, route)
@@ -97,9 +98,10 @@ func callShard[Request, Reply rpc.Message](
 func (c caller) fetchBoundaries(bucket catalog.BucketID, deadline time.Time) ([]boundary, error) {
 	var boundaries []boundary
 	for last := (boundary{}); ; last = boundaries[len(boundaries)-1] {
-		reply, err := callShard(c, getBoundariesMethod, shardKey{bucket, rootShard}, deadline, func(_ *catalog.Map, address shardAddress) (*boundaryRequest, error) {
-			return &boundaryRequest{address, last}, nil
-		})
+		reply, err := callShard(c, getBoundariesMethod, shardKey{bucket, rootShard}, deadline,
+			func(_ *catalog.Map, address shardAddress) (*boundaryRequest, error) {
+				return &boundaryRequest{address, last}, nil
+			})
 		if err != nil {
 			return nil, fmt.Errorf("read shard map of bucket_id=%d: %w", bucket, err)
 		}
@@ -112,9 +114,10 @@ func (c caller) fetchBoundaries(bucket catalog.BucketID, deadline time.Time) ([]
 
 // sendBoundary sends changed to the shard map of bucket.
 func (c caller) sendBoundary(method *rpc.Method[*boundaryRequest, *rpc.Empty], bucket catalog.BucketID, changed boundary) error {
-	_, err := callShard(c, method, shardKey{bucket, rootShard}, c.makeDeadline(callTimeout), func(_ *catalog.Map, address shardAddress) (*boundaryRequest, error) {
-		return &boundaryRequest{address, changed}, nil
-	})
+	_, err := callShard(c, method, shardKey{bucket, rootShard}, c.makeDeadline(callTimeout),
+		func(_ *catalog.Map, address shardAddress) (*boundaryRequest, error) {
+			return &boundaryRequest{address, changed}, nil
+		})
 	return err
 }
 

@@ -74,11 +74,13 @@ func (t *traversal) findShards(query Query, from string, count int) (shards []bo
 // learnBoundary caches the successor that a shard has named. One miss is a recent split, and a
 // second suggests a cache that is far behind.
 func (t *traversal) learnBoundary(next boundary) {
-	if t.successor = next.Shard; !t.getShardMap(t.bucket).lacks(next) {
+	t.successor = next.Shard
+	if !t.getShardMap(t.bucket).lacks(next) {
 		return
 	}
 	t.addBoundaries(t.bucket, next)
-	if t.missCount++; t.missCount != 2 {
+	t.missCount++
+	if t.missCount != 2 {
 		return
 	}
 	// The map only saves requests: without it, the chain of successors reaches every shard.
@@ -159,13 +161,16 @@ func appendItems(items, following []item) []item {
 }
 
 func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*scanReply, error) {
-	return callShard(t.caller, scanMethod, shardKey{t.bucket, start.Shard}, t.deadline, func(m *catalog.Map, address shardAddress) (request *scanRequest, err error) {
-		request = &scanRequest{Address: address, View: v, Prefix: query.Prefix, Delimiter: query.Delimiter, From: start.Name, Limit: min(limit, maxListLength)}
-		if query.Authorizer != nil {
-			request.Access, err = query.Authorizer.Authorize(m)
-		}
-		return request, err
-	})
+	return callShard(t.caller, scanMethod, shardKey{t.bucket, start.Shard}, t.deadline,
+		func(m *catalog.Map, address shardAddress) (request *scanRequest, err error) {
+			request = &scanRequest{
+				Address: address, View: v, Prefix: query.Prefix, Delimiter: query.Delimiter, From: start.Name, Limit: min(limit, maxListLength),
+			}
+			if query.Authorizer != nil {
+				request.Access, err = query.Authorizer.Authorize(m)
+			}
+			return request, err
+		})
 }
 
 // GetUsage returns the sum of the counts of the shards of bucket. It lags as a listing does.

@@ -27,7 +27,9 @@ const (
 func formatName(index int) string { return fmt.Sprintf("key-%07d", index) }
 
 func makeObjectSummary(size int64) object.Summary {
-	return object.Summary{Current: &object.CurrentVersion{VersionID: "null", Size: size, ETag: "d41d8cd98f00b204e9800998ecf8427e", LastModified: sim.StartTime}}
+	return object.Summary{
+		Current: &object.CurrentVersion{VersionID: "null", Size: size, ETag: "d41d8cd98f00b204e9800998ecf8427e", LastModified: sim.StartTime},
+	}
 }
 
 // encodeTestState and summarizeTestState replace the record format of package object.
@@ -57,7 +59,8 @@ func listSizes(client *Client, pageSize int) (map[string]int64, error) {
 			}
 			sizes[listed.Name], lastName = listed.Size, listed.Name
 		}
-		if query.Marker = page.NextMarker; !page.IsTruncated {
+		query.Marker = page.NextMarker
+		if !page.IsTruncated {
 			return sizes, err
 		}
 	}
@@ -126,7 +129,8 @@ func newTestCluster(t testing.TB, seed uint64, splitThreshold int) *testCluster 
 	world := sim.NewWorld(seed)
 	t.Cleanup(world.Close)
 	c := &testCluster{
-		t: t, world: world, network: sim.NewNetwork(world), options: ServerOptions{splitThreshold}, sizes: map[string]int64{}, gateway: world.NewProcess(),
+		t: t, world: world, network: sim.NewNetwork(world), options: ServerOptions{splitThreshold}, sizes: map[string]int64{},
+		gateway:   world.NewProcess(),
 		publisher: sim.NewPublisher(world, catalogtest.NewMap(catalogtest.Options{NodeCount: testNodeCount, PartitionCount: testPartitionCount})),
 	}
 	for index := range testPartitionCount {
@@ -145,7 +149,9 @@ func newTestCluster(t testing.TB, seed uint64, splitThreshold int) *testCluster 
 func (c *testCluster) startNode(device ring.DeviceID) {
 	access, mux := modelAccess{cluster: c, process: c.world.NewProcess()}, rpc.NewMux()
 	environment, _ := sim.NewEnvironment(access.process, c.network, c.publisher, rpc.NodePeer(ring.NodeID(device)), mux)
-	c.nodes[device] = testNode{access.process, newTestFeeder(environment, access, access), NewServer(environment, access, access, mux, c.options)}
+	c.nodes[device] = testNode{
+		access.process, newTestFeeder(environment, access, access), NewServer(environment, access, access, mux, c.options),
+	}
 }
 
 // electDevice publishes all keys, as a new coordinator does with those above the checkpoint.
@@ -191,11 +197,13 @@ func runTask(t testing.TB, process *sim.Process, task func() error) {
 func (c *testCluster) writeSummary(name string, summary object.Summary) time.Duration {
 	key, start := catalog.MakeObjectKey(testBucket, name), c.world.Now()
 	id, partition, node := c.locateKey(key)
-	if delete(c.sizes, name); summary.Current != nil {
+	delete(c.sizes, name)
+	if summary.Current != nil {
 		c.sizes[name] = summary.Current.Size
 	}
 	var isAnswered sched.Event
-	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: partition.storeState(key, encodeTestState(summary))}, node.process.Now(), isAnswered.Set)
+	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: partition.storeState(key, encodeTestState(summary))},
+		node.process.Now(), isAnswered.Set)
 	isAnswered.Wait(c.gateway, c.gateway.Now().Add(4*maxClientDelay))
 	return c.world.Now().Sub(start)
 }

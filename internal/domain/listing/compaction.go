@@ -94,7 +94,8 @@ func (s *shard) startCompactionLocked(compacted *snapshot) {
 		s.handleMaintenanceError("compaction", err)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.compaction.isRunning = false; err == nil {
+		s.compaction.isRunning = false
+		if err == nil {
 			s.compaction = compactionState{isClean: true}
 			s.log.usedSlots.markSlots(false, logSlots...)
 		}
@@ -118,7 +119,8 @@ func (c *compaction) writeCheckpoint() error {
 	for index, key := range s.key.makeDirectoryKeys(next) {
 		c.queueRecord(key, values[index])
 	}
-	if c.flushRecords(); c.writeErr != nil {
+	c.flushRecords()
+	if c.writeErr != nil {
 		return c.writeErr
 	}
 	// Scans read the local replica, which may not be in the quorum of a write.
@@ -131,7 +133,8 @@ func (c *compaction) writeCheckpoint() error {
 	}
 	return s.updateHeader(func(h *header) {
 		// A split or a merge may have finished since the snapshot.
-		if next.MinObserved = version.Max(next.MinObserved, h.Checkpoint.MinObserved); h.Next != c.header.Next {
+		next.MinObserved = version.Max(next.MinObserved, h.Checkpoint.MinObserved)
+		if h.Next != c.header.Next {
 			next.End = endOfNames
 		}
 		h.Checkpoint = next
@@ -169,7 +172,8 @@ func (c *compaction) mergeBlocks() error {
 		if err == nil && isRewritten && from < upper {
 			_, err = c.mergeBlock(index, from, upper, allViews, c.appendEntry)
 		}
-		switch from, err = upper, cmp.Or(err, c.writeErr); {
+		from, err = upper, cmp.Or(err, c.writeErr)
+		switch {
 		case err != nil:
 			return err
 		case block.EntryCount == 0:
@@ -194,7 +198,8 @@ func (c *compaction) isBlockChanged(index int, from, upper string) (isChanged bo
 		if err == nil {
 			err = c.reader.skipTo(item.name)
 		}
-		if isChanged = !item.value.isTombstone(); c.reader.value != nil && string(c.reader.name) == item.name {
+		isChanged = !item.value.isTombstone()
+		if c.reader.value != nil && string(c.reader.name) == item.name {
 			isChanged = item.value.supersedes(c.reader.value)
 		}
 		return err == nil && !isChanged
@@ -210,7 +215,8 @@ func (c *compaction) appendEntry(name []byte, value entry) (skipTo string) {
 	if !c.hasCapacity(1, len(name)+len(value)) {
 		c.closeBlock()
 	}
-	if c.open.EntryCount++; c.open.EntryCount == 1 {
+	c.open.EntryCount++
+	if c.open.EntryCount == 1 {
 		c.open.First = string(name)
 	}
 	c.open.Views |= value.getViews()
@@ -239,7 +245,8 @@ func (c *compaction) queueRecord(key catalog.Key, payload []byte) {
 }
 
 func (c *compaction) flushRecords() {
-	if c.writeErr = cmp.Or(c.writeErr, c.shard.getFailure()); c.writeErr == nil && len(c.keys) > 0 {
+	c.writeErr = cmp.Or(c.writeErr, c.shard.getFailure())
+	if c.writeErr == nil && len(c.keys) > 0 {
 		_, c.writeErr = c.shard.putValues(c.keys, c.values, true)
 	}
 	c.keys, c.values, c.byteCount = nil, nil, 0

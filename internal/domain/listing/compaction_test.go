@@ -46,7 +46,8 @@ func TestLongNamesSpanDirectoryRecords(t *testing.T) {
 		name := formatName(index)
 		c.writeSummary(name+strings.Repeat("x", catalog.MaxNameLength-len(name)), makeObjectSummary(1))
 	})
-	if c.world.RunFor(5 * time.Second); c.countLiveRecords(directoryTag) < 2 {
+	c.world.RunFor(5 * time.Second)
+	if c.countLiveRecords(directoryTag) < 2 {
 		t.Fatalf("directory_record_count=%d, expected at least 2", c.countLiveRecords(directoryTag))
 	}
 	c.restartRoot()
@@ -63,7 +64,8 @@ func TestEvictedSessionsLoseNothing(t *testing.T) {
 	c.world.RunFor(5 * time.Second)
 	c.checkIndex()
 	for _, node := range c.nodes[1:] {
-		if node.server.Close(); node.server.memoryBytes.Load() != maxMemoryBytes {
+		node.server.Close()
+		if node.server.memoryBytes.Load() != maxMemoryBytes {
 			t.Errorf("memory_bytes=%d without sessions, expected %d", node.server.memoryBytes.Load(), maxMemoryBytes)
 		}
 	}

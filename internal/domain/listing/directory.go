@@ -47,7 +47,8 @@ func (d *directory) getUpper(index int) string {
 func (d *directory) findSplitName(maxMovedCount int) string {
 	index := len(d.blocks) - 1
 	for movedCount := d.blocks[index].EntryCount; index > 1; index-- {
-		if movedCount += d.blocks[index-1].EntryCount; movedCount > min(d.entryCount/2, maxMovedCount) {
+		movedCount += d.blocks[index-1].EntryCount
+		if movedCount > min(d.entryCount/2, maxMovedCount) {
 			break
 		}
 	}

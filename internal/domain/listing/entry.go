@@ -70,7 +70,9 @@ func makeEntry(source version.Version, summary object.Summary) entry {
 		views |= 1 << uploadView
 	}
 	for _, upload := range summary.Uploads {
-		stored.Uploads = append(stored.Uploads, storedUpload{upload.UploadID, upload.InitiatedAt.UnixMilli(), uint8(upload.ChecksumAlgorithm), uint8(upload.ChecksumType)})
+		stored.Uploads = append(stored.Uploads, storedUpload{
+			upload.UploadID, upload.InitiatedAt.UnixMilli(), uint8(upload.ChecksumAlgorithm), uint8(upload.ChecksumType),
+		})
 	}
 	if views == 0 {
 		return makeTombstone(source)
@@ -117,7 +119,9 @@ func (e entry) decodeHiddenUsage() object.HiddenUsage {
 		return object.HiddenUsage{}
 	}
 	getCount := func(index int) int64 { return int64(binary.BigEndian.Uint64(e[len(e)-hiddenUsageSize+8*index:])) }
-	return object.HiddenUsage{NoncurrentCount: getCount(0), NoncurrentByteCount: getCount(1), UploadCount: getCount(2), PartByteCount: getCount(3)}
+	return object.HiddenUsage{
+		NoncurrentCount: getCount(0), NoncurrentByteCount: getCount(1), UploadCount: getCount(2), PartByteCount: getCount(3),
+	}
 }
 
 // decodeUsage requires an entry that is not a tombstone.
@@ -152,7 +156,8 @@ func decodeSummary(value []byte) (object.Summary, error) {
 	summary := object.Summary{HasOtherVersions: stored.HasOtherVersions, Hidden: e.decodeHiddenUsage()}
 	if e.isShownIn(objectView) {
 		summary.Current = &object.CurrentVersion{
-			VersionID: object.VersionID(stored.VersionID), Size: e.size(), ETag: stored.ETag, LastModified: time.UnixMilli(stored.LastModified).UTC(),
+			VersionID: object.VersionID(stored.VersionID), Size: e.size(), ETag: stored.ETag,
+			LastModified:      time.UnixMilli(stored.LastModified).UTC(),
 			ChecksumAlgorithm: checksum.Algorithm(stored.ChecksumAlgorithm), ChecksumType: checksum.Type(stored.ChecksumType),
 		}
 	}

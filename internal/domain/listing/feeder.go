@@ -222,7 +222,8 @@ func (f *Feeder) finishChangesLocked(changes ...*change) {
 			if finished.sequence > waiter.sequence {
 				continue
 			}
-			if waiter.remainingCount--; waiter.remainingCount == 0 {
+			waiter.remainingCount--
+			if waiter.remainingCount == 0 {
 				waiter.isFed.Set()
 			}
 		}

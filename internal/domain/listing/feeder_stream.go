@@ -87,7 +87,8 @@ type stream struct {
 func (s *stream) renewObservation(reply *feedReply, now time.Time) {
 	latest := observation{reply.Observed, now}
 	for _, candidate := range [...]observation{s.observed, s.candidates[0], s.candidates[1], latest} {
-		if s.observed = candidate; !candidate.version.IsZero() && !candidate.version.Less(reply.MinObserved) {
+		s.observed = candidate
+		if !candidate.version.IsZero() && !candidate.version.Less(reply.MinObserved) {
 			break
 		}
 	}
@@ -193,7 +194,8 @@ func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
 	}
 	f.mutex.Lock()
 	defer f.unlockAndNotify()
-	if s.isBusy, s.hasRoute, s.route = false, err == nil, route; err != nil {
+	s.isBusy, s.hasRoute, s.route = false, err == nil, route
+	if err != nil {
 		f.markFailedLocked(s)
 		f.delayRetryLocked(s)
 		return
@@ -202,7 +204,8 @@ func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
 }
 
 func (f *Feeder) delayRetryLocked(s *stream) {
-	if s.failureCount++; s.failureCount > immediateRetryCount {
+	s.failureCount++
+	if s.failureCount > immediateRetryCount {
 		s.retryAt = f.makeDeadline(sched.Jitter(f.Runtime, getBackoff(s.failureCount)))
 	}
 }
@@ -229,7 +232,8 @@ func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
 func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 	var batch []*change
 	if !s.observed.version.IsZero() && s.failureCount <= immediateRetryCount {
-		if batch = f.takeBatchLocked(s); len(batch) == 0 && (len(s.acknowledged) == 0 || now.Before(s.pollAt)) {
+		batch = f.takeBatchLocked(s)
+		if len(batch) == 0 && (len(s.acknowledged) == 0 || now.Before(s.pollAt)) {
 			return
 		}
 	}
@@ -257,7 +261,8 @@ func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 
 func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
 	now, attempt := f.Runtime.Now(), s.attempt
-	if s.isBusy, s.attempt = false, nil; err != nil {
+	s.isBusy, s.attempt = false, nil
+	if err != nil {
 		s.queue = append(s.queue, attempt.batch...)
 		f.applyErrorLocked(s, err)
 	} else {
@@ -271,10 +276,12 @@ func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
 
 func (f *Feeder) applyErrorLocked(s *stream, err error) {
 	code := rpc.GetCode(err)
-	if s.hasRoute = code == rpc.CodeOverloaded; !s.hasRoute && !isCoordinatorFailure(err) {
+	s.hasRoute = code == rpc.CodeOverloaded
+	if !s.hasRoute && !isCoordinatorFailure(err) {
 		s.route = catalog.Route{}
 	}
-	if f.delayRetryLocked(s); code != rpc.CodeCorrupt {
+	f.delayRetryLocked(s)
+	if code != rpc.CodeCorrupt {
 		return
 	}
 	// Unless a merge or a rebuild has dropped the shard, its predecessor sends the changes back here.

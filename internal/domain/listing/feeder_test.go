@@ -92,7 +92,8 @@ func TestDelayedUpdateDoesNotReviveDroppedDelete(t *testing.T) {
 				c.writeSummary(name, object.Summary{})
 				return nil
 			})
-			if c.dropTombstones(); c.readHeader(rootShard).Checkpoint.MinObserved.IsZero() {
+			c.dropTombstones()
+			if c.readHeader(rootShard).Checkpoint.MinObserved.IsZero() {
 				t.Fatal("no tombstone was dropped")
 			}
 			testCase.afterDrop(c)
@@ -117,7 +118,8 @@ func TestRefusedUpdateIsReadAgain(t *testing.T) {
 	c.readCount = 0
 	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: stale}, since, nil)
 	c.world.RunFor(5 * time.Second)
-	if c.checkIndex(); c.readCount != 1 {
+	c.checkIndex()
+	if c.readCount != 1 {
 		t.Errorf("read_count=%d, expected one read of the refused key", c.readCount)
 	}
 }
@@ -129,7 +131,8 @@ func TestCompactionsOfDeletesCauseNoRead(t *testing.T) {
 	for range 3 * maxDroppedSetCount {
 		c.dropTombstones()
 	}
-	if c.checkIndex(); c.readCount != 0 {
+	c.checkIndex()
+	if c.readCount != 0 {
 		t.Errorf("read_count=%d, expected 0", c.readCount)
 	}
 }
@@ -201,13 +204,17 @@ func TestBacklogThrottlesAndIsBounded(t *testing.T) {
 }
 
 func (c *testCluster) deleteBucket() {
-	c.publisher.Publish(catalogtest.UpdateBucket(c.publisher.Latest(), testBucket, func(bucket *catalog.Bucket) { bucket.State = catalog.BucketDeleted }))
+	c.publisher.Publish(catalogtest.UpdateBucket(c.publisher.Latest(), testBucket, func(bucket *catalog.Bucket) {
+		bucket.State = catalog.BucketDeleted
+	}))
 }
 
 func TestServerRefusesMalformedUpdates(t *testing.T) {
 	c := newTestCluster(t, 1, 0)
 	valid := makeTombstone(version.Version{})
-	for _, malformed := range []update{{Value: valid}, {Name: "\xff", Value: valid}, {Name: "a"}, {Name: "a", Value: append([]byte{formatVersion + 1}, valid[1:]...)}} {
+	for _, malformed := range []update{
+		{Value: valid}, {Name: "\xff", Value: valid}, {Name: "a"}, {Name: "a", Value: append([]byte{formatVersion + 1}, valid[1:]...)},
+	} {
 		c.runTask(func() error {
 			_, err := callShard(c.client.caller, feedMethod, shardKey{testBucket, rootShard}, c.client.makeDeadline(callTimeout),
 				func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
@@ -248,7 +255,8 @@ func TestRepeatedUpdatesCauseNoWriteOrRecount(t *testing.T) {
 	node.feeder.PublishKeys(id, partition.records.Keys())
 	c.world.RunFor(2 * time.Second)
 	if c.readCount == 0 || c.visitCount+c.indexWriteCount+c.sumBacklogs() != 0 {
-		t.Errorf("read_count=%d visit_count=%d index_write_count=%d backlog=%d, expected only reads", c.readCount, c.visitCount, c.indexWriteCount, c.sumBacklogs())
+		t.Errorf("read_count=%d visit_count=%d index_write_count=%d backlog=%d, expected only reads", c.readCount,
+			c.visitCount, c.indexWriteCount, c.sumBacklogs())
 	}
 }
 
@@ -262,16 +270,19 @@ func TestFullShardUsesReserveOnlyWithoutGrowth(t *testing.T) {
 		c.writeSequence(1000)
 	}
 	c.dropTombstones()
-	if c.world.RunFor(5 * time.Second); c.sumBacklogs() != 0 {
+	c.world.RunFor(5 * time.Second)
+	if c.sumBacklogs() != 0 {
 		t.Errorf("backlog=%d after overwrites and deletes, expected 0", c.sumBacklogs())
 	}
 	c.writeSequence(8000)
-	if c.world.RunFor(5 * time.Second); c.sumBacklogs() == 0 {
+	c.world.RunFor(5 * time.Second)
+	if c.sumBacklogs() == 0 {
 		t.Error("backlog=0 after new names, expected that they wait for space")
 	}
 	c.checkIndex()
 	c.isFull = false
-	if c.world.RunFor(5 * time.Second); c.sumBacklogs() != 0 {
+	c.world.RunFor(5 * time.Second)
+	if c.sumBacklogs() != 0 {
 		t.Errorf("backlog=%d with free space, expected 0", c.sumBacklogs())
 	}
 }

@@ -21,7 +21,8 @@ func (f *Feeder) runTimer() {
 				f.finishAttemptLocked(s, nil, rpc.Errorf(rpc.CodeNoReply, "device=%d has stopped answering", s.route.Device))
 			}
 			f.advanceStreamLocked(s, now)
-			if s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0; !s.isActive {
+			s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0
+			if !s.isActive {
 				s.queue, s.acknowledged, s.recovered = nil, nil, nil
 			}
 			return !s.isActive

@@ -52,7 +52,8 @@ func (s *shard) collectHandovers() error {
 // fetchHandover returns no updates if device has failed. The Feeders then send them again.
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int) []update {
 	silentCount := 0
-	for deadline := s.server.makeDeadline(callTimeout); silentCount <= maxSilentAttemptCount && s.runtime.Now().Before(deadline); s.runtime.Sleep(minBackoff) {
+	for deadline := s.server.makeDeadline(callTimeout); silentCount <= maxSilentAttemptCount &&
+		s.runtime.Now().Before(deadline); s.runtime.Sleep(minBackoff) {
 		for range min(silentCount, 1) * roundsPerAttempt {
 			if err := s.confirmBallot(); err != nil {
 				s.closeWithError(err)
@@ -64,7 +65,8 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 			break
 		}
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
-		reply, err := catalog.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request, s.server.makeDeadline(attemptTimeout))
+		reply, err := catalog.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request,
+			s.server.makeDeadline(attemptTimeout))
 		switch {
 		case err == nil:
 			return reply.Updates

@@ -82,9 +82,10 @@ func (s *shard) callPredecessor(owned header) (*absorbReply, error) {
 		if known[index].Name == owned.Lower {
 			index--
 		}
-		reply, err := callShard(t.caller, absorbMethod, shardKey{t.bucket, known[index].Shard}, t.deadline, func(_ *catalog.Map, address shardAddress) (*absorbRequest, error) {
-			return &absorbRequest{address, boundary{owned.Lower, s.key.id}, owned.Next, owned.IsRetired}, s.getFailure()
-		})
+		reply, err := callShard(t.caller, absorbMethod, shardKey{t.bucket, known[index].Shard}, t.deadline,
+			func(_ *catalog.Map, address shardAddress) (*absorbRequest, error) {
+				return &absorbRequest{address, boundary{owned.Lower, s.key.id}, owned.Next, owned.IsRetired}, s.getFailure()
+			})
 		switch {
 		case err == nil && reply.Next.Name < owned.Lower:
 			t.learnBoundary(reply.Next)

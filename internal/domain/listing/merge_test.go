@@ -35,7 +35,8 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 		c.world.RunFor(5 * time.Second)
 		c.checkIndex()
 		c.world.RunFor(20 * time.Second)
-		if remaining := c.countLiveRecords(headerTag) + c.countLiveRecords(boundaryTag) + c.countOrphanedRecords(); shardCount < 4 || remaining != 1 {
+		if remaining := c.countLiveRecords(headerTag) + c.countLiveRecords(boundaryTag) + c.countOrphanedRecords(); shardCount < 4 ||
+			remaining != 1 {
 			t.Errorf("shard_count=%d remaining_record_count=%d, expected at least 4, and only the header of the root", shardCount, remaining)
 		}
 		c.writeSequence(200)
@@ -66,12 +67,14 @@ func TestPageAcrossMergeIsOrdered(t *testing.T) {
 			c.writeSummary(name, object.Summary{})
 		}
 	})
-	if c.world.RunFor(3 * time.Second); c.readHeader(predecessor).Next != end {
+	c.world.RunFor(3 * time.Second)
+	if c.readHeader(predecessor).Next != end {
 		t.Fatalf("next=%v, expected %v", c.readHeader(predecessor).Next, end)
 	}
 	c.writeConcurrently(1, func(int) { c.writeSummary(absorbed.Name+"-new", makeObjectSummary(1)) })
 	c.network.Intercept = nil
-	if c.world.RunFor(callTimeout); err != nil {
+	c.world.RunFor(callTimeout)
+	if err != nil {
 		t.Error(err)
 	}
 }
@@ -92,7 +95,8 @@ func TestDelayedUpdateDoesNotReviveKeyOfMergedShard(t *testing.T) {
 	c.deleteSequence(moved, objectCount)
 	c.world.RunFor(5 * time.Second)
 	c.deleteSequence(formatName(objectCount), objectCount+1)
-	if c.world.RunFor(5 * time.Second); c.readHeader(rootShard).Next.Name != endOfNames {
+	c.world.RunFor(5 * time.Second)
+	if c.readHeader(rootShard).Next.Name != endOfNames {
 		t.Fatal("the root has not absorbed its successor")
 	}
 	c.runTask(func() error {
@@ -160,7 +164,8 @@ func TestMergesUnderFaults(t *testing.T) {
 		c.checkIndex()
 		c.deleteSequence("", 120)
 		c.world.RunFor(time.Minute)
-		if c.checkIndex(); c.countLiveRecords(headerTag) != 1 || c.sumBacklogs() != 0 {
+		c.checkIndex()
+		if c.countLiveRecords(headerTag) != 1 || c.sumBacklogs() != 0 {
 			t.Errorf("shard_count=%d backlog=%d, expected 1 and 0", c.countLiveRecords(headerTag), c.sumBacklogs())
 		}
 	})

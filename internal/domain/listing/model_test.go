@@ -78,7 +78,9 @@ func (a modelAccess) ReadBatch(partition ring.PartitionID, keys []catalog.Key, _
 	return entries, nil
 }
 
-func (a modelAccess) Scan(partition ring.PartitionID, lower, upper catalog.Key, limit int, _ register.ReadOptions) (entries []register.Entry, next catalog.Key, _ error) {
+func (a modelAccess) Scan(
+	partition ring.PartitionID, lower, upper catalog.Key, limit int, _ register.ReadOptions,
+) (entries []register.Entry, next catalog.Key, _ error) {
 	defer a.waitForQuorum()
 	a.cluster.partitions[partition.Index()].records.Ascend(lower, func(key catalog.Key, record *register.Record) bool {
 		if key < upper && len(entries) == limit {
@@ -116,7 +118,9 @@ func (l modelCoordinator) Observe() version.Version {
 }
 
 // Modify applies a random subset of the keys when it fails.
-func (l modelCoordinator) Modify(keys []catalog.Key, mayUseReserve bool, _ time.Time, modify func(int, *register.Record) *register.State) error {
+func (l modelCoordinator) Modify(
+	keys []catalog.Key, mayUseReserve bool, _ time.Time, modify func(int, *register.Record) *register.State,
+) error {
 	l.waitForQuorum()
 	if err := l.checkBallot(); err != nil {
 		return err
@@ -128,7 +132,9 @@ func (l modelCoordinator) Modify(keys []catalog.Key, mayUseReserve bool, _ time.
 	for index, key := range keys {
 		current, exists := l.partition.records.Get(key)
 		if !exists {
-			current = &register.Record{State: register.State{IsTombstone: true}, History: &register.History{DiscardedThrough: l.partition.reclaimedThrough}}
+			current = &register.Record{
+				State: register.State{IsTombstone: true}, History: &register.History{DiscardedThrough: l.partition.reclaimedThrough},
+			}
 		}
 		if next := modify(index, current); next != nil && (!isFailing || l.cluster.world.DrawBool(0.5)) {
 			l.partition.storeState(key, *next)
@@ -139,14 +145,16 @@ func (l modelCoordinator) Modify(keys []catalog.Key, mayUseReserve bool, _ time.
 	if len(keys) > 0 && l.cluster.writeDelay > 0 {
 		l.process.Sleep(l.cluster.writeDelay)
 	}
-	if l.waitForQuorum(); isFailing {
+	l.waitForQuorum()
+	if isFailing {
 		return rpc.Errorf(l.cluster.modifyFailureCode, "injected failure")
 	}
 	return l.checkBallot()
 }
 
 func (l modelCoordinator) Confirm(time.Time) error {
-	if l.waitForQuorum(); l.cluster.world.DrawBool(l.cluster.confirmFailureRate) {
+	l.waitForQuorum()
+	if l.cluster.world.DrawBool(l.cluster.confirmFailureRate) {
 		return rpc.Errorf(rpc.CodeOverloaded, "coordinator is catching up")
 	}
 	return l.checkBallot()

@@ -83,28 +83,30 @@ type UploadPage struct {
 
 // ListObjects returns one page of the keys whose current version is not a delete marker.
 func (c *Client) ListObjects(query Query) (ObjectPage, error) {
-	page, objects, err := listPage(c, query, objectView, false, 0, func(rows []Object, name string, summary object.Summary, _ int) ([]Object, error) {
-		if summary.Current == nil {
-			return rows, nil
-		}
-		return append(rows, Object{name, *summary.Current}), nil
-	})
+	page, objects, err := listPage(c, query, objectView, false, 0,
+		func(rows []Object, name string, summary object.Summary, _ int) ([]Object, error) {
+			if summary.Current == nil {
+				return rows, nil
+			}
+			return append(rows, Object{name, *summary.Current}), nil
+		})
 	return ObjectPage{page.Page, objects}, err
 }
 
 // ListVersions returns one page of versions and delete markers. With a versionMarker, the page
 // starts with the older versions of the key query.Marker.
 func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (VersionPage, error) {
-	page, versions, err := listPage(c, query, versionView, versionMarker != "", expansionCount, func(rows []Version, name string, summary object.Summary, limit int) ([]Version, error) {
-		var marker object.VersionID
-		if name == query.Marker {
-			marker = versionMarker
-		}
-		if !summary.HasOtherVersions && summary.Current != nil && marker == "" {
-			return append(rows, Version{Name: name, IsLatest: true, CurrentVersion: *summary.Current}), nil
-		}
-		return c.appendVersions(rows, object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}, marker, limit)
-	})
+	page, versions, err := listPage(c, query, versionView, versionMarker != "", expansionCount,
+		func(rows []Version, name string, summary object.Summary, limit int) ([]Version, error) {
+			var marker object.VersionID
+			if name == query.Marker {
+				marker = versionMarker
+			}
+			if !summary.HasOtherVersions && summary.Current != nil && marker == "" {
+				return append(rows, Version{Name: name, IsLatest: true, CurrentVersion: *summary.Current}), nil
+			}
+			return c.appendVersions(rows, object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}, marker, limit)
+		})
 	result := VersionPage{Page: page.Page, Versions: versions}
 	if page.isTruncatedAtRow {
 		result.NextVersionMarker = versions[len(versions)-1].VersionID
@@ -136,22 +138,23 @@ func (c *Client) appendVersions(rows []Version, target object.Target, marker obj
 // ListUploads returns one page of open uploads. With an uploadMarker, the page starts with the
 // later uploads of the key query.Marker, or with all of them if that upload has been closed.
 func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, error) {
-	page, uploads, err := listPage(c, query, uploadView, uploadMarker != "", 0, func(rows []Upload, name string, summary object.Summary, _ int) ([]Upload, error) {
-		open := summary.Uploads
-		if summary.Hidden.UploadCount > int64(len(open)) {
-			var err error
-			if open, err = c.versions.ListUploads(object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}); err != nil {
-				return nil, err
+	page, uploads, err := listPage(c, query, uploadView, uploadMarker != "", 0,
+		func(rows []Upload, name string, summary object.Summary, _ int) ([]Upload, error) {
+			open := summary.Uploads
+			if summary.Hidden.UploadCount > int64(len(open)) {
+				var err error
+				if open, err = c.versions.ListUploads(object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}); err != nil {
+					return nil, err
+				}
 			}
-		}
-		if name == query.Marker {
-			open = open[1+slices.IndexFunc(open, func(upload object.UploadInfo) bool { return upload.UploadID == uploadMarker }):]
-		}
-		for _, upload := range open {
-			rows = append(rows, Upload{name, upload})
-		}
-		return rows, nil
-	})
+			if name == query.Marker {
+				open = open[1+slices.IndexFunc(open, func(upload object.UploadInfo) bool { return upload.UploadID == uploadMarker }):]
+			}
+			for _, upload := range open {
+				rows = append(rows, Upload{name, upload})
+			}
+			return rows, nil
+		})
 	result := UploadPage{Page: page.Page, Uploads: uploads}
 	if page.isTruncatedAtRow {
 		result.NextUploadMarker = uploads[len(uploads)-1].UploadID
@@ -185,7 +188,9 @@ func (b *pageBuilder) admit(name string, count int, isRow bool) int {
 
 // listPage reads one element more than fits, so that IsTruncated is exact. appendRows runs for
 // concurrency keys at a time, or on the calling task if concurrency is 0.
-func listPage[Row any](c *Client, query Query, v view, includesMarker bool, concurrency int, appendRows rowAppender[Row]) (pageBuilder, []Row, error) {
+func listPage[Row any](
+	c *Client, query Query, v view, includesMarker bool, concurrency int, appendRows rowAppender[Row],
+) (pageBuilder, []Row, error) {
 	page := pageBuilder{freeCount: min(query.MaxKeys, MaxPageSize)}
 	if page.freeCount <= 0 {
 		return page, nil, nil

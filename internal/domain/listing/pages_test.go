@@ -59,7 +59,9 @@ func TestListObjectsMatchesReference(t *testing.T) {
 		for range 300 {
 			c.writeSummary(drawName(1, 5), makeObjectSummary(1))
 			c.writeSummary(drawName(1, 5), object.Summary{})
-			query := Query{Bucket: testBucket, Prefix: drawName(0, 1), Delimiter: drawName(0, 2), Marker: drawName(0, 3), MaxKeys: 1 + c.world.Random.IntN(30)}
+			query := Query{
+				Bucket: testBucket, Prefix: drawName(0, 1), Delimiter: drawName(0, 2), Marker: drawName(0, 3), MaxKeys: 1 + c.world.Random.IntN(30),
+			}
 			if err := c.checkPages(query); err != nil {
 				return err
 			}
@@ -180,14 +182,16 @@ func TestPrefixesFromDirectoryMatchReference(t *testing.T) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 20<<(seed%3))
 		drawName := func() string {
-			return fmt.Sprintf("%d/%d/%d%s", c.world.Random.IntN(12), c.world.Random.IntN(4), c.world.Random.IntN(4), []string{"", "/", "/a"}[c.world.Random.IntN(3)])
+			return fmt.Sprintf("%d/%d/%d%s", c.world.Random.IntN(12), c.world.Random.IntN(4), c.world.Random.IntN(4),
+				[]string{"", "/", "/a"}[c.world.Random.IntN(3)])
 		}
 		c.writeConcurrently(500, func(int) { c.writeSummary(drawName(), makeObjectSummary(1)) })
 		c.runTask(func() (err error) {
 			for index := 0; index < 300 && err == nil; index++ {
 				c.writeSummary(drawName(), object.Summary{HasOtherVersions: index%2 == 0})
 				err = c.checkPages(Query{
-					Bucket: testBucket, Prefix: drawName()[:c.world.Random.IntN(5)], Delimiter: "/", Marker: drawName()[:c.world.Random.IntN(6)], MaxKeys: 1 + c.world.Random.IntN(8),
+					Bucket: testBucket, Prefix: drawName()[:c.world.Random.IntN(5)], Delimiter: "/", Marker: drawName()[:c.world.Random.IntN(6)],
+					MaxKeys: 1 + c.world.Random.IntN(8),
 				})
 			}
 			return err
@@ -220,7 +224,8 @@ func TestDelimiterOmitsShardsWithinOnePrefix(t *testing.T) {
 	c.checkIndex()
 	checkPages := func() error { return c.checkPages(Query{Bucket: testBucket, Delimiter: "/", MaxKeys: MaxPageSize}) }
 	clear(c.network.RequestCounts)
-	if c.runTask(checkPages); c.network.RequestCounts[&scanMethod.Descriptor] > prefixCount+1 {
+	c.runTask(checkPages)
+	if c.network.RequestCounts[&scanMethod.Descriptor] > prefixCount+1 {
 		t.Errorf("scan_count=%d, expected at most %d", c.network.RequestCounts[&scanMethod.Descriptor], prefixCount+1)
 	}
 	// Only an omitted shard still shows the second prefix, and none shows the third.

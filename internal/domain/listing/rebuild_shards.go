@@ -60,13 +60,15 @@ func (r rebuild) listShards() ([]uint64, error) {
 	ids := make([][]uint64, r.Maps.Current().Rings[ring.Hot].PartitionCount())
 	err := r.visitPartitions(ring.Hot, len(ids), func(partition ring.PartitionID) error {
 		for after := uint64(rootShard); ; {
-			reply, err := callPartition(r.caller, listShardsMethod, partition, r.makeDeadline(callTimeout), func(_ *catalog.Map, route catalog.Route) (*shardRequest, error) {
-				return &shardRequest{shardAddress{route, r.bucket, after}}, nil
-			})
+			reply, err := callPartition(r.caller, listShardsMethod, partition, r.makeDeadline(callTimeout),
+				func(_ *catalog.Map, route catalog.Route) (*shardRequest, error) {
+					return &shardRequest{shardAddress{route, r.bucket, after}}, nil
+				})
 			if err != nil {
 				return err
 			}
-			if ids[partition.Index()] = append(ids[partition.Index()], reply.Shards...); len(reply.Shards) < maxListLength {
+			ids[partition.Index()] = append(ids[partition.Index()], reply.Shards...)
+			if len(reply.Shards) < maxListLength {
 				return nil
 			}
 			after = reply.Shards[maxListLength-1]
@@ -84,9 +86,10 @@ func (r rebuild) repairChain(known shardMap) (isReachable map[uint64]bool, hasRe
 		if index := known.findIndex(start.Name) + 1; index < len(known) {
 			next = known[index]
 		}
-		repaired, err := callShard(r.caller, repairMethod, shardKey{r.bucket, start.Shard}, r.makeDeadline(callTimeout), func(_ *catalog.Map, address shardAddress) (*repairRequest, error) {
-			return &repairRequest{address, header{Lower: start.Name, Next: next}}, nil
-		})
+		repaired, err := callShard(r.caller, repairMethod, shardKey{r.bucket, start.Shard}, r.makeDeadline(callTimeout),
+			func(_ *catalog.Map, address shardAddress) (*repairRequest, error) {
+				return &repairRequest{address, header{Lower: start.Name, Next: next}}, nil
+			})
 		if err == nil && known.lacks(start) {
 			err = r.sendBoundary(putBoundaryMethod, r.bucket, start)
 		}

@@ -80,7 +80,8 @@ func TestRebuildAfterLossOfRootNeedsNoRestart(t *testing.T) {
 		c.checkIndex()
 		c.client = NewClient(c.client.Environment, c.client.router, nil)
 		c.checkIndex()
-		if c.world.RunFor(5 * time.Second); c.countOrphanedRecords()+c.sumBacklogs() != 0 {
+		c.world.RunFor(5 * time.Second)
+		if c.countOrphanedRecords()+c.sumBacklogs() != 0 {
 			t.Errorf("orphaned_count=%d backlog=%d, expected 0 each", c.countOrphanedRecords(), c.sumBacklogs())
 		}
 	})

@@ -51,10 +51,13 @@ type Server struct {
 }
 
 // NewServer returns a Server and registers its handlers with mux.
-func NewServer(environment catalog.Environment, coordinators register.LocalCoordinators, router register.Router, mux *rpc.Mux, options ServerOptions) *Server {
+func NewServer(
+	environment catalog.Environment, coordinators register.LocalCoordinators, router register.Router, mux *rpc.Mux, options ServerOptions,
+) *Server {
 	s := &Server{
-		caller: caller{environment, router}, coordinators: coordinators, client: NewClient(environment, router, nil), splitThreshold: defaultSplitThreshold,
-		shards: map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
+		caller: caller{environment, router}, coordinators: coordinators, client: NewClient(environment, router, nil),
+		splitThreshold: defaultSplitThreshold,
+		shards:         map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
 	}
 	if options.SplitThreshold > 0 {
 		s.splitThreshold = max(options.SplitThreshold, 2)
@@ -87,7 +90,8 @@ func (s *Server) Close() {
 // removeSessionLocked forgets a session if shard.release succeeds, and returns the results of that.
 func (s *Server) removeSessionLocked(element *list.Element, requiresIdle bool) (unapplied []update, isRemoved bool) {
 	session := element.Value.(*shard)
-	if unapplied, isRemoved = session.release(requiresIdle); isRemoved {
+	unapplied, isRemoved = session.release(requiresIdle)
+	if isRemoved {
 		s.recentShards.Remove(element)
 		delete(s.shards, session.key)
 	}
@@ -155,7 +159,8 @@ func (s *Server) openShard(peer rpc.Peer, address shardAddress, access catalog.A
 			s.recentShards.MoveToFront(element)
 			return open, nil
 		}
-		if unapplied, isRemoved = s.removeSessionLocked(element, !open.ballot.Less(ballot)); !isRemoved {
+		unapplied, isRemoved = s.removeSessionLocked(element, !open.ballot.Less(ballot))
+		if !isRemoved {
 			return nil, makeBusyError(store.key)
 		}
 	}
@@ -203,7 +208,8 @@ func (s *Server) handleCreate(peer rpc.Peer, request *createRequest) (*createRep
 	reply := &createReply{Observed: store.observeVersion()}
 	return reply, store.modifyKeys([]catalog.Key{store.key.makeHeaderKey()}, func(_ int, current *register.Record) *register.State {
 		isNew := current.Version.IsZero() && !request.Observed.Less(current.History.DiscardedThrough)
-		if reply.HasHeader = isNew || current.IsLive(); !isNew {
+		reply.HasHeader = isNew || current.IsLive()
+		if !isNew {
 			return nil
 		}
 		return encodeState(&request.Header)
@@ -219,9 +225,10 @@ func (s *Server) modifyBoundary(peer rpc.Peer, request *boundaryRequest, modify 
 	if err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, store.modifyKeys([]catalog.Key{store.key.makeKey(boundaryTag, request.Boundary.Name)}, func(_ int, current *register.Record) *register.State {
-		return modify(bytes.Equal(current.State.Value, encodeState(&request.Boundary).Value))
-	})
+	return &rpc.Empty{}, store.modifyKeys([]catalog.Key{store.key.makeKey(boundaryTag, request.Boundary.Name)},
+		func(_ int, current *register.Record) *register.State {
+			return modify(bytes.Equal(current.State.Value, encodeState(&request.Boundary).Value))
+		})
 }
 
 func (s *Server) handlePutBoundary(peer rpc.Peer, request *boundaryRequest) (*rpc.Empty, error) {

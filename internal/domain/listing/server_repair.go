@@ -21,7 +21,8 @@ func (s *Server) runExclusively(store shardStore, action func() error) error {
 		delete(s.lockedShards, store.key)
 	}()
 	if session := s.findSession(store.key); session != nil {
-		if session.closeWithError(makeBusyError(store.key)); !session.stopped.Wait(s.Runtime, s.makeDeadline(attemptTimeout)) {
+		session.closeWithError(makeBusyError(store.key))
+		if !session.stopped.Wait(s.Runtime, s.makeDeadline(attemptTimeout)) {
 			return makeBusyError(store.key)
 		}
 	}
@@ -42,7 +43,9 @@ func (s *Server) handleDrop(peer rpc.Peer, request *shardRequest) (*rpc.Empty, e
 	return &rpc.Empty{}, s.runExclusively(store, func() error {
 		// After this tombstone no session loads and no delayed request creates the shard.
 		headerKey := store.key.makeHeaderKey()
-		if err := store.modifyKeys([]catalog.Key{headerKey}, func(int, *register.Record) *register.State { return &register.State{IsTombstone: true} }); err != nil {
+		if err := store.modifyKeys([]catalog.Key{headerKey}, func(int, *register.Record) *register.State {
+			return &register.State{IsTombstone: true}
+		}); err != nil {
 			return err
 		}
 		return store.erasePrefix(headerKey.Owner())
@@ -114,12 +117,13 @@ func (s *Server) handleListShards(peer rpc.Peer, request *shardRequest) (*shardL
 	}
 	reply := &shardList{}
 	_, upper := catalog.MakeIndexRange(address.Bucket)
-	return reply, coordinator.Iterate(address.shardKey().makeHeaderKey().Owner().PrefixEnd(), upper, func(key catalog.Key, state *register.State) (catalog.Key, bool) {
-		if state.IsTombstone {
-			return "", true
-		}
-		id, _ := key.Shard()
-		reply.Shards = append(reply.Shards, id)
-		return key.Owner().PrefixEnd(), len(reply.Shards) < maxListLength
-	})
+	return reply, coordinator.Iterate(address.shardKey().makeHeaderKey().Owner().PrefixEnd(), upper,
+		func(key catalog.Key, state *register.State) (catalog.Key, bool) {
+			if state.IsTombstone {
+				return "", true
+			}
+			id, _ := key.Shard()
+			reply.Shards = append(reply.Shards, id)
+			return key.Owner().PrefixEnd(), len(reply.Shards) < maxListLength
+		})
 }

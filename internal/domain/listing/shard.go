@@ -85,7 +85,8 @@ func (s *shard) scheduleTasksLocked() {
 		memoryBytes += s.directory.memoryBytes
 	}
 	s.server.memoryBytes.Add(int64(memoryBytes - s.memoryBytes))
-	if s.memoryBytes = memoryBytes; s.failure != nil && s.taskCount == 0 {
+	s.memoryBytes = memoryBytes
+	if s.failure != nil && s.taskCount == 0 {
 		s.stopped.Set()
 	}
 }

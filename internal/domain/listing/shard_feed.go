@@ -112,7 +112,8 @@ func (s *shard) applyUpdatesLocked(updates []update) {
 		case s.directory == nil:
 			s.feed.unapplied = append(s.feed.unapplied, change)
 		case !s.isDeletedLocked(change):
-			if change.Value = s.memtable.insertEntry(change.Name, change.Value); change.Value != nil {
+			change.Value = s.memtable.insertEntry(change.Name, change.Value)
+			if change.Value != nil {
 				s.log.uncommitted = append(s.log.uncommitted, change)
 				s.split.captureChange(change)
 			}

@@ -64,7 +64,8 @@ func (c registerCluster) checkAgainstRecords() error {
 	for index := range testPartitionCount {
 		for lower, upper := catalog.MakeObjectRange(testBucket); lower != ""; {
 			var records []register.Entry
-			if records, lower, err = c.gateway.Records.Scan(ring.MakePartitionID(ring.Hot, index), lower, upper, 100, register.ReadOptions{}); err != nil {
+			if records, lower, err = c.gateway.Records.Scan(ring.MakePartitionID(ring.Hot, index), lower, upper, 100,
+				register.ReadOptions{}); err != nil {
 				return err
 			}
 			for _, record := range records {
@@ -121,7 +122,8 @@ func testConvergenceOnRegister(t *testing.T, emptiesShards bool) {
 		// The records decide the outcome of a write that fails.
 		step := 0
 		startLoad(t, c.gateway.Process, c.client, stable, &isRunning, func(name string, summary object.Summary) {
-			if step++; emptiesShards {
+			step++
+			if emptiesShards {
 				writeWindow(step, func(name string, summary object.Summary) { _ = c.writeSummary(formatName(20)+"/"+name, summary) })
 			} else {
 				_ = c.writeSummary(name, summary)

@@ -120,11 +120,13 @@ func (v *snapshot) mergeBlock(index int, from, upper string, views byte, visit e
 		}
 		name, value, isStored := stored.name, stored.value, true
 		if item := items.Item(); hasItem && (value == nil || item.name <= string(name)) {
-			if isStored = value != nil && item.name == string(name); !isStored || item.value.supersedes(value) {
+			isStored = value != nil && item.name == string(name)
+			if !isStored || item.value.supersedes(value) {
 				v.name = append(v.name[:0], item.name...)
 				name, value = v.name, item.value
 			}
-			if hasItem = items.Next(); item.name < upper {
+			hasItem = items.Next()
+			if item.name < upper {
 				v.visitedSequence = max(v.visitedSequence, item.sequence)
 			}
 		}
@@ -132,7 +134,8 @@ func (v *snapshot) mergeBlock(index int, from, upper string, views byte, visit e
 			break
 		}
 		if value.getViews()&views != 0 {
-			if from = visit(name, value); from >= upper {
+			from = visit(name, value)
+			if from >= upper {
 				return from, nil
 			}
 			isSeeking = from != ""

@@ -163,7 +163,8 @@ func (s *shard) createTarget(target, next boundary) (observed version.Version, _
 		if err != nil {
 			return observed, err
 		}
-		if observed = reply.Observed; reply.HasHeader {
+		observed = reply.Observed
+		if reply.HasHeader {
 			return observed, nil
 		}
 		// The observation must precede the drop of target by a later session.
@@ -247,9 +248,10 @@ func (c splitCopier) sendUpdates(updates []update, timeout time.Duration) error 
 	}
 	deadline := c.server.makeDeadline(timeout)
 	return sched.TryEach(c.runtime, len(batches), copyConcurrency, func(index int) error {
-		reply, err := callShard(c.server.caller, feedMethod, shardKey{c.key.bucket, c.target.Shard}, deadline, func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
-			return &feedRequest{Address: address, Updates: batches[index], IsSplitCopy: true}, c.getFailure()
-		})
+		reply, err := callShard(c.server.caller, feedMethod, shardKey{c.key.bucket, c.target.Shard}, deadline,
+			func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
+				return &feedRequest{Address: address, Updates: batches[index], IsSplitCopy: true}, c.getFailure()
+			})
 		if err == nil && !reply.acknowledges(c.target.Name, c.observed) {
 			err = fmt.Errorf("target refused observed=%v below min_observed=%v", c.observed, reply.MinObserved)
 		}

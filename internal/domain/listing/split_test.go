@@ -157,7 +157,9 @@ func drawWrite(random uint64, size int64) (string, object.Summary) {
 }
 
 // startLoad starts tasks that write and list while *isRunning is true.
-func startLoad(t *testing.T, runtime sched.Runtime, client *Client, stable map[string]int64, isRunning *bool, write func(string, object.Summary)) {
+func startLoad(
+	t *testing.T, runtime sched.Runtime, client *Client, stable map[string]int64, isRunning *bool, write func(string, object.Summary),
+) {
 	for index := range 10 {
 		runtime.Go(func() {
 			for size := int64(1); *isRunning; size++ {

@@ -51,7 +51,8 @@ func (s shardStore) modifyKeys(keys []catalog.Key, modify func(index int, curren
 func (s shardStore) putValues(keys []catalog.Key, values [][]byte, mayUseReserve bool) (isFull bool, err error) {
 	put := func(index int, _ *register.Record) *register.State { return &register.State{Value: values[index]} }
 	err = s.coordinator.Modify(keys, false, s.runtime.Now().Add(attemptTimeout), put)
-	if isFull = rpc.GetCode(err) == rpc.CodeNoSpace; isFull && mayUseReserve {
+	isFull = rpc.GetCode(err) == rpc.CodeNoSpace
+	if isFull && mayUseReserve {
 		err = s.modifyKeys(keys, put)
 	}
 	return isFull, err
@@ -63,7 +64,8 @@ func (s shardStore) confirmBallot() error { return s.modifyKeys(nil, nil) }
 // waitForReplica returns once the local replica holds every chosen record, or the ballot has ended.
 func (s shardStore) waitForReplica() error {
 	for ; ; s.runtime.Sleep(timerInterval) {
-		if err := s.coordinator.Confirm(s.runtime.Now().Add(attemptTimeout)); rpc.GetCode(err) != rpc.CodeOverloaded || !s.coordinator.IsCurrent() {
+		if err := s.coordinator.Confirm(s.runtime.Now().Add(attemptTimeout)); rpc.GetCode(err) != rpc.CodeOverloaded ||
+			!s.coordinator.IsCurrent() {
 			return err
 		}
 	}
@@ -71,7 +73,8 @@ func (s shardStore) waitForReplica() error {
 
 func (s shardStore) putIfAbsent(key catalog.Key, message rpc.Message) (wasAbsent bool, err error) {
 	err = s.modifyKeys([]catalog.Key{key}, func(_ int, current *register.Record) *register.State {
-		if wasAbsent = !current.IsLive(); !wasAbsent {
+		wasAbsent = !current.IsLive()
+		if !wasAbsent {
 			return nil
 		}
 		return encodeState(message)
@@ -126,7 +129,8 @@ func (s shardStore) modifyHeader(change func(stored header) header) (header, err
 		} else if s.key.id != rootShard {
 			decodeErr = makeMissingRecordError(s.key.makeHeaderKey())
 		}
-		if next = change(stored); decodeErr != nil || next == stored {
+		next = change(stored)
+		if decodeErr != nil || next == stored {
 			return nil
 		}
 		return encodeState(&next)
@@ -138,13 +142,14 @@ func (s shardStore) modifyHeader(change func(stored header) header) (header, err
 func (s shardStore) readBoundaries(after string) ([]boundary, error) {
 	var boundaries []boundary
 	var decodeErr error
-	err := s.coordinator.Iterate(s.key.makeKey(boundaryTag, after).Next(), s.key.makeKey(boundaryTag, endOfNames), func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
-		if !state.IsTombstone {
-			var stored boundary
-			decodeErr = decodeState(state, &stored)
-			boundaries = append(boundaries, stored)
-		}
-		return "", decodeErr == nil && len(boundaries) < maxListLength
-	})
+	err := s.coordinator.Iterate(s.key.makeKey(boundaryTag, after).Next(), s.key.makeKey(boundaryTag, endOfNames),
+		func(_ catalog.Key, state *register.State) (catalog.Key, bool) {
+			if !state.IsTombstone {
+				var stored boundary
+				decodeErr = decodeState(state, &stored)
+				boundaries = append(boundaries, stored)
+			}
+			return "", decodeErr == nil && len(boundaries) < maxListLength
+		})
 	return boundaries, cmp.Or(err, decodeErr)
 }

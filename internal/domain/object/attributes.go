@@ -100,7 +100,8 @@ func (a *Attributes) validate() error {
 
 func (r Retention) validate() error {
 	if r.Mode > Compliance || (r.Mode == NoRetention) != (r.RetainUntil == 0) {
-		return newError(CodeInvalidArgument, "a retention needs both a mode and a retain-until date: mode=%d retain_until=%d", r.Mode, r.RetainUntil)
+		return newError(CodeInvalidArgument, "a retention needs both a mode and a retain-until date: mode=%d retain_until=%d",
+			r.Mode, r.RetainUntil)
 	}
 	return nil
 }

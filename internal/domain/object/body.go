@@ -22,12 +22,12 @@ type section struct {
 }
 
 // makeSection reads the manifest, if version has one.
-func (h *handle) makeSection(version *descriptor, offset, length int64) (section, error) {
+func (h *objectRequest) makeSection(version *descriptor, offset, length int64) (section, error) {
 	parts, err := h.readVersionParts(version)
 	return h.selectBytes(parts, offset, length), err
 }
 
-func (h *handle) selectBytes(parts []part, offset, length int64) section {
+func (h *objectRequest) selectBytes(parts []part, offset, length int64) section {
 	for len(parts) > 0 && offset >= int64(parts[0].Blob.Size) {
 		parts, offset = parts[1:], offset-int64(parts[0].Blob.Size)
 	}
@@ -68,7 +68,8 @@ func (r *sectionReader) Read(destination []byte) (count int, err error) {
 	if len(r.unread) == 0 {
 		r.releaseBuffer()
 		next := r.section
-		if next.length = min(next.length, copyChunkSize); next.length == 0 {
+		next.length = min(next.length, copyChunkSize)
+		if next.length == 0 {
 			return 0, io.EOF
 		}
 		if r.chunk, err = next.readBytes(); err != nil {

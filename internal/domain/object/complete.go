@@ -47,7 +47,7 @@ func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
 	return h.findCompletedVersion(&value, id, input.Parts)
 }
 
-func (h *handle) findCompletedVersion(value *objectValue, id catalog.UploadID, requested []CompletedPart) (PutOutput, error) {
+func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.UploadID, requested []CompletedPart) (PutOutput, error) {
 	parts := make([]part, len(requested))
 	for index := range requested {
 		parts[index].MD5 = parsePartETag(requested[index].ETag)
@@ -81,7 +81,7 @@ func combineMD5(parts []part) (digest [md5.Size]byte) {
 	return digest
 }
 
-func (h *handle) completeOpenUpload(upload *openUpload, input *CompleteUploadInput) (PutOutput, error) {
+func (h *objectRequest) completeOpenUpload(upload *openUpload, input *CompleteUploadInput) (PutOutput, error) {
 	if err := checkPartOrder(input.Parts); err != nil {
 		return PutOutput{}, err
 	}
@@ -91,7 +91,8 @@ func (h *handle) completeOpenUpload(upload *openUpload, input *CompleteUploadInp
 	}
 	for index := range len(parts) - 1 {
 		if size := parts[index].Blob.Size; size < h.minPartSize {
-			return PutOutput{}, newError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes", parts[index].Number, size, h.minPartSize)
+			return PutOutput{}, newError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes",
+				parts[index].Number, size, h.minPartSize)
 		}
 	}
 	// An upload that declared no checksum gets the one that this request states, or else the default.
@@ -127,7 +128,7 @@ func checkPartOrder(requested []CompletedPart) error {
 }
 
 // readRequestedParts returns the stored part that matches each element of requested.
-func (h *handle) readRequestedParts(id catalog.UploadID, requested []CompletedPart) ([]part, error) {
+func (h *objectRequest) readRequestedParts(id catalog.UploadID, requested []CompletedPart) ([]part, error) {
 	parts := make([]part, len(requested))
 	batchCount := (len(requested) + register.MaxBatchSize - 1) / register.MaxBatchSize
 	err := sched.TryEach(h.runtime, batchCount, partReadConcurrency, func(batchIndex int) error {
@@ -138,7 +139,7 @@ func (h *handle) readRequestedParts(id catalog.UploadID, requested []CompletedPa
 	return parts, err
 }
 
-func (h *handle) readPartBatch(id catalog.UploadID, requested []CompletedPart, parts []part) error {
+func (h *objectRequest) readPartBatch(id catalog.UploadID, requested []CompletedPart, parts []part) error {
 	placement, err := h.maps.Current().Locate(h.key)
 	if err != nil {
 		return convertError(err, CodeSlowDown)
@@ -169,7 +170,8 @@ func (c *CompletedPart) decodeMatchingPart(record *register.Record, stored *part
 	if stored.Number != c.Number || stored.MD5 != parsePartETag(c.ETag) {
 		return newError(CodeInvalidPart, "part_number=%d has etag=%x, not %.64q", c.Number, stored.MD5, c.ETag)
 	}
-	if c.Checksum.Algorithm != checksum.None && (c.Checksum.Algorithm != stored.Checksum.Algorithm || !bytes.Equal(c.Checksum.Digest, stored.Checksum.Digest)) {
+	if c.Checksum.Algorithm != checksum.None &&
+		(c.Checksum.Algorithm != stored.Checksum.Algorithm || !bytes.Equal(c.Checksum.Digest, stored.Checksum.Digest)) {
 		return newError(CodeInvalidPart, "part_number=%d does not have the %v checksum=%v", c.Number, c.Checksum.Algorithm, c.Checksum)
 	}
 	return nil
@@ -206,14 +208,16 @@ func (i *CompleteUploadInput) checkExpectations(version *descriptor) error {
 		return newError(CodeBadDigest, "the upload has checksum_type=%v, and the request expects %v", actual.Type(), i.ChecksumType)
 	case expected.Algorithm == checksum.None:
 		return nil
-	case expected.Algorithm != actual.Algorithm || !bytes.Equal(expected.Digest, actual.Digest) || expected.PartCount != 0 && expected.PartCount != actual.PartCount:
-		return newError(CodeBadDigest, "the object has the %v checksum=%v, and the request expects the %v checksum=%v", actual.Algorithm, actual, expected.Algorithm, expected)
+	case expected.Algorithm != actual.Algorithm || !bytes.Equal(expected.Digest, actual.Digest) ||
+		expected.PartCount != 0 && expected.PartCount != actual.PartCount:
+		return newError(CodeBadDigest, "the object has the %v checksum=%v, and the request expects the %v checksum=%v",
+			actual.Algorithm, actual, expected.Algorithm, expected)
 	}
 	return nil
 }
 
 // commitManifest writes the manifest of parts, and applies put if they all still meet the write rule.
-func (h *handle) commitManifest(put *putCommand, upload *openUpload, parts []part) (PutOutput, error) {
+func (h *objectRequest) commitManifest(put *putCommand, upload *openUpload, parts []part) (PutOutput, error) {
 	for index := range parts {
 		parts[index].CRCs = nil
 	}

@@ -84,7 +84,7 @@ func (s *Service) deletePagedVersions(deletions []*Deletion) {
 }
 
 // planPagedDeletion returns nil unless the Machine is expected to remove a paged version for input.
-func (h *handle) planPagedDeletion(value *objectValue, input *DeleteInput) *pagedDeletion {
+func (h *objectRequest) planPagedDeletion(value *objectValue, input *DeleteInput) *pagedDeletion {
 	s, err := parseExactVersionID(input.VersionID)
 	if err != nil || input.Authorizer == nil {
 		return nil

@@ -31,7 +31,8 @@ func DescribeEffect(input register.Input, next *register.State, readBlob func(bl
 	var before, after objectValue
 	err = cmp.Or(decode(input.Command, &applied), before.decodeState(&input.Current), after.decodeState(next))
 	effect.IsUsageUpdate, effect.IsRestore = applied.CountPart != nil, applied.Restore != nil
-	if effect.IsPaging = applied.Repage != nil || applied.RepageTrash != nil || applied.RepageUploads != nil; err != nil || effect.IsPaging {
+	effect.IsPaging = applied.Repage != nil || applied.RepageTrash != nil || applied.RepageUploads != nil
+	if err != nil || effect.IsPaging {
 		return effect, err
 	}
 	if effect.IsRestore {

@@ -55,7 +55,9 @@ func runWithBothPolicies(t *testing.T, test func(t *testing.T, f *fixture)) {
 }
 
 func runInCluster(t testing.TB, bucket catalog.BucketID, test func(f *fixture)) {
-	settings := []string{"lifecycle-day=" + lifecycleDay.String(), "trash-retention=" + trashRetention.String(), "orphan-age=" + orphanAge.String()}
+	settings := []string{
+		"lifecycle-day=" + lifecycleDay.String(), "trash-retention=" + trashRetention.String(), "orphan-age=" + orphanAge.String(),
+	}
 	cluster := registertest.NewCluster(registertest.Options{
 		Seed: *seed, Machine: &Machine{}, Catalog: catalogtest.Options{NodeCount: 14, PartitionCount: 4, Settings: settings},
 	})

@@ -43,7 +43,7 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 	return output, err
 }
 
-func (h *handle) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies []blob.Copy) ([]byte, error) {
+func (h *objectRequest) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies []blob.Copy) ([]byte, error) {
 	// A concurrent reader may have cached the blob during the probe.
 	for _, entry := range [...]*cachedBlob{cached, h.smallBlobs.findBlob(h.key)} {
 		if entry != nil && entry.id == ref.ID {
@@ -58,7 +58,7 @@ func (h *handle) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies []blob.C
 	return data, nil
 }
 
-func (h *handle) openBody(version *descriptor, offset, length int64) (*Body, error) {
+func (h *objectRequest) openBody(version *descriptor, offset, length int64) (*Body, error) {
 	selected, err := h.makeSection(version, offset, length)
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (s *Service) HeadWithParts(input GetInput, selection PartPage) (GetOutput, 
 	return output, list, err
 }
 
-func (s *Service) openVersion(target Target, id VersionID) (handle, *descriptor, error) {
+func (s *Service) openVersion(target Target, id VersionID) (objectRequest, *descriptor, error) {
 	h, err := s.openTarget(target)
 	if err != nil {
 		return h, nil, err
@@ -111,7 +111,7 @@ func (s *Service) openVersion(target Target, id VersionID) (handle, *descriptor,
 }
 
 // readVersion returns a version that is not a delete marker. The caller must not modify it.
-func (h *handle) readVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
+func (h *objectRequest) readVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
 	version, copies, err := h.findVersion(id, withBlob)
 	if authorizer := findVersionAuthorizer(h.authorizer); authorizer != nil {
 		if err == nil {
@@ -123,7 +123,7 @@ func (h *handle) readVersion(id VersionID, withBlob bool) (*descriptor, []blob.C
 	return version, copies, err
 }
 
-func (h *handle) findVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
+func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
 	s, err := parseVersionID(id)
 	if err != nil {
 		return nil, nil, err
@@ -146,7 +146,7 @@ func (h *handle) findVersion(id VersionID, withBlob bool) (*descriptor, []blob.C
 	return &versions[index], copies, checkReadable(&versions[index], s)
 }
 
-func (h *handle) makeVisibleInfo(version *descriptor) Info {
+func (h *objectRequest) makeVisibleInfo(version *descriptor) Info {
 	info := version.makeInfo()
 	if version.IsNull {
 		info.VersionID = h.configuration.formatVisibleID(version)
@@ -155,7 +155,7 @@ func (h *handle) makeVisibleInfo(version *descriptor) Info {
 }
 
 // makeGetOutput evaluates the conditions of input, and selects the bytes.
-func (h *handle) makeGetOutput(version *descriptor, input *GetInput) (output GetOutput, err error) {
+func (h *objectRequest) makeGetOutput(version *descriptor, input *GetInput) (output GetOutput, err error) {
 	output.Info = h.makeVisibleInfo(version)
 	if output.IsNotModified, err = input.Conditions.evaluate(output.ETag, output.LastModified); err != nil || output.IsNotModified {
 		return output, err
@@ -173,7 +173,7 @@ func (h *handle) makeGetOutput(version *descriptor, input *GetInput) (output Get
 	return output, err
 }
 
-func (h *handle) selectPart(version *descriptor, partNumber int, output *GetOutput) error {
+func (h *objectRequest) selectPart(version *descriptor, partNumber int, output *GetOutput) error {
 	parts, err := h.readVersionParts(version)
 	if err != nil {
 		return err

@@ -38,7 +38,8 @@ func (u *update) checkNewLock(lock Lock) error {
 	case u.configuration.Lock == nil:
 		return newMissingLockError()
 	case lock.Retention.Mode != NoRetention && !lock.Retention.isActive(u.input.ClusterTime):
-		return newError(CodeInvalidArgument, "retain_until=%s is not in the future", time.UnixMilli(lock.Retention.RetainUntil).UTC().Format(time.RFC3339))
+		return newError(CodeInvalidArgument, "retain_until=%s is not in the future",
+			time.UnixMilli(lock.Retention.RetainUntil).UTC().Format(time.RFC3339))
 	}
 	return nil
 }

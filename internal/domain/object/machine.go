@@ -60,7 +60,8 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	if !isNode && (permission == permitNode || input.Caller != rpc.RoleGateway) {
 		return register.Outcome{}, rpc.Errorf(rpc.CodeForbidden, "role=%v may not issue this command for key=%v", input.Caller, input.Key)
 	}
-	if u.bucket = input.Map.FindBucket(input.Key.Bucket()); u.bucket == nil {
+	u.bucket = input.Map.FindBucket(input.Key.Bucket())
+	if u.bucket == nil {
 		return register.Outcome{}, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", input.Key.Bucket())
 	}
 	next, err := m.runOperation(u, operation, permission == permitClient || !isNode)

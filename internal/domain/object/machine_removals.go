@@ -137,7 +137,8 @@ func (u *update) executePurge() error {
 	}
 	// The current version goes last, so that a cancelled purge never leaves an older one current.
 	if target.version == u.value.findCurrent() && !u.value.hasOneVersion() {
-		return newError(CodePreconditionFailed, "version_id=%s is current, and key=%v still has older versions", target.version.formatID(), u.input.Key)
+		return newError(CodePreconditionFailed, "version_id=%s is current, and key=%v still has older versions",
+			target.version.formatID(), u.input.Key)
 	}
 	return u.removeVersion(target, false)
 }

@@ -215,7 +215,11 @@ func TestMachineReevaluatesExpiry(t *testing.T) {
 			f.updateBucket(setRule(lifecycle.Rule{ExpirationDays: 30}))
 			permit.Revision = f.input.Map.Revision
 		}, CodePreconditionFailed},
-		{"cluster time behind", func(f *machineFixture, _ *Permit) { f.input.ClusterTime = f.input.ClusterTime.Add(-day) }, CodePreconditionFailed},
+		{
+			"cluster time behind", func(f *machineFixture, _ *Permit) {
+				f.input.ClusterTime = f.input.ClusterTime.Add(-day)
+			}, CodePreconditionFailed,
+		},
 		{"bucket changed", func(f *machineFixture, _ *Permit) { f.updateBucket(func(*catalog.Bucket) {}) }, CodePreconditionFailed},
 		{"coordinator behind", func(_ *machineFixture, permit *Permit) { permit.Revision++ }, CodePreconditionFailed},
 		{"removals paused", func(f *machineFixture, _ *Permit) { f.input.Map.AreRemovalsPaused = true }, CodePreconditionFailed},

@@ -39,7 +39,8 @@ func (u *update) locatePagedUpload(id catalog.UploadID) (pageIndex int, err erro
 	if paged == nil {
 		return 0, &Error{Code: codeNeedsUploadPage}
 	}
-	switch pageIndex = u.value.findUploadPageIndex(paged.PageID); {
+	pageIndex = u.value.findUploadPageIndex(paged.PageID)
+	switch {
 	case pageIndex < 0:
 		return 0, &Error{Code: codeNeedsUploadPage}
 	case paged.Upload.ID != id || !u.value.UploadPages[pageIndex].Page.hasIndex(paged.Index):
@@ -77,7 +78,8 @@ func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 		byteCount += ref.Counters[index].ByteCount
 		ref.Counters = slices.Delete(ref.Counters, index, index+1)
 	}
-	if ref.Page.markRemoved(paged.Index, byteCount); ref.Page.VersionCount == 0 {
+	ref.Page.markRemoved(paged.Index, byteCount)
+	if ref.Page.VersionCount == 0 {
 		u.retireBlob(ref.Page.Blob)
 		u.value.UploadPages = slices.Delete(u.value.UploadPages, pageIndex, pageIndex+1)
 	}
@@ -118,7 +120,8 @@ func (u *update) movePagedUploads() error {
 	request, value, conflict := u.command.RepageUploads, &u.value, &Error{Code: codeNeedsPage}
 	added, pageIndex := uploadPageRef{Page: pageRef{Blob: request.Added}}, len(value.UploadPages)
 	if replaced := request.Replaced; replaced != nil {
-		if pageIndex = value.findUploadPageIndex(replaced.Blob.ID); pageIndex < 0 {
+		pageIndex = value.findUploadPageIndex(replaced.Blob.ID)
+		if pageIndex < 0 {
 			return conflict
 		}
 		// While the number of uploads is constant, that of bytes only grows.

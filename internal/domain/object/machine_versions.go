@@ -54,7 +54,8 @@ func (u *update) locateVersion(s selector) (location, error) {
 // removeFromPage drops the page with its last version.
 func (u *update) removeFromPage(pageIndex int, paged *pagedVersion) {
 	ref := &u.value.Pages[pageIndex]
-	if ref.markRemoved(paged.Index, paged.Version.Size); ref.VersionCount == 0 {
+	ref.markRemoved(paged.Index, paged.Version.Size)
+	if ref.VersionCount == 0 {
 		u.retireBlob(ref.Blob)
 		u.value.Pages = slices.Delete(u.value.Pages, pageIndex, pageIndex+1)
 	}
@@ -79,7 +80,8 @@ func (u *update) promoteVersions() error {
 		ref.Newest = candidate.Version.Timestamp - 1
 		u.removeFromPage(0, candidate)
 	}
-	if sortVersions(u.value.Versions); !u.value.isPagingValid() {
+	sortVersions(u.value.Versions)
+	if !u.value.isPagingValid() {
 		return &Error{Code: codeNeedsPromotion}
 	}
 	return nil
@@ -123,7 +125,8 @@ func (u *update) removeNullVersion() error {
 
 // addVersion makes version current. Unless versioning is enabled, it replaces the null version.
 func (u *update) addVersion(version descriptor) error {
-	if version.IsNull = u.configuration.Versioning != VersioningEnabled; version.IsNull {
+	version.IsNull = u.configuration.Versioning != VersioningEnabled
+	if version.IsNull {
 		if err := u.removeNullVersion(); err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ const (
 func readMetadataBlob[T any, P interface {
 	*T
 	msgp.Unmarshaler
-}](h *handle, decoded *lru.Cache[blob.ID, P], ref blob.Ref) (P, error) {
+}](h *objectRequest, decoded *lru.Cache[blob.ID, P], ref blob.Ref) (P, error) {
 	if message, found := decoded.Find(ref.ID); found {
 		return message, nil
 	}
@@ -39,7 +39,7 @@ func readMetadataBlob[T any, P interface {
 }
 
 // readRawPage includes the removed versions. The caller must not modify the result.
-func (h *handle) readRawPage(ref pageRef) ([]descriptor, error) {
+func (h *objectRequest) readRawPage(ref pageRef) ([]descriptor, error) {
 	decoded, err := readMetadataBlob(h, h.pages, ref.Blob)
 	if err != nil {
 		return nil, err
@@ -48,13 +48,13 @@ func (h *handle) readRawPage(ref pageRef) ([]descriptor, error) {
 }
 
 // readPage returns the versions that remain in a page. The caller must not modify them.
-func (h *handle) readPage(ref pageRef) ([]descriptor, error) {
+func (h *objectRequest) readPage(ref pageRef) ([]descriptor, error) {
 	versions, err := h.readRawPage(ref)
 	return selectRemaining(&ref, versions), err
 }
 
 // readAllVersions returns a copy of inline, followed by the versions of pages.
-func (h *handle) readAllVersions(inline []descriptor, pages []pageRef) ([]descriptor, error) {
+func (h *objectRequest) readAllVersions(inline []descriptor, pages []pageRef) ([]descriptor, error) {
 	versions := slices.Clone(inline)
 	for _, ref := range pages {
 		paged, err := h.readPage(ref)
@@ -67,7 +67,7 @@ func (h *handle) readAllVersions(inline []descriptor, pages []pageRef) ([]descri
 }
 
 // readVersionParts returns the manifest's parts or, for any other version, its bytes as one part.
-func (h *handle) readVersionParts(version *descriptor) ([]part, error) {
+func (h *objectRequest) readVersionParts(version *descriptor) ([]part, error) {
 	if version.PartCount == 0 {
 		return []part{{Number: 1, Timestamp: version.Timestamp, MD5: version.MD5, Checksum: version.Checksum, Blob: version.Blob}}, nil
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 // commitWithPaging is commitBuffered that does the work on pages for which the Machine asks.
-func (h *handle) commitWithPaging(m *mutation) (result, error) {
+func (h *objectRequest) commitWithPaging(m *mutation) (result, error) {
 	applied, err := h.commitBuffered(m)
 	if isPagingRefusal(err) {
 		applied, err = h.retryWithPaging(m, err)
@@ -42,7 +42,7 @@ func isPagingRefusal(err error) bool {
 }
 
 // retryWithPaging takes the lock of the key from the first attempt that writes a page.
-func (h *handle) retryWithPaging(m *mutation, refusal error) (applied result, err error) {
+func (h *objectRequest) retryWithPaging(m *mutation, refusal error) (applied result, err error) {
 	lock, isLocked := h.pagingLocks[xxh3.HashString(string(h.key))%pagingLockCount], false
 	defer func() {
 		if isLocked {
@@ -55,21 +55,23 @@ func (h *handle) retryWithPaging(m *mutation, refusal error) (applied result, er
 		}
 		code := GetCode(refusal)
 		if writesPage := code == codeNeedsSpill || code == codeNeedsTrashSpill || m.command.Edit != nil; writesPage && !isLocked {
-			if isLocked = lock.Acquire(1, h.runtime.Now().Add(pagingLockTimeout)); !isLocked {
+			isLocked = lock.Acquire(1, h.runtime.Now().Add(pagingLockTimeout))
+			if !isLocked {
 				return result{}, newError(CodeSlowDown, "other changes to old versions did not finish within timeout=%v", pagingLockTimeout)
 			}
 		}
 		if err := h.resolveRefusal(m, code, attempt); err != nil {
 			return result{}, err
 		}
-		if applied, refusal = h.commitBuffered(m); !isPagingRefusal(refusal) {
+		applied, refusal = h.commitBuffered(m)
+		if !isPagingRefusal(refusal) {
 			return applied, refusal
 		}
 	}
 	return result{}, newError(CodeSlowDown, "the pages of the key changed during each of %d attempts", maxAttemptCount)
 }
 
-func (h *handle) resolveRefusal(m *mutation, code Code, attempt int) error {
+func (h *objectRequest) resolveRefusal(m *mutation, code Code, attempt int) error {
 	value, err := h.readValue()
 	switch {
 	case err != nil:
@@ -94,7 +96,7 @@ func (h *handle) resolveRefusal(m *mutation, code Code, attempt int) error {
 }
 
 // findPagedVersion returns nil if no page can hold the version that s selects. raw is the page that can.
-func (h *handle) findPagedVersion(value *objectValue, s selector) (paged *pagedVersion, raw []descriptor, err error) {
+func (h *objectRequest) findPagedVersion(value *objectValue, s selector) (paged *pagedVersion, raw []descriptor, err error) {
 	pageIndex := value.findPageIndex(s)
 	if pageIndex < 0 {
 		return nil, nil, nil
@@ -109,7 +111,7 @@ func (h *handle) findPagedVersion(value *objectValue, s selector) (paged *pagedV
 }
 
 // attachPagedVersion adds its version to a Delete, Edit or Remove command, and to an Edit also the page after it.
-func (h *handle) attachPagedVersion(m *mutation, value *objectValue) error {
+func (h *objectRequest) attachPagedVersion(m *mutation, value *objectValue) error {
 	var s selector
 	switch {
 	case m.command.Delete != nil:
@@ -120,7 +122,8 @@ func (h *handle) attachPagedVersion(m *mutation, value *objectValue) error {
 		s = m.command.Remove.Selector
 	}
 	paged, raw, err := h.findPagedVersion(value, s)
-	if m.command.Page, m.data = paged, nil; err == nil && m.command.Edit != nil && paged != nil && paged.Version != nil {
+	m.command.Page, m.data = paged, nil
+	if err == nil && m.command.Edit != nil && paged != nil && paged.Version != nil {
 		edited := slices.Clone(raw)
 		m.command.Edit.applyTo(&edited[paged.Index].Attributes)
 		m.data, m.blobRef = encode(&page{edited}), &paged.Replacement
@@ -129,7 +132,7 @@ func (h *handle) attachPagedVersion(m *mutation, value *objectValue) error {
 }
 
 // attachPromotion offers the newest versions of the newest page, up to the one that reaches offeredSize bytes.
-func (h *handle) attachPromotion(m *mutation, value *objectValue, offeredSize int) error {
+func (h *objectRequest) attachPromotion(m *mutation, value *objectValue, offeredSize int) error {
 	if len(value.Pages) == 0 {
 		return nil
 	}
@@ -146,7 +149,7 @@ func (h *handle) attachPromotion(m *mutation, value *objectValue, offeredSize in
 }
 
 // spillIfRequested only logs a failure: the write has succeeded, and a later one spills again.
-func (h *handle) spillIfRequested(applied result) {
+func (h *objectRequest) spillIfRequested(applied result) {
 	if !applied.ShouldSpill {
 		return
 	}
@@ -156,7 +159,7 @@ func (h *handle) spillIfRequested(applied result) {
 }
 
 // spillVersions moves the oldest versions of the record to the newest page or, unless mayMerge, to a new one.
-func (h *handle) spillVersions(value *objectValue, mayMerge bool) error {
+func (h *objectRequest) spillVersions(value *objectValue, mayMerge bool) error {
 	// A page never spans the null version, so the versions on its two sides move separately.
 	spilled := value.Versions[keptVersionCount:]
 	if index := findVersionIndex(spilled, selector{IsNull: true}); index == len(spilled)-1 {
@@ -172,7 +175,7 @@ func (h *handle) spillVersions(value *objectValue, mayMerge bool) error {
 }
 
 // spillTrash moves a full trash from the record to the last trash page.
-func (h *handle) spillTrash(value *objectValue) error {
+func (h *objectRequest) spillTrash(value *objectValue) error {
 	if !value.isTrashFull() {
 		return nil
 	}
@@ -189,7 +192,7 @@ func (r *pageRef) hasRoom() bool {
 }
 
 // commitSpill applies the Repage or RepageTrash of c. Its page replaces merged, if that is not nil and has room.
-func (h *handle) commitSpill(c command, merged *pageRef) error {
+func (h *objectRequest) commitSpill(c command, merged *pageRef) error {
 	request := cmp.Or(c.Repage, c.RepageTrash)
 	contents := request.Spilled
 	if merged != nil && merged.hasRoom() {
@@ -204,7 +207,7 @@ func (h *handle) commitSpill(c command, merged *pageRef) error {
 }
 
 // commitPage treats a conflict as no error: another writer has changed the pages, and the caller's command is tried again.
-func (h *handle) commitPage(m *mutation) error {
+func (h *objectRequest) commitPage(m *mutation) error {
 	if _, err := h.commitBuffered(m); GetCode(err) != codeNeedsPage {
 		return err
 	}

@@ -113,7 +113,8 @@ type streamHasher struct {
 // startStreamHasher starts a task, which the caller must end with finishDigests.
 func startStreamHasher(runtime sched.Runtime, algorithm checksum.Algorithm) *streamHasher {
 	h := &streamHasher{chunks: sched.NewQueue[*buffer.Buffer](runtime), credits: sched.NewSemaphore(runtime, hashChunkCount)}
-	if h.computed.checksum.Algorithm = algorithm; algorithm != checksum.None {
+	h.computed.checksum.Algorithm = algorithm
+	if algorithm != checksum.None {
 		h.checksumHash = algorithm.NewHash()
 	}
 	runtime.Go(h.hashChunks)

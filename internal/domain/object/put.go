@@ -20,7 +20,7 @@ func (s *Service) Put(input PutInput) (PutOutput, error) {
 	return h.putVersion(&putCommand{Version: descriptor{Attributes: input.Attributes}, Conditions: input.Conditions}, &input.Payload)
 }
 
-func (h *handle) putVersion(put *putCommand, payload *Payload) (PutOutput, error) {
+func (h *objectRequest) putVersion(put *putCommand, payload *Payload) (PutOutput, error) {
 	applied, err := h.commitPayload(&mutation{key: h.key, command: command{Put: put}, blobRef: &put.Version.Blob}, payload)
 	if err != nil {
 		return PutOutput{}, err
@@ -29,12 +29,12 @@ func (h *handle) putVersion(put *putCommand, payload *Payload) (PutOutput, error
 	return h.makePutOutput(&put.Version, applied.VersionID), nil
 }
 
-func (h *handle) makePutOutput(version *descriptor, id VersionID) PutOutput {
+func (h *objectRequest) makePutOutput(version *descriptor, id VersionID) PutOutput {
 	return PutOutput{id, version.Size, version.formatETag(), convertTimestamp(version.Timestamp), version.Checksum, h.findExpiration(version)}
 }
 
 // findExpiration returns nil for a noncurrent version, as S3 does.
-func (h *handle) findExpiration(version *descriptor) *lifecycle.Expiration {
+func (h *objectRequest) findExpiration(version *descriptor) *lifecycle.Expiration {
 	if h.configuration.Lifecycle == nil || version.NoncurrentSince != 0 {
 		return nil
 	}
@@ -55,7 +55,7 @@ func (c *command) setDigests(computed *digests) {
 }
 
 // commitPayload stores payload as the blob of the Put or PutPart command of m, and applies it.
-func (h *handle) commitPayload(m *mutation, payload *Payload) (result, error) {
+func (h *objectRequest) commitPayload(m *mutation, payload *Payload) (result, error) {
 	reader := payloadReader{source: payload.Reader, expectedSize: payload.Size}
 	bufferedSize := payload.Size
 	switch {
@@ -88,7 +88,7 @@ func (h *handle) commitPayload(m *mutation, payload *Payload) (result, error) {
 }
 
 // commitStreamed uploads prefix and the rest of reader. It has one attempt.
-func (h *handle) commitStreamed(m *mutation, payload *Payload, prefix []byte, reader payloadReader) (result, error) {
+func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []byte, reader payloadReader) (result, error) {
 	if err := h.precheckConditions(m.command.Put); err != nil {
 		return result{}, err
 	}
@@ -101,7 +101,8 @@ func (h *handle) commitStreamed(m *mutation, payload *Payload, prefix []byte, re
 		size = uint64(payload.Size)
 	}
 	hasher := startStreamHasher(h.runtime, payload.Checksum.Algorithm)
-	upload, uploadErr := h.blobs.UploadStream(h.key, write.ID, write.Origin, io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), size)
+	upload, uploadErr := h.blobs.UploadStream(h.key, write.ID, write.Origin,
+		io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), size)
 	computed := hasher.finishDigests(h.runtime)
 	err = cmp.Or(reader.getFailure(), convertError(uploadErr, CodeSlowDown))
 	if err == nil {
@@ -127,7 +128,7 @@ func (h *handle) commitStreamed(m *mutation, payload *Payload, prefix []byte, re
 
 // precheckConditions refuses a put whose condition already fails, before its body is transferred.
 // put is nil for a part.
-func (h *handle) precheckConditions(put *putCommand) error {
+func (h *objectRequest) precheckConditions(put *putCommand) error {
 	if put == nil || put.Conditions == (WriteConditions{}) {
 		return nil
 	}

@@ -53,7 +53,7 @@ func (s *Service) ListReferences(key catalog.Key, record *register.Record) (Refe
 	if err = cmp.Or(err, value.decodeRecord(record)); err != nil {
 		return References{}, err
 	}
-	collector := referenceCollector{handle: h, references: References{record: record}}
+	collector := referenceCollector{objectRequest: h, references: References{record: record}}
 	collector.addVersions(value.Versions)
 	collector.addVersions(value.Trash)
 	for _, ref := range slices.Concat(value.Pages, value.TrashPages) {
@@ -69,9 +69,9 @@ func (s *Service) ListReferences(key catalog.Key, record *register.Record) (Refe
 }
 
 type referenceCollector struct {
-	handle     handle
-	references References
-	firstErr   error
+	objectRequest objectRequest
+	references    References
+	firstErr      error
 }
 
 func (c *referenceCollector) recordError(source blob.ID, err error) {
@@ -92,7 +92,7 @@ func (c *referenceCollector) addVersions(versions []descriptor) {
 		if versions[index].PartCount == 0 {
 			continue
 		}
-		parts, err := c.handle.readVersionParts(&versions[index])
+		parts, err := c.objectRequest.readVersionParts(&versions[index])
 		c.recordError(versions[index].Blob.ID, err)
 		for partIndex := range parts {
 			c.addBlob(parts[partIndex].Blob)
@@ -106,11 +106,12 @@ func (c *referenceCollector) addUploads(value *objectValue) {
 	for index := range value.UploadPages {
 		ref := &value.UploadPages[index]
 		c.addBlob(ref.Page.Blob)
-		paged, err := c.handle.readUploadPage(ref)
+		paged, err := c.objectRequest.readUploadPage(ref)
 		c.recordError(ref.Page.Blob.ID, err)
 		uploads = append(uploads, paged...)
 	}
-	if uploads = append(uploads, value.Uploads...); len(uploads) == 0 {
+	uploads = append(uploads, value.Uploads...)
+	if len(uploads) == 0 {
 		return
 	}
 	ids := make([]catalog.UploadID, len(uploads))
@@ -119,7 +120,7 @@ func (c *referenceCollector) addUploads(value *objectValue) {
 	}
 	slices.SortFunc(ids, compareUploadIDs)
 	c.references.openUploads = ids
-	c.recordError(blob.ID{}, c.handle.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *part) bool {
+	c.recordError(blob.ID{}, c.objectRequest.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *part) bool {
 		if _, isOpen := slices.BinarySearchFunc(ids, id, compareUploadIDs); isOpen {
 			c.addBlob(stored.Blob)
 		}

@@ -27,7 +27,7 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 	if err != nil {
 		return nil, err
 	}
-	planner := removalPlanner{handle: h, clock: s.readClock()}
+	planner := removalPlanner{objectRequest: h, clock: s.readClock()}
 	if err := planner.value.decodeRecord(record); err != nil {
 		return nil, err
 	}
@@ -41,8 +41,8 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 	return planner.removals, err
 }
 
-// openPartKey returns the handle of the object of a part key, and whether its upload is closed.
-func (s *Service) openPartKey(key catalog.Key) (h handle, isClosed bool, err error) {
+// openPartKey returns the objectRequest of the object of a part key, and whether its upload is closed.
+func (s *Service) openPartKey(key catalog.Key) (h objectRequest, isClosed bool, err error) {
 	if key.Kind() != catalog.KindPart {
 		return h, false, newError(CodeInvalidArgument, "key=%v is not a part key", key)
 	}
@@ -57,7 +57,7 @@ func (s *Service) openPartKey(key catalog.Key) (h handle, isClosed bool, err err
 }
 
 type removalPlanner struct {
-	handle
+	objectRequest
 	value     objectValue
 	clock     clock
 	isPurging bool
@@ -131,7 +131,7 @@ func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
 // After an error whose Code has a 4xx status, the removal was refused and had no effect.
 func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
 	request := &removeCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit, Size: removal.Size, DueAt: removal.DueAt}
-	var h handle
+	var h objectRequest
 	var err error
 	if removal.Kind == ClearPart {
 		var isClosed bool

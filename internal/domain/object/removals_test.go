@@ -108,9 +108,12 @@ func TestNoncurrentExpiryKeepsNewestVersions(t *testing.T) {
 		original := f.listVersions()
 		checkCode(t, f.gateway.PutLegalHold(f.target, original[30].VersionID, true), "")
 		f.runtime.Sleep(2 * lifecycleDay)
-		checkCode(t, f.node.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[20].VersionID}, f.makePermit()), CodePreconditionFailed)
-		checkCode(t, f.node.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[30].VersionID}, f.makePermit()), CodeAccessDenied)
-		checkCode(t, f.gateway.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[39].VersionID}, f.makePermit()), CodeInternalError)
+		checkCode(t, f.node.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[20].VersionID}, f.makePermit()),
+			CodePreconditionFailed)
+		checkCode(t, f.node.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[30].VersionID}, f.makePermit()),
+			CodeAccessDenied)
+		checkCode(t, f.gateway.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[39].VersionID}, f.makePermit()),
+			CodeInternalError)
 		checkEqual(t, "expired_count", f.executeRemovals()[ExpireVersion], 18)
 		remaining := f.listVersions()
 		checkEqual(t, "last_exempt_version", remaining[20].VersionID, original[20].VersionID)

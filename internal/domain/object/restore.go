@@ -49,7 +49,7 @@ func (s *Service) Restore(key catalog.Key, undeletes bool) (RestoreOutput, error
 }
 
 // attemptRestore returns codeNeedsPage after a conflict.
-func (h *handle) attemptRestore(undeletes bool) (RestoreOutput, error) {
+func (h *objectRequest) attemptRestore(undeletes bool) (RestoreOutput, error) {
 	value, err := h.readValue()
 	if err = cmp.Or(err, checkBucketActive(h.bucket)); err != nil || !value.hasTrash() {
 		return RestoreOutput{}, err
@@ -74,14 +74,14 @@ func (h *handle) attemptRestore(undeletes bool) (RestoreOutput, error) {
 	}, nil
 }
 
-func (h *handle) findDueRule(version *descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
+func (h *objectRequest) findDueRule(version *descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
 	subject := version.makeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion)
 	check := h.readClock().checkVersionAge(h.configuration.Lifecycle, subject)
 	return check.RuleID, check.isDue
 }
 
 // commitRestore writes all pages of the key anew.
-func (h *handle) commitRestore(value *objectValue, plan *restorePlan) error {
+func (h *objectRequest) commitRestore(value *objectValue, plan *restorePlan) error {
 	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions}
 	request.Trash = slices.Concat(plan.superseded, plan.due)
 	var pages, trashPages [][]descriptor
@@ -128,7 +128,7 @@ func (h *handle) commitRestore(value *objectValue, plan *restorePlan) error {
 }
 
 // storePages stores the first page as the blob of write, and the others under random IDs with the same origin.
-func (h *handle) storePages(write register.Write, pages [][]descriptor) ([]pageRef, []*blob.Upload, error) {
+func (h *objectRequest) storePages(write register.Write, pages [][]descriptor) ([]pageRef, []*blob.Upload, error) {
 	refs, uploads := make([]pageRef, len(pages)), make([]*blob.Upload, len(pages))
 	err := sched.TryEach(h.runtime, len(pages), pageWriteConcurrency, func(index int) (err error) {
 		id := write.ID
@@ -154,7 +154,8 @@ func choosePageSize(versions []descriptor) int {
 func splitIntoPages(versions []descriptor, pageSize int) (pages [][]descriptor) {
 	start, size := 0, 0
 	for index := range versions {
-		if size += len(encode(&versions[index])); size >= pageSize || index == len(versions)-1 {
+		size += len(encode(&versions[index]))
+		if size >= pageSize || index == len(versions)-1 {
 			pages, start, size = append(pages, versions[start:index+1]), index+1, 0
 		}
 	}

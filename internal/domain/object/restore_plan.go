@@ -79,7 +79,8 @@ func (p *restorePlanner) planBelow(upperBound int64) (plan *restorePlan, exclude
 		}
 		switch {
 		case isAdded[version.Timestamp]:
-			if plan.undoneMarkers[version.Timestamp] = true; isTrashed {
+			plan.undoneMarkers[version.Timestamp] = true
+			if isTrashed {
 				plan.restored = append(plan.restored, version)
 			}
 			continue

@@ -57,7 +57,10 @@ type Service struct {
 
 // NewService returns a Service with empty caches.
 func NewService(environment catalog.Environment, records Records, blobs *blob.Client) *Service {
-	s := &Service{runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize, streamingThreshold: maxBufferedSize}
+	s := &Service{
+		runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize,
+		streamingThreshold: maxBufferedSize,
+	}
 	s.pages = lru.New[blob.ID, *page](metadataCacheCapacity, nil)
 	s.uploadPages = lru.New[blob.ID, *uploadPage](metadataCacheCapacity, nil)
 	s.manifests = lru.New[blob.ID, *manifest](metadataCacheCapacity, nil)
@@ -78,8 +81,8 @@ func (s *Service) GetConfiguration(bucket *catalog.Bucket) (*Configuration, erro
 	return s.configurations.getConfiguration(bucket)
 }
 
-// handle is one request's access to one object.
-type handle struct {
+// objectRequest is one request's access to one object.
+type objectRequest struct {
 	*Service
 	key           catalog.Key
 	authorizer    register.Authorizer
@@ -89,41 +92,41 @@ type handle struct {
 	knownBlob *blob.ID
 }
 
-func (s *Service) openTarget(target Target) (handle, error) {
+func (s *Service) openTarget(target Target) (objectRequest, error) {
 	switch {
 	case len(target.Name) > catalog.MaxNameLength:
-		return handle{}, newError(CodeKeyTooLong, "key_length=%d exceeds %d bytes", len(target.Name), catalog.MaxNameLength)
+		return objectRequest{}, newError(CodeKeyTooLong, "key_length=%d exceeds %d bytes", len(target.Name), catalog.MaxNameLength)
 	case target.Name == "" || !utf8.ValidString(target.Name):
-		return handle{}, newError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
+		return objectRequest{}, newError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
 	}
-	return s.makeHandle(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
+	return s.makeObjectRequest(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
 }
 
 // openKey is openTarget for internal work.
-func (s *Service) openKey(key catalog.Key) (handle, error) {
+func (s *Service) openKey(key catalog.Key) (objectRequest, error) {
 	if key.Kind() != catalog.KindObject {
-		return handle{}, newError(CodeInvalidArgument, "key=%v is not an object key", key)
+		return objectRequest{}, newError(CodeInvalidArgument, "key=%v is not an object key", key)
 	}
-	return s.makeHandle(key, nil)
+	return s.makeObjectRequest(key, nil)
 }
 
-func (s *Service) makeHandle(key catalog.Key, authorizer register.Authorizer) (handle, error) {
+func (s *Service) makeObjectRequest(key catalog.Key, authorizer register.Authorizer) (objectRequest, error) {
 	bucket := s.maps.Current().FindBucket(key.Bucket())
 	if bucket == nil {
-		return handle{}, newError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
+		return objectRequest{}, newError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
 	}
 	configuration, err := s.GetConfiguration(bucket)
-	return handle{s, key, authorizer, bucket, configuration, nil}, err
+	return objectRequest{s, key, authorizer, bucket, configuration, nil}, err
 }
 
 // readValue returns the latest value, which is empty for an absent key.
-func (h *handle) readValue() (objectValue, error) {
+func (h *objectRequest) readValue() (objectValue, error) {
 	value, _, err := h.probeValue(false)
 	return value, err
 }
 
 // probeValue is readValue that, if withBlob, also returns unverified copies of a small current version.
-func (h *handle) probeValue(withBlob bool) (value objectValue, copies []blob.Copy, err error) {
+func (h *objectRequest) probeValue(withBlob bool) (value objectValue, copies []blob.Copy, err error) {
 	read, err := h.records.Read(h.key, register.ReadOptions{Authorizer: h.authorizer, WithBlob: withBlob, KnownBlob: h.knownBlob})
 	if err != nil {
 		return value, nil, convertError(err, CodeServiceUnavailable)
@@ -172,7 +175,7 @@ type mutation struct {
 }
 
 // beginWrite marks the blob of a part with its upload.
-func (h *handle) beginWrite(key catalog.Key, class blob.Class) (register.Write, error) {
+func (h *objectRequest) beginWrite(key catalog.Key, class blob.Class) (register.Write, error) {
 	write, err := h.records.Begin(key, class)
 	if key != h.key {
 		upload, _ := key.Part()
@@ -182,7 +185,7 @@ func (h *handle) beginWrite(key catalog.Key, class blob.Class) (register.Write, 
 }
 
 // commitBuffered uploads m.data and applies m.command.
-func (h *handle) commitBuffered(m *mutation) (result, error) {
+func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
 	for attempt := 1; ; attempt++ {
 		write, err := h.beginWrite(m.key, blob.Buffered)
 		if err != nil {
@@ -203,7 +206,7 @@ func (h *handle) commitBuffered(m *mutation) (result, error) {
 }
 
 // sendCommand returns the arguments of decodeResult.
-func (h *handle) sendCommand(write register.Write, m *mutation, upload *blob.Upload) ([]byte, error) {
+func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *blob.Upload) ([]byte, error) {
 	if upload != nil {
 		*m.blobRef = upload.Ref
 	}

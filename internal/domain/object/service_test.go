@@ -159,7 +159,9 @@ func TestConditionalPutLosesNoIncrement(t *testing.T) {
 			for {
 				current := f.checkHead("", "")
 				payload := makePayload(make([]byte, current.Size+1))
-				if _, err := f.gateway.Put(PutInput{Target: f.target, Payload: payload, Conditions: WriteConditions{IfMatch: current.ETag}}); GetCode(err) != CodePreconditionFailed {
+				if _, err := f.gateway.Put(PutInput{
+					Target: f.target, Payload: payload, Conditions: WriteConditions{IfMatch: current.ETag},
+				}); GetCode(err) != CodePreconditionFailed {
 					checkCode(t, err, "")
 					return
 				}

@@ -29,7 +29,7 @@ func (s *Service) ListUploads(target Target) ([]UploadInfo, error) {
 }
 
 // readUploadPage returns the uploads that remain in a page, with the size of all their parts.
-func (h *handle) readUploadPage(ref *uploadPageRef) ([]openUpload, error) {
+func (h *objectRequest) readUploadPage(ref *uploadPageRef) ([]openUpload, error) {
 	decoded, err := readMetadataBlob(h, h.uploadPages, ref.Page.Blob)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func (h *handle) readUploadPage(ref *uploadPageRef) ([]openUpload, error) {
 }
 
 // readAllUploads returns the open uploads, oldest first. After an error it returns those that it could read.
-func (h *handle) readAllUploads(value *objectValue) (uploads []openUpload, firstErr error) {
+func (h *objectRequest) readAllUploads(value *objectValue) (uploads []openUpload, firstErr error) {
 	for index := range value.UploadPages {
 		paged, err := h.readUploadPage(&value.UploadPages[index])
 		uploads, firstErr = append(uploads, paged...), cmp.Or(firstErr, err)
@@ -52,7 +52,7 @@ func (h *handle) readAllUploads(value *objectValue) (uploads []openUpload, first
 
 // findUpload returns CodeNoSuchUpload only if value proves that the upload is not open. paged is nil for an upload
 // in the record.
-func (h *handle) findUpload(value *objectValue, id catalog.UploadID) (upload *openUpload, paged *pagedUpload, firstErr error) {
+func (h *objectRequest) findUpload(value *objectValue, id catalog.UploadID) (upload *openUpload, paged *pagedUpload, firstErr error) {
 	if index := value.findUploadIndex(id); index >= 0 {
 		return &value.Uploads[index], nil, nil
 	}
@@ -72,7 +72,7 @@ func (h *handle) findUpload(value *objectValue, id catalog.UploadID) (upload *op
 }
 
 // attachPagedUpload adds to a command the upload that it closes or counts a part of.
-func (h *handle) attachPagedUpload(m *mutation, value *objectValue) (err error) {
+func (h *objectRequest) attachPagedUpload(m *mutation, value *objectValue) (err error) {
 	var id catalog.UploadID
 	switch c := &m.command; {
 	case c.Put != nil:
@@ -89,7 +89,7 @@ func (h *handle) attachPagedUpload(m *mutation, value *objectValue) (err error) 
 }
 
 // spillUploads moves all uploads of the record to the newest page or, unless mayMerge, to a new one.
-func (h *handle) spillUploads(value *objectValue, mayMerge bool) error {
+func (h *objectRequest) spillUploads(value *objectValue, mayMerge bool) error {
 	var merged *uploadPageRef
 	if count := len(value.UploadPages); mayMerge && count > 0 && value.UploadPages[count-1].Page.hasRoom() {
 		merged = &value.UploadPages[count-1]
@@ -98,13 +98,13 @@ func (h *handle) spillUploads(value *objectValue, mayMerge bool) error {
 }
 
 // foldPartCounters rewrites the page with the most counters.
-func (h *handle) foldPartCounters(value *objectValue) error {
+func (h *objectRequest) foldPartCounters(value *objectValue) error {
 	fullest := slices.MaxFunc(value.UploadPages, func(a, b uploadPageRef) int { return cmp.Compare(len(a.Counters), len(b.Counters)) })
 	return h.commitUploadPage(&fullest, nil)
 }
 
 // commitUploadPage accepts a nil replaced.
-func (h *handle) commitUploadPage(replaced *uploadPageRef, spilled []openUpload) error {
+func (h *objectRequest) commitUploadPage(replaced *uploadPageRef, spilled []openUpload) error {
 	request, contents := &repageUploadsCommand{Spilled: spilled}, spilled
 	if replaced != nil {
 		older, err := h.readUploadPage(replaced)

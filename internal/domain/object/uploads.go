@@ -18,7 +18,9 @@ func (s *Service) CreateUpload(input CreateUploadInput) (UploadInfo, error) {
 		return UploadInfo{}, err
 	}
 	algorithm := input.ChecksumAlgorithm
-	upload := &openUpload{ChecksumAlgorithm: algorithm, ChecksumType: cmp.Or(input.ChecksumType, algorithm.DefaultType()), Attributes: input.Attributes}
+	upload := &openUpload{
+		ChecksumAlgorithm: algorithm, ChecksumType: cmp.Or(input.ChecksumType, algorithm.DefaultType()), Attributes: input.Attributes,
+	}
 	if err := checkChecksumType(algorithm, upload.ChecksumType); err != nil {
 		return UploadInfo{}, err
 	}
@@ -36,7 +38,7 @@ func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type)
 }
 
 // createUpload sets the ID and Timestamp of upload.
-func (h *handle) createUpload(upload *openUpload) error {
+func (h *objectRequest) createUpload(upload *openUpload) error {
 	binary.BigEndian.PutUint64(upload.ID[:], h.runtime.Uint64())
 	binary.BigEndian.PutUint64(upload.ID[8:], h.runtime.Uint64())
 	applied, err := h.commitWithPaging(&mutation{key: h.key, command: command{CreateUpload: upload}})
@@ -53,12 +55,12 @@ func (s *Service) AbortUpload(target Target, uploadID string) error {
 	return h.abortUpload(id)
 }
 
-func (h *handle) abortUpload(id catalog.UploadID) error {
+func (h *objectRequest) abortUpload(id catalog.UploadID) error {
 	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{AbortUpload: &uploadCommand{id}}})
 	return err
 }
 
-func (s *Service) openUploadTarget(target Target, uploadID string) (handle, catalog.UploadID, error) {
+func (s *Service) openUploadTarget(target Target, uploadID string) (objectRequest, catalog.UploadID, error) {
 	h, err := s.openTarget(target)
 	id, idErr := parseUploadID(uploadID)
 	return h, id, cmp.Or(err, idErr)
@@ -66,7 +68,7 @@ func (s *Service) openUploadTarget(target Target, uploadID string) (handle, cata
 
 // readOpenUpload precedes the upload of every part. So if a record that was read after a part was
 // seen lacks its upload, that upload is closed permanently.
-func (s *Service) readOpenUpload(target Target, uploadID string) (handle, *openUpload, error) {
+func (s *Service) readOpenUpload(target Target, uploadID string) (objectRequest, *openUpload, error) {
 	h, id, err := s.openUploadTarget(target, uploadID)
 	if err != nil {
 		return h, nil, err
@@ -76,7 +78,7 @@ func (s *Service) readOpenUpload(target Target, uploadID string) (handle, *openU
 }
 
 // readUpload returns CodeNoSuchUpload unless the upload is open.
-func (h *handle) readUpload(id catalog.UploadID) (*openUpload, error) {
+func (h *objectRequest) readUpload(id catalog.UploadID) (*openUpload, error) {
 	value, err := h.readValue()
 	if err != nil {
 		return nil, err
@@ -126,15 +128,15 @@ func checkPartNumber(partNumber int, code Code) error {
 // partReader returns CodeNoSuchUpload in place of io.EOF if the upload has closed during the transfer. The check
 // precedes the commit, because a refused part must not become visible to a CompleteUpload.
 type partReader struct {
-	source io.Reader
-	handle *handle
-	upload catalog.UploadID
+	source        io.Reader
+	objectRequest *objectRequest
+	upload        catalog.UploadID
 }
 
 func (r *partReader) Read(destination []byte) (int, error) {
 	count, err := r.source.Read(destination)
 	if errors.Is(err, io.EOF) {
-		_, uploadErr := r.handle.readUpload(r.upload)
+		_, uploadErr := r.objectRequest.readUpload(r.upload)
 		return count, cmp.Or(uploadErr, err)
 	}
 	return count, err
@@ -142,8 +144,8 @@ func (r *partReader) Read(destination []byte) (int, error) {
 
 // putCountedPart is putPart followed by an update of the usage in the record of the key, which is
 // the only record that the listing index receives.
-func (h *handle) putCountedPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
-	payload.Reader = &partReader{source: payload.Reader, handle: h, upload: upload.ID}
+func (h *objectRequest) putCountedPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
+	payload.Reader = &partReader{source: payload.Reader, objectRequest: h, upload: upload.ID}
 	stored, err := h.putPart(upload, partNumber, payload)
 	if err != nil || stored.Blob.Size == 0 {
 		return stored, err
@@ -157,13 +159,14 @@ func (h *handle) putCountedPart(upload *openUpload, partNumber int, payload Payl
 }
 
 // putPart accepts any checksum if the upload declared none.
-func (h *handle) putPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
+func (h *objectRequest) putPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
 	if err := checkPartNumber(partNumber, CodeInvalidArgument); err != nil {
 		return nil, err
 	}
 	payload.Checksum.Algorithm = cmp.Or(payload.Checksum.Algorithm, upload.ChecksumAlgorithm)
 	if upload.ChecksumAlgorithm != checksum.None && payload.Checksum.Algorithm != upload.ChecksumAlgorithm {
-		return nil, newError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm, upload.ChecksumAlgorithm)
+		return nil, newError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm,
+			upload.ChecksumAlgorithm)
 	}
 	stored := &part{Number: partNumber}
 	if upload.ChecksumAlgorithm == checksum.None {
@@ -182,7 +185,8 @@ func (s *Service) ListParts(target Target, uploadID string, selection PartPage) 
 		return ListPartsOutput{}, err
 	}
 	output := ListPartsOutput{UploadInfo: upload.makeInfo()}
-	if abort, applies := h.configuration.Lifecycle.FindAbort(target.Name, output.InitiatedAt, s.maps.Current().Settings.LifecycleDay); applies {
+	if abort, applies := h.configuration.Lifecycle.FindAbort(target.Name, output.InitiatedAt,
+		s.maps.Current().Settings.LifecycleDay); applies {
 		output.Abort = &abort
 	}
 	addPart := func(_ catalog.UploadID, stored *part) bool { return output.addPart(stored, selection) }
@@ -196,7 +200,8 @@ func (s *Service) ListParts(target Target, uploadID string, selection PartPage) 
 
 // addPart appends stored, or marks a full list as truncated and returns false.
 func (l *PartList) addPart(stored *part, selection PartPage) bool {
-	if l.IsTruncated = len(l.Parts) >= min(selection.MaxParts, MaxPageSize); !l.IsTruncated {
+	l.IsTruncated = len(l.Parts) >= min(selection.MaxParts, MaxPageSize)
+	if !l.IsTruncated {
 		l.Parts = append(l.Parts, stored.makeInfo())
 	}
 	return !l.IsTruncated
@@ -204,7 +209,7 @@ func (l *PartList) addPart(stored *part, selection PartPage) bool {
 
 // scanParts visits the parts from above number marker of the upload first through the upload last, in order, until
 // visit returns false.
-func (h *handle) scanParts(first, last catalog.UploadID, marker int, visit func(catalog.UploadID, *part) bool) error {
+func (h *objectRequest) scanParts(first, last catalog.UploadID, marker int, visit func(catalog.UploadID, *part) bool) error {
 	placement, err := h.maps.Current().Locate(h.key)
 	if err != nil || marker >= MaxPartNumber {
 		return convertError(err, CodeServiceUnavailable)

@@ -15,7 +15,9 @@ import (
 
 func (f *fixture) createUpload(algorithm checksum.Algorithm) string {
 	f.t.Helper()
-	upload, err := f.gateway.CreateUpload(CreateUploadInput{Target: f.target, ChecksumAlgorithm: algorithm, Attributes: Attributes{Tags: []Tag{{Key: "upload"}}}})
+	upload, err := f.gateway.CreateUpload(CreateUploadInput{
+		Target: f.target, ChecksumAlgorithm: algorithm, Attributes: Attributes{Tags: []Tag{{Key: "upload"}}},
+	})
 	checkCode(f.t, err, "")
 	return upload.UploadID
 }
@@ -73,7 +75,8 @@ func TestMultipartUpload(t *testing.T) {
 		checkEqual(t, "etag", output.ETag, fmt.Sprintf("%x-2", md5.Sum(slices.Concat(firstMD5[:], lastMD5[:]))))
 		checkEqual(t, "tag_count", len(output.Tags), 1)
 		f.checkContents(GetInput{Range: &Range{MinPartSize - 3, MinPartSize + 2}}, data[MinPartSize-3:MinPartSize+3])
-		checkEqual(t, "part_checksum", f.checkContents(GetInput{PartNumber: 2}, data[MinPartSize:]).BodyChecksum.String(), copied.Checksum.String())
+		checkEqual(t, "part_checksum", f.checkContents(GetInput{PartNumber: 2}, data[MinPartSize:]).BodyChecksum.String(),
+			copied.Checksum.String())
 		_, list, err := f.gateway.HeadWithParts(GetInput{Target: f.target}, PartPage{Marker: 2, MaxParts: 1})
 		checkCode(t, err, "")
 		checkEqual(t, "lists_last_part", len(list.Parts) == 1 && list.Parts[0].Size == 100 && !list.IsTruncated, true)

@@ -34,7 +34,7 @@ func (s *Service) ListVersionBlobs(key catalog.Key, record *register.Record) []V
 			if versions[index].IsDeleteMarker {
 				continue
 			}
-			collector := referenceCollector{handle: h}
+			collector := referenceCollector{objectRequest: h}
 			collector.addVersions(versions[index : index+1])
 			listed = append(listed, VersionBlobs{
 				Info: versions[index].makeInfo(), Page: page, Blobs: collector.references.Blobs, Err: collector.firstErr,

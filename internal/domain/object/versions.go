@@ -128,7 +128,7 @@ func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (V
 }
 
 // readVersionsBelow returns the newest maxCount versions with a timestamp below upperBound, newest first.
-func (h *handle) readVersionsBelow(value *objectValue, upperBound int64, maxCount int) ([]descriptor, error) {
+func (h *objectRequest) readVersionsBelow(value *objectValue, upperBound int64, maxCount int) ([]descriptor, error) {
 	var selected []descriptor
 	selectVersions := func(versions []descriptor) {
 		if index := slices.IndexFunc(versions, func(version descriptor) bool { return version.Timestamp < upperBound }); index >= 0 {

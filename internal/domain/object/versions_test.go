@@ -18,7 +18,8 @@ func (f *fixture) listVersions() (versions []Info) {
 	for marker := VersionID(""); ; marker = versions[len(versions)-1].VersionID {
 		list, err := f.gateway.ListVersions(f.target, marker, 23)
 		checkCode(f.t, err, "")
-		if versions = append(versions, list.Versions...); !list.IsTruncated {
+		versions = append(versions, list.Versions...)
+		if !list.IsTruncated {
 			return versions
 		}
 	}

@@ -64,7 +64,8 @@ func (a *auditor) fillPlan(m *catalog.Map, plan *pendingPlan) (firstErr error) {
 	for len(a.iterator.partitions) > 0 && plan.Cost < auditPlanCost {
 		partition, copies, err := a.iterator.readPage(a.device)
 		for _, info := range copies {
-			if plan.Cost += recordCost; info.Header.TrashedAt == 0 {
+			plan.Cost += recordCost
+			if info.Header.TrashedAt == 0 {
 				// The device passes a corrupt copy to the quarantine. Any other failure takes it offline.
 				_ = a.copies.VerifyCopy(blob.Address{Partition: partition, Owner: info.Owner, CopyID: info.Header.CopyID()})
 				plan.Cost += auditCopyCost + int(info.StoredSize)
@@ -72,7 +73,8 @@ func (a *auditor) fillPlan(m *catalog.Map, plan *pendingPlan) (firstErr error) {
 		}
 		a.progress.Partition, firstErr = partition, cmp.Or(firstErr, err)
 	}
-	if a.passCost += plan.Cost; len(a.iterator.partitions) == 0 {
+	a.passCost += plan.Cost
+	if len(a.iterator.partitions) == 0 {
 		interval := max(minAuditRetryDelayCount*getRetryDelay(m), time.Duration(a.passCost/auditBytesPerIdleSecond)*time.Second)
 		a.progress = progress{DueAt: a.Maps.ClusterTime().Add(min(interval, maxAuditInterval)).UnixMilli()}
 		a.startIndexVerification()
@@ -140,7 +142,9 @@ func makeQuarantineKey(address blob.Address) []byte {
 }
 
 func (q *quarantine) makeEntry(action Action, address blob.Address, detail string) Entry {
-	return Entry{Action: action, Reason: reasonCorrupt, Device: q.id, Partition: address.Partition, Key: address.Owner, Blob: address.Blob, Detail: detail}
+	return Entry{
+		Action: action, Reason: reasonCorrupt, Device: q.id, Partition: address.Partition, Key: address.Owner, Blob: address.Blob, Detail: detail,
+	}
 }
 
 // fillPlan reads the stored copies again, which after a restart also makes the device report them to repair.
@@ -149,10 +153,13 @@ func (q *quarantine) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 	err := q.iterateValues(makeKey(quarantineTag), makeKey(quarantineTag+1), func(_, value []byte) (bool, error) {
 		var c quarantinedCopy
 		err := decodeValue(value, &c)
-		stored = append(stored, blob.Address{Partition: c.Partition, Owner: c.Name.Owner, CopyID: blob.CopyID{Blob: c.Name.ID, Extent: c.Extent, Fragment: c.Fragment}})
+		stored = append(stored, blob.Address{
+			Partition: c.Partition, Owner: c.Name.Owner, CopyID: blob.CopyID{Blob: c.Name.ID, Extent: c.Extent, Fragment: c.Fragment},
+		})
 		return true, err
 	})
-	if q.retryAt = q.Runtime.Now().Add(2 * getRetryDelay(m)); err != nil {
+	q.retryAt = q.Runtime.Now().Add(2 * getRetryDelay(m))
+	if err != nil {
 		return err
 	}
 	var entries []Entry

@@ -87,7 +87,8 @@ func (i *inspection) collectEvidence(names []blob.Name) {
 	}
 	for _, c := range i.candidates {
 		if isBucketFinished(i.m, c.Owner) {
-			c.finding, c.reason, c.detail = findingRemove, ReasonFinishedBucket, "the catalog lists the bucket as "+i.m.FindBucket(c.Owner.Bucket()).State.String()
+			c.finding, c.reason, c.detail = findingRemove, ReasonFinishedBucket,
+				"the catalog lists the bucket as "+i.m.FindBucket(c.Owner.Bucket()).State.String()
 		}
 	}
 	if i.request.Plan.Job == JobGarbage {
@@ -126,7 +127,8 @@ func (i *inspection) addCopy(info *blob.CopyInfo) {
 		if c.Name != name {
 			break
 		}
-		if first := &c.headers[0]; first.Fragment == info.Header.Fragment && first.TrashedAt == info.Header.TrashedAt && first.Origin.UploadStartVersion == info.Header.Origin.UploadStartVersion {
+		if first := &c.headers[0]; first.Fragment == info.Header.Fragment && first.TrashedAt == info.Header.TrashedAt &&
+			first.Origin.UploadStartVersion == info.Header.Origin.UploadStartVersion {
 			c.headers = append(c.headers, info.Header)
 			return
 		}
@@ -177,7 +179,8 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 			keys[index], c.finding = c.Owner, findingUnknown
 		}
 		entries, err := i.Records.ReadBatch(i.placement.Partition, keys, register.ReadOptions{WithHistory: true})
-		if i.addToResult(0, len(keys)*evidenceCost); err != nil {
+		i.addToResult(0, len(keys)*evidenceCost)
+		if err != nil {
 			return
 		}
 		var references object.References
@@ -202,14 +205,16 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 	verdict := i.judgeBlob(c, references)
 	_, isRetired := i.retired[c.ID]
 	isPart := header.Origin.Upload != nil
-	switch c.recordVersion = record.GetVersion(); {
+	c.recordVersion = record.GetVersion()
+	switch {
 	case verdict == object.Referenced && isMisplaced(i.placement, i.device.id, header.Fragment):
 		c.finding, c.reason = findingNeedsConfirmation, ReasonSurplus
 		c.ref, _ = references.FindBlob(c.ID)
 	case verdict == object.Referenced:
 		c.finding, c.reason, c.detail = findingKeep, ReasonSurplus, "the device is the primary of a referenced copy"
 	case isGarbage(verdict):
-		if c.finding = findingRemove; c.reason != ReasonOrphan {
+		c.finding = findingRemove
+		if c.reason != ReasonOrphan {
 			c.reason = selectGarbageReason(record, c.ID)
 		}
 	case isPart && record == nil, !isPart && (c.isTrashed() || isRetired || record.MayHaveAcknowledgedBlob(header.Origin)):
@@ -220,7 +225,8 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 		c.finding, c.reason = findingNeedsFence, ReasonOrphan
 	default:
 		// The write may still commit, which makes a misplaced copy surplus.
-		if c.finding = findingKeep; findOwnFragment(i.placement, i.device.id) != int(header.Fragment) {
+		c.finding = findingKeep
+		if findOwnFragment(i.placement, i.device.id) != int(header.Fragment) {
 			i.markUnsettled(i.placement.Partition)
 		}
 	}
@@ -294,7 +300,8 @@ func (i *inspection) verifyReplacements(candidates []*candidate) (verifiedCounts
 		isVerified := i.verifyCopies(primary, slices.Compact(names))
 		for _, index := range indexes {
 			for _, header := range candidates[index].headers {
-				if requiredCounts[index]++; isVerified[header.CopyID()] {
+				requiredCounts[index]++
+				if isVerified[header.CopyID()] {
 					verifiedCounts[index]++
 				}
 			}

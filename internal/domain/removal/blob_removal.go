@@ -85,7 +85,9 @@ func (r *removal) raiseFences(inspections []*inspection, reason Reason, class co
 		return nil
 	})
 	if err == nil && len(fences) > 0 {
-		sched.ForEach(r.Runtime, len(inspections), evidenceConcurrency, func(index int) { inspections[index].classifyCandidates(selections[index]) })
+		sched.ForEach(r.Runtime, len(inspections), evidenceConcurrency, func(index int) {
+			inspections[index].classifyCandidates(selections[index])
+		})
 	}
 }
 
@@ -141,7 +143,8 @@ func (i *inspection) restoreCandidates() {
 	if len(entries) == 0 {
 		return
 	}
-	if i.device.markPartition(i.placement.Partition); i.device.commitWithLog(batch, entries) != nil {
+	i.device.markPartition(i.placement.Partition)
+	if i.device.commitWithLog(batch, entries) != nil {
 		i.markUnsettled(i.placement.Partition)
 	}
 }
@@ -150,7 +153,8 @@ func (i *inspection) removeCandidates(permit controlapi.Permit, committing *sche
 	for candidates := range slices.Chunk(i.selectCandidates(findingRemove), commitBatchSize) {
 		committing.Acquire(int64(len(candidates)), time.Time{})
 		err := i.commitRemoval(permit, candidates)
-		if committing.Release(int64(len(candidates))); err != nil {
+		committing.Release(int64(len(candidates)))
+		if err != nil {
 			return err
 		}
 	}
@@ -172,7 +176,8 @@ func (i *inspection) commitRemoval(permit controlapi.Permit, candidates []*candi
 	if err != nil {
 		return err
 	}
-	if committed.Wait(time.Time{}); commitErr != nil {
+	committed.Wait(time.Time{})
+	if commitErr != nil {
 		return commitErr
 	}
 	i.countEntries(entries)
@@ -214,7 +219,8 @@ func (i *inspection) isCandidateUnchanged(c *candidate) bool {
 		current, hasPendingPut := seen, i.device.copies.HasPendingPut(seen.CopyID())
 		if c.reason == ReasonSurplus {
 			header, err := i.device.copies.ReadHeader(i.makeAddress(c, seen))
-			if current = &header; err != nil && rpc.GetCode(err) != rpc.CodeCorrupt {
+			current = &header
+			if err != nil && rpc.GetCode(err) != rpc.CodeCorrupt {
 				return false
 			}
 		}

@@ -186,7 +186,9 @@ func (c *testCluster) uploadParts(name string, partCount int) (uploadID string) 
 	}).UploadID
 	for index := range partCount {
 		callGateway(c, func() (object.PartInfo, error) {
-			return c.objects.UploadPart(object.UploadPartInput{Target: target, UploadID: uploadID, PartNumber: index + 1, Payload: makePayload([]byte("part"))})
+			return c.objects.UploadPart(object.UploadPartInput{
+				Target: target, UploadID: uploadID, PartNumber: index + 1, Payload: makePayload([]byte("part")),
+			})
 		})
 	}
 	return uploadID
@@ -221,7 +223,8 @@ func TestDeletedBucketIsRemovedWithoutItsSuccessor(t *testing.T) {
 		c.putObjects(3)
 		c.startDaemons()
 		c.waitForInventory(c.makeInventory(3, 0, 3))
-		requireEqual(c, "entry_count", len(c.queryLog(removal.ActionRemoved, removal.ReasonFinishedBucket)), 4*(c.policy.CopyCount()+c.policy.QuorumSize()))
+		requireEqual(c, "entry_count", len(c.queryLog(removal.ActionRemoved, removal.ReasonFinishedBucket)),
+			4*(c.policy.CopyCount()+c.policy.QuorumSize()))
 		c.checkContents(4)
 	})
 }

@@ -77,7 +77,8 @@ func checkOwner(m *catalog.Map, partition ring.PartitionID, owner catalog.Key) e
 
 func checkPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
 	if guard.ChecksPurgeOrders && (bucket.State != catalog.BucketPurging || clusterTime.UnixMilli() < bucket.PurgeAfter) {
-		return rpc.Errorf(rpc.CodeConflict, "no purge of bucket_id=%d is due: state=%v purge_after_ms=%d", bucket.ID, bucket.State, bucket.PurgeAfter)
+		return rpc.Errorf(rpc.CodeConflict, "no purge of bucket_id=%d is due: state=%v purge_after_ms=%d", bucket.ID,
+			bucket.State, bucket.PurgeAfter)
 	}
 	return nil
 }
@@ -85,7 +86,8 @@ func checkPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
 // checkPrimariesConfirm requires its own live copy, with the digest of the record, from every primary.
 func checkPrimariesConfirm(status *blob.Status) error {
 	if guard.ChecksRemovals && !status.IsComplete() {
-		return rpc.Errorf(rpc.CodeConflict, "not every primary confirms its copy at placement_epoch=%d: silent_devices=%v", status.Placement.Epoch, status.SilentDevices)
+		return rpc.Errorf(rpc.CodeConflict, "not every primary confirms its copy at placement_epoch=%d: silent_devices=%v",
+			status.Placement.Epoch, status.SilentDevices)
 	}
 	return nil
 }
@@ -93,7 +95,8 @@ func checkPrimariesConfirm(status *blob.Status) error {
 // checkReplacementsVerified requires a successful read of every copy that replaces a surplus one.
 func checkReplacementsVerified(verifiedCount, requiredCount int) error {
 	if guard.ChecksRemovals && verifiedCount < requiredCount {
-		return rpc.Errorf(rpc.CodeConflict, "verified_count=%d of required_count=%d replacing copies match their digest", verifiedCount, requiredCount)
+		return rpc.Errorf(rpc.CodeConflict, "verified_count=%d of required_count=%d replacing copies match their digest",
+			verifiedCount, requiredCount)
 	}
 	return nil
 }

@@ -10,7 +10,8 @@ import (
 
 func TestBucketThatCanBecomeActiveAgainIsNotFinished(t *testing.T) {
 	for _, state := range []catalog.BucketState{catalog.BucketDeleting, catalog.BucketPurging} {
-		m := catalogtest.UpdateBucket(catalogtest.NewMap(catalogtest.Options{}), catalogtest.HotBucket, func(bucket *catalog.Bucket) { bucket.State = state })
+		m := catalogtest.UpdateBucket(catalogtest.NewMap(catalogtest.Options{}), catalogtest.HotBucket,
+			func(bucket *catalog.Bucket) { bucket.State = state })
 		if isBucketFinished(m, catalog.MakeObjectKey(catalogtest.HotBucket, "key")) {
 			t.Errorf("a bucket with state=%v is finished", state)
 		}

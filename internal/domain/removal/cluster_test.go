@@ -78,7 +78,9 @@ func runForPolicies(t *testing.T, test func(c *testCluster)) {
 }
 
 func (c *testCluster) createBucket() {
-	c.bucket = c.requireCommand(state.Command{ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "bucket", Policy: c.policy}}}).Bucket
+	c.bucket = c.requireCommand(state.Command{
+		ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "bucket", Policy: c.policy}},
+	}).Bucket
 }
 
 func (c *testCluster) startServers(node *registertest.Node) {
@@ -89,7 +91,8 @@ func (c *testCluster) startServers(node *registertest.Node) {
 	repairs.Register(node.Mux)
 	node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
 	removals, err := removal.NewServer(removal.Dependencies{
-		Environment: node.Environment, Controller: controller, Blobs: node.Blobs, Records: node.Records, Objects: objects, Replicas: node.Server, Disks: disks,
+		Environment: node.Environment, Controller: controller, Blobs: node.Blobs, Records: node.Records, Objects: objects,
+		Replicas: node.Server, Disks: disks,
 		IsSubstitute: repairs.IsSubstitute,
 		GetUsage: func(catalog.BucketID) (listing.Usage, error) {
 			return listing.Usage{ObjectCount: int64(len(c.contents))}, nil
@@ -157,7 +160,8 @@ func (c *testCluster) resumeNode(id ring.NodeID) {
 func (c *testCluster) restartNode(id ring.NodeID) {
 	device := c.Map().FindDevice(ring.DeviceID(id))
 	c.Restart(id)
-	c.controller.ConfirmDevice(device.ID, c.controller.StartDevice(device.ID, controlapi.Position{Incarnation: device.Incarnation}).Incarnation, 0)
+	c.controller.ConfirmDevice(device.ID,
+		c.controller.StartDevice(device.ID, controlapi.Position{Incarnation: device.Incarnation}).Incarnation, 0)
 }
 
 // movePartition commits the move once its records and, if daemons run, its blobs have arrived.
@@ -211,7 +215,8 @@ func makePayload(contents []byte) object.Payload {
 func (c *testCluster) putObject(name string) {
 	c.t.Helper()
 	contents := fmt.Appendf(nil, "write-%04d", c.writeCount)
-	if c.writeCount++; c.writeCount%4 == 0 {
+	c.writeCount++
+	if c.writeCount%4 == 0 {
 		contents = bytes.Repeat(contents, 7000)
 	}
 	c.contents[name] = contents

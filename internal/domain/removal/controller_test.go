@@ -58,7 +58,8 @@ type controllerClient struct {
 }
 
 func (c controllerClient) sendCommand(command state.Command) (state.Result, error) {
-	if c.process.Sleep(time.Millisecond); c.isControllerDown {
+	c.process.Sleep(time.Millisecond)
+	if c.isControllerDown {
 		return state.Result{}, rpc.Errorf(rpc.CodeUnavailable, "no controller answers")
 	}
 	command.Node = c.node
@@ -70,7 +71,8 @@ func (c controllerClient) RequestPermit(request controlapi.PermitRequest) (contr
 	if _, err := c.sendCommand(state.Command{Permit: &request}); err != nil {
 		return controlapi.Permit{}, err
 	}
-	if c.unreturnedPermitCount++; c.onPermit != nil {
+	c.unreturnedPermitCount++
+	if c.onPermit != nil {
 		c.onPermit(c.process)
 	}
 	return permit, nil

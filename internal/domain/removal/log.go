@@ -110,7 +110,8 @@ func (d *device) encodeSlots(entries []Entry, store func(log int, contents []byt
 			slots[log] = append(make([]byte, 0, entry.Msgsize()+min((len(entries)-index)*entry.Msgsize(), logSlotSize)), formatVersion)
 		}
 		// Marshalling into memory cannot fail.
-		if slots[log], _ = entry.MarshalMsg(slots[log]); len(slots[log]) >= logSlotSize {
+		slots[log], _ = entry.MarshalMsg(slots[log])
+		if len(slots[log]) >= logSlotSize {
 			store(log, slots[log])
 			slots[log] = nil
 		}

@@ -49,7 +49,8 @@ func (d *device) searchLog(log int, query *LogQuery) (entries []Entry, err error
 	offset := d.log.getNextOffset(log)
 	for hasMore := true; hasMore && len(entries) < query.Limit && err == nil; offset -= logWindowSize {
 		lower := makeSlotKey(log, offset-logWindowSize)
-		if hasMore = offset > logWindowSize && offset-logWindowSize > d.log.getTrimmedOffset(log); !hasMore {
+		hasMore = offset > logWindowSize && offset-logWindowSize > d.log.getTrimmedOffset(log)
+		if !hasMore {
 			lower = makeKey(logTag, byte(log))
 		}
 		var window []Entry

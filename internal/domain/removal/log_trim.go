@@ -87,7 +87,8 @@ func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 	batch := &storage.Batch{UsesReserve: true}
 	err = t.iterateExpired(m, log, func(key []byte, slotTime int64) bool {
 		suffix := key[len(makeKey(logTag)):]
-		if batch.Delete(makeKey(logTag, suffix...)); len(key) != slotKeySize {
+		batch.Delete(makeKey(logTag, suffix...))
+		if len(key) != slotKeySize {
 			batch.Delete(makeKey(logHeadTag, suffix...))
 		}
 		count, droppedTime, lastOffset = count+1, max(droppedTime, slotTime), parseSlotOffset(key)

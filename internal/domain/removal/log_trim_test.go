@@ -51,7 +51,9 @@ func (f *logFixture) writeRoutineEntries(count int) {
 		for range count {
 			f.entryCount++
 			f.server.Runtime.Sleep(time.Millisecond)
-			f.server.writeLog([]Entry{{Action: ActionTrashed, Reason: ReasonGarbage, Key: makeLogKey(f.entryCount), Detail: strings.Repeat("x", 500)}})
+			f.server.writeLog([]Entry{
+				{Action: ActionTrashed, Reason: ReasonGarbage, Key: makeLogKey(f.entryCount), Detail: strings.Repeat("x", 500)},
+			})
 		}
 	})
 }

@@ -51,7 +51,9 @@ func (r *removal) removeRecords() error {
 func (r *removal) commitRecordRemoval(d *device, plan *register.RecordRemoval, permit controlapi.Permit) error {
 	var entries []Entry
 	plan.AppendLog = func(batch *storage.Batch, keys []catalog.Key) {
-		entry := r.completeEntry(Entry{Action: ActionRemoved, Reason: Reason(plan.Reason), Device: plan.Device, Partition: plan.Placement.Partition, Version: plan.Checkpoint})
+		entry := r.completeEntry(Entry{
+			Action: ActionRemoved, Reason: Reason(plan.Reason), Device: plan.Device, Partition: plan.Placement.Partition, Version: plan.Checkpoint,
+		})
 		for _, key := range keys {
 			entry.Key = key
 			entries = append(entries, entry)
@@ -80,7 +82,8 @@ func (q *replicaQueue) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 	var unfinished []ring.PartitionID
 	q.retryAt = q.Runtime.Now().Add(getRetryDelay(m))
 	plan.finish = func(served *removal) error {
-		if q.hasSkipped = q.hasSkipped || len(served.unsettled) > 0; served.result.RemovedCount > 0 {
+		q.hasSkipped = q.hasSkipped || len(served.unsettled) > 0
+		if served.result.RemovedCount > 0 {
 			q.partitions = append(q.partitions, unfinished...)
 		}
 		return nil
@@ -90,7 +93,8 @@ func (q *replicaQueue) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 		q.partitions, plan.Cost = q.partitions[1:], plan.Cost+evidenceCost
 		switch found, err := q.planRecords(plan.Job, partition); {
 		case err != nil:
-			if q.hasSkipped = true; rpc.GetCode(err) != rpc.CodeConflict {
+			q.hasSkipped = true
+			if rpc.GetCode(err) != rpc.CodeConflict {
 				return err
 			}
 		case found != nil:

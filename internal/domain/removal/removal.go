@@ -71,11 +71,13 @@ func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error
 	}
 	pending := j.pending
 	isPending := pending != nil && pending.ID == request.Plan.ID
-	if r.workDeadline = s.Runtime.Now().Add(workTimeout); isPending {
+	r.workDeadline = s.Runtime.Now().Add(workTimeout)
+	if isPending {
 		r.retired, r.abandoned = pending.retired, pending.abandoned
 	}
 	if err = j.execute(r); err == nil && isPending {
-		if j.pending = nil; pending.finish != nil {
+		j.pending = nil
+		if pending.finish != nil {
 			err = pending.finish(r)
 		}
 	}
@@ -91,7 +93,10 @@ func (r *removal) checkRequest(caller rpc.Peer) error {
 }
 
 func makeEpochError(kind string, m *catalog.Map, epoch ring.Epoch) error {
-	return &rpc.Error{Code: rpc.CodeStaleMap, Message: fmt.Sprintf("%s_epoch=%d differs from ring_epoch=%d", kind, epoch, m.Epoch), Revision: uint64(m.Revision)}
+	return &rpc.Error{
+		Code: rpc.CodeStaleMap, Message: fmt.Sprintf("%s_epoch=%d differs from ring_epoch=%d", kind, epoch, m.Epoch),
+		Revision: uint64(m.Revision),
+	}
 }
 
 // checkTarget refuses a target that is misrouted or moving.
@@ -147,7 +152,8 @@ func (r *removal) withPermit(class controlapi.RemovalClass, volumes bucketVolume
 // requestPermit logs a refusal, but does not report it, because the controller has counted it.
 func (r *removal) requestPermit(request controlapi.PermitRequest) (controlapi.Permit, error) {
 	permit, err := r.Controller.RequestPermit(request)
-	if r.LearnFromError(rpc.Peer{}, err); isRefusal(err) {
+	r.LearnFromError(rpc.Peer{}, err)
+	if isRefusal(err) {
 		entry := Entry{Action: ActionRefused, Detail: "the controller refused the permit: " + err.Error()}
 		if len(request.Removals) == 1 {
 			entry.Bucket = request.Removals[0].Bucket

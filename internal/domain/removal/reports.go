@@ -31,7 +31,8 @@ func (s *Server) countEntries(entries []Entry) {
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
 	for start, end := 0, 1; start < len(entries); end++ {
-		if action, reason := entries[start].Action, entries[start].Reason; end == len(entries) || entries[end].Action != action || entries[end].Reason != reason {
+		if action, reason := entries[start].Action, entries[start].Reason; end == len(entries) || entries[end].Action != action ||
+			entries[end].Reason != reason {
 			if action == ActionRefused {
 				// The reason of a refusal comes from the request, so its values are unbounded.
 				reason = ""
@@ -74,14 +75,16 @@ func (s *Server) reportRefusals(count uint32) {
 	c := &s.refusals
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.unreportedCount += count; c.unreportedCount == 0 || c.isReporting {
+	c.unreportedCount += count
+	if c.unreportedCount == 0 || c.isReporting {
 		return
 	}
 	c.isReporting, count = true, c.unreportedCount
 	s.Runtime.Go(func() {
 		err := s.Controller.Report(controlapi.Report{RefusedRemovalCount: count})
 		c.mutex.Lock()
-		if c.isReporting = false; err == nil {
+		c.isReporting = false
+		if err == nil {
 			c.unreportedCount -= count
 			defer s.reportRefusals(0)
 		}

@@ -171,7 +171,8 @@ func (f *forwarder) forwardQueue(m *catalog.Map, plan *pendingPlan, queue *nameQ
 		if batch == nil {
 			break
 		}
-		if plan.Cost += batch.size; batch.hasOverflowed {
+		plan.Cost += batch.size
+		if batch.hasOverflowed {
 			batch.names = nil
 		}
 		for _, id := range f.listHolders(m, batch.partition, isUrgent) {

@@ -99,7 +99,8 @@ func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []
 		}
 		scan := previous[bucket.ID]
 		if scan == nil || !isCleanup && scan.Revision != bucket.Revision {
-			if scan = (&bucketScan{Bucket: bucket}); isCleanup {
+			scan = (&bucketScan{Bucket: bucket})
+			if isCleanup {
 				scan.finishedAt = time.UnixMilli(bucket.CreatedAt)
 			}
 		}
@@ -107,7 +108,8 @@ func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []
 		if scan.hasFailed {
 			interval = min(interval, limitScanRate(getRetryDelay(m), scan.recordCount))
 		}
-		if p.scans[bucket.ID] = scan; now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
+		p.scans[bucket.ID] = scan
+		if now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
 			due = append(due, scan)
 		}
 	}
@@ -169,7 +171,8 @@ func (p *scanPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) (firstErr erro
 		}
 		return nil
 	}
-	for pageCount := 0; len(p.partitions) > 0 && pageCount < planPageCount && len(plan.Versions) < versionBatchSize && p.Runtime.Now().Before(deadline); pageCount++ {
+	for pageCount := 0; len(p.partitions) > 0 && pageCount < planPageCount && len(plan.Versions) < versionBatchSize &&
+		p.Runtime.Now().Before(deadline); pageCount++ {
 		firstErr = cmp.Or(firstErr, p.scanPage(m, plan))
 	}
 	if len(p.partitions) == 0 {
@@ -192,7 +195,8 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *pendingPlan) (firstErr erro
 		return nil
 	}
 	entries, next, err := p.Records.Scan(placement.Partition, lower, upper, scanPageLength, register.ReadOptions{})
-	if plan.Cost += (len(entries) + 4) * scanCost; err != nil {
+	plan.Cost += (len(entries) + 4) * scanCost
+	if err != nil {
 		p.finishPartition(placement, false)
 		return err
 	}
@@ -203,14 +207,17 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *pendingPlan) (firstErr erro
 		}
 		firstErr = cmp.Or(firstErr, p.planEntry(entry, plan))
 	}
-	if p.cursor = next; next == "" {
+	p.cursor = next
+	if next == "" {
 		p.finishPartition(placement, true)
 	}
 	return firstErr
 }
 
 func (p *scanPlanner) planEntry(entry register.Entry, plan *pendingPlan) error {
-	index, found := slices.BinarySearchFunc(p.pass, entry.Key.Bucket(), func(scan *bucketScan, id catalog.BucketID) int { return cmp.Compare(scan.ID, id) })
+	index, found := slices.BinarySearchFunc(p.pass, entry.Key.Bucket(), func(scan *bucketScan, id catalog.BucketID) int {
+		return cmp.Compare(scan.ID, id)
+	})
 	if !found {
 		return nil
 	}
@@ -284,8 +291,10 @@ func (p *partsPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 			}
 		}
 		owner := p.owners[0].Owner
-		entries, next, err := p.Records.Scan(p.partition, cmp.Or(p.cursor, owner.Next()), owner.PrefixEnd(), scanPageLength, register.ReadOptions{})
-		if p.cursor = next; err != nil || next == "" {
+		entries, next, err := p.Records.Scan(p.partition, cmp.Or(p.cursor, owner.Next()), owner.PrefixEnd(), scanPageLength,
+			register.ReadOptions{})
+		p.cursor = next
+		if err != nil || next == "" {
 			p.owners, p.cursor = p.owners[1:], ""
 		}
 		for index := 0; err == nil && index < len(entries); index++ {

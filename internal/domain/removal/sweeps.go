@@ -39,7 +39,8 @@ type copyIterator struct {
 func (c *copyIterator) readPage(d *device) (ring.PartitionID, []blob.CopyInfo, error) {
 	partition := c.partitions[0]
 	page, err := d.copies.ListPage(partition, blob.Query{Verify: true}, c.cursor)
-	if c.cursor = page.NextCursor; err != nil || len(c.cursor) == 0 {
+	c.cursor = page.NextCursor
+	if err != nil || len(c.cursor) == 0 {
 		c.partitions, c.cursor = c.partitions[1:], nil
 	}
 	return partition, page.Copies, err
@@ -47,7 +48,8 @@ func (c *copyIterator) readPage(d *device) (ring.PartitionID, []blob.CopyInfo, e
 
 // planPages adds the blobs of the next pages that are outside the trash.
 func (c *copyIterator) planPages(m *catalog.Map, d *device, plan *pendingPlan) error {
-	for copyCount, byteCount := 0, 0; len(c.partitions) > 0 && copyCount < planSize/2 && byteCount < planByteCount && len(plan.Targets) < planTargetCount; {
+	for copyCount, byteCount := 0, 0; len(c.partitions) > 0 && copyCount < planSize/2 && byteCount < planByteCount &&
+		len(plan.Targets) < planTargetCount; {
 		if placement, _ := m.FindPlacement(c.partitions[0]); placement.IsJoint() {
 			c.partitions, c.cursor = c.partitions[1:], nil
 			d.markPartition(placement.Partition)
@@ -133,7 +135,8 @@ func (p *markedPartitions) isDue(m *catalog.Map) bool {
 	if !m.HasRing(p.policy) {
 		return false
 	}
-	if p.markChangedPositions(m); len(p.iterator.partitions) > 0 {
+	p.markChangedPositions(m)
+	if len(p.iterator.partitions) > 0 {
 		return true
 	}
 	p.mutex.Lock()

@@ -119,7 +119,8 @@ func (r *removal) executeLoggedBatch(batch versionBatch, permit controlapi.Permi
 	}
 	firstIndex := len(r.entries)
 	// After a failure, handleRemove stores the outcomes on another device.
-	if r.executeBatch(batch, permit); intent.replaceEntries(r.entries[firstIndex:]) == nil {
+	r.executeBatch(batch, permit)
+	if intent.replaceEntries(r.entries[firstIndex:]) == nil {
 		r.entries = r.entries[:firstIndex]
 	}
 	return nil
@@ -146,14 +147,17 @@ func (r *removal) executeBatch(batch versionBatch, permit controlapi.Permit) {
 		}
 		return nil
 	})
-	if r.addToResult(0, len(batch.removals)*updateCost); err != nil {
+	r.addToResult(0, len(batch.removals)*updateCost)
+	if err != nil {
 		r.failedBuckets[batch.bucket] = false
 	}
 }
 
 func (r *removal) makeVersionEntry(planned object.Removal) Entry {
 	revision := r.m.FindBucket(planned.Key.Bucket()).Revision
-	entry := Entry{Action: ActionRemoved, Reason: Reason(planned.Kind.String()), Key: planned.Key, Detail: fmt.Sprintf("bucket_revision=%d", revision)}
+	entry := Entry{
+		Action: ActionRemoved, Reason: Reason(planned.Kind.String()), Key: planned.Key, Detail: fmt.Sprintf("bucket_revision=%d", revision),
+	}
 	switch planned.Kind {
 	case object.ExpireVersion, object.PurgeVersion:
 		entry.Action, entry.Detail = ActionTrashed, fmt.Sprintf("version_id=%s size=%d %s", planned.VersionID, planned.Size, entry.Detail)

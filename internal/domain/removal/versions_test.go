@@ -13,7 +13,9 @@ import (
 )
 
 func (c *testCluster) configureBucket(name string, document []byte) {
-	configuration := &controlapi.BucketConfiguration{Bucket: c.bucket, IfRevision: c.Map().FindBucket(c.bucket).Revision, Name: name, Document: document}
+	configuration := &controlapi.BucketConfiguration{
+		Bucket: c.bucket, IfRevision: c.Map().FindBucket(c.bucket).Revision, Name: name, Document: document,
+	}
 	c.requireCommand(state.Command{ChangeBucket: &controlapi.BucketChange{Configure: configuration}})
 }
 

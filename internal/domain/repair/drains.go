@@ -90,7 +90,8 @@ func (s *Server) verifyCheckpoint(state *drainState) error {
 		return err
 	}
 	if checkpoint.Ballot.Epoch != state.placement.Epoch {
-		return cmp.Or(records.RequestCheckpoint(partition), rpc.Errorf(rpc.CodeConflict, "partition=%v has no checkpoint at epoch=%d yet", partition, state.placement.Epoch))
+		return cmp.Or(records.RequestCheckpoint(partition),
+			rpc.Errorf(rpc.CodeConflict, "partition=%v has no checkpoint at epoch=%d yet", partition, state.placement.Epoch))
 	}
 	state.needsCheckpoint = false
 	return nil

@@ -100,7 +100,9 @@ func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, de
 
 // InspectPage passes the live objects among the next PageLength records to visit, in batches. next is
 // empty after the last page.
-func (i *Inspector) InspectPage(placement ring.Placement, cursor catalog.Key, depth Depth, visit func([]Object)) (next catalog.Key, err error) {
+func (i *Inspector) InspectPage(
+	placement ring.Placement, cursor catalog.Key, depth Depth, visit func([]Object),
+) (next catalog.Key, err error) {
 	return i.InspectRange(placement, cursor, "", depth, visit)
 }
 
@@ -171,7 +173,9 @@ func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.En
 }
 
 // surveyBlobs paces also within one key, which may have thousands of versions or parts.
-func (i *Inspector) surveyBlobs(placement ring.Placement, references []blob.Reference, options blob.SurveyOptions) (statuses []*blob.Status) {
+func (i *Inspector) surveyBlobs(
+	placement ring.Placement, references []blob.Reference, options blob.SurveyOptions,
+) (statuses []*blob.Status) {
 	if i.throttle == nil {
 		return i.blobs.Survey(placement, references, options)
 	}
@@ -188,10 +192,11 @@ func (i *Inspector) surveyBlobs(placement ring.Placement, references []blob.Refe
 
 // mayBeCollected reports whether an incomplete blob has fewer live copies than silent devices explain.
 func mayBeCollected(status *blob.Status) bool {
-	return !status.IsComplete() && (status.ComputeMargin() < max(status.Placement.Partition.Policy().FaultTolerance()-len(status.SilentDevices), 0) ||
-		slices.ContainsFunc(status.Extents, func(extent blob.ExtentStatus) bool {
-			return slices.ContainsFunc(extent.Locations, func(location blob.Location) bool { return location.IsTrashed })
-		}))
+	return !status.IsComplete() &&
+		(status.ComputeMargin() < max(status.Placement.Partition.Policy().FaultTolerance()-len(status.SilentDevices), 0) ||
+			slices.ContainsFunc(status.Extents, func(extent blob.ExtentStatus) bool {
+				return slices.ContainsFunc(extent.Locations, func(location blob.Location) bool { return location.IsTrashed })
+			}))
 }
 
 // dropRetiredBlobs reads the records of the objects that lack copies again, so that a blob that was replaced

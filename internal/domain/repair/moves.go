@@ -73,7 +73,9 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 	m = s.environment.Maps.Current()
 	for _, state := range due {
 		if state.cursor == "" && state.scope == makeEvidenceScope(m, state.placement.Partition) {
-			report.FinishedMoves = append(report.FinishedMoves, controlapi.PartitionEpoch{Partition: state.placement.Partition, Epoch: state.placement.Epoch})
+			report.FinishedMoves = append(report.FinishedMoves, controlapi.PartitionEpoch{
+				Partition: state.placement.Partition, Epoch: state.placement.Epoch,
+			})
 			if !state.hasIncompleteObjects {
 				exchange.Reports = append(exchange.Reports, controlapi.SurveyReport{
 					Kind: controlapi.SurveyOfNextListFinished, Partition: state.placement.Partition,

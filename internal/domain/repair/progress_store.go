@@ -94,7 +94,8 @@ func (p *progressStore) setEntry(entry Progress) {
 		ScanningPartitionCount: entry.countScans() - previous.countScans(),
 	})
 	p.misplacedCount += entry.Incomplete.Misplaced - previous.Incomplete.Misplaced
-	if p.entries[entry.Partition] = entry; entry.isEmpty() {
+	p.entries[entry.Partition] = entry
+	if entry.isEmpty() {
 		delete(p.entries, entry.Partition)
 	}
 }

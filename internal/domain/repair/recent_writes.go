@@ -65,7 +65,8 @@ func (w *recentWrites) computeRevision(maps catalog.Source, replicas *register.S
 			continue
 		}
 		// A partition whose primary is down can take no checkpoint, and counts as degraded anyway.
-		if awaited[key] = target; !slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
+		awaited[key] = target
+		if !slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
 			revision = 0
 		}
 	}

@@ -44,7 +44,9 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 	}
 	return &Server{
 		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
-		pacer:    NewPacer(NewThrottle(environment.Runtime, DefaultBytesPerSecond), func() (uint64, error) { return replicas.CountClientRequests(), nil }),
+		pacer: NewPacer(NewThrottle(environment.Runtime, DefaultBytesPerSecond), func() (uint64, error) {
+			return replicas.CountClientRequests(), nil
+		}),
 		progress: progress, drains: map[replicaKey]*drainState{},
 		substitutes: newSubstitutes(environment, environment.Maps.Current().FindDevice(disks[0].ID).Node),
 	}, nil
@@ -76,7 +78,9 @@ func (s *Server) IsSubstitute(daemon rpc.Peer) bool { return s.substitutes.isSub
 func (s *Server) Statistics() controlapi.Statistics { return s.progress.getStatistics() }
 
 // handleDaemon registers a handler that only the node's own daemon or its substitute may call.
-func handleDaemon[Request, Reply rpc.Message](s *Server, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(Request) (Reply, error)) {
+func handleDaemon[Request, Reply rpc.Message](
+	s *Server, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(Request) (Reply, error),
+) {
 	node := s.environment.Maps.Current().DevicePeer(s.disks[0].ID)
 	method.Handle(mux, func(caller rpc.Peer, request Request) (reply Reply, err error) {
 		if caller.ID != node.ID && !s.IsSubstitute(caller) {

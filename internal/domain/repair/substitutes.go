@@ -123,7 +123,8 @@ func (s *substitutes) handlePoll(caller rpc.Peer, poll *assignmentPoll) (*Assign
 	for _, node := range slices.Sorted(maps.Keys(s.pending)) {
 		if slices.ContainsFunc(s.pending[node], isPolled) && len(reply.NewNodes) < maxListLength {
 			reply.NewNodes = append(reply.NewNodes, node)
-			if s.pending[node] = slices.DeleteFunc(s.pending[node], isPolled); len(s.pending[node]) == 0 {
+			s.pending[node] = slices.DeleteFunc(s.pending[node], isPolled)
+			if len(s.pending[node]) == 0 {
 				delete(s.pending, node)
 			}
 		}

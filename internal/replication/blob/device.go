@@ -92,7 +92,8 @@ func (d *Device) commitCopy(key []byte, header *Header, prepared storage.Prepare
 	id := header.CopyID()
 	finish := func(err error) {
 		d.stateMutex.Lock()
-		if d.pendingPutCounts[id]--; d.pendingPutCounts[id] == 0 {
+		d.pendingPutCounts[id]--
+		if d.pendingPutCounts[id] == 0 {
 			delete(d.pendingPutCounts, id)
 		}
 		if err == nil {
@@ -283,7 +284,9 @@ func (d *Device) scanKeys(ranges []storage.KeyRange, visit func(CopyInfo) bool) 
 			formatErr = err
 			return false
 		}
-		return visit(CopyInfo{Owner: parseStorageKey(key).Owner, Header: header, StoredSize: uint32(size), IsCorrupt: err != nil || d.isKnownCorrupt(key)})
+		return visit(CopyInfo{
+			Owner: parseStorageKey(key).Owner, Header: header, StoredSize: uint32(size), IsCorrupt: err != nil || d.isKnownCorrupt(key),
+		})
 	})
 	if err := errors.Join(scanErr, formatErr); err != nil {
 		return fmt.Errorf("scan copies of device=%d: %w", d.ID, err)

@@ -14,7 +14,8 @@ func TestSurveyWaitsForQueuedRemoval(t *testing.T) {
 	upload, _ := c.uploadBlob(100)
 	device := c.devices[c.placement.Current[0]]
 	const commitLatency = 100 * time.Millisecond
-	device.Store = memstore.Open(c.getProcess(0), c.stores[device.ID].Snapshot(), memstore.Options{MinCommitLatency: commitLatency, MaxCommitLatency: commitLatency})
+	device.Store = memstore.Open(c.getProcess(0), c.stores[device.ID].Snapshot(),
+		memstore.Options{MinCommitLatency: commitLatency, MaxCommitLatency: commitLatency})
 	c.requireSuccess(func() error {
 		return device.CommitRemoval(func(batch *storage.Batch) error {
 			batch.DeleteBlob(c.makeStorageKey(upload.Ref, 0))

@@ -164,9 +164,10 @@ func (r *extentReader) sendRequests(deadline time.Time) bool {
 		if !acceptable.contains(int(request.Fragment)) {
 			request.Fragment = uint8(acceptable.findLowest())
 		}
-		readMethod.Send(r.client.environment.Transport, r.clusterMap.DevicePeer(target.device), request, deadline, func(reply *readReply, err error) {
-			results.addReply(readResult{index, reply, err}, sent, err == nil && !reply.IsCorrupt)
-		})
+		readMethod.Send(r.client.environment.Transport, r.clusterMap.DevicePeer(target.device), request, deadline,
+			func(reply *readReply, err error) {
+				results.addReply(readResult{index, reply, err}, sent, err == nil && !reply.IsCorrupt)
+			})
 	}
 	return slices.ContainsFunc(r.sources, func(other source) bool {
 		return other.isPending && (!r.isRouteStale || r.client.environment.IsReachable(r.clusterMap, other.device))
@@ -182,7 +183,8 @@ func (r *extentReader) selectDirectSources(selected []int, missing fragmentSet) 
 		}
 	}
 	for index, candidate := range r.sources {
-		if missing.contains(int(candidate.expectedFragment)) && !candidate.wasAsked && r.client.environment.IsReachable(r.clusterMap, candidate.device) {
+		if missing.contains(int(candidate.expectedFragment)) && !candidate.wasAsked &&
+			r.client.environment.IsReachable(r.clusterMap, candidate.device) {
 			missing &^= 1 << candidate.expectedFragment
 			selected = append(selected, index)
 		}
@@ -227,7 +229,8 @@ func (r *extentReader) waitForResults() {
 		}
 		fragment := result.reply.Fragment
 		if int(fragment) >= countFragments(r.partition.Policy()) || sender.excluded.contains(int(fragment)) {
-			sender.excluded, r.lastErr = allFragments, rpc.Errorf(rpc.CodeInternal, "device=%d returned unrequested fragment=%d", sender.device, fragment)
+			sender.excluded, r.lastErr = allFragments, rpc.Errorf(rpc.CodeInternal, "device=%d returned unrequested fragment=%d",
+				sender.device, fragment)
 			continue
 		}
 		sender.excluded |= 1 << fragment

@@ -131,12 +131,14 @@ func (c CopyID) writeChecksum(stored []byte, firstBlock, index int) {
 // verifyBlocks checks that stored holds the blocks of the copy from firstBlock, in expectedSize bytes.
 func (c CopyID) verifyBlocks(stored []byte, firstBlock, expectedSize int) error {
 	if len(stored) != expectedSize {
-		return rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d: size=%d expected_size=%d", c.Blob, c.Extent, c.Fragment, len(stored), expectedSize)
+		return rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d: size=%d expected_size=%d", c.Blob, c.Extent,
+			c.Fragment, len(stored), expectedSize)
 	}
 	for index := range countBlocks(stored) {
 		payload, checksum := splitBlock(stored, index)
 		if binary.LittleEndian.Uint64(checksum) != c.computeChecksum(firstBlock+index, payload) {
-			return rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d block=%d: checksum mismatch", c.Blob, c.Extent, c.Fragment, firstBlock+index)
+			return rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d block=%d: checksum mismatch", c.Blob, c.Extent,
+				c.Fragment, firstBlock+index)
 		}
 	}
 	return nil

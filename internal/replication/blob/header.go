@@ -95,7 +95,10 @@ func decodeHeader(storageKey, encoded []byte) (Header, error) {
 		return header, rpc.Errorf(rpc.CodeCorrupt, "%v: invalid header size=%d", parseStorageKey(storageKey), len(encoded))
 	}
 	header.ExtentSize = order.Uint32(encoded[4:])
-	header.Origin = Origin{UploadStartVersion: version.ParseOrdered(encoded[8:]), Class: Class(encoded[1]), CreatedAt: int64(order.Uint64(encoded[fixedHeaderSize-16:]))}
+	header.Origin = Origin{
+		UploadStartVersion: version.ParseOrdered(encoded[8:]), Class: Class(encoded[1]),
+		CreatedAt: int64(order.Uint64(encoded[fixedHeaderSize-16:])),
+	}
 	header.TrashedAt = int64(order.Uint64(encoded[fixedHeaderSize-8:]))
 	header.Digests = make([]uint64, encoded[2])
 	for index := range header.Digests {

@@ -20,13 +20,18 @@ const (
 
 // ListCopies returns the page of device's copies that starts at cursor, which is nil for the first
 // page. The page reflects every removal that passed its epoch check before the request.
-func (c *Client) ListCopies(placement ring.Placement, device ring.DeviceID, query Query, cursor []byte, deadline time.Time) (*InventoryPage, error) {
+func (c *Client) ListCopies(
+	placement ring.Placement, device ring.DeviceID, query Query, cursor []byte, deadline time.Time,
+) (*InventoryPage, error) {
 	for retryCount := 0; ; retryCount++ {
 		m := c.environment.Maps.Current()
-		request := &inventoryRequest{Route: m.MakeRoute(placement, device), Query: query, Cursor: cursor, IsUnlisted: !isListed(placement, device)}
+		request := &inventoryRequest{
+			Route: m.MakeRoute(placement, device), Query: query, Cursor: cursor, IsUnlisted: !isListed(placement, device),
+		}
 		page, err := catalog.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
 		current, _ := m.FindPlacement(placement.Partition)
-		if !isRetryable(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) || !c.waitBeforeRetry(retryCount, deadline) {
+		if !isRetryable(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) ||
+			!c.waitBeforeRetry(retryCount, deadline) {
 			return page, err
 		}
 	}

@@ -103,7 +103,8 @@ func (c *Client) FetchInline(owner catalog.Key, id ID, deadline time.Time) (*Cop
 func (c *Copy) isWholeCopyOf(policy ring.Policy, ref Ref) bool {
 	header := &c.Header
 	return header.ID == ref.ID && header.Extent == 0 && uint64(header.ExtentSize) == ref.Size && len(c.Data) <= storedBlockSize &&
-		len(header.Digests) == countFragments(policy) && extendBlobDigest(0, header.Digests) == ref.Digest && verifyCopy(policy, header, c.Data) == nil
+		len(header.Digests) == countFragments(policy) && extendBlobDigest(0, header.Digests) == ref.Digest &&
+		verifyCopy(policy, header, c.Data) == nil
 }
 
 // rangeReader reads the bytes [start, end) of one extent, which lie in one span.

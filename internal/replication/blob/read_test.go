@@ -44,7 +44,8 @@ func TestReadNeverReturnsCorruptBytes(t *testing.T) {
 		}
 		c.checkContents(upload.Ref, contents)
 		c.corruptCopy(upload.Ref, c.policy.FaultTolerance(), storedBlockSize)
-		if actual, err := c.readRange(upload.Ref, 0, len(contents)); rpc.GetCode(err) != rpc.CodeUnavailable || !bytes.HasPrefix(contents, actual) {
+		if actual, err := c.readRange(upload.Ref, 0, len(contents)); rpc.GetCode(err) != rpc.CodeUnavailable ||
+			!bytes.HasPrefix(contents, actual) {
 			t.Errorf("read %d bytes with error=%v, expected a correct prefix and CodeUnavailable", len(actual), err)
 		}
 		c.checkRange(upload.Ref, contents, 0, blockSize)
@@ -84,7 +85,9 @@ func TestReadOfBlobErasedDuringTransferEndsWithCorrectPrefix(t *testing.T) {
 		writer := &observedWriter{onFirstWrite: func() {
 			for position, device := range c.placement.Current[:c.policy.CopyCount()] {
 				var batch storage.Batch
-				batch.DeleteBlob(Address{c.placement.Partition, c.owner, CopyID{replaced.Ref.ID, erasedExtent, GetPositionFragment(c.policy, position)}}.StorageKey())
+				batch.DeleteBlob(Address{
+					c.placement.Partition, c.owner, CopyID{replaced.Ref.ID, erasedExtent, GetPositionFragment(c.policy, position)},
+				}.StorageKey())
 				if err := storage.CommitAndWait(c.gateway, c.stores[device], &batch); err != nil {
 					t.Error(err)
 				}
@@ -122,7 +125,8 @@ func TestReadVerifiesAndUsesProbedCopies(t *testing.T) {
 		checkReadCount := func(probed *Copy, expectedCount int) {
 			t.Helper()
 			reads := c.recordReads()
-			if c.checkRange(upload.Ref, contents, 0, len(contents), *probed); len(*reads) != expectedCount {
+			c.checkRange(upload.Ref, contents, 0, len(contents), *probed)
+			if len(*reads) != expectedCount {
 				t.Errorf("read_count=%d, expected %d", len(*reads), expectedCount)
 			}
 		}

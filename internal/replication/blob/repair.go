@@ -101,9 +101,12 @@ func (r *blobRepair) sendCopies(extent *ExtentStatus, copies *stripe, transfers 
 	m, errs := environment.Maps.Current(), make([]error, len(transfers))
 	sched.ForEach(environment.Runtime, len(transfers), len(transfers), func(index int) {
 		transfer := &transfers[index]
-		request := &putRequest{Route: m.MakeRoute(placement, transfer.Device), Owner: r.status.Owner, Header: *extent.header, Payload: copies[transfer.Fragment]}
+		request := &putRequest{
+			Route: m.MakeRoute(placement, transfer.Device), Owner: r.status.Owner, Header: *extent.header, Payload: copies[transfer.Fragment],
+		}
 		request.Header.Fragment = transfer.Fragment
-		reply, err := putMethod.Call(environment.Runtime, environment.Transport, m.DevicePeer(transfer.Device), request, r.client.makeExtentDeadline())
+		reply, err := putMethod.Call(environment.Runtime, environment.Transport, m.DevicePeer(transfer.Device), request,
+			r.client.makeExtentDeadline())
 		if err != nil {
 			environment.LearnFromError(m.DevicePeer(transfer.Device), err)
 			errs[index] = fmt.Errorf("copy blob=%x to device=%d: %w", request.Header.ID, transfer.Device, err)
@@ -127,7 +130,8 @@ func (r *blobRepair) sendCopies(extent *ExtentStatus, copies *stripe, transfers 
 }
 
 func (s *Status) makeUnreadableError(extent int) error {
-	return rpc.Errorf(rpc.CodeUnavailable, "too few readable copies: owner=%v blob=%x extent=%d silent_devices=%v", s.Owner, s.Ref.ID, extent, s.SilentDevices)
+	return rpc.Errorf(rpc.CodeUnavailable, "too few readable copies: owner=%v blob=%x extent=%d silent_devices=%v",
+		s.Owner, s.Ref.ID, extent, s.SilentDevices)
 }
 
 // fetchCopies returns whole copies, which the caller releases, also after an error.
@@ -187,7 +191,10 @@ func (c *Client) ensureExtent(status *Status, extent int, deadline time.Time) (R
 	if status.Extents[extent].computeMargin(policy) < 0 {
 		return nil, status.makeUnreadableError(extent)
 	}
-	writer := &extentWriter{client: c, partition: status.Placement.Partition, owner: status.Owner, header: *status.Extents[extent].header, placement: status.Placement}
+	writer := &extentWriter{
+		client: c, partition: status.Placement.Partition, owner: status.Owner, header: *status.Extents[extent].header,
+		placement: status.Placement,
+	}
 	for _, location := range status.Extents[extent].Locations {
 		if location.IsLive() {
 			writer.attempts = append(writer.attempts, putAttempt{Receipt: location.Receipt, state: putDurable})

@@ -131,7 +131,8 @@ func TestCopyOnUnlistedDeviceIsFound(t *testing.T) {
 	upload, contents := c.uploadBlob(100_000)
 	c.deleteCopy(upload.Ref, 1)
 	c.deleteCopy(upload.Ref, 2)
-	c.publisher.Publish(catalogtest.CommitMove(catalogtest.StartReplacement(c.publisher.Latest(), c.placement.Partition, 0, 6), c.placement.Partition))
+	c.publisher.Publish(catalogtest.CommitMove(catalogtest.StartReplacement(c.publisher.Latest(), c.placement.Partition, 0, 6),
+		c.placement.Partition))
 	c.world.RunFor(time.Minute)
 	c.checkContents(upload.Ref, contents)
 	c.repairBlob(upload.Ref, false, 3)
@@ -185,7 +186,8 @@ func TestServerRefusesInvalidPuts(t *testing.T) {
 		request.Data = bytes.Clone(upload.Inline.Data)
 		testCase.change(request)
 		err := c.runTask(func() error {
-			_, err := putMethod.Call(c.gateway, c.client.environment.Transport, rpc.NodePeer(ring.NodeID(device)), request, c.gateway.Now().Add(time.Second))
+			_, err := putMethod.Call(c.gateway, c.client.environment.Transport, rpc.NodePeer(ring.NodeID(device)), request,
+				c.gateway.Now().Add(time.Second))
 			return err
 		})
 		if sequence := c.stores[device].Status().Sequence; rpc.GetCode(err) != testCase.expectedCode || sequence != 0 {

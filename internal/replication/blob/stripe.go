@@ -133,7 +133,8 @@ func (s *stripe) rebuildFragments(id CopyID, missing fragmentSet, firstBlock int
 	shards, size := s.listShards(), len(s[present.findLowest()].Data)
 	isRequired := make([]bool, maxCopyCount)
 	for fragment := range s {
-		if isRequired[fragment] = missing.contains(fragment); isRequired[fragment] {
+		isRequired[fragment] = missing.contains(fragment)
+		if isRequired[fragment] {
 			shards[fragment] = s.allocateFragment(fragment, size)[:0]
 		}
 	}

@@ -32,7 +32,8 @@ func TestEveryEightFragmentsRebuildTheOthers(t *testing.T) {
 				}
 			}
 			fragment := missing.findLowest()
-			if err := partial.rebuildFragments(CopyID{}, 1<<fragment, 0); err != nil || !bytes.Equal(partial[fragment].Data, complete[fragment].Data) {
+			if err := partial.rebuildFragments(CopyID{}, 1<<fragment, 0); err != nil ||
+				!bytes.Equal(partial[fragment].Data, complete[fragment].Data) {
 				t.Fatalf("present=%012b: fragment=%d is wrong, error=%v", present, fragment, err)
 			}
 			partial.release()

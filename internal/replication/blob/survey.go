@@ -36,7 +36,9 @@ func (c *Client) Survey(placement ring.Placement, references []Reference, option
 	for index, reference := range references {
 		name := Name{reference.Owner, reference.Ref.ID}
 		if byName[name] == nil {
-			byName[name] = &Status{Reference: reference, Placement: placement, Extents: make([]ExtentStatus, countExtents(policy, reference.Ref.Size))}
+			byName[name] = &Status{
+				Reference: reference, Placement: placement, Extents: make([]ExtentStatus, countExtents(policy, reference.Ref.Size)),
+			}
 			if reference.Ref.Size > 0 {
 				names = append(names, name)
 			}
@@ -61,7 +63,9 @@ func (c *Client) Survey(placement ring.Placement, references []Reference, option
 		slices.Sort(others)
 		others = slices.DeleteFunc(slices.Compact(others), func(device ring.DeviceID) bool { return slices.Contains(primaries, device) })
 		c.surveyDevices(placement, others, batch, byName, options)
-		if unreadable := slices.DeleteFunc(slices.Clone(batch), func(name Name) bool { return byName[name].ComputeMargin() >= 0 }); len(unreadable) > 0 {
+		if unreadable := slices.DeleteFunc(slices.Clone(batch), func(name Name) bool {
+			return byName[name].ComputeMargin() >= 0
+		}); len(unreadable) > 0 {
 			c.surveyDevices(placement, c.listDrainingDevices(slices.Concat(primaries, others)), unreadable, byName, options)
 		}
 	}

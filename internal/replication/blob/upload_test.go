@@ -201,7 +201,8 @@ func TestCheckWriteRule(t *testing.T) {
 			receipts = append(receipts, Receipt{device, 2, uint8(position)})
 		}
 		testCase.change(receipts)
-		if actual := CheckWriteRule(placement, []Receipts{receipts}, func(ring.DeviceID) catalog.Incarnation { return 2 }); actual != testCase.expected {
+		if actual := CheckWriteRule(placement, []Receipts{receipts},
+			func(ring.DeviceID) catalog.Incarnation { return 2 }); actual != testCase.expected {
 			t.Errorf("%s: CheckWriteRule = %v", name, actual)
 		}
 	}
@@ -247,7 +248,8 @@ func TestLargePutIsHedgedOnlyIfSlowerThanItsPeers(t *testing.T) {
 			runForPolicies(t, func(t *testing.T, c *testCluster) {
 				putCount := 0
 				c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
-					if putCount++; request.(*putRequest).Route.Device == c.placement.Current[1] {
+					putCount++
+					if request.(*putRequest).Route.Device == c.placement.Current[1] {
 						return testCase.lastDelay, false
 					}
 					return testCase.peerDelay, false

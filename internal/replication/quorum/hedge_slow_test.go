@@ -19,7 +19,8 @@ func TestHedgeDetectsSlowDeviceWithThirdOfReplies(t *testing.T) {
 			if device == slowDevice {
 				latency = time.Duration(110+random.IntN(100)) * time.Millisecond
 			}
-			if hedge.RecordReply(device, latency); round >= warmupCount && hedge.IsSlow(device) != (device == slowDevice) {
+			hedge.RecordReply(device, latency)
+			if round >= warmupCount && hedge.IsSlow(device) != (device == slowDevice) {
 				t.Fatalf("round=%d: IsSlow(%d) = %t with slow_device=%d", round, device, hedge.IsSlow(device), slowDevice)
 			}
 		}

@@ -154,7 +154,8 @@ func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) 
 			return nil
 		}
 		// A replaced part stays readable for CompleteUpload, so it must be certain that this one never applied.
-		if key.Kind() == catalog.KindPart && request.Origin.UploadStartVersion.Less(version.Max(history.DiscardedThrough, history.AcknowledgedThrough)) {
+		if key.Kind() == catalog.KindPart &&
+			request.Origin.UploadStartVersion.Less(version.Max(history.DiscardedThrough, history.AcknowledgedThrough)) {
 			return nil
 		}
 		if p.Record.State.IsTombstone {

@@ -207,7 +207,9 @@ func (s *Server) handleSeal(caller rpc.Peer, request *checkpointRequest) (*statu
 	return d.replyWithStatus(err)
 }
 
-func (s *Server) makeCheckpointHandler(apply func(*replica, *checkpointRequest) error) func(rpc.Peer, *checkpointRequest) (*rpc.Empty, error) {
+func (s *Server) makeCheckpointHandler(
+	apply func(*replica, *checkpointRequest) error,
+) func(rpc.Peer, *checkpointRequest) (*rpc.Empty, error) {
 	return func(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {
 		d, err := s.checkPrimaryRoute(caller, request.Header.Route)
 		if err == nil {

@@ -14,7 +14,9 @@ import (
 )
 
 func TestHistoryKeepsOnlyUnacknowledgedWrites(t *testing.T) {
-	cluster := registertest.NewCluster(registertest.Options{Machine: swapMachine{}, Catalog: catalogtest.Options{NodeCount: 5, PartitionCount: 1}})
+	cluster := registertest.NewCluster(registertest.Options{
+		Machine: swapMachine{}, Catalog: catalogtest.Options{NodeCount: 5, PartitionCount: 1},
+	})
 	defer cluster.Close()
 	key := catalog.MakeObjectKey(catalogtest.HotBucket, "popular")
 	overwriteKey := func(gateway *registertest.Client, count int) (last register.Write, read register.ReadResult) {
@@ -22,7 +24,9 @@ func TestHistoryKeepsOnlyUnacknowledgedWrites(t *testing.T) {
 		isFinished := gateway.Process.Run(time.Minute, func() {
 			for index := 0; index < count && err == nil; index++ {
 				if last, err = gateway.Records.Begin(key, blob.Buffered); err == nil {
-					_, err = gateway.Records.Commit(last, register.Change{Command: binary.BigEndian.AppendUint64(nil, 1), Authorizer: registertest.Authorizer{}})
+					_, err = gateway.Records.Commit(last, register.Change{
+						Command: binary.BigEndian.AppendUint64(nil, 1), Authorizer: registertest.Authorizer{},
+					})
 				}
 			}
 			if err == nil {
@@ -46,6 +50,7 @@ func TestHistoryKeepsOnlyUnacknowledgedWrites(t *testing.T) {
 		t.Error("the history lacks a write that was not acknowledged")
 	}
 	if !record.MayHaveAcknowledgedBlob(acknowledged.Origin) {
-		t.Errorf("acknowledged_through=%v does not cover upload_start_version=%v", record.History.AcknowledgedThrough, acknowledged.Origin.UploadStartVersion)
+		t.Errorf("acknowledged_through=%v does not cover upload_start_version=%v", record.History.AcknowledgedThrough,
+			acknowledged.Origin.UploadStartVersion)
 	}
 }

@@ -79,7 +79,8 @@ func (c *Client) queryNodes(m *catalog.Map, request *bucketRequest) (answers []*
 	sched.ForEach(c.environment.Runtime, len(routes), backgroundConcurrency, func(index int) {
 		for retry := c.makeRetryState(callTimeout); routes[index].Device != 0; {
 			reply, err := catalog.CallDevice(c.environment, bucketMethod, routes[index], request, retry.deadline)
-			if replies[index] = reply; rpc.GetCode(err) != rpc.CodeStaleMap || !retry.waitBeforeRetry(err) {
+			replies[index] = reply
+			if rpc.GetCode(err) != rpc.CodeStaleMap || !retry.waitBeforeRetry(err) {
 				return
 			}
 		}

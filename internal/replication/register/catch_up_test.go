@@ -182,7 +182,8 @@ type boundedFeed struct {
 }
 
 func (f *boundedFeed) PublishRecord(partition ring.PartitionID, entry register.Entry, _ time.Time, done func()) {
-	if f.PublishKeys(partition, []catalog.Key{entry.Key}); done != nil {
+	f.PublishKeys(partition, []catalog.Key{entry.Key})
+	if done != nil {
 		done()
 	}
 }

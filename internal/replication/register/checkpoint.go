@@ -95,8 +95,10 @@ func (s *Server) handleListChanges(caller rpc.Peer, request *changesRequest) (*C
 		if err != nil {
 			return nil, err
 		}
-		page.Keys = append(page.Keys, slices.DeleteFunc(listKeys(listed.Changes), func(key catalog.Key) bool { return key.Kind() == catalog.KindIndex })...)
-		if page.Through, page.HasMore = through, listed.HasMore; listed.HasMore {
+		page.Keys = append(page.Keys,
+			slices.DeleteFunc(listKeys(listed.Changes), func(key catalog.Key) bool { return key.Kind() == catalog.KindIndex })...)
+		page.Through, page.HasMore = through, listed.HasMore
+		if listed.HasMore {
 			page.Through = listed.Changes[len(listed.Changes)-1].Version
 		}
 	}
@@ -110,7 +112,8 @@ func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (
 		return nil, err
 	}
 	if c.placement.IsJoint() || request.Through.Ballot != c.ballot || c.observeVersion().Less(request.Through) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v cannot take checkpoint=%v under ballot=%v", c.placement.Partition, request.Through, c.ballot)
+		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v cannot take checkpoint=%v under ballot=%v", c.placement.Partition,
+			request.Through, c.ballot)
 	}
 	if !areAllReachable(s.environment, s.environment.Maps.Current(), c.placement.Primaries()) {
 		return nil, rpc.Errorf(rpc.CodeConflict, "a primary of partition=%v is unreachable", c.placement.Partition)
@@ -148,12 +151,14 @@ func (c *coordinator) takeCheckpoint(through version.Version) error {
 	if _, err = callDevices(c, repairedMethod, primaries, makeRequest); err == nil {
 		_, err = callDevices(c, commitMethod, primaries, makeRequest)
 	}
-	if c.replica.setNeedsCheckpoint(err != nil); err != nil {
+	c.replica.setNeedsCheckpoint(err != nil)
+	if err != nil {
 		return err
 	}
 	s.counters.checkpoints.Add(1)
 	// The first primary now holds every record, so it takes over at little cost.
-	if first := seals.find(primaries[0]); first.device != c.ballot.Device && !first.reply.IsFull && s.environment.Runtime.Now().After(c.handBackAt) {
+	if first := seals.find(primaries[0]); first.device != c.ballot.Device && !first.reply.IsFull &&
+		s.environment.Runtime.Now().After(c.handBackAt) {
 		c.retire()
 	}
 	return nil

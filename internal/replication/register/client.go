@@ -119,7 +119,9 @@ func (c *Client) recordObservation(partition ring.PartitionID, reply *observeRep
 }
 
 // observePrimaries asks the primaries in order, the reachable ones first, until one names a coordinator.
-func (c *Client) observePrimaries(m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time) (_ version.Version, err error) {
+func (c *Client) observePrimaries(
+	m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time,
+) (_ version.Version, err error) {
 	var reachable, suspected ring.List
 	for _, primary := range placement.Primaries() {
 		if c.environment.IsReachable(m, primary) {
@@ -154,7 +156,8 @@ func (c *Client) observePrimaries(m *catalog.Map, placement ring.Placement, requ
 func (c *Client) requestCoordinatorWithSpace(placement ring.Placement) {
 	c.environment.Runtime.Go(func() {
 		// The caller repeats its write, and with it this request.
-		_, _ = c.observePrimaries(c.environment.Maps.Current(), placement, observeRequest{NeedsSpace: true}, c.environment.Runtime.Now().Add(callTimeout))
+		_, _ = c.observePrimaries(c.environment.Maps.Current(), placement, observeRequest{NeedsSpace: true},
+			c.environment.Runtime.Now().Add(callTimeout))
 	})
 }
 
@@ -219,11 +222,14 @@ func (c *Client) FindCoordinator(partition ring.PartitionID, failed catalog.Rout
 
 // callCoordinator sends an idempotent request to the coordinator of placement. It repeats the
 // request once if the cached coordinator has changed.
-func callCoordinator[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], placement ring.Placement, timeout time.Duration, makeRequest func(catalog.Route) Request) (reply Reply, err error) {
+func callCoordinator[Request, Reply rpc.Message](
+	c *Client, method *rpc.Method[Request, Reply], placement ring.Placement, timeout time.Duration, makeRequest func(catalog.Route) Request,
+) (reply Reply, err error) {
 	m, deadline := c.environment.Maps.Current(), c.environment.Runtime.Now().Add(timeout)
 	for range 2 {
 		var observed version.Version
-		if observed, err = c.observe(m, placement, observeRequest{}, sched.Earliest(deadline, c.environment.Runtime.Now().Add(callTimeout))); err != nil {
+		if observed, err = c.observe(m, placement, observeRequest{},
+			sched.Earliest(deadline, c.environment.Runtime.Now().Add(callTimeout))); err != nil {
 			break
 		}
 		route := m.MakeRoute(placement, observed.Ballot.Device)

@@ -27,7 +27,9 @@ type readAttempt struct {
 }
 
 func (c *Client) newReadAttempt(options ReadOptions) *readAttempt {
-	return &readAttempt{authorization: authorization{authorizer: options.Authorizer}, client: c, options: options, retry: c.makeRetryState(readTimeout)}
+	return &readAttempt{
+		authorization: authorization{authorizer: options.Authorizer}, client: c, options: options, retry: c.makeRetryState(readTimeout),
+	}
 }
 
 func (c *Client) runRead(partition ring.PartitionID, options ReadOptions, read func(*readAttempt) error) error {
@@ -80,7 +82,9 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]Entr
 	blobSource := f.first
 	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
 		withBlob := a.options.WithBlob && (!isHot || device == blobSource)
-		request := &readRequest{header{Route: m.MakeRoute(a.placement, device)}, keys, a.access, withBlob, a.options.WithHistory, a.options.KnownBlob}
+		request := &readRequest{
+			header{Route: m.MakeRoute(a.placement, device)}, keys, a.access, withBlob, a.options.WithHistory, a.options.KnownBlob,
+		}
 		probeMethod.Send(f.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
 	}
 	replies, err := a.runProbes(f)
@@ -100,7 +104,8 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 	entries := make([]Entry, len(keys))
 	var unresolved []int
 	for index, v := range views {
-		if entries[index] = (Entry{keys[index], v.record}); !v.isChosen {
+		entries[index] = (Entry{keys[index], v.record})
+		if !v.isChosen {
 			unresolved = append(unresolved, index)
 		}
 	}
@@ -153,7 +158,8 @@ func (a *readAttempt) probeKey(key catalog.Key) (result ReadResult, err error) {
 	if err != nil {
 		return result, err
 	}
-	if result.Record = entries[0].Record; result.Record == nil || result.Record.State.ProbeBlob == nil {
+	result.Record = entries[0].Record
+	if result.Record == nil || result.Record.State.ProbeBlob == nil {
 		return result, nil
 	}
 	addCopy := func(found *blob.Copy) {
@@ -195,14 +201,18 @@ func (c *Client) ReadBatch(partition ring.PartitionID, keys []catalog.Key, optio
 }
 
 // Scan implements Records.
-func (c *Client) Scan(partition ring.PartitionID, lower, upper catalog.Key, limit int, options ReadOptions) (entries []Entry, next catalog.Key, err error) {
+func (c *Client) Scan(
+	partition ring.PartitionID, lower, upper catalog.Key, limit int, options ReadOptions,
+) (entries []Entry, next catalog.Key, err error) {
 	if err := checkBatchSize(limit); err != nil {
 		return nil, "", err
 	}
 	err = c.runRead(partition, options, func(a *readAttempt) error {
 		f := a.newFanOut(&c.scanHedge)
 		f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
-			request := &scanRequest{header{Route: m.MakeRoute(a.placement, device)}, lower, upper, limit, options.WithHistory, isBucketClosed(m, lower)}
+			request := &scanRequest{
+				header{Route: m.MakeRoute(a.placement, device)}, lower, upper, limit, options.WithHistory, isBucketClosed(m, lower),
+			}
 			scanMethod.Send(c.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
 		}
 		replies, err := a.runProbes(f)
@@ -217,7 +227,9 @@ func (c *Client) Scan(partition ring.PartitionID, lower, upper catalog.Key, limi
 		keys, next = mergeScannedKeys(replies, limit)
 		views := make([]view, len(keys))
 		for keyIndex, key := range keys {
-			views[keyIndex] = evaluateKey(a.placement, replies, highest, func(index int) heldRecord { return findHeld(replies[index].reply.Records, key) })
+			views[keyIndex] = evaluateKey(a.placement, replies, highest, func(index int) heldRecord {
+				return findHeld(replies[index].reply.Records, key)
+			})
 		}
 		entries, err = a.resolveViews(keys, views)
 		return err
@@ -256,7 +268,9 @@ func mergeScannedKeys(replies votes[*readReply], limit int) (keys []catalog.Key,
 }
 
 func findHeld(records []heldRecord, key catalog.Key) heldRecord {
-	if index, found := slices.BinarySearchFunc(records, key, func(held heldRecord, key catalog.Key) int { return cmp.Compare(held.Key, key) }); found {
+	if index, found := slices.BinarySearchFunc(records, key, func(held heldRecord, key catalog.Key) int {
+		return cmp.Compare(held.Key, key)
+	}); found {
 		return records[index]
 	}
 	return heldRecord{}

@@ -64,7 +64,9 @@ type writeState struct {
 // Commit implements Records.
 func (c *Client) Commit(write Write, change Change) ([]byte, error) {
 	w := writeState{authorization: authorization{authorizer: change.Authorizer}}
-	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command, Deadline: c.environment.Maps.ReferenceTime().Add(writeTimeout).UnixMilli()}
+	w.template = updateRequest{
+		Key: write.Key, ID: write.ID, Command: change.Command, Deadline: c.environment.Maps.ReferenceTime().Add(writeTimeout).UnixMilli(),
+	}
 	result, err := c.runAttempts(&w, change)
 	switch {
 	case err == nil:
@@ -103,7 +105,8 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 		case reply.Status == statusBlobFenced:
 			return nil, ErrBlobFenced
 		case reply.Status == statusMissingCopies:
-			if w.template.Receipts, unverified = nil, change.Referenced; change.Upload != nil && change.Upload.Inline == nil {
+			w.template.Receipts, unverified = nil, change.Referenced
+			if change.Upload != nil && change.Upload.Inline == nil {
 				unverified = append([]blob.Ref{change.Upload.Ref}, unverified...)
 			}
 			err = rpc.Errorf(rpc.CodeConflict, "the copies of a blob do not meet the write rule")
@@ -139,7 +142,8 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 		if reply.NeedsAcknowledgment {
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
 		}
-		if c.recordSequence(observed.Ballot.Device, reply.Sequence); reply.Status != statusForgotten {
+		c.recordSequence(observed.Ballot.Device, reply.Sequence)
+		if reply.Status != statusForgotten {
 			w.template.RetryBound = version.Version{}
 		}
 		return reply, nil
@@ -148,7 +152,8 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 		c.forgetCoordinator(placement.Partition, observed.Ballot.Device)
 	}
 	if isUnknownOutcome(err) {
-		if w.observation.Above = observed.Ballot; w.template.RetryBound.IsZero() {
+		w.observation.Above = observed.Ballot
+		if w.template.RetryBound.IsZero() {
 			w.template.RetryBound = observed
 		}
 	}

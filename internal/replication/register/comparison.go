@@ -13,7 +13,9 @@ import (
 // keys that differ at or below the checkpoint, which only a fault outside the fault model can cause. next is
 // the lower bound of the following page, or empty after the last.
 func (c *Client) FindDivergentKeys(placement ring.Placement, lower catalog.Key) (divergent []catalog.Key, next catalog.Key, err error) {
-	f := &fanOut[*readReply]{environment: c.environment, placement: placement, deadline: c.environment.Runtime.Now().Add(callTimeout), targets: placement.Primaries()}
+	f := &fanOut[*readReply]{
+		environment: c.environment, placement: placement, deadline: c.environment.Runtime.Now().Add(callTimeout), targets: placement.Primaries(),
+	}
 	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
 		request := &scanRequest{Header: header{Route: m.MakeRoute(placement, device)}, Lower: lower, Limit: recordBatchSize}
 		scanMethod.Send(c.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
@@ -48,7 +50,9 @@ func isDivergent(replies votes[*readReply], key catalog.Key) bool {
 // RewriteKeys makes the coordinator propose again what a read of all primaries returns for each of the
 // distinct keys. The next checkpoint gives the result to every primary.
 func (c *Client) RewriteKeys(placement ring.Placement, keys []catalog.Key) error {
-	_, err := callCoordinator(c, rewriteMethod, placement, callTimeout, func(route catalog.Route) *rewriteRequest { return &rewriteRequest{route, keys} })
+	_, err := callCoordinator(c, rewriteMethod, placement, callTimeout, func(route catalog.Route) *rewriteRequest {
+		return &rewriteRequest{route, keys}
+	})
 	return err
 }
 

@@ -159,7 +159,8 @@ func (c *coordinator) retainKeyLocked(key catalog.Key) *keyState {
 }
 
 func (c *coordinator) releaseKeyLocked(key catalog.Key, state *keyState) {
-	if state.referenceCount--; state.referenceCount == 0 {
+	state.referenceCount--
+	if state.referenceCount == 0 {
 		delete(c.keys, key)
 	}
 }
@@ -207,7 +208,10 @@ func (c *coordinator) makeHeader(m *catalog.Map, device ring.DeviceID) header {
 // The caller sets its send function.
 func newBallotFanOut[Reply any](c *coordinator, targets ring.List) *fanOut[Reply] {
 	environment := c.server.environment
-	f := &fanOut[Reply]{environment: environment, placement: c.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets, blocksRecovery: true}
+	f := &fanOut[Reply]{
+		environment: environment, placement: c.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets,
+		blocksRecovery: true,
+	}
 	if targets == nil {
 		f.targets = c.participants.listDevices()
 	}
@@ -218,7 +222,9 @@ func newBallotFanOut[Reply any](c *coordinator, targets ring.List) *fanOut[Reply
 }
 
 // newRound is newBallotFanOut for the requests of one method.
-func newRound[Request, Reply rpc.Message](c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) *fanOut[Reply] {
+func newRound[Request, Reply rpc.Message](
+	c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request,
+) *fanOut[Reply] {
 	f, environment := newBallotFanOut[Reply](c, targets), c.server.environment
 	f.send = func(m *catalog.Map, device ring.DeviceID, done func(Reply, error)) {
 		method.Send(environment.Transport, m.DevicePeer(device), makeRequest(c.makeHeader(m, device)), f.deadline, done)
@@ -236,7 +242,9 @@ func runRound[Reply any](c *coordinator, f *fanOut[Reply]) (votes[Reply], error)
 }
 
 // callDevices runs newRound.
-func callDevices[Request, Reply rpc.Message](c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request) (votes[Reply], error) {
+func callDevices[Request, Reply rpc.Message](
+	c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request,
+) (votes[Reply], error) {
 	return runRound(c, newRound(c, method, targets, makeRequest))
 }
 

@@ -23,7 +23,9 @@ func (c *coordinator) FormerCoordinator() ring.DeviceID {
 }
 
 // Modify implements Coordinator.
-func (c *coordinator) Modify(keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State) error {
+func (c *coordinator) Modify(
+	keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State,
+) error {
 	maps := c.server.environment.Maps
 	m := maps.Current()
 	for _, key := range keys {
@@ -71,7 +73,9 @@ func (c *coordinator) Confirm(deadline time.Time) error {
 }
 
 // Iterate implements Coordinator.
-func (c *coordinator) Iterate(lower, upper catalog.Key, visit func(key catalog.Key, state *State) (skipTo catalog.Key, proceed bool)) error {
+func (c *coordinator) Iterate(
+	lower, upper catalog.Key, visit func(key catalog.Key, state *State) (skipTo catalog.Key, proceed bool),
+) error {
 	partition := c.placement.Partition
 	lowerKey, upperKey := makeRecordBounds(partition, lower, upper)
 	return seekStore(c.replica.device.Store, lowerKey, upperKey, func(key, value []byte) ([]byte, bool, error) {

@@ -49,12 +49,13 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
 	d.lostIncarnation = m.FindDevice(disk.ID).LostIncarnation
 	d.copyPermits, d.mergePermits = sched.NewSemaphore(runtime, maxQueuedCopyCount), sched.NewSemaphore(runtime, maxQueuedCopyCount)
-	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
-		r := d.getReplica(parsePartition(key))
-		err := decodeState("partition state", value, &r.state)
-		r.visible.Store(&visibleState{markers: r.state.Markers, promise: r.state.Promise})
-		return true, err
-	})
+	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1},
+		func(key, value []byte) (bool, error) {
+			r := d.getReplica(parsePartition(key))
+			err := decodeState("partition state", value, &r.state)
+			r.visible.Store(&visibleState{markers: r.state.Markers, promise: r.state.Promise})
+			return true, err
+		})
 	if err = errors.Join(err, d.loadChangeBounds()); err != nil {
 		return nil, fmt.Errorf("load replicas: device=%d: %w", disk.ID, err)
 	}

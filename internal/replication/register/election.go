@@ -126,10 +126,12 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 		return nil, err
 	}
 	highest := d.findHighestBallot()
-	if highest.Epoch == d.placement.Epoch && request.Above.Less(highest) && highest.Device != d.device.ID && s.environment.IsReachable(d.m, highest.Device) {
+	if highest.Epoch == d.placement.Epoch && request.Above.Less(highest) && highest.Device != d.device.ID &&
+		s.environment.IsReachable(d.m, highest.Device) {
 		relayed := *request
 		relayed.Route, relayed.IsRelayed = d.m.MakeRoute(d.placement, highest.Device), true
-		if reply, err := catalog.CallDevice(s.environment, observeMethod, relayed.Route, &relayed, s.environment.Runtime.Now().Add(relayTimeout)); err == nil {
+		if reply, err := catalog.CallDevice(s.environment, observeMethod, relayed.Route, &relayed,
+			s.environment.Runtime.Now().Add(relayTimeout)); err == nil {
 			return reply, nil
 		}
 	}
@@ -175,7 +177,9 @@ func (s *Server) recordStatuses(d destination, statuses votes[*statusReply]) {
 
 // newStatusRound returns a fan-out that reads statuses under no ballot.
 func newStatusRound(environment catalog.Environment, placement ring.Placement, targets ring.List) *fanOut[*statusReply] {
-	f := &fanOut[*statusReply]{environment: environment, placement: placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets}
+	f := &fanOut[*statusReply]{
+		environment: environment, placement: placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets,
+	}
 	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*statusReply, error)) {
 		statusMethod.Send(environment.Transport, m.DevicePeer(device), &header{Route: m.MakeRoute(placement, device)}, f.deadline, done)
 	}
@@ -191,14 +195,17 @@ func (s *Server) takeOver(d destination, announced []deviceIncarnation) (*coordi
 	c.startMerge(promises)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.coordinator.Store(c); c.ballot.Less(d.state.Promise) {
+	d.coordinator.Store(c)
+	if c.ballot.Less(d.state.Promise) {
 		c.end()
 	}
 	return c, promises, nil
 }
 
 // prepareBallot returns a new ballot and the promises that count for it.
-func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, participants votes[*statusReply]) (*coordinator, votes[*statusReply], error) {
+func (s *Server) prepareBallot(
+	d destination, announced []deviceIncarnation, participants votes[*statusReply],
+) (*coordinator, votes[*statusReply], error) {
 	d.coordinator.Load().retire()
 	ballot := version.Ballot{Epoch: d.placement.Epoch, Counter: 1, Device: d.device.ID}
 	if highest := d.findHighestBallot(); highest.Epoch == ballot.Epoch {
@@ -245,7 +252,9 @@ func (s *Server) prepareBallot(d destination, announced []deviceIncarnation, par
 }
 
 // countPromises drops the promises of superseded incarnations, whose disks may have forgotten them.
-func countPromises(placement ring.Placement, known []deviceIncarnation, promises votes[*statusReply]) (counted votes[*statusReply], _ []deviceIncarnation) {
+func countPromises(
+	placement ring.Placement, known []deviceIncarnation, promises votes[*statusReply],
+) (counted votes[*statusReply], _ []deviceIncarnation) {
 	for _, promise := range promises {
 		if promise.state == callSucceeded {
 			known = mergeIncarnations(placement, known, promise.reply.Incarnations)

@@ -225,7 +225,8 @@ func (f *fanOut[Reply]) findFailureLocked(m *catalog.Map, elapsed time.Duration,
 	if isPossible && !isExhausted && now.Before(f.deadline) {
 		return nil
 	}
-	err := rpc.Errorf(rpc.CodeUnavailable, "partition=%v: %d of %d devices answered", f.placement.Partition, f.countLocked(callSucceeded), len(f.votes))
+	err := rpc.Errorf(rpc.CodeUnavailable, "partition=%v: %d of %d devices answered", f.placement.Partition,
+		f.countLocked(callSucceeded), len(f.votes))
 	if f.lastErr != nil {
 		err = fmt.Errorf("%w: %w", err, f.lastErr)
 	}

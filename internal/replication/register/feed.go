@@ -73,7 +73,8 @@ func (c *coordinator) feedPage(after, through version.Version) (version.Version,
 // waitForPublished is Feed.WaitUntilFed, and maintains droppedThrough. The caller holds feedLock.
 func (c *coordinator) waitForPublished() (isFed, hasDropped bool) {
 	s, r := c.server, c.replica
-	if isFed, hasDropped = s.feed.WaitUntilFed(r.partition, s.environment.Runtime.Now().Add(callTimeout)); hasDropped {
+	isFed, hasDropped = s.feed.WaitUntilFed(r.partition, s.environment.Runtime.Now().Add(callTimeout))
+	if hasDropped {
 		r.droppedThrough = version.Version{Ballot: r.findHighestBallot(), Sequence: s.sequence.Load()}
 	}
 	return isFed, hasDropped
@@ -83,7 +84,8 @@ func (c *coordinator) raiseFedThrough(through version.Version) {
 	r := c.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.progress.FedThrough = version.Max(r.progress.FedThrough, through); r.progress.FedThrough.Ballot == c.ballot {
+	r.progress.FedThrough = version.Max(r.progress.FedThrough, through)
+	if r.progress.FedThrough.Ballot == c.ballot {
 		c.fedSequence.Store(r.progress.FedThrough.Sequence)
 	}
 }

@@ -135,7 +135,8 @@ func decodeState(kind string, encoded []byte, state msgp.Unmarshaler) error {
 }
 
 func makeFormatError(kind string, encoded []byte) error {
-	return fmt.Errorf("%s of %d bytes starts with %x, expected format_version=%d", kind, len(encoded), encoded[:min(len(encoded), 1)], formatVersion)
+	return fmt.Errorf("%s of %d bytes starts with %x, expected format_version=%d", kind, len(encoded),
+		encoded[:min(len(encoded), 1)], formatVersion)
 }
 
 // seekStore calls visit for the keys in [lower, upper) until it returns false or an error. visit

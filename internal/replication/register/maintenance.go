@@ -104,7 +104,8 @@ func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[c
 	}
 	for batch := range slices.Chunk(keys, recordBatchSize) {
 		request := &readRequest{Header: header{Route: m.MakeRoute(placement, primary)}, Keys: batch, WithHistory: true}
-		reply, err := catalog.CallDevice(c.environment, probeMethod, request.Header.Route, request, c.environment.Runtime.Now().Add(singleProbeTimeout))
+		reply, err := catalog.CallDevice(c.environment, probeMethod, request.Header.Route, request,
+			c.environment.Runtime.Now().Add(singleProbeTimeout))
 		if err != nil {
 			break
 		}
@@ -125,7 +126,9 @@ func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[c
 func (c *Client) RaiseFence(key catalog.Key, origin blob.Origin) error {
 	placement, err := c.environment.Maps.Current().Locate(key)
 	if err == nil {
-		_, err = callCoordinator(c, fenceMethod, placement, callTimeout, func(route catalog.Route) *fenceRequest { return &fenceRequest{route, key, origin} })
+		_, err = callCoordinator(c, fenceMethod, placement, callTimeout, func(route catalog.Route) *fenceRequest {
+			return &fenceRequest{route, key, origin}
+		})
 	}
 	return err
 }

@@ -125,7 +125,8 @@ func combineChanges(replies votes[*changesReply], through version.Version) (chan
 // startMerge enables local reads: at once if promises show no changes, or else in the background.
 func (c *coordinator) startMerge(promises votes[*statusReply]) {
 	local := promises.find(c.ballot.Device)
-	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil && local.reply.Markers.CompleteThrough == surveyed.checkpoint {
+	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil &&
+		local.reply.Markers.CompleteThrough == surveyed.checkpoint {
 		c.finishMerge(nil)
 		c.mergeFinished.Set()
 		return
@@ -226,7 +227,9 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 	}
 	for _, source := range slices.Sorted(maps.Keys(bySource)) {
 		keys := listKeys(stripHolders(bySource[source]))
-		replies, err := callDevices(c, fetchMethod, ring.List{source}, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
+		replies, err := callDevices(c, fetchMethod, ring.List{source}, func(h header) *readRequest {
+			return &readRequest{Header: h, Keys: keys, WithHistory: true}
+		})
 		if err != nil {
 			return nil, err
 		}

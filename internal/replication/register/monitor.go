@@ -24,7 +24,9 @@ func (s *Server) runMonitor() {
 		m = s.environment.Maps.Current()
 		s.suspendOrderedReplicas(m)
 		now := runtime.Now()
-		due := slices.DeleteFunc(s.listReplicas(func(r *replica) bool { return r.hasUnsettledChanges(m, now) }), func(r *replica) bool { return !s.isReportDue(r, m, now) })
+		due := slices.DeleteFunc(s.listReplicas(func(r *replica) bool { return r.hasUnsettledChanges(m, now) }), func(r *replica) bool {
+			return !s.isReportDue(r, m, now)
+		})
 		sched.ForEach(runtime, len(due), backgroundConcurrency, func(index int) { s.reportChanges(due[index]) })
 	}
 }
@@ -46,7 +48,8 @@ func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettle
 	} else {
 		isUnsettled = held.Floor.Less(r.highest) || !held.CompleteThrough.IsZero() && !held.CompleteThrough.Less(held.Floor)
 	}
-	if isUnsettled = isUnsettled && !placement.IsJoint() && !r.isRecovering.Load() && r.coordinator.Load() == nil; !isUnsettled {
+	isUnsettled = isUnsettled && !placement.IsJoint() && !r.isRecovering.Load() && r.coordinator.Load() == nil
+	if !isUnsettled {
 		r.reportAt = time.Time{}
 	}
 	return isUnsettled
@@ -78,7 +81,8 @@ func (s *Server) reportChanges(r *replica) {
 			return
 		}
 	}
-	observed, err := s.client.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: true}, s.environment.Runtime.Now().Add(callTimeout))
+	observed, err := s.client.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: true},
+		s.environment.Runtime.Now().Add(callTimeout))
 	if err == nil && observed.Ballot.Device != r.device.ID {
 		r.recordBallot(observed.Ballot)
 		r.setNeedsCheckpoint(false)

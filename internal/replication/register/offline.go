@@ -12,14 +12,15 @@ import (
 // ReadStoredCheckpoints returns the checkpoint through which each replica in store is complete, unless it is zero.
 func ReadStoredCheckpoints(store storage.Store) (map[ring.PartitionID]version.Version, error) {
 	checkpoints := map[ring.PartitionID]version.Version{}
-	return checkpoints, iterateStore(store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1}, func(key, value []byte) (bool, error) {
-		var state replicaState
-		err := decodeState("replica state", value, &state)
-		if !state.Markers.CompleteThrough.IsZero() {
-			checkpoints[parsePartition(key)] = state.Markers.CompleteThrough
-		}
-		return true, err
-	})
+	return checkpoints, iterateStore(store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1},
+		func(key, value []byte) (bool, error) {
+			var state replicaState
+			err := decodeState("replica state", value, &state)
+			if !state.Markers.CompleteThrough.IsZero() {
+				checkpoints[parsePartition(key)] = state.Markers.CompleteThrough
+			}
+			return true, err
+		})
 }
 
 // ReadStoredRecords returns every record in store, chosen or not, without its History.

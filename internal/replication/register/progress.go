@@ -10,7 +10,9 @@ import (
 const maxProgressBallotCount = 64
 
 func (p *progress) findBallot(ballot version.Ballot) (index int, found bool) {
-	return slices.BinarySearchFunc(p.ChosenThrough, ballot, func(v version.Version, ballot version.Ballot) int { return v.Ballot.Compare(ballot) })
+	return slices.BinarySearchFunc(p.ChosenThrough, ballot, func(v version.Version, ballot version.Ballot) int {
+		return v.Ballot.Compare(ballot)
+	})
 }
 
 // isChosen reports whether the proposal with version v is known to be chosen.

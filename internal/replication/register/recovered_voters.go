@@ -36,7 +36,8 @@ func (r *recoveredVoters) checkReplies(partition ring.PartitionID, replies votes
 		}
 		// The caller applies read rule 1.
 		highest, _ := findHighestMarkers(replies)
-		if highest.CompleteThrough.Less(v.reply.Recovery.Through) && r.recordVoter(recoveredVoter{partition, v.device, v.reply.Recovery.Incarnation}) > startedAt {
+		if highest.CompleteThrough.Less(v.reply.Recovery.Through) &&
+			r.recordVoter(recoveredVoter{partition, v.device, v.reply.Recovery.Incarnation}) > startedAt {
 			err = rpc.Errorf(rpc.CodeConflict, "device=%d may have recovered during the read", v.device)
 		}
 	}

@@ -122,7 +122,8 @@ func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ri
 	statuses := make(votes[*statusReply], len(voters))
 	sched.ForEach(runtime, len(voters), len(voters), func(index int) {
 		if request := (&header{Route: m.MakeRoute(placement, voters[index])}); environment.IsReachable(m, voters[index]) {
-			if reply, err := catalog.CallDevice(environment, statusMethod, request.Route, request, runtime.Now().Add(unreachableTimeout)); err == nil {
+			if reply, err := catalog.CallDevice(environment, statusMethod, request.Route, request,
+				runtime.Now().Add(unreachableTimeout)); err == nil {
 				statuses[index] = vote[*statusReply]{voters[index], callSucceeded, reply}
 			}
 		}
@@ -200,7 +201,9 @@ func (s *Server) recoverVoters(d destination) error {
 }
 
 // prepareRecovery wins a ballot from a quorum of active voters or, if there is none, from all voters.
-func (s *Server) prepareRecovery(d destination, statuses votes[*statusReply], announced []deviceIncarnation) (c *coordinator, promises votes[*statusReply], err error) {
+func (s *Server) prepareRecovery(
+	d destination, statuses votes[*statusReply], announced []deviceIncarnation,
+) (c *coordinator, promises votes[*statusReply], err error) {
 	hasActiveQuorum := hasCompleteActiveQuorum(d.placement, statuses)
 	if hasActiveQuorum {
 		err = d.checkActive(header{})

@@ -46,7 +46,8 @@ func (w *recoveryWindow) recordOutcome(hasRecovered bool, duration time.Duration
 		return 0
 	}
 	if hasRecovered && w.withheldCount > 0 {
-		if w.successCount++; w.successCount%recoverySuccessCount == 0 {
+		w.successCount++
+		if w.successCount%recoverySuccessCount == 0 {
 			w.withheldCount--
 			return 2
 		}

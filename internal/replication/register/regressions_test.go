@@ -23,7 +23,8 @@ func TestStaleCoordinatorLearnsBucketChangeBeforeItApplies(t *testing.T) {
 	}))
 	c.writeValue(firstKey, 1)
 	c.publishMapTo(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}), c.gateway)
-	if c.writeValue(firstKey, 2); appliedRevision != c.Map().Revision {
+	c.writeValue(firstKey, 2)
+	if appliedRevision != c.Map().Revision {
 		t.Errorf("the write applied under bucket_revision=%d, expected %d", appliedRevision, c.Map().Revision)
 	}
 }
@@ -171,7 +172,8 @@ func TestInstallDropsMoreVoidRecordsThanOneBatchHolds(t *testing.T) {
 // storeState writes keys through the coordinator on node 1, and takes a checkpoint.
 func (c *scriptedCluster) storeState(keys []catalog.Key, state register.State) {
 	c.t.Helper()
-	coordinator, err := c.Node(1).Server.FindLocalCoordinator(rpc.NodePeer(1), c.Map().MakeRoute(catalogtest.GetPlacement(c.Map(), hotPartition), 1))
+	coordinator, err := c.Node(1).Server.FindLocalCoordinator(rpc.NodePeer(1),
+		c.Map().MakeRoute(catalogtest.GetPlacement(c.Map(), hotPartition), 1))
 	c.requireNoError(err)
 	for batch := range slices.Chunk(keys, register.MaxBatchSize) {
 		c.requireNoError(c.runTask(&c.Node(1).Client, func() error {

@@ -154,7 +154,8 @@ func (s *Server) PlanRecordRemoval(device ring.DeviceID, partition ring.Partitio
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.oldestTombstoneTime = youngTombstoneTime; youngTombstoneTime == 0 {
+	r.oldestTombstoneTime = youngTombstoneTime
+	if youngTombstoneTime == 0 {
 		r.sweptThrough = plan.Checkpoint
 	}
 	return nil, nil

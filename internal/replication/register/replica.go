@@ -281,7 +281,9 @@ func (r *replica) prepare(request *prepareRequest, placement ring.Placement) err
 // accept stores all proposals of request with their blobs, or none. check runs under the mutex, so
 // that a scan which drains the replica after a catalog change misses no accept that passed it.
 func (r *replica) accept(request *acceptRequest, check func() error, done func(error)) error {
-	batch := &replicaBatch{Batch: storage.Batch{UsesReserve: request.UsesReserve, Operations: make([]storage.Operation, 0, 4*len(request.Proposals))}}
+	batch := &replicaBatch{
+		Batch: storage.Batch{UsesReserve: request.UsesReserve, Operations: make([]storage.Operation, 0, 4*len(request.Proposals))},
+	}
 	for _, p := range request.Proposals {
 		for _, inline := range p.Blobs {
 			if err := r.device.Blobs.AddCopy(&batch.Batch, r.partition, p.Key.Owner(), inline); err != nil {
@@ -338,7 +340,8 @@ func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
 func (r *replica) activate(request *prepareRequest, placement ring.Placement) error {
 	err := r.update(func(batch *replicaBatch) error {
 		if request.Header.Incarnation != r.device.Incarnation {
-			return rpc.Errorf(rpc.CodeConflict, "device=%d has incarnation=%d, not %d", r.device.ID, r.device.Incarnation, request.Header.Incarnation)
+			return rpc.Errorf(rpc.CodeConflict, "device=%d has incarnation=%d, not %d", r.device.ID, r.device.Incarnation,
+				request.Header.Incarnation)
 		}
 		state := r.editStateLocked(batch)
 		if state.Promise.Less(request.Header.Ballot) {

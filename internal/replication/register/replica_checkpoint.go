@@ -47,7 +47,8 @@ func (r *replica) commitCheckpoint(request *checkpointRequest) error {
 func (r *replica) adoptCheckpoint(request *checkpointRequest) error {
 	return r.completeCheckpoint(request, func() error {
 		if r.state.RepairedThrough != request.Through && r.state.Markers.CompleteThrough != request.Through {
-			return rpc.Errorf(rpc.CodeConflict, "partition=%v has repaired_through=%v, not checkpoint=%v", r.partition, r.state.RepairedThrough, request.Through)
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v has repaired_through=%v, not checkpoint=%v", r.partition,
+				r.state.RepairedThrough, request.Through)
 		}
 		return nil
 	})
@@ -258,7 +259,8 @@ func (r *replica) switchPartLocked(batch *replicaBatch, request *switchRequest) 
 	case !install.isComplete || r.visible.Load().isSwitching:
 		return rpc.Errorf(rpc.CodeConflict, "install_id=%d is not ready to switch", install.id)
 	}
-	if r.install = nil; !r.state.Markers.CompleteThrough.Less(install.through) {
+	r.install = nil
+	if !r.state.Markers.CompleteThrough.Less(install.through) {
 		return nil
 	}
 	if install.through.Less(r.state.Markers.Floor) {
@@ -272,7 +274,8 @@ func (r *replica) switchPartLocked(batch *replicaBatch, request *switchRequest) 
 	}
 	byteCount := 0
 	for index, d := range install.differences {
-		if byteCount += d.measureBytes(); byteCount > maxSwitchBytes {
+		byteCount += d.measureBytes()
+		if byteCount > maxSwitchBytes {
 			remainder := *install
 			remainder.differences = install.differences[index:]
 			batch.remainder, batch.isStaging, batch.state.Markers.CompleteThrough = &remainder, true, version.Version{}

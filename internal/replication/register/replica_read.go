@@ -98,7 +98,8 @@ func (r *replica) scanRecords(request *scanRequest) (reply *readReply, err error
 		reply.Records, reply.HasMore = nil, false
 		byteCount := 0
 		return iterateStore(r.device.Store, lower, upper, func(key, value []byte) (bool, error) {
-			if reply.HasMore = len(reply.Records) == request.Limit || byteCount > maxScanBytes; reply.HasMore {
+			reply.HasMore = len(reply.Records) == request.Limit || byteCount > maxScanBytes
+			if reply.HasMore {
 				return false, nil
 			}
 			record, err := decodeRecord(bytes.Clone(value), request.WithHistory)
@@ -132,7 +133,8 @@ func (r *replica) listChanges(after, through version.Version, limit int) (*chang
 	reply.Markers, err = r.readSnapshot(func() error {
 		reply.Changes, reply.HasMore = nil, false
 		return r.iterateChanges(after, through, func(entry change, _ int64) bool {
-			if reply.HasMore = len(reply.Changes) == limit; !reply.HasMore {
+			reply.HasMore = len(reply.Changes) == limit
+			if !reply.HasMore {
 				reply.Changes = append(reply.Changes, entry)
 			}
 			return !reply.HasMore

@@ -63,7 +63,8 @@ func TestGatewayLearnsAllBallotsOfCoordinatorAtOnce(t *testing.T) {
 		return 0, false
 	}
 	c.gateway = c.NewClient(rpc.RoleGateway)
-	if c.writeKeys(0, keyCount); observeCount != nodeCount {
+	c.writeKeys(0, keyCount)
+	if observeCount != nodeCount {
 		t.Errorf("observe_count=%d for key_count=%d, expected %d", observeCount, keyCount, nodeCount)
 	}
 }

@@ -195,7 +195,8 @@ func (c *coordinator) dropUnauthorized(key catalog.Key, v view) view {
 		return v
 	}
 	access := catalog.Access{Tenant: m.FindBucket(key.Bucket()).Tenant, Revision: v.record.Revision}
-	if checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access) != nil && areAllReachable(c.server.environment, m, c.placement.Voters()) {
+	if checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access) != nil &&
+		areAllReachable(c.server.environment, m, c.placement.Voters()) {
 		if earlier, err := c.readBelow(key, v.record.Version); err == nil {
 			return earlier
 		}
@@ -337,7 +338,8 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 		if err := checkAccess(s.environment.Maps.Current(), request.Route, request.Changes[index].Key, request.Access); err != nil {
 			return nil, err
 		}
-		if reply.Records[index] = v.record; v.record != nil && !request.WithHistory {
+		reply.Records[index] = v.record
+		if v.record != nil && !request.WithHistory {
 			record := *v.record
 			record.History, reply.Records[index] = nil, &record
 		}

@@ -98,7 +98,9 @@ func (c *scriptedCluster) beginWrite(key catalog.Key) (write register.Write) {
 
 func (c *scriptedCluster) commitWrite(write register.Write, value uint64, upload *blob.Upload) error {
 	return c.runTask(c.gateway, func() error {
-		_, err := c.gateway.Records.Commit(write, register.Change{Command: operation{value: value}.encode(), Authorizer: registertest.Authorizer{}, Upload: upload})
+		_, err := c.gateway.Records.Commit(write, register.Change{
+			Command: operation{value: value}.encode(), Authorizer: registertest.Authorizer{}, Upload: upload,
+		})
 		return err
 	})
 }

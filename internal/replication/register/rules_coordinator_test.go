@@ -116,7 +116,8 @@ func TestVotersEnforceChangeThatGatewayAndCoordinatorLack(t *testing.T) {
 	for _, isWrite := range []bool{false, true} {
 		c := newScriptedCluster(t, swapMachine{})
 		write := c.beginWrite(firstKey)
-		c.publishMapTo(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}), &c.Node(3).Client, &c.Node(4).Client, &c.Node(5).Client)
+		c.publishMapTo(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}), &c.Node(3).Client,
+			&c.Node(4).Client, &c.Node(5).Client)
 		c.Node(1).Source.KeepsCatalogLease = true
 		authorizer := revokedAuthorizer(c.Map().Revision)
 		if c.runTask(c.gateway, func() (err error) {
@@ -233,7 +234,8 @@ func TestReadDoesNotReturnProposalInProgress(t *testing.T) {
 	c.dropRequests("register.accept", 2, 3, 4, 5)
 	var value uint64
 	c.gateway.Process.Run(time.Second, func() { _, _ = executeOperation(c.gateway, firstKey, operation{isWrite: true, value: 2}) })
-	if c.gateway.Process.Run(time.Minute, func() { value, _ = executeOperation(c.gateway, firstKey, operation{}) }); value == 2 {
+	c.gateway.Process.Run(time.Minute, func() { value, _ = executeOperation(c.gateway, firstKey, operation{}) })
+	if value == 2 {
 		t.Error("the read returned a value that only the coordinator holds")
 	}
 }
@@ -244,7 +246,8 @@ func TestRetryWritesAlthoughItsConditionFails(t *testing.T) {
 		counts[method.Name]++
 		return 0, method.Name == "register.update" && counts[method.Name] == 1
 	}
-	if c.requireNoError(c.runOperation(failingCondition)); counts["register.accept"] == 0 {
+	c.requireNoError(c.runOperation(failingCondition))
+	if counts["register.accept"] == 0 {
 		t.Error("no proposal superseded the first attempt")
 	}
 }

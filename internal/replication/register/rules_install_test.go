@@ -97,7 +97,8 @@ func TestInstallIsRefusedIfLaterCheckpointResolvedAKey(t *testing.T) {
 	c.requireCode(c.takeCheckpoint(), rpc.CodeUnavailable)
 	c.removeRecords(3)
 	c.dropRequests("register.fetch", 2)
-	if c.electEmptyCoordinator(1, 2, 3, 5); c.readCheckpoint(6) == c.readCheckpoint(1) {
+	c.electEmptyCoordinator(1, 2, 3, 5)
+	if c.readCheckpoint(6) == c.readCheckpoint(1) {
 		t.Error("node 6 was installed at the earlier checkpoint")
 	}
 }
@@ -109,7 +110,8 @@ func TestFormerPrimaryClearsCheckpointWhenItDropsRecords(t *testing.T) {
 	c.electEmptyCoordinator(2, 3, 4, 5)
 	c.requireNoError(c.takeCheckpoint())
 	c.World.RunFor(2 * time.Minute)
-	if c.removeRecords(1); !c.readCheckpoint(1).IsZero() {
+	c.removeRecords(1)
+	if !c.readCheckpoint(1).IsZero() {
 		t.Error("node 1 claims a checkpoint whose records it has dropped")
 	}
 }

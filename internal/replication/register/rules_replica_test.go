@@ -204,7 +204,8 @@ func TestStagingAddsNoRecordBelowCheckpointOfCompleteReplica(t *testing.T) {
 func TestFormerHandoffStagesNoRecordInMemory(t *testing.T) {
 	r := newTestReplica(t)
 	RequireCode(t, r.raiseFloor(makeVersion(1, 5)), 0)
-	if r.stageInstall(makeVersion(1, 5), makeEntries(makeVersion(1, 3))); r.install.byteCount != 0 {
+	r.stageInstall(makeVersion(1, 5), makeEntries(makeVersion(1, 3)))
+	if r.install.byteCount != 0 {
 		t.Errorf("byte_count=%d, expected 0", r.install.byteCount)
 	}
 	RequireCode(t, r.switchUnderFirstBallot(), 0)
@@ -258,7 +259,8 @@ func TestReadRules(t *testing.T) {
 	if err != nil || views[0].record != nil {
 		t.Fatalf("views=%+v error=%v, expected the record to be void", views, err)
 	}
-	if history := views[0].getContents().History; history.DiscardedThrough != complete.ReclaimedThrough || history.BlobFences[0] != complete.ReclaimedThrough {
+	if history := views[0].getContents().History; history.DiscardedThrough != complete.ReclaimedThrough ||
+		history.BlobFences[0] != complete.ReclaimedThrough {
 		t.Errorf("history=%+v, expected the bounds to equal reclaimed_through", history)
 	}
 	if views, err = evaluateReplies(complete, checkpoint.Next()); err != nil || views[0].record == nil || views[0].isChosen {

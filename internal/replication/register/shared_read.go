@@ -38,12 +38,15 @@ type readSharer struct {
 // shareRead returns the result of a call of read that started after its own call. read also reports
 // whether its result holds for all callers with identity. No call is delayed by an earlier read for more
 // than maxDelay.
-func (s *readSharer) shareRead(runtime sched.Runtime, identity readIdentity, maxDelay time.Duration, read func() (ReadResult, bool)) ReadResult {
+func (s *readSharer) shareRead(
+	runtime sched.Runtime, identity readIdentity, maxDelay time.Duration, read func() (ReadResult, bool),
+) ReadResult {
 	s.mutex.Lock()
 	group, isInProgress := s.nextGroups[identity]
 	if group != nil {
 		s.mutex.Unlock()
-		if group.finished.Wait(runtime, time.Time{}); group.isValid {
+		group.finished.Wait(runtime, time.Time{})
+		if group.isValid {
 			return group.result
 		}
 		result, _ := read()

@@ -25,8 +25,10 @@ func runSharedReads(t *testing.T, callCount int, isShared bool, maxLatency time.
 				process.Sleep(sim.DrawElement(world, durations...))
 				return ReadResult{Record: own}, isShared
 			}).Record
-			if latency := process.Now().Sub(calledAt); record.WrittenAt < calledAt.UnixNano() || latency > maxLatency+schedulingJitter || !isShared && record != own {
-				t.Errorf("call at %d has latency=%v and the result of a read at %d; is_own=%t", calledAt.UnixNano(), latency, record.WrittenAt, record == own)
+			if latency := process.Now().Sub(calledAt); record.WrittenAt < calledAt.UnixNano() || latency > maxLatency+schedulingJitter ||
+				!isShared && record != own {
+				t.Errorf("call at %d has latency=%v and the result of a read at %d; is_own=%t", calledAt.UnixNano(), latency,
+					record.WrittenAt, record == own)
 			}
 		})
 	})

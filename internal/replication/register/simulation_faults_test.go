@@ -84,7 +84,8 @@ func (s *simulation) markDown(id ring.NodeID) bool {
 
 func (s *simulation) crashNode(id ring.NodeID) bool {
 	s.faults.Tracef("kill node=%d", id)
-	if s.Kill(id); s.World.DrawBool(0.7) {
+	s.Kill(id)
+	if s.World.DrawBool(0.7) {
 		s.Network.ResetConnections(rpc.NodePeer(id))
 	}
 	if staysDead := s.World.DrawBool(0.3) && s.markDown(id) && s.World.DrawBool(0.3); !staysDead {
@@ -161,7 +162,8 @@ func (s *simulation) changePlacement() bool {
 func (s *simulation) endFaults() {
 	s.faults.Stop()
 	for _, node := range s.Nodes {
-		if s.resumeNode(node.ID); node.Process.IsKilled() && (s.World.DrawBool(0.5) || !s.markDown(node.ID)) {
+		s.resumeNode(node.ID)
+		if node.Process.IsKilled() && (s.World.DrawBool(0.5) || !s.markDown(node.ID)) {
 			s.Restart(node.ID)
 		}
 	}

@@ -44,7 +44,8 @@ type swapMachine struct{}
 
 func (swapMachine) Apply(input register.Input) (register.Outcome, error) {
 	result := register.Outcome{Result: input.Current.Value}
-	if value, expected := input.Command[:8], input.Command[8:]; len(expected) == 0 || decodeValue(expected) == decodeValue(input.Current.Value) {
+	if value, expected := input.Command[:8], input.Command[8:]; len(expected) == 0 ||
+		decodeValue(expected) == decodeValue(input.Current.Value) {
 		result.Next = &register.State{Value: value, IsTombstone: decodeValue(value) == 0}
 	}
 	return result, nil

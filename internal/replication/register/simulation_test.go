@@ -49,7 +49,8 @@ type simulation struct {
 
 func TestSimulation(t *testing.T) {
 	simtest.RunSeeds(t, 300, runSimulation,
-		"write", "read", "unknown", "checkpoint", "install", "recovery", "reproposal", "move", "fault.lose_disk", "reclaimed-tombstone", "surplus-record")
+		"write", "read", "unknown", "checkpoint", "install", "recovery", "reproposal", "move", "fault.lose_disk",
+		"reclaimed-tombstone", "surplus-record")
 }
 
 func TestSimulationReplaysExactly(t *testing.T) { simtest.CheckReplay(t, 10, runSimulation) }
@@ -110,7 +111,8 @@ func (s *simulation) runGateway(gateway *registertest.Client) {
 	for !s.faults.IsStopped() {
 		// The last key is rarely used, so its records outlive checkpoints and moves.
 		o := operation{keyIndex: s.World.Random.IntN(4*keyCount-3) / 4}
-		if o.isWrite = s.World.DrawBool(0.5) && s.unknownCounts[o.keyIndex] < maxUnknownCount; o.isWrite {
+		o.isWrite = s.World.DrawBool(0.5) && s.unknownCounts[o.keyIndex] < maxUnknownCount
+		if o.isWrite {
 			o.isConditional, o.expected = s.World.DrawBool(0.3), seenValues[o.keyIndex]
 			if s.World.DrawBool(0.7) {
 				s.lastValue++

@@ -20,7 +20,9 @@ var errSlowVoter = rpc.Errorf(rpc.CodeOverloaded, "a slow voter has %d unanswere
 // sendAccept is the send function of an Accept round that began at startedAt. Handoffs replace a slow voter,
 // so clients do not slow down for it, and its queue would grow to the limit of the transport. A round that has
 // outlasted the hedge delay may need that voter, and is exempt from the bound.
-func (s *Server) sendAccept(m *catalog.Map, device ring.DeviceID, request *acceptRequest, startedAt time.Time, done func(*rpc.Empty, error)) {
+func (s *Server) sendAccept(
+	m *catalog.Map, device ring.DeviceID, request *acceptRequest, startedAt time.Time, done func(*rpc.Empty, error),
+) {
 	if s.writeHedge.IsSlow(device) {
 		count, finish := &s.slowAccepts[int(device)%len(s.slowAccepts)], done
 		if count.Load() >= maxSlowAcceptCount && s.environment.Runtime.Now().Sub(startedAt) < s.writeHedge.Delay() {

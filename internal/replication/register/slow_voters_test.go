@@ -23,14 +23,16 @@ func TestAcceptsToSlowVoterAreBoundedUnlessQuorumNeedsIt(t *testing.T) {
 	}
 	writeConcurrently := func() error {
 		return sched.TryEach(c.gateway.Process, writeCount, writeCount, func(index int) error {
-			_, err := executeOperation(c.gateway, catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint(index)), operation{isWrite: true, value: 2})
+			_, err := executeOperation(c.gateway, catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint(index)),
+				operation{isWrite: true, value: 2})
 			return err
 		})
 	}
 	c.writeKeys(0, 20)
 	c.World.RunFor(2 * time.Second)
 	acceptCount = 0
-	if c.requireNoError(c.runTask(c.gateway, writeConcurrently)); acceptCount != maxAcceptCount {
+	c.requireNoError(c.runTask(c.gateway, writeConcurrently))
+	if acceptCount != maxAcceptCount {
 		t.Errorf("the slow voter received %d accepts, expected %d", acceptCount, maxAcceptCount)
 	}
 	c.Kill(4)

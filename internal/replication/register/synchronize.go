@@ -24,7 +24,9 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates votes[*status
 		}
 	}
 	if repaired != nil {
-		if _, err := callDevices(c, adoptMethod, repaired, func(h header) *checkpointRequest { return &checkpointRequest{h, surveyed.checkpoint} }); err != nil {
+		if _, err := callDevices(c, adoptMethod, repaired, func(h header) *checkpointRequest {
+			return &checkpointRequest{h, surveyed.checkpoint}
+		}); err != nil {
 			return err
 		}
 	}
@@ -44,7 +46,8 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates votes[*status
 		if err != nil {
 			return err
 		}
-		if lower = upper; upper == "" {
+		lower = upper
+		if upper == "" {
 			break
 		}
 	}
@@ -58,7 +61,9 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates votes[*status
 //
 // The pages need not come from one snapshot. While the checkpoint of the source stays the same, a
 // record at or below it can only be reclaimed, or replaced by one above it, which is resolved here.
-func (c *coordinator) readInstallPage(surveyed survey, lower catalog.Key, reclaimedThrough *version.Version) (entries []Entry, upper catalog.Key, err error) {
+func (c *coordinator) readInstallPage(
+	surveyed survey, lower catalog.Key, reclaimedThrough *version.Version,
+) (entries []Entry, upper catalog.Key, err error) {
 	replies, err := callDevices(c, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
 		return &scanRequest{Header: h, Lower: lower, Limit: recordBatchSize, WithHistory: true}
 	})
@@ -80,12 +85,14 @@ func (c *coordinator) readInstallPage(surveyed survey, lower catalog.Key, reclai
 	}
 	used := mergeMarkers(page.Markers, c.replica.visible.Load().markers)
 	for index, v := range views {
-		if used = mergeMarkers(used, v.markers); v.record != nil {
+		used = mergeMarkers(used, v.markers)
+		if v.record != nil {
 			entries = append(entries, Entry{changes[index].Key, v.record})
 		}
 	}
 	if page.Markers.CompleteThrough != surveyed.checkpoint || used.CompleteThrough != surveyed.checkpoint {
-		return nil, "", rpc.Errorf(rpc.CodeConflict, "checkpoint=%v of partition=%v is no longer the latest", surveyed.checkpoint, c.placement.Partition)
+		return nil, "", rpc.Errorf(rpc.CodeConflict, "checkpoint=%v of partition=%v is no longer the latest", surveyed.checkpoint,
+			c.placement.Partition)
 	}
 	*reclaimedThrough = version.Max(*reclaimedThrough, used.ReclaimedThrough)
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
@@ -119,7 +126,9 @@ func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
 		}
 	}
 	if len(entries) > 0 {
-		_, err = callDevices(c, copyMethod, slices.Sorted(maps.Keys(entries)), func(h header) *copyRequest { return &copyRequest{h, entries[h.Route.Device]} })
+		_, err = callDevices(c, copyMethod, slices.Sorted(maps.Keys(entries)), func(h header) *copyRequest {
+			return &copyRequest{h, entries[h.Route.Device]}
+		})
 	}
 	return err
 }

@@ -62,7 +62,8 @@ func (c *coordinator) checkUpdate(caller rpc.Peer, request *updateRequest) error
 		inline != nil && (origin == nil || inline.Header.ID != request.ID || c.placement.Partition.Policy() != ring.Hot):
 		return rpc.Errorf(rpc.CodeInvalid, "blob of write_id=%x does not match its write", request.ID)
 	case request.Observed.Ballot != c.ballot || c.observeVersion().Less(request.Observed):
-		return rpc.Errorf(rpc.CodeNotLeader, "attempt names version=%v, but partition=%v has ballot=%v", request.Observed, c.placement.Partition, c.ballot)
+		return rpc.Errorf(rpc.CodeNotLeader, "attempt names version=%v, but partition=%v has ballot=%v", request.Observed,
+			c.placement.Partition, c.ballot)
 	case isClient && request.RetryBound.IsZero() && c.server.feed.IsBacklogged():
 		return rpc.Errorf(rpc.CodeOverloaded, "the listing index is too far behind")
 	}
@@ -99,7 +100,8 @@ func (c *coordinator) serveUpdates(key catalog.Key, state *keyState) {
 		state.lock.Release(1)
 
 		c.mutex.Lock()
-		if isServing = len(state.updates) > 0; !isServing {
+		isServing = len(state.updates) > 0
+		if !isServing {
 			state.isServing = false
 			c.releaseKeyLocked(key, state)
 		}
@@ -188,7 +190,9 @@ func (c *coordinator) answerWithoutChange(current Entry, updates []*queuedUpdate
 // check of an Accept is too late for that, because a proposal on a minority may have to be completed.
 func (c *coordinator) confirmAccesses(key catalog.Key, accesses []catalog.Access) error {
 	for _, access := range accesses {
-		f := newRound(c, fetchMethod, nil, func(h header) *readRequest { return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access} })
+		f := newRound(c, fetchMethod, nil, func(h header) *readRequest {
+			return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access}
+		})
 		f.check = func(m *catalog.Map) error {
 			return checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access)
 		}
@@ -250,7 +254,8 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if isUnknownOutcome(err) {
 		err = rpc.Errorf(rpc.CodeInvalid, "apply command to key=%v: %v", input.Key, err)
 	}
-	if update.reply.Result = outcome.Result; err != nil || outcome.Next == nil {
+	update.reply.Result = outcome.Result
+	if err != nil || outcome.Next == nil {
 		return err
 	}
 	if len(outcome.Next.Value) > MaxValueSize || len(outcome.Result) > maxResultSize {

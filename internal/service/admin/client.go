@@ -108,7 +108,8 @@ func (c *Client) connectForQuery(ctx context.Context) (*member.Connection, error
 func (c *Client) openConnection(ctx context.Context) (_ *member.Connection, isNew bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isNew = c.connection == nil; isNew {
+	isNew = c.connection == nil
+	if isNew {
 		c.connection, err = member.Connect(ctx, c.configuration.Cluster, rpc.RoleAdmin, "")
 	}
 	return c.connection, isNew, err

@@ -25,10 +25,13 @@ type Daemon struct {
 }
 
 // queryFences calls query for each node that has a device which is not drained, or only for the node nodeName.
-func queryFences[Result any](environment catalog.Environment, nodeName string, query func(removal.Client) (Result, error)) (nodes []*catalog.Node, results []Result, errs []error) {
+func queryFences[Result any](
+	environment catalog.Environment, nodeName string, query func(removal.Client) (Result, error),
+) (nodes []*catalog.Node, results []Result, errs []error) {
 	m := environment.Maps.Current()
 	for node := range m.AllNodes() {
-		if node.Name == nodeName || nodeName == "" && slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsDrained }) {
+		if node.Name == nodeName ||
+			nodeName == "" && slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsDrained }) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -52,7 +55,8 @@ func (c *Client) ListDaemons(ctx context.Context) ([]Daemon, error) {
 	nodes, statuses, errs := queryFences(connection.Environment, "", removal.Client.GetStatus)
 	daemons := make([]Daemon, len(nodes))
 	for index, node := range nodes {
-		if daemons[index].Node = node.Name; errs[index] != nil {
+		daemons[index].Node = node.Name
+		if errs[index] != nil {
 			daemons[index].Error = errs[index].Error()
 		} else {
 			daemons[index].NodeStatus = *statuses[index]
@@ -135,7 +139,8 @@ func (l *RemovalLog) mergeCompleteSince(page *removal.LogPage) {
 		if page.CompleteSince[index] == 0 || !since.After(l.ClassCompleteSince[class]) {
 			continue
 		}
-		if l.ClassCompleteSince[class] = since; l.CompleteSince == nil || since.After(*l.CompleteSince) {
+		l.ClassCompleteSince[class] = since
+		if l.CompleteSince == nil || since.After(*l.CompleteSince) {
 			l.CompleteSince = &since
 		}
 	}

@@ -23,7 +23,9 @@ func (c *Client) CreateJoinToken(spec controlapi.TokenSpec) (enrollment.Token, c
 		return enrollment.Token{}, controlapi.TokenStatus{}, err
 	}
 	address, _ := controlapi.ResolveController(c.configuration.Controllers, controlapi.ControllerPeer(created.ControllerID))
-	return enrollment.Token{Authority: c.credentials.AuthorityFingerprint(), Secret: created.Secret, ControllerAddress: address}, created.Status, nil
+	return enrollment.Token{
+		Authority: c.credentials.AuthorityFingerprint(), Secret: created.Secret, ControllerAddress: address,
+	}, created.Status, nil
 }
 
 // Host is the local machine while it becomes a member in one role.
@@ -144,7 +146,9 @@ func (h *Host) writeFiles(membership *enrollment.Membership) (*JoinResult, error
 			return nil, err
 		}
 	}
-	result := &JoinResult{ClusterID: first.ClusterID(), ID: first.Peer().ID, Identity: first.Peer().String(), Name: h.Node.Name, Address: h.Node.Address}
+	result := &JoinResult{
+		ClusterID: first.ClusterID(), ID: first.Peer().ID, Identity: first.Peer().String(), Name: h.Node.Name, Address: h.Node.Address,
+	}
 	for index, credentials := range membership.Credentials {
 		role, file := credentials.Peer().Role, h.File
 		if index > 0 {
@@ -189,7 +193,9 @@ func (h *Host) CreateCluster(controllers []string) (adminPath, controllerPath st
 	if err != nil {
 		return "", "", err
 	}
-	result, err := h.writeFiles(&enrollment.Membership{Credentials: []*pki.Credentials{credentials}, Authority: authority, Controllers: controllers})
+	result, err := h.writeFiles(&enrollment.Membership{
+		Credentials: []*pki.Credentials{credentials}, Authority: authority, Controllers: controllers,
+	})
 	if err != nil {
 		return "", "", err
 	}

@@ -76,7 +76,9 @@ func describePositions(m *catalog.Map, policy ring.Policy, list ring.List, quoru
 	var positions []Position
 	for index, id := range list {
 		device := m.FindDevice(id)
-		positions = append(positions, Position{m.FindNode(device.Node).Name, device.Name, index < policy.VoterCount(), m.IsDeviceDown(id), quorum.Voters[id]})
+		positions = append(positions, Position{
+			m.FindNode(device.Node).Name, device.Name, index < policy.VoterCount(), m.IsDeviceDown(id), quorum.Voters[id],
+		})
 	}
 	return positions
 }

@@ -84,7 +84,9 @@ func (c *Client) SelectPurge(ctx context.Context, bucketName, tenantName string)
 }
 
 // resolveSelector returns the current Map and the ID of exactly one of bucketName and tenantName.
-func (c *Client) resolveSelector(ctx context.Context, bucketName, tenantName string) (m *catalog.Map, selector controlapi.PurgeSelector, err error) {
+func (c *Client) resolveSelector(
+	ctx context.Context, bucketName, tenantName string,
+) (m *catalog.Map, selector controlapi.PurgeSelector, err error) {
 	if (bucketName == "") == (tenantName == "") {
 		return nil, selector, rpc.Errorf(rpc.CodeInvalid, "bucket=%q tenant=%q: expected exactly one of them", bucketName, tenantName)
 	}

@@ -95,7 +95,8 @@ func Assess(status *controlapi.Status, m *catalog.Map) *Report {
 		return r
 	}
 	if status.Revision == 0 {
-		r.addFinding(HealthAttention, "not_initialized", fmt.Sprintf("the cluster is not initialized; %d nodes have joined", len(status.PendingNodes)), "run `ringstore cluster init`, or `ringstore controller restore` if it has existed before")
+		r.addFinding(HealthAttention, "not_initialized", fmt.Sprintf("the cluster is not initialized; %d nodes have joined",
+			len(status.PendingNodes)), "run `ringstore cluster init`, or `ringstore controller restore` if it has existed before")
 		return r
 	}
 	r.assessNodes()
@@ -165,10 +166,15 @@ func (r *Report) assessNodes() {
 		}
 	}
 	r.addNames(outageSeverity, "nodes_down", "nodes down", down, "restart each, or run `ringstore node remove NAME` if it will not return")
-	r.addNames(outageSeverity, "devices_offline", "devices offline", offline, "read the node's log; replace the disk, create the file allow-empty on it and restart the node, or run `ringstore device remove NODE DEVICE`")
-	r.addNames(HealthAttention, "no_heartbeat", "counts are incomplete; nodes that have not reported yet", silent, "run `ringstore status` again in a few seconds")
-	r.addNames(HealthAttention, "devices_full", fmt.Sprintf("devices over %d%% full", fullDevicePercent), full, "run `ringstore join node`, `ringstore device add` or `ringstore device reweight`")
-	r.addNames(HealthOK, "draining", "devices draining", draining, "keep each node running until `ringstore node progress NAME` says that it is safe")
+	r.addNames(outageSeverity, "devices_offline", "devices offline", offline,
+		"read the node's log; replace the disk, create the file allow-empty on it and restart the node, or run `ringstore device "+
+			"remove NODE DEVICE`")
+	r.addNames(HealthAttention, "no_heartbeat", "counts are incomplete; nodes that have not reported yet", silent,
+		"run `ringstore status` again in a few seconds")
+	r.addNames(HealthAttention, "devices_full", fmt.Sprintf("devices over %d%% full", fullDevicePercent), full,
+		"run `ringstore join node`, `ringstore device add` or `ringstore device reweight`")
+	r.addNames(HealthOK, "draining", "devices draining", draining,
+		"keep each node running until `ringstore node progress NAME` says that it is safe")
 }
 
 func (r *Report) assessControllers() {
@@ -181,8 +187,10 @@ func (r *Report) assessControllers() {
 			skewed = append(skewed, controller.Address)
 		}
 	}
-	r.addNames(HealthAttention, "controller_clock_skew", "controllers whose clock is over 1 h from the median", skewed, "correct the clocks of their hosts: they may refuse connections, and they do not lead")
-	r.addNames(HealthAttention, "controllers_down", "controllers that are down or catching up", absent, "restart them: without a majority, node starts, catalog changes and removals wait")
+	r.addNames(HealthAttention, "controller_clock_skew", "controllers whose clock is over 1 h from the median",
+		skewed, "correct the clocks of their hosts: they may refuse connections, and they do not lead")
+	r.addNames(HealthAttention, "controllers_down", "controllers that are down or catching up", absent,
+		"restart them: without a majority, node starts, catalog changes and removals wait")
 }
 
 // isRetired reports whether node was removed and the cluster expects nothing more from it.
@@ -193,12 +201,16 @@ func isRetired(node controlapi.NodeStatus) bool {
 }
 
 func (r *Report) assessRedundancy(m *catalog.Map) {
-	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount, "bring back every missing disk, then run `ringstore verify` to name them; upload again or delete those that stay lost")
+	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount,
+		"bring back every missing disk, then run `ringstore verify` to name them; upload again or delete those that stay lost")
 	r.assessPlacements(m)
-	r.addCount(HealthDegraded, "degraded_objects", "objects short of full redundancy", r.Statistics.DegradedObjectCount, "if the count does not fall, check that the daemons are running")
-	r.addCount(HealthDegraded, "recovering", "partition replicas catching up after a restart", r.Statistics.RecoveringPartitionCount, "wait for 0 before restarting another node")
+	r.addCount(HealthDegraded, "degraded_objects", "objects short of full redundancy", r.Statistics.DegradedObjectCount,
+		"if the count does not fall, check that the daemons are running")
+	r.addCount(HealthDegraded, "recovering", "partition replicas catching up after a restart", r.Statistics.RecoveringPartitionCount,
+		"wait for 0 before restarting another node")
 	if m.Rings[ring.Hot] == nil {
-		r.addFinding(HealthAttention, "too_few_nodes", fmt.Sprintf("no bucket can exist with fewer than %d nodes", ring.Hot.MinListLength()), "run `ringstore join node` on more hosts")
+		r.addFinding(HealthAttention, "too_few_nodes", fmt.Sprintf("no bucket can exist with fewer than %d nodes", ring.Hot.MinListLength()),
+			"run `ringstore join node` on more hosts")
 	}
 }
 
@@ -219,7 +231,8 @@ func (r *Report) assessControls(m *catalog.Map) {
 	}
 	if lag := time.Duration(r.ReferenceTime-r.ClusterTime) * time.Millisecond; lag > maxClusterTimeLag {
 		lag = lag.Round(time.Second)
-		r.addFinding(HealthAttention, "time_lag", fmt.Sprintf("cluster time is %v behind, which delays expiry", lag), fmt.Sprintf("check the controllers' clocks, then run `ringstore time step %v`", lag))
+		r.addFinding(HealthAttention, "time_lag", fmt.Sprintf("cluster time is %v behind, which delays expiry", lag),
+			fmt.Sprintf("check the controllers' clocks, then run `ringstore time step %v`", lag))
 	}
 	var purging []string
 	for bucket := range m.AllBucketsByName() {

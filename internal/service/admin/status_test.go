@@ -23,11 +23,17 @@ func TestAssess(t *testing.T) {
 		{"three nodes down", 3, nil, "critical too_many_failures no_quorum nodes_down"},
 		{"retired node down", 1, func(s *controlapi.Status) { s.Nodes[0].Devices[0] = controlapi.DeviceStatus{IsRemoved: true} }, "ok"},
 		{"removed node down too early", 1, func(s *controlapi.Status) { s.Nodes[0].Devices[0].IsRemoved = true }, "degraded nodes_down"},
-		{"node moved out", 1, func(s *controlapi.Status) { s.Nodes[0].Devices[0] = controlapi.DeviceStatus{IsOut: true} }, "attention nodes_down"},
+		{
+			"node moved out", 1, func(s *controlapi.Status) { s.Nodes[0].Devices[0] = controlapi.DeviceStatus{IsOut: true} }, "attention nodes_down",
+		},
 		{"offline device", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].IsOffline = true }, "degraded devices_offline"},
 		{"full device", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].UsedBytes = 900 }, "attention devices_full"},
 		{"unknown is not safe", 0, func(s *controlapi.Status) { s.Nodes[0].HasHeartbeat = false }, "attention no_heartbeat"},
-		{"severity order", 1, func(s *controlapi.Status) { s.Statistics.LostObjectCount, s.AreRemovalsPaused = 1, true }, "critical lost_objects nodes_down removals_paused"},
+		{
+			"severity order", 1, func(s *controlapi.Status) {
+				s.Statistics.LostObjectCount, s.AreRemovalsPaused = 1, true
+			}, "critical lost_objects nodes_down removals_paused",
+		},
 		{"degraded objects", 0, func(s *controlapi.Status) { s.Statistics.DegradedObjectCount = 1 }, "degraded degraded_objects"},
 		{"breakers", 0, func(s *controlapi.Status) {
 			s.IsClusterBreakerTripped, s.TrippedTenants = true, append(s.TrippedTenants, catalogtest.Tenant)
@@ -35,7 +41,11 @@ func TestAssess(t *testing.T) {
 		{"controller with clock skew", 0, func(s *controlapi.Status) {
 			s.Controllers = []controlapi.ControllerStatus{{IsReachable: true, IsVoter: true, HasClockSkew: true}}
 		}, "attention controller_clock_skew"},
-		{"controller down", 0, func(s *controlapi.Status) { s.Controllers = []controlapi.ControllerStatus{{Address: "a:1"}} }, "attention controllers_down"},
+		{
+			"controller down", 0, func(s *controlapi.Status) {
+				s.Controllers = []controlapi.ControllerStatus{{Address: "a:1"}}
+			}, "attention controllers_down",
+		},
 		{"time lag", 0, func(s *controlapi.Status) { s.ReferenceTime = 3_600_000 }, "attention time_lag"},
 		{"unsurveyed", 0, func(s *controlapi.Status) { s.Statistics.ScanningPartitionCount = 1 }, "degraded scanning"},
 		{"overdue survey", 0, func(s *controlapi.Status) { s.Redundancy.OverduePartitionCount = 1 }, "attention surveys_overdue"},
@@ -59,7 +69,8 @@ func TestAssess(t *testing.T) {
 			isDown := index < testCase.downNodeCount
 			m = catalogtest.SetNodeDown(m, node.ID, isDown)
 			status.Nodes = append(status.Nodes, controlapi.NodeStatus{
-				ID: node.ID, Name: node.Name, IsDown: isDown, HasHeartbeat: true, Devices: []controlapi.DeviceStatus{{PartitionCount: 8, CapacityBytes: 1000}},
+				ID: node.ID, Name: node.Name, IsDown: isDown, HasHeartbeat: true,
+				Devices: []controlapi.DeviceStatus{{PartitionCount: 8, CapacityBytes: 1000}},
 			})
 		}
 		if testCase.edit != nil {

@@ -36,7 +36,9 @@ func makeTemplate(role rpc.Role) config.File {
 	case rpc.RoleController:
 		return &config.Controller{RPCAddress: defaultControllerAddress, DataDirectory: filepath.Join(defaultStateDirectory, "controller")}
 	case rpc.RoleNode:
-		return &config.Node{S3: s3, HasGateway: true, RPCAddress: defaultNodeAddress, StateDirectory: filepath.Join(defaultStateDirectory, "node")}
+		return &config.Node{
+			S3: s3, HasGateway: true, RPCAddress: defaultNodeAddress, StateDirectory: filepath.Join(defaultStateDirectory, "node"),
+		}
 	case rpc.RoleGateway:
 		return &config.Gateway{S3: s3}
 	case rpc.RoleDaemon:
@@ -80,7 +82,8 @@ func (i *Issuer) WriteNodeFiles(specs ...controlapi.NodeSpec) ([]string, error) 
 		if err != nil {
 			return nil, err
 		}
-		daemonPath, err := i.WriteFiles(filepath.Join(spec.Name, "daemon"), rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(spec.ID)}, new(config.Daemon))
+		daemonPath, err := i.WriteFiles(filepath.Join(spec.Name, "daemon"), rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(spec.ID)},
+			new(config.Daemon))
 		if err != nil {
 			return nil, err
 		}

@@ -102,7 +102,8 @@ func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
 	tenants := []Tenant{}
 	for tenant := range m.AllTenants() {
 		tenants = append(tenants, Tenant{
-			ID: tenant.ID.String(), Name: tenant.Name, BucketCount: bucketCounts[tenant.ID], KeyCount: keyCounts[tenant.ID], IsPurging: tenant.IsPurging,
+			ID: tenant.ID.String(), Name: tenant.Name, BucketCount: bucketCounts[tenant.ID], KeyCount: keyCounts[tenant.ID],
+			IsPurging: tenant.IsPurging,
 		})
 	}
 	return tenants, nil
@@ -187,7 +188,10 @@ func describeBuckets(m *catalog.Map, isSelected func(*catalog.Bucket) bool) []Bu
 		if !isSelected(bucket) {
 			continue
 		}
-		description := Bucket{ID: bucket.ID, Name: bucket.Name, TenantName: m.FindTenant(bucket.Tenant).Name, Policy: bucket.Policy.String(), State: bucket.State.String()}
+		description := Bucket{
+			ID: bucket.ID, Name: bucket.Name, TenantName: m.FindTenant(bucket.Tenant).Name, Policy: bucket.Policy.String(),
+			State: bucket.State.String(),
+		}
 		if bucket.State == catalog.BucketPurging {
 			description.PurgeAfter = time.UnixMilli(bucket.PurgeAfter).UTC()
 		}

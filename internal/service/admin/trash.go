@@ -96,7 +96,9 @@ func (c *Client) newTrashScanner(ctx context.Context, selector TrashSelector) (*
 	return s, err
 }
 
-func (s *trashScanner) visitKeys(ctx context.Context, reportProgress func(doneCount, totalCount int), visit func(catalog.Key, []object.TrashedVersion)) error {
+func (s *trashScanner) visitKeys(
+	ctx context.Context, reportProgress func(doneCount, totalCount int), visit func(catalog.Key, []object.TrashedVersion),
+) error {
 	var group errgroup.Group
 	group.SetLimit(trashScanConcurrency)
 	doneCount := 0
@@ -115,10 +117,13 @@ func (s *trashScanner) visitKeys(ctx context.Context, reportProgress func(doneCo
 	return group.Wait()
 }
 
-func (s *trashScanner) visitPartition(ctx context.Context, partition ring.PartitionID, visit func(catalog.Key, []object.TrashedVersion)) (firstErr error) {
+func (s *trashScanner) visitPartition(
+	ctx context.Context, partition ring.PartitionID, visit func(catalog.Key, []object.TrashedVersion),
+) (firstErr error) {
 	for cursor := s.lower; cursor != "" && ctx.Err() == nil; {
 		entries, next, err := s.Records.Scan(partition, cursor, s.upper, trashPageLength, register.ReadOptions{})
-		if cursor = next; err != nil {
+		cursor = next
+		if err != nil {
 			return err
 		}
 		for _, entry := range entries {
@@ -135,7 +140,9 @@ func (s *trashScanner) visitPartition(ctx context.Context, partition ring.Partit
 }
 
 // ListTrash returns at most limit versions. reportProgress counts partitions, one call at a time.
-func (c *Client) ListTrash(ctx context.Context, selector TrashSelector, limit int, reportProgress func(doneCount, totalCount int)) (*TrashListing, error) {
+func (c *Client) ListTrash(
+	ctx context.Context, selector TrashSelector, limit int, reportProgress func(doneCount, totalCount int),
+) (*TrashListing, error) {
 	if limit < 0 {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "limit=%d is negative", limit)
 	}
@@ -177,7 +184,8 @@ func (c *Client) RestoreTrash(
 		return nil, err
 	}
 	if s.bucket.State != catalog.BucketActive {
-		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q is %v; only an active bucket can be restored, so cancel its purge first", s.bucket.Name, s.bucket.State)
+		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q is %v; only an active bucket can be restored, so cancel its purge first",
+			s.bucket.Name, s.bucket.State)
 	}
 	total := &Restoration{Errors: []string{}}
 	return total, s.visitKeys(ctx, reportProgress, func(key catalog.Key, _ []object.TrashedVersion) {

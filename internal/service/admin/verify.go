@@ -147,7 +147,8 @@ var errAllPartitionsVisited = errors.New("all partitions were visited")
 func newVerifier(environment catalog.Environment, options VerifyOptions) (*verifier, error) {
 	m := environment.Maps.Current()
 	if options.Prefix != "" && (options.Bucket == "" || catalog.MakeObjectKey(1, options.Prefix).Kind() != catalog.KindObject) {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "prefix=%.64q needs a bucket, and at most %d bytes of UTF-8", options.Prefix, catalog.MaxNameLength)
+		return nil, rpc.Errorf(rpc.CodeInvalid, "prefix=%.64q needs a bucket, and at most %d bytes of UTF-8", options.Prefix,
+			catalog.MaxNameLength)
 	}
 	v := &verifier{options: options, maps: environment.Maps, lower: repair.FirstCursor}
 	scope := verifyScope{ClusterID: m.ClusterID, Bucket: options.Bucket, Prefix: options.Prefix}
@@ -173,7 +174,8 @@ func newVerifier(environment catalog.Environment, options VerifyOptions) (*verif
 			deviceCount++
 		}
 	}
-	if v.inspector = newInspector(environment); options.BytesPerSecond != math.MaxInt {
+	v.inspector = newInspector(environment)
+	if options.BytesPerSecond != math.MaxInt {
 		rate := cmp.Or(options.BytesPerSecond, max(deviceCount, 1)*DefaultVerifyRatePerDevice)
 		v.inspector = v.inspector.WithThrottle(repair.NewThrottle(environment.Runtime, rate))
 	}
@@ -251,7 +253,8 @@ func (v *verifier) verifyPartitions(ctx context.Context, runtime sched.Runtime) 
 		var partition ring.PartitionID
 		var cursor catalog.Key
 		v.update(ctx, func() {
-			if partition = remaining[takenCount]; takenCount >= resumedCount {
+			partition = remaining[takenCount]
+			if takenCount >= resumedCount {
 				v.Cursors[partition] = []byte(v.lower)
 				v.StartedCount++
 			}
@@ -265,7 +268,8 @@ func (v *verifier) verifyPartitions(ctx context.Context, runtime sched.Runtime) 
 			} else if v.Result.UnreadablePartitionCount++; len(v.Result.PartitionErrors) < v.options.FindingLimit {
 				v.Result.PartitionErrors = append(v.Result.PartitionErrors, partition.String()+": "+err.Error())
 			}
-			if doneCount++; v.options.ReportProgress != nil {
+			doneCount++
+			if v.options.ReportProgress != nil {
 				v.options.ReportProgress(doneCount, len(remaining))
 			}
 		})
@@ -351,7 +355,8 @@ func (v *verifier) addObject(m *catalog.Map, partition ring.PartitionID, inspect
 }
 
 func (v *verifier) addImpaired(added ImpairedObject) {
-	if v.Result.Impaired = append(v.Result.Impaired, added); len(v.Result.Impaired)/2 > v.options.FindingLimit {
+	v.Result.Impaired = append(v.Result.Impaired, added)
+	if len(v.Result.Impaired)/2 > v.options.FindingLimit {
 		v.keepWorstObjects()
 	}
 }

@@ -50,7 +50,8 @@ type verifyState struct {
 func makeVerifyState(scope verifyScope) verifyState {
 	return verifyState{
 		Format: verifyStateFormat, Scope: scope, Cursors: map[ring.PartitionID][]byte{}, SilentDevices: map[ring.DeviceID]bool{},
-		Requests: map[ring.PartitionID]controlapi.SurveyReportKind{}, Result: Verification{PartitionErrors: []string{}, Impaired: []ImpairedObject{}},
+		Requests: map[ring.PartitionID]controlapi.SurveyReportKind{},
+		Result:   Verification{PartitionErrors: []string{}, Impaired: []ImpairedObject{}},
 	}
 }
 
@@ -101,7 +102,8 @@ func (f *verifyFiles) openReport(state *verifyState) (err error) {
 		return err
 	}
 	if size < state.ReportSize {
-		return fmt.Errorf("report=%q has size=%d, expected at least %d; delete state=%q to start again", partialPath, size, state.ReportSize, f.statePath)
+		return fmt.Errorf("report=%q has size=%d, expected at least %d; delete state=%q to start again", partialPath,
+			size, state.ReportSize, f.statePath)
 	}
 	f.rows = bufio.NewWriter(f.report)
 	return f.report.Truncate(state.ReportSize)
@@ -124,7 +126,8 @@ func (f *verifyFiles) loadState(state *verifyState) error {
 		return errors.Join(fmt.Errorf("state=%q is not a state file of verify with format=%d", f.statePath, verifyStateFormat), err)
 	}
 	if saved.Scope != state.Scope {
-		return fmt.Errorf("state=%q belongs to another verification (%v), expected %v; delete it to start again", f.statePath, saved.Scope, state.Scope)
+		return fmt.Errorf("state=%q belongs to another verification (%v), expected %v; delete it to start again",
+			f.statePath, saved.Scope, state.Scope)
 	}
 	// The unreadable partitions have cursors, so this run tries them again.
 	saved.Result.UnreadablePartitionCount, saved.Result.PartitionErrors = 0, []string{}
@@ -145,7 +148,8 @@ func (f *verifyFiles) appendRow(row fixityRow) {
 func (f *verifyFiles) save(state *verifyState) (err error) {
 	if f.report != nil {
 		// After a failed write or sync the report may lack rows, so no later state may count them.
-		if f.rowErr = cmp.Or(f.rowErr, f.rows.Flush(), f.report.Sync()); f.rowErr != nil {
+		f.rowErr = cmp.Or(f.rowErr, f.rows.Flush(), f.report.Sync())
+		if f.rowErr != nil {
 			return fmt.Errorf("write the report: %w", f.rowErr)
 		}
 		if state.ReportSize, err = f.report.Seek(0, io.SeekEnd); err != nil {
@@ -165,7 +169,8 @@ func (f *verifyFiles) save(state *verifyState) (err error) {
 // finish publishes the report and deletes the state, unless a partition is unreadable. It follows a save.
 func (f *verifyFiles) finish(state *verifyState) error {
 	if len(state.Cursors) > 0 {
-		if state.Result.StatePath = f.statePath; f.report != nil {
+		state.Result.StatePath = f.statePath
+		if f.report != nil {
 			state.Result.ReportPath = f.report.Name()
 		}
 		return f.save(state)

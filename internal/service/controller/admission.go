@@ -66,7 +66,8 @@ func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error
 		return a.bootstrap(peers)
 	default:
 		mayOmit := time.Since(a.startedAt) >= omissionDelayFactor*a.options.ElectionTimeout
-		if next.minLog, next.mayVote = decideElection(own, peers, a.controllerCount(), mayOmit); !next.mayVote {
+		next.minLog, next.mayVote = decideElection(own, peers, a.controllerCount(), mayOmit)
+		if !next.mayVote {
 			next.minTerm = a.transport.gate.Load().minTerm
 		}
 	}
@@ -106,7 +107,8 @@ func (a *admission) confirmLeader(peers map[uint32]*probeReply, next *gate) bool
 		if !peer.IsLeader {
 			continue
 		}
-		position, err := confirmLeaderMethod.Call(sched.System{}, a.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(2*probeTimeout))
+		position, err := confirmLeaderMethod.Call(sched.System{}, a.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{},
+			time.Now().Add(2*probeTimeout))
 		if err == nil {
 			a.requiredIndex, a.leaderGroupID, next.minTerm = position.Index, peer.GroupID, max(next.minTerm, position.Term)
 			return true

@@ -26,7 +26,8 @@ func logAdminChange(logger *slog.Logger, change *controlapi.AdminChange, revisio
 	var text strings.Builder
 	encoded, _ := redacted.MarshalMsg(nil)
 	_, _ = msgp.UnmarshalAsJSON(&text, encoded)
-	logger.Info("administrative change", "change", text.String()[:min(text.Len(), maxLoggedChangeSize)], "revision", revision, "error", outcome)
+	logger.Info("administrative change", "change", text.String()[:min(text.Len(), maxLoggedChangeSize)], "revision",
+		revision, "error", outcome)
 }
 
 // logDelta records the changes of delta that concern an operator.
@@ -40,9 +41,11 @@ func logDelta(logger *slog.Logger, previous *catalog.Map, delta *catalog.Delta) 
 		switch before := previous.FindDevice(device.ID); {
 		case before == nil:
 		case before.LostIncarnation != device.LostIncarnation:
-			logger.Warn("device started with an old or empty disk", "node", previous.Nodes[device.Node].Name, "device", device.Name, "incarnation", device.Incarnation)
+			logger.Warn("device started with an old or empty disk", "node", previous.Nodes[device.Node].Name, "device",
+				device.Name, "incarnation", device.Incarnation)
 		case before.IsOffline != device.IsOffline || before.IsOut != device.IsOut || before.IsDrained != device.IsDrained:
-			logger.Info("device state changed", "node", previous.Nodes[device.Node].Name, "device", device.Name, "is_offline", device.IsOffline, "is_out", device.IsOut, "is_drained", device.IsDrained)
+			logger.Info("device state changed", "node", previous.Nodes[device.Node].Name, "device", device.Name, "is_offline",
+				device.IsOffline, "is_out", device.IsOut, "is_drained", device.IsDrained)
 		}
 	}
 	for _, bucket := range delta.Buckets {

@@ -25,7 +25,9 @@ func TestLeaderWithSkewedClockTransfersLeadership(t *testing.T) {
 		clockOffsets[skewedID].Store(int64(offset))
 		testutil.WaitUntil(t, testTimeout, "another controller was the leader", func() bool { return c.getStatus().LeaderID != skewedID })
 		testutil.WaitUntil(t, testTimeout, "the status named only the skewed controller", func() bool {
-			return !slices.ContainsFunc(c.getStatus().Controllers, func(status controlapi.ControllerStatus) bool { return status.HasClockSkew != (status.ID == skewedID) })
+			return !slices.ContainsFunc(c.getStatus().Controllers, func(status controlapi.ControllerStatus) bool {
+				return status.HasClockSkew != (status.ID == skewedID)
+			})
 		})
 		clockOffsets[skewedID].Store(0)
 	}

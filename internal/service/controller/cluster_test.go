@@ -64,7 +64,10 @@ func useShortTimeouts(options *Options) {
 func startCluster(t testing.TB, controllerCount int, configure func(*Options)) *testCluster {
 	authority, err := pki.NewAuthority(pki.NewClusterID())
 	testutil.RequireNoError(t, err)
-	c := &testCluster{t: t, authority: authority, directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), configure: configure, stops: map[uint32]func(){}}
+	c := &testCluster{
+		t: t, authority: authority, directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), configure: configure,
+		stops: map[uint32]func(){},
+	}
 	if testing.Verbose() {
 		c.logger = slog.Default().With("test", t.Name())
 	}
@@ -101,7 +104,10 @@ func (c *testCluster) getDirectory(peer rpc.Peer) string {
 
 func (c *testCluster) makeOptions(id uint32) Options {
 	peer := controlapi.ControllerPeer(id)
-	options := Options{Credentials: c.issueCredentials(peer), ControllerAddresses: c.addresses, DataDirectory: c.getDirectory(peer), AllowEmpty: true, Logger: c.logger.With("id", id)}
+	options := Options{
+		Credentials: c.issueCredentials(peer), ControllerAddresses: c.addresses, DataDirectory: c.getDirectory(peer),
+		AllowEmpty: true, Logger: c.logger.With("id", id),
+	}
 	c.configure(&options)
 	return options
 }
@@ -148,7 +154,9 @@ func (c *testCluster) eraseControllers(ids ...uint32) {
 
 func (c *testCluster) newEndpoint(peer rpc.Peer) *rpc.Endpoint {
 	addresses := c.addresses
-	endpoint := rpc.NewEndpoint(c.issueCredentials(peer), func(peer rpc.Peer) (string, bool) { return controlapi.ResolveController(addresses, peer) })
+	endpoint := rpc.NewEndpoint(c.issueCredentials(peer), func(peer rpc.Peer) (string, bool) {
+		return controlapi.ResolveController(addresses, peer)
+	})
 	c.t.Cleanup(endpoint.Close)
 	return endpoint
 }
@@ -195,10 +203,14 @@ func (c *testCluster) startNode(id int, found controlapi.Position) *testNode {
 	reply, err := client.StartDevices(nil, controlapi.StartRequest{Devices: []controlapi.DevicePosition{{Device: device, Position: found}}})
 	testutil.RequireNoError(c.t, err)
 	node.started = reply.Devices[0]
-	testutil.RequireNoError(c.t, client.ConfirmDevices([]controlapi.DevicePosition{{Device: device, Position: controlapi.Position{Incarnation: node.started.Incarnation}}}))
+	testutil.RequireNoError(c.t, client.ConfirmDevices([]controlapi.DevicePosition{
+		{Device: device, Position: controlapi.Position{Incarnation: node.started.Incarnation}},
+	}))
 	go node.RunHeartbeat(func() controlapi.Heartbeat {
 		position := controlapi.Position{Incarnation: node.started.Incarnation, Sequence: node.sequence.Load()}
-		return controlapi.Heartbeat{Devices: []controlapi.DeviceHeartbeat{{Device: device, Position: position, UsedBytes: int64(position.Sequence)}}}
+		return controlapi.Heartbeat{
+			Devices: []controlapi.DeviceHeartbeat{{Device: device, Position: position, UsedBytes: int64(position.Sequence)}},
+		}
 	})
 	return node
 }
@@ -210,7 +222,8 @@ func (c *testCluster) startNodes(nodeCount int) []*testNode {
 	for id := 1; id <= nodeCount; id++ {
 		tasks.Go(func() { nodes[id] = c.startNode(id, controlapi.Position{}) })
 	}
-	if tasks.Wait(); c.t.Failed() {
+	tasks.Wait()
+	if c.t.Failed() {
 		c.t.FailNow()
 	}
 	return nodes

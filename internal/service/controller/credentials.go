@@ -102,7 +102,8 @@ func (l *leader) admitNode(_ rpc.Peer, admission *controlapi.NodeAdmission) (*co
 		return nil, err
 	}
 	result, err := l.proposeAdmission(*admission)
-	l.logger.Info("node admission", "node", admission.Node.Name, "node_id", result.Node, "address", admission.Node.Address, "is_existing", admission.IsExisting, "error", err)
+	l.logger.Info("node admission", "node", admission.Node.Name, "node_id", result.Node, "address", admission.Node.Address,
+		"is_existing", admission.IsExisting, "error", err)
 	admitted := admission.Node
 	admitted.ID = result.Node
 	return &admitted, err

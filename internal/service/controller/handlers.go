@@ -50,7 +50,9 @@ func (c *controller) newMux() *rpc.Mux {
 }
 
 // handleOnLeader registers handle, and redirects the caller while this controller does not lead.
-func handleOnLeader[Request, Reply rpc.Message](c *controller, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(*leader, rpc.Peer, Request) (Reply, error)) {
+func handleOnLeader[Request, Reply rpc.Message](
+	c *controller, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(*leader, rpc.Peer, Request) (Reply, error),
+) {
 	slots := semaphore.NewWeighted(maxConcurrentCallCount)
 	method.Handle(mux, func(caller rpc.Peer, request Request) (reply Reply, err error) {
 		l := c.leader.Load()

@@ -30,8 +30,11 @@ func (l *leader) changeBucket(_ rpc.Peer, change *controlapi.BucketChange) (*con
 func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*controlapi.ChangeReply, error) {
 	command, propose := state.Command{ID: change.ID, Administrator: caller.String(), Administer: change}, l.propose
 	if change.Initialize != nil {
-		command = state.Command{ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()}}
-		if err := cmp.Or(l.restoration.checkNoOffers(), binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
+		command = state.Command{
+			ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()},
+		}
+		if err := cmp.Or(l.restoration.checkNoOffers(),
+			binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
 			return nil, err
 		}
 	}
@@ -58,7 +61,9 @@ func (l *leader) waitForNodes(result state.Result) (*controlapi.ChangeReply, err
 	l.waitUntil(propagationTimeout, func() bool {
 		return accessState(l, func(s *state.State) bool { return l.monitor.HasReachedUpNodes(s.Map(), result.Revision) })
 	})
-	isPending := result.IsRestricting && !l.waitUntil(monitor.EnforcementTimeout, func() bool { return l.isInForce(result.Revision, committedAt) })
+	isPending := result.IsRestricting && !l.waitUntil(monitor.EnforcementTimeout, func() bool {
+		return l.isInForce(result.Revision, committedAt)
+	})
 	if isPending && l.lifetime.Err() != nil {
 		return nil, l.makeRedirect()
 	}
@@ -103,7 +108,8 @@ func (l *leader) previewMembership(_ rpc.Peer, change *controlapi.MembershipChan
 	var edited *catalog.Map
 	var partitionCount int
 	err := accessState(l, func(s *state.State) (err error) {
-		if partitionCount = s.PartitionCount(); !s.IsInitialized() {
+		partitionCount = s.PartitionCount()
+		if !s.IsInitialized() {
 			return state.ErrNotInitialized
 		}
 		edited, err = s.PreviewMembership(change)

@@ -120,7 +120,8 @@ func (m *stateMachine) Apply(entry *raft.Log) any {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	response.previous = m.state.Map()
-	if response.result, response.delta, response.err = m.state.Apply(command); response.delta != nil {
+	response.result, response.delta, response.err = m.state.Apply(command)
+	if response.delta != nil {
 		// A new ring may exceed one message, so followers fetch it as a snapshot, in chunks.
 		if len(response.delta.NewRings) == 0 {
 			m.history.Append(response.delta, response.delta.Encode())

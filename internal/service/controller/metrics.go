@@ -40,11 +40,14 @@ func collectStatusMetrics(samples telemetry.Samples, status *controlapi.Status) 
 	samples.AddGauge("cluster_nodes_up", "Nodes that send heartbeats.", float64(status.UpNodeCount))
 	samples.AddGauge("cluster_nodes_down", "Nodes that are marked down and still needed.", float64(status.DownNodeCount))
 	samples.AddGauge("cluster_moving_partitions", "Partitions that move or wait to move.", float64(status.MovingPartitionCount))
-	samples.AddGauge("cluster_recovering_partitions", "Partition replicas that do not vote yet.", float64(status.Statistics.RecoveringPartitionCount))
-	samples.AddGauge("cluster_scanning_partitions", "Partitions whose copies repair has not confirmed.", float64(status.Statistics.ScanningPartitionCount))
+	samples.AddGauge("cluster_recovering_partitions", "Partition replicas that do not vote yet.",
+		float64(status.Statistics.RecoveringPartitionCount))
+	samples.AddGauge("cluster_scanning_partitions", "Partitions whose copies repair has not confirmed.",
+		float64(status.Statistics.ScanningPartitionCount))
 	samples.AddGauge("cluster_degraded_objects", "Objects below full redundancy.", float64(status.Statistics.DegradedObjectCount))
 	samples.AddGauge("cluster_lost_objects", "Objects with too few copies to be read.", float64(status.Statistics.LostObjectCount))
-	samples.AddGauge("cluster_time_lag_seconds", "Median wall clock minus cluster time.", float64(status.ReferenceTime-status.ClusterTime)/1000)
+	samples.AddGauge("cluster_time_lag_seconds", "Median wall clock minus cluster time.",
+		float64(status.ReferenceTime-status.ClusterTime)/1000)
 	samples.AddFlag("cluster_removals_paused", "Whether removals are paused.", status.AreRemovalsPaused)
 	samples.AddFlag("cluster_breaker_tripped", "Whether the cluster's circuit breaker has tripped.", status.IsClusterBreakerTripped)
 	samples.AddGauge("cluster_tripped_tenant_breakers", "Tenants whose circuit breaker has tripped.", float64(len(status.TrippedTenants)))

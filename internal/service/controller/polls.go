@@ -40,7 +40,8 @@ func (l *leader) startPoll(caller rpc.Peer, request *controlapi.PollRequest, res
 		return
 	}
 	if request.Revision > 0 && request.Fingerprint != current.Fingerprint() {
-		respond(nil, rpc.Errorf(rpc.CodeConflict, "the catalog of %v belongs to another initialization of cluster_id=%q", caller, current.ClusterID))
+		respond(nil, rpc.Errorf(rpc.CodeConflict, "the catalog of %v belongs to another initialization of cluster_id=%q",
+			caller, current.ClusterID))
 		return
 	}
 	poll := heldPoll{role: caller.Role, revision: request.Revision, receivedAt: time.Now(), respond: respond}

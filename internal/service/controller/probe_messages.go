@@ -37,9 +37,11 @@ type probeReply struct {
 }
 
 // confirmLeaderMethod returns the position of an entry that the leader committed after the call began.
-var confirmLeaderMethod = rpc.NewMethod[rpc.Empty, logPosition](controlapi.FirstInternalMethod+1, "controller.confirm_leader", rpc.RoleController)
+var confirmLeaderMethod = rpc.NewMethod[rpc.Empty, logPosition](controlapi.FirstInternalMethod+1, "controller.confirm_leader",
+	rpc.RoleController)
 
-var listDigestsMethod = rpc.NewMethod[rpc.Empty, digestList](controlapi.FirstInternalMethod+2, "controller.list_digests", rpc.RoleController)
+var listDigestsMethod = rpc.NewMethod[rpc.Empty, digestList](controlapi.FirstInternalMethod+2, "controller.list_digests",
+	rpc.RoleController)
 
 // digestList holds the latest digests of one controller, in order of index.
 type digestList struct {

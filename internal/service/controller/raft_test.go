@@ -150,8 +150,10 @@ func TestDecideElection(t *testing.T) {
 		{"minority is intact", short, map[uint32]*probeReply{2: damaged, 3: damaged}, true, false, logPosition{}},
 	}
 	for _, testCase := range testCases {
-		if minLog, mayVote := decideElection(testCase.own, testCase.peers, 3, testCase.mayOmit); mayVote != testCase.expectedMayVote || minLog != testCase.expectedMinLog {
-			t.Errorf("%s: decideElection = %v, %t, expected %v, %t", testCase.name, minLog, mayVote, testCase.expectedMinLog, testCase.expectedMayVote)
+		if minLog, mayVote := decideElection(testCase.own, testCase.peers, 3, testCase.mayOmit); mayVote != testCase.expectedMayVote ||
+			minLog != testCase.expectedMinLog {
+			t.Errorf("%s: decideElection = %v, %t, expected %v, %t", testCase.name, minLog, mayVote, testCase.expectedMinLog,
+				testCase.expectedMayVote)
 		}
 	}
 }

@@ -32,7 +32,8 @@ func (l *leader) runRebalancer() {
 	var idleRevision catalog.Revision
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
-		if delay = rebalancePollInterval; input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 {
+		delay = rebalancePollInterval
+		if input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 {
 			continue
 		}
 		switch hasChanged, err := l.advanceRings(&planner, input); {
@@ -52,7 +53,9 @@ func (l *leader) runRebalancer() {
 
 func (l *leader) getSchedulerInput() scheduler.Input {
 	return accessState(l, func(s *state.State) scheduler.Input {
-		return scheduler.Input{Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map())}
+		return scheduler.Input{
+			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
+		}
 	})
 }
 

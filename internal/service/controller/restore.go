@@ -70,7 +70,8 @@ func (r *restoration) checkNoOffers() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.offers) > 0 {
-		return rpc.Errorf(rpc.CodeConflict, "node_count=%d nodes hold a catalog of this cluster: restore the controllers from a backup", len(r.offers))
+		return rpc.Errorf(rpc.CodeConflict, "node_count=%d nodes hold a catalog of this cluster: restore the controllers from a backup",
+			len(r.offers))
 	}
 	return nil
 }
@@ -90,13 +91,15 @@ func (l *leader) receiveUpload(caller rpc.Peer, request *controlapi.UploadReques
 	}
 	data := r.uploads[caller.Role]
 	if request.Offset < 0 || request.Offset > len(data) || request.Offset+len(request.Data) > maxUploadSize {
-		return nil, rpc.Errorf(rpc.CodeConflict, "upload at offset=%d with received_size=%d max_size=%d: start again", request.Offset, len(data), maxUploadSize)
+		return nil, rpc.Errorf(rpc.CodeConflict, "upload at offset=%d with received_size=%d max_size=%d: start again",
+			request.Offset, len(data), maxUploadSize)
 	}
 	if r.uploads == nil {
 		r.uploads = map[rpc.Role][]byte{}
 	}
 	data = append(data[:request.Offset], request.Data...)
-	if r.uploads[caller.Role] = data; !request.IsLast {
+	r.uploads[caller.Role] = data
+	if !request.IsLast {
 		return &rpc.Empty{}, nil
 	}
 	delete(r.uploads, caller.Role)

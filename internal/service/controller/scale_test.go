@@ -90,7 +90,9 @@ func measureCluster(b *testing.B, c *testCluster, followers []*controlapi.Follow
 		})
 	}
 	b.ReportMetric(measureMilliseconds(func() {
-		c.administer(controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}, {Node: "node-2"}}}})
+		c.administer(controlapi.AdminChange{
+			ChangeMembership: &controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}, {Node: "node-2"}}},
+		})
 	}), "remove-nodes-ms")
 	var times []time.Time
 	for range followers {

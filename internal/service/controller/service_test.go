@@ -99,7 +99,9 @@ func TestRestrictingChangeWaitsForEveryQuorum(t *testing.T) {
 		}
 	}
 	nodes[3].Close()
-	_, err := c.admin.ChangeBucket(controlapi.BucketChange{SetState: &controlapi.BucketTransition{Bucket: bucket.Bucket, IfRevision: bucket.Revision, State: catalog.BucketDeleting}})
+	_, err := c.admin.ChangeBucket(controlapi.BucketChange{
+		SetState: &controlapi.BucketTransition{Bucket: bucket.Bucket, IfRevision: bucket.Revision, State: catalog.BucketDeleting},
+	})
 	if !errors.Is(err, controlapi.ErrNotInForce) {
 		t.Errorf("error = %v, expected ErrNotInForce", err)
 	}
@@ -123,12 +125,15 @@ func TestNodeRemovalContinuesAfterFailover(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	c.administer(controlapi.AdminChange{ChangeMembership: &removal})
 	c.stopControllers(ids[0])
-	if status, expected := c.getStatus(), preview.Policies[0].MovingPartitionCount; status.MovingPartitionCount != expected || expected == 0 || status.Nodes[5].IsSafeToSwitchOff {
-		t.Fatalf("moving_count=%d safe_to_switch_off=%t, expected %d and false", status.MovingPartitionCount, status.Nodes[5].IsSafeToSwitchOff, expected)
+	if status, expected := c.getStatus(), preview.Policies[0].MovingPartitionCount; status.MovingPartitionCount != expected ||
+		expected == 0 || status.Nodes[5].IsSafeToSwitchOff {
+		t.Fatalf("moving_count=%d safe_to_switch_off=%t, expected %d and false", status.MovingPartitionCount,
+			status.Nodes[5].IsSafeToSwitchOff, expected)
 	}
 	testutil.WaitUntil(t, testTimeout, "the node was drained", func() bool {
 		reportMoves(t, nodes)
-		testutil.RequireNoError(t, nodes[6].Client().Report(controlapi.Report{Drained: []controlapi.DrainReport{{Device: 6, Epoch: nodes[6].Current().Epoch}}}))
+		testutil.RequireNoError(t,
+			nodes[6].Client().Report(controlapi.Report{Drained: []controlapi.DrainReport{{Device: 6, Epoch: nodes[6].Current().Epoch}}}))
 		return c.getStatus().Nodes[5].IsSafeToSwitchOff
 	})
 	if device := c.getStatus().Nodes[5].Devices[0]; device.PartitionCount != 0 {
@@ -152,14 +157,19 @@ func TestEpochWaitsForPermit(t *testing.T) {
 			daemon := c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
 			lease, err := daemon.AcquireLease("replicator")
 			testutil.RequireNoError(t, err)
-			request := controlapi.PermitRequest{Epoch: 1, Lease: lease, Removals: []controlapi.BucketRemoval{{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalRedundant}}}
+			request := controlapi.PermitRequest{
+				Epoch: 1, Lease: lease,
+				Removals: []controlapi.BucketRemoval{{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalRedundant}},
+			}
 			permit, err := nodes[1].Client().RequestPermit(request)
 			testutil.RequireNoError(t, err)
 			if issuer == "previous leader" {
 				c.stopControllers(1)
 				c.startControllers(1)
 			}
-			c.administer(controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-6"}}}})
+			c.administer(controlapi.AdminChange{
+				ChangeMembership: &controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-6"}}},
+			})
 			testutil.WaitUntil(t, testTimeout, "the epoch changed", func() bool { return c.getStatus().Epoch > 1 })
 			if remaining := time.Until(permit.Deadline); remaining > 0 {
 				t.Errorf("the epoch changed while the permit was live for another %v", remaining)
@@ -217,7 +227,9 @@ type restoreInterceptor struct {
 	beforeRestore func()
 }
 
-func (r restoreInterceptor) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error)) {
+func (r restoreInterceptor) Send(
+	peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error),
+) {
 	if method.Name == controlapi.RestoreMethod.Name {
 		r.beforeRestore()
 	}
@@ -246,7 +258,9 @@ func TestRestoreUploadsAgainToNewLeader(t *testing.T) {
 func TestAuditLogOmitsSecrets(t *testing.T) {
 	var output strings.Builder
 	accessKey := controlapi.GenerateAccessKey(1)
-	change := &controlapi.AdminChange{CreateTenant: &controlapi.TenantCreation{Name: "studio", AccessKey: accessKey}, CreateAccessKey: &accessKey}
+	change := &controlapi.AdminChange{
+		CreateTenant: &controlapi.TenantCreation{Name: "studio", AccessKey: accessKey}, CreateAccessKey: &accessKey,
+	}
 	logAdminChange(slog.New(slog.NewTextHandler(&output, nil)), change, 1, nil)
 	if text := output.String(); strings.Contains(text, accessKey.Secret) || !strings.Contains(text, accessKey.ID) {
 		t.Errorf("log = %q, expected the key ID without the secret", text)

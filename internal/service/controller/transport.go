@@ -125,7 +125,9 @@ func (t *gatedTransport) SetHeartbeatHandler(handle func(raft.RPC)) {
 }
 
 // RequestPreVote implements raft.WithPreVote.
-func (t *gatedTransport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+func (t *gatedTransport) RequestPreVote(
+	id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse,
+) error {
 	if !t.gate.Load().permitsCandidate(request.LastLogTerm, request.LastLogIndex) {
 		return errNotVoter
 	}
@@ -133,7 +135,9 @@ func (t *gatedTransport) RequestPreVote(id raft.ServerID, target raft.ServerAddr
 }
 
 // RequestVote implements raft.Transport.
-func (t *gatedTransport) RequestVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
+func (t *gatedTransport) RequestVote(
+	id raft.ServerID, target raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse,
+) error {
 	if !t.gate.Load().permitsVote(request) {
 		return errNotVoter
 	}
@@ -142,11 +146,14 @@ func (t *gatedTransport) RequestVote(id raft.ServerID, target raft.ServerAddress
 
 // AppendEntries implements raft.Transport. It retries while the sender leads, because Raft's own
 // backoff grows to 10 s, for which a restarted controller would stay without a vote.
-func (t *gatedTransport) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+func (t *gatedTransport) AppendEntries(
+	id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
+) error {
 	for {
 		err := t.NetworkTransport.AppendEntries(id, target, request, response)
 		owner := t.owner.Load()
-		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term || !sched.SleepContext(t.lifetime, replicationRetryDelay) {
+		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term ||
+			!sched.SleepContext(t.lifetime, replicationRetryDelay) {
 			return err
 		}
 	}

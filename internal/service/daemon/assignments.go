@@ -76,7 +76,8 @@ func (d *Daemon) substituteAt(node ring.NodeID) {
 			d.options.Logger.Info("the work for another node has ended", "node_id", node, "error", err)
 			return
 		}
-		if answeredAt = runtime.Now(); !slices.Equal(assignments.Roles, worker.options.Roles) {
+		answeredAt = runtime.Now()
+		if !slices.Equal(assignments.Roles, worker.options.Roles) {
 			options := d.options
 			options.Node, options.Roles, options.Logger = node, assignments.Roles, options.Logger.With("for_node_id", node)
 			options.Logger.Info("taking over from a silent daemon", "roles", options.Roles)

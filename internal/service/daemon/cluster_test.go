@@ -57,7 +57,9 @@ func newTestClusterWithNodes(t *testing.T, seed uint64, policy ring.Policy, node
 	}
 	c.Cluster = registertest.NewCluster(registertest.Options{
 		Seed: seed, Machine: &object.Machine{}, OnStart: c.startServer,
-		Catalog: catalogtest.Options{NodeCount: nodeCount, SpareNodeCount: 1, PartitionCount: 1, Settings: []string{"checkpoint-interval=5s", "repair-after=2m"}},
+		Catalog: catalogtest.Options{
+			NodeCount: nodeCount, SpareNodeCount: 1, PartitionCount: 1, Settings: []string{"checkpoint-interval=5s", "repair-after=2m"},
+		},
 	})
 	t.Cleanup(c.Close)
 	c.gateway = c.NewClient(rpc.RoleGateway)
@@ -121,7 +123,9 @@ func (c *testCluster) restartDaemons() {
 	c.killDaemons()
 	for _, node := range c.Nodes {
 		peer := c.NewPeer(makeDaemonPeer(node.ID), nil)
-		Start(peer.Environment, Options{Node: node.ID, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler)})
+		Start(peer.Environment, Options{
+			Node: node.ID, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler),
+		})
 		c.daemons[node.ID] = peer.Process
 	}
 }
@@ -204,7 +208,9 @@ func (c *testCluster) checkContents() {
 func (c *testCluster) inspectObjects() (all []repair.Object, err error) {
 	err = c.runTask(c.gateway.Process, func() (err error) {
 		for cursor := repair.FirstCursor; cursor != "" && err == nil; {
-			cursor, err = c.inspector.InspectPage(c.getPlacement(), cursor, repair.ReadContents, func(objects []repair.Object) { all = append(all, objects...) })
+			cursor, err = c.inspector.InspectPage(c.getPlacement(), cursor, repair.ReadContents, func(objects []repair.Object) {
+				all = append(all, objects...)
+			})
 		}
 		return err
 	})

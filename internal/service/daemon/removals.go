@@ -62,7 +62,9 @@ func newRemover(d *Daemon) *remover {
 }
 
 func (r *remover) publishStatus() (due []removal.Job, err error) {
-	return r.node.Poll(&removal.DaemonStatus{Epoch: r.environment.Maps.Current().Epoch, LeaseToken: r.leases.token.Load(), Jobs: r.statuses.listJobs()})
+	return r.node.Poll(&removal.DaemonStatus{
+		Epoch: r.environment.Maps.Current().Epoch, LeaseToken: r.leases.token.Load(), Jobs: r.statuses.listJobs(),
+	})
 }
 
 // pollNode starts a task for each job that has work. While none has, its polls are the only requests.
@@ -99,7 +101,8 @@ func (r *remover) runUntilIdle(j *removalJob) {
 		if err == nil && plan.CountCandidates() > 0 {
 			result, err = r.requestRemovals(j, &removal.Request{Epoch: m.Epoch, Revision: m.Revision, Plan: *plan})
 		}
-		if j.recordPass(err); err != nil {
+		j.recordPass(err)
+		if err != nil {
 			return
 		}
 		if j.name == removal.JobAudit || j.name == removal.JobSweep || j.name == removal.JobCleanup {
@@ -118,12 +121,14 @@ func (r *remover) requestRemovals(j *removalJob, request *removal.Request) (resu
 	if delay := r.options.RemovalDelay; delay > 0 {
 		count := request.Plan.CountCandidates()
 		j.editStatus(func(status *removal.JobStatus) { status.PlannedCount = count })
-		j.logger.Info("planned removals", "candidate_count", count, "ring_epoch", request.Epoch, "lease_token", request.Lease.Token, "delay", delay)
+		j.logger.Info("planned removals", "candidate_count", count, "ring_epoch", request.Epoch, "lease_token", request.Lease.Token,
+			"delay", delay)
 		r.waitWithLease(delay)
 	}
 	result, err = r.node.Remove(request)
 	j.editStatus(func(status *removal.JobStatus) {
-		if status.PlannedCount = 0; err == nil {
+		status.PlannedCount = 0
+		if err == nil {
 			status.RemovedCount += uint64(result.RemovedCount)
 		}
 	})

@@ -63,7 +63,9 @@ func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, w
 }
 
 // makeFilteringRepairer is makeRepairer, but notes only the results for which isRecorded holds.
-func (r *repairRole) makeFilteringRepairer(placement ring.Placement, usesHandoffs bool, waitForBudget func(size int), isRecorded func(repair.Health) bool) func([]repair.Object) {
+func (r *repairRole) makeFilteringRepairer(
+	placement ring.Placement, usesHandoffs bool, waitForBudget func(size int), isRecorded func(repair.Health) bool,
+) func([]repair.Object) {
 	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
 	return func(objects []repair.Object) {
 		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, waitForBudget)
@@ -92,7 +94,9 @@ func (r *repairRole) makeFilteringRepairer(placement ring.Placement, usesHandoff
 
 // advancePartitions runs one step for each of placements. Steps wait for the pacer, except in a partition
 // that one more failure could cost data.
-func (r *repairRole) advancePartitions(m *catalog.Map, placements []ring.Placement, step func(ring.Placement) error) (successCount int, err error) {
+func (r *repairRole) advancePartitions(
+	m *catalog.Map, placements []ring.Placement, step func(ring.Placement) error,
+) (successCount int, err error) {
 	return processEach(r.Daemon, placements, repair.StepConcurrency, func(placement ring.Placement) (err error) {
 		if countImpairedPrimaries(m, placement, false) >= r.policy.FaultTolerance() {
 			err = step(placement)

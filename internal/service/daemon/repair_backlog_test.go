@@ -13,10 +13,12 @@ func TestEarlierInspectionDoesNotClearLaterResult(t *testing.T) {
 	b := newBacklog(repair.Client{Environment: catalog.Environment{Runtime: sched.System{}}}, ring.Hot)
 	key, earlier := catalog.MakeObjectKey(1, "key"), b.makeAttempt(1)
 	b.recordHealth(0, key, repair.Misplaced, b.makeAttempt(1))
-	if b.recordHealth(0, key, repair.Complete, earlier); len(b.listUnfinished()) != 1 {
+	b.recordHealth(0, key, repair.Complete, earlier)
+	if len(b.listUnfinished()) != 1 {
 		t.Error("an earlier inspection cleared the key")
 	}
-	if b.recordHealth(0, key, repair.Complete, b.makeAttempt(1)); len(b.listUnfinished()) != 0 {
+	b.recordHealth(0, key, repair.Complete, b.makeAttempt(1))
+	if len(b.listUnfinished()) != 0 {
 		t.Error("a later inspection did not clear the key")
 	}
 }
@@ -44,7 +46,8 @@ func TestScanIsCanceledOnlyIfItReplacedNothing(t *testing.T) {
 		}
 		b.cancelScan(0)
 		if cursor, keys := b.beginAttempt(0, 1); cursor != testCase.expectedCursor || len(keys) != testCase.expectedKeyCount {
-			t.Errorf("%s: cursor=%q keys=%q, expected cursor=%q key_count=%d", testCase.name, cursor, keys, testCase.expectedCursor, testCase.expectedKeyCount)
+			t.Errorf("%s: cursor=%q keys=%q, expected cursor=%q key_count=%d", testCase.name, cursor, keys, testCase.expectedCursor,
+				testCase.expectedKeyCount)
 		}
 	}
 }

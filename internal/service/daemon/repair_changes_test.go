@@ -24,7 +24,8 @@ func TestMissedWritesNeedNoScanAfterDaemonRestarts(t *testing.T) {
 	c.World.RunFor(20 * time.Second)
 	c.Restart(absent)
 	c.waitForCheckpoint()
-	if c.waitForHealth(repair.Complete); counts["register.scan"] != 0 {
+	c.waitForHealth(repair.Complete)
+	if counts["register.scan"] != 0 {
 		t.Errorf("requests=%v, expected no scan", counts)
 	}
 }

@@ -28,7 +28,8 @@ func (j *comparisonJob) runPass() (hasMore bool, err error) {
 	m := j.environment.Maps.Current()
 	slot := j.environment.Maps.ClusterTime().UnixMilli() / comparisonSlotDuration.Milliseconds()
 	isDue := j.lastSlot != 0 && slot != j.lastSlot
-	if j.lastSlot = slot; !isDue || m.Rings[j.policy] == nil {
+	j.lastSlot = slot
+	if !isDue || m.Rings[j.policy] == nil {
 		return false, nil
 	}
 	for index := slot % comparisonSlotCount; ; index += comparisonSlotCount {
@@ -36,7 +37,8 @@ func (j *comparisonJob) runPass() (hasMore bool, err error) {
 		if !found {
 			return false, err
 		}
-		if m.FindDevice(placement.Current[0]).Node != j.options.Node || placement.IsJoint() || slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
+		if m.FindDevice(placement.Current[0]).Node != j.options.Node || placement.IsJoint() ||
+			slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
 			continue
 		}
 		if compareErr := j.comparePartition(placement); compareErr != nil {
@@ -54,7 +56,8 @@ func (j *comparisonJob) comparePartition(placement ring.Placement) error {
 			divergentRecordCounter.WithLabelValues(j.policy.String()).Add(float64(len(keys)))
 			err = j.records.RewriteKeys(placement, keys)
 		}
-		if cursor = next; err != nil || next == "" {
+		cursor = next
+		if err != nil || next == "" {
 			return err
 		}
 	}

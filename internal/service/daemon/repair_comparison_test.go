@@ -31,7 +31,9 @@ func (c *testCluster) runComparisonSlot() {
 	id := c.getNodeID(0)
 	peer := c.NewPeer(rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(id)}, nil)
 	peer.Environment.Maps = shiftedSource{peer.Source, cycle - time.Duration(c.World.Now().UnixNano())%cycle - time.Second}
-	Start(peer.Environment, Options{Node: id, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler)})
+	Start(peer.Environment, Options{
+		Node: id, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler),
+	})
 	c.daemons[id] = peer.Process
 	c.World.RunFor(2 * time.Minute)
 }
@@ -51,7 +53,8 @@ func TestComparisonRestoresRecordThatAnIndexHasLost(t *testing.T) {
 		counts := c.countDaemonRequests()
 		c.runComparisonSlot()
 		c.runComparisonSlot()
-		if testutil.MustSucceed(node.Store.Get(lostKey)) == nil || counts["register.rewrite"] != 1 || counts["register.scan"] != 2*c.policy.QuorumSize() {
+		if testutil.MustSucceed(node.Store.Get(lostKey)) == nil || counts["register.rewrite"] != 1 ||
+			counts["register.scan"] != 2*c.policy.QuorumSize() {
 			t.Errorf("requests=%v, expected two comparisons and one rewrite that restores the record", counts)
 		}
 		c.checkContents()

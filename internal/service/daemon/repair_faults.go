@@ -58,7 +58,9 @@ func (f faultSet) countDownPrimaries(placement ring.Placement) (count int) {
 
 // needsHandoffs reports whether repair no longer waits for the primaries of placement to return.
 func (f faultSet) needsHandoffs(placement ring.Placement) bool {
-	return f.countDownPrimaries(placement) > 1 || slices.ContainsFunc(placement.BlobPrimaries(), func(device ring.DeviceID) bool { return f[device].isOverdue })
+	return f.countDownPrimaries(placement) > 1 || slices.ContainsFunc(placement.BlobPrimaries(), func(device ring.DeviceID) bool {
+		return f[device].isOverdue
+	})
 }
 
 // countImpairedPrimaries counts those that are down and, if includesLosses is set, that have lost data.

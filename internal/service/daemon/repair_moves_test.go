@@ -51,7 +51,8 @@ func TestMoveIsReportedOnlyWithFullRedundancy(t *testing.T) {
 		c.waitForCheckpoint()
 		c.dropRequests("blob.put")
 		c.removeDevice(0)
-		if c.World.RunFor(time.Minute); c.isMoveReported() {
+		c.World.RunFor(time.Minute)
+		if c.isMoveReported() {
 			t.Fatal("the move was reported before the new primary held its copies")
 		}
 		c.dropRequests("")
@@ -74,7 +75,8 @@ func TestDrainWaitsForCheckpointAndCopies(t *testing.T) {
 			c.dropRequests(blockedMethod)
 			c.commitMove()
 			c.RestartWithLoss(spareDevice, nil)
-			if c.World.RunFor(time.Minute); c.isDrainReported() {
+			c.World.RunFor(time.Minute)
+			if c.isDrainReported() {
 				t.Fatalf("the drain was reported without %s", blockedMethod)
 			}
 			c.dropRequests("")
@@ -93,7 +95,8 @@ func TestLostObjectBlocksDrainButNotMove(t *testing.T) {
 	c.removeDevice(11)
 	c.waitUntil("move", c.isMoveReported)
 	c.commitMove()
-	if c.World.RunFor(time.Minute); c.isDrainReported() || c.sumStatistics().LostObjectCount == 0 {
+	c.World.RunFor(time.Minute)
+	if c.isDrainReported() || c.sumStatistics().LostObjectCount == 0 {
 		t.Errorf("is_drain_reported=%v statistics=%+v", c.isDrainReported(), c.sumStatistics())
 	}
 }
@@ -105,7 +108,8 @@ func TestUnavailableObjectBlocksMove(t *testing.T) {
 		c.stopNode(c.getNodeID(position))
 	}
 	c.removeDevice(6)
-	if c.World.RunFor(time.Minute); c.isMoveReported() {
+	c.World.RunFor(time.Minute)
+	if c.isMoveReported() {
 		t.Fatal("the move was reported while the objects were unreadable")
 	}
 	for position := 7; position < 11; position++ {
@@ -117,7 +121,9 @@ func TestUnavailableObjectBlocksMove(t *testing.T) {
 func TestNodeServesOnlyItsOwnDaemon(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Hot)
 	other := c.NewClient(rpc.RoleDaemon)
-	if err := c.runTask(other.Process, repair.Client{Environment: other.Environment, Node: 1}.FinishDrains); rpc.GetCode(err) != rpc.CodeForbidden {
+	if err := c.runTask(other.Process, repair.Client{
+		Environment: other.Environment, Node: 1,
+	}.FinishDrains); rpc.GetCode(err) != rpc.CodeForbidden {
 		t.Errorf("error=%v, expected CodeForbidden", err)
 	}
 }
@@ -146,7 +152,8 @@ func TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint(t *testing.T) {
 	c.waitUntil("move", c.isMoveReported)
 	c.dropRequests("register.checkpoint")
 	c.commitMove()
-	if c.World.RunFor(time.Minute); c.isDrainReported() {
+	c.World.RunFor(time.Minute)
+	if c.isDrainReported() {
 		t.Fatal("the drain was reported without a checkpoint at the current epoch")
 	}
 	c.dropRequests("")
@@ -160,7 +167,8 @@ func TestMoveIsNotReportedBeforeNewPrimaryIsInstalled(t *testing.T) {
 	c.waitForCheckpoint()
 	c.dropRequests("register.switch")
 	c.removeDevice(1)
-	if c.World.RunFor(time.Minute); c.isMoveReported() {
+	c.World.RunFor(time.Minute)
+	if c.isMoveReported() {
 		t.Fatal("the move was reported before the new primary was complete")
 	}
 	c.dropRequests("")
@@ -180,7 +188,8 @@ func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
 		c.dropRequests("blob.put")
 		c.corruptCopy(objects[0], spareDevice, 0)
 		c.commitMove()
-		if c.World.RunFor(time.Minute); c.isDrainReported() {
+		c.World.RunFor(time.Minute)
+		if c.isDrainReported() {
 			t.Fatal("the drain was reported while the new primary's copy was corrupt")
 		}
 		c.dropRequests("")
@@ -213,7 +222,8 @@ func TestLostVersionDoesNotExcuseUnlistedParts(t *testing.T) {
 		return 0, lower.IsValid() && catalog.Key(lower.String()).Kind() == catalog.KindPart
 	}
 	c.removeDevice(11)
-	if c.World.RunFor(5 * time.Minute); c.isMoveReported() {
+	c.World.RunFor(5 * time.Minute)
+	if c.isMoveReported() {
 		t.Fatal("the move was reported while the parts of the key were unknown")
 	}
 	c.Network.Intercept = nil

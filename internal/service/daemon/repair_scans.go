@@ -51,7 +51,9 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		}
 	}
 	sortByMargin(m, due)
-	successCount, err := j.advancePartitions(m, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error { return j.repairPage(m, placement) })
+	successCount, err := j.advancePartitions(m, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error {
+		return j.repairPage(m, placement)
+	})
 	j.samplePartitions()
 	return successCount > 0 || len(j.unsampled) > 0, cmp.Or(err, j.backlog.save())
 }
@@ -64,7 +66,8 @@ func (j *scansJob) startScans(m *catalog.Map) {
 		return faults[device].isDown && faults[device] != previousFaults[device]
 	}
 	isUnchanged := m.Revision == j.revision && maps.Equal(faults, previousFaults)
-	if j.revision, j.faults = m.Revision, faults; isUnchanged || len(faults) == 0 {
+	j.revision, j.faults = m.Revision, faults
+	if isUnchanged || len(faults) == 0 {
 		return
 	}
 	for _, placement := range j.listOwnedPlacements(m) {
@@ -99,7 +102,8 @@ func (j *scansJob) samplePartitions() {
 			return nil
 		}
 		return j.pacer.RunStep(func() error {
-			_, err := j.inspector.InspectPage(placement, repair.FirstCursor, repair.ReadIndexes, j.makeRepairer(placement, false, j.throttle.WaitForBudget))
+			_, err := j.inspector.InspectPage(placement, repair.FirstCursor, repair.ReadIndexes,
+				j.makeRepairer(placement, false, j.throttle.WaitForBudget))
 			return err
 		})
 	})

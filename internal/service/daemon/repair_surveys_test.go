@@ -43,7 +43,8 @@ func TestSurveyRepairsCopyThatVanishedWithoutEvent(t *testing.T) {
 				c.waitForStatistics(controlapi.Statistics{})
 				c.World.RunFor(5 * time.Second)
 				counts := c.countDaemonRequests()
-				if c.World.RunFor(time.Minute); counts["register.scan"] != 0 {
+				c.World.RunFor(time.Minute)
+				if counts["register.scan"] != 0 {
 					t.Errorf("requests=%v, expected no further survey", counts)
 				}
 			})

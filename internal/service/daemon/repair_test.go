@@ -115,7 +115,8 @@ func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
 		c.waitForCheckpoint()
 		id, counts := c.getNodeID(0), c.countDaemonRequests()
 		c.stopNode(id)
-		if c.World.RunFor(c.Map().Settings.RepairAfter - 10*time.Second); counts["blob.put"] != 0 {
+		c.World.RunFor(c.Map().Settings.RepairAfter - 10*time.Second)
+		if counts["blob.put"] != 0 {
 			t.Errorf("put_count=%d before repair-after", counts["blob.put"])
 		}
 		c.waitForHealth(repair.Misplaced)
@@ -130,7 +131,8 @@ func TestEmptyDiskIsRefilledAcrossDaemonRestart(t *testing.T) {
 		c.waitForCheckpoint()
 		c.RestartWithLoss(c.getNodeID(2), nil)
 		counts := c.countDaemonRequests()
-		if !c.World.RunUntil(time.Minute, func() bool { return counts["blob.put"] > repair.PageLength }) || c.sumStatistics().ScanningPartitionCount != 1 {
+		if !c.World.RunUntil(time.Minute, func() bool { return counts["blob.put"] > repair.PageLength }) ||
+			c.sumStatistics().ScanningPartitionCount != 1 {
 			t.Fatalf("the scan did not reach its second page: %v", counts)
 		}
 		c.restartDaemons()
@@ -152,9 +154,13 @@ func TestPartsAreRepaired(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				part, err := c.objects.UploadPart(object.UploadPartInput{Target: target, UploadID: upload.UploadID, PartNumber: 1, Payload: makePayload(make([]byte, 100_000))})
+				part, err := c.objects.UploadPart(object.UploadPartInput{
+					Target: target, UploadID: upload.UploadID, PartNumber: 1, Payload: makePayload(make([]byte, 100_000)),
+				})
 				if err == nil && name == "completed" {
-					_, err = c.objects.CompleteUpload(object.CompleteUploadInput{Target: target, UploadID: upload.UploadID, Parts: []object.CompletedPart{{Number: 1, ETag: part.ETag}}})
+					_, err = c.objects.CompleteUpload(object.CompleteUploadInput{
+						Target: target, UploadID: upload.UploadID, Parts: []object.CompletedPart{{Number: 1, ETag: part.ETag}},
+					})
 				}
 				return err
 			})
@@ -162,7 +168,8 @@ func TestPartsAreRepaired(t *testing.T) {
 		c.waitForCheckpoint()
 		counts := c.countDaemonRequests()
 		c.RestartWithLoss(c.getNodeID(1), nil)
-		if c.waitForHealth(repair.Complete); counts["blob.put"] != 3 {
+		c.waitForHealth(repair.Complete)
+		if counts["blob.put"] != 3 {
 			t.Errorf("put_count=%d, expected two parts and a manifest", counts["blob.put"])
 		}
 	})
@@ -241,7 +248,8 @@ func TestRedundancyReturnsAfterRandomFaults(t *testing.T) {
 				if c.World.DrawBool(0.5) {
 					c.restartDaemons()
 				}
-				if paused.Resume(); round == lossRound {
+				paused.Resume()
+				if round == lossRound {
 					c.RestartWithLoss(stopped, image)
 				} else {
 					c.Restart(stopped)

@@ -51,7 +51,8 @@ func (r *passRecorder) editStatus(edit func(status *removal.JobStatus)) {
 
 func (r *passRecorder) recordPass(err error) {
 	environment, message := r.daemon.environment, ""
-	if r.passes.Inc(); err != nil {
+	r.passes.Inc()
+	if err != nil {
 		r.failures.Inc()
 		message = err.Error()
 		// These codes are races with a change of ballot or placement, or a wait for a checkpoint.

@@ -67,9 +67,11 @@ func (m monitor) collectMetrics(samples telemetry.Samples) {
 	m.connection.CollectMetrics(samples)
 	statistics := m.records.Statistics()
 	samples.AddCounter("register_ballots_total", "Ballots with which this node became a partition's coordinator.", statistics.BallotCount)
-	samples.AddCounter("register_reproposals_total", "Records that were proposed again because their outcome was unknown.", statistics.ReproposalCount)
+	samples.AddCounter("register_reproposals_total", "Records that were proposed again because their outcome was unknown.",
+		statistics.ReproposalCount)
 	samples.AddCounter("register_checkpoints_total", "Checkpoints that this node took as coordinator.", statistics.CheckpointCount)
-	samples.AddCounter("register_installs_total", "Whole partitions that this node copied to replicas behind the checkpoint.", statistics.InstallCount)
+	samples.AddCounter("register_installs_total", "Whole partitions that this node copied to replicas behind the checkpoint.",
+		statistics.InstallCount)
 	samples.AddCounter("register_recoveries_total", "Replicas that became voters again after a start.", statistics.RecoveryCount)
 	samples.AddGauge("register_recovering_partitions", "Replicas that do not vote yet.", float64(statistics.RecoveringCount))
 	samples.AddGauge("listing_backlog_changes", "Changes that are not yet durable in the listing index.", float64(m.feeder.Backlog()))

@@ -21,13 +21,16 @@ type Services struct {
 
 // NewServices adds all handlers to mux. It sets d.Replicas and d.IsSubstitute. The caller starts
 // Records once mux is served, and must Close the result.
-func NewServices(d removal.Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux) (_ *Services, err error) {
+func NewServices(
+	d removal.Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux,
+) (_ *Services, err error) {
 	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records)}
 	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, s.Feeder); err != nil {
 		return nil, err
 	}
 	d.Replicas = s.Records
-	if s.Repairs, err = repair.NewServer(repair.NewInspector(d.Environment, d.Records, d.Blobs, d.Objects), s.Records, d.Disks, d.Controller); err != nil {
+	if s.Repairs, err = repair.NewServer(repair.NewInspector(d.Environment, d.Records, d.Blobs, d.Objects), s.Records,
+		d.Disks, d.Controller); err != nil {
 		return nil, err
 	}
 	d.IsSubstitute = s.Repairs.IsSubstitute

@@ -21,7 +21,9 @@ var aclHeaders = []string{
 	access.WriteACP: "x-amz-grant-write-acp", access.FullControl: "x-amz-grant-full-control",
 }
 
-var groupURIs = map[access.Grantee]string{access.AllUsers: groupURIPrefix + "AllUsers", access.AuthenticatedUsers: groupURIPrefix + "AuthenticatedUsers"}
+var groupURIs = map[access.Grantee]string{
+	access.AllUsers: groupURIPrefix + "AllUsers", access.AuthenticatedUsers: groupURIPrefix + "AuthenticatedUsers",
+}
 
 // parseGrantee takes the kind "id", "uri" or "emailAddress", in any letter case.
 func (c *call) parseGrantee(kind, name string) (access.Grantee, error) {

@@ -117,7 +117,8 @@ func (l *limiter) addUsageLocked(tenant catalog.TenantID, amount int64) {
 
 func (l *limiter) removeWaiterLocked(tenant catalog.TenantID, index int) {
 	l.waiterCount--
-	if l.queues[tenant] = slices.Delete(l.queues[tenant], index, index+1); len(l.queues[tenant]) == 0 {
+	l.queues[tenant] = slices.Delete(l.queues[tenant], index, index+1)
+	if len(l.queues[tenant]) == 0 {
 		delete(l.queues, tenant)
 	}
 }

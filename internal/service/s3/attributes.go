@@ -81,11 +81,14 @@ func collectStoredHeaders(headers sigv4.Fields) (stored []object.Header) {
 			continue
 		}
 		if header.Name == "content-encoding" {
-			if header.Value = removeChunkedEncoding(header.Value); header.Value == "" {
+			header.Value = removeChunkedEncoding(header.Value)
+			if header.Value == "" {
 				continue
 			}
 		}
-		index, found := slices.BinarySearchFunc(stored, header.Name, func(other object.Header, name string) int { return cmp.Compare(other.Name, name) })
+		index, found := slices.BinarySearchFunc(stored, header.Name, func(other object.Header, name string) int {
+			return cmp.Compare(other.Name, name)
+		})
 		if found {
 			stored[index].Value += "," + header.Value
 		} else {

@@ -33,16 +33,19 @@ func (c *call) authenticate() error {
 
 // findCredential refreshes c.catalog once before it reports that the signature's key does not exist.
 func (c *call) findCredential() error {
-	if c.credential = anonymousCredential; c.signature.Scheme == sigv4.Anonymous {
+	c.credential = anonymousCredential
+	if c.signature.Scheme == sigv4.Anonymous {
 		return nil
 	}
-	if c.credential = c.catalog.FindAccessKey(c.signature.AccessKeyID); c.credential != nil {
+	c.credential = c.catalog.FindAccessKey(c.signature.AccessKeyID)
+	if c.credential != nil {
 		return nil
 	}
 	if err := c.runAnonymously(c.syncCatalog); err != nil {
 		return err
 	}
-	if c.credential = c.catalog.FindAccessKey(c.signature.AccessKeyID); c.credential == nil {
+	c.credential = c.catalog.FindAccessKey(c.signature.AccessKeyID)
+	if c.credential == nil {
 		return errUnknownAccessKey
 	}
 	return nil
@@ -98,7 +101,8 @@ func (c *call) findBucket(name, ownerHeader string) (*catalog.Bucket, error) {
 		if err := c.syncCatalog(); err != nil {
 			return nil, err
 		}
-		if bucket = c.catalog.FindBucketByName(name); bucket == nil {
+		bucket = c.catalog.FindBucketByName(name)
+		if bucket == nil {
 			return nil, newNoSuchBucketError(name)
 		}
 	}

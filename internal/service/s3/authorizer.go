@@ -174,7 +174,8 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 		return err
 	}
 	for index, action := range append([]access.Action{a.action}, a.extraActions...) {
-		if request.Action, request.IsUpload = action, index > 0 && a.action == access.PutObject; !rules.Allows(&request) {
+		request.Action, request.IsUpload = action, index > 0 && a.action == access.PutObject
+		if !rules.Allows(&request) {
 			return a.newDenial(action)
 		}
 	}

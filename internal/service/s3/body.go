@@ -49,7 +49,8 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 		r.payloadHash.Write(destination[:byteCount])
 	}
 	if err != nil {
-		if r.err = r.finish(err); r.scheduledCall != nil && errors.Is(r.err, io.EOF) && r.scheduledCall.exchange.ReceivedBytes <= maxScheduledSize {
+		r.err = r.finish(err)
+		if r.scheduledCall != nil && errors.Is(r.err, io.EOF) && r.scheduledCall.exchange.ReceivedBytes <= maxScheduledSize {
 			r.scheduledCall.acquireSlot()
 		}
 	}
@@ -66,7 +67,8 @@ func (r *bodyReader) finish(err error) error {
 	case !errors.Is(err, io.EOF):
 		return newError(object.CodeIncompleteBody, "The request body ended before its declared length.")
 	case r.payloadHash != nil && !bytes.Equal(r.payloadHash.Sum(r.hashStorage[:0]), r.expectedHash[:]):
-		return newError("XAmzContentSHA256Mismatch", "The SHA-256 of the body is %x, and x-amz-content-sha256 is %x.", r.hashStorage, *r.expectedHash)
+		return newError("XAmzContentSHA256Mismatch", "The SHA-256 of the body is %x, and x-amz-content-sha256 is %x.",
+			r.hashStorage, *r.expectedHash)
 	case r.chunks == nil:
 		return io.EOF
 	}
@@ -163,7 +165,8 @@ func (c *call) openPayload() (payload object.Payload, err error) {
 		}
 	}
 	if name, found := c.request.Headers.Find("x-amz-trailer"); found {
-		if reader.trailerAlgorithm = findAlgorithmByHeader(strings.ToLower(name)); reader.trailerAlgorithm == checksum.None {
+		reader.trailerAlgorithm = findAlgorithmByHeader(strings.ToLower(name))
+		if reader.trailerAlgorithm == checksum.None {
 			return payload, newError(codeNotImplemented, "The trailer %.64q is not implemented.", name)
 		}
 		isConsistent := payload.Checksum.Digest == nil && cmp.Or(payload.Checksum.Algorithm, reader.trailerAlgorithm) == reader.trailerAlgorithm

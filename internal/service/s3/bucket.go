@@ -68,7 +68,8 @@ func (c *call) commitBucketChange(change controlapi.BucketChange) (*controlapi.C
 	case err != nil && code != rpc.CodeConflict:
 		return reply, err
 	}
-	if c.catalog = c.handler.catalog.Current(); err != nil || c.catalog.Revision < reply.Revision {
+	c.catalog = c.handler.catalog.Current()
+	if err != nil || c.catalog.Revision < reply.Revision {
 		if err := c.syncCatalog(); err != nil {
 			return reply, err
 		}
@@ -93,7 +94,8 @@ func (c *call) parseStoragePolicy(root *element) (ring.Policy, error) {
 	case location == "" || location == "hot" || location == c.catalog.Region:
 		return ring.Hot, nil
 	case location != "cold":
-		return ring.Hot, newError("InvalidLocationConstraint", "LocationConstraint is %.64q, expected hot, cold or %s.", location, c.catalog.Region)
+		return ring.Hot, newError("InvalidLocationConstraint", "LocationConstraint is %.64q, expected hot, cold or %s.",
+			location, c.catalog.Region)
 	case !c.catalog.HasRing(ring.Cold):
 		return ring.Hot, newError("InvalidLocationConstraint", "The cluster has too few nodes for a cold bucket.")
 	}
@@ -164,7 +166,9 @@ func (c *call) getBucketLocation() error {
 }
 
 func (c *call) listVisibleBuckets() []*catalog.Bucket {
-	return slices.DeleteFunc(listTenantBuckets(c.catalog, c.tenant()), func(bucket *catalog.Bucket) bool { return !c.credential.CoversBucket(bucket.ID) })
+	return slices.DeleteFunc(listTenantBuckets(c.catalog, c.tenant()), func(bucket *catalog.Bucket) bool {
+		return !c.credential.CoversBucket(bucket.ID)
+	})
 }
 
 func (c *call) listBuckets() error {
@@ -181,7 +185,8 @@ func (c *call) listBuckets() error {
 		if !isInRegion || bucket.Name <= marker || !strings.HasPrefix(bucket.Name, prefix) {
 			continue
 		}
-		if freeCount--; freeCount < 0 {
+		freeCount--
+		if freeCount < 0 {
 			break
 		}
 		marker = bucket.Name

@@ -59,13 +59,17 @@ func (c *call) hasListedVersion() bool {
 	if err != nil || len(page.Versions) == 0 {
 		return false
 	}
-	list, err := c.handler.objects.ListVersions(object.Target{Bucket: c.bucket.ID, Name: page.Versions[0].Name, Authorizer: &c.authorizer}, "", 1)
+	list, err := c.handler.objects.ListVersions(object.Target{
+		Bucket: c.bucket.ID, Name: page.Versions[0].Name, Authorizer: &c.authorizer,
+	}, "", 1)
 	return err == nil && len(list.Versions) > 0
 }
 
 // setBucketState returns a reply whenever the change is known to be committed, also with an error.
 func (c *call) setBucketState(revision catalog.Revision, state catalog.BucketState) (*controlapi.ChangeReply, error) {
-	reply, err := c.changeBucket(controlapi.BucketChange{SetState: &controlapi.BucketTransition{Bucket: c.bucket.ID, IfRevision: revision, State: state}})
+	reply, err := c.changeBucket(controlapi.BucketChange{
+		SetState: &controlapi.BucketTransition{Bucket: c.bucket.ID, IfRevision: revision, State: state},
+	})
 	if rpc.GetCode(err) == rpc.CodeConflict {
 		_, err = c.authorizer.Authorize(c.catalog)
 		return nil, cmp.Or(err, errConcurrentChange)

@@ -22,7 +22,8 @@ func testBuckets(f *fixture) {
 	second.send("HEAD", "", "").expect("200").expectHeader("x-ringstore-storage-policy", "hot")
 	page := service.send("GET", "?max-buckets=1", "").expect("200")
 	checkEqual(f, "first page", page.joinElements("Name"), "buckets")
-	checkEqual(f, "second page", service.send("GET", "?continuation-token="+page.joinElements("ContinuationToken"), "").joinElements("Name"), "buckets-2")
+	checkEqual(f, "second page", service.send("GET", "?continuation-token="+page.joinElements("ContinuationToken"), "").joinElements("Name"),
+		"buckets-2")
 
 	f.send("PUT", "/key", "content").expect("200")
 	f.send("DELETE", "", "").expect("409 BucketNotEmpty")

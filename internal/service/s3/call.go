@@ -82,7 +82,8 @@ func (c *call) parseTarget(rawQuery string) (err error) {
 		return newError("InvalidURI", "The path %.128q is not a valid absolute path.", c.request.RawPath)
 	}
 	resource := c.request.Path[1:]
-	if c.request.HostBucket = c.handler.findHostBucket(c.header("host")); c.request.HostBucket != "" {
+	c.request.HostBucket = c.handler.findHostBucket(c.header("host"))
+	if c.request.HostBucket != "" {
 		resource = c.request.HostBucket + c.request.Path
 	}
 	if resource != "" {

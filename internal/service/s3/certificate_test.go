@@ -21,12 +21,15 @@ import (
 func writeCertificate(t *testing.T, path string, serialNumber int64) []byte {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	testutil.RequireNoError(t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(serialNumber), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	testutil.RequireNoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	testutil.RequireNoError(t, err)
-	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
 	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	return content
 }

@@ -61,7 +61,8 @@ func (l *concurrencyLimit) getSampleBound(class int) time.Duration {
 }
 
 func (l *concurrencyLimit) recordUnloadedLatency(class int, latency, sampleBound time.Duration) {
-	if l.observed[class].addSample(latency); sampleBound > 0 {
+	l.observed[class].addSample(latency)
+	if sampleBound > 0 {
 		l.unloaded[class].addSample(min(latency, sampleBound))
 	}
 }

@@ -83,7 +83,8 @@ func matchesCORSPattern(patterns []string, text string) bool {
 
 func (r *corsRule) matches(origin, method, headerList string) bool {
 	for name := range strings.SplitSeq(headerList, ",") {
-		if name = strings.TrimSpace(name); name != "" && !matchesCORSPattern(r.Headers, name) {
+		name = strings.TrimSpace(name)
+		if name != "" && !matchesCORSPattern(r.Headers, name) {
 			return false
 		}
 	}

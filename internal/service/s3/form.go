@@ -38,7 +38,8 @@ type form struct {
 
 func (f *form) Read(destination []byte) (int, error) {
 	byteCount, err := f.file.Read(destination)
-	if f.size += int64(byteCount); f.size > f.maxSize {
+	f.size += int64(byteCount)
+	if f.size > f.maxSize {
 		return 0, newError(object.CodeEntityTooLarge, "The file exceeds the limit of %d bytes.", f.maxSize)
 	}
 	if errors.Is(err, io.EOF) && f.size < f.minSize {
@@ -74,7 +75,8 @@ func (c *call) readForm() error {
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			source.N, c.form.file = math.MaxInt64, part
-			if c.key = strings.ReplaceAll(c.form.fields.Get("key"), "${filename}", part.FileName()); c.key == "" {
+			c.key = strings.ReplaceAll(c.form.fields.Get("key"), "${filename}", part.FileName())
+			if c.key == "" {
 				return newError(object.CodeInvalidArgument, "The form has no key before its file.")
 			}
 			return validateKey(c.key)
@@ -134,7 +136,8 @@ func (c *call) convertFormFields() error {
 			field.Name = cannedACLHeader
 		case field.Name == "tagging":
 			tags, err := parseTagging([]byte(field.Value))
-			if c.requestTags = tags; err != nil {
+			c.requestTags = tags
+			if err != nil {
 				return err
 			}
 			continue

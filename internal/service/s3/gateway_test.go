@@ -43,12 +43,16 @@ func TestGateway(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"buckets": testBuckets, "bucket-deletion-race": testBucketDeletionRace, "bucket-documents": testBucketDocuments,
 		"sdk-over-https": testSDKOverHTTPS, "ranged-checksum": testRangedChecksum, "presigned": testPresigned, "opaque-keys": testOpaqueKeys,
-		"conditions": testConditions, "multipart": testMultipart, "versions": testVersions, "object-lock": testObjectLock, "virtual-hosts": testVirtualHosts,
-		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies, "oversized": testOversizedRequests,
+		"conditions": testConditions, "multipart": testMultipart, "versions": testVersions, "object-lock": testObjectLock,
+		"virtual-hosts": testVirtualHosts,
+		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies,
+		"oversized":    testOversizedRequests,
 		"slow-clients": testSlowClients, "admission": testAdmission,
-		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy, "acls": testACLs,
-		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms, "condition-precedence": testConditionPrecedence,
-		"stored-headers": testStoredHeaders, "presigned-checksum": testPresignedChecksum,
+		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy,
+		"acls":            testACLs,
+		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
+		"condition-precedence": testConditionPrecedence,
+		"stored-headers":       testStoredHeaders, "presigned-checksum": testPresignedChecksum,
 		"malformed-documents": testMalformedDocuments, "undeclared-chunks": testUndeclaredChunks, "stored-cors": testStoredCORS,
 		"lock-conditions": testLockConditions, "no-overwrite": testNoOverwritePolicy, "copied-tags": testCopiedTags,
 		"lock-headers": testLockHeadersNeedPermission, "unsigned-content-type": testUnsignedContentType,
@@ -61,7 +65,8 @@ func TestGateway(t *testing.T) {
 		"transition-size": testTransitionSize, "storage-classes": testStorageClasses, "default-checksum": testDefaultChecksum,
 		"undeclared-checksum": testUndeclaredChecksum, "many-uploads": testManyOpenUploads, "creation-tags": testCreationTags,
 		"absent-targets": testAbsentTargets, "ranges": testRanges, "copy-keep-alive": testCopyKeepAlive,
-		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions, "part-quotas": testQuotaCountsParts,
+		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions,
+		"part-quotas": testQuotaCountsParts,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -90,8 +95,9 @@ func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
 	records := register.NewClient(connection.Environment, blobs)
 	objects := object.NewService(connection.Environment, records, blobs)
 	return Dependencies{
-		Catalog: connection.Follower, Controller: connection.Client, Objects: objects, Listings: listing.NewClient(connection.Environment, records, objects),
-		IsReady: func() bool { return false }, Domains: []string{"example.test", "s3.example.test"},
+		Catalog: connection.Follower, Controller: connection.Client, Objects: objects,
+		Listings: listing.NewClient(connection.Environment, records, objects),
+		IsReady:  func() bool { return false }, Domains: []string{"example.test", "s3.example.test"},
 	}
 }
 
@@ -158,13 +164,15 @@ func (f *fixture) newSDKClient() *sdk.Client {
 	return sdk.NewFromConfig(aws.Config{
 		Region: devcluster.Region, BaseEndpoint: &f.endpoint, HTTPClient: &http.Client{Transport: f.transport},
 		Credentials:                credentials.NewStaticCredentialsProvider(f.key.ID, f.key.Secret, ""),
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 	}, func(options *sdk.Options) { options.UsePathStyle = true })
 }
 
 // newRequest appends target to the bucket's URL. Each of headers has the form "NAME: VALUE".
 func (f *fixture) newRequest(method, target, body string, headers ...string) *http.Request {
-	request, err := http.NewRequestWithContext(f.Context(), method, f.endpoint+"/"+strings.TrimPrefix(f.bucket+target, "/"), strings.NewReader(body))
+	request, err := http.NewRequestWithContext(f.Context(), method, f.endpoint+"/"+strings.TrimPrefix(f.bucket+target, "/"),
+		strings.NewReader(body))
 	testutil.RequireNoError(f, err)
 	for _, header := range headers {
 		if name, value, _ := strings.Cut(header, ": "); name == "host" {
@@ -176,8 +184,9 @@ func (f *fixture) newRequest(method, target, body string, headers ...string) *ht
 	if f.key.ID != "" {
 		payloadHash := cmp.Or(request.Header.Get("x-amz-content-sha256"), sigv4.UnsignedPayload)
 		request.Header.Set("x-amz-content-sha256", payloadHash)
-		testutil.RequireNoError(f, v4.NewSigner().SignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret}, request,
-			payloadHash, "s3", devcluster.Region, time.Now(), func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }))
+		testutil.RequireNoError(f,
+			v4.NewSigner().SignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret}, request,
+				payloadHash, "s3", devcluster.Region, time.Now(), func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }))
 	}
 	return request
 }

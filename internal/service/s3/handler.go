@@ -140,7 +140,8 @@ func (c *call) run(rawQuery string) error {
 	if err := c.parseTarget(rawQuery); err != nil {
 		return err
 	}
-	if c.catalog = c.handler.catalog.Current(); c.request.Method == "OPTIONS" {
+	c.catalog = c.handler.catalog.Current()
+	if c.request.Method == "OPTIONS" {
 		return c.runAnonymously(c.answerPreflight)
 	}
 	if _, err := c.setCORSHeaders(); err != nil {

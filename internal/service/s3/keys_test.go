@@ -35,11 +35,12 @@ func (h hookedController) ChangeBucket(change controlapi.BucketChange) (*control
 // withRevocation returns a client whose key is revoked just before the first change that isSelected accepts commits.
 func (f *fixture) withRevocation(isSelected func(controlapi.BucketChange) bool) *fixture {
 	client := f.withNewKey(catalog.AccessKey{})
-	client.dependencies.Controller = hookedController{Controller: f.dependencies.Controller, beforeChange: func(change controlapi.BucketChange) {
-		if isSelected(change) && f.dependencies.Catalog.Current().FindAccessKey(client.key.ID) != nil {
-			f.administer(controlapi.AdminChange{RevokeAccessKey: client.key.ID})
-		}
-	}}
+	client.dependencies.Controller = hookedController{Controller: f.dependencies.Controller,
+		beforeChange: func(change controlapi.BucketChange) {
+			if isSelected(change) && f.dependencies.Catalog.Current().FindAccessKey(client.key.ID) != nil {
+				f.administer(controlapi.AdminChange{RevokeAccessKey: client.key.ID})
+			}
+		}}
 	client.startServer(ServerOptions{})
 	return client
 }
@@ -71,7 +72,8 @@ func testRevocationDuringConfiguration(f *fixture) {
 
 func testRevocationDuringBucketDeletion(f *fixture) {
 	for _, state := range []catalog.BucketState{catalog.BucketDeleting, catalog.BucketDeleted} {
-		f.withRevocation(func(change controlapi.BucketChange) bool { return change.SetState.State == state }).send("DELETE", "", "").expect(revoked)
+		f.withRevocation(func(change controlapi.BucketChange) bool { return change.SetState.State == state }).send("DELETE",
+			"", "").expect(revoked)
 		checkEqual(f, "state", f.dependencies.Catalog.Current().FindBucket(f.findBucketID()).State, catalog.BucketActive)
 	}
 }

@@ -65,7 +65,8 @@ func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
 	rule.HasEmptyPrefix = conditions.findChild("Prefix") != nil && rule.Filter.Prefix == ""
 	rule.HasFalseMarkerFlag = expiration.findChild("ExpiredObjectDeleteMarker") != nil && !rule.ExpiredObjectDeleteMarker
 	if date := expiration.findTime("Date"); date != nil {
-		if rule.ExpirationDate = date.UnixMilli(); rule.ExpirationDate == 0 {
+		rule.ExpirationDate = date.UnixMilli()
+		if rule.ExpirationDate == 0 {
 			return rule, newArgumentError("Date", expiration.getToken("Date"), "a date after 1970")
 		}
 	}
@@ -80,7 +81,8 @@ func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
 		{entry.findChild("AbortIncompleteMultipartUpload"), "DaysAfterInitiation", &rule.AbortUploadDays},
 	} {
 		value := field.parent.findInteger32(field.name)
-		if *field.destination = dereference(value); value != nil && *value <= 0 {
+		*field.destination = dereference(value)
+		if value != nil && *value <= 0 {
 			return rule, newArgumentError(field.name, field.parent.getToken(field.name), "a positive integer")
 		}
 	}

@@ -27,9 +27,15 @@ var (
 		Name: "ringstore_s3_request_duration_seconds", Help: "Time from a request's headers to the end of its response.",
 		Buckets: activity.LatencyBounds,
 	}, []string{"operation"})
-	serverErrorCounter  = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_s3_server_errors_total", Help: "Responses with the status 500 or 503."})
-	receivedByteCounter = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_s3_received_bytes_total", Help: "Body bytes of finished requests."})
-	sentByteCounter     = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_s3_sent_bytes_total", Help: "Body bytes of finished responses."})
+	serverErrorCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ringstore_s3_server_errors_total", Help: "Responses with the status 500 or 503.",
+	})
+	receivedByteCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ringstore_s3_received_bytes_total", Help: "Body bytes of finished requests.",
+	})
+	sentByteCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ringstore_s3_sent_bytes_total", Help: "Body bytes of finished responses.",
+	})
 
 	// metricsByOperation maps *operation, nil for a request that was not routed, to *operationMetrics.
 	// An operation has no series until its first request.
@@ -50,7 +56,9 @@ func getOperationMetrics(routed *operation) *operationMetrics {
 		if routed != nil {
 			name = routed.name
 		}
-		metrics = &operationMetrics{name, requestCounter.WithLabelValues(name, resultOK), requestDuration.WithLabelValues(name).(prometheus.Histogram)}
+		metrics = &operationMetrics{
+			name, requestCounter.WithLabelValues(name, resultOK), requestDuration.WithLabelValues(name).(prometheus.Histogram),
+		}
 		metricsByOperation.Store(routed, metrics)
 	}
 	return metrics.(*operationMetrics)
@@ -122,7 +130,10 @@ func addAdmissionMetrics(samples telemetry.Samples, utilization float64, waiterC
 // SumTraffic returns the requests that all Handlers of the process have finished.
 func SumTraffic() activity.Traffic {
 	readCounter := func(counter prometheus.Counter) uint64 { return uint64(readMetric(counter).GetCounter().GetValue()) }
-	traffic := activity.Traffic{ServerErrorCount: readCounter(serverErrorCounter), ReceivedBytes: readCounter(receivedByteCounter), SentBytes: readCounter(sentByteCounter)}
+	traffic := activity.Traffic{
+		ServerErrorCount: readCounter(serverErrorCounter), ReceivedBytes: readCounter(receivedByteCounter),
+		SentBytes: readCounter(sentByteCounter),
+	}
 	// Several routes can share one name, and thereby one histogram.
 	histograms := map[string]prometheus.Histogram{}
 	for _, value := range metricsByOperation.Range {

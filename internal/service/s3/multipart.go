@@ -66,7 +66,8 @@ func (c *call) uploadPartCopy() (err error) {
 		return err
 	}
 	if text, found := c.request.Headers.Find("x-amz-copy-source-range"); found {
-		if input.Range = parseRange(text); input.Range == nil || input.Range.First < 0 || input.Range.Last < 0 {
+		input.Range = parseRange(text)
+		if input.Range == nil || input.Range.First < 0 || input.Range.Last < 0 {
 			return newArgumentError("x-amz-copy-source-range", text, "bytes=FIRST-LAST")
 		}
 	}

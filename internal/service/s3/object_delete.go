@@ -20,7 +20,8 @@ func (c *call) deleteObject() error {
 	input.Conditions.IfMatch = conditions.IfMatch
 	if text, found := c.request.Headers.Find("x-amz-if-match-last-modified-time"); found {
 		modifiedAt := parseHTTPTime(text)
-		if input.Conditions.IfMatchLastModified = new(modifiedAt.Unix()); modifiedAt.IsZero() {
+		input.Conditions.IfMatchLastModified = new(modifiedAt.Unix())
+		if modifiedAt.IsZero() {
 			errs[4] = newArgumentError("x-amz-if-match-last-modified-time", text, "an HTTP date")
 		}
 	}

@@ -136,7 +136,8 @@ func (c *call) parseAttributeNames() (map[string]bool, error) {
 			continue
 		}
 		for name := range strings.SplitSeq(header.Value, ",") {
-			switch name = strings.TrimSpace(name); name {
+			name = strings.TrimSpace(name)
+			switch name {
 			case "ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize":
 				names[name] = true
 			default:

@@ -31,12 +31,16 @@ func testSDKOverHTTPS(f *fixture) {
 	client := f.newSDKClient()
 	for index, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256", ""} {
 		content := strings.Repeat("0123456", index*index*30000)
-		_, err := client.PutObject(f.Context(), &sdk.PutObjectInput{Bucket: &f.bucket, Key: new("key"), Body: strings.NewReader(content), ChecksumAlgorithm: algorithm})
+		_, err := client.PutObject(f.Context(), &sdk.PutObjectInput{
+			Bucket: &f.bucket, Key: new("key"), Body: strings.NewReader(content), ChecksumAlgorithm: algorithm,
+		})
 		testutil.RequireNoError(f, err)
 		checkEqual(f, "body", f.send("GET", "/key", "").expectHeader("content-encoding", "").body, content)
 	}
 	// The SDK sends a CRC32 and no Content-MD5.
-	_, err := client.DeleteObjects(f.Context(), &sdk.DeleteObjectsInput{Bucket: &f.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key")}}}})
+	_, err := client.DeleteObjects(f.Context(), &sdk.DeleteObjectsInput{
+		Bucket: &f.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("key")}}},
+	})
 	testutil.RequireNoError(f, err)
 	f.checkBucketEmpty()
 }
@@ -54,7 +58,8 @@ func testRangedChecksum(f *fixture) {
 
 func testPresigned(f *fixture) {
 	f.send("PUT", "/private", "private content").expect("200")
-	presigned, err := sdk.NewPresignClient(f.newSDKClient()).PresignPutObject(f.Context(), &sdk.PutObjectInput{Bucket: &f.bucket, Key: new("key")})
+	presigned, err := sdk.NewPresignClient(f.newSDKClient()).PresignPutObject(f.Context(),
+		&sdk.PutObjectInput{Bucket: &f.bucket, Key: new("key")})
 	testutil.RequireNoError(f, err)
 	holder, target := f.withKey(catalog.AccessKey{}), strings.TrimPrefix(presigned.URL, f.endpoint+"/"+f.bucket)
 	holder.send("PUT", target, "upload", "content-type: text/plain").expect("200")
@@ -65,7 +70,9 @@ func testPresigned(f *fixture) {
 }
 
 func testOpaqueKeys(f *fixture) {
-	keys := []string{"a//b", "/a", "a/", ".", "a/../b", "dir1", "dir1/entry", "a", "b", "a/b", "+ %2F&;?#<é\x01", strings.Repeat("k", maxKeyLength)}
+	keys := []string{
+		"a//b", "/a", "a/", ".", "a/../b", "dir1", "dir1/entry", "a", "b", "a/b", "+ %2F&;?#<é\x01", strings.Repeat("k", maxKeyLength),
+	}
 	for _, key := range keys {
 		_, err := f.newSDKClient().PutObject(f.Context(), &sdk.PutObjectInput{Bucket: &f.bucket, Key: &key, Body: strings.NewReader(key)})
 		testutil.RequireNoError(f, err)
@@ -120,7 +127,8 @@ func testMultipart(f *fixture) {
 	f.send("PUT", "/source", "0123456789").expect("200")
 	upload, content := f.createUpload("/key"), strings.Repeat("a", object.MinPartSize)
 	first := f.send("PUT", upload+"&partNumber=1", content).expect("200").header.Get("etag")
-	second := f.send("PUT", upload+"&partNumber=2", "", "x-amz-copy-source: "+f.bucket+"/source", "x-amz-copy-source-range: bytes=2-4").expect("200").joinElements("ETag")
+	second := f.send("PUT", upload+"&partNumber=2", "", "x-amz-copy-source: "+f.bucket+"/source",
+		"x-amz-copy-source-range: bytes=2-4").expect("200").joinElements("ETag")
 	checkEqual(f, "parts", f.send("GET", upload, "").joinElements("PartNumber"), "1 2")
 	checkEqual(f, "uploads", f.send("GET", "?uploads", "").joinElements("Key"), "key")
 	f.send("POST", upload, formatPartList(second, first)).expect("400 InvalidPart")
@@ -130,7 +138,8 @@ func testMultipart(f *fixture) {
 	}
 	checkEqual(f, "body", f.send("GET", "/key", "").body, content+"234")
 	f.send("GET", "/key?partNumber=2", "").expect("206", "234").expectHeader("x-amz-mp-parts-count", "2")
-	f.send("GET", "/key?attributes", "", "x-amz-object-attributes: ObjectParts,ObjectSize").expect("200", "<PartsCount>2<", "<ObjectSize>5242883<")
+	f.send("GET", "/key?attributes", "", "x-amz-object-attributes: ObjectParts,ObjectSize").expect("200", "<PartsCount>2<",
+		"<ObjectSize>5242883<")
 	aborted := f.createUpload("/key")
 	f.send("DELETE", aborted, "").expect("204")
 	f.send("PUT", aborted+"&partNumber=1", "late").expect("404 NoSuchUpload")

@@ -12,7 +12,9 @@ import (
 )
 
 func FuzzRange(f *testing.F) {
-	for _, text := range []string{"bytes=0-0", "bytes=5-", "bytes=-5", "bytes=-", "bytes=5-4", "bytes=0-1,3-4", "bytes=+1-2", "bytes=0-99999999999999999999"} {
+	for _, text := range []string{
+		"bytes=0-0", "bytes=5-", "bytes=-5", "bytes=-", "bytes=5-4", "bytes=0-1,3-4", "bytes=+1-2", "bytes=0-99999999999999999999",
+	} {
 		f.Add(text)
 	}
 	grammar, openRange := regexp.MustCompile(`^bytes=(\d+-\d*|-\d+)$`), regexp.MustCompile(`^bytes=(0-\d+|\d+-|-\d+)$`)
@@ -26,7 +28,9 @@ func FuzzRange(f *testing.F) {
 }
 
 func TestCopySourceEncodings(t *testing.T) {
-	for _, text := range []string{"bucket/a%20b%2B%3D%26/c?versionId=v", "/bucket/a+b%2B=&/c?versionId=v", "bucket%2Fa b%2B=&%2Fc?versionId=v"} {
+	for _, text := range []string{
+		"bucket/a%20b%2B%3D%26/c?versionId=v", "/bucket/a+b%2B=&/c?versionId=v", "bucket%2Fa b%2B=&%2Fc?versionId=v",
+	} {
 		bucketName, key, versionID, err := parseCopySource(text)
 		testutil.RequireNoError(t, err)
 		checkEqual(t, text, [3]string{bucketName, key, string(versionID)}, [3]string{"bucket", "a b+=&/c", "v"})

@@ -33,7 +33,9 @@ type quotaUsage struct {
 
 // makeQuotaUsage counts every version, delete marker and open upload as an object.
 func makeQuotaUsage(usage listing.Usage) quotaUsage {
-	return quotaUsage{usage.ObjectCount + usage.NoncurrentCount + usage.UploadCount, usage.ByteCount + usage.NoncurrentByteCount + usage.PartByteCount}
+	return quotaUsage{
+		usage.ObjectCount + usage.NoncurrentCount + usage.UploadCount, usage.ByteCount + usage.NoncurrentByteCount + usage.PartByteCount,
+	}
 }
 
 // usageEstimate is the usage in the listing index at fetchedAt, plus this gateway's later writes.
@@ -132,7 +134,8 @@ type quotaReader struct {
 
 func (r *quotaReader) Read(destination []byte) (int, error) {
 	byteCount, err := r.source.Read(destination)
-	if r.size += int64(byteCount); errors.Is(err, io.EOF) {
+	r.size += int64(byteCount)
+	if errors.Is(err, io.EOF) {
 		err = cmp.Or(r.call.checkQuotas(r.size), err)
 	}
 	return byteCount, err
@@ -146,7 +149,8 @@ func (c *call) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
 		buckets = listTenantBuckets(c.catalog, scope.tenant)
 	}
 	_, total, err := c.handler.fetchUsages(buckets)
-	if estimate.fetchedAt, estimate.hasLocalWrites = time.Now(), false; err == nil {
+	estimate.fetchedAt, estimate.hasLocalWrites = time.Now(), false
+	if err == nil {
 		estimate.usage = makeQuotaUsage(total)
 	}
 	return err

@@ -37,7 +37,8 @@ func (f *fixture) sendHeaders(method, target, framing string, headers ...string)
 	request, exchange := f.newRequest(method, target, "", headers...), f.openExchange()
 	var text strings.Builder
 	testutil.RequireNoError(f, request.Header.Write(&text))
-	exchange.write(fmt.Sprintf("%s %s HTTP/1.1\r\nHost: %s\r\n%s\r\n%s\r\n", method, request.URL.RequestURI(), request.Host, framing, text.String()))
+	exchange.write(fmt.Sprintf("%s %s HTTP/1.1\r\nHost: %s\r\n%s\r\n%s\r\n", method, request.URL.RequestURI(),
+		request.Host, framing, text.String()))
 	return exchange
 }
 
@@ -125,7 +126,9 @@ func testCorruptBodies(f *fixture) {
 
 func testTruncatedBodies(f *fixture) {
 	for _, size := range []int{100, 9 << 20} {
-		for framing, prefix := range map[string]string{fmt.Sprint("Content-Length: ", size): "", "Transfer-Encoding: chunked": fmt.Sprintf("%x\r\n", size)} {
+		for framing, prefix := range map[string]string{
+			fmt.Sprint("Content-Length: ", size): "", "Transfer-Encoding: chunked": fmt.Sprintf("%x\r\n", size),
+		} {
 			exchange := f.sendHeaders("PUT", "/key", framing)
 			exchange.write(prefix + strings.Repeat("a", size-1))
 			testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
@@ -143,7 +146,8 @@ func testOversizedRequests(f *fixture) {
 	document := f.sendHeaders("PUT", "?tagging", "Transfer-Encoding: chunked")
 	document.writeUntilClosed(chunk, 0)
 	document.readReply().expect("400 MaxMessageLengthExceeded")
-	upload := f.withKey(*anonymousCredential).sendHeaders("POST", "", "Transfer-Encoding: chunked", "content-type: multipart/form-data; boundary=b")
+	upload := f.withKey(*anonymousCredential).sendHeaders("POST", "", "Transfer-Encoding: chunked",
+		"content-type: multipart/form-data; boundary=b")
 	upload.writeUntilClosed(chunk, 0)
 	upload.readReply().expect("400 MalformedPOSTRequest")
 	f.send("PUT", "/key", "", "x-padding: "+strings.Repeat("a", 32<<10)).expect("431 ")

@@ -94,7 +94,8 @@ func (s *scheduler) admitRequest(tenant catalog.TenantID, now time.Time) bool {
 func (s *scheduler) acquireSlot(entry *slot) {
 	now := time.Now()
 	s.mutex.Lock()
-	if s.recordDemandLocked(now); s.runningCounts[entry.tenant] < reservedSlotCount || s.waitingCount == 0 && s.hasFreeSlotLocked(now) {
+	s.recordDemandLocked(now)
+	if s.runningCounts[entry.tenant] < reservedSlotCount || s.waitingCount == 0 && s.hasFreeSlotLocked(now) {
 		s.startLocked(entry, now)
 		s.mutex.Unlock()
 		return
@@ -141,7 +142,8 @@ func (s *scheduler) hasFreeSlotLocked(now time.Time) bool {
 }
 
 func (s *scheduler) startLocked(entry *slot, now time.Time) {
-	if s.runningCounts[entry.tenant]++; s.runningCounts[entry.tenant] > reservedSlotCount {
+	s.runningCounts[entry.tenant]++
+	if s.runningCounts[entry.tenant] > reservedSlotCount {
 		s.sharedCount++
 	}
 	entry.startedAt, entry.index, entry.isRunning, entry.loadedStartCount = now, len(s.running), true, s.loadedStartCount
@@ -157,7 +159,8 @@ func (s *scheduler) freeSlotLocked(entry *slot) {
 	last := s.running[lastIndex]
 	s.running[entry.index], last.index = last, entry.index
 	s.running[lastIndex], s.running, entry.isRunning = nil, s.running[:lastIndex], false
-	switch s.runningCounts[entry.tenant]--; {
+	s.runningCounts[entry.tenant]--
+	switch {
 	case s.runningCounts[entry.tenant] >= reservedSlotCount:
 		s.sharedCount--
 	case s.runningCounts[entry.tenant] == 0:
@@ -171,7 +174,8 @@ func (s *scheduler) startWaitersLocked(now time.Time) {
 		var next *slot
 		var leastCount int
 		for tenant, queue := range s.queues {
-			if count := s.runningCounts[tenant]; next == nil || count < leastCount || count == leastCount && queue[0].startedAt.Before(next.startedAt) {
+			if count := s.runningCounts[tenant]; next == nil || count < leastCount ||
+				count == leastCount && queue[0].startedAt.Before(next.startedAt) {
 				next, leastCount = queue[0], count
 			}
 		}
@@ -190,7 +194,8 @@ func (s *scheduler) startFirstWaiterLocked(tenant catalog.TenantID, now time.Tim
 	queue := s.queues[tenant]
 	s.startLocked(queue[0], now)
 	close(queue[0].started)
-	if queue[0], s.queues[tenant] = nil, queue[1:]; len(queue) == 1 {
+	queue[0], s.queues[tenant] = nil, queue[1:]
+	if len(queue) == 1 {
 		delete(s.queues, tenant)
 	}
 	s.waitingCount--

@@ -54,7 +54,8 @@ func (c *modelCluster) startClosedLoop(tenant catalog.TenantID, connectionCount 
 
 func (c *modelCluster) sendRequest(gateway *scheduler, tenant catalog.TenantID, report *modelReport) (isAdmitted bool) {
 	startedAt, entry := time.Now(), &slot{tenant: tenant}
-	if isAdmitted = gateway.admitRequest(tenant, startedAt); isAdmitted {
+	isAdmitted = gateway.admitRequest(tenant, startedAt)
+	if isAdmitted {
 		gateway.acquireSlot(entry)
 		c.servers <- struct{}{}
 		time.Sleep(c.serviceTime)

@@ -161,7 +161,8 @@ func (c *call) putPublicAccessBlock() error {
 func encodeOwnership(ownership string, acl access.ACL, owner catalog.TenantID) ([]byte, error) {
 	switch {
 	case ownership == "ObjectWriter" || ownership == "BucketOwnerPreferred":
-		return nil, newError(codeNotImplemented, "The object ownership %s is not implemented: a bucket's owner owns all of its objects.", ownership)
+		return nil, newError(codeNotImplemented, "The object ownership %s is not implemented: a bucket's owner owns all of its objects.",
+			ownership)
 	case ownership != enforcedOwnership:
 		return nil, newArgumentError("ObjectOwnership", ownership, enforcedOwnership)
 	case acl.IsShared(owner):

@@ -161,7 +161,8 @@ func testCORS(f *fixture) {
 	browser.send("OPTIONS", "/key", "", "origin: "+origin, method, corsHeadersHeader+": X-Amz-Date, x-amz-acl").
 		expect("200").expectHeader(allowOrigin, origin).expectHeader("access-control-max-age", "60")
 	for _, headers := range [][]string{
-		{"origin: " + origin + ".other.test", method}, {"origin: " + origin, corsMethodHeader + ": DELETE"}, {"origin: " + origin, method, corsHeadersHeader + ": range"},
+		{"origin: " + origin + ".other.test", method}, {"origin: " + origin, corsMethodHeader + ": DELETE"},
+		{"origin: " + origin, method, corsHeadersHeader + ": range"},
 	} {
 		browser.send("OPTIONS", "/key", "", headers...).expect("403 AccessForbidden").expectHeader(allowOrigin, "")
 	}
@@ -170,7 +171,8 @@ func testCORS(f *fixture) {
 }
 
 func testForms(f *fixture) {
-	presigned, err := sdk.NewPresignClient(f.newSDKClient()).PresignPostObject(f.Context(), &sdk.PutObjectInput{Bucket: &f.bucket, Key: new("key")},
+	presigned, err := sdk.NewPresignClient(f.newSDKClient()).PresignPostObject(f.Context(),
+		&sdk.PutObjectInput{Bucket: &f.bucket, Key: new("key")},
 		func(options *sdk.PresignPostOptions) {
 			options.Conditions = []any{[]any{"content-length-range", 2, 100000}, []any{"starts-with", "$Content-Type", "image/"}}
 		})
@@ -186,7 +188,8 @@ func testForms(f *fixture) {
 		}
 		testutil.RequireNoError(f, writer.WriteField("file", content))
 		testutil.RequireNoError(f, writer.Close())
-		return f.withKey(catalog.AccessKey{}).send("POST", "", body.String()[:body.Len()-omittedCount], append(headers, "content-type: "+writer.FormDataContentType())...)
+		return f.withKey(catalog.AccessKey{}).send("POST", "", body.String()[:body.Len()-omittedCount],
+			append(headers, "content-type: "+writer.FormDataContentType())...)
 	}
 	content := strings.Repeat("a", 100000)
 	postForm("a", 0, nil).expect("400 EntityTooSmall")

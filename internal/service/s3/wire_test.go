@@ -54,7 +54,8 @@ func testPartListForms(f *fixture) {
 			etag := f.send("PUT", upload+"&partNumber=1", "abc", "x-amz-checksum-crc32: NSRBwg==").expect("200").header.Get("etag")
 			f.send("PUT", upload+"&partNumber=2", "abc").expect("200")
 			f.send("POST", upload, formatPartList(etag, etag)).expect("400 EntityTooSmall")
-			f.send("POST", upload, strings.Replace(formatPartList(strings.ReplaceAll(etag, `"`, quote)), ">", namespace+">", 1)).expect("200", "-1&quot;")
+			f.send("POST", upload, strings.Replace(formatPartList(strings.ReplaceAll(etag, `"`, quote)), ">", namespace+">", 1)).expect("200",
+				"-1&quot;")
 		}
 	}
 }
@@ -81,14 +82,16 @@ func testStoredHeaders(f *fixture) {
 		}
 	}
 	f.send("PUT", "/key", "", "x-amz-checksum-sha512: AAAA").expect("501 NotImplemented")
-	f.withKey(catalog.AccessKey{}).sendHeaders("PUT", "/key", "Content-Length: 1", "expect: 100-continue").readReply().expect("403 AccessDenied")
+	f.withKey(catalog.AccessKey{}).sendHeaders("PUT", "/key", "Content-Length: 1",
+		"expect: 100-continue").readReply().expect("403 AccessDenied")
 }
 
 // The JavaScript SDK presigns every upload with the checksum of an empty body.
 func testPresignedChecksum(f *fixture) {
 	holder := f.withKey(catalog.AccessKey{})
 	for digest, expected := range map[string]string{"AAAAAA": "200", "NSRBwg": "200", "NSRBxg": "400 BadDigest"} {
-		request := holder.newRequest(http.MethodPut, "/key?X-Amz-Expires=900&x-id=PutObject&x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+digest+"%3D%3D", "")
+		request := holder.newRequest(http.MethodPut,
+			"/key?X-Amz-Expires=900&x-id=PutObject&x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+digest+"%3D%3D", "")
 		signedURL, _, err := v4.NewSigner().PresignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret},
 			request, sigv4.UnsignedPayload, "s3", devcluster.Region, time.Now())
 		testutil.RequireNoError(f, err)

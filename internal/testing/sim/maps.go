@@ -70,7 +70,8 @@ func (s *Source) RequestRevision(revision catalog.Revision, _ rpc.Peer) {
 func (s *Source) scheduleUpdate(next *catalog.Map, delay time.Duration) {
 	s.publisher.world.scheduleOn(s.process, delay, func() {
 		if previous := s.current; next.Revision > previous.Revision && !s.IsFrozen {
-			if s.current = next; s.OnChange != nil {
+			s.current = next
+			if s.OnChange != nil {
 				s.OnChange(previous, next)
 			}
 		}

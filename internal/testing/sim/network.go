@@ -157,7 +157,8 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 		c.scheduleFailure(world.DrawDuration(n.MaxDelay), rpc.CodeUnreachable, peer, "is unreachable")
 		return
 	}
-	if n.RequestCounts[method]++; n.onRequest != nil {
+	n.RequestCounts[method]++
+	if n.onRequest != nil {
 		n.onRequest(e.peer, peer, method)
 	}
 	target.addIncoming(c)
@@ -173,7 +174,8 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 	var extraDelay time.Duration
 	if n.Intercept != nil {
 		var drop bool
-		if extraDelay, drop = n.Intercept(e.peer, peer, method, request); drop {
+		extraDelay, drop = n.Intercept(e.peer, peer, method, request)
+		if drop {
 			return
 		}
 	}
@@ -188,7 +190,8 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 		n.transmit(c, target, e, 0, func() {
 			// The silence of the calls that stay outstanding starts again.
 			e.silentSince[peer] = world.Now()
-			if c.finish(reply, err); e.pendingCounts[peer] == 0 {
+			c.finish(reply, err)
+			if e.pendingCounts[peer] == 0 {
 				delete(e.silentSince, peer)
 			}
 		})

@@ -228,7 +228,8 @@ func (c *client) streamBody(consume func([]byte) error) error {
 		} else if err != nil {
 			return c.failConnection(err)
 		}
-		if bytesSinceDeadline += byteCount; bytesSinceDeadline >= transferBufferBytes {
+		bytesSinceDeadline += byteCount
+		if bytesSinceDeadline >= transferBufferBytes {
 			c.extendDeadline()
 			bytesSinceDeadline = 0
 		}
@@ -251,7 +252,8 @@ func (c *client) finishBody() error {
 func (c *client) readDocument() error {
 	c.document = c.document[:0]
 	return c.streamBody(func(data []byte) error {
-		if c.document = append(c.document, data...); len(c.document) > maxDocumentBytes {
+		c.document = append(c.document, data...)
+		if len(c.document) > maxDocumentBytes {
 			return newWrongAnswer(wrongResponse, "the response document exceeds %d bytes", maxDocumentBytes)
 		}
 		return nil

@@ -96,7 +96,8 @@ func (f *commandFlags) openGenerator(requiresState bool) (*Generator, error) {
 		return New(options)
 	}
 	if _, err := os.Stat(f.statePath + runMarkerSuffix); err == nil {
-		return nil, fmt.Errorf("state=%s lacks the writes of a run that is in progress or was killed: %s exists", f.statePath, f.statePath+runMarkerSuffix)
+		return nil, fmt.Errorf("state=%s lacks the writes of a run that is in progress or was killed: %s exists",
+			f.statePath, f.statePath+runMarkerSuffix)
 	}
 	g, err := LoadState(options, f.statePath)
 	if errors.Is(err, fs.ErrNotExist) && !requiresState {
@@ -153,8 +154,10 @@ func (f *commandFlags) runPhases(ctx context.Context, g *Generator, progress io.
 	}
 	sleepFor(ctx, time.Until(time.Unix(f.startUnixTime, 0)))
 	report, err := g.Run(ctx)
-	if threadCount := runtime.GOMAXPROCS(0); report.DurationSeconds >= 1 && report.GeneratorCPU.Seconds > 0.9*float64(threadCount)*report.DurationSeconds {
-		fmt.Fprintf(progress, "warning: the generator saturated its %d threads and may limit the result; raise --threads or add generators\n", threadCount)
+	if threadCount := runtime.GOMAXPROCS(0); report.DurationSeconds >= 1 &&
+		report.GeneratorCPU.Seconds > 0.9*float64(threadCount)*report.DurationSeconds {
+		fmt.Fprintf(progress, "warning: the generator saturated its %d threads and may limit the result; raise --threads or add generators\n",
+			threadCount)
 	}
 	if f.verifiesAfterRun {
 		var verifyErr error
@@ -162,7 +165,8 @@ func (f *commandFlags) runPhases(ctx context.Context, g *Generator, progress io.
 		err = cmp.Or(err, verifyErr)
 	}
 	if total := report.Total; err == nil && (total.SuccessCount == 0 || f.failsOnError && total.LiveErrorCount > 0) {
-		err = fmt.Errorf("run failed: successes=%d live_errors=%d dead_endpoint_errors=%d", total.SuccessCount, total.LiveErrorCount, total.DeadEndpointErrorCount)
+		err = fmt.Errorf("run failed: successes=%d live_errors=%d dead_endpoint_errors=%d", total.SuccessCount, total.LiveErrorCount,
+			total.DeadEndpointErrorCount)
 	}
 	return report, err
 }

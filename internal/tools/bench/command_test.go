@@ -60,12 +60,14 @@ func TestCommandSavesStateAndVerifiesLater(t *testing.T) {
 	for range 2 {
 		executeJSONCommand(t, "-w put -c 4 -n 20 --keys 100 --distribution sequential --state state", "run.json", nil)
 	}
-	if total := executeJSONCommand(t, "verify -c 4 --state state", "intact.json", nil).Total; total.SuccessCount != 40 || total.ByteCount != 40*4096 {
+	if total := executeJSONCommand(t, "verify -c 4 --state state", "intact.json", nil).Total; total.SuccessCount != 40 ||
+		total.ByteCount != 40*4096 {
 		t.Errorf("total=%+v, expected 40 objects of 4 KiB", total)
 	}
 	store.setFaults(faults{selectVersion: selectNone})
 	executeJSONCommand(t, "verify -c 4 --state state", "lost.json", ErrWrongAnswer)
-	if report := executeJSONCommand(t, "merge intact.json lost.json", "merged.json", ErrWrongAnswer); report.WrongAnswers[wrongLost].Count != 40 {
+	if report := executeJSONCommand(t, "merge intact.json lost.json", "merged.json",
+		ErrWrongAnswer); report.WrongAnswers[wrongLost].Count != 40 {
 		t.Errorf("wrong_answers=%v, expected 40 lost objects", report.WrongAnswers)
 	}
 }
@@ -76,7 +78,8 @@ func TestGeneratorsUseDisjointKeysAndMerge(t *testing.T) {
 		executeJSONCommand(t, "-w mix -c 4 -n 100 --keys 10 --verify", path, nil)
 	}
 	merged := executeJSONCommand(t, "merge a.json b.json", "merged.json", nil)
-	if keyCount := len(store.buckets["hot"].versions); keyCount != 20 || merged.Total.SuccessCount != 200 || merged.Verification.Total.SuccessCount != 20 {
+	if keyCount := len(store.buckets["hot"].versions); keyCount != 20 || merged.Total.SuccessCount != 200 ||
+		merged.Verification.Total.SuccessCount != 20 {
 		t.Errorf("key_count=%d, expected 20 keys and 200 operations:\n%v", keyCount, &merged)
 	}
 }
@@ -113,7 +116,8 @@ func TestCommandUsesClusterFileTenantsAndHTTPS(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	writeFile(t, "ca.pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
-	writeFile(t, "cluster.json", fmt.Sprintf(`{"endpoints": [%q], "region": "north", "access_key": "c", "secret_key": "secret-c"}`, server.URL))
+	writeFile(t, "cluster.json",
+		fmt.Sprintf(`{"endpoints": [%q], "region": "north", "access_key": "c", "secret_key": "secret-c"}`, server.URL))
 	writeFile(t, "tenants.json", `{"access_key": "d", "secret_key": "secret-d"} {"access_key": "e", "secret_key": "secret-e"}`)
 	const arguments = "--cluster cluster.json -c 2 -n 50 --keys 5 --fail-on-error --timeline --probe-timeout 30s"
 	if _, err := executeCommand(arguments); err == nil || !strings.Contains(err.Error(), "certificate") {

@@ -47,7 +47,9 @@ type requestError struct {
 
 func (e *requestError) Error() string { return e.kind + ": " + e.detail }
 
-var errNoLiveEndpoint = &requestError{kind: "no_live_endpoint", detail: "no endpoint answers probes", isEndpointDead: true, isRejected: true}
+var errNoLiveEndpoint = &requestError{
+	kind: "no_live_endpoint", detail: "no endpoint answers probes", isEndpointDead: true, isRejected: true,
+}
 
 func newTransportError(cause error, isEndpointDead bool) *requestError {
 	kind := "connection"

@@ -239,7 +239,8 @@ func (s *fakeStore) serveBucket(writer http.ResponseWriter, request *http.Reques
 			continue
 		}
 		if directory, _, _ := strings.Cut(name[len(prefix):], "/"); !query.Has("delimiter") {
-			fmt.Fprintf(writer, "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size></Contents>", name, html.EscapeString(object.etag), len(object.data))
+			fmt.Fprintf(writer, "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size></Contents>", name, html.EscapeString(object.etag),
+				len(object.data))
 		} else if directory != lastDirectory {
 			fmt.Fprintf(writer, "<CommonPrefixes><Prefix>%s%s/</Prefix></CommonPrefixes>", prefix, directory)
 			lastDirectory = directory

@@ -47,7 +47,8 @@ func (f *commandFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.Int64VarP(&o.OperationCount, "operations", "n", 0, "stop after this number of operations")
 	flags.DurationVar(&o.Warmup, "warmup", 0, "verified but unmeasured time before --duration")
 	flags.Float64Var(&o.Rate, "rate", 0, "operations per second in an open loop; 0 selects a closed loop")
-	flags.StringVar(&o.Sizes, "size", "", "object sizes: 4KiB, a log-uniform range 4KiB-64KiB, or weights 4KiB=99,8MiB=1 (default 4KiB; multipart: 4 parts)")
+	flags.StringVar(&o.Sizes, "size", "",
+		"object sizes: 4KiB, a log-uniform range 4KiB-64KiB, or weights 4KiB=99,8MiB=1 (default 4KiB; multipart: 4 parts)")
 	flags.StringVar(&f.partSize, "part-size", "8MiB", "part size of multipart uploads")
 	flags.StringVar(&f.rangeSize, "range-size", "64KiB", "length of a ranged GET, at most half of the object")
 	flags.IntVar(&o.KeyCount, "keys", o.KeyCount, "number of keys")
@@ -59,7 +60,8 @@ func (f *commandFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Prefix, "prefix", o.Prefix, "key prefix, to which a random component is appended")
 	flags.StringVar(&o.Payload, "payload", o.Payload, fmt.Sprintf("payload signing mode, one of %v", payloadModes))
 	flags.BoolVar(&o.Versioning, "versioning", false, "enable versioning on the buckets, which cannot be undone")
-	flags.IntVar(&f.threadCount, "threads", 0, "GOMAXPROCS of the generator (default: a sixth of the cores, at least 4; all for objects above 64KiB)")
+	flags.IntVar(&f.threadCount, "threads", 0,
+		"GOMAXPROCS of the generator (default: a sixth of the cores, at least 4; all for objects above 64KiB)")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the operations, keys and sizes")
 	flags.Int64Var(&f.startUnixTime, "start-at", 0, "Unix time at which the run starts, to align several generators")
 	flags.BoolVar(&f.skipsPreload, "no-preload", false, "do not write every key before a workload that reads or deletes")

@@ -97,7 +97,8 @@ func (g *Generator) hasOperation(kinds ...operation) bool {
 
 // needsObjects reports whether the workload reads, lists or deletes existing objects.
 func (g *Generator) needsObjects() bool {
-	return g.hasOperation(operationGet, operationHead, operationRange, operationList, operationListDelimiter, operationDelete, operationDeleteObjects)
+	return g.hasOperation(operationGet, operationHead, operationRange, operationList, operationListDelimiter, operationDelete,
+		operationDeleteObjects)
 }
 
 // Prepare creates the missing buckets, and the fixed objects that copies and tagging need. It must

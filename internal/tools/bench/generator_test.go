@@ -89,7 +89,8 @@ func newUnreliableWrites() faults {
 			if !isWrite(request) {
 				return false
 			}
-			switch writeCount++; writeCount % 10 {
+			writeCount++
+			switch writeCount % 10 {
 			case 5:
 				writeError(writer, http.StatusServiceUnavailable, "SlowDown", "")
 			case 7:
@@ -111,7 +112,8 @@ func newUnreliableWrites() faults {
 
 func TestUnknownOutcomesOnOneKeyAreNotWrongAnswers(t *testing.T) {
 	store, options := startStore(t)
-	options.Workload, options.KeyDistribution, options.StrictList = "get=8,put=3,delete=2,range,list,copy,multipart,put-tagging,get-tagging", "single", true
+	options.Workload, options.KeyDistribution, options.StrictList = "get=8,put=3,delete=2,range,list,copy,multipart,put-tagging,get-tagging",
+		"single", true
 	options.OperationCount, options.ConnectionCount, options.Sizes = 3000, 32, "0-6000"
 	store.setFaults(newUnreliableWrites())
 	g := preloadGenerator(t, options)
@@ -195,7 +197,8 @@ func TestRunContinuesWithoutKilledAndPausedEndpoints(t *testing.T) {
 
 	isFailing.Store(true)
 	report := runAndVerify(t, g)
-	if total := report.Total; total.LiveErrorCount > 0 || total.DeadEndpointErrorCount < 2 || total.DeadEndpointErrorCount > 2*int64(options.ConnectionCount) {
+	if total := report.Total; total.LiveErrorCount > 0 || total.DeadEndpointErrorCount < 2 ||
+		total.DeadEndpointErrorCount > 2*int64(options.ConnectionCount) {
 		t.Errorf("expected no live error, and at most one error per connection and dead endpoint:\n%v", report)
 	}
 

@@ -170,7 +170,8 @@ func (h *history) observeAbsence(start tick) error {
 	deleteCount, observed := 0, timedWrite{}
 	for candidate := range a.iterateCandidates(start) {
 		if !candidate.Exists {
-			if deleteCount, observed = deleteCount+1, *candidate; deleteCount > 1 {
+			deleteCount, observed = deleteCount+1, *candidate
+			if deleteCount > 1 {
 				break
 			}
 		}
@@ -254,7 +255,8 @@ func (a *activeHistory) iterateCandidates(start tick) iter.Seq[*timedWrite] {
 func (a *activeHistory) listCandidates(start tick) (sequences []uint32) {
 	const maxListedCount = 8
 	for candidate := range a.iterateCandidates(start) {
-		if sequences = append(sequences, candidate.Sequence); len(sequences) == maxListedCount {
+		sequences = append(sequences, candidate.Sequence)
+		if len(sequences) == maxListedCount {
 			break
 		}
 	}

@@ -116,7 +116,8 @@ func simulateRegister(t *rapid.T, hasDeletes bool) (records []porcupine.Operatio
 			}
 			clients[index], records = current, append(records, porcupine.Operation{Input: current, Call: now, Return: neverTime})
 		case !current.isApplied && current.isRead:
-			if current.isApplied, current.value = true, stored; drawChance(8) {
+			current.isApplied, current.value = true, stored
+			if drawChance(8) {
 				current.value = rapid.SampledFrom(writes[max(0, len(writes)-4):]).Draw(t, "returned")
 			}
 		case !current.isApplied:
@@ -164,11 +165,13 @@ func TestHistoryReleasesSupersededWrites(t *testing.T) {
 		testutil.RequireNoError(t, h.acknowledgeWrite(value.Sequence, 0))
 		next := h.beginRead()
 		testutil.RequireNoError(t, finishRead(&h, start, value))
-		if start = next; len(h.active.superseded) > 1 {
+		start = next
+		if len(h.active.superseded) > 1 {
 			t.Fatalf("superseded_count=%d, expected at most 1", len(h.active.superseded))
 		}
 	}
-	if h.endRead(start); h.active != nil {
+	h.endRead(start)
+	if h.active != nil {
 		t.Errorf("an idle key retains active=%+v", h.active)
 	}
 }

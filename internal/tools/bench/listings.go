@@ -81,7 +81,8 @@ func (w *worker) listObjects(kind operation, member key) error {
 		return newWrongAnswer(wrongResponse, "the listing has no IsTruncated element")
 	}
 	staleName, err := checkListing(&read)
-	if w.current.isStaleListing = staleName != ""; w.current.isStaleListing && w.options.StrictList {
+	w.current.isStaleListing = staleName != ""
+	if w.current.isStaleListing && w.options.StrictList {
 		return newWrongAnswer(wrongListing, "the listing is stale for name=%s", staleName)
 	}
 	return err

@@ -117,7 +117,8 @@ func (c *client) sendChunks(body content, isSigned bool) error {
 			c.output = append(append(c.output, trailer...), "\r\n"...)
 			return c.readResponse(c.flushOutput())
 		}
-		if c.output = append(c.output, "\r\n"...); body.length > 0 {
+		c.output = append(c.output, "\r\n"...)
+		if body.length > 0 {
 			if err := c.flushOutput(); err != nil {
 				return c.readResponse(err)
 			}

@@ -112,7 +112,9 @@ func (s *schedule) countUnsent(ctx context.Context) int64 {
 }
 
 // runWorkers calls runWorker once per connection, concurrently. The first error cancels the other calls.
-func (g *Generator) runWorkers(ctx context.Context, name string, warmup time.Duration, runWorker func(context.Context, *worker) error) (*Report, error) {
+func (g *Generator) runWorkers(
+	ctx context.Context, name string, warmup time.Duration, runWorker func(context.Context, *worker) error,
+) (*Report, error) {
 	g.phaseCount++
 	results := newRecorder(name, time.Now().Add(warmup))
 	// The monitors outlive ctx, because they abort the last requests to a paused endpoint.
@@ -146,7 +148,9 @@ func (g *Generator) runWorkers(ctx context.Context, name string, warmup time.Dur
 }
 
 // runTasks distributes the indexes below taskCount over the workers.
-func (g *Generator) runTasks(ctx context.Context, name string, taskCount int, runTask func(context.Context, *worker, int) error) (*Report, error) {
+func (g *Generator) runTasks(
+	ctx context.Context, name string, taskCount int, runTask func(context.Context, *worker, int) error,
+) (*Report, error) {
 	var claimedCount atomic.Int64
 	return g.runWorkers(ctx, name, 0, func(ctx context.Context, w *worker) error {
 		for ctx.Err() == nil {
@@ -162,7 +166,9 @@ func (g *Generator) runTasks(ctx context.Context, name string, taskCount int, ru
 	})
 }
 
-func (g *Generator) visitKeys(ctx context.Context, name string, sets []*keySet, visitKey func(context.Context, *worker, key) error) (*Report, error) {
+func (g *Generator) visitKeys(
+	ctx context.Context, name string, sets []*keySet, visitKey func(context.Context, *worker, key) error,
+) (*Report, error) {
 	keyCount := 0
 	for _, set := range sets {
 		keyCount += len(set.histories)
@@ -188,7 +194,8 @@ func (g *Generator) retryRequest(ctx context.Context, sendRequest func() error) 
 	deadline := time.Now().Add(g.options.RetryTimeout)
 	for {
 		err := sendRequest()
-		isPermanent := errors.Is(err, ErrWrongAnswer) || hasErrorKind(err, "403 AccessDenied", "403 InvalidAccessKeyId", "403 SignatureDoesNotMatch")
+		isPermanent := errors.Is(err, ErrWrongAnswer) ||
+			hasErrorKind(err, "403 AccessDenied", "403 InvalidAccessKeyId", "403 SignatureDoesNotMatch")
 		if err == nil || isPermanent || time.Now().After(deadline) || !sleepFor(ctx, retryInterval) {
 			return err
 		}

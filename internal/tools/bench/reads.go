@@ -61,7 +61,8 @@ func (w *worker) verifyBody(value write, requested byteRange) error {
 		expectedStatus = http.StatusPartialContent
 		expectedRange = fmt.Sprintf("bytes %d-%d/%d", expected.offset, expected.offset+expected.length-1, value.Size)
 	}
-	if status, actual := w.response.StatusCode(), w.response.Peek("Content-Range"); status != expectedStatus || string(actual) != expectedRange {
+	if status, actual := w.response.StatusCode(), w.response.Peek("Content-Range"); status != expectedStatus ||
+		string(actual) != expectedRange {
 		return newWrongAnswer(wrongRange, "status=%d content_range=%q, expected %d and %q", status, actual, expectedStatus, expectedRange)
 	}
 	if length := int64(w.response.ContentLength()); length >= 0 && length != expected.length {

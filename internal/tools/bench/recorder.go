@@ -64,7 +64,8 @@ func (r *recorder) addFailure(err error, end time.Time) {
 	if wrong, ok := errors.AsType[*wrongAnswer](err); ok {
 		failures, kind = r.report.WrongAnswers, wrong.kind
 	} else if failure, ok := errors.AsType[*requestError](err); ok {
-		if kind = failure.kind; failure.isEndpointDead {
+		kind = failure.kind
+		if failure.isEndpointDead {
 			failures = r.report.DeadEndpointErrors
 		}
 	}

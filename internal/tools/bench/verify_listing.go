@@ -64,7 +64,8 @@ func (g *Generator) VerifyListing(ctx context.Context) (report *Report, lastStal
 			if errors.Is(err, ErrWrongAnswer) || err == nil && !isStale {
 				return err
 			}
-			if staleTime.Store(new(time.Now())); isLastAttempt || !sleepFor(ctx, retryInterval) {
+			staleTime.Store(new(time.Now()))
+			if isLastAttempt || !sleepFor(ctx, retryInterval) {
 				return err
 			}
 		}
@@ -78,7 +79,8 @@ func (w *worker) verifyPage(first key, endIndex int, isStrict bool) (isStale boo
 	defer read.endRead()
 	w.current = sample{operation: operationList, policy: first.set.policy, start: time.Now()}
 	staleName, err := w.listPage(&read)
-	if isStale = staleName != ""; isStale && isStrict {
+	isStale = staleName != ""
+	if isStale && isStrict {
 		err = newWrongAnswer(wrongListing, "the listing is stale for name=%s", staleName)
 	}
 	if err != nil {
@@ -93,7 +95,8 @@ func (w *worker) listPage(read *directoryRead) (staleName string, err error) {
 	set, entries := read.first.set, make([]write, len(read.histories))
 	isOwned := func(member key) bool { return w.generator.getTenant(member) == w.tenant }
 	// A store may return fewer keys than requested.
-	for nextIndex, isTruncated := read.first.index, true; isTruncated && nextIndex < read.first.index+len(entries); isTruncated = w.isListingTruncated() {
+	for nextIndex, isTruncated := read.first.index, true; isTruncated &&
+		nextIndex < read.first.index+len(entries); isTruncated = w.isListingTruncated() {
 		w.startBucketRequest(http.MethodGet, read.first)
 		w.addQuery("list-type", "2")
 		w.addQuery("prefix", set.prefix)
@@ -115,7 +118,8 @@ func (w *worker) listPage(read *directoryRead) (staleName string, err error) {
 			if err != nil {
 				return "", err
 			}
-			if nextIndex = listed.index + 1; listed.index < read.first.index+len(entries) {
+			nextIndex = listed.index + 1
+			if listed.index < read.first.index+len(entries) {
 				entries[listed.index-read.first.index] = entry
 			}
 		}

@@ -133,7 +133,8 @@ func (w *worker) measureOperation(kind operation, target key, start time.Time) e
 
 func (w *worker) addSample(finished sample) {
 	finished.latency = time.Since(finished.start)
-	if w.samples = append(w.samples, finished); len(w.samples) == sampleBatchLength {
+	w.samples = append(w.samples, finished)
+	if len(w.samples) == sampleBatchLength {
 		w.flushSamples()
 	}
 }

@@ -115,7 +115,9 @@ func (r sizeRange) drawSize(random *rand.Rand) int64 {
 	return min(r.maxBytes, int64(low*math.Pow(high/low, random.Float64()))-1)
 }
 
-var byteUnits = map[string]int64{"": 1, "b": 1, "k": 1 << 10, "kib": 1 << 10, "m": 1 << 20, "mib": 1 << 20, "g": 1 << 30, "gib": 1 << 30, "kb": 1e3, "mb": 1e6, "gb": 1e9}
+var byteUnits = map[string]int64{
+	"": 1, "b": 1, "k": 1 << 10, "kib": 1 << 10, "m": 1 << 20, "mib": 1 << 20, "g": 1 << 30, "gib": 1 << 30, "kb": 1e3, "mb": 1e6, "gb": 1e9,
+}
 
 func parseByteCount(text string) (int64, error) {
 	const maxObjectBytes = 5 << 40

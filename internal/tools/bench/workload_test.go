@@ -54,7 +54,9 @@ func TestDistributionsHaveTheirExpectedShares(t *testing.T) {
 
 func TestContentRangeEqualsSliceOfTheWhole(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		part := content{rapid.Uint64().Draw(t, "seed"), rapid.Int64Range(0, 20000).Draw(t, "offset"), rapid.Int64Range(0, 20000).Draw(t, "length")}
+		part := content{
+			rapid.Uint64().Draw(t, "seed"), rapid.Int64Range(0, 20000).Draw(t, "offset"), rapid.Int64Range(0, 20000).Draw(t, "length"),
+		}
 		whole := content{part.seed, 0, part.offset + part.length}
 		err := part.consumePrefix(whole.takeBytes(make([]byte, 50000))[part.offset:], make([]byte, 1000))
 		if err != nil || part.length != 0 {

@@ -15,7 +15,9 @@ import (
 )
 
 func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
-	options := devcluster.Options{Directory: t.TempDir(), Executable: devclustertest.BuildExecutable(t), NodeCount: 5, PartitionCount: 16, SpareNodeCount: 1}
+	options := devcluster.Options{
+		Directory: t.TempDir(), Executable: devclustertest.BuildExecutable(t), NodeCount: 5, PartitionCount: 16, SpareNodeCount: 1,
+	}
 	cluster := devclustertest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -54,7 +56,8 @@ func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
 	options.BasePort, err = devcluster.FindFreePorts(6)
 	testutil.RequireNoError(t, err)
 	resumed := devclustertest.Start(t, options).Describe()
-	if len(resumed.Endpoints) != 6 || resumed.Endpoints[0] != fmt.Sprint("127.0.0.1:", options.BasePort) || resumed.SecretKey != cluster.Describe().SecretKey {
+	if len(resumed.Endpoints) != 6 || resumed.Endpoints[0] != fmt.Sprint("127.0.0.1:", options.BasePort) ||
+		resumed.SecretKey != cluster.Describe().SecretKey {
 		t.Fatalf("endpoints=%v, expected 6 from base_port=%d and an unchanged key", resumed.Endpoints, options.BasePort)
 	}
 }

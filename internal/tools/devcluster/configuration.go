@@ -85,8 +85,9 @@ func (c *Cluster) defineNode(index int) *Process {
 	p := c.newProcess(rpc.RoleNode, index)
 	p.Endpoint, p.MetricsAddress = c.layout.getNodeAddress(index, portS3), c.layout.getNodeAddress(index, portNodeMetrics)
 	p.file = &config.Node{
-		Process: p.makeProcessConfig(c.getNodeThreadCount()),
-		S3:      config.S3{S3Address: p.Endpoint, Domains: []string{"localhost"}, ShutdownDelay: "200ms", ShutdownTimeout: "5s"}, HasGateway: true,
+		Process:        p.makeProcessConfig(c.getNodeThreadCount()),
+		S3:             config.S3{S3Address: p.Endpoint, Domains: []string{"localhost"}, ShutdownDelay: "200ms", ShutdownTimeout: "5s"},
+		HasGateway:     true,
 		RPCAddress:     c.layout.getNodeAddress(index, portRPC),
 		StateDirectory: filepath.Join(p.DataDirectory, "state"),
 		Devices:        []config.Device{{Name: DeviceName, Directory: filepath.Join(p.DataDirectory, DeviceName)}},

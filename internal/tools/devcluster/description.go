@@ -25,7 +25,9 @@ type ProcessEntry struct {
 
 // Describe returns how to reach the cluster and its processes.
 func (c *Cluster) Describe() Description {
-	description := Description{Region: Region, AccessKey: c.layout.AccessKey, SecretKey: c.layout.SecretKey, AdminConfigPath: c.adminConfigPath}
+	description := Description{
+		Region: Region, AccessKey: c.layout.AccessKey, SecretKey: c.layout.SecretKey, AdminConfigPath: c.adminConfigPath,
+	}
 	for _, p := range c.Processes() {
 		description.Processes = append(description.Processes, ProcessEntry{p.ProcessDescription, p.PID()})
 		if p.Endpoint != "" {

@@ -119,8 +119,12 @@ func ignoreConflict(_ *controlapi.ChangeReply, err error) error {
 func (c *Cluster) createCatalog() error {
 	// A resumed cluster starts every process, including removed nodes.
 	settings := append([]string{"revoke-after=87600h"}, c.options.Settings...)
-	spec := controlapi.ClusterSpec{Region: Region, PartitionCount: c.layout.PartitionCount, Settings: settings, Nodes: c.listNodeSpecs(0, c.layout.NodeCount)}
-	if err := ignoreConflict(c.Admin.WithTimeout(admin.InitializationTimeout).Administer(controlapi.AdminChange{Initialize: &spec})); err != nil {
+	spec := controlapi.ClusterSpec{
+		Region: Region, PartitionCount: c.layout.PartitionCount, Settings: settings, Nodes: c.listNodeSpecs(0, c.layout.NodeCount),
+	}
+	if err := ignoreConflict(
+		c.Admin.WithTimeout(admin.InitializationTimeout).Administer(controlapi.AdminChange{Initialize: &spec}),
+	); err != nil {
 		return fmt.Errorf("initialize the cluster: %w", err)
 	}
 	tenant := controlapi.TenantCreation{Name: TenantName, AccessKey: catalog.AccessKey{ID: c.layout.AccessKey, Secret: c.layout.SecretKey}}
@@ -129,7 +133,8 @@ func (c *Cluster) createCatalog() error {
 	}
 	const firstTenantID = 1
 	for _, bucket := range []controlapi.BucketCreation{{Name: HotBucket, Policy: ring.Hot}, {Name: ColdBucket, Policy: ring.Cold}} {
-		if bucket.Tenant = firstTenantID; c.layout.NodeCount < bucket.Policy.MinListLength() {
+		bucket.Tenant = firstTenantID
+		if c.layout.NodeCount < bucket.Policy.MinListLength() {
 			continue
 		}
 		if err := ignoreConflict(c.Admin.ChangeBucket(controlapi.BucketChange{Create: &bucket})); err != nil {

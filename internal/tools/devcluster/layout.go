@@ -77,10 +77,13 @@ func resolveLayout(path string, options Options) (l layout, err error) {
 		return l, fmt.Errorf("read path=%q: %w", path, err)
 	case l.Version != layoutVersion:
 		return l, fmt.Errorf("path=%q has version=%d, expected %d", path, l.Version, layoutVersion)
-	case options.NodeCount != 0 && options.NodeCount != l.InitialNodeCount, options.PartitionCount != 0 && options.PartitionCount != l.PartitionCount:
-		return l, fmt.Errorf("directory=%q holds a cluster with nodes=%d partitions=%d: use those values or another directory", options.Directory, l.InitialNodeCount, l.PartitionCount)
+	case options.NodeCount != 0 && options.NodeCount != l.InitialNodeCount, options.PartitionCount != 0 &&
+		options.PartitionCount != l.PartitionCount:
+		return l, fmt.Errorf("directory=%q holds a cluster with nodes=%d partitions=%d: use those values or another directory",
+			options.Directory, l.InitialNodeCount, l.PartitionCount)
 	}
-	if l.BasePort = cmp.Or(options.BasePort, l.BasePort); l.BasePort == 0 {
+	l.BasePort = cmp.Or(options.BasePort, l.BasePort)
+	if l.BasePort == 0 {
 		l.BasePort, err = FindFreePorts(l.NodeCount + options.SpareNodeCount)
 		return l, err
 	}

@@ -60,7 +60,9 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 // gave the node a certificate, the client trusts it.
 func (p *Process) newProbeClient() (client *http.Client, scheme string, err error) {
 	roots := x509.NewCertPool()
-	client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots}}, Timeout: probeTimeout}
+	client = &http.Client{
+		Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots}}, Timeout: probeTimeout,
+	}
 	node, isNode := p.file.(*config.Node)
 	if !isNode || node.TLSCertificatePath == "" {
 		return client, "http", nil

@@ -22,7 +22,8 @@ var invalidBucketNames = []string{
 	// Invalid.
 	"", "1", "ab", "HOT", "hot.", "-hot", "h_ot", "ho..t", "192.168.0.1", "hot%20", "%2A", strings.Repeat("a", 64),
 	// Reserved, or like an internal key.
-	".system", ".expiring_objects", "_internal", "xn--hot", "sthree-hot", "hot-s3alias", "hot--x-s3", "o%00%00%00%00%00%00%00%01", "i%00%00%00%00%00%00%00%01",
+	".system", ".expiring_objects", "_internal", "xn--hot", "sthree-hot", "hot-s3alias", "hot--x-s3", "o%00%00%00%00%00%00%00%01",
+	"i%00%00%00%00%00%00%00%01",
 	// Encoded.
 	"hot%00", "hot%0A", "hot%FF", "hot%3F", "%2568ot", "h%D0%BEt", "hot%", "%C0%AFhot",
 	// Traversal.
@@ -79,15 +80,18 @@ func (c *rawClient) sendRequest(ctx context.Context, raw rawRequest) (status int
 		return 0, "", err
 	}
 	// Opaque is sent unchanged, unless it starts like an authority.
-	if request.URL.Opaque, request.URL.RawQuery = raw.path, raw.route.Subresource; strings.HasPrefix(raw.path, "//") {
+	request.URL.Opaque, request.URL.RawQuery = raw.path, raw.route.Subresource
+	if strings.HasPrefix(raw.path, "//") {
 		request.URL.Opaque, request.URL.Path = "", raw.path
 	}
 	if raw.route.Subresource == "uploadId" {
-		if request.URL.RawQuery += "=" + c.uploadID; raw.route.Method == http.MethodPut {
+		request.URL.RawQuery += "=" + c.uploadID
+		if raw.route.Method == http.MethodPut {
 			request.URL.RawQuery += "&partNumber=1"
 		}
 	}
-	if request.Host = raw.hostPrefix + "localhost"; raw.route.IsCopy {
+	request.Host = raw.hostPrefix + "localhost"
+	if raw.route.IsCopy {
 		request.Header.Set("X-Amz-Copy-Source", raw.copySource)
 	}
 	const payloadHash = "UNSIGNED-PAYLOAD"
@@ -114,12 +118,14 @@ func (r *run) sendInvalidNames(valid fixtureObject) error {
 	description := r.cluster.Describe()
 	client := rawClient{
 		Client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: clientCount}, Timeout: time.Minute}, region: description.Region,
-		endpoint: r.shuffleHosts()[0].node.Endpoint, credentials: aws.Credentials{AccessKeyID: description.AccessKey, SecretAccessKey: description.SecretKey},
+		endpoint:    r.shuffleHosts()[0].node.Endpoint,
+		credentials: aws.Credentials{AccessKeyID: description.AccessKey, SecretAccessKey: description.SecretKey},
 	}
 	defer client.CloseIdleConnections()
 	err := r.gateways.RetryRequest(r.ctx, func(ctx context.Context, gateway *s3.Client) error {
 		// The refusals prove nothing unless the same client succeeds with a valid name.
-		if status, body, err := client.sendRequest(ctx, makeRawRequest(frontend.Route{Method: http.MethodGet, HasKey: true}, valid.bucket, valid)); err != nil {
+		if status, body, err := client.sendRequest(ctx,
+			makeRawRequest(frontend.Route{Method: http.MethodGet, HasKey: true}, valid.bucket, valid)); err != nil {
 			return err
 		} else if status != http.StatusOK {
 			return fmt.Errorf("a valid raw request got status=%d body=%q", status, body)
@@ -150,10 +156,12 @@ func (r *run) sendInvalidNames(valid fixtureObject) error {
 	if err != nil {
 		return err
 	}
-	r.logEvent("sent %d invalid bucket names through %d S3 routes, as paths, hosts and copy sources: %d requests", len(invalidBucketNames), len(frontend.ListRoutes()), len(requests))
+	r.logEvent("sent %d invalid bucket names through %d S3 routes, as paths, hosts and copy sources: %d requests",
+		len(invalidBucketNames), len(frontend.ListRoutes()), len(requests))
 	after, err := r.cluster.Admin.FetchMap(r.ctx)
 	if err == nil && !slices.Equal(slices.Collect(before.AllBuckets()), slices.Collect(after.AllBuckets())) {
-		r.addViolation("invalid-name-accepted", fmt.Sprintf("the buckets of revision=%d differ from those of revision=%d", after.Revision, before.Revision))
+		r.addViolation("invalid-name-accepted",
+			fmt.Sprintf("the buckets of revision=%d differ from those of revision=%d", after.Revision, before.Revision))
 	}
 	return err
 }

@@ -72,15 +72,18 @@ func makeProcessFault(name string, begin, end func(*devcluster.Process) error) f
 
 // makeNetworkFault exempts the S3 port, so that clients reach a gateway that is cut off.
 func makeNetworkFault(name string, direction netfault.Direction) fault {
-	return fault{name: name, needsPreparedPeers: direction&netfault.Outbound != 0, inject: func(ctx context.Context, p *devcluster.Process) error {
-		// The port is 0 for a process without a gateway.
-		endpoint, _ := netip.ParseAddrPort(p.Endpoint)
-		return netfault.CutProcess(ctx, p.PID(), direction, int(endpoint.Port()))
-	}}
+	return fault{name: name, needsPreparedPeers: direction&netfault.Outbound != 0,
+		inject: func(ctx context.Context, p *devcluster.Process) error {
+			// The port is 0 for a process without a gateway.
+			endpoint, _ := netip.ParseAddrPort(p.Endpoint)
+			return netfault.CutProcess(ctx, p.PID(), direction, int(endpoint.Port()))
+		}}
 }
 
 func (c *chaos) selectFaults() error {
-	emptyDisk := makeProcessFault("empty_disk", (*devcluster.Process).Kill, func(p *devcluster.Process) error { return errors.Join(p.EmptyDataDirectory(), p.Start()) })
+	emptyDisk := makeProcessFault("empty_disk", (*devcluster.Process).Kill, func(p *devcluster.Process) error {
+		return errors.Join(p.EmptyDataDirectory(), p.Start())
+	})
 	emptyDisk.losesData = true
 	c.faults = []fault{
 		makeProcessFault("kill", (*devcluster.Process).Kill, (*devcluster.Process).Start),
@@ -91,7 +94,8 @@ func (c *chaos) selectFaults() error {
 		c.addCount("network_cuts_unavailable", 1)
 		c.logEvent("WARNING: this run has no network cuts, because the system refuses them: %v", err)
 	} else {
-		c.faults = append(c.faults, makeNetworkFault("cut", netfault.Both), makeNetworkFault("cut_inbound", netfault.Inbound), makeNetworkFault("cut_outbound", netfault.Outbound))
+		c.faults = append(c.faults, makeNetworkFault("cut", netfault.Both), makeNetworkFault("cut_inbound", netfault.Inbound),
+			makeNetworkFault("cut_outbound", netfault.Outbound))
 	}
 	return nil
 }
@@ -121,7 +125,8 @@ func (c *chaos) startRemovals() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.addExpiryRules(), c.applyChange(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: f.objects[0].key.Bucket()}}))
+	return errors.Join(f.addExpiryRules(),
+		c.applyChange(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: f.objects[0].key.Bucket()}}))
 }
 
 type injection struct {
@@ -164,7 +169,8 @@ func (c *chaos) startRebalance() error {
 	if c.reweighted != nil && *c.reweighted != h {
 		weights = append(weights, c.reweighted.makeWeight(fullWeight))
 	}
-	if c.reweighted = &h; c.NodeCount == ring.Cold.MinListLength() {
+	c.reweighted = &h
+	if c.NodeCount == ring.Cold.MinListLength() {
 		weight = max(weight, 1)
 	}
 	c.addCount("rebalances", 1)
@@ -188,7 +194,8 @@ func (c *chaos) runProcedure() error {
 
 // runRound injects concurrent faults. A node that has lost data counts as faulty until it is repaired.
 func (c *chaos) runRound() error {
-	if c.roundCount++; c.roundCount%3 == 1 {
+	c.roundCount++
+	if c.roundCount%3 == 1 {
 		if err := c.startRebalance(); err != nil {
 			return err
 		}

@@ -139,7 +139,8 @@ func (r *run) waitForStatus(condition string, stableDuration time.Duration, isEx
 	return r.waitUntil(condition, func() error {
 		status, err := r.cluster.Admin.GetStatus()
 		if err == nil && !isExpected(status) {
-			err = fmt.Errorf("nodes_down=%d moving_partitions=%d joint_partitions=%d statistics=%+v", status.DownNodeCount, status.MovingPartitionCount, status.JointPartitionCount, status.Statistics)
+			err = fmt.Errorf("nodes_down=%d moving_partitions=%d joint_partitions=%d statistics=%+v", status.DownNodeCount,
+				status.MovingPartitionCount, status.JointPartitionCount, status.Statistics)
 		}
 		if err != nil {
 			failedAt = time.Now()
@@ -167,7 +168,8 @@ func (r *run) waitForRepair() error {
 			return !isRemoved && (node.IsDown || !node.HasHeartbeat)
 		}
 		gauges := status.Statistics
-		return !slices.ContainsFunc(status.Nodes, isSilent) && gauges.RecoveringPartitionCount+gauges.ScanningPartitionCount+gauges.DegradedObjectCount == 0
+		return !slices.ContainsFunc(status.Nodes, isSilent) &&
+			gauges.RecoveringPartitionCount+gauges.ScanningPartitionCount+gauges.DegradedObjectCount == 0
 	})
 }
 

@@ -94,7 +94,9 @@ func (r *run) planFixture(
 
 func (f *fixture) putObjects() error {
 	return f.sendRequests(func(ctx context.Context, client *s3.Client, o fixtureObject) error {
-		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: &o.bucket, Key: &o.name, Body: bytes.NewReader(o.makeBody()), IfNoneMatch: new("*")})
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &o.bucket, Key: &o.name, Body: bytes.NewReader(o.makeBody()), IfNoneMatch: new("*"),
+		})
 		if history.GetErrorCode(err) == "PreconditionFailed" {
 			// An earlier attempt has taken effect.
 			return nil
@@ -143,7 +145,8 @@ func (f *fixture) verifyObjects() error {
 func (f *fixture) countListed(ctx context.Context, gateways history.Gateways) (count int, err error) {
 	for _, bucket := range f.buckets {
 		etags, err := gateways.ListETags(ctx, bucket, f.prefix)
-		if count += len(etags); err != nil {
+		count += len(etags)
+		if err != nil {
 			return count, err
 		}
 	}
@@ -174,7 +177,9 @@ func (f *fixture) addExpiryRules() error {
 	}
 	return f.changeBuckets(func(ctx context.Context, client *s3.Client, bucket *string) error {
 		configuration := &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}}
-		_, err := client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{Bucket: bucket, LifecycleConfiguration: configuration})
+		_, err := client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+			Bucket: bucket, LifecycleConfiguration: configuration,
+		})
 		return err
 	})
 }

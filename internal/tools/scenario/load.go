@@ -13,7 +13,9 @@ import (
 
 // RecordHistory sends load to a running cluster for duration and checks it. All faults must have healed by
 // the end of duration. historyPath may be empty. The Report is never nil.
-func RecordHistory(ctx context.Context, options history.Options, duration time.Duration, historyPath string, progress io.Writer) (*Report, error) {
+func RecordHistory(
+	ctx context.Context, options history.Options, duration time.Duration, historyPath string, progress io.Writer,
+) (*Report, error) {
 	report := newReport("history", options.Seed, progress)
 	return report, report.setVerdict(report.runUnderLoad(ctx, options, historyPath, func() error {
 		sched.SleepContext(ctx, duration)
@@ -37,13 +39,15 @@ func (r *Report) runUnderLoad(ctx context.Context, options history.Options, hist
 	err = injectFaults()
 	healedAt := time.Now()
 	stopLoad()
-	if <-stopped; err == nil {
+	<-stopped
+	if err == nil {
 		var result *history.Result
 		result, err = recorder.CheckHistory(ctx, healedAt)
 		maps.Copy(r.Counts, result.Counts)
 		maps.Copy(r.Violations, result.Violations)
 		err = errors.Join(err, r.checkViolations())
-		r.logEvent("checked %d answered operations on %d keys, and the listings", result.Counts["operations_answered"], result.Counts["history_keys"])
+		r.logEvent("checked %d answered operations on %d keys, and the listings", result.Counts["operations_answered"],
+			result.Counts["history_keys"])
 	}
 	if historyPath != "" {
 		err = errors.Join(err, recorder.SaveHistory(historyPath))

@@ -47,7 +47,8 @@ func (p *misroutedPurge) sendMisroutedRequests() error {
 	err = p.runAsDaemon(p.host, func(d misledDaemon) error {
 		return errors.Join(d.sendWrongAddresses(live), d.sendWrongIdentities(live), d.requestPurge(live))
 	})
-	p.logEvent("sent %s requests with the wrong partition, device, bucket ID, cluster ID and role, and a purge of live buckets", p.host.node.Name)
+	p.logEvent("sent %s requests with the wrong partition, device, bucket ID, cluster ID and role, and a purge of live buckets",
+		p.host.node.Name)
 	return errors.Join(err, live.verifyObjects())
 }
 
@@ -84,9 +85,11 @@ func (p *misroutedPurge) purgeRecreatedName() error {
 		}
 		for _, selector := range []controlapi.PurgeSelector{{}, {Bucket: unknownBucket}, {Bucket: deleted.objects[0].key.Bucket()}} {
 			orderErr := p.applyChange(controlapi.AdminChange{OrderPurge: &selector})
-			err = errors.Join(err, p.expectRefusal(fmt.Sprintf("a purge order with selector=%+v", selector), orderErr, rpc.CodeInvalid, rpc.CodeNotFound, rpc.CodeConflict))
+			err = errors.Join(err, p.expectRefusal(fmt.Sprintf("a purge order with selector=%+v", selector), orderErr,
+				rpc.CodeInvalid, rpc.CodeNotFound, rpc.CodeConflict))
 		}
-		err = errors.Join(err, p.expectRefusal("a purge planned for deleted buckets", d.requestRemoval(d, stalePlan), rpc.CodeConflict), d.requestPurge(recreated))
+		err = errors.Join(err, p.expectRefusal("a purge planned for deleted buckets", d.requestRemoval(d, stalePlan), rpc.CodeConflict),
+			d.requestPurge(recreated))
 		p.logEvent("deleted and recreated %v, and sent purges for the old and the new bucket IDs", recreated.buckets)
 		return errors.Join(err, recreated.verifyObjects())
 	})
@@ -107,13 +110,15 @@ func (p *misroutedPurge) getBreakerLimit() int {
 // makeMistakes treats one policy at a time, because the first would otherwise use up the breaker's limit.
 func (p *misroutedPurge) makeMistakes() error {
 	key, err := p.cluster.Admin.CreateTenant(victimTenant)
-	if p.tenant = key.Tenant; err != nil {
+	p.tenant = key.Tenant
+	if err != nil {
 		return err
 	}
 	description := p.cluster.Describe()
 	gateways := history.NewGateways(description.Endpoints, description.Region, key.ID, key.Secret)
 	names, err := p.createBuckets(gateways, "footage")
-	if err := errors.Join(err, p.changeSettings("purge-grace=0s", "lifecycle-day=100ms", fmt.Sprint("tenant-breaker-minimum=", p.getBreakerLimit()))); err != nil {
+	if err := errors.Join(err,
+		p.changeSettings("purge-grace=0s", "lifecycle-day=100ms", fmt.Sprint("tenant-breaker-minimum=", p.getBreakerLimit()))); err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -149,7 +154,9 @@ func (p *misroutedPurge) addMistakenRule() error {
 func (p *misroutedPurge) undoMistake(name string, begin, cancel func() error) error {
 	// The outstanding permits lapse while the breaker stays open, so the cancellation stops nothing.
 	waitForBreaker := func() error {
-		return p.waitForStatus("the breaker trips", controlapi.PermitDuration, func(status *controlapi.Status) bool { return slices.Contains(status.TrippedTenants, p.tenant) })
+		return p.waitForStatus("the breaker trips", controlapi.PermitDuration, func(status *controlapi.Status) bool {
+			return slices.Contains(status.TrippedTenants, p.tenant)
+		})
 	}
 	return p.runSteps(begin, waitForBreaker, cancel, func() error { return p.checkTrash(name) }, p.restoreTrash, p.target.verifyObjects)
 }

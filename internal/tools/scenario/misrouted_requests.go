@@ -70,7 +70,9 @@ func (d misledDaemon) requestRemoval(sender misledDaemon, plan removal.Plan) err
 		return errors.New("acquire a lease: " + err.Error())
 	}
 	m := d.getMap()
-	result, err := removal.Client{Environment: sender.environment, Node: d.host.id}.Remove(&removal.Request{Lease: lease, Epoch: m.Epoch, Revision: m.Revision, Plan: plan})
+	result, err := removal.Client{
+		Environment: sender.environment, Node: d.host.id,
+	}.Remove(&removal.Request{Lease: lease, Epoch: m.Epoch, Revision: m.Revision, Plan: plan})
 	if err == nil && result.RemovedCount == 0 {
 		return rpc.Errorf(rpc.CodeConflict, "the node removed nothing: refused_count=%d", result.RefusedCount)
 	}
@@ -122,8 +124,11 @@ func (d misledDaemon) listTargets(f *fixture) (targets []removal.Target, err err
 	held, err := f.readHoldings(d.host)
 	for _, o := range f.objects {
 		placement, _ := d.getMap().Locate(o.key)
-		if copies := held.copies[o.key]; len(copies) == 1 && slices.Contains(placement.Primaries(), d.host.device) && len(targets) < misledObjectCount {
-			targets = append(targets, removal.Target{Device: d.host.device, Partition: placement.Partition, Blobs: []blob.Name{{Owner: o.key, ID: copies[0].Blob}}})
+		if copies := held.copies[o.key]; len(copies) == 1 && slices.Contains(placement.Primaries(), d.host.device) &&
+			len(targets) < misledObjectCount {
+			targets = append(targets, removal.Target{
+				Device: d.host.device, Partition: placement.Partition, Blobs: []blob.Name{{Owner: o.key, ID: copies[0].Blob}},
+			})
 		}
 	}
 	if err == nil && len(targets) == 0 {
@@ -140,7 +145,8 @@ func (d misledDaemon) requestPurge(f *fixture) error {
 		return err
 	}
 	return errors.Join(
-		d.expectRefusal(fmt.Sprintf("the collection of referenced blobs of buckets=%v", f.buckets), d.requestRemoval(d, removal.Plan{Job: removal.JobGarbage, Targets: targets}), rpc.CodeConflict),
+		d.expectRefusal(fmt.Sprintf("the collection of referenced blobs of buckets=%v", f.buckets),
+			d.requestRemoval(d, removal.Plan{Job: removal.JobGarbage, Targets: targets}), rpc.CodeConflict),
 		d.expectRefusal(fmt.Sprintf("a purge of the live buckets=%v", f.buckets), d.requestRemoval(d, plan), rpc.CodeConflict))
 }
 
@@ -153,17 +159,25 @@ func (d misledDaemon) sendWrongAddresses(f *fixture) error {
 	for index, target := range targets[:min(len(targets), 4)] {
 		name := target.Blobs[0]
 		wrongTargets := map[string]removal.Target{
-			"device":    {Device: target.Device + 1, Partition: target.Partition, Blobs: target.Blobs},
-			"bucket ID": {Device: target.Device, Partition: target.Partition, Blobs: []blob.Name{{Owner: catalog.MakeObjectKey(unknownBucket, name.Owner.Name()), ID: name.ID}}},
-			"key kind":  {Device: target.Device, Partition: target.Partition, Blobs: []blob.Name{{Owner: catalog.MakeIndexKey(name.Owner.Bucket(), 0, ""), ID: name.ID}}},
+			"device": {Device: target.Device + 1, Partition: target.Partition, Blobs: target.Blobs},
+			"bucket ID": {
+				Device: target.Device, Partition: target.Partition,
+				Blobs: []blob.Name{{Owner: catalog.MakeObjectKey(unknownBucket, name.Owner.Name()), ID: name.ID}},
+			},
+			"key kind": {
+				Device: target.Device, Partition: target.Partition,
+				Blobs: []blob.Name{{Owner: catalog.MakeIndexKey(name.Owner.Bucket(), 0, ""), ID: name.ID}},
+			},
 		}
 		if other := targets[len(targets)-1-index].Partition; other != target.Partition {
 			wrongTargets["partition"] = removal.Target{Device: target.Device, Partition: other, Blobs: target.Blobs}
 		}
 		for field, wrong := range wrongTargets {
-			err = errors.Join(err, d.expectRefusal("a removal with the wrong "+field, d.requestRemoval(d, removal.Plan{Job: removal.JobGarbage, Targets: []removal.Target{wrong}}), rpc.CodeConflict))
+			err = errors.Join(err, d.expectRefusal("a removal with the wrong "+field,
+				d.requestRemoval(d, removal.Plan{Job: removal.JobGarbage, Targets: []removal.Target{wrong}}), rpc.CodeConflict))
 			if placement, _ := m.FindPlacement(wrong.Partition); wrong.Device == target.Device {
-				_, listErr := blob.NewClient(d.environment).ListCopies(placement, wrong.Device, blob.Query{Blobs: wrong.Blobs}, nil, time.Now().Add(time.Minute))
+				_, listErr := blob.NewClient(d.environment).ListCopies(placement, wrong.Device, blob.Query{Blobs: wrong.Blobs},
+					nil, time.Now().Add(time.Minute))
 				err = errors.Join(err, d.expectRefusal("an inventory with the wrong "+field, listErr, rpc.CodeInvalid, rpc.CodeStaleMap))
 			}
 		}
@@ -197,5 +211,6 @@ func (d misledDaemon) sendWrongIdentities(f *fixture) error {
 	if err != nil {
 		return err
 	}
-	return d.expectRefusal("a removal from another cluster", d.runWithCredentials(foreignCredentials{d.administrator.Credentials, foreign}, requestPurge), rpc.CodeUnreachable)
+	return d.expectRefusal("a removal from another cluster",
+		d.runWithCredentials(foreignCredentials{d.administrator.Credentials, foreign}, requestPurge), rpc.CodeUnreachable)
 }

@@ -30,7 +30,8 @@ type listedVersion struct {
 func (o *operator) listVersions(bucket string) (versions []listedVersion, err error) {
 	err = o.gateways.RetryRequest(o.ctx, func(ctx context.Context, client *s3.Client) error {
 		page, err := client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &bucket})
-		if versions = nil; err != nil {
+		versions = nil
+		if err != nil {
 			return err
 		}
 		for _, v := range page.Versions {

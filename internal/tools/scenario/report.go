@@ -35,7 +35,9 @@ type Report struct {
 }
 
 func newReport(name string, seed uint64, progress io.Writer) *Report {
-	return &Report{Scenario: name, Seed: seed, Counts: map[string]int64{}, Violations: history.Violations{}, startedAt: time.Now(), progress: progress}
+	return &Report{
+		Scenario: name, Seed: seed, Counts: map[string]int64{}, Violations: history.Violations{}, startedAt: time.Now(), progress: progress,
+	}
 }
 
 func (r *Report) logEvent(format string, arguments ...any) {
@@ -72,7 +74,8 @@ func (r *Report) setVerdict(err error) error {
 	if err == nil {
 		err = r.checkViolations()
 	}
-	if r.HasPassed = err == nil; err != nil {
+	r.HasPassed = err == nil
+	if err != nil {
 		r.Error = err.Error()
 	}
 	return err

@@ -27,8 +27,9 @@ var shortRetentions = []string{"tombstone-retention=1s", "trash-retention=2s"}
 
 // ReturningNode brings back a node whose objects were deleted, after their tombstones were reclaimed.
 var ReturningNode = &Scenario{
-	Name: "returning-node", Summary: "Bring back a node whose objects were deleted and whose tombstones are reclaimed", DefaultNodeCount: FullNodeCount,
-	spareNodeCount: 1,
+	Name: "returning-node", Summary: "Bring back a node whose objects were deleted and whose tombstones are reclaimed",
+	DefaultNodeCount: FullNodeCount,
+	spareNodeCount:   1,
 	injectFaults: func(r *run) error {
 		hosts := r.shuffleHosts()
 		restored, killed, paused := hosts[0], hosts[1], hosts[2]
@@ -48,7 +49,8 @@ var ReturningNode = &Scenario{
 		}
 		err := r.changeSettings(shortRetentions...)
 		for _, a := range absences {
-			if a.run = r; err == nil {
+			a.run = r
+			if err == nil {
 				err = r.runSteps(a.writeObjects, a.begin, a.waitUntilOut, a.deleteObjects, a.returnUnderProbes)
 			}
 		}
@@ -68,13 +70,16 @@ type absence struct {
 }
 
 func (a *absence) writeObjects() (err error) {
-	if a.fixture, err = a.writeFixture(a.listOtherGateways(a.host), defaultBuckets, a.name+"/", a.getObjectCount(), a.host.device); err != nil {
+	if a.fixture, err = a.writeFixture(a.listOtherGateways(a.host), defaultBuckets, a.name+"/", a.getObjectCount(),
+		a.host.device); err != nil {
 		return err
 	}
 	count := len(a.fixture.objects)
 	a.addCount("stale_objects", count)
 	a.logEvent("%s: wrote %d objects to %s", a.name, count, a.host.node.Name)
-	return a.waitForHoldings("the node holds every object", []host{a.host}, func(held holdings) bool { return held.recordCount == count && held.copyCount >= count })
+	return a.waitForHoldings("the node holds every object", []host{a.host}, func(held holdings) bool {
+		return held.recordCount == count && held.copyCount >= count
+	})
 }
 
 func (a *absence) waitForHoldings(condition string, hosts []host, isExpected func(holdings) bool) error {
@@ -147,7 +152,8 @@ func (a *absence) checkDeleted(ctx context.Context, client *s3.Client, o fixture
 		}
 		isFound = true
 	}
-	if a.addCount("reads_of_deleted_objects", 1); isFound {
+	a.addCount("reads_of_deleted_objects", 1)
+	if isFound {
 		a.addViolation("revived-object", fmt.Sprintf("bucket=%s key=%s exists after its DELETE", o.bucket, o.name))
 	}
 	return nil
@@ -182,7 +188,9 @@ func (a *absence) waitForCollection() error {
 	return a.runSteps(func() error {
 		return a.cluster.Admin.ResetBreaker(a.ctx, devcluster.TenantName, int64(4*len(a.fixture.objects)))
 	}, func() error {
-		return a.waitForHoldings("the stale bytes are collected", []host{a.host}, func(held holdings) bool { return held.recordCount+held.copyCount == 0 })
+		return a.waitForHoldings("the stale bytes are collected", []host{a.host}, func(held holdings) bool {
+			return held.recordCount+held.copyCount == 0
+		})
 	}, func() error {
 		a.addCount("collected_objects", len(a.fixture.objects))
 		a.logEvent("%s: the disk of %s holds no record or copy of them", a.name, a.host.node.Name)

@@ -90,9 +90,12 @@ type run struct {
 // violation, and if the scenario could not establish or check its failure.
 func (s *Scenario) Run(ctx context.Context, options Options) (*Report, error) {
 	if options.PartitionCount == 0 {
-		options.PartitionCount = min(max(FullPartitionCount*options.NodeCount*options.NodeCount/(FullNodeCount*FullNodeCount), 256), FullPartitionCount)
+		options.PartitionCount = min(max(FullPartitionCount*options.NodeCount*options.NodeCount/(FullNodeCount*FullNodeCount), 256),
+			FullPartitionCount)
 	}
-	r := &run{Report: newReport(s.Name, options.Seed, options.Progress), ctx: ctx, options: options, random: rand.New(rand.NewPCG(options.Seed, 1))}
+	r := &run{
+		Report: newReport(s.Name, options.Seed, options.Progress), ctx: ctx, options: options, random: rand.New(rand.NewPCG(options.Seed, 1)),
+	}
 	r.NodeCount, r.PartitionCount = options.NodeCount, options.PartitionCount
 	return r.Report, r.setVerdict(r.executeScenario(s))
 }
@@ -118,7 +121,8 @@ func (r *run) executeScenario(s *Scenario) (err error) {
 	} else {
 		historyPath = filepath.Join(r.options.Directory, "history.jsonl")
 	}
-	r.logEvent("starting %d nodes, their daemons and %d controllers with %d partitions per policy, seed %d", r.NodeCount, devcluster.ControllerCount, r.PartitionCount, r.Seed)
+	r.logEvent("starting %d nodes, their daemons and %d controllers with %d partitions per policy, seed %d", r.NodeCount,
+		devcluster.ControllerCount, r.PartitionCount, r.Seed)
 	if err := r.startCluster(s); err != nil {
 		return err
 	}

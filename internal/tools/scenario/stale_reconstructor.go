@@ -29,7 +29,9 @@ var StaleReconstructor = &Scenario{
 	DefaultNodeCount: FullNodeCount, removalDelay: planDelay,
 	injectFaults: func(r *run) error {
 		s := &staleReconstructor{run: r, hosts: r.shuffleHosts()}
-		return r.runSteps(s.createHandoffCopies, s.holdDaemons, s.startRebalance, s.resumeDaemons, s.moveAwayAndBack, func() error { return s.fixture.verifyObjects() })
+		return r.runSteps(s.createHandoffCopies, s.holdDaemons, s.startRebalance, s.resumeDaemons, s.moveAwayAndBack, func() error {
+			return s.fixture.verifyObjects()
+		})
 	},
 }
 
@@ -79,7 +81,8 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 	if err != nil {
 		return err
 	}
-	if s.fixture, err = s.writeFixture(s.listOtherGateways(primary), defaultBuckets, "handoff/", s.getObjectCount()/4, primary.device); err != nil {
+	if s.fixture, err = s.writeFixture(s.listOtherGateways(primary), defaultBuckets, "handoff/", s.getObjectCount()/4,
+		primary.device); err != nil {
 		return err
 	}
 	// The primary's disk is emptied later, so only the copies on the other disks must stay.
@@ -96,12 +99,14 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 			}
 		}
 	}
-	if s.holders = slices.DeleteFunc(slices.Clone(s.hosts), func(h host) bool { return !isHolder[h.device] }); len(s.holders) < 2 {
+	s.holders = slices.DeleteFunc(slices.Clone(s.hosts), func(h host) bool { return !isHolder[h.device] })
+	if len(s.holders) < 2 {
 		return fmt.Errorf("node_count=%d hold handoff copies, expected at least 2", len(s.holders))
 	}
 	s.addCount("objects", len(s.fixture.objects))
 	s.addCount("handoff_copies", handoffCount)
-	s.logEvent("wrote %d objects while their primary %s was down: %d nodes hold %d handoff copies", len(s.fixture.objects), primary.node.Name, len(s.holders), handoffCount)
+	s.logEvent("wrote %d objects while their primary %s was down: %d nodes hold %d handoff copies", len(s.fixture.objects),
+		primary.node.Name, len(s.holders), handoffCount)
 	return s.runSteps(primary.node.Start, s.waitUntilReady)
 }
 
@@ -109,7 +114,8 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 func (s *staleReconstructor) waitForPlan(h host, isExpected bool) (candidateCount int, err error) {
 	err = s.waitUntil(fmt.Sprintf("%s has planned=%v", h.daemon.Name, isExpected), func() error {
 		status, err := s.makeFenceClient(h).GetStatus()
-		if candidateCount = 0; err != nil {
+		candidateCount = 0
+		if err != nil {
 			return err
 		}
 		for _, job := range status.Daemon.Jobs {
@@ -147,7 +153,8 @@ func (s *staleReconstructor) holdPlans(hosts ...host) error {
 
 // holdDaemons also undoes the repair of the primary, so that every handoff copy is needed.
 func (s *staleReconstructor) holdDaemons() error {
-	if err := errors.Join(signalDaemons(excludeHosts(s.hosts, s.holders...), (*devcluster.Process).Pause), s.holdPlans(s.holders...)); err != nil {
+	if err := errors.Join(signalDaemons(excludeHosts(s.hosts, s.holders...), (*devcluster.Process).Pause),
+		s.holdPlans(s.holders...)); err != nil {
 		return err
 	}
 	primary := s.hosts[0].node
@@ -163,7 +170,9 @@ func (s *staleReconstructor) planRebalance() (weights []controlapi.DeviceWeight,
 			weights = append(weights, s.hosts[len(weights)].makeWeight(max(fullWeight-remaining, 1)))
 		}
 		var preview *controlapi.Preview
-		if preview, err = s.cluster.Admin.WithTimeout(s.getStepTimeout()).PreviewMembership(controlapi.MembershipChange{Reweight: weights}); err != nil {
+		if preview, err = s.cluster.Admin.WithTimeout(s.getStepTimeout()).PreviewMembership(
+			controlapi.MembershipChange{Reweight: weights},
+		); err != nil {
 			return true
 		}
 		for _, policy := range preview.Policies {
@@ -184,7 +193,8 @@ func (s *staleReconstructor) startRebalance() error {
 		return err
 	}
 	s.addCount("moved_partitions", movingCount)
-	s.logEvent("paused %s too; a rebalance moves %d partitions (%.1f%%)", s.holders[0].node.Name, movingCount, float64(100*movingCount)/float64(ring.PolicyCount*s.PartitionCount))
+	s.logEvent("paused %s too; a rebalance moves %d partitions (%.1f%%)", s.holders[0].node.Name, movingCount,
+		float64(100*movingCount)/float64(ring.PolicyCount*s.PartitionCount))
 	return s.waitForStatus("the moves start", statusDelay, func(status *controlapi.Status) bool { return status.JointPartitionCount > 0 })
 }
 
@@ -237,7 +247,8 @@ func (s *staleReconstructor) releasePlans(hosts ...host) (int, error) {
 		s.addCount("stale_removals", removedCount)
 		return refusedCount, err
 	})
-	if s.addCount("refused_stale_requests", refusedCount); err == nil && refusedCount == 0 {
+	s.addCount("refused_stale_requests", refusedCount)
+	if err == nil && refusedCount == 0 {
 		s.addViolation("no-refusal", fmt.Sprintf("no request of daemon_count=%d with ring_epoch=%d was refused", len(hosts), s.held.epoch))
 	}
 	return refusedCount, err
@@ -260,7 +271,8 @@ func (s *staleReconstructor) resumeDaemons() error {
 	if err := errors.Join(err, signalDaemons(first, (*devcluster.Process).Pause)); err != nil {
 		return err
 	}
-	s.logEvent("resumed %s and %d daemons while the new primaries are empty: %d stale requests refused", first[0].node.Name, len(first), refusedCount)
+	s.logEvent("resumed %s and %d daemons while the new primaries are empty: %d stale requests refused", first[0].node.Name,
+		len(first), refusedCount)
 	if err := errors.Join(s.compareCopies(), s.checkStaleRemovals()); err != nil {
 		return err
 	}

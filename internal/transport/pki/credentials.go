@@ -35,7 +35,8 @@ func newCredentials(keyPair tls.Certificate, authority, otherAuthority *x509.Cer
 		return nil, fmt.Errorf("certificate is not signed by its authority: %w", err)
 	}
 	roots := x509.NewCertPool()
-	if roots.AddCert(authority); otherAuthority != nil {
+	roots.AddCert(authority)
+	if otherAuthority != nil {
 		roots.AddCert(otherAuthority)
 	}
 	c := &Credentials{authority: authority, otherAuthority: otherAuthority, config: &tls.Config{

@@ -76,7 +76,8 @@ func TestSavedFilesRoundTripAndAreChecked(t *testing.T) {
 	testutil.MustSucceed(0, testutil.MustSucceed(authority.Issue(rpc.NodePeer(1))).Save(getPath("node")))
 	server := testutil.MustSucceed(LoadCredentials(getPath("node")))
 	client := testutil.MustSucceed(testutil.MustSucceed(LoadAuthority(getPath("authority"))).Issue(rpc.NodePeer(2)))
-	if peer, err := runHandshake(t, client.ClientConfig(rpc.NodePeer(1)), server); err != nil || peer != rpc.NodePeer(2) || server.ClusterID() != authority.ClusterID() {
+	if peer, err := runHandshake(t, client.ClientConfig(rpc.NodePeer(1)), server); err != nil || peer != rpc.NodePeer(2) ||
+		server.ClusterID() != authority.ClusterID() {
 		t.Fatalf("peer=%v cluster_id=%q error=%v, expected node-2 of %q", peer, server.ClusterID(), err, authority.ClusterID())
 	}
 
@@ -84,8 +85,11 @@ func TestSavedFilesRoundTripAndAreChecked(t *testing.T) {
 	testutil.MustSucceed(0, WriteSecretFile(getPath("truncated"), content[:100]))
 	testutil.MustSucceed(0, WriteSecretFile(getPath("readable"), content))
 	testutil.MustSucceed(0, os.Chmod(getPath("readable"), 0o644))
-	for name, expected := range map[string]string{"authority": "certificate_count=1", "truncated": "parse", "readable": "mode=0644", "missing": "no such file"} {
-		if _, err := LoadCredentials(getPath(name)); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), getPath(name)) {
+	for name, expected := range map[string]string{
+		"authority": "certificate_count=1", "truncated": "parse", "readable": "mode=0644", "missing": "no such file",
+	} {
+		if _, err := LoadCredentials(getPath(name)); err == nil || !strings.Contains(err.Error(), expected) ||
+			!strings.Contains(err.Error(), getPath(name)) {
 			t.Errorf("LoadCredentials(%s): error=%v, expected the path and %q", name, err, expected)
 		}
 	}

@@ -57,7 +57,8 @@ func (c *Credentials) Renew(sign Signer) error {
 	if expiresAt := renewed.ExpiresAt(); expiresAt.Before(c.ExpiresAt()) && expiresAt.Before(time.Now()) {
 		return fmt.Errorf("the renewed certificate has expires_at=%v, which has passed: check the controllers' clocks", expiresAt)
 	}
-	if c.keyPair.Store(&keyPair); c.path == "" {
+	c.keyPair.Store(&keyPair)
+	if c.path == "" {
 		return nil
 	}
 	return c.Save(c.path)
@@ -76,7 +77,8 @@ func (c *Credentials) RunRenewal(ctx context.Context, sign Signer) {
 			continue
 		}
 		err := c.Renew(sign)
-		if hasFailed = err != nil; !hasFailed {
+		hasFailed = err != nil
+		if !hasFailed {
 			slog.Info("renewed the certificate", "expires_at", c.ExpiresAt())
 		} else if ctx.Err() == nil {
 			slog.Warn("could not renew the certificate", "expires_at", c.ExpiresAt(), "error", err)

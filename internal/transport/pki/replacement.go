@@ -15,7 +15,8 @@ func (c *Credentials) IsReplacingAuthority() bool { return c.otherAuthority != n
 // CheckIssuer fails unless authority has issued c. The peers of c may not trust any other authority.
 func (c *Credentials) CheckIssuer(authority *Authority) error {
 	if !c.authority.Equal(authority.keyPair.Leaf) {
-		return fmt.Errorf("the configured authority (cluster_id=%q) did not issue credentials=%q (cluster_id=%q); a replacement changes both files in stage 2",
+		return fmt.Errorf("the configured authority (cluster_id=%q) did not issue credentials=%q (cluster_id=%q); a replacement "+
+			"changes both files in stage 2",
 			authority.ClusterID(), c.path, c.ClusterID())
 	}
 	return nil

@@ -145,7 +145,9 @@ func TestRefusedRequestLeavesConnectionUsable(t *testing.T) {
 		{"malformed message", rpc.TestLimits{}, &echoMethod.Descriptor, &rpc.Empty{}, rpc.CodeInvalid},
 		{"frame size", rpc.TestLimits{}, &echoMethod.Descriptor, makeMessage(rpc.MaxFrameSize + 1), rpc.CodeInvalid},
 		{"queued bytes", rpc.TestLimits{QueuedBytes: 1 << 20}, &echoMethod.Descriptor, makeMessage(2 << 20), rpc.CodeOverloaded},
-		{"reserve for small requests", rpc.TestLimits{RequestBytes: 1 << 20}, &echoMethod.Descriptor, makeMessage(1000 << 10), rpc.CodeOverloaded},
+		{
+			"reserve for small requests", rpc.TestLimits{RequestBytes: 1 << 20}, &echoMethod.Descriptor, makeMessage(1000 << 10), rpc.CodeOverloaded,
+		},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

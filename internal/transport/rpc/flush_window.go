@@ -37,7 +37,8 @@ func (c *connection) delayFlushLocked() bool {
 func (w *flushWindow) addConnection(c *connection) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.delayed = append(w.delayed, c); len(w.delayed) == 1 {
+	w.delayed = append(w.delayed, c)
+	if len(w.delayed) == 1 {
 		time.AfterFunc(flushInterval-time.Duration(time.Now().Nanosecond())%flushInterval, w.flushConnections)
 	}
 }
@@ -49,7 +50,8 @@ func (w *flushWindow) flushConnections() {
 	w.mutex.Unlock()
 	for _, c := range connections {
 		c.mutex.Lock()
-		if c.isDelayed = false; c.needsFlushLocked() {
+		c.isDelayed = false
+		if c.needsFlushLocked() {
 			c.startFlushLocked()
 		}
 		c.mutex.Unlock()

@@ -131,7 +131,8 @@ func (e *Endpoint) ProbeAddress(ctx context.Context, peer Peer) error {
 func (e *Endpoint) acceptConnection(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(e.lifetime, acceptQueueTimeout)
 	permit, err := e.acquirePermit(ctx, e.accepts, e.self)
-	if cancel(); err != nil {
+	cancel()
+	if err != nil {
 		e.logRefusal(fmt.Errorf("wait for one of handshake_count=%d to end: %w", maxAcceptCount, err))
 		_ = conn.Close()
 		return
@@ -147,7 +148,8 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		if err := s.secure.Handshake(); err != nil {
 			return err
 		}
-		if isJoin = s.secure.ConnectionState().NegotiatedProtocol == JoinProtocol && e.serveJoin != nil; isJoin {
+		isJoin = s.secure.ConnectionState().NegotiatedProtocol == JoinProtocol && e.serveJoin != nil
+		if isJoin {
 			return nil
 		}
 		if received, err = readHello(s.secure); errors.Is(err, errUnsupportedHello) {

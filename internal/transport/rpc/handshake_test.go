@@ -78,7 +78,9 @@ func TestPartialFrameReleasesCapacityWhenClientDies(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, connection.NetConn().Close())
 	}
-	testutil.WaitUntil(t, testTimeout, "the server has freed the connections", func() bool { return server.ConnectionCount() == 0 && !server.HasReservedCapacity() })
+	testutil.WaitUntil(t, testTimeout, "the server has freed the connections", func() bool {
+		return server.ConnectionCount() == 0 && !server.HasReservedCapacity()
+	})
 }
 
 func TestDialerReportsVersionMismatch(t *testing.T) {
@@ -94,7 +96,8 @@ func TestDialerReportsVersionMismatch(t *testing.T) {
 	_, err = io.WriteString(connection, olderHello)
 	testutil.RequireNoError(t, err)
 	err = (<-results).err
-	if requireCode(t, err, rpc.CodeUnreachable); !strings.Contains(err.Error(), "protocol_version=1") {
+	requireCode(t, err, rpc.CodeUnreachable)
+	if !strings.Contains(err.Error(), "protocol_version=1") {
 		t.Fatalf("error=%v, expected it to name protocol_version=1", err)
 	}
 }

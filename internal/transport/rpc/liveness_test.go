@@ -39,12 +39,15 @@ func TestLivenessDecisions(t *testing.T) {
 }
 
 func TestPingDelayGrowsOnlyAboveTheBudget(t *testing.T) {
-	for spacing, expected := range map[time.Duration]time.Duration{pingSpacing: minPingDelay, pingSpacing / 2: minPingDelay << maxPingDoublingCount} {
+	for spacing, expected := range map[time.Duration]time.Duration{
+		pingSpacing: minPingDelay, pingSpacing / 2: minPingDelay << maxPingDoublingCount,
+	} {
 		var budget pingBudget
 		for now := instant(0); now < time.Minute; now += spacing {
 			budget.recordPing(now)
 		}
-		if delay, laterDelay := budget.getDelay(time.Minute), budget.getDelay(time.Minute+6*time.Second); delay != expected || laterDelay != minPingDelay {
+		if delay, laterDelay := budget.getDelay(time.Minute), budget.getDelay(time.Minute+6*time.Second); delay != expected ||
+			laterDelay != minPingDelay {
 			t.Errorf("spacing=%v: delay=%v later_delay=%v, expected %v and %v", spacing, delay, laterDelay, expected, minPingDelay)
 		}
 		var l liveness

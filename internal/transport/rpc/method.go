@@ -137,7 +137,9 @@ func (m *Method[Request, Reply]) Send(transport Transport, peer Peer, request Re
 }
 
 // Call sends request and blocks until its reply arrives or deadline passes.
-func (m *Method[Request, Reply]) Call(runtime sched.Runtime, transport Transport, peer Peer, request Request, deadline time.Time) (reply Reply, err error) {
+func (m *Method[Request, Reply]) Call(
+	runtime sched.Runtime, transport Transport, peer Peer, request Request, deadline time.Time,
+) (reply Reply, err error) {
 	signal := runtime.NewSignal()
 	m.Send(transport, peer, request, deadline, func(received Reply, receivedErr error) {
 		reply, err = received, receivedErr

@@ -13,8 +13,10 @@ var (
 	requestCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ringstore_rpc_requests_total", Help: "Requests of other processes that reached a handler.",
 	}, []string{"method"})
-	dialCounter       = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_rpc_dials_total", Help: "Attempts to open a connection."})
-	pingCounter       = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_rpc_pings_total", Help: "Pings to peers that were silent during a call."})
+	dialCounter = promauto.NewCounter(prometheus.CounterOpts{Name: "ringstore_rpc_dials_total", Help: "Attempts to open a connection."})
+	pingCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ringstore_rpc_pings_total", Help: "Pings to peers that were silent during a call.",
+	})
 	errorReplyCounter = newCodeCounter("ringstore_rpc_error_replies_total", "Requests of other processes that were answered with an error.")
 	failedCallCounter = newCodeCounter("ringstore_rpc_failed_calls_total", "Calls of this process that ended without a reply.")
 )

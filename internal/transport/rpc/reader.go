@@ -42,7 +42,8 @@ func (r *frameReader) readFrames(source io.Reader) error {
 		count, readErr := r.readPart(source)
 		if count > 0 {
 			// The clock is read once for each wake-up, and periodically during a long burst.
-			if byteCount += count; now == 0 || byteCount >= discardChunkSize {
+			byteCount += count
+			if now == 0 || byteCount >= discardChunkSize {
 				now, byteCount = getInstant(), 0
 				c.recordInbound(now)
 			}
@@ -74,7 +75,8 @@ func (r *frameReader) readPart(source io.Reader) (int, error) {
 }
 
 func (r *frameReader) advance(count int, now instant) (err error) {
-	if r.offset += count; r.offset < frameHeaderSize {
+	r.offset += count
+	if r.offset < frameHeaderSize {
 		return nil
 	}
 	if r.offset == frameHeaderSize {

@@ -90,7 +90,9 @@ func AddTenant(m *catalog.Map, name string) (*catalog.Map, catalog.TenantID) {
 // AddBucket adds an active bucket.
 func AddBucket(m *catalog.Map, tenant catalog.TenantID, name string, policy ring.Policy) (*catalog.Map, catalog.BucketID) {
 	id := catalog.BucketID(m.BucketCount() + 1)
-	return Apply(m, catalog.Delta{Buckets: []*catalog.Bucket{{ID: id, Name: name, Tenant: tenant, Policy: policy, Revision: m.Revision + 1}}}), id
+	return Apply(m, catalog.Delta{
+		Buckets: []*catalog.Bucket{{ID: id, Name: name, Tenant: tenant, Policy: policy, Revision: m.Revision + 1}},
+	}), id
 }
 
 // UpdateBucket calls update on a copy of the bucket, whose Configurations is not nil, and raises its revision.

@@ -56,7 +56,8 @@ func TestFindAbortSelectsEarliestRule(t *testing.T) {
 		{ID: "early", IsEnabled: true, AbortUploadDays: 2},
 		{ID: "other", IsEnabled: true, AbortUploadDays: 1, Filter: Filter{Prefix: "b"}},
 	}}
-	if actual, applies := configuration.FindAbort("a", makeDate(1), day); !applies || actual.RuleID != "early" || !actual.DueAt.Equal(makeDate(3)) {
+	if actual, applies := configuration.FindAbort("a", makeDate(1), day); !applies || actual.RuleID != "early" ||
+		!actual.DueAt.Equal(makeDate(3)) {
 		t.Errorf("FindAbort = %v, %t, expected rule early on day 3", actual, applies)
 	}
 }

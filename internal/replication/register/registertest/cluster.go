@@ -61,7 +61,9 @@ type Cluster struct {
 // NewCluster starts all nodes. The caller must Close the result.
 func NewCluster(options Options) *Cluster {
 	world := sim.NewWorld(options.Seed)
-	c := &Cluster{World: world, Network: sim.NewNetwork(world), Publisher: sim.NewPublisher(world, catalogtest.NewMap(options.Catalog)), options: options}
+	c := &Cluster{
+		World: world, Network: sim.NewNetwork(world), Publisher: sim.NewPublisher(world, catalogtest.NewMap(options.Catalog)), options: options,
+	}
 	c.Network.IsIdempotent = register.IsIdempotent
 	for node := range c.Map().AllNodes() {
 		c.Nodes = append(c.Nodes, c.startNode(node.ID, nil))
@@ -98,7 +100,8 @@ func (c *Cluster) startNode(id ring.NodeID, image *memstore.Snapshot) *Node {
 	node.Client = *c.NewPeer(rpc.NodePeer(id), node.Mux)
 	node.Blobs.LocalNode = id
 	storeOptions := memstore.Options{MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond}
-	if node.Store = memstore.New(node.Process, storeOptions); image != nil {
+	node.Store = memstore.New(node.Process, storeOptions)
+	if image != nil {
 		node.Store = memstore.Open(node.Process, image, storeOptions)
 	}
 	device := c.Map().FindDevice(ring.DeviceID(id))

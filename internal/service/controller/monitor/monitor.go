@@ -68,7 +68,9 @@ func (m *Monitor) RecordRevision(node ring.NodeID, revision catalog.Revision) {
 }
 
 // RecordHeartbeat grants a catalog lease. It refuses the heartbeat of a process whose incarnations are superseded.
-func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *controlapi.Heartbeat, now time.Time) (*controlapi.HeartbeatReply, error) {
+func (m *Monitor) RecordHeartbeat(
+	s *state.State, node ring.NodeID, heartbeat *controlapi.Heartbeat, now time.Time,
+) (*controlapi.HeartbeatReply, error) {
 	if err := s.CheckNode(node); err != nil {
 		return nil, err
 	}
@@ -78,7 +80,8 @@ func (m *Monitor) RecordHeartbeat(s *state.State, node ring.NodeID, heartbeat *c
 			return nil, rpc.Errorf(rpc.CodeForbidden, "heartbeat of node_id=%d lists foreign device=%d", node, entry.Device)
 		}
 		if !entry.IsOffline && entry.Position.Incarnation < device.Incarnation {
-			return nil, rpc.Errorf(rpc.CodeConflict, "heartbeat of device=%d has incarnation=%d, but current_incarnation=%d", device.ID, entry.Position.Incarnation, device.Incarnation)
+			return nil, rpc.Errorf(rpc.CodeConflict, "heartbeat of device=%d has incarnation=%d, but current_incarnation=%d",
+				device.ID, entry.Position.Incarnation, device.Incarnation)
 		}
 	}
 	m.nodes[node] = observation{now, m.nodes[node].revision, heartbeat}
@@ -135,7 +138,8 @@ func (m *Monitor) Describe(s *state.State, now time.Time) *controlapi.Status {
 	for nodeIndex := range status.Nodes {
 		node := &status.Nodes[nodeIndex]
 		observed := m.nodes[node.ID]
-		if node.Revision = observed.revision; observed.heartbeat == nil {
+		node.Revision = observed.revision
+		if observed.heartbeat == nil {
 			continue
 		}
 		node.HasHeartbeat, node.Statistics = true, observed.heartbeat.Statistics

@@ -73,7 +73,9 @@ func TestLiveness(t *testing.T) {
 }
 
 func TestClusterTime(t *testing.T) {
-	for offset, expected := range map[time.Duration]time.Duration{0: 100 * time.Second, 1000 * time.Hour: 110 * time.Second, -40 * time.Second: 60 * time.Second, -time.Hour: 0} {
+	for offset, expected := range map[time.Duration]time.Duration{
+		0: 100 * time.Second, 1000 * time.Hour: 110 * time.Second, -40 * time.Second: 60 * time.Second, -time.Hour: 0,
+	} {
 		l := newTestLeader(t)
 		l.wallOffset = offset
 		l.runFor(100 * time.Second)
@@ -108,7 +110,8 @@ func TestPermitsSettle(t *testing.T) {
 	permits := newPermits(now)
 	requireSettled := func(delay time.Duration, expected bool) {
 		t.Helper()
-		if now = now.Add(delay); permits.AreSettled(now) != expected {
+		now = now.Add(delay)
+		if permits.AreSettled(now) != expected {
 			t.Fatalf("expected settled=%t", expected)
 		}
 	}
@@ -144,7 +147,8 @@ func TestFinishedMoveIsValidOnlyForItsPlacement(t *testing.T) {
 	reportAll := func(position int, epoch ring.Epoch, expectedCount int) {
 		t.Helper()
 		for placement := range l.Map().AllPlacements() {
-			l.monitor.RecordFinishedMoves(l.Map(), ring.NodeID(placement.Current[position]), []controlapi.PartitionEpoch{{Partition: placement.Partition, Epoch: epoch}})
+			l.monitor.RecordFinishedMoves(l.Map(), ring.NodeID(placement.Current[position]),
+				[]controlapi.PartitionEpoch{{Partition: placement.Partition, Epoch: epoch}})
 		}
 		if count := len(l.monitor.ListFinishedMoves(l.Map())); count != expectedCount {
 			t.Fatalf("finished_count=%d, expected %d", count, expectedCount)
@@ -198,10 +202,12 @@ func TestDeadNodeIsMovedOutWhileClusterTimeStandsStill(t *testing.T) {
 	l := newTestLeader(t)
 	l.Execute(state.Command{Administer: &controlapi.AdminChange{ChangeSettings: []string{"node-out-after=1m", "max-out-percent=100"}}}, 0)
 	l.wallOffset = -24 * time.Hour
-	if l.runFor(time.Minute); l.Map().Devices[1].IsOut {
+	l.runFor(time.Minute)
+	if l.Map().Devices[1].IsOut {
 		t.Fatal("the device is out before node-out-after")
 	}
-	if l.runFor(10 * time.Second); !l.Map().Devices[1].IsOut {
+	l.runFor(10 * time.Second)
+	if !l.Map().Devices[1].IsOut {
 		t.Error("the device is not out after node-out-after")
 	}
 }

@@ -39,7 +39,8 @@ func (p *Permits) Reserve(id controlapi.RequestID, now time.Time) error {
 		return rpc.Errorf(rpc.CodeOverloaded, "permits are stopped while a change waits for the outstanding ones")
 	}
 	if len(p.outstanding) >= maxPermitCount {
-		if p.removeLapsed(now); len(p.outstanding) >= maxPermitCount {
+		p.removeLapsed(now)
+		if len(p.outstanding) >= maxPermitCount {
 			return rpc.Errorf(rpc.CodeOverloaded, "outstanding permit_count=%d is at its limit", len(p.outstanding))
 		}
 	}

@@ -74,7 +74,8 @@ func (q *QuorumFinder) ContainsQuorum(current *catalog.Map, devices []ring.Devic
 	contains := func(device ring.DeviceID) bool { return isMember[device] }
 	for placement := range current.AllPlacements() {
 		// Devices that are behind may not know that a partition is joint, so its current list suffices.
-		if q.hasQuorum = placement.Current.HasQuorum(placement.Partition.Policy(), contains); q.hasQuorum {
+		q.hasQuorum = placement.Current.HasQuorum(placement.Partition.Policy(), contains)
+		if q.hasQuorum {
 			break
 		}
 	}

@@ -44,7 +44,8 @@ func (m *Monitor) PlanTick(s *state.State, now time.Time, timeLimit int64) *stat
 	if now.Sub(m.plannedAt) > stallThreshold || !s.IsInitialized() {
 		m.listeningSince = now
 	}
-	if m.plannedAt = now; !s.IsInitialized() {
+	m.plannedAt = now
+	if !s.IsInitialized() {
 		m.tickedAt = now
 		return nil
 	}

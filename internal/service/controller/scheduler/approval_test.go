@@ -20,7 +20,9 @@ func TestOnlyAJoinThatMovesFarMoreThanItsShareNeedsApproval(t *testing.T) {
 		d := statetest.NewDriver(t, nodeCount, 8)
 		var change controlapi.MembershipChange
 		for index := range nodeCount {
-			change.Rezone = append(change.Rezone, controlapi.NodeZone{Node: fmt.Sprint("node-", index+1), Zone: fmt.Sprint("rack", index%testCase.zoneCount)})
+			change.Rezone = append(change.Rezone, controlapi.NodeZone{
+				Node: fmt.Sprint("node-", index+1), Zone: fmt.Sprint("rack", index%testCase.zoneCount),
+			})
 		}
 		d.ChangeMembership(change, 0)
 		spec := statetest.MakeNodeSpec(nodeCount + 1)

@@ -103,7 +103,9 @@ func (b *batch) canStart(placement ring.Placement, target ring.List, isDeviceUp 
 			return false
 		}
 	}
-	return placement.Current.HasQuorum(policy, func(device ring.DeviceID) bool { return isDeviceUp[device] }) && b.Map.FindRebuildOrder(placement) == nil
+	return placement.Current.HasQuorum(policy, func(device ring.DeviceID) bool {
+		return isDeviceUp[device]
+	}) && b.Map.FindRebuildOrder(placement) == nil
 }
 
 // startMoves starts pending moves, lowest margin first, until a limit is reached.

@@ -25,7 +25,9 @@ func Preview(m *catalog.Map, partitionCount int) (*controlapi.Preview, error) {
 		for placement := range policyRing.Placements() {
 			addCounts(counts, placement.Target(), 1)
 		}
-		summary := controlapi.PolicyPreview{Policy: policyRing.Policy().String(), PartitionCount: partitionCount, MovingPartitionCount: len(moves)}
+		summary := controlapi.PolicyPreview{
+			Policy: policyRing.Policy().String(), PartitionCount: partitionCount, MovingPartitionCount: len(moves),
+		}
 		for _, move := range moves {
 			source := policyRing.Placement(move.Index).Target()
 			addCounts(differences, source, -1)
@@ -42,11 +44,15 @@ func Preview(m *catalog.Map, partitionCount int) (*controlapi.Preview, error) {
 		for placement := range newRing.Placements() {
 			addCounts(differences, placement.Current, 1)
 		}
-		preview.Policies = append(preview.Policies, controlapi.PolicyPreview{Policy: newRing.Policy().String(), IsNew: true, PartitionCount: partitionCount})
+		preview.Policies = append(preview.Policies, controlapi.PolicyPreview{
+			Policy: newRing.Policy().String(), IsNew: true, PartitionCount: partitionCount,
+		})
 	}
 	for device := range m.AllDevices() {
 		if before := counts[device.ID]; before > 0 || device.IsAssignable() {
-			preview.Devices = append(preview.Devices, controlapi.DevicePreview{Node: m.Nodes[device.Node].Name, Device: device.Name, CountBefore: before, CountAfter: before + differences[device.ID]})
+			preview.Devices = append(preview.Devices, controlapi.DevicePreview{
+				Node: m.Nodes[device.Node].Name, Device: device.Name, CountBefore: before, CountAfter: before + differences[device.ID],
+			})
 		}
 	}
 	return preview, nil

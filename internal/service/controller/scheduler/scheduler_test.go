@@ -116,7 +116,8 @@ func checkEpoch(t *testing.T, d *statetest.Driver, areMovesFinished bool) {
 		}
 		for position, device := range placement.Target()[:placement.Partition.Policy().CopyCount()] {
 			if device != placement.Current[position] {
-				if incomingCounts[device]++; incomingCounts[device] > m.Settings.DeviceMoveLimit {
+				incomingCounts[device]++
+				if incomingCounts[device] > m.Settings.DeviceMoveLimit {
 					t.Fatalf("device=%d exceeds device-move-limit", device)
 				}
 			}
@@ -138,15 +139,21 @@ func TestRandomChangesConverge(t *testing.T) {
 				switch random.IntN(10) {
 				case 0:
 					nodeCount++
-					d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{selector}, AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(nodeCount)}}, 0)
+					d.ChangeMembership(controlapi.MembershipChange{
+						Remove: []controlapi.DeviceSelector{selector}, AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(nodeCount)},
+					}, 0)
 				case 1:
-					d.ChangeMembership(controlapi.MembershipChange{Reweight: []controlapi.DeviceWeight{{Selector: selector, Weight: 1 + random.Uint32N(3)}}}, 0)
+					d.ChangeMembership(controlapi.MembershipChange{
+						Reweight: []controlapi.DeviceWeight{{Selector: selector, Weight: 1 + random.Uint32N(3)}},
+					}, 0)
 				case 2:
 					d.AdvanceTime(time.Hour, ring.NodeID(id))
 				case 3, 4, 5:
 					d.StartDevice(ring.DeviceID(id), controlapi.Position{})
 				case 6:
-					d.Administer(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{Partitions: []ring.PartitionID{ring.PartitionID(random.IntN(16))}}}, 0)
+					d.Administer(controlapi.AdminChange{
+						AbortMoves: &controlapi.MoveAbort{Partitions: []ring.PartitionID{ring.PartitionID(random.IntN(16))}},
+					}, 0)
 				case 7:
 					d.Restart()
 				}
@@ -163,7 +170,8 @@ func TestRandomChangesConverge(t *testing.T) {
 					t.Errorf("removed device=%+v is still listed", device)
 				}
 			}
-			if d.Restart(); d.AdvanceRings(true) {
+			d.Restart()
+			if d.AdvanceRings(true) {
 				t.Error("a new leader changes rings that had converged")
 			}
 		})

@@ -120,7 +120,8 @@ func measureRemoval(removal controlapi.BucketRemoval) volume {
 // spendAllowance returns the part of charged that the allowance does not cover.
 func (b *breaker) spendAllowance(charged volume) volume {
 	exemptCount := min(charged.ObjectCount, b.Allowance)
-	if b.Allowance -= exemptCount; exemptCount == charged.ObjectCount {
+	b.Allowance -= exemptCount
+	if exemptCount == charged.ObjectCount {
 		return volume{}
 	}
 	return charged.add(volume{ObjectCount: 1, ByteCount: charged.ByteCount / charged.ObjectCount}, -exemptCount)
@@ -190,7 +191,8 @@ func (t *transaction) resetBreaker(reset *controlapi.BreakerReset) error {
 		if tenant == reset.Tenant {
 			cleared.Allowance = reset.Allowance
 		}
-		if t.ledger.Breakers[tenant] = cleared; t.current.IsBreakerTripped(tenant) {
+		t.ledger.Breakers[tenant] = cleared
+		if t.current.IsBreakerTripped(tenant) {
 			t.toggleBreaker(tenant)
 		}
 	}

@@ -35,13 +35,15 @@ func (t *transaction) changeBucket(change *controlapi.BucketChange) error {
 func checkConfigurations(configurations map[string][]byte) error {
 	size := measureDocuments(configurations)
 	if len(configurations) > maxDocumentCount || size > maxConfigurationSize {
-		return rpc.Errorf(rpc.CodeInvalid, "bucket configuration with document_count=%d size=%d exceeds %d documents or %d bytes", len(configurations), size, maxDocumentCount, maxConfigurationSize)
+		return rpc.Errorf(rpc.CodeInvalid, "bucket configuration with document_count=%d size=%d exceeds %d documents or %d bytes",
+			len(configurations), size, maxDocumentCount, maxConfigurationSize)
 	}
 	return nil
 }
 
 func (t *transaction) createBucket(creation *controlapi.BucketCreation) error {
-	if err := cmp.Or(catalog.ValidateBucketName(creation.Name), t.checkTenantIsActive(creation.Tenant), checkConfigurations(creation.Configurations)); err != nil {
+	if err := cmp.Or(catalog.ValidateBucketName(creation.Name), t.checkTenantIsActive(creation.Tenant),
+		checkConfigurations(creation.Configurations)); err != nil {
 		return err
 	}
 	if t.current.FindBucketByName(creation.Name) != nil {
@@ -95,7 +97,8 @@ func (s *State) getBucket(id catalog.BucketID) (*catalog.Bucket, error) {
 func (s *State) getBucketIfUnchanged(id catalog.BucketID, revision catalog.Revision, state catalog.BucketState) (*catalog.Bucket, error) {
 	bucket, err := s.getBucket(id)
 	if err == nil && (bucket.Revision != revision || bucket.State != state) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q has revision=%d state=%v, expected revision=%d state=%v", bucket.Name, bucket.Revision, bucket.State, revision, state)
+		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q has revision=%d state=%v, expected revision=%d state=%v",
+			bucket.Name, bucket.Revision, bucket.State, revision, state)
 	}
 	return bucket, err
 }
@@ -107,7 +110,8 @@ func (t *transaction) configureBucket(configuration *controlapi.BucketConfigurat
 	}
 	updated := *bucket
 	updated.Configurations = maps.Collect(maps.All(bucket.Configurations))
-	if updated.Configurations[configuration.Name] = configuration.Document; len(configuration.Document) == 0 {
+	updated.Configurations[configuration.Name] = configuration.Document
+	if len(configuration.Document) == 0 {
 		delete(updated.Configurations, configuration.Name)
 	}
 	t.putBucket(&updated)

@@ -14,7 +14,9 @@ import (
 
 func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
-	command := state.Command{ID: controlapi.RequestID{1}, ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "photos"}}}
+	command := state.Command{
+		ID: controlapi.RequestID{1}, ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "photos"}},
+	}
 	first := d.Execute(command, 0)
 	d.Restart()
 	if second := d.Execute(command, 0); second.Bucket != first.Bucket || d.Map().Revision != first.Revision {
@@ -29,7 +31,9 @@ func TestBucketDeletion(t *testing.T) {
 	id := d.CreateBucket(1, "photos")
 	setState := func(revision catalog.Revision, next catalog.BucketState, expected rpc.Code) catalog.Revision {
 		t.Helper()
-		return d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{SetState: &controlapi.BucketTransition{Bucket: id, IfRevision: revision, State: next}}}, expected).Revision
+		return d.Execute(state.Command{
+			ChangeBucket: &controlapi.BucketChange{SetState: &controlapi.BucketTransition{Bucket: id, IfRevision: revision, State: next}},
+		}, expected).Revision
 	}
 	setState(d.Map().Revision, catalog.BucketDeleted, rpc.CodeConflict)
 	setState(d.Map().Revision, catalog.BucketPurging, rpc.CodeInvalid)
@@ -48,7 +52,11 @@ func TestBucketDeletion(t *testing.T) {
 func TestRestrictingChanges(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	id, quota := d.CreateBucket(1, "photos"), catalog.Quota{MaxByteCount: 7}
-	configuration := state.Command{ChangeBucket: &controlapi.BucketChange{Configure: &controlapi.BucketConfiguration{Bucket: id, IfRevision: d.Map().Revision, Name: "policy", Document: []byte("deny")}}}
+	configuration := state.Command{
+		ChangeBucket: &controlapi.BucketChange{
+			Configure: &controlapi.BucketConfiguration{Bucket: id, IfRevision: d.Map().Revision, Name: "policy", Document: []byte("deny")},
+		},
+	}
 	for index, result := range []state.Result{
 		d.Execute(configuration, 0),
 		d.Administer(controlapi.AdminChange{SetQuota: &controlapi.QuotaChange{Bucket: id, Quota: quota}}, 0),
@@ -62,7 +70,8 @@ func TestRestrictingChanges(t *testing.T) {
 	d.Execute(configuration, rpc.CodeConflict)
 	d.Restart()
 	m := d.Map()
-	if bucket, tenant := m.FindBucket(id), m.FindTenant(1); string(bucket.Configurations["policy"]) != "deny" || bucket.Quota != quota || tenant.Quota != quota || tenant.Revision != m.Revision || m.FindAccessKey("first") != nil {
+	if bucket, tenant := m.FindBucket(id), m.FindTenant(1); string(bucket.Configurations["policy"]) != "deny" || bucket.Quota != quota ||
+		tenant.Quota != quota || tenant.Revision != m.Revision || m.FindAccessKey("first") != nil {
 		t.Errorf("bucket=%+v tenant=%+v lack one of the changes", bucket, tenant)
 	}
 }
@@ -104,7 +113,9 @@ func TestRefusedChangesHaveNoEffect(t *testing.T) {
 			d.Administer(change, expected)
 		}
 	}
-	for _, creation := range []controlapi.BucketCreation{{Tenant: 1, Name: ".internal"}, {Tenant: 1, Name: "cold", Policy: ring.Cold}, {Tenant: 1, Name: "other", Policy: 9}} {
+	for _, creation := range []controlapi.BucketCreation{
+		{Tenant: 1, Name: ".internal"}, {Tenant: 1, Name: "cold", Policy: ring.Cold}, {Tenant: 1, Name: "other", Policy: 9},
+	} {
 		d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{Create: &creation}}, rpc.CodeInvalid)
 	}
 	d.Execute(state.Command{Initialize: &state.Initialization{Spec: statetest.MakeClusterSpec(5, 8)}}, rpc.CodeConflict)
@@ -116,7 +127,9 @@ func TestRefusedChangesHaveNoEffect(t *testing.T) {
 func TestTimeStepStopsAtReferenceTime(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	for _, step := range []struct{ reference, expected int64 }{{5000, 2000}, {3000, 3000}, {0, 3000}} {
-		d.Execute(state.Command{ReferenceTime: statetest.StartTime + step.reference, Administer: &controlapi.AdminChange{StepClusterTime: 2 * time.Second}}, 0)
+		d.Execute(state.Command{
+			ReferenceTime: statetest.StartTime + step.reference, Administer: &controlapi.AdminChange{StepClusterTime: 2 * time.Second},
+		}, 0)
 		if elapsed := d.ClusterTime() - statetest.StartTime; elapsed != step.expected {
 			t.Errorf("elapsed_ms=%d, expected %d", elapsed, step.expected)
 		}
@@ -126,9 +139,13 @@ func TestTimeStepStopsAtReferenceTime(t *testing.T) {
 func TestRebuildOrderIsFinishedByAPrimary(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	placement, _ := d.Map().FindPlacement(0)
-	d.Administer(controlapi.AdminChange{OrderRebuild: &controlapi.RebuildRequest{Partitions: []controlapi.PartitionEpoch{{Epoch: 1}}, Reason: "fire"}}, 0)
+	d.Administer(controlapi.AdminChange{
+		OrderRebuild: &controlapi.RebuildRequest{Partitions: []controlapi.PartitionEpoch{{Epoch: 1}}, Reason: "fire"},
+	}, 0)
 	for _, position := range []int{4, 0} {
-		d.Execute(state.Command{Node: ring.NodeID(placement.Current[position]), Report: &state.Report{FinishedRebuilds: []controlapi.PartitionEpoch{{Epoch: 2}}}}, 0)
+		d.Execute(state.Command{
+			Node: ring.NodeID(placement.Current[position]), Report: &state.Report{FinishedRebuilds: []controlapi.PartitionEpoch{{Epoch: 2}}},
+		}, 0)
 		if orders := d.Map().RebuildOrders; len(orders) != 1 || orders[0].IsFinished != (position == 0) {
 			t.Errorf("after a report from position=%d: order=%+v", position, orders[0])
 		}

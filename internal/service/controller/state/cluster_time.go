@@ -13,7 +13,8 @@ const maxUnrecordedSlew = 5 * time.Second
 
 func (t *transaction) advanceClusterTime(tick *Tick) {
 	t.ledger.ClusterTime = max(t.ledger.ClusterTime, tick.ClusterTime)
-	if t.ledger.UnrecordedSlew = max(t.ledger.UnrecordedSlew+tick.Slew, 0); t.ledger.UnrecordedSlew >= maxUnrecordedSlew {
+	t.ledger.UnrecordedSlew = max(t.ledger.UnrecordedSlew+tick.Slew, 0)
+	if t.ledger.UnrecordedSlew >= maxUnrecordedSlew {
 		t.recordTimeGap(0)
 	}
 }

@@ -51,7 +51,8 @@ func (t *transaction) startDevices(start *Start) error {
 	for index, known := range start.Known[:min(len(start.Known), len(start.Found))] {
 		device := start.Found[index].Device
 		if confirmed := t.ledger.Positions[device].Incarnation; confirmed > known {
-			return rpc.Errorf(rpc.CodeConflict, "another process has started device=%d: confirmed_incarnation=%d known_incarnation=%d", device, confirmed, known)
+			return rpc.Errorf(rpc.CodeConflict, "another process has started device=%d: confirmed_incarnation=%d known_incarnation=%d",
+				device, confirmed, known)
 		}
 	}
 	t.recordPositions(start.Observed)
@@ -111,7 +112,8 @@ func (t *transaction) confirmDevices(devices []controlapi.DevicePosition) error 
 	}
 	for _, entry := range devices {
 		if current := t.current.Devices[entry.Device].Incarnation; entry.Position.Incarnation != current || current == 0 {
-			return rpc.Errorf(rpc.CodeConflict, "device=%d confirms incarnation=%d, but current_incarnation=%d", entry.Device, entry.Position.Incarnation, current)
+			return rpc.Errorf(rpc.CodeConflict, "device=%d confirms incarnation=%d, but current_incarnation=%d", entry.Device,
+				entry.Position.Incarnation, current)
 		}
 	}
 	t.recordPositions(devices)

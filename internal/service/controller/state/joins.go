@@ -45,7 +45,8 @@ func hasStartedOrLeft(device *catalog.Device) bool { return device.Incarnation >
 // checkSameNode returns an error unless a configuration file with spec would work for node.
 func (s *State) checkSameNode(node *catalog.Node, spec controlapi.NodeSpec) error {
 	if node.Address != spec.Address {
-		return rpc.Errorf(rpc.CodeConflict, "node=%q has address=%q, not %.140q; run `ringstore node set-address` to change it", node.Name, node.Address, spec.Address)
+		return rpc.Errorf(rpc.CodeConflict, "node=%q has address=%q, not %.140q; run `ringstore node set-address` to change it",
+			node.Name, node.Address, spec.Address)
 	}
 	for _, device := range spec.Devices {
 		if s.current.FindDeviceByName(node.ID, device.Name) == nil {
@@ -61,7 +62,9 @@ func (t *transaction) addPendingNode(spec controlapi.NodeSpec) error {
 		return err
 	}
 	pending := t.ledger.PendingNodes
-	index := slices.IndexFunc(pending, func(other controlapi.NodeSpec) bool { return other.Name == spec.Name || other.Address == spec.Address })
+	index := slices.IndexFunc(pending, func(other controlapi.NodeSpec) bool {
+		return other.Name == spec.Name || other.Address == spec.Address
+	})
 	if index < 0 {
 		index, pending = len(pending), append(pending, spec)
 	} else if other := pending[index]; other.Name != spec.Name || other.Address != spec.Address {

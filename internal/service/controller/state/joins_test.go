@@ -46,7 +46,8 @@ func TestExcludedNodeKeepsItsID(t *testing.T) {
 	admitNode(8, 2)
 	admitNode(7, 1)
 	spec := controlapi.ClusterSpec{PartitionCount: 8, ExcludedNodes: []string{statetest.MakeNodeSpec(8).Name}}
-	if _, _, err := s.Apply(&state.Command{Initialize: &state.Initialization{Spec: spec, ClusterID: "alpha"}}); err != nil || !s.Map().IsRevoked(rpc.NodePeer(2)) {
+	if _, _, err := s.Apply(&state.Command{Initialize: &state.Initialization{Spec: spec, ClusterID: "alpha"}}); err != nil ||
+		!s.Map().IsRevoked(rpc.NodePeer(2)) {
 		t.Fatalf("error=%v, expected the excluded node to be revoked", err)
 	}
 	admitNode(9, 3)

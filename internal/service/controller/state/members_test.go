@@ -15,7 +15,9 @@ import (
 func TestDelayedStartDoesNotSupersedeRunningNode(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	position := controlapi.Position{Incarnation: d.Map().FindDevice(1).Incarnation, Sequence: 9}
-	delayed := &state.Start{Found: []controlapi.DevicePosition{{Device: 1, Position: position}}, Known: []catalog.Incarnation{position.Incarnation}}
+	delayed := &state.Start{
+		Found: []controlapi.DevicePosition{{Device: 1, Position: position}}, Known: []catalog.Incarnation{position.Incarnation},
+	}
 	// An incarnation that nobody has confirmed does not keep a process from starting.
 	d.StartDevice(1, position)
 	d.ConfirmDevice(1, d.Execute(state.Command{Node: 1, Start: delayed}, 0).Started[0].Incarnation, 10)
@@ -77,17 +79,20 @@ func TestMembershipChangeIsAtomic(t *testing.T) {
 	d.ChangeMembership(controlapi.MembershipChange{Reweight: []controlapi.DeviceWeight{{Selector: first}}}, rpc.CodeConflict)
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{}}}, rpc.CodeNotFound)
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1", Device: "other"}}}, rpc.CodeNotFound)
-	d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6), statetest.MakeNodeSpec(6)}}, rpc.CodeConflict)
+	d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6), statetest.MakeNodeSpec(6)}},
+		rpc.CodeConflict)
 	d.ChangeMembership(controlapi.MembershipChange{Readdress: []controlapi.NodeAddress{{Node: "node-1", Address: "no-port"}}}, rpc.CodeInvalid)
-	d.ChangeMembership(controlapi.MembershipChange{Readdress: []controlapi.NodeAddress{{Node: "node-1", Address: before.Nodes[2].Address}}}, rpc.CodeConflict)
+	d.ChangeMembership(controlapi.MembershipChange{Readdress: []controlapi.NodeAddress{{Node: "node-1", Address: before.Nodes[2].Address}}},
+		rpc.CodeConflict)
 	if d.Map() != before || before.Devices[1].IsRemoved {
 		t.Fatal("a refused change altered the catalog")
 	}
 
 	disk := controlapi.DeviceSelector{Node: "node-2", Device: "disk"}
 	d.ChangeMembership(controlapi.MembershipChange{
-		Remove: []controlapi.DeviceSelector{first, disk}, AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(1)}, AddDevices: []controlapi.DeviceWeight{{Selector: disk, Weight: 1}},
-		Reweight: []controlapi.DeviceWeight{{Selector: controlapi.DeviceSelector{Node: "node-2"}, Weight: 3}},
+		Remove: []controlapi.DeviceSelector{first, disk}, AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(1)},
+		AddDevices: []controlapi.DeviceWeight{{Selector: disk, Weight: 1}},
+		Reweight:   []controlapi.DeviceWeight{{Selector: controlapi.DeviceSelector{Node: "node-2"}, Weight: 3}},
 	}, 0)
 	if m := d.Map(); m.FindNodeByName("node-1").ID != 6 || m.Devices[7].Weight != 3 || !m.Devices[1].IsRemoved || !m.Devices[2].IsRemoved {
 		t.Errorf("status = %+v, expected successors with new IDs", d.Describe().Nodes)

@@ -229,7 +229,8 @@ func (e *membershipEditor) checkNodeCount() error {
 	}
 	for policy := range ring.Policy(ring.PolicyCount) {
 		if e.HasRing(policy) && len(nodes) < policy.MinListLength() {
-			return rpc.Errorf(rpc.CodeConflict, "the change leaves node_count=%d, but policy=%v needs %d", len(nodes), policy, policy.MinListLength())
+			return rpc.Errorf(rpc.CodeConflict, "the change leaves node_count=%d, but policy=%v needs %d", len(nodes),
+				policy, policy.MinListLength())
 		}
 	}
 	return nil

@@ -31,7 +31,8 @@ func (s *State) getPlacement(partition ring.PartitionID) (ring.Placement, error)
 
 func (t *transaction) abortMoves(abort *controlapi.MoveAbort) error {
 	if abort.IsAll == (len(abort.Partitions) > 0) {
-		return rpc.Errorf(rpc.CodeInvalid, "abort with all=%t partition_count=%d: expected either all or a list", abort.IsAll, len(abort.Partitions))
+		return rpc.Errorf(rpc.CodeInvalid, "abort with all=%t partition_count=%d: expected either all or a list",
+			abort.IsAll, len(abort.Partitions))
 	}
 	holds := Holds{t.ledger.Holds.IsAll || abort.IsAll, maps.Collect(maps.All(t.ledger.Holds.Partitions))}
 	for _, partition := range abort.Partitions {
@@ -104,7 +105,8 @@ func (s *State) countPlacements(previous *catalog.Map) {
 		}
 	}
 	for _, device := range formerDevices {
-		if s.placementCounts[device]--; s.placementCounts[device] == 0 {
+		s.placementCounts[device]--
+		if s.placementCounts[device] == 0 {
 			s.ledger.UnlistedEpochs[device] = s.current.Epoch
 			s.clearUnlistedObjectCounts(s.current.Devices[device].Node)
 		}

@@ -25,7 +25,8 @@ func (s *State) ListLeases(node ring.NodeID) []controlapi.Lease { return s.ledge
 // CheckLease returns an error with rpc.CodeConflict unless lease is live.
 func (s *State) CheckLease(lease controlapi.Lease) error {
 	if !slices.Contains(s.ledger.Leases[lease.Node], lease) {
-		return rpc.Errorf(rpc.CodeConflict, "lease=%.140q of node_id=%d with token=%d has expired or is superseded", lease.Name, lease.Node, lease.Token)
+		return rpc.Errorf(rpc.CodeConflict, "lease=%.140q of node_id=%d with token=%d has expired or is superseded",
+			lease.Name, lease.Node, lease.Token)
 	}
 	return nil
 }
@@ -69,7 +70,9 @@ func (s *State) checkPermit(request *controlapi.PermitRequest) error {
 	if s.current.AreRemovalsPaused {
 		return rpc.Errorf(rpc.CodeConflict, "removals are paused")
 	}
-	isDestructive := slices.ContainsFunc(request.Removals, func(r controlapi.BucketRemoval) bool { return r.Class != controlapi.RemovalRedundant })
+	isDestructive := slices.ContainsFunc(request.Removals, func(r controlapi.BucketRemoval) bool {
+		return r.Class != controlapi.RemovalRedundant
+	})
 	if isDestructive && s.ledger.ClusterTime-request.ClusterTime > maxClusterTimeLag.Milliseconds() {
 		return s.refuseStale("request_time_ms=%d cluster_time_ms=%d", request.ClusterTime, s.ledger.ClusterTime)
 	}
@@ -85,7 +88,8 @@ func (s *State) checkRemoval(removal controlapi.BucketRemoval) error {
 	case removal.Revision < bucket.Revision || removal.Revision > s.current.Revision:
 		return s.refuseStale("bucket_id=%d request_revision=%d bucket_revision=%d", bucket.ID, removal.Revision, bucket.Revision)
 	case guard.ChecksPurgeOrders && removal.Class == controlapi.RemovalPurge && !s.isPurgeDue(bucket):
-		return rpc.Errorf(rpc.CodeConflict, "no purge is due for bucket_id=%d: state=%v purge_after_ms=%d cluster_time_ms=%d", bucket.ID, bucket.State, bucket.PurgeAfter, s.ledger.ClusterTime)
+		return rpc.Errorf(rpc.CodeConflict, "no purge is due for bucket_id=%d: state=%v purge_after_ms=%d cluster_time_ms=%d",
+			bucket.ID, bucket.State, bucket.PurgeAfter, s.ledger.ClusterTime)
 	case removal.Class.IsExpiry() && bucket.State != catalog.BucketActive:
 		return rpc.Errorf(rpc.CodeConflict, "nothing expires in bucket_id=%d with state=%v", bucket.ID, bucket.State)
 	}
@@ -93,5 +97,7 @@ func (s *State) checkRemoval(removal controlapi.BucketRemoval) error {
 }
 
 func (s *State) refuseStale(format string, arguments ...any) error {
-	return &rpc.Error{Code: rpc.CodeStaleMap, Message: "stale permit request: " + fmt.Sprintf(format, arguments...), Revision: uint64(s.current.Revision)}
+	return &rpc.Error{
+		Code: rpc.CodeStaleMap, Message: "stale permit request: " + fmt.Sprintf(format, arguments...), Revision: uint64(s.current.Revision),
+	}
 }

@@ -14,12 +14,16 @@ import (
 )
 
 // makePermitRequest returns a current request under a new lease.
-func makePermitRequest(d *statetest.Driver, class controlapi.RemovalClass, count uint32, buckets ...catalog.BucketID) *controlapi.PermitRequest {
+func makePermitRequest(
+	d *statetest.Driver, class controlapi.RemovalClass, count uint32, buckets ...catalog.BucketID,
+) *controlapi.PermitRequest {
 	token := d.Execute(state.Command{Node: 1, AcquireLease: &controlapi.LeaseRequest{Name: "daemon"}}, 0).LeaseToken
 	request := &controlapi.PermitRequest{Epoch: d.Map().Epoch, Lease: controlapi.Lease{Node: 1, Name: "daemon", Token: token}}
 	request.ClusterTime = d.ClusterTime()
 	for _, bucket := range buckets {
-		request.Removals = append(request.Removals, controlapi.BucketRemoval{Bucket: bucket, Revision: d.Map().Revision, Class: class, ObjectCount: count})
+		request.Removals = append(request.Removals, controlapi.BucketRemoval{
+			Bucket: bucket, Revision: d.Map().Revision, Class: class, ObjectCount: count,
+		})
 	}
 	return request
 }
@@ -35,7 +39,11 @@ func TestStalePermitRequestIsRefused(t *testing.T) {
 			d.AdvanceRings(false)
 		}, rpc.CodeStaleMap},
 		{"changed bucket", func(d *statetest.Driver, _ controlapi.Lease) {
-			d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{Configure: &controlapi.BucketConfiguration{Bucket: 1, IfRevision: d.Map().Revision, Name: "lifecycle"}}}, 0)
+			d.Execute(state.Command{
+				ChangeBucket: &controlapi.BucketChange{
+					Configure: &controlapi.BucketConfiguration{Bucket: 1, IfRevision: d.Map().Revision, Name: "lifecycle"},
+				},
+			}, 0)
 		}, rpc.CodeStaleMap},
 		{"superseded lease", func(d *statetest.Driver, _ controlapi.Lease) { makePermitRequest(d, 0, 0) }, rpc.CodeConflict},
 		{"expired lease", func(d *statetest.Driver, lease controlapi.Lease) {
@@ -62,7 +70,8 @@ func TestStalePermitRequestIsRefused(t *testing.T) {
 }
 
 func TestBreakers(t *testing.T) {
-	d := statetest.NewDriver(t, 5, 8, "tenant-breaker-minimum=100", "tenant-breaker-percent=10", "cluster-breaker-minimum=550", "cluster-breaker-percent=0")
+	d := statetest.NewDriver(t, 5, 8, "tenant-breaker-minimum=100", "tenant-breaker-percent=10", "cluster-breaker-minimum=550",
+		"cluster-breaker-percent=0")
 	small, large := d.CreateBucket(1, "small"), d.CreateBucket(d.CreateTenant("second"), "large")
 	counts := &controlapi.Report{ObjectCounts: &controlapi.ObjectCounts{Buckets: []controlapi.BucketObjectCount{{Bucket: large, Count: 5000}}}}
 	d.Execute(state.Command{Node: 1, Report: d.ReduceReport(1, counts)}, 0)
@@ -110,7 +119,9 @@ func TestPurge(t *testing.T) {
 		t.Helper()
 		for _, partition := range partitions {
 			placement, _ := d.Map().FindPlacement(partition)
-			purged := []controlapi.PurgeReport{{Bucket: id, Revision: revision, Partitions: []controlapi.PartitionEpoch{{Partition: partition, Epoch: 1}}}}
+			purged := []controlapi.PurgeReport{
+				{Bucket: id, Revision: revision, Partitions: []controlapi.PartitionEpoch{{Partition: partition, Epoch: 1}}},
+			}
 			d.Execute(state.Command{Node: ring.NodeID(placement.Current[0]), Report: &state.Report{Purged: purged}}, 0)
 			d.Restart()
 		}
@@ -130,7 +141,8 @@ func TestPurge(t *testing.T) {
 	reportEmpty(firstOrder, catalog.BucketActive, 3)
 
 	secondOrder := d.Administer(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Tenant: 1}}, 0).Revision
-	d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "late"}}}, rpc.CodeConflict)
+	d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "late"}}},
+		rpc.CodeConflict)
 	requestPermit(id, rpc.CodeConflict)
 	d.AdvanceTime(time.Hour)
 	requestPermit(otherID, rpc.CodeConflict)

@@ -25,12 +25,16 @@ func FindReportedPlacement(m *catalog.Map, node ring.NodeID, reported controlapi
 
 // ReduceReport returns the part of report that needs a Command, or nil if there is none.
 func (s *State) ReduceReport(node ring.NodeID, report *controlapi.Report) *Report {
-	reduced := &Report{FinishedRebuilds: report.FinishedRebuilds, Drained: report.Drained, Purged: report.Purged, RefusedRemovalCount: report.RefusedRemovalCount}
+	reduced := &Report{
+		FinishedRebuilds: report.FinishedRebuilds, Drained: report.Drained, Purged: report.Purged,
+		RefusedRemovalCount: report.RefusedRemovalCount,
+	}
 	if report.ObjectCounts != nil {
 		reduced.ObjectCounts = s.sumByTenant(report.ObjectCounts.Buckets)
 		reduced.HasObjectCounts = !slices.Equal(reduced.ObjectCounts, s.ledger.ObjectCounts[node])
 	}
-	if len(report.FinishedRebuilds)+len(report.Drained)+len(report.Purged) == 0 && report.RefusedRemovalCount == 0 && !reduced.HasObjectCounts {
+	if len(report.FinishedRebuilds)+len(report.Drained)+len(report.Purged) == 0 && report.RefusedRemovalCount == 0 &&
+		!reduced.HasObjectCounts {
 		return nil
 	}
 	return reduced
@@ -40,7 +44,9 @@ func (s *State) sumByTenant(entries []controlapi.BucketObjectCount) (counts []Te
 	sums := map[catalog.TenantID]volume{}
 	for _, entry := range entries {
 		if bucket := s.current.FindBucket(entry.Bucket); bucket != nil && !bucket.IsFinished() {
-			stored := volume{ObjectCount: int64(min(entry.Count, maxReportedObjectCount)), ByteCount: int64(min(entry.ByteCount, maxReportedByteCount))}
+			stored := volume{
+				ObjectCount: int64(min(entry.Count, maxReportedObjectCount)), ByteCount: int64(min(entry.ByteCount, maxReportedByteCount)),
+			}
 			sums[bucket.Tenant] = sums[bucket.Tenant].add(stored, 1)
 		}
 	}

@@ -290,7 +290,8 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,127}$`)
 
 func checkName(parameter, name string) error {
 	if !namePattern.MatchString(name) {
-		return rpc.Errorf(rpc.CodeInvalid, "%s=%.140q: expected 1 to 128 letters, digits and characters of \"._@-\", starting with a letter or digit", parameter, name)
+		return rpc.Errorf(rpc.CodeInvalid,
+			"%s=%.140q: expected 1 to 128 letters, digits and characters of \"._@-\", starting with a letter or digit", parameter, name)
 	}
 	return nil
 }

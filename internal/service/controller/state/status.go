@@ -39,7 +39,9 @@ func (s *State) Describe() *controlapi.Status {
 		})
 		if !node.IsDown {
 			status.UpNodeCount++
-		} else if slices.ContainsFunc(devices, func(device controlapi.DeviceStatus) bool { return !device.IsRemoved || device.PartitionCount > 0 }) {
+		} else if slices.ContainsFunc(devices, func(device controlapi.DeviceStatus) bool {
+			return !device.IsRemoved || device.PartitionCount > 0
+		}) {
 			status.DownNodeCount++
 		}
 	}

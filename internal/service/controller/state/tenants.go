@@ -49,7 +49,9 @@ func (t *transaction) createTenant(creation *controlapi.TenantCreation) error {
 		return err
 	}
 	t.ledger.LastTenant = accessKey.Tenant
-	t.delta.Tenants = []*catalog.Tenant{{ID: accessKey.Tenant, Name: creation.Name, Revision: t.delta.Revision, CreationRevision: t.delta.Revision}}
+	t.delta.Tenants = []*catalog.Tenant{
+		{ID: accessKey.Tenant, Name: creation.Name, Revision: t.delta.Revision, CreationRevision: t.delta.Revision},
+	}
 	return nil
 }
 
@@ -104,7 +106,8 @@ func (t *transaction) setQuota(change *controlapi.QuotaChange) error {
 		return err
 	}
 	if quota := change.Quota; quota.MaxByteCount < 0 || quota.MaxObjectCount < 0 {
-		return rpc.Errorf(rpc.CodeInvalid, "quota with max_byte_count=%d max_object_count=%d is negative", quota.MaxByteCount, quota.MaxObjectCount)
+		return rpc.Errorf(rpc.CodeInvalid, "quota with max_byte_count=%d max_object_count=%d is negative", quota.MaxByteCount,
+			quota.MaxObjectCount)
 	}
 	if change.Tenant != 0 {
 		tenant, err := t.copyTenant(change.Tenant)

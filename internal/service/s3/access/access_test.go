@@ -42,20 +42,25 @@ func TestPolicyDecisions(t *testing.T) {
 		expected    bool
 	}{
 		{partner, "", GetObject, "a", true}, {partner, "", PutObject, "a", false}, {otherTenant, "", GetObject, "a", false},
-		{otherTenant, "KEY", PutObject, "inbox/a", true}, {otherTenant, "OTHER", PutObject, "inbox/a", false}, {otherTenant, "KEY", DeleteObject, "inbox/a", false},
-		{Anonymous, "", GetObject, "public/a", true}, {Anonymous, "", GetObject.ForVersion("v"), "public/a", false}, {Anonymous, "", GetObject, "Public/a", false},
+		{otherTenant, "KEY", PutObject, "inbox/a", true}, {otherTenant, "OTHER", PutObject, "inbox/a", false},
+		{otherTenant, "KEY", DeleteObject, "inbox/a", false},
+		{Anonymous, "", GetObject, "public/a", true}, {Anonymous, "", GetObject.ForVersion("v"), "public/a", false},
+		{Anonymous, "", GetObject, "Public/a", false},
 		{Anonymous, "", GetObject, "public/a.key", false}, {owner, "", GetObject, "a.key", false},
 		{owner, "", GetObject, "internal/a", true}, {partner, "", GetObject, "internal/a", false},
 		{owner, "ROOT", ListBucket, "", false}, {owner, "ROOT", "DeleteBucketPolicy", "", true},
 		{owner, "KEY", "DeleteBucketPolicy", "", false}, {partner, "ROOT", "DeleteBucketPolicy", "", false},
 	} {
-		request := Request{Tenant: testCase.tenant, AccessKeyID: testCase.accessKeyID, Action: testCase.action, BucketName: "media", Key: testCase.key}
+		request := Request{
+			Tenant: testCase.tenant, AccessKeyID: testCase.accessKeyID, Action: testCase.action, BucketName: "media", Key: testCase.key,
+		}
 		request.IsRootKey = testCase.accessKeyID == "ROOT"
 		if rules.Allows(&request) != testCase.expected {
 			t.Errorf("wrong decision for %+v", testCase)
 		}
 	}
-	if rules.Block.RestrictsPolicy = true; rules.Allows(&Request{Tenant: partner, Action: GetObject, BucketName: "media", Key: "a"}) {
+	rules.Block.RestrictsPolicy = true
+	if rules.Allows(&Request{Tenant: partner, Action: GetObject, BucketName: "media", Key: "a"}) {
 		t.Error("a restricted public policy allowed a request")
 	}
 }
@@ -66,17 +71,23 @@ func TestConditions(t *testing.T) {
 		operator, values, actual string
 		expected, isPublic       bool
 	}{
-		{"StringEquals", `["a","b"]`, "b", true, true}, {"StringEquals", `"a"`, absent, false, true}, {"StringEqualsIfExists", `"a"`, absent, true, true},
+		{"StringEquals", `["a","b"]`, "b", true, true}, {"StringEquals", `"a"`, absent, false, true},
+		{"StringEqualsIfExists", `"a"`, absent, true, true},
 		{"StringNotEquals", `["a","b"]`, "b", false, true}, {"StringNotEquals", `"a"`, absent, true, true},
-		{"StringEqualsIgnoreCase", `"a"`, "A", true, true}, {"StringLike", `"a*z"`, "abz", true, true}, {"StringNotLike", `"a*"`, "ab", false, true},
-		{"NumericLessThan", `10`, "9", true, true}, {"NumericLessThan", `10`, "10", false, true}, {"NumericGreaterThanEquals", `"10"`, "10", true, true},
-		{"DateGreaterThan", `"2020-01-01"`, "2020-01-01T00:00:01Z", true, true}, {"DateNotEquals", `1577836800`, "2020-01-01T00:00:00Z", false, true},
-		{"Bool", `false`, "false", true, true}, {"Bool", `"true"`, "false", false, true}, {"Null", `true`, absent, true, true}, {"Null", `true`, "a", false, true},
+		{"StringEqualsIgnoreCase", `"a"`, "A", true, true}, {"StringLike", `"a*z"`, "abz", true, true},
+		{"StringNotLike", `"a*"`, "ab", false, true},
+		{"NumericLessThan", `10`, "9", true, true}, {"NumericLessThan", `10`, "10", false, true},
+		{"NumericGreaterThanEquals", `"10"`, "10", true, true},
+		{"DateGreaterThan", `"2020-01-01"`, "2020-01-01T00:00:01Z", true, true},
+		{"DateNotEquals", `1577836800`, "2020-01-01T00:00:00Z", false, true},
+		{"Bool", `false`, "false", true, true}, {"Bool", `"true"`, "false", false, true}, {"Null", `true`, absent, true, true},
+		{"Null", `true`, "a", false, true},
 		{"IpAddress", `"192.0.2.0/24"`, "::ffff:192.0.2.7", true, false}, {"IpAddress", `"192.0.2.1"`, "192.0.2.2", false, false},
 		{"IpAddress", `"0.0.0.0/0"`, "192.0.2.2", true, true}, {"NotIpAddress", `"192.0.2.0/24"`, "192.0.2.7", false, true},
 	} {
 		rules := Rules{Owner: owner, Policy: makePolicy(t, fmt.Sprintf(
-			`{"Effect":"Allow","Principal":"*","Action":"*","Resource":"*","Condition":{%q:{"aws:SourceIp":%s}}}`, testCase.operator, testCase.values))}
+			`{"Effect":"Allow","Principal":"*","Action":"*","Resource":"*","Condition":{%q:{"aws:SourceIp":%s}}}`, testCase.operator,
+			testCase.values))}
 		request := Request{Action: GetObject, FindValue: func(Key) (string, bool) { return testCase.actual, testCase.actual != absent }}
 		if rules.Allows(&request) != testCase.expected || rules.Policy.IsPublic() != testCase.isPublic {
 			t.Errorf("wrong result for %+v", testCase)
@@ -139,7 +150,8 @@ func TestACLDecisions(t *testing.T) {
 		{Rules{Block: PublicAccessBlock{IgnoresACLs: true}}, Request{Tenant: partner, Action: PutObject}, true},
 		{Rules{AreACLsDisabled: true}, Request{Tenant: partner, Action: PutObject}, false},
 	} {
-		if testCase.rules.Owner, testCase.rules.ACL = owner, acl; testCase.rules.Allows(&testCase.request) != testCase.expected {
+		testCase.rules.Owner, testCase.rules.ACL = owner, acl
+		if testCase.rules.Allows(&testCase.request) != testCase.expected {
 			t.Errorf("wrong decision for %+v", testCase)
 		}
 	}

@@ -198,7 +198,8 @@ func parsePrincipals(text []byte) (principals []principal, err error) {
 			}
 		}
 		if parsed.tenant == Anonymous && name != "*" {
-			return nil, fmt.Errorf("principal=%.128q is not *, TENANT_ID, arn:aws:iam::TENANT_ID:root or arn:aws:iam::TENANT_ID:user/ACCESS_KEY", name)
+			return nil, fmt.Errorf("principal=%.128q is not *, TENANT_ID, arn:aws:iam::TENANT_ID:root or arn:aws:iam::TENANT_ID:user/ACCESS_KEY",
+				name)
 		}
 		principals = append(principals, parsed)
 	}

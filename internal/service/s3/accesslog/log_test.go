@@ -46,7 +46,10 @@ func countDroppedLines(t testing.TB) int {
 }
 
 func FuzzTextStaysInItsField(f *testing.F) {
-	for _, text := range []string{"", "a/b c+d", "a\"}\n{\"key\":\"forged", `","status":500,"x":"`, `\`, "%0A", "\r\x1b[2J\x00\x7f", "\xff\u2028\u202eé", strings.Repeat("\n", 2000)} {
+	for _, text := range []string{
+		"", "a/b c+d", "a\"}\n{\"key\":\"forged", `","status":500,"x":"`, `\`, "%0A", "\r\x1b[2J\x00\x7f", "\xff\u2028\u202eé",
+		strings.Repeat("\n", 2000),
+	} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -55,7 +58,8 @@ func FuzzTextStaysInItsField(f *testing.F) {
 		if index := bytes.IndexFunc(line, func(character rune) bool { return character < ' ' || character > '~' }); index != len(line)-1 {
 			t.Fatalf("line=%q has an unprintable byte at index=%d", line, index)
 		}
-		if keys := parseKeys(t, line); len(keys) != 1 || keys[0] != text[:min(len(text), maxTextLength)] || bytes.Count(line, []byte(`"status":`)) != 1 {
+		if keys := parseKeys(t, line); len(keys) != 1 || keys[0] != text[:min(len(text), maxTextLength)] ||
+			bytes.Count(line, []byte(`"status":`)) != 1 {
 			t.Fatalf("line=%q has keys=%q, expected %q and one status", line, keys, text)
 		}
 	})
@@ -95,7 +99,8 @@ func TestRenamedFileIsReplaced(t *testing.T) {
 		testutil.RequireNoError(t, os.Rename(path, path+".1"))
 		log.Record(&Entry{Key: "after"})
 		testutil.RequireNoError(t, log.Close())
-		if rotated, current := readKeys(t, path+".1"), readKeys(t, path); strings.Join(rotated, ",") != "before" || strings.Join(current, ",") != "after" {
+		if rotated, current := readKeys(t, path+".1"), readKeys(t, path); strings.Join(rotated, ",") != "before" ||
+			strings.Join(current, ",") != "after" {
 			t.Errorf("rotated=%q current=%q, expected one line in each", rotated, current)
 		}
 	})
@@ -132,7 +137,8 @@ func BenchmarkRecord(b *testing.B) {
 	entry := Entry{
 		StartedAt: time.Now(), Duration: time.Millisecond, RequestID: "5f1d0c3b9a7e2c41", RemoteAddress: "192.0.2.10:51234",
 		AccessKeyID: "AKIAIOSFODNN7EXAMPLE", TenantID: 17, Method: "GET", Operation: "GetObject", Bucket: "footage",
-		Key: "2027/01/episode-104/camera-2/frame-000123.exr", Status: 200, Result: "OK", SentBytes: 4096, UserAgent: "aws-cli/2.31.0 Python/3.13 Linux/6.1",
+		Key: "2027/01/episode-104/camera-2/frame-000123.exr", Status: 200, Result: "OK", SentBytes: 4096,
+		UserAgent: "aws-cli/2.31.0 Python/3.13 Linux/6.1",
 	}
 	measureCPU := func() int64 {
 		var usage syscall.Rusage
@@ -142,7 +148,8 @@ func BenchmarkRecord(b *testing.B) {
 	ticks, initialCPU, initialCount := time.Tick(10*time.Millisecond), measureCPU(), countDroppedLines(b)
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		if log.Record(&entry); index%1000 == 0 {
+		log.Record(&entry)
+		if index%1000 == 0 {
 			<-ticks
 		}
 	}

@@ -23,7 +23,8 @@ type requestBody struct {
 }
 
 func (e *Exchange) openBody(reader *bufio.Reader) {
-	switch e.reader = reader; {
+	e.reader = reader
+	switch {
 	case e.ContentLength < 0:
 		e.chunks = httputil.NewChunkedReader(reader)
 	case e.ContentLength == 0:

@@ -75,7 +75,8 @@ func isInClass(text string, class uint8) bool {
 func appendLine(head []byte, reader *bufio.Reader) ([]byte, error) {
 	for start := len(head); ; {
 		fragment, err := reader.ReadSlice('\n')
-		switch head = append(head, fragment...); {
+		head = append(head, fragment...)
+		switch {
 		case len(head) > MaxHeadSize:
 			return nil, &protocolError{431, "the headers exceed " + strconv.Itoa(MaxHeadSize) + " bytes"}
 		case err == nil && !bytes.HasSuffix(head[start:], []byte("\r\n")):
@@ -136,13 +137,15 @@ func (e *Exchange) parseRequestLine(line string) (authority string, err error) {
 	method, rest, _ := strings.Cut(line, " ")
 	target, protocol, _ := strings.Cut(rest, " ")
 	switch {
-	case method == "" || target == "" || !isInClass(method, classToken) || !isInClass(target, classTarget) || !strings.HasPrefix(protocol, "HTTP/"):
+	case method == "" || target == "" || !isInClass(method, classToken) || !isInClass(target, classTarget) ||
+		!strings.HasPrefix(protocol, "HTTP/"):
 		return "", &protocolError{400, "the request line is malformed"}
 	case protocol != "HTTP/1.1" && protocol != "HTTP/1.0":
 		return "", &protocolError{505, "the protocol is neither HTTP/1.1 nor HTTP/1.0"}
 	}
 	e.Method, e.isHTTP10 = method, protocol == "HTTP/1.0"
-	if e.RawPath, e.RawQuery, _ = strings.Cut(target, "?"); target[0] == '/' {
+	e.RawPath, e.RawQuery, _ = strings.Cut(target, "?")
+	if target[0] == '/' {
 		return "", nil
 	}
 	scheme, rest, _ := strings.Cut(e.RawPath, "://")
@@ -193,7 +196,8 @@ func (e *Exchange) interpretHeaders(authority string) error {
 	for index, field := range e.Headers {
 		switch field.Name {
 		case "host":
-			if hostCount++; !isInClass(field.Value, classHost) {
+			hostCount++
+			if !isInClass(field.Value, classHost) {
 				return &protocolError{400, "Host is malformed"}
 			}
 			if authority != "" {
@@ -218,7 +222,8 @@ func (e *Exchange) interpretHeaders(authority string) error {
 			e.awaitsContinue = e.awaitsContinue || hasToken(field.Value, "100-continue") && !e.isHTTP10
 		}
 	}
-	switch e.isLast = e.isLast || !isKeptAlive; {
+	e.isLast = e.isLast || !isKeptAlive
+	switch {
 	case hostCount > 1 || hostCount == 0 && !e.isHTTP10:
 		return &protocolError{400, "a request needs exactly one Host header"}
 	case framingCount > 1:

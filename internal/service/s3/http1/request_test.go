@@ -69,7 +69,9 @@ func FuzzHead(f *testing.F) {
 }
 
 func TestEveryTruncationFails(t *testing.T) {
-	for _, request := range []string{putHead + "Content-Length: 3\r\n\r\nabc", chunkedHead + "1;a=\"b;c\"\r\na\r\n02\r\nbc\r\n0;d\r\nT: v\r\n\r\n"} {
+	for _, request := range []string{
+		putHead + "Content-Length: 3\r\n\r\nabc", chunkedHead + "1;a=\"b;c\"\r\na\r\n02\r\nbc\r\n0;d\r\nT: v\r\n\r\n",
+	} {
 		if body, err := readFragmentedBody(request); err != nil || body != "abc" {
 			t.Errorf("request=%q: body=%q err=%v, expected abc", request, body, err)
 		}

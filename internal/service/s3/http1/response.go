@@ -144,7 +144,8 @@ func (c *connection) writeBytes(data []byte) error {
 	for chunk := range slices.Chunk(data, maxTLSBatchSize) {
 		batch.Data, c.socket.batch = batch.Data[:0], batch
 		_, err := c.stream.Write(chunk)
-		if c.socket.batch = nil; err == nil {
+		c.socket.batch = nil
+		if err == nil {
 			_, err = c.socket.Write(batch.Data)
 		}
 		if err != nil {

@@ -64,7 +64,8 @@ func startServer(t *testing.T, s *Server) (dial func() *net.TCPConn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s.Logger, s.StallTimeout = slog.New(slog.DiscardHandler), cmp.Or(s.StallTimeout, 2*testTimeout); s.Handle == nil {
+	s.Logger, s.StallTimeout = slog.New(slog.DiscardHandler), cmp.Or(s.StallTimeout, 2*testTimeout)
+	if s.Handle == nil {
 		s.Handle = handleTestRequest
 	}
 	served := make(chan error)
@@ -200,7 +201,8 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		actual, err := describe(e.Method, e, reader)
-		if expected, referenceErr := describe(reference.Method, reference.Body, referenceReader); err == nil && (referenceErr != nil || actual != expected) {
+		if expected, referenceErr := describe(reference.Method, reference.Body, referenceReader); err == nil &&
+			(referenceErr != nil || actual != expected) {
 			t.Errorf("parsed %s, expected %s with error=%v", actual, expected, referenceErr)
 		}
 	})

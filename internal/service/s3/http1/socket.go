@@ -63,7 +63,9 @@ func newSocket(accepted net.Conn, stallTimeout time.Duration) (*socket, error) {
 	s := &socket{
 		TCPConn: tcp,
 		input:   direction{transfer: rawio.Read, poll: raw.Read, setDeadline: tcp.SetReadDeadline},
-		output:  direction{transfer: rawio.Write, poll: raw.Write, setDeadline: tcp.SetWriteDeadline, budget: stallTimeout, renewal: stallTimeout},
+		output: direction{
+			transfer: rawio.Write, poll: raw.Write, setDeadline: tcp.SetWriteDeadline, budget: stallTimeout, renewal: stallTimeout,
+		},
 	}
 	s.input.attempt, s.output.attempt = s.input.attemptTransfer, s.output.attemptTransfer
 	s.credit.raw, s.output.mayExtend = raw, s.credit.spendCredit
@@ -107,10 +109,12 @@ func (d *direction) transferOnce(data []byte) (int, error) {
 			err = d.poll(d.attempt)
 		}
 	}
-	if d.data = nil; err == nil {
+	d.data = nil
+	if err == nil {
 		err = d.err
 	}
-	if d.progressBytes += d.byteCount; d.renewal > 0 && d.progressBytes >= minProgressBytes {
+	d.progressBytes += d.byteCount
+	if d.renewal > 0 && d.progressBytes >= minProgressBytes {
 		d.budget, d.progressBytes = d.renewal, 0
 	} else if !d.waitingSince.IsZero() {
 		d.budget -= time.Since(d.waitingSince)

@@ -116,7 +116,8 @@ func (r *ChunkReader) startChunk() error {
 	if hasSignature && !decodeDigest(&r.claimed, string(signatureText)) {
 		return errMismatch
 	}
-	if r.remainingBytes, r.isInsideChunk = int64(size), true; size > 0 {
+	r.remainingBytes, r.isInsideChunk = int64(size), true
+	if size > 0 {
 		return nil
 	}
 	if err := r.verifyChunk(); err != nil {
@@ -158,7 +159,8 @@ func (r *ChunkReader) readTrailers() error {
 		if lineCount == maxTrailerLines {
 			return newFramingError("too many lines follow the last chunk")
 		}
-		if isTerminated = len(line) == 0; isTerminated {
+		isTerminated = len(line) == 0
+		if isTerminated {
 			continue
 		}
 		name, value, hasColon := strings.Cut(string(line), ":")

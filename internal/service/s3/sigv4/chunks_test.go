@@ -31,8 +31,9 @@ func makeSignedExample(t testing.TB, hasTrailer bool) (*Signature, string) {
 		}
 	}
 	headers = append(headers, modeHeaders...)
-	headers = append(headers, Field{"authorization", fmt.Sprintf("%s Credential=%s/20130524/us-east-1/s3/aws4_request,SignedHeaders=%s,Signature=%s",
-		algorithm, exampleKeyID, strings.Join(appendSortedNames(nil, headers, ""), ";"), signatures[0])})
+	headers = append(headers,
+		Field{"authorization", fmt.Sprintf("%s Credential=%s/20130524/us-east-1/s3/aws4_request,SignedHeaders=%s,Signature=%s",
+			algorithm, exampleKeyID, strings.Join(appendSortedNames(nil, headers, ""), ";"), signatures[0])})
 	const path = "/examplebucket/chunkObject.txt"
 	signature, err := verifyRequest(&Request{Method: "PUT", RawPath: path, Path: path, Headers: headers}, exampleTime)
 	if err != nil {

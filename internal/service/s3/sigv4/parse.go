@@ -178,7 +178,8 @@ func (s *Signature) parseHeaderV4(components string, headers Fields, now time.Ti
 	if err != nil {
 		return err
 	}
-	if s.scope.timestamp = headers.Get(dateHeader); len(s.scope.timestamp) != len(TimeFormat) {
+	s.scope.timestamp = headers.Get(dateHeader)
+	if len(s.scope.timestamp) != len(TimeFormat) {
 		s.scope.timestamp = signedAt.UTC().Format(TimeFormat)
 	}
 	if err := s.parseComponents(credential, value, code); err != nil {
@@ -255,7 +256,8 @@ func (s *Signature) checkSignedHeaders(headers Fields, code string) error {
 	previous := ""
 	for name := range strings.SplitSeq(s.signedHeaders, ";") {
 		if name <= previous || len(names) == maxSignedHeaders {
-			return newError(code, "SignedHeaders is %.128q, expected at most %d distinct names in ascending order.", s.signedHeaders, maxSignedHeaders)
+			return newError(code, "SignedHeaders is %.128q, expected at most %d distinct names in ascending order.",
+				s.signedHeaders, maxSignedHeaders)
 		}
 		names, previous = append(names, name), name
 	}
@@ -276,7 +278,8 @@ func (s *Signature) parsePayloadMode(headers Fields) error {
 		}
 		text = UnsignedPayload
 	}
-	switch s.payloadText = text; text {
+	s.payloadText = text
+	switch text {
 	case UnsignedPayload:
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
 		s.PayloadMode = PayloadUnsignedTrailer
@@ -285,7 +288,8 @@ func (s *Signature) parsePayloadMode(headers Fields) error {
 	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
 		s.PayloadMode = PayloadSignedTrailer
 	default:
-		if s.PayloadMode = PayloadHashed; !decodeDigest(&s.PayloadHash, text) {
+		s.PayloadMode = PayloadHashed
+		if !decodeDigest(&s.PayloadHash, text) {
 			return newError("InvalidArgument", "%s is %.128q, expected a SHA-256 hash or a payload mode.", payloadHashHeader, text)
 		}
 	}

@@ -8,7 +8,8 @@ import (
 
 const maxCachedKeys = 4096
 
-var errMismatch = newError("SignatureDoesNotMatch", "The signature does not match the request. Check the secret key and the signing method.")
+var errMismatch = newError("SignatureDoesNotMatch",
+	"The signature does not match the request. Check the secret key and the signing method.")
 
 // Verifier checks signatures and caches their signing keys. The zero value is ready for concurrent use.
 type Verifier struct {

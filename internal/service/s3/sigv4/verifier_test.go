@@ -136,7 +136,8 @@ func TestRequestTime(t *testing.T) {
 		age          time.Duration
 		expectedCode string
 	}{
-		{false, MaxClockSkew, ""}, {false, MaxClockSkew + time.Second, "RequestTimeTooSkewed"}, {false, -MaxClockSkew - time.Second, "RequestTimeTooSkewed"},
+		{false, MaxClockSkew, ""}, {false, MaxClockSkew + time.Second, "RequestTimeTooSkewed"},
+		{false, -MaxClockSkew - time.Second, "RequestTimeTooSkewed"},
 		{true, time.Minute, ""}, {true, time.Minute + time.Second, "AccessDenied"}, {true, -MaxClockSkew - time.Second, "AccessDenied"},
 	} {
 		request, err := signWithSDK(testCase.isPresigned, "key", "", "note")
@@ -198,19 +199,22 @@ func FuzzVerify(f *testing.F) {
 		for _, parameter := range request.Query {
 			query.Add(parameter.Name, parameter.Value)
 		}
-		f.Add(request.RawPath, query.Encode(), request.Headers.Get("authorization"), request.Headers.Get(dateHeader), request.Headers.Get(payloadHashHeader))
+		f.Add(request.RawPath, query.Encode(), request.Headers.Get("authorization"), request.Headers.Get(dateHeader),
+			request.Headers.Get(payloadHashHeader))
 	}
 	f.Add("/bucket", "AWSAccessKeyId=a&Signature=b&Expires=9999999999", "", "", "")
 	f.Add("/", "", "AWS a:b", "Fri, 24 May 2013 00:00:00 GMT", "")
 	f.Fuzz(func(t *testing.T, path, rawQuery, authorization, date, payloadHash string) {
 		request := &Request{Method: "PUT", RawPath: path, Path: path, Headers: slices.DeleteFunc(Fields{
-			{"host", "127.0.0.1:9000"}, {"x-amz-meta-note", "note"}, {"authorization", authorization}, {dateHeader, date}, {payloadHashHeader, payloadHash},
+			{"host", "127.0.0.1:9000"}, {"x-amz-meta-note", "note"}, {"authorization", authorization}, {dateHeader, date},
+			{payloadHashHeader, payloadHash},
 		}, func(field Field) bool { return field.Value == "" })}
 		var err error
 		if request.Query, err = AppendQuery(nil, rawQuery); err == nil {
 			_, err = verifyRequest(request, exampleTime)
 		}
-		if _, isRefusal := errors.AsType[*Error](err); !isRefusal && (err != nil || path != "/bucket/key" || request.Query.Get("prefix") != "prefix") {
+		if _, isRefusal := errors.AsType[*Error](err); !isRefusal &&
+			(err != nil || path != "/bucket/key" || request.Query.Get("prefix") != "prefix") {
 			t.Fatalf("request=%+v: err=%v, expected an *Error", request, err)
 		}
 	})

@@ -18,7 +18,8 @@ var signedParametersV2 = []string{
 	"location", "logging", "metrics", "notification", "object-lock", "ownershipControls", "partNumber", "policy", "policyStatus",
 	"publicAccessBlock", "replication", "requestPayment", "response-cache-control", "response-content-disposition",
 	"response-content-encoding", "response-content-language", "response-content-type", "response-expires", "restore",
-	"retention", "select", "select-type", "tagging", "torrent", "uploadId", "uploads", "usage", "versionId", "versioning", "versions", "website",
+	"retention", "select", "select-type", "tagging", "torrent", "uploadId", "uploads", "usage", "versionId", "versioning",
+	"versions", "website",
 }
 
 func (s *Signature) parseHeaderV2(credential string, headers Fields, now time.Time) error {
@@ -66,7 +67,9 @@ func (s *Signature) matchesTextV2(text []byte, secret string) bool {
 
 func (s *Signature) buildStringToSignV2(request *Request, path string) []byte {
 	text := make([]byte, 0, 512)
-	for _, line := range [...]string{request.Method, request.Headers.Get("content-md5"), request.Headers.Get("content-type"), s.scope.timestamp} {
+	for _, line := range [...]string{
+		request.Method, request.Headers.Get("content-md5"), request.Headers.Get("content-type"), s.scope.timestamp,
+	} {
 		text = append(append(text, line...), '\n')
 	}
 	for _, name := range appendSortedNames(nil, request.Headers, amazonPrefix) {

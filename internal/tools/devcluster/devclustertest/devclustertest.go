@@ -20,7 +20,8 @@ func BuildExecutable(t testing.TB, buildTags ...string) string {
 	t.Helper()
 	directory := t.TempDir()
 	// Unlike `go build`, `go run` caches the linked executable. With -exec it copies it instead of running it.
-	command := exec.Command("go", "run", "-buildvcs=false", "-tags="+strings.Join(buildTags, ","), "-exec=cp -t '"+directory+"'", "ringstore/cmd/ringstore")
+	command := exec.Command("go", "run", "-buildvcs=false", "-tags="+strings.Join(buildTags, ","), "-exec=cp -t '"+directory+"'",
+		"ringstore/cmd/ringstore")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %v\n%s", command, err, output)
 	}

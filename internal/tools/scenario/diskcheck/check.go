@@ -48,8 +48,10 @@ func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary
 		for _, ref := range references.Blobs {
 			for index := range ref.CountExtents(policy) {
 				count := CountRedundancy(copies[extentID{blob.Name{Owner: entry.Key, ID: ref.ID}, index}])
-				if summary.CopyCount += count; count < policy.CopyCount() {
-					report("lost-copy", fmt.Sprintf("key=%v blob=%x extent=%d has copy_count=%d, expected %d", entry.Key, ref.ID, index, count, policy.CopyCount()))
+				summary.CopyCount += count
+				if count < policy.CopyCount() {
+					report("lost-copy",
+						fmt.Sprintf("key=%v blob=%x extent=%d has copy_count=%d, expected %d", entry.Key, ref.ID, index, count, policy.CopyCount()))
 				}
 			}
 		}
@@ -84,7 +86,8 @@ func selectChosenRecords(m *catalog.Map, disks []*Disk, report Reporter) (entrie
 			continue
 		}
 		if expected := placement.Partition.Policy().QuorumSize(); chosen.IsLive() && holderCount < expected {
-			report("lost-record-copy", fmt.Sprintf("key=%v partition=%v version=%v has copy_count=%d, expected %d", key, placement.Partition, chosen.Version, holderCount, expected))
+			report("lost-record-copy", fmt.Sprintf("key=%v partition=%v version=%v has copy_count=%d, expected %d", key,
+				placement.Partition, chosen.Version, holderCount, expected))
 		}
 		entries = append(entries, register.Entry{Key: key, Record: chosen})
 	}
@@ -93,7 +96,9 @@ func selectChosenRecords(m *catalog.Map, disks []*Disk, report Reporter) (entrie
 }
 
 // selectChosenRecord returns the highest record that a quorum holds above checkpoint, or a complete replica below it.
-func selectChosenRecord(records []heldRecord, partition ring.PartitionID, checkpoint version.Version) (chosen *register.Record, holderCount int) {
+func selectChosenRecord(
+	records []heldRecord, partition ring.PartitionID, checkpoint version.Version,
+) (chosen *register.Record, holderCount int) {
 	holderCounts := map[version.Version]int{}
 	for _, record := range records {
 		holderCounts[record.Version]++

@@ -16,14 +16,16 @@ import (
 func TestCheckDisksFollowsManifestsAndFindsLosses(t *testing.T) {
 	const objectCount = 20
 	check := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	directory, options := t.TempDir(), bench.DefaultOptions()
 	cluster := devclustertest.Start(t, devcluster.Options{Directory: directory, NodeCount: 5, PartitionCount: 16})
 	check(options.LoadCluster(filepath.Join(directory, devcluster.DescriptionFileName)))
-	options.Workload, options.Sizes, options.KeyDistribution, options.ColdShare, options.ConnectionCount = "multipart", "1KiB", "sequential", 0, 1
+	options.Workload, options.Sizes, options.KeyDistribution, options.ColdShare, options.ConnectionCount = "multipart",
+		"1KiB", "sequential", 0, 1
 	options.KeyCount, options.OperationCount, options.Warmup, options.Duration = objectCount, objectCount, 0, 0
 	generator, err := bench.New(options)
 	check(err)
@@ -43,7 +45,9 @@ func TestCheckDisksFollowsManifestsAndFindsLosses(t *testing.T) {
 
 	// Each object has a manifest and a part.
 	expected := diskcheck.Summary{RecordCount: objectCount, CopyCount: 2 * objectCount * ring.Hot.CopyCount()}
-	if actual := diskcheck.CheckDisks(m, disks, func(kind, detail string) { t.Error(kind, detail) }); actual.RecordCount != expected.RecordCount || actual.CopyCount < expected.CopyCount {
+	if actual := diskcheck.CheckDisks(m, disks,
+		func(kind, detail string) { t.Error(kind, detail) }); actual.RecordCount != expected.RecordCount ||
+		actual.CopyCount < expected.CopyCount {
 		t.Errorf("summary=%+v, expected %+v", actual, expected)
 	}
 	kinds := map[string]bool{}

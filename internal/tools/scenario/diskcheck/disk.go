@@ -39,7 +39,8 @@ type Disk struct {
 // OpenDisk reads every record and copy in directory, and changes nothing. The caller must Close the result.
 func OpenDisk(directory, clusterID string, id ring.DeviceID) (*Disk, error) {
 	store, err := storage.Open(storage.Options{
-		Directory: directory, ClusterID: clusterID, DeviceID: uint32(id), ReadOnly: true, CacheBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler),
+		Directory: directory, ClusterID: clusterID, DeviceID: uint32(id), ReadOnly: true, CacheBytes: 4 << 20,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory=%q: %w", directory, err)
@@ -61,7 +62,9 @@ func (d *Disk) readCopies() error {
 	partitions, err := d.blobs.ListPartitions()
 	for _, partition := range partitions {
 		err = errors.Join(err, d.blobs.ScanCopies(partition, "", "", func(info blob.CopyInfo) bool {
-			d.Copies = append(d.Copies, Copy{blob.Address{Partition: partition, Owner: info.Owner, CopyID: info.Header.CopyID()}, d.ID, info.IsLive()})
+			d.Copies = append(d.Copies, Copy{
+				blob.Address{Partition: partition, Owner: info.Owner, CopyID: info.Header.CopyID()}, d.ID, info.IsLive(),
+			})
 			return true
 		}))
 	}

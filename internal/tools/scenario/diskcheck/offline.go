@@ -63,7 +63,9 @@ type sortedRecords struct {
 	entries []register.Entry
 }
 
-func (r sortedRecords) Scan(_ ring.PartitionID, lower, upper catalog.Key, _ int, _ register.ReadOptions) ([]register.Entry, catalog.Key, error) {
+func (r sortedRecords) Scan(
+	_ ring.PartitionID, lower, upper catalog.Key, _ int, _ register.ReadOptions,
+) ([]register.Entry, catalog.Key, error) {
 	findIndex := func(key catalog.Key) int {
 		return sort.Search(len(r.entries), func(index int) bool { return r.entries[index].Key >= key })
 	}

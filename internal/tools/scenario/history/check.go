@@ -30,7 +30,8 @@ type Violations map[string]Violation
 // AddExample counts one occurrence of kind.
 func (v Violations) AddExample(kind, example string) {
 	violation := v[kind]
-	if violation.Count++; len(violation.Examples) < maxExampleCount {
+	violation.Count++
+	if len(violation.Examples) < maxExampleCount {
 		violation.Examples = append(violation.Examples, example)
 	}
 	v[kind] = violation
@@ -58,14 +59,16 @@ func (r *Recorder) CheckHistory(ctx context.Context, healedAt time.Time) (*Resul
 			case !o.isAnswered():
 				result.Counts["operations_"+string(o.Outcome)]++
 			default:
-				if result.Counts["operations_answered"]++; o.Kind.isWrite() && o.Outcome == outcomeOK {
+				result.Counts["operations_answered"]++
+				if o.Kind.isWrite() && o.Outcome == outcomeOK {
 					writeCount++
 				}
 			}
 		}
 	}
 	err := r.checkConvergence(ctx, healedAt, result)
-	if result.Counts["acknowledged_writes"] = writeCount; writeCount == 0 {
+	result.Counts["acknowledged_writes"] = writeCount
+	if writeCount == 0 {
 		err = errors.Join(err, errors.New("no write was acknowledged"))
 	}
 	result.checkKeys(r.keys)
@@ -105,7 +108,8 @@ func (r *Result) checkReplies(key *keyHistory, isUploaded map[string]bool) {
 			r.addViolation("unexpected-reply", key, fmt.Sprintf("operation_id=%d: %s", o.ID, o.Error))
 		case write == nil:
 		case !write.mayHaveEffect():
-			r.addViolation("refused-write-visible", key, fmt.Sprintf("operation_id=%d returned write_id=%d with outcome=%s", o.ID, write.ID, write.Outcome))
+			r.addViolation("refused-write-visible", key,
+				fmt.Sprintf("operation_id=%d returned write_id=%d with outcome=%s", o.ID, write.ID, write.Outcome))
 		case o.Kind != kindGetTag && (!isUploaded[o.Digest] || write.Digest != "" && write.Digest != o.Digest):
 			r.addViolation("wrong-bytes", key, fmt.Sprintf("operation_id=%d has digest=%s, expected %q", o.ID, o.Digest, write.Digest))
 		}

@@ -46,8 +46,15 @@ func TestCheckKeys(t *testing.T) {
 		{"stale tag", false, []operation{put, makeWrite(kindPutTag, outcomeOK), makeRead(kindGetTag, 1)}, illegal},
 		{"copy of a deleted source", false, []operation{put, deletion, makeWrite(kindCopySource, outcomeOK)}, illegal},
 		{"lost upload", false, []operation{makeWrite(kindMultipart, outcomeUnexpected)}, "unexpected-reply"},
-		{"removed marker", true, []operation{put, deletion, makeRead(kindGetVersion, 1), {Kind: kindDeleteVersion, TargetID: 2, Outcome: outcomeOK}, makeRead(kindGet, 1)}, ""},
-		{"revived version", true, []operation{put, put, {Kind: kindDeleteVersion, TargetID: 1, Outcome: outcomeOK}, makeRead(kindGetVersion, 1)}, illegal},
+		{
+			"removed marker", true, []operation{
+				put, deletion, makeRead(kindGetVersion, 1), {Kind: kindDeleteVersion, TargetID: 2, Outcome: outcomeOK}, makeRead(kindGet, 1),
+			}, "",
+		},
+		{
+			"revived version", true,
+			[]operation{put, put, {Kind: kindDeleteVersion, TargetID: 1, Outcome: outcomeOK}, makeRead(kindGetVersion, 1)}, illegal,
+		},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -66,10 +73,13 @@ func TestCheckKeys(t *testing.T) {
 
 func TestClassifyError(t *testing.T) {
 	makeError := func(status int, code string) error {
-		return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: &http.Response{StatusCode: status}}, Err: &smithy.GenericAPIError{Code: code}}
+		return &smithyhttp.ResponseError{
+			Response: &smithyhttp.Response{Response: &http.Response{StatusCode: status}}, Err: &smithy.GenericAPIError{Code: code},
+		}
 	}
 	for err, expected := range map[error]outcome{
-		makeError(503, "SlowDown"): outcomeRefused, makeError(400, "BadDigest"): outcomeRefused, makeError(503, "ServiceUnavailable"): outcomeUnknown,
+		makeError(503, "SlowDown"): outcomeRefused, makeError(400, "BadDigest"): outcomeRefused,
+		makeError(503, "ServiceUnavailable"):         outcomeUnknown,
 		&net.OpError{Op: "dial", Err: net.ErrClosed}: outcomeRefused, &net.OpError{Op: "read", Err: net.ErrClosed}: outcomeUnknown,
 		errors.Join(errNotCompleted, makeError(500, "InternalError")): outcomeRefused,
 	} {

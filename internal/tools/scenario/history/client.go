@@ -81,7 +81,8 @@ func (g Gateways) ListETags(ctx context.Context, bucket, prefix string) (map[str
 			for _, listed := range page.Contents {
 				etags[aws.ToString(listed.Key)] = unquoteETag(listed.ETag)
 			}
-			if input.ContinuationToken = page.NextContinuationToken; !aws.ToBool(page.IsTruncated) {
+			input.ContinuationToken = page.NextContinuationToken
+			if !aws.ToBool(page.IsTruncated) {
 				return nil
 			}
 		}
@@ -101,7 +102,8 @@ func (g Gateways) listVersionIDs(ctx context.Context, bucket, prefix string) (ma
 				name := aws.ToString(listed.Key)
 				ids[name] = append(ids[name], aws.ToString(listed.VersionId))
 			}
-			if input.KeyMarker, input.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker; !aws.ToBool(page.IsTruncated) {
+			input.KeyMarker, input.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
+			if !aws.ToBool(page.IsTruncated) {
 				return nil
 			}
 		}

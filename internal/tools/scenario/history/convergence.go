@@ -31,10 +31,13 @@ type listing struct {
 	delay time.Duration
 }
 
-func (r *Recorder) readUntilAnswered(ctx context.Context, key *keyHistory, kind operationKind, target *operation) (read *operation, err error) {
+func (r *Recorder) readUntilAnswered(
+	ctx context.Context, key *keyHistory, kind operationKind, target *operation,
+) (read *operation, err error) {
 	err = r.options.Gateways.RetryRequest(ctx, func(ctx context.Context, client *s3.Client) error {
 		read = &operation{Kind: kind, Gateway: slices.Index(r.options.Gateways, client)}
-		if r.sendRequest(ctx, &request{operation: read, key: key, target: target}); !read.isAnswered() {
+		r.sendRequest(ctx, &request{operation: read, key: key, target: target})
+		if !read.isAnswered() {
 			return fmt.Errorf("bucket=%s key=%s is unreadable: %s", key.Bucket, key.Name, read.Error)
 		}
 		return nil
@@ -67,7 +70,8 @@ func (r *Recorder) refreshListing(ctx context.Context, l *listing, healedAt time
 	next := listing{etags: map[string]string{}, versionIDs: map[string][]string{}}
 	for _, b := range r.buckets {
 		etags, err := r.options.Gateways.ListETags(ctx, b.name, r.prefix)
-		if maps.Copy(next.etags, etags); err == nil && b.isVersioned {
+		maps.Copy(next.etags, etags)
+		if err == nil && b.isVersioned {
 			var ids map[string][]string
 			ids, err = r.options.Gateways.listVersionIDs(ctx, b.name, r.prefix)
 			maps.Copy(next.versionIDs, ids)
@@ -76,7 +80,8 @@ func (r *Recorder) refreshListing(ctx context.Context, l *listing, healedAt time
 			return err
 		}
 	}
-	if next.delay = time.Since(healedAt); l.etags == nil || !maps.Equal(l.etags, next.etags) || !maps.EqualFunc(l.versionIDs, next.versionIDs, slices.Equal) {
+	next.delay = time.Since(healedAt)
+	if l.etags == nil || !maps.Equal(l.etags, next.etags) || !maps.EqualFunc(l.versionIDs, next.versionIDs, slices.Equal) {
 		*l = next
 	}
 	return nil
@@ -117,7 +122,9 @@ func (r *Recorder) checkConvergence(ctx context.Context, healedAt time.Time, res
 		if err := <-finished; err != nil {
 			return err
 		}
-		differing = slices.DeleteFunc(slices.Clone(r.keys), func(key *keyHistory) bool { return latest.compareKey(key, states[key.index]) == nil })
+		differing = slices.DeleteFunc(slices.Clone(r.keys), func(key *keyHistory) bool {
+			return latest.compareKey(key, states[key.index]) == nil
+		})
 	}
 	if latest.etags == nil {
 		return errors.Join(fmt.Errorf("no listing succeeded within %v", ConvergenceTimeout), listErr)

@@ -97,9 +97,12 @@ type Recorder struct {
 // NewRecorder creates the buckets that do not exist yet.
 func NewRecorder(ctx context.Context, options Options) (*Recorder, error) {
 	if len(options.Gateways) == 0 || options.ClientCount < 1 || options.Rate < 1 {
-		return nil, fmt.Errorf("endpoint_count=%d, clients=%d and rate=%d must be positive", len(options.Gateways), options.ClientCount, options.Rate)
+		return nil, fmt.Errorf("endpoint_count=%d, clients=%d and rate=%d must be positive", len(options.Gateways),
+			options.ClientCount, options.Rate)
 	}
-	r := &Recorder{options: options, prefix: fmt.Sprintf("%016x/", rand.Uint64()), startedAt: time.Now(), random: rand.New(rand.NewPCG(options.Seed, 0))}
+	r := &Recorder{
+		options: options, prefix: fmt.Sprintf("%016x/", rand.Uint64()), startedAt: time.Now(), random: rand.New(rand.NewPCG(options.Seed, 0)),
+	}
 	for _, b := range buckets {
 		if options.IsHotOnly && b.policy != "hot" {
 			continue
@@ -129,7 +132,9 @@ func (r *Recorder) prepareBucket(ctx context.Context, b bucket) error {
 func (r *Recorder) addKey() *keyHistory {
 	index := len(r.keys)
 	b := r.buckets[index%len(r.buckets)]
-	r.keys = append(r.keys, &keyHistory{Bucket: b.name, Name: fmt.Sprintf("%s%08d", r.prefix, index), IsVersioned: b.isVersioned, index: index})
+	r.keys = append(r.keys, &keyHistory{
+		Bucket: b.name, Name: fmt.Sprintf("%s%08d", r.prefix, index), IsVersioned: b.isVersioned, index: index,
+	})
 	return r.keys[index]
 }
 
@@ -219,7 +224,8 @@ func (r *Recorder) drawSize() int {
 }
 
 func (r *Recorder) sendRequest(ctx context.Context, next *request) {
-	if next.ID, next.client = r.lastID.Add(1), r.options.Gateways[next.Gateway]; next.target != nil {
+	next.ID, next.client = r.lastID.Add(1), r.options.Gateways[next.Gateway]
+	if next.target != nil {
 		next.TargetID = next.target.ID
 	}
 	next.CalledAt = time.Since(r.startedAt)

@@ -56,7 +56,8 @@ func classifyError(kind operationKind, err error) outcome {
 	}
 	response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
 	failure, isNetworkFailure := errors.AsType[*net.OpError](err)
-	isClientError := hasResponse && response.HTTPStatusCode() >= http.StatusBadRequest && response.HTTPStatusCode() < http.StatusInternalServerError
+	isClientError := hasResponse && response.HTTPStatusCode() >= http.StatusBadRequest &&
+		response.HTTPStatusCode() < http.StatusInternalServerError
 	if isClientError || isNetworkFailure && failure.Op == "dial" || errors.Is(err, errNotCompleted) {
 		return outcomeRefused
 	}
@@ -108,7 +109,9 @@ var senders = map[operationKind]func(*request, context.Context) error{
 }
 
 func (r *request) putObject(ctx context.Context) error {
-	input := &s3.PutObjectInput{Bucket: &r.key.Bucket, Key: &r.key.Name, Body: bytes.NewReader(r.generateBody()), Metadata: r.makeMetadata(), Tagging: r.makeTagging()}
+	input := &s3.PutObjectInput{
+		Bucket: &r.key.Bucket, Key: &r.key.Name, Body: bytes.NewReader(r.generateBody()), Metadata: r.makeMetadata(), Tagging: r.makeTagging(),
+	}
 	input.IfMatch, input.IfNoneMatch = r.makeConditions()
 	output, err := r.client.PutObject(ctx, input)
 	if err == nil {
@@ -119,20 +122,26 @@ func (r *request) putObject(ctx context.Context) error {
 
 func (r *request) uploadMultipart(ctx context.Context) error {
 	bucket, name := &r.key.Bucket, &r.key.Name
-	upload, err := r.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: name, Metadata: r.makeMetadata(), Tagging: r.makeTagging()})
+	upload, err := r.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: bucket, Key: name, Metadata: r.makeMetadata(), Tagging: r.makeTagging(),
+	})
 	if err != nil {
 		return errors.Join(errNotCompleted, err)
 	}
 	var parts []types.CompletedPart
 	for body := range slices.Chunk(r.generateBody(), partSize) {
 		number := new(int32(len(parts) + 1))
-		part, err := r.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: bucket, Key: name, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(body)})
+		part, err := r.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: bucket, Key: name, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(body),
+		})
 		if err != nil {
 			return errors.Join(errNotCompleted, err)
 		}
 		parts = append(parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
 	}
-	input := &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: name, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts}}
+	input := &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: name, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	}
 	input.IfMatch, input.IfNoneMatch = r.makeConditions()
 	output, err := r.client.CompleteMultipartUpload(ctx, input)
 	if err != nil {
@@ -147,7 +156,8 @@ func (r *request) uploadMultipart(ctx context.Context) error {
 func (r *request) copyObject(ctx context.Context) error {
 	output, err := r.client.CopyObject(ctx, &s3.CopyObjectInput{
 		Bucket: &r.key.Bucket, Key: &r.key.Name, CopySource: new(r.source.Bucket + "/" + r.source.Name),
-		Metadata: r.makeMetadata(), MetadataDirective: types.MetadataDirectiveReplace, Tagging: r.makeTagging(), TaggingDirective: types.TaggingDirectiveReplace,
+		Metadata: r.makeMetadata(), MetadataDirective: types.MetadataDirectiveReplace, Tagging: r.makeTagging(),
+		TaggingDirective: types.TaggingDirectiveReplace,
 	})
 	if err != nil {
 		return err

@@ -32,7 +32,10 @@ type Driver struct {
 
 // MakeNodeSpec describes node id. Its address is in a reserved domain.
 func MakeNodeSpec(id int) controlapi.NodeSpec {
-	return controlapi.NodeSpec{Name: fmt.Sprintf("node-%d", id), Address: fmt.Sprintf("node-%d.invalid:1", id), Devices: []controlapi.DeviceSpec{{Name: "disk", Weight: 1}}}
+	return controlapi.NodeSpec{
+		Name: fmt.Sprintf("node-%d", id), Address: fmt.Sprintf("node-%d.invalid:1", id),
+		Devices: []controlapi.DeviceSpec{{Name: "disk", Weight: 1}},
+	}
 }
 
 // MakeClusterSpec describes nodes 1 to nodeCount.
@@ -47,7 +50,10 @@ func MakeClusterSpec(nodeCount, partitionCount int, settings ...string) controla
 // NewDriver returns a cluster with its rings, started nodes and tenant 1.
 func NewDriver(t testing.TB, nodeCount, partitionCount int, settings ...string) *Driver {
 	d := &Driver{State: state.New(), t: t}
-	d.Execute(state.Command{ReferenceTime: StartTime, Initialize: &state.Initialization{Spec: MakeClusterSpec(nodeCount, partitionCount, settings...), ClusterID: "test"}}, 0)
+	d.Execute(state.Command{
+		ReferenceTime: StartTime,
+		Initialize:    &state.Initialization{Spec: MakeClusterSpec(nodeCount, partitionCount, settings...), ClusterID: "test"},
+	}, 0)
 	d.AdvanceRings(false)
 	for id := 1; id <= nodeCount; id++ {
 		d.ConfirmDevice(ring.DeviceID(id), d.StartDevice(ring.DeviceID(id), controlapi.Position{}).Incarnation, 0)
@@ -115,18 +121,24 @@ func (d *Driver) ChangeMembership(change controlapi.MembershipChange, expected r
 
 // CreateTenant adds a tenant whose access key has the same name.
 func (d *Driver) CreateTenant(name string) catalog.TenantID {
-	return d.Administer(controlapi.AdminChange{CreateTenant: &controlapi.TenantCreation{Name: name, AccessKey: catalog.AccessKey{ID: name, Secret: "test-secret"}}}, 0).Tenant
+	return d.Administer(controlapi.AdminChange{
+		CreateTenant: &controlapi.TenantCreation{Name: name, AccessKey: catalog.AccessKey{ID: name, Secret: "test-secret"}},
+	}, 0).Tenant
 }
 
 // CreateBucket adds a hot bucket.
 func (d *Driver) CreateBucket(tenant catalog.TenantID, name string) catalog.BucketID {
 	d.t.Helper()
-	return d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: tenant, Name: name}}}, 0).Bucket
+	return d.Execute(state.Command{
+		ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: tenant, Name: name}},
+	}, 0).Bucket
 }
 
 // StartDevice requests an incarnation for a disk that is at found.
 func (d *Driver) StartDevice(id ring.DeviceID, found controlapi.Position) controlapi.StartedDevice {
-	return d.Execute(state.Command{Node: d.Map().Devices[id].Node, Start: &state.Start{Found: []controlapi.DevicePosition{{Device: id, Position: found}}}}, 0).Started[0]
+	return d.Execute(state.Command{
+		Node: d.Map().Devices[id].Node, Start: &state.Start{Found: []controlapi.DevicePosition{{Device: id, Position: found}}},
+	}, 0).Started[0]
 }
 
 // ConfirmDevice records the position of a device.
@@ -143,7 +155,9 @@ func (d *Driver) AdvanceTime(duration time.Duration, downNodes ...ring.NodeID) {
 // AdvanceRings commits the scheduler's next epoch and reports whether there was one. With
 // areMovesFinished, every joint placement counts as reported.
 func (d *Driver) AdvanceRings(areMovesFinished bool) bool {
-	input := scheduler.Input{Map: d.Map(), PartitionCount: d.PartitionCount(), Holds: d.Holds(), FinishedMoves: map[ring.PartitionID]ring.Epoch{}}
+	input := scheduler.Input{
+		Map: d.Map(), PartitionCount: d.PartitionCount(), Holds: d.Holds(), FinishedMoves: map[ring.PartitionID]ring.Epoch{},
+	}
 	for _, policyRing := range d.Map().Rings {
 		for placement := range policyRing.JointPlacements() {
 			if areMovesFinished {
