@@ -21,5 +21,7 @@ var healthGroups = []mutationGroup{
 	{[]string{"internal/service/admin"}, []mutation{
 		{"status-needs-new-heartbeat", "service/admin/redundancy.go", "node.HeartbeatAge >= maxAge", "false"},
 		{"stop-needs-survey", "service/admin/can_stop.go", "survey.IsCurrent(j.m, placement) && ", ""},
+		{"report-drops-unsaved-rows", "service/admin/verify_files.go", "f.report.Truncate(state.ReportSize)", "nil"},
+		{"report-needs-all-partitions", "service/admin/verify_files.go", "if len(state.Cursors) > 0 {", "if false {"},
 	}},
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -64,6 +65,50 @@ func startSmallCluster(s *shell) (*devcluster.Cluster, *s3.Client) {
 	description := cluster.Describe()
 	s.environment = []string{"RINGSTORE_CONFIG=" + description.AdminConfigPath}
 	return cluster, devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)
+}
+
+// corruptMarkedBytes changes the first byte of each occurrence of marker in the files of the nodes.
+func corruptMarkedBytes(s *shell, cluster *devcluster.Cluster, marker []byte) {
+	for _, node := range cluster.Nodes() {
+		s.requireNoError(filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+			content, _ := os.ReadFile(path) // A directory, or a file that the node has deleted, holds no marker.
+			for offset := bytes.Index(content, marker); offset >= 0; offset = bytes.Index(content, marker) {
+				content[offset]++
+				file := testutil.MustSucceed(os.OpenFile(path, os.O_WRONLY, 0))
+				testutil.MustSucceed(file.WriteAt(content[offset:offset+1], int64(offset)))
+				s.requireNoError(file.Close())
+			}
+			return nil
+		}))
+	}
+}
+
+// checkResultsByVersion destroys the last part of a noncurrent version, which must not affect the current one.
+func checkResultsByVersion(s *shell, cluster *devcluster.Cluster, client *s3.Client, bucket *string) {
+	ctx, key, marker := s.Context(), new("multipart"), []byte("the bytes of the last part")
+	upload := testutil.MustSucceed(client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key}))
+	var completed types.CompletedMultipartUpload
+	// A node reads a smaller part from its index, or from memory until its write-ahead log has been copied to a segment.
+	for index, body := range [][]byte{make([]byte, 5<<20), slices.Concat(marker, make([]byte, 256<<10))} {
+		number := new(int32(index + 1))
+		part := testutil.MustSucceed(client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(body),
+		}))
+		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
+	}
+	older := testutil.MustSucceed(client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: &completed,
+	}))
+	newer := testutil.MustSucceed(client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, Body: strings.NewReader("newer")}))
+	s.waitUntil("both versions are complete", func() bool { return s.runJSON("locate archive multipart", 0).getText("health") == "complete" })
+	corruptMarkedBytes(s, cluster, marker)
+	s.runJSON("verify --bucket archive --prefix multipart --report lost", 1).requireValues("lost_objects=1 reported_versions=2")
+	rows := s.readReport("lost")
+	olderRow, newerRow := rows[[2]string{*key, *older.VersionId}], rows[[2]string{*key, *newer.VersionId}]
+	if olderRow.Result != "lost" || olderRow.Latest || olderRow.ETag != strings.Trim(*older.ETag, `"`) || newerRow.Result != "complete" {
+		s.Fatalf("older=%+v newer=%+v, expected only the older version to be lost", olderRow, newerRow)
+	}
+	s.requireJSON("locate archive multipart", "get_status=200 health=lost verified_copies=0")
 }
 
 func testVerify(s *shell) {
@@ -167,6 +212,8 @@ func testVerify(s *shell) {
 	s.waitUntilHealthy()
 	s.requireJSON("verify --bucket archive --report outage", "unreadable_partitions=0 objects=47 degraded_objects=0 report=outage")
 	requireWholeReport("outage")
+
+	checkResultsByVersion(s, cluster, client, bucket)
 
 	// The daemons would rebuild the copies on the handoffs.
 	for _, daemon := range cluster.Daemons() {

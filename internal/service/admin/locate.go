@@ -125,17 +125,18 @@ func (l *ObjectLocation) addGetAnswer(bucket *catalog.Bucket, inspected *repair.
 	}
 }
 
-// countVerifiedCopies counts each fragment index once, and each replica on its own device.
+// countVerifiedCopies counts each device and each fragment index once. A hedged write can leave two fragments on one device.
 func countVerifiedCopies(policy ring.Policy, extent blob.ExtentStatus) int {
-	distinct := map[blob.Receipt]bool{}
+	devices, fragments := map[ring.DeviceID]bool{}, map[int]bool{}
 	for _, found := range extent.Locations {
-		if found.IsLive() && policy == ring.Cold {
-			distinct[blob.Receipt{Fragment: found.Fragment}] = true
-		} else if found.IsLive() {
-			distinct[blob.Receipt{Device: found.Device}] = true
+		if found.IsLive() {
+			devices[found.Device], fragments[int(found.Fragment)] = true, true
 		}
 	}
-	return len(distinct)
+	if policy == ring.Cold {
+		return min(len(devices), len(fragments))
+	}
+	return len(devices)
 }
 
 func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, statuses []*blob.Status) {

@@ -1,15 +1,20 @@
 package admin
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/testing/testutil"
 )
 
 func TestVerifierNamesTheWorstObjectsUpToItsLimit(t *testing.T) {
@@ -22,6 +27,34 @@ func TestVerifierNamesTheWorstObjectsUpToItsLimit(t *testing.T) {
 	expected := []ImpairedObject{{"bucket", "lost", repair.Lost}, {"bucket", "0", repair.Degraded}}
 	if !slices.Equal(v.Result.Impaired, expected) {
 		t.Errorf("expected %v, got %v", expected, v.Result.Impaired)
+	}
+}
+
+func TestReportIsPublishedWholeAndWithoutUnsavedRows(t *testing.T) {
+	options := VerifyOptions{ReportPath: filepath.Join(t.TempDir(), "report")}
+	state := makeVerifyState(verifyScope{})
+	files := testutil.MustSucceed(openVerifyFiles(options, &state))
+	state.Cursors[7], state.Requests[7] = []byte("key\xff"), controlapi.SurveyRefuted
+	files.appendRow(fixityRow{Key: "saved"})
+	testutil.RequireNoError(t, files.finish(&state))
+	if _, err := os.Stat(options.ReportPath); err == nil {
+		t.Fatal("the report was published with an unfinished partition")
+	}
+	files.appendRow(fixityRow{Key: "unsaved"})
+	testutil.RequireNoError(t, files.rows.Flush())
+	files.close()
+
+	resumed := makeVerifyState(verifyScope{})
+	files = testutil.MustSucceed(openVerifyFiles(options, &resumed))
+	defer files.close()
+	if string(resumed.Cursors[7]) != "key\xff" || resumed.Requests[7] != controlapi.SurveyRefuted {
+		t.Errorf("cursors=%q requests=%v, expected those of the first run", resumed.Cursors, resumed.Requests)
+	}
+	clear(resumed.Cursors)
+	testutil.RequireNoError(t, files.finish(&resumed))
+	content := string(testutil.MustSucceed(os.ReadFile(options.ReportPath)))
+	if strings.Count(content, "\n") != 1 || !strings.Contains(content, `"key":"saved"`) {
+		t.Errorf("report=%q, expected only the saved row", content)
 	}
 }
 
