@@ -32,6 +32,8 @@ The evidence needs no hash. The placement epoch fixes the list and loss generati
   The first version took the daemon's report that it had inspected its work list. The simulation refuted it three times: a delayed report
   replaced a newer one (2% of the seeds), a superseded process took the report, and the list omitted a partition during an election, which
   gave a false `ok` in about 1 of 600 seeds. The node's own markers need no report, and also cover records that were on a bare quorum.
+- **The early checkpoint waits 2 s.** Taken at once, it preceded the heartbeat at which primaries note their writes. Under load, `ok` then
+  waited for the regular checkpoint: 32 s after each of three crashes.
 - **The heartbeat must be newer than the command.** A wrong guess was that ledger evidence alone makes `status --wait` sound. For 5 s after
   `systemctl stop`, the node is not marked down and its old evidence holds, and the runbook calls `status --wait` in exactly that window.
   `status` now takes up to a second longer. The age counts on the leader's clock from the collection: counted from the receipt, a heartbeat

@@ -6,32 +6,37 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 )
 
-// eventDuration covers the elections that follow a device event, during which the work list omits their partitions.
-const eventDuration = 20 * time.Second
+const (
+	// eventDelay lets every primary note, at its next heartbeat, the writes that the checkpoint must cover.
+	eventDelay = 2 * controlapi.HeartbeatInterval
+	// eventDuration covers the elections that follow a device event, during which the work list omits their partitions.
+	eventDuration = 20 * time.Second
+)
 
-// deviceEvents selects the partitions that take a checkpoint at once, because one of their devices has failed, returned or
+// deviceEvents selects the partitions that take an early checkpoint, because one of their devices has failed, returned or
 // restarted. The health is not ok before that checkpoint. A miss only delays it until the regular one.
 type deviceEvents struct {
 	// before is the Map from before the recent events, or nil after a start. latest is the last one observed.
 	before, latest *catalog.Map
-	endAt          time.Time
+	startAt, endAt time.Time
 
 	mutex sync.Mutex
 	// checkpointed holds the Map from before the last checkpoint of each partition during the recent events.
 	checkpointed map[ring.PartitionID]*catalog.Map
 }
 
-// observeMap reports whether an event is recent.
+// observeMap reports whether an event is recent, and the latest one is at least eventDelay old.
 func (e *deviceEvents) observeMap(m *catalog.Map, now time.Time) bool {
 	if repair.HasAnyDeviceEvent(e.latest, m) {
-		e.endAt = now.Add(eventDuration)
+		e.startAt, e.endAt = now.Add(eventDelay), now.Add(eventDuration)
 	}
 	if e.latest = m; now.Before(e.endAt) {
-		return true
+		return !now.Before(e.startAt)
 	}
 	e.before, e.checkpointed = m, nil
 	return false
