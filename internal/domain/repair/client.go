@@ -86,8 +86,8 @@ func (c Client) PollAssignments(roles []string, assignedCount int) (*Assignments
 	return assignmentsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), poll, runtime.Now().Add(DaemonPollInterval))
 }
 
-// ListDegradedPartitions returns the partitions in which the node's daemon has left degraded or lost objects. It requires
-// the administrator's role.
+// ListDegradedPartitions returns the partitions in which the node's daemon has left degraded or lost objects, or
+// misplaced ones although all primaries are up. It requires the administrator's role.
 func (c Client) ListDegradedPartitions() (partitions []ring.PartitionID, err error) {
 	for lower := ring.PartitionID(0); ; lower = partitions[len(partitions)-1] + 1 {
 		page, err := callNode(c, degradedMethod, &loadRequest{Lower: lower})

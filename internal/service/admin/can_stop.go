@@ -126,17 +126,22 @@ func (j *stopJudge) inspectNodes(environment catalog.Environment, status *contro
 	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node controlapi.NodeStatus) bool { return node.IsDown })
 	partitions, errs := make([][]ring.PartitionID, len(nodes)), make([]error, len(nodes))
 	sched.ForEach(environment.Runtime, len(nodes), nodeQueryConcurrency, func(index int) {
-		if node := nodes[index]; node.Statistics.DegradedObjectCount+node.Statistics.LostObjectCount > 0 {
+		if node := nodes[index]; node.Statistics.DegradedObjectCount+node.Statistics.LostObjectCount+node.Repair.MisplacedObjectCount > 0 {
 			partitions[index], errs[index] = repair.Client{Environment: environment, Node: node.ID}.ListDegradedPartitions()
 		}
 	})
 	for index, node := range nodes {
 		j.isDoubtful[node.ID] = errs[index] != nil || !node.HasHeartbeat || node.Statistics.RecoveringPartitionCount > 0 ||
-			node.Repair.InspectedRevision < status.Redundancy.DeviceRevision
+			node.Repair.InspectedRevision < status.Redundancy.DeviceRevision || slices.ContainsFunc(node.Devices, j.isFailureUnrecorded)
 		for _, partition := range partitions[index] {
 			j.isIncomplete[partition] = true
 		}
 	}
+}
+
+// isFailureUnrecorded holds between the heartbeat that reports a failure and the revision that records it.
+func (j *stopJudge) isFailureUnrecorded(device controlapi.DeviceStatus) bool {
+	return device.IsOffline && !j.m.IsDeviceDown(device.ID)
 }
 
 func (j *stopJudge) isDeviceStopping(id ring.DeviceID) bool {

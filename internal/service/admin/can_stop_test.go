@@ -81,6 +81,9 @@ func TestJudgeStop(t *testing.T) {
 			f.surveys[0] = controlapi.Survey{Epoch: f.surveys[0].Epoch, Incomplete: controlapi.IncompleteCounts{Degraded: 1}}
 		}, "unconfirmed"},
 		{"recovering voter", hot[:1], func(f *stopFixture) { f.status.Nodes[hot[4]-1].Statistics.RecoveringPartitionCount = 1 }, "unconfirmed"},
+		{"failure that the catalog lacks", hot[:2], func(f *stopFixture) {
+			f.status.Nodes[hot[2]-1].Devices[0] = controlapi.DeviceStatus{ID: hot[2], IsOffline: true}
+		}, "unconfirmed"},
 		{"silent voter", hot[:1], func(f *stopFixture) { f.status.Nodes[hot[4]-1].HasHeartbeat = false }, "unconfirmed"},
 	}
 	for _, testCase := range testCases {

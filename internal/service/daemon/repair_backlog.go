@@ -179,6 +179,22 @@ func (b *backlog) exchangeSurveys(exchange controlapi.SurveyExchange) ([]control
 func (b *backlog) save() error {
 	b.exchangeLock.Acquire(1, time.Time{})
 	defer b.exchangeLock.Release(1)
+	return b.saveLocked()
+}
+
+// saveBeforeCheckpoint is save, but sends the counts of partition also if they have not changed, because a substitute
+// may have replaced the stored ones.
+func (b *backlog) saveBeforeCheckpoint(partition ring.PartitionID) error {
+	b.exchangeLock.Acquire(1, time.Time{})
+	defer b.exchangeLock.Release(1)
+	if b.getProgress(partition).Incomplete != (repair.Counts{}) {
+		b.editEntry(partition, func(entry *backlogEntry) { entry.stored = nil })
+	}
+	return b.saveLocked()
+}
+
+// saveLocked requires exchangeLock.
+func (b *backlog) saveLocked() error {
 	changed := b.collectChanges()
 	signed := slices.Clone(changed)
 	for index := range signed {

@@ -138,7 +138,7 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 		}
 		state.cursor, hasMore = page.Through, page.HasMore
 	}
-	if err := j.backlog.save(); err != nil {
+	if err := j.backlog.saveBeforeCheckpoint(partition); err != nil {
 		return err
 	}
 	if state.inspectedLatest = state.work.Latest; !state.work.CanCheckpoint || state.skippedAvailability != 0 {

@@ -66,6 +66,10 @@ func applySurveyResult(survey *controlapi.Survey, report controlapi.SurveyReport
 	if reported.Sequence != survey.Sequence && !isOfNextList {
 		return
 	}
+	// The verification of a move names no Sequence, so it may have passed the copy that an administrator has found missing.
+	if isRefuted := survey.IsRequested && survey.Epoch == 0; isOfNextList && isRefuted {
+		return
+	}
 	if report.Kind == controlapi.SurveyCountsChanged {
 		survey.Incomplete, survey.Writer = reported.Incomplete, reported.Writer
 	} else if report.Kind == controlapi.SurveyFinished || isOfNextList {

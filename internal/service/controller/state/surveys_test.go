@@ -71,6 +71,7 @@ func TestSurveyHoldsUntilAnEventThatMayCostACopy(t *testing.T) {
 		isCurrent bool
 	}{
 		{"never surveyed", nil, false},
+		{"refuted during the verification of a move", []step{survey, startMove(0), refute, verifyMove, commitMove}, false},
 		{"surveyed", []step{survey}, true},
 		{"surveyed by a handoff", []step{func(f *surveyFixture) { f.sendReport(4, f.makeReport(controlapi.SurveyFinished)) }}, false},
 		{"clean restart", []step{survey, restart}, true},
