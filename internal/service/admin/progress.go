@@ -92,7 +92,8 @@ func collectDrain(nodes []controlapi.NodeStatus, name string) (d drain) {
 			d.leavingNames = append(d.leavingNames, description)
 			d.remainingPartitionCount += device.PartitionCount
 			switch {
-			case device.IsDrained:
+			// A device that is only out gets partitions again as soon as it runs.
+			case device.IsDrained && (device.IsRemoved || device.Weight == 0):
 			case node.IsDown || device.IsOffline:
 				d.uncheckedCount++
 			default:

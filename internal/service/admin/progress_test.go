@@ -14,6 +14,7 @@ func TestDescribeDrain(t *testing.T) {
 	unlisted := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true}
 	failed := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true, IsOffline: true}
 	drained := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true, IsDrained: true}
+	out := controlapi.DeviceStatus{Name: "disk1", Weight: 1, IsOut: true, IsDrained: true}
 	makeNode := func(devices ...controlapi.DeviceStatus) controlapi.NodeStatus {
 		return controlapi.NodeStatus{Name: "a", Devices: devices}
 	}
@@ -28,6 +29,8 @@ func TestDescribeDrain(t *testing.T) {
 		"confirming": {nodes{makeNode(unlisted)}, Progress{Message: "NOT safe to switch off: it is confirming"}},
 		"dead":       {nodes{deadNode}, Progress{IsDone: true, Message: "all partitions have left a, but the disks cannot be checked"}},
 		"drained":    {nodes{makeNode(drained)}, Progress{IsDone: true, IsSafeToSwitchOff: true, Message: "a is safe to switch off"}},
+
+		"out, and starting": {nodes{makeNode(out)}, Progress{Message: "NOT safe"}},
 
 		"one drained device":  {nodes{makeNode(inService, drained)}, Progress{IsDone: true, Message: "disk1 (device_id=0); keep a running"}},
 		"one failed device":   {nodes{makeNode(inService, failed)}, Progress{IsDone: true, Message: "all partitions have left disk1 ("}},
