@@ -8,6 +8,7 @@ var startGroups = []mutationGroup{
 		{"start-reveals-loss", "service/controller/state/devices.go", "t.markRevealedLosses(e, start.Observed)", ""},
 		{"tick-reveals-loss", "service/controller/state/tick.go", "t.markRevealedLosses(e, tick.Positions)", ""},
 		{"start-awaits-witnesses", "service/controller/monitor/positions.go", "!hasReported && !node.IsDown", "!hasReported && false"},
+		{"restore-awaits-witnesses", "service/controller/monitor/positions.go", "now.Sub(m.listeningSince)", "now.Sub(m.electedAt)"},
 		{"start-consults-witnesses", "service/controller/monitor/positions.go", "range m.witnessed[node.ID] {", "range m.witnessed[0] {"},
 		{"rebuild-starts-epoch", "service/controller/state/rebuilds.go", "if policyChanges != nil {", "if false {"},
 	}},
