@@ -52,7 +52,8 @@ func (c *rawClient) expectResponse(status int, text, method, target string, body
 	}
 	defer response.Body.Close()
 	if received, err := io.ReadAll(response.Body); err != nil || response.StatusCode != status || !bytes.Contains(received, []byte(text)) {
-		c.t.Errorf("%s %s: status=%d body=%.300q error=%v, expected %d with %q", method, target, response.StatusCode, received, err, status, text)
+		c.t.Errorf("%s %s: status=%d body=%.300q error=%v, expected %d with %q",
+			method, target, response.StatusCode, received, err, status, text)
 	}
 	return response.Header
 }
@@ -110,7 +111,8 @@ func (c *rawClient) stallDownloads() {
 }
 
 func (c *rawClient) deleteManyVersions() {
-	c.expectResponse(200, "", "PUT", "/bad?versioning", []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
+	const versioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+	c.expectResponse(200, "", "PUT", "/bad?versioning", []byte(versioning))
 	document := []byte("<Delete><Quiet>true</Quiet>")
 	for range 200 {
 		versionID := c.expectResponse(200, "", "PUT", "/bad/versioned", []byte("a")).Get("x-amz-version-id")

@@ -2,6 +2,8 @@ package cluster_test
 
 import (
 	"bytes"
+	"io"
+	"net/http"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -35,6 +37,21 @@ func TestOversizedPutLeavesNoDeviceFull(t *testing.T) {
 	}
 	if putObject(2*capacityBytes) == nil {
 		t.Fatal("a PUT of twice the capacity of a device succeeded")
+	}
+	// Without a declared size, the devices store most of their capacity before they refuse the rest.
+	presigned, err := s3.NewPresignClient(client).PresignPutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: new(devcluster.HotBucket), Key: new("key"),
+	})
+	h.requireNoError(err)
+	unsizedBody := io.NopCloser(bytes.NewReader(make([]byte, 2*capacityBytes)))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, presigned.URL, unsizedBody)
+	h.requireNoError(err)
+	response, err := http.DefaultClient.Do(request)
+	if err == nil {
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("status=%d for a chunked PUT of twice the capacity of a device, expected 503", response.StatusCode)
+		}
 	}
 	h.waitUntil("a PUT succeeds", func() bool { return putObject(1) == nil })
 	h.waitForLogEntry(removal.ActionRemoved, removal.ReasonAbandoned)

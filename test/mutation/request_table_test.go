@@ -3,6 +3,7 @@ package mutation_test
 var requestGroups = []mutationGroup{
 	{[]string{"internal/replication/blob"}, []mutation{
 		{"write-rule-replicas", "replication/blob/rule.go", "slots.count() == ring.Hot.CopyCount()", "slots.count() >= 2"},
+		{"upload-must-fit", "replication/blob/server.go", "followingBytes > freeBytes-freeBytes/8", "followingBytes > freeBytes && false"},
 		{"write-rule-data", "replication/blob/rule.go", "slots&dataFragments == dataFragments &&", "slots.count() >= 10 &&"},
 		{"write-rule-parity", "replication/blob/rule.go", ".count() >= minParityCount", ".count() >= 1"},
 		{"write-rule-distinct-devices", "replication/blob/rule.go", "other < 0 ||", "true ||"},

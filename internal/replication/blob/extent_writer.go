@@ -46,6 +46,8 @@ type extentWriter struct {
 	owner     catalog.Key
 	header    Header
 	copies    stripe
+	// followingBytes is putRequest.FollowingBytes.
+	followingBytes uint64
 
 	clusterMap *catalog.Map
 	placement  ring.Placement
@@ -148,7 +150,7 @@ func (w *extentWriter) sendCopies(planned assignment, deadline time.Time) {
 	for index, attempt := range w.attempts[firstIndex:] {
 		request := &requests[index]
 		*request = putRequest{Route: w.clusterMap.MakeRoute(w.placement, attempt.Device), Owner: w.owner, Header: w.header, Payload: w.copies[attempt.Fragment]}
-		request.Header.Fragment = attempt.Fragment
+		request.Header.Fragment, request.FollowingBytes = attempt.Fragment, w.followingBytes
 		sent := w.results.beginRequest(attempt.Device, now)
 		if sent.isSlow {
 			w.attempts[firstIndex+index].state = putLate

@@ -28,10 +28,12 @@ var (
 
 // putRequest carries a whole copy in its stored form.
 type putRequest struct {
-	Route       catalog.Route
-	Owner       catalog.Key
-	Header      Header
-	rpc.Payload `msg:"-"`
+	Route  catalog.Route
+	Owner  catalog.Key
+	Header Header
+	// FollowingBytes is the space that the later extents of the upload are expected to take on the device.
+	FollowingBytes uint64
+	rpc.Payload    `msg:"-"`
 }
 
 // IsBulk implements rpc.BulkCarrier.

@@ -713,8 +713,8 @@ func (z *putReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -730,6 +730,7 @@ func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Header")
 		return
 	}
+	o = msgp.AppendUint64(o, z.FollowingBytes)
 	return
 }
 
@@ -766,6 +767,14 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FollowingBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowingBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,7 +789,7 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Header.Msgsize()
+	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Header.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -71,8 +71,23 @@ func (s *Server) handlePut(caller rpc.Peer, request *putRequest, respond func(*p
 	}
 }
 
+// checkFollowingBytes refuses an upload that would fill the device, and so fail other writes, before it fails itself.
+func checkFollowingBytes(device *Device, followingBytes uint64) error {
+	if followingBytes == 0 {
+		return nil
+	}
+	if freeBytes := device.Store.Status().FreeBytes; followingBytes > freeBytes-freeBytes/8 {
+		return rpc.Errorf(rpc.CodeNoSpace, "the rest of the upload needs over 7/8 of the free space of device=%d", device.ID)
+	}
+	return nil
+}
+
 func storeCopy(device *Device, request *putRequest, respond func(*putReply, error)) {
 	if err := verifyCopy(request.Route.Partition.Policy(), &request.Header, request.Data); err != nil {
+		respond(nil, err)
+		return
+	}
+	if err := checkFollowingBytes(device, request.FollowingBytes); err != nil {
 		respond(nil, err)
 		return
 	}

@@ -84,6 +84,7 @@ func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner
 			client: c, partition: partition, owner: owner,
 			header: Header{ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin},
 		}
+		writer.followingBytes = input.estimateRemainingSize(upload.Ref.Size) / uint64(CountDataFragments(partition.Policy()))
 		err := writer.copies.readData(writer.header.CopyID(), geometry, input.contents)
 		if err == nil && input.isLast {
 			err = input.checkEndOfStream()
@@ -108,6 +109,17 @@ func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner
 		}
 		return upload.addExtent(last)
 	}
+}
+
+// estimateRemainingSize expects a stream of unknown size to grow by an eighth of the readSize bytes so far.
+func (s *extentSplitter) estimateRemainingSize(readSize uint64) uint64 {
+	switch {
+	case s.isLast:
+		return 0
+	case s.remainingSize == UnknownSize:
+		return readSize / 8
+	}
+	return s.remainingSize
 }
 
 func (w *extentWriter) encodeAndStore() storedExtent {

@@ -151,7 +151,8 @@ func testCreationTags(f *fixture) {
 	const tag = "<Tag><Key>team</Key><Value>render</Value></Tag>"
 	f.send("PUT", "", "<CreateBucketConfiguration><Tags>"+tag+tag+"</Tags></CreateBucketConfiguration>").expect("400 InvalidTag")
 	configuration := &types.CreateBucketConfiguration{Tags: []types.Tag{{Key: new("team"), Value: new("render")}}}
-	_, err := f.newSDKClient().CreateBucket(f.Context(), &sdk.CreateBucketInput{Bucket: &f.bucket, CreateBucketConfiguration: configuration})
+	input := &sdk.CreateBucketInput{Bucket: &f.bucket, CreateBucketConfiguration: configuration}
+	_, err := f.newSDKClient().CreateBucket(f.Context(), input)
 	testutil.RequireNoError(f, err)
 	f.send("GET", "?tagging", "").expect("200", tag)
 }
