@@ -16,19 +16,15 @@ const (
 	attemptTimeout = 3 * time.Second
 	// callTimeout bounds all attempts of one call.
 	callTimeout = 15 * time.Second
-	minBackoff  = 2 * time.Millisecond
-	maxBackoff  = time.Second
 )
+
+// retryBackoff paces the requests to a shard that fails.
+var retryBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: time.Second}
 
 // caller sends blocking, idempotent requests to the coordinators of shards.
 type caller struct {
 	catalog.Environment
 	router register.Router
-}
-
-// getBackoff returns the mean delay after failureCount consecutive failures.
-func getBackoff(failureCount int) time.Duration {
-	return min(minBackoff<<min(failureCount, 16), maxBackoff)
 }
 
 func (c caller) makeDeadline(timeout time.Duration) time.Time { return c.Runtime.Now().Add(timeout) }
@@ -39,45 +35,21 @@ func (c caller) locateShard(shard shardKey) (ring.PartitionID, error) {
 	return placement.Partition, err
 }
 
-// isCoordinatorFailure reports whether the Router should reconsider the route that returned err.
-func isCoordinatorFailure(err error) bool {
-	code := rpc.GetCode(err)
-	return code != rpc.CodeOverloaded && code != rpc.CodeStaleMap && code != rpc.CodeConflict
-}
-
 // callPartition sends the result of makeRequest to the coordinator of partition until it succeeds,
 // fails permanently or deadline passes. An error of makeRequest ends the call.
 func callPartition[Request, Reply rpc.Message](
 	c caller, method *rpc.Method[Request, Reply], partition ring.PartitionID, deadline time.Time,
 	makeRequest func(m *catalog.Map, route catalog.Route) (Request, error),
-) (reply Reply, err error) {
-	var failed catalog.Route
-	for failureCount := 0; ; failureCount++ {
-		var route catalog.Route
-		route, err = c.router.FindCoordinator(partition, failed, deadline)
-		failed = (catalog.Route{})
-		if err == nil {
-			m := c.Maps.Current()
-			route.Revision = m.Revision
-			request, requestErr := makeRequest(m, route)
-			if requestErr != nil {
-				return reply, requestErr
-			}
-			reply, err = catalog.CallDevice(c.Environment, method, route, request, sched.Earliest(deadline, c.makeDeadline(attemptTimeout)))
-			switch rpc.GetCode(err) {
-			case 0, rpc.CodeInvalid, rpc.CodeForbidden, rpc.CodeNotFound, rpc.CodeCorrupt:
-				return reply, err
-			}
-			if isCoordinatorFailure(err) {
-				failed = route
-			}
-		}
-		delay := sched.Jitter(c.Runtime, getBackoff(failureCount))
-		if !c.makeDeadline(delay).Before(deadline) {
-			return reply, rpc.Errorf(rpc.CodeUnavailable, "%s at partition=%v timed out: %v", method.Name, partition, err)
-		}
-		c.Runtime.Sleep(delay)
+) (Reply, error) {
+	call := register.CoordinatorCall{
+		Environment: c.Environment, Router: c.router, Partition: partition, Deadline: deadline,
+		AttemptTimeout: attemptTimeout, Retry: rpc.RetryAll, RetriesLookup: true, Backoff: retryBackoff,
 	}
+	return register.CallCoordinator(call, method, func(route catalog.Route) (Request, error) {
+		m := c.Maps.Current()
+		route.Revision = m.Revision
+		return makeRequest(m, route)
+	})
 }
 
 // callShard is callPartition for the partition of shard.

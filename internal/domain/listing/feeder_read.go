@@ -35,7 +35,7 @@ func (f *Feeder) runReader() {
 		}
 		err := f.readValues(partition, batch)
 		if err != nil {
-			f.Runtime.Sleep(sched.Jitter(f.Runtime, maxBackoff/4))
+			f.Runtime.Sleep(sched.Jitter(f.Runtime, retryBackoff.Max/4))
 		}
 		f.finishRead(partition, batch, err == nil)
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -190,7 +190,10 @@ func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
 	var route catalog.Route
 	partition, err := f.locateShard(s.key)
 	if err == nil {
-		route, err = f.router.FindCoordinator(partition, failed, f.makeDeadline(maxClientDelay))
+		if failed.Device != 0 {
+			f.router.ForgetCoordinator(partition, failed.Device)
+		}
+		route, err = f.router.FindCoordinator(partition, f.makeDeadline(maxClientDelay))
 	}
 	f.mutex.Lock()
 	defer f.unlockAndNotify()
@@ -206,7 +209,7 @@ func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
 func (f *Feeder) delayRetryLocked(s *stream) {
 	s.failureCount++
 	if s.failureCount > immediateRetryCount {
-		s.retryAt = f.makeDeadline(sched.Jitter(f.Runtime, getBackoff(s.failureCount)))
+		s.retryAt = f.makeDeadline(retryBackoff.DrawDelay(f.Runtime, s.failureCount))
 	}
 }
 
@@ -277,7 +280,7 @@ func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
 func (f *Feeder) applyErrorLocked(s *stream, err error) {
 	code := rpc.GetCode(err)
 	s.hasRoute = code == rpc.CodeOverloaded
-	if !s.hasRoute && !isCoordinatorFailure(err) {
+	if !s.hasRoute && !register.IsCoordinatorFailure(err) {
 		s.route = catalog.Route{}
 	}
 	f.delayRetryLocked(s)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -53,7 +53,7 @@ func (s *shard) collectHandovers() error {
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int) []update {
 	silentCount := 0
 	for deadline := s.server.makeDeadline(callTimeout); silentCount <= maxSilentAttemptCount &&
-		s.runtime.Now().Before(deadline); s.runtime.Sleep(minBackoff) {
+		s.runtime.Now().Before(deadline); s.runtime.Sleep(retryBackoff.Initial) {
 		for range min(silentCount, 1) * roundsPerAttempt {
 			if err := s.confirmBallot(); err != nil {
 				s.closeWithError(err)
@@ -65,7 +65,7 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 			break
 		}
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
-		reply, err := catalog.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request,
+		reply, err := quorum.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request,
 			s.server.makeDeadline(attemptTimeout))
 		switch {
 		case err == nil:

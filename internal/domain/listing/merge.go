@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
 )
@@ -50,7 +49,7 @@ func (s *shard) mergeRange() error {
 		case reply.IsSettled && !owned.IsRetired:
 			failureCount, err = 0, s.retireRange()
 		default:
-			s.ended.Wait(s.runtime, s.server.makeDeadline(sched.Jitter(s.runtime, getBackoff(failureCount))))
+			s.ended.Wait(s.runtime, s.server.makeDeadline(retryBackoff.DrawDelay(s.runtime, failureCount)))
 			err = s.confirmBallot()
 		}
 		if err != nil {

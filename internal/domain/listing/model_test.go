@@ -56,7 +56,9 @@ func (a modelAccess) waitForQuorum() {
 	a.process.Sleep(time.Microsecond + a.cluster.world.DrawDuration(2*time.Millisecond))
 }
 
-func (a modelAccess) FindCoordinator(partition ring.PartitionID, _ catalog.Route, _ time.Time) (catalog.Route, error) {
+func (modelAccess) ForgetCoordinator(ring.PartitionID, ring.DeviceID) {}
+
+func (a modelAccess) FindCoordinator(partition ring.PartitionID, _ time.Time) (catalog.Route, error) {
 	return catalog.Route{Partition: partition, Epoch: 1, Device: a.cluster.partitions[partition.Index()].latest.Ballot.Device}, nil
 }
 

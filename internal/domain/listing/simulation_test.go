@@ -162,7 +162,7 @@ func TestListingFailsOverFromPausedCoordinatorBeforeTimeout(t *testing.T) {
 		runTask(t, c.gateway.Process, func() error {
 			partition, err := c.client.locateShard(shardKey{testBucket, rootShard})
 			if err == nil {
-				route, err = c.gateway.Records.FindCoordinator(partition, catalog.Route{}, c.client.makeDeadline(callTimeout))
+				route, err = c.gateway.Records.FindCoordinator(partition, c.client.makeDeadline(callTimeout))
 			}
 			return err
 		})

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
@@ -28,7 +28,7 @@ func (c *Client) ListCopies(
 		request := &inventoryRequest{
 			Route: m.MakeRoute(placement, device), Query: query, Cursor: cursor, IsUnlisted: !isListed(placement, device),
 		}
-		page, err := catalog.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
+		page, err := quorum.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
 		current, _ := m.FindPlacement(placement.Partition)
 		if !isRetryable(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) ||
 			!c.waitBeforeRetry(retryCount, deadline) {

@@ -96,7 +96,7 @@ func (c *Client) sendAbandoned(write Write) error {
 	if err != nil {
 		return err
 	}
-	_, err = callCoordinator(c, abandonMethod, placement, callTimeout, func(route catalog.Route) *abandonRequest {
+	_, err = callPlacement(c, abandonMethod, placement, callTimeout, func(route catalog.Route) *abandonRequest {
 		return &abandonRequest{Route: route, Key: write.Key, ID: write.ID, Origin: write.Origin}
 	})
 	return err

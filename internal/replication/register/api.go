@@ -171,10 +171,3 @@ type LocalCoordinators interface {
 	// an error such as rpc.CodeNotLeader. It never blocks.
 	FindLocalCoordinator(caller rpc.Peer, route catalog.Route) (Coordinator, error)
 }
-
-// Router finds coordinators. Client implements it.
-type Router interface {
-	// FindCoordinator returns the route to the coordinator of partition, from a cache if possible,
-	// and elects one if necessary. failed is a route that has just refused or not answered, or zero.
-	FindCoordinator(partition ring.PartitionID, failed catalog.Route, deadline time.Time) (catalog.Route, error)
-}

@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -78,7 +79,7 @@ func (c *Client) queryNodes(m *catalog.Map, request *bucketRequest) (answers []*
 	}
 	sched.ForEach(c.environment.Runtime, len(routes), backgroundConcurrency, func(index int) {
 		for retry := c.makeRetryState(callTimeout); routes[index].Device != 0; {
-			reply, err := catalog.CallDevice(c.environment, bucketMethod, routes[index], request, retry.deadline)
+			reply, err := quorum.CallDevice(c.environment, bucketMethod, routes[index], request, retry.deadline)
 			replies[index] = reply
 			if rpc.GetCode(err) != rpc.CodeStaleMap || !retry.waitBeforeRetry(err) {
 				return

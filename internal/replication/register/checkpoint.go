@@ -144,7 +144,7 @@ func (c *coordinator) takeCheckpoint(through version.Version) error {
 		return err
 	}
 	makeRequest := func(h header) *checkpointRequest {
-		h.Incarnation = seals.find(h.Route.Device).reply.Incarnation
+		h.Incarnation = seals.Find(h.Route.Device).Reply.Incarnation
 		return &checkpointRequest{h, through}
 	}
 	// Without this round, a primary that crashed before its commit would need an Install of the whole partition.
@@ -157,7 +157,7 @@ func (c *coordinator) takeCheckpoint(through version.Version) error {
 	}
 	s.counters.checkpoints.Add(1)
 	// The first primary now holds every record, so it takes over at little cost.
-	if first := seals.find(primaries[0]); first.device != c.ballot.Device && !first.reply.IsFull &&
+	if first := seals.Find(primaries[0]); first.Device != c.ballot.Device && !first.Reply.IsFull &&
 		s.environment.Runtime.Now().After(c.handBackAt) {
 		c.retire()
 	}

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
@@ -70,8 +69,8 @@ func (c *Client) recordSequence(device ring.DeviceID, sequence uint64) {
 	c.sequences[device] = sample
 }
 
-// forgetCoordinator drops the cached ballot of partition if device holds it.
-func (c *Client) forgetCoordinator(partition ring.PartitionID, device ring.DeviceID) {
+// ForgetCoordinator implements Router.
+func (c *Client) ForgetCoordinator(partition ring.PartitionID, device ring.DeviceID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.ballots[partition].Device == device {
@@ -132,11 +131,11 @@ func (c *Client) observePrimaries(
 	}
 	for _, primary := range append(reachable, suspected...) {
 		request.Route = m.MakeRoute(placement, primary)
-		reply, callErr := catalog.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+		reply, callErr := quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		if callErr == nil && reply.Observed.Ballot.Device != primary && slices.Contains(suspected, reply.Observed.Ballot.Device) {
 			// Only this process has lost the coordinator, so a primary that it can reach takes over.
 			request.Above = reply.Observed.Ballot
-			reply, callErr = catalog.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+			reply, callErr = quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		}
 		if callErr == nil {
 			c.recordObservation(placement.Partition, reply)
@@ -159,88 +158,6 @@ func (c *Client) requestCoordinatorWithSpace(placement ring.Placement) {
 		_, _ = c.observePrimaries(c.environment.Maps.Current(), placement, observeRequest{NeedsSpace: true},
 			c.environment.Runtime.Now().Add(callTimeout))
 	})
-}
-
-// retryState paces the attempts of one operation.
-type retryState struct {
-	runtime  sched.Runtime
-	deadline time.Time
-	delay    time.Duration
-	// unreachableSince is the start of the current run of failures to reach enough devices.
-	unreachableSince time.Time
-}
-
-func (c *Client) makeRetryState(timeout time.Duration) retryState {
-	return retryState{runtime: c.environment.Runtime, deadline: c.environment.Runtime.Now().Add(timeout)}
-}
-
-// waitBeforeRetry reports whether another attempt may follow one that failed with err.
-func (r *retryState) waitBeforeRetry(err error) bool {
-	now := r.runtime.Now()
-	switch rpc.GetCode(err) {
-	case rpc.CodeUnreachable, rpc.CodeUnavailable:
-		if r.unreachableSince.IsZero() {
-			r.unreachableSince = now
-		}
-		if now.Sub(r.unreachableSince) >= unreachableTimeout {
-			return false
-		}
-	case rpc.CodeNoReply, rpc.CodeStaleMap, rpc.CodeRecovering, rpc.CodeNotLeader, rpc.CodeConflict:
-		r.unreachableSince = time.Time{}
-	default:
-		return false
-	}
-	if !now.Add(r.delay).Before(r.deadline) {
-		return false
-	}
-	if r.delay > 0 {
-		r.runtime.Sleep(sched.Jitter(r.runtime, r.delay))
-	}
-	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
-	return true
-}
-
-// FindCoordinator implements Router.
-func (c *Client) FindCoordinator(partition ring.PartitionID, failed catalog.Route, deadline time.Time) (catalog.Route, error) {
-	if failed.Device != 0 {
-		c.forgetCoordinator(partition, failed.Device)
-	}
-	for retry := (retryState{runtime: c.environment.Runtime, deadline: deadline}); ; {
-		m, placement, err := c.findPlacement(partition)
-		if err != nil {
-			return catalog.Route{}, err
-		}
-		observed, err := c.observe(m, placement, observeRequest{}, deadline)
-		if err == nil {
-			return m.MakeRoute(placement, observed.Ballot.Device), nil
-		}
-		if !retry.waitBeforeRetry(err) {
-			return catalog.Route{}, err
-		}
-	}
-}
-
-// callCoordinator sends an idempotent request to the coordinator of placement. It repeats the
-// request once if the cached coordinator has changed.
-func callCoordinator[Request, Reply rpc.Message](
-	c *Client, method *rpc.Method[Request, Reply], placement ring.Placement, timeout time.Duration, makeRequest func(catalog.Route) Request,
-) (reply Reply, err error) {
-	m, deadline := c.environment.Maps.Current(), c.environment.Runtime.Now().Add(timeout)
-	for range 2 {
-		var observed version.Version
-		if observed, err = c.observe(m, placement, observeRequest{},
-			sched.Earliest(deadline, c.environment.Runtime.Now().Add(callTimeout))); err != nil {
-			break
-		}
-		route := m.MakeRoute(placement, observed.Ballot.Device)
-		if reply, err = catalog.CallDevice(c.environment, method, route, makeRequest(route), deadline); err != nil {
-			c.forgetCoordinator(placement.Partition, route.Device)
-		}
-		if rpc.GetCode(err) != rpc.CodeNotLeader {
-			break
-		}
-	}
-	return reply, err
 }
 
 // authorization caches the Access of a request under the latest Map that the request has seen.

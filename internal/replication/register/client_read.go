@@ -56,8 +56,13 @@ func (a *readAttempt) repeatRead(partition ring.PartitionID, read func(*readAtte
 	}
 }
 
-func (a *readAttempt) newFanOut(hedge *quorum.Hedge) *fanOut[*readReply] {
-	return &fanOut[*readReply]{environment: a.client.environment, placement: a.placement, deadline: a.deadline, hedge: hedge, check: a.refresh}
+// newReadRound returns a round that reads from a quorum, and keeps the authorization of a current.
+func newReadRound[Request rpc.Message](
+	a *readAttempt, method *rpc.Method[Request, *readReply], hedge *quorum.Hedge,
+) *quorum.Round[Request, *readReply] {
+	r := quorum.NewRound(a.client.environment, method, a.placement, a.deadline)
+	r.Hedge, r.Check = hedge, a.refresh
+	return r
 }
 
 // selectBlobSource returns the hot primary whose probe returns the blob: a local one, or else a random one.
@@ -74,20 +79,18 @@ func (c *Client) selectBlobSource(placement ring.Placement) ring.DeviceID {
 }
 
 // probeKeys returns the latest chosen record of each key, and the replies of the quorum.
-func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]Entry, votes[*readReply], error) {
-	f, isHot := a.newFanOut(hedge), a.placement.Partition.Policy() == ring.Hot
+func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]Entry, quorum.Votes[*readReply], error) {
+	r, isHot := newReadRound(a, probeMethod, hedge), a.placement.Partition.Policy() == ring.Hot
 	if a.options.WithBlob && isHot {
-		f.first = a.client.selectBlobSource(a.placement)
+		r.First = a.client.selectBlobSource(a.placement)
 	}
-	blobSource := f.first
-	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
-		withBlob := a.options.WithBlob && (!isHot || device == blobSource)
-		request := &readRequest{
-			header{Route: m.MakeRoute(a.placement, device)}, keys, a.access, withBlob, a.options.WithHistory, a.options.KnownBlob,
+	blobSource := r.First
+	replies, err := runProbes(a, r, func(m *catalog.Map, device ring.DeviceID) *readRequest {
+		return &readRequest{
+			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
+			WithBlob: a.options.WithBlob && (!isHot || device == blobSource), WithHistory: a.options.WithHistory,
 		}
-		probeMethod.Send(f.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
-	}
-	replies, err := a.runProbes(f)
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -114,7 +117,7 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 		for position, index := range indexes {
 			changes[position] = change{keys[index], views[index].record.Version}
 		}
-		reply, err := callCoordinator(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
+		reply, err := callPlacement(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
 			return &resolveRequest{route, a.access, changes, a.options.WithHistory, a.options.WithBlob && a.placement.Partition.Policy() == ring.Hot}
 		})
 		if err != nil {
@@ -169,7 +172,7 @@ func (a *readAttempt) probeKey(key catalog.Key) (result ReadResult, err error) {
 	}
 	addCopy(a.resolvedCopy)
 	for _, v := range replies {
-		addCopy(v.reply.Copy)
+		addCopy(v.Reply.Copy)
 	}
 	return result, nil
 }
@@ -208,14 +211,9 @@ func (c *Client) Scan(
 		return nil, "", err
 	}
 	err = c.runRead(partition, options, func(a *readAttempt) error {
-		f := a.newFanOut(&c.scanHedge)
-		f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
-			request := &scanRequest{
-				header{Route: m.MakeRoute(a.placement, device)}, lower, upper, limit, options.WithHistory, isBucketClosed(m, lower),
-			}
-			scanMethod.Send(c.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
-		}
-		replies, err := a.runProbes(f)
+		replies, err := runProbes(a, newReadRound(a, scanMethod, &c.scanHedge), func(m *catalog.Map, device ring.DeviceID) *scanRequest {
+			return &scanRequest{header{Route: m.MakeRoute(a.placement, device)}, lower, upper, limit, options.WithHistory, isBucketClosed(m, lower)}
+		})
 		if err != nil {
 			return err
 		}
@@ -228,7 +226,7 @@ func (c *Client) Scan(
 		views := make([]view, len(keys))
 		for keyIndex, key := range keys {
 			views[keyIndex] = evaluateKey(a.placement, replies, highest, func(index int) heldRecord {
-				return findHeld(replies[index].reply.Records, key)
+				return findHeld(replies[index].Reply.Records, key)
 			})
 		}
 		entries, err = a.resolveViews(keys, views)
@@ -248,12 +246,12 @@ func isBucketClosed(m *catalog.Map, lower catalog.Key) bool {
 
 // mergeScannedKeys returns at most limit keys from the range that all replies cover, and the lower
 // bound of the next page.
-func mergeScannedKeys(replies votes[*readReply], limit int) (keys []catalog.Key, next catalog.Key) {
+func mergeScannedKeys(replies quorum.Votes[*readReply], limit int) (keys []catalog.Key, next catalog.Key) {
 	for _, v := range replies {
-		for _, held := range v.reply.Records {
+		for _, held := range v.Reply.Records {
 			keys = append(keys, held.Key)
 		}
-		if v.reply.HasMore {
+		if v.Reply.HasMore {
 			if end := keys[len(keys)-1].Next(); next == "" || end < next {
 				next = end
 			}

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -39,18 +39,12 @@ func (c *Client) Begin(key catalog.Key, class blob.Class) (Write, error) {
 	}
 }
 
-func (r *retryState) makeAttemptDeadline() time.Time {
-	return sched.Earliest(r.deadline, r.runtime.Now().Add(callTimeout))
-}
-
 // toOverloaded gives one code to all transient refusals of a write that never took effect.
 func toOverloaded(err error) error {
-	switch rpc.GetCode(err) {
-	case rpc.CodeInvalid, rpc.CodeForbidden, rpc.CodeNoSpace, rpc.CodeCorrupt, rpc.CodeNotFound:
+	if !rpc.RetryAll.Covers(err) || rpc.GetCode(err) == rpc.CodeNoSpace {
 		return err
-	default:
-		return rpc.Errorf(rpc.CodeOverloaded, "write refused: %v", err)
 	}
+	return rpc.Errorf(rpc.CodeOverloaded, "write refused: %v", err)
 }
 
 // writeState is the state of one Commit across its attempts.
@@ -137,7 +131,7 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	request.Route, request.Access, request.Observed = m.MakeRoute(placement, observed.Ballot.Device), w.access, observed
 	request.BucketRevision = m.FindBucket(request.Key.Bucket()).Revision
 	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
-	reply, err := catalog.CallDevice(c.environment, updateMethod, request.Route, &request, deadline)
+	reply, err := quorum.CallDevice(c.environment, updateMethod, request.Route, &request, deadline)
 	if err == nil {
 		if reply.NeedsAcknowledgment {
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
@@ -149,9 +143,9 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 		return reply, nil
 	}
 	if rpc.GetCode(err) != rpc.CodeOverloaded {
-		c.forgetCoordinator(placement.Partition, observed.Ballot.Device)
+		c.ForgetCoordinator(placement.Partition, observed.Ballot.Device)
 	}
-	if isUnknownOutcome(err) {
+	if rpc.HasUnknownOutcome(err) {
 		w.observation.Above = observed.Ballot
 		if w.template.RetryBound.IsZero() {
 			w.template.RetryBound = observed

@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -13,14 +14,10 @@ import (
 // keys that differ at or below the checkpoint, which only a fault outside the fault model can cause. next is
 // the lower bound of the following page, or empty after the last.
 func (c *Client) FindDivergentKeys(placement ring.Placement, lower catalog.Key) (divergent []catalog.Key, next catalog.Key, err error) {
-	f := &fanOut[*readReply]{
-		environment: c.environment, placement: placement, deadline: c.environment.Runtime.Now().Add(callTimeout), targets: placement.Primaries(),
-	}
-	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*readReply, error)) {
-		request := &scanRequest{Header: header{Route: m.MakeRoute(placement, device)}, Lower: lower, Limit: recordBatchSize}
-		scanMethod.Send(c.environment.Transport, m.DevicePeer(device), request, f.deadline, done)
-	}
-	replies, err := f.run()
+	scans := newRound(c.environment, scanMethod, placement, placement.Primaries())
+	replies, err := scans.Run(func(m *catalog.Map, device ring.DeviceID) *scanRequest {
+		return &scanRequest{Header: header{Route: m.MakeRoute(placement, device)}, Lower: lower, Limit: recordBatchSize}
+	})
 	if err != nil {
 		return nil, "", err
 	}
@@ -34,12 +31,12 @@ func (c *Client) FindDivergentKeys(placement ring.Placement, lower catalog.Key) 
 }
 
 // isDivergent treats a tombstone as absent. It ignores a key that a later checkpoint has yet to compare.
-func isDivergent(replies votes[*readReply], key catalog.Key) bool {
+func isDivergent(replies quorum.Votes[*readReply], key catalog.Key) bool {
 	var highest version.Version
 	checkpoint, liveVersions := version.Highest, make([]version.Version, len(replies))
 	for index, v := range replies {
-		record := findHeld(v.reply.Records, key).Record
-		checkpoint, highest = version.Min(checkpoint, v.reply.Markers.CompleteThrough), version.Max(highest, record.GetVersion())
+		record := findHeld(v.Reply.Records, key).Record
+		checkpoint, highest = version.Min(checkpoint, v.Reply.Markers.CompleteThrough), version.Max(highest, record.GetVersion())
 		if record.IsLive() {
 			liveVersions[index] = record.Version
 		}
@@ -50,7 +47,7 @@ func isDivergent(replies votes[*readReply], key catalog.Key) bool {
 // RewriteKeys makes the coordinator propose again what a read of all primaries returns for each of the
 // distinct keys. The next checkpoint gives the result to every primary.
 func (c *Client) RewriteKeys(placement ring.Placement, keys []catalog.Key) error {
-	_, err := callCoordinator(c, rewriteMethod, placement, callTimeout, func(route catalog.Route) *rewriteRequest {
+	_, err := callPlacement(c, rewriteMethod, placement, callTimeout, func(route catalog.Route) *rewriteRequest {
 		return &rewriteRequest{route, keys}
 	})
 	return err

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -29,7 +30,7 @@ type coordinator struct {
 	incarnations []deviceIncarnation
 	// participants is set for a recovery that has no quorum of active voters. Such a ballot serves
 	// no client, and each of its rounds needs all participants.
-	participants votes[*statusReply]
+	participants quorum.Votes[*statusReply]
 	// handBackAt is the earliest time at which the ballot yields to a preferred primary.
 	handBackAt time.Time
 
@@ -94,7 +95,7 @@ func (c *coordinator) makeEndedError() error {
 
 // IsCurrent implements Coordinator.
 func (c *coordinator) IsCurrent() bool {
-	return !c.isClosed.Load() && checkPlacement(c.server.environment.Maps.Current(), c.placement) == nil
+	return !c.isClosed.Load() && quorum.CheckPlacement(c.server.environment.Maps.Current(), c.placement) == nil
 }
 
 // observeVersion returns a version below all that the ballot has yet to assign.
@@ -198,54 +199,43 @@ func (c *coordinator) withKeysLocked(keys []catalog.Key, deadline time.Time, bod
 func (c *coordinator) makeHeader(m *catalog.Map, device ring.DeviceID) header {
 	h := header{Route: m.MakeRoute(c.placement, device), Ballot: c.ballot}
 	h.Route.Incarnation = max(h.Route.Incarnation, findIncarnation(c.incarnations, device))
-	if participant := c.participants.find(device); participant != nil {
-		h.Incarnation = participant.reply.Incarnation
+	if participant := c.participants.Find(device); participant != nil {
+		h.Incarnation = participant.Reply.Incarnation
 	}
 	return h
 }
 
-// newBallotFanOut returns a fan-out under the ballot of c: to all targets or, if there are none, to a quorum.
-// The caller sets its send function.
-func newBallotFanOut[Reply any](c *coordinator, targets ring.List) *fanOut[Reply] {
-	environment := c.server.environment
-	f := &fanOut[Reply]{
-		environment: environment, placement: c.placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets,
-		blocksRecovery: true,
-	}
+// newBallotRound returns a round for requests under the ballot of c: to all targets or, if there are none, to a quorum.
+func newBallotRound[Request, Reply rpc.Message](
+	c *coordinator, method *rpc.Method[Request, Reply], targets ring.List,
+) *quorum.Round[Request, Reply] {
+	r := newRound(c.server.environment, method, c.placement, targets)
+	r.BlocksRecovery = true
 	if targets == nil {
-		f.targets = c.participants.listDevices()
+		r.Targets = c.participants.ListDevices()
 	}
-	if f.targets == nil {
-		f.first, f.hedge = c.replica.device.ID, &c.server.readHedge
+	if r.Targets == nil {
+		r.First, r.Hedge = c.replica.device.ID, &c.server.readHedge
 	}
-	return f
+	return r
 }
 
-// newRound is newBallotFanOut for the requests of one method.
-func newRound[Request, Reply rpc.Message](
-	c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request,
-) *fanOut[Reply] {
-	f, environment := newBallotFanOut[Reply](c, targets), c.server.environment
-	f.send = func(m *catalog.Map, device ring.DeviceID, done func(Reply, error)) {
-		method.Send(environment.Transport, m.DevicePeer(device), makeRequest(c.makeHeader(m, device)), f.deadline, done)
-	}
-	return f
-}
-
-// runRound ends the ballot if f shows that it has been superseded.
-func runRound[Reply any](c *coordinator, f *fanOut[Reply]) (votes[Reply], error) {
-	replies, err := f.run()
+// runBallotRound ends the ballot if r shows that it has been superseded.
+func runBallotRound[Request, Reply rpc.Message](
+	c *coordinator, r *quorum.Round[Request, Reply], makeRequest func(header) Request,
+) (quorum.Votes[Reply], error) {
+	replies, err := r.Run(func(m *catalog.Map, device ring.DeviceID) Request { return makeRequest(c.makeHeader(m, device)) })
 	if rpc.GetCode(err) == rpc.CodeNotLeader {
 		c.end()
 	}
 	return replies, err
 }
 
-// callDevices runs newRound.
+// callDevices runs an unchanged newBallotRound.
 func callDevices[Request, Reply rpc.Message](
 	c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request,
-) (votes[Reply], error) {
-	return runRound(c, newRound(c, method, targets, makeRequest))
+) (quorum.Votes[Reply], error) {
+	return runBallotRound(c, newBallotRound(c, method, targets), makeRequest)
 }
 
 func makeStatusRequest(h header) *header { return &h }

@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -130,7 +131,7 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 		s.environment.IsReachable(d.m, highest.Device) {
 		relayed := *request
 		relayed.Route, relayed.IsRelayed = d.m.MakeRoute(d.placement, highest.Device), true
-		if reply, err := catalog.CallDevice(s.environment, observeMethod, relayed.Route, &relayed,
+		if reply, err := quorum.CallDevice(s.environment, observeMethod, relayed.Route, &relayed,
 			s.environment.Runtime.Now().Add(relayTimeout)); err == nil {
 			return reply, nil
 		}
@@ -144,50 +145,46 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 
 // runPreVote learns the promises of a quorum of active voters, and changes none of them.
 func (s *Server) runPreVote(d destination) error {
-	f := newStatusRound(s.environment, d.placement, nil)
-	f.first, f.hedge = d.device.ID, &s.readHedge
-	f.isDone = func(statuses votes[*statusReply]) bool { return d.placement.HasQuorum(makeActiveTest(statuses)) }
+	r := newRound(s.environment, statusMethod, d.placement, nil)
+	r.First, r.Hedge = d.device.ID, &s.readHedge
+	r.IsSufficient = func(statuses quorum.Votes[*statusReply]) bool { return d.placement.HasQuorum(makeActiveTest(statuses)) }
 	// Waiting for unreachable voters would delay the recovery that the others need.
-	f.check = func(m *catalog.Map) error {
-		isActive := makeActiveTest(f.votes)
+	r.Check = func(m *catalog.Map) error {
+		isActive := makeActiveTest(r.Votes())
 		if d.placement.HasQuorum(func(device ring.DeviceID) bool {
-			return isActive(device) || !f.votes.hasSucceeded(device) && s.environment.IsReachable(m, device)
+			return isActive(device) || !r.Votes().Contains(device) && s.environment.IsReachable(m, device)
 		}) {
 			return nil
 		}
 		return rpc.Errorf(rpc.CodeRecovering, "partition=%v has no quorum of active voters", d.partition)
 	}
-	statuses, err := f.run()
+	statuses, err := runStatusRound(r, d.placement)
 	s.recordStatuses(d, statuses)
 	return err
 }
 
-func makeActiveTest(statuses votes[*statusReply]) func(ring.DeviceID) bool {
+func makeActiveTest(statuses quorum.Votes[*statusReply]) func(ring.DeviceID) bool {
 	return func(device ring.DeviceID) bool {
-		return statuses.hasSucceeded(device) && !statuses.find(device).reply.IsRecovering
+		return statuses.Contains(device) && !statuses.Find(device).Reply.IsRecovering
 	}
 }
 
-func (s *Server) recordStatuses(d destination, statuses votes[*statusReply]) {
+func (s *Server) recordStatuses(d destination, statuses quorum.Votes[*statusReply]) {
 	for _, status := range statuses {
-		d.recordBallot(status.reply.Promise)
-		s.fullDevices.setFull(status.device, status.reply.IsFull)
+		d.recordBallot(status.Reply.Promise)
+		s.fullDevices.setFull(status.Device, status.Reply.IsFull)
 	}
 }
 
-// newStatusRound returns a fan-out that reads statuses under no ballot.
-func newStatusRound(environment catalog.Environment, placement ring.Placement, targets ring.List) *fanOut[*statusReply] {
-	f := &fanOut[*statusReply]{
-		environment: environment, placement: placement, deadline: environment.Runtime.Now().Add(callTimeout), targets: targets,
-	}
-	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*statusReply, error)) {
-		statusMethod.Send(environment.Transport, m.DevicePeer(device), &header{Route: m.MakeRoute(placement, device)}, f.deadline, done)
-	}
-	return f
+// runStatusRound reads statuses under no ballot.
+func runStatusRound(r *quorum.Round[*header, *statusReply], placement ring.Placement) (quorum.Votes[*statusReply], error) {
+	return r.Run(func(m *catalog.Map, device ring.DeviceID) *header {
+		return &header{Route: m.MakeRoute(placement, device)}
+	})
 }
 
 // takeOver wins a ballot that announces the given incarnations, and starts to serve clients under it.
-func (s *Server) takeOver(d destination, announced []deviceIncarnation) (*coordinator, votes[*statusReply], error) {
+func (s *Server) takeOver(d destination, announced []deviceIncarnation) (*coordinator, quorum.Votes[*statusReply], error) {
 	c, promises, err := s.prepareBallot(d, announced, nil)
 	if err != nil {
 		return nil, nil, err
@@ -204,8 +201,8 @@ func (s *Server) takeOver(d destination, announced []deviceIncarnation) (*coordi
 
 // prepareBallot returns a new ballot and the promises that count for it.
 func (s *Server) prepareBallot(
-	d destination, announced []deviceIncarnation, participants votes[*statusReply],
-) (*coordinator, votes[*statusReply], error) {
+	d destination, announced []deviceIncarnation, participants quorum.Votes[*statusReply],
+) (*coordinator, quorum.Votes[*statusReply], error) {
 	d.coordinator.Load().retire()
 	ballot := version.Ballot{Epoch: d.placement.Epoch, Counter: 1, Device: d.device.ID}
 	if highest := d.findHighestBallot(); highest.Epoch == ballot.Epoch {
@@ -228,17 +225,17 @@ func (s *Server) prepareBallot(
 	if announced != nil {
 		revision = d.m.Revision
 	}
-	f := newRound(c, prepareMethod, nil, func(h header) *prepareRequest {
-		return &prepareRequest{Header: h, Incarnations: sent, Revision: revision}
-	})
+	r := newBallotRound(c, prepareMethod, nil)
 	if participants == nil {
-		f.hedge = &s.writeHedge
-		f.isDone = func(promises votes[*statusReply]) bool {
+		r.Hedge = &s.writeHedge
+		r.IsSufficient = func(promises quorum.Votes[*statusReply]) bool {
 			counted, _ := countPromises(d.placement, sent, promises)
-			return d.placement.HasQuorum(counted.hasSucceeded)
+			return d.placement.HasQuorum(counted.Contains)
 		}
 	}
-	promises, err := f.run()
+	promises, err := runBallotRound(c, r, func(h header) *prepareRequest {
+		return &prepareRequest{Header: h, Incarnations: sent, Revision: revision}
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -253,15 +250,13 @@ func (s *Server) prepareBallot(
 
 // countPromises drops the promises of superseded incarnations, whose disks may have forgotten them.
 func countPromises(
-	placement ring.Placement, known []deviceIncarnation, promises votes[*statusReply],
-) (counted votes[*statusReply], _ []deviceIncarnation) {
+	placement ring.Placement, known []deviceIncarnation, promises quorum.Votes[*statusReply],
+) (counted quorum.Votes[*statusReply], _ []deviceIncarnation) {
 	for _, promise := range promises {
-		if promise.state == callSucceeded {
-			known = mergeIncarnations(placement, known, promise.reply.Incarnations)
-		}
+		known = mergeIncarnations(placement, known, promise.Reply.Incarnations)
 	}
 	for _, promise := range promises {
-		if promise.state == callSucceeded && promise.reply.Incarnation >= findIncarnation(known, promise.device) {
+		if promise.Reply.Incarnation >= findIncarnation(known, promise.Device) {
 			counted = append(counted, promise)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -37,7 +38,7 @@ func (c *Client) ListChanges(partition ring.PartitionID, cursor version.Version)
 	if err != nil {
 		return nil, err
 	}
-	return callCoordinator(c, listChangesMethod, placement, maintenanceTimeout, func(route catalog.Route) *changesRequest {
+	return callPlacement(c, listChangesMethod, placement, maintenanceTimeout, func(route catalog.Route) *changesRequest {
 		return &changesRequest{Header: header{Route: route}, After: cursor}
 	})
 }
@@ -47,7 +48,7 @@ func (c *Client) ListChanges(partition ring.PartitionID, cursor version.Version)
 func (c *Client) Checkpoint(partition ring.PartitionID, through version.Version) error {
 	_, placement, err := c.findPlacement(partition)
 	if err == nil {
-		_, err = callCoordinator(c, checkpointMethod, placement, maintenanceTimeout, func(route catalog.Route) *checkpointRequest {
+		_, err = callPlacement(c, checkpointMethod, placement, maintenanceTimeout, func(route catalog.Route) *checkpointRequest {
 			return &checkpointRequest{header{Route: route}, through}
 		})
 	}
@@ -57,7 +58,7 @@ func (c *Client) Checkpoint(partition ring.PartitionID, through version.Version)
 // SynchronizeMove succeeds once the new list of the joint placement holds the partition's records.
 // The result is valid only for placement.Epoch. Every later write meets the write rule on the new list.
 func (c *Client) SynchronizeMove(placement ring.Placement) error {
-	_, err := callCoordinator(c, moveMethod, placement, maintenanceTimeout, func(route catalog.Route) *header { return &header{Route: route} })
+	_, err := callPlacement(c, moveMethod, placement, maintenanceTimeout, func(route catalog.Route) *header { return &header{Route: route} })
 	return err
 }
 
@@ -71,18 +72,22 @@ func (c *Client) FindCheckpoint(partition ring.PartitionID) (version.Version, er
 	if placement.IsJoint() || !areAllReachable(c.environment, m, placement.Primaries()) {
 		return version.Version{}, rpc.Errorf(rpc.CodeConflict, "partition=%v is moving or lacks a primary", partition)
 	}
-	statuses, err := newStatusRound(c.environment, placement, placement.Primaries()).run()
+	statuses, err := c.fetchPrimaryStatuses(placement)
 	if err != nil {
 		return version.Version{}, err
 	}
 	checkpoint := version.Highest
 	for _, status := range statuses {
-		if status.reply.IsRecovering {
-			return version.Version{}, rpc.Errorf(rpc.CodeRecovering, "device=%d is recovering in partition=%v", status.device, partition)
+		if status.Reply.IsRecovering {
+			return version.Version{}, rpc.Errorf(rpc.CodeRecovering, "device=%d is recovering in partition=%v", status.Device, partition)
 		}
-		checkpoint = version.Min(checkpoint, status.reply.Markers.CompleteThrough)
+		checkpoint = version.Min(checkpoint, status.Reply.Markers.CompleteThrough)
 	}
 	return checkpoint, nil
+}
+
+func (c *Client) fetchPrimaryStatuses(placement ring.Placement) (quorum.Votes[*statusReply], error) {
+	return runStatusRound(newRound(c.environment, statusMethod, placement, placement.Primaries()), placement)
 }
 
 // RequestCheckpoint makes partition appear in the ListWork of its coordinator even without changes.
@@ -104,13 +109,13 @@ func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[c
 	}
 	for batch := range slices.Chunk(keys, recordBatchSize) {
 		request := &readRequest{Header: header{Route: m.MakeRoute(placement, primary)}, Keys: batch, WithHistory: true}
-		reply, err := catalog.CallDevice(c.environment, probeMethod, request.Header.Route, request,
+		reply, err := quorum.CallDevice(c.environment, probeMethod, request.Header.Route, request,
 			c.environment.Runtime.Now().Add(singleProbeTimeout))
 		if err != nil {
 			break
 		}
 		// After an error there is no view.
-		views, _ := evaluateKeys(placement, votes[*readReply]{{primary, callSucceeded, reply}}, len(batch))
+		views, _ := evaluateKeys(placement, quorum.Votes[*readReply]{{Device: primary, Reply: reply}}, len(batch))
 		for index, v := range views {
 			if v.record != nil && v.isChosen {
 				records[batch[index]] = v.record
@@ -126,7 +131,7 @@ func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[c
 func (c *Client) RaiseFence(key catalog.Key, origin blob.Origin) error {
 	placement, err := c.environment.Maps.Current().Locate(key)
 	if err == nil {
-		_, err = callCoordinator(c, fenceMethod, placement, callTimeout, func(route catalog.Route) *fenceRequest {
+		_, err = callPlacement(c, fenceMethod, placement, callTimeout, func(route catalog.Route) *fenceRequest {
 			return &fenceRequest{route, key, origin}
 		})
 	}

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -15,11 +17,13 @@ import (
 // maxUncertainCount is the number of uncertain keys from which a merge resolves them before it continues.
 const maxUncertainCount = 1024
 
+var mergeBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 2 * time.Second}
+
 // survey is the combined status of some replicas that have promised a ballot.
 type survey struct {
 	members ring.List
 	// added holds the members from addMembers. Only the incarnation in their status may answer.
-	added votes[*statusReply]
+	added quorum.Votes[*statusReply]
 	// checkpoint is the highest CompleteThrough, and source is a member that has it.
 	checkpoint version.Version
 	source     ring.DeviceID
@@ -31,24 +35,24 @@ type survey struct {
 }
 
 // makeSurvey also applies read rule 1. The survey is filled in even if that fails.
-func makeSurvey(statuses votes[*statusReply]) (survey, error) {
-	result := survey{members: statuses.listDevices(), source: statuses[0].device}
+func makeSurvey(statuses quorum.Votes[*statusReply]) (survey, error) {
+	result := survey{members: statuses.ListDevices(), source: statuses[0].Device}
 	var highest version.Version
 	for _, status := range statuses {
-		if held := status.reply.Markers.CompleteThrough; result.checkpoint.Less(held) {
-			result.checkpoint, result.source = held, status.device
+		if held := status.Reply.Markers.CompleteThrough; result.checkpoint.Less(held) {
+			result.checkpoint, result.source = held, status.Device
 		}
-		result.floor, highest = version.Max(result.floor, status.reply.Markers.Floor), version.Max(highest, status.reply.Highest)
+		result.floor, highest = version.Max(result.floor, status.Reply.Markers.Floor), version.Max(highest, status.Reply.Highest)
 	}
 	result.hasChanges, result.highest = result.checkpoint.Less(highest), version.Max(result.checkpoint, highest)
 	return result, checkFloor(markers{Floor: result.floor, CompleteThrough: result.checkpoint})
 }
 
 // addMembers makes scanChanges list the changes of further voters, unless their floor is above the checkpoint.
-func (s *survey) addMembers(statuses votes[*statusReply]) {
+func (s *survey) addMembers(statuses quorum.Votes[*statusReply]) {
 	for _, status := range statuses {
-		if !slices.Contains(s.members, status.device) && !s.checkpoint.Less(status.reply.Markers.Floor) {
-			s.members, s.added = append(s.members, status.device), append(s.added, status)
+		if !slices.Contains(s.members, status.Device) && !s.checkpoint.Less(status.Reply.Markers.Floor) {
+			s.members, s.added = append(s.members, status.Device), append(s.added, status)
 		}
 	}
 }
@@ -79,8 +83,8 @@ func stripHolders(held []heldChange) []change {
 func (c *coordinator) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
 	for cursor := version.Max(after, surveyed.checkpoint); surveyed.hasChanges && cursor.Less(through); {
 		replies, err := callDevices(c, changesMethod, surveyed.members, func(h header) *changesRequest {
-			if added := surveyed.added.find(h.Route.Device); added != nil {
-				h.Incarnation = added.reply.Incarnation
+			if added := surveyed.added.Find(h.Route.Device); added != nil {
+				h.Incarnation = added.Reply.Incarnation
 			}
 			return &changesRequest{h, cursor, through}
 		})
@@ -89,11 +93,11 @@ func (c *coordinator) scanChanges(surveyed survey, after, through version.Versio
 		}
 		end := through
 		for _, v := range replies {
-			if surveyed.checkpoint.Less(v.reply.Markers.Floor) {
-				return rpc.Errorf(rpc.CodeConflict, "device=%d has passed checkpoint=%v", v.device, surveyed.checkpoint)
+			if surveyed.checkpoint.Less(v.Reply.Markers.Floor) {
+				return rpc.Errorf(rpc.CodeConflict, "device=%d has passed checkpoint=%v", v.Device, surveyed.checkpoint)
 			}
-			if v.reply.HasMore {
-				end = version.Min(end, v.reply.Changes[len(v.reply.Changes)-1].Version)
+			if v.Reply.HasMore {
+				end = version.Min(end, v.Reply.Changes[len(v.Reply.Changes)-1].Version)
 			}
 		}
 		if err := visit(combineChanges(replies, end)); err != nil {
@@ -104,10 +108,10 @@ func (c *coordinator) scanChanges(surveyed survey, after, through version.Versio
 	return nil
 }
 
-func combineChanges(replies votes[*changesReply], through version.Version) (changes []heldChange) {
-	indexes := make(map[version.Version]int, len(replies[0].reply.Changes))
+func combineChanges(replies quorum.Votes[*changesReply], through version.Version) (changes []heldChange) {
+	indexes := make(map[version.Version]int, len(replies[0].Reply.Changes))
 	for _, v := range replies {
-		for _, c := range v.reply.Changes {
+		for _, c := range v.Reply.Changes {
 			if through.Less(c.Version) {
 				break
 			}
@@ -116,17 +120,17 @@ func combineChanges(replies votes[*changesReply], through version.Version) (chan
 				index, indexes[c.Version] = len(changes), len(changes)
 				changes = append(changes, heldChange{c, make(ring.List, 0, len(replies))})
 			}
-			changes[index].holders = append(changes[index].holders, v.device)
+			changes[index].holders = append(changes[index].holders, v.Device)
 		}
 	}
 	return changes
 }
 
 // startMerge enables local reads: at once if promises show no changes, or else in the background.
-func (c *coordinator) startMerge(promises votes[*statusReply]) {
-	local := promises.find(c.ballot.Device)
+func (c *coordinator) startMerge(promises quorum.Votes[*statusReply]) {
+	local := promises.Find(c.ballot.Device)
 	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil &&
-		local.reply.Markers.CompleteThrough == surveyed.checkpoint {
+		local.Reply.Markers.CompleteThrough == surveyed.checkpoint {
 		c.finishMerge(nil)
 		c.mergeFinished.Set()
 		return
@@ -134,8 +138,8 @@ func (c *coordinator) startMerge(promises votes[*statusReply]) {
 	runtime := c.server.environment.Runtime
 	runtime.Go(func() {
 		defer c.mergeFinished.Set()
-		for delay := minRetryDelay; c.IsCurrent() && c.mergeChanges() != nil; delay = min(2*delay, unreachableTimeout) {
-			runtime.Sleep(sched.Jitter(runtime, delay))
+		for retryCount := 0; c.IsCurrent() && c.mergeChanges() != nil; retryCount++ {
+			mergeBackoff.Sleep(runtime, retryCount)
 		}
 	})
 }
@@ -144,17 +148,15 @@ func (c *coordinator) startMerge(promises votes[*statusReply]) {
 // the local replica does. It also feeds the changes that their coordinator may not have fed.
 func (c *coordinator) mergeChanges() error {
 	self := c.ballot.Device
-	f := newRound(c, statusMethod, nil, makeStatusRequest)
-	f.isDone = func(statuses votes[*statusReply]) bool {
-		return statuses.hasSucceeded(self) && c.placement.HasQuorum(statuses.hasSucceeded)
-	}
-	statuses, err := runRound(c, f)
+	r := newBallotRound(c, statusMethod, nil)
+	r.IsSufficient = func(statuses quorum.Votes[*statusReply]) bool { return statuses.Contains(self) }
+	statuses, err := runBallotRound(c, r, makeStatusRequest)
 	if err != nil {
 		return err
 	}
 	surveyed, err := makeSurvey(statuses)
 	if err == nil {
-		err = c.installPrimaries(surveyed, votes[*statusReply]{*statuses.find(self)})
+		err = c.installPrimaries(surveyed, quorum.Votes[*statusReply]{*statuses.Find(self)})
 	}
 	if err != nil {
 		return err
@@ -235,7 +237,7 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 		}
 		for index, changed := range bySource[source] {
 			// Any other record of the key may not be chosen.
-			if records := replies[0].reply.Records; index < len(records) && records[index].Record.GetVersion() == changed.Version {
+			if records := replies[0].Reply.Records; index < len(records) && records[index].Record.GetVersion() == changed.Version {
 				entries = append(entries, Entry{changed.Key, records[index].Record})
 			} else {
 				remaining = append(remaining, changed)

@@ -3,6 +3,7 @@ package register
 import (
 	"slices"
 
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 )
 
@@ -53,11 +54,11 @@ func (p *progress) dropThrough(floor version.Version) {
 func (p *progress) clone() progress { return progress{slices.Clone(p.ChosenThrough), p.FedThrough} }
 
 // learnProgress adds the progress in statuses to that of r, and returns a copy of the result.
-func (r *replica) learnProgress(statuses votes[*statusReply]) progress {
+func (r *replica) learnProgress(statuses quorum.Votes[*statusReply]) progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, status := range statuses {
-		r.progress.addProgress(status.reply.Progress)
+		r.progress.addProgress(status.Reply.Progress)
 	}
 	return r.progress.clone()
 }

@@ -9,15 +9,9 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// isUnknownOutcome reports whether the request that failed with err may have taken effect.
-func isUnknownOutcome(err error) bool {
-	code := rpc.GetCode(err)
-	return code == rpc.CodeInternal || code == rpc.CodeNoReply || code == rpc.CodeUnavailable
-}
-
 // toRefusal reclassifies the failure of a step that precedes a proposal.
 func toRefusal(err error) error {
-	if isUnknownOutcome(err) {
+	if rpc.HasUnknownOutcome(err) {
 		return rpc.Errorf(rpc.CodeUnreachable, "%v", err)
 	}
 	return err
@@ -40,19 +34,19 @@ func (c *coordinator) propose(request acceptRequest, onChosen func()) error {
 	defer c.finishRound(r)
 
 	request.ChosenSequence, request.FedSequence = r.chosenSequence, c.fedSequence.Load()
-	f := newBallotFanOut[*rpc.Empty](c, nil)
-	f.send = func(m *catalog.Map, device ring.DeviceID, done func(*rpc.Empty, error)) {
-		addressed := request
-		addressed.Header = c.makeHeader(m, device)
-		s.sendAccept(m, device, &addressed, f.deadline.Add(-callTimeout), done)
-	}
-	f.hedge, f.onError = &s.writeHedge, s.recordRefusal
-	f.check = func(m *catalog.Map) error { return checkAccesses(m, m.MakeRoute(c.placement, self), &request) }
+	accepts := newBallotRound(c, acceptMethod, nil)
+	accepts.Hedge, accepts.SlowRequests, accepts.OnError = &s.writeHedge, &s.slowAccepts, s.recordRefusal
+	accepts.Check = func(m *catalog.Map) error { return checkAccesses(m, m.MakeRoute(c.placement, self), &request) }
 	request.Header = c.makeHeader(m, self)
-	if err := s.queueAccept(m.DevicePeer(self), &request, f.beginLocalCall(self)); err != nil {
+	if err := s.queueAccept(m.DevicePeer(self), &request, accepts.BeginLocalRequest(self)); err != nil {
 		return toRefusal(err)
 	}
-	if _, err := f.run(); err != nil {
+	_, err = accepts.Run(func(m *catalog.Map, device ring.DeviceID) *acceptRequest {
+		addressed := request
+		addressed.Header = c.makeHeader(m, device)
+		return &addressed
+	})
+	if err != nil {
 		c.end()
 		c.mutex.Lock()
 		c.failedRounds = append(c.failedRounds, r)

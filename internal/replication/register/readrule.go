@@ -3,6 +3,7 @@ package register
 import (
 	"ringstore/internal/base/guard"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -33,21 +34,21 @@ func checkFloor(highest markers) error {
 	return nil
 }
 
-func findHighestMarkers(replies votes[*readReply]) (highest markers, err error) {
+func findHighestMarkers(replies quorum.Votes[*readReply]) (highest markers, err error) {
 	for _, v := range replies {
-		highest = mergeMarkers(highest, v.reply.Markers)
+		highest = mergeMarkers(highest, v.Reply.Markers)
 	}
 	return highest, checkFloor(highest)
 }
 
 // evaluateKey applies read rules 2 and 3. getHeld returns what replies[index] holds for the key.
-func evaluateKey(placement ring.Placement, replies votes[*readReply], highest markers, getHeld func(index int) heldRecord) view {
+func evaluateKey(placement ring.Placement, replies quorum.Votes[*readReply], highest markers, getHeld func(index int) heldRecord) view {
 	result := view{markers: highest}
 	checkpoint := highest.CompleteThrough
 	for index, v := range replies {
 		held := getHeld(index)
 		heldVersion := held.Record.GetVersion()
-		if isVoid := !checkpoint.Less(heldVersion) && v.reply.Markers.CompleteThrough != checkpoint; guard.VoidsOldRecords && isVoid {
+		if isVoid := !checkpoint.Less(heldVersion) && v.Reply.Markers.CompleteThrough != checkpoint; guard.VoidsOldRecords && isVoid {
 			continue
 		}
 		switch result.record.GetVersion().Compare(heldVersion) {
@@ -60,7 +61,7 @@ func evaluateKey(placement ring.Placement, replies votes[*readReply], highest ma
 	winner := result.record.GetVersion()
 	result.isChosen = result.isChosen || !checkpoint.Less(winner) || placement.HasQuorum(func(device ring.DeviceID) bool {
 		for index, v := range replies {
-			if v.device == device {
+			if v.Device == device {
 				return getHeld(index).Record.GetVersion() == winner
 			}
 		}
@@ -70,19 +71,19 @@ func evaluateKey(placement ring.Placement, replies votes[*readReply], highest ma
 }
 
 // evaluateKeys returns a view of each of the keyCount keys of a readRequest.
-func evaluateKeys(placement ring.Placement, replies votes[*readReply], keyCount int) ([]view, error) {
+func evaluateKeys(placement ring.Placement, replies quorum.Votes[*readReply], keyCount int) ([]view, error) {
 	highest, err := findHighestMarkers(replies)
 	if err != nil {
 		return nil, err
 	}
 	for _, v := range replies {
-		if len(v.reply.Records) != keyCount {
-			return nil, rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.device, len(v.reply.Records), keyCount)
+		if len(v.Reply.Records) != keyCount {
+			return nil, rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.Device, len(v.Reply.Records), keyCount)
 		}
 	}
 	views := make([]view, keyCount)
 	for keyIndex := range views {
-		views[keyIndex] = evaluateKey(placement, replies, highest, func(index int) heldRecord { return replies[index].reply.Records[keyIndex] })
+		views[keyIndex] = evaluateKey(placement, replies, highest, func(index int) heldRecord { return replies[index].Reply.Records[keyIndex] })
 	}
 	return views, nil
 }

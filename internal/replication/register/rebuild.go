@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -53,7 +54,7 @@ func hasMissedRebuild(m *catalog.Map, partition ring.PartitionID, checkpoint ver
 
 // rebuildPartition declares the records of the most complete primary, and the later changes of all participants, to be
 // the whole partition. It returns the statuses that follow. A repetition under a higher ballot is harmless.
-func (c *coordinator) rebuildPartition(promises votes[*statusReply]) (votes[*statusReply], error) {
+func (c *coordinator) rebuildPartition(promises quorum.Votes[*statusReply]) (quorum.Votes[*statusReply], error) {
 	surveyed, floorErr := makeSurvey(promises)
 	if floorErr != nil && surveyed.floor.Ballot.Epoch == c.ballot.Epoch {
 		// Clients may have seen the result of an earlier attempt, whose loss needs another order.
@@ -62,12 +63,12 @@ func (c *coordinator) rebuildPartition(promises votes[*statusReply]) (votes[*sta
 	slog.Warn("rebuilding a partition from a minority: later changes may be lost", "partition", c.placement.Partition.String(),
 		"surviving_checkpoint", surveyed.checkpoint.String(), "latest_known_checkpoint", surveyed.floor.String())
 	for _, participant := range c.participants {
-		participant.reply.IsIntact = true
+		participant.Reply.IsIntact = true
 	}
 	source := c.selectRebuildSource(promises)
 	if floorErr == nil {
 		// The checkpoint may have survived only on a former primary.
-		if err := c.installPrimaries(surveyed, votes[*statusReply]{source}); err != nil {
+		if err := c.installPrimaries(surveyed, quorum.Votes[*statusReply]{source}); err != nil {
 			return nil, err
 		}
 	}
@@ -81,7 +82,7 @@ func (c *coordinator) rebuildPartition(promises votes[*statusReply]) (votes[*sta
 	if err != nil {
 		return nil, err
 	}
-	if _, err := callDevices(c, commitMethod, ring.List{source.device}, makeRequest); err != nil {
+	if _, err := callDevices(c, commitMethod, ring.List{source.Device}, makeRequest); err != nil {
 		return nil, err
 	}
 	if promises, err = callDevices(c, statusMethod, nil, makeStatusRequest); err != nil {
@@ -101,11 +102,11 @@ func (c *coordinator) rebuildPartition(promises votes[*statusReply]) (votes[*sta
 }
 
 // selectRebuildSource returns the status of the primary with the highest checkpoint. The coordinator is a candidate.
-func (c *coordinator) selectRebuildSource(promises votes[*statusReply]) vote[*statusReply] {
-	source := *promises.find(c.ballot.Device)
+func (c *coordinator) selectRebuildSource(promises quorum.Votes[*statusReply]) quorum.Vote[*statusReply] {
+	source := *promises.Find(c.ballot.Device)
 	for _, status := range promises {
-		isMoreComplete := source.reply.Markers.CompleteThrough.Less(status.reply.Markers.CompleteThrough)
-		if isMoreComplete && slices.Contains(c.placement.Primaries(), status.device) {
+		isMoreComplete := source.Reply.Markers.CompleteThrough.Less(status.Reply.Markers.CompleteThrough)
+		if isMoreComplete && slices.Contains(c.placement.Primaries(), status.Device) {
 			source = status
 		}
 	}
@@ -124,10 +125,10 @@ func (c *coordinator) proposeSurvivors(changes []change) error {
 	}
 	latest := make([]*Record, len(keys))
 	for _, v := range replies {
-		if len(v.reply.Records) != len(keys) {
-			return rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.device, len(v.reply.Records), len(keys))
+		if len(v.Reply.Records) != len(keys) {
+			return rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.Device, len(v.Reply.Records), len(keys))
 		}
-		for index, held := range v.reply.Records {
+		for index, held := range v.Reply.Records {
 			if latest[index].GetVersion().Less(held.Record.GetVersion()) {
 				latest[index] = held.Record
 			}

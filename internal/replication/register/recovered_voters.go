@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -29,16 +30,16 @@ type recoveredVoters struct {
 }
 
 // checkReplies fails if a voter may have recovered after startedAt, the value of r.clock before the first probe.
-func (r *recoveredVoters) checkReplies(partition ring.PartitionID, replies votes[*readReply], startedAt uint64) (err error) {
+func (r *recoveredVoters) checkReplies(partition ring.PartitionID, replies quorum.Votes[*readReply], startedAt uint64) (err error) {
 	for _, v := range replies {
-		if v.reply.Recovery == nil {
+		if v.Reply.Recovery == nil {
 			continue
 		}
 		// The caller applies read rule 1.
 		highest, _ := findHighestMarkers(replies)
-		if highest.CompleteThrough.Less(v.reply.Recovery.Through) &&
-			r.recordVoter(recoveredVoter{partition, v.device, v.reply.Recovery.Incarnation}) > startedAt {
-			err = rpc.Errorf(rpc.CodeConflict, "device=%d may have recovered during the read", v.device)
+		if highest.CompleteThrough.Less(v.Reply.Recovery.Through) &&
+			r.recordVoter(recoveredVoter{partition, v.Device, v.Reply.Recovery.Incarnation}) > startedAt {
+			err = rpc.Errorf(rpc.CodeConflict, "device=%d may have recovered during the read", v.Device)
 		}
 	}
 	return err
@@ -58,9 +59,11 @@ func (r *recoveredVoters) recordVoter(voter recoveredVoter) uint64 {
 }
 
 // runProbes returns replies that satisfy read rule 4.
-func (a *readAttempt) runProbes(f *fanOut[*readReply]) (votes[*readReply], error) {
+func runProbes[Request rpc.Message](
+	a *readAttempt, r *quorum.Round[Request, *readReply], makeRequest func(*catalog.Map, ring.DeviceID) Request,
+) (quorum.Votes[*readReply], error) {
 	startedAt, before := a.client.recovered.clock.Load(), a.client.environment.Maps.Current()
-	replies, err := f.run()
+	replies, err := r.Run(makeRequest)
 	if err == nil {
 		err = checkNoneSuperseded(before, a.client.environment.Maps.Current(), replies)
 	}
@@ -72,9 +75,9 @@ func (a *readAttempt) runProbes(f *fanOut[*readReply]) (votes[*readReply], error
 
 // checkNoneSuperseded fails if one of replies, whose request may have named the incarnation in before, may
 // come from a process that another one has superseded in current.
-func checkNoneSuperseded(before, current *catalog.Map, replies votes[*readReply]) error {
+func checkNoneSuperseded(before, current *catalog.Map, replies quorum.Votes[*readReply]) error {
 	for index := 0; before != current && index < len(replies); index++ {
-		if device := replies[index].device; current.FindDevice(device).UncleanRevision > before.Revision {
+		if device := replies[index].Device; current.FindDevice(device).UncleanRevision > before.Revision {
 			return rpc.Errorf(rpc.CodeConflict, "device=%d has restarted during the read", device)
 		}
 	}

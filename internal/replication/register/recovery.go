@@ -8,17 +8,18 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
 const (
 	// backgroundConcurrency is the number of partitions that a node recovers or reports at once.
 	backgroundConcurrency = 64
-	minRecoveryDelay      = 50 * time.Millisecond
-	maxRecoveryDelay      = time.Second
 	// recoveryTimeout bounds the delay from a lost request. A recovery that lasts longer continues.
 	recoveryTimeout = 30 * time.Second
 )
+
+var recoveryBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}
 
 func (s *Server) listRecovering() []*replica {
 	if s.isRecovered.Load() {
@@ -33,7 +34,7 @@ func isRecovering(r *replica) bool { return r.isRecovering.Load() }
 func (s *Server) runRecovery() {
 	runtime := s.environment.Runtime
 	window := newRecoveryWindow(runtime)
-	for delay := minRecoveryDelay; !s.isResigned.Load(); delay = min(2*delay, maxRecoveryDelay) {
+	for retryCount := 0; !s.isResigned.Load(); retryCount++ {
 		replicas := s.listRecovering()
 		if len(replicas) == 0 {
 			s.isRecovered.Store(true)
@@ -53,7 +54,7 @@ func (s *Server) runRecovery() {
 				})
 			}
 		})
-		runtime.Sleep(sched.Jitter(runtime, delay))
+		recoveryBackoff.Sleep(runtime, retryCount)
 	}
 }
 
@@ -77,7 +78,7 @@ func (s *Server) requestRecovery(r *replica) {
 
 func (s *Server) callRecovery(m *catalog.Map, placement ring.Placement, primary ring.DeviceID) error {
 	request := &header{Route: m.MakeRoute(placement, primary)}
-	_, err := catalog.CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
+	_, err := quorum.CallDevice(s.environment, recoverMethod, request.Route, request, s.environment.Runtime.Now().Add(recoveryTimeout))
 	return err
 }
 
@@ -113,29 +114,29 @@ func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, er
 }
 
 // collectStatuses returns the status of every voter that answers before it is suspected.
-func (s *Server) collectStatuses(d destination) votes[*statusReply] {
+func (s *Server) collectStatuses(d destination) quorum.Votes[*statusReply] {
 	return fetchStatuses(s.environment, d.m, d.placement)
 }
 
-func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ring.Placement) votes[*statusReply] {
+func fetchStatuses(environment catalog.Environment, m *catalog.Map, placement ring.Placement) quorum.Votes[*statusReply] {
 	voters, runtime := placement.Voters(), environment.Runtime
-	statuses := make(votes[*statusReply], len(voters))
+	statuses := make(quorum.Votes[*statusReply], len(voters))
 	sched.ForEach(runtime, len(voters), len(voters), func(index int) {
 		if request := (&header{Route: m.MakeRoute(placement, voters[index])}); environment.IsReachable(m, voters[index]) {
-			if reply, err := catalog.CallDevice(environment, statusMethod, request.Route, request,
-				runtime.Now().Add(unreachableTimeout)); err == nil {
-				statuses[index] = vote[*statusReply]{voters[index], callSucceeded, reply}
+			if reply, err := quorum.CallDevice(environment, statusMethod, request.Route, request,
+				runtime.Now().Add(quorum.UnreachableTimeout)); err == nil {
+				statuses[index] = quorum.Vote[*statusReply]{Device: voters[index], Reply: reply}
 			}
 		}
 	})
-	return slices.DeleteFunc(statuses, func(status vote[*statusReply]) bool { return status.state != callSucceeded })
+	return slices.DeleteFunc(statuses, func(status quorum.Vote[*statusReply]) bool { return status.Reply == nil })
 }
 
 // findOtherCoordinator returns 0 unless another device than that of d coordinates the partition.
-func findOtherCoordinator(d destination, statuses votes[*statusReply]) ring.DeviceID {
+func findOtherCoordinator(d destination, statuses quorum.Votes[*statusReply]) ring.DeviceID {
 	for _, status := range statuses {
-		if status.reply.IsCoordinating && status.device != d.device.ID && d.findCoordinator(d.placement) == nil {
-			return status.device
+		if status.Reply.IsCoordinating && status.Device != d.device.ID && d.findCoordinator(d.placement) == nil {
+			return status.Device
 		}
 	}
 	return 0
@@ -154,21 +155,21 @@ func (s *Server) recoverVoters(d destination) error {
 	}
 	s.recordStatuses(d, statuses)
 	d.m = s.environment.Maps.Current()
-	var targets votes[*statusReply]
+	var targets quorum.Votes[*statusReply]
 	var announced []deviceIncarnation
 	for _, status := range statuses {
-		if status.reply.IsRecovering && status.reply.Incarnation > d.m.FindDevice(status.device).Incarnation {
+		if status.Reply.IsRecovering && status.Reply.Incarnation > d.m.FindDevice(status.Device).Incarnation {
 			return rpc.Errorf(rpc.CodeConflict, "revision=%d lacks incarnation=%d of device=%d",
-				d.m.Revision, status.reply.Incarnation, status.device)
+				d.m.Revision, status.Reply.Incarnation, status.Device)
 		}
-		if status.reply.IsRecovering {
-			targets, announced = append(targets, status), append(announced, deviceIncarnation{status.device, status.reply.Incarnation})
+		if status.Reply.IsRecovering {
+			targets, announced = append(targets, status), append(announced, deviceIncarnation{status.Device, status.Reply.Incarnation})
 		}
 	}
 	if targets == nil {
 		return nil
 	}
-	hasLoss := slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !target.reply.IsIntact })
+	hasLoss := slices.ContainsFunc(targets, func(target quorum.Vote[*statusReply]) bool { return !target.Reply.IsIntact })
 	previous := d.findCoordinator(d.placement)
 	wasMerged := previous != nil && previous == d.lastMerged.Load()
 	c, promises, err := s.prepareRecovery(d, statuses, announced)
@@ -187,7 +188,7 @@ func (s *Server) recoverVoters(d destination) error {
 	}
 	// synchronize has applied read rule 1.
 	surveyed, _ := makeSurvey(promises)
-	_, err = callDevices(c, activateMethod, targets.listDevices(), func(h header) *prepareRequest {
+	_, err = callDevices(c, activateMethod, targets.ListDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
 		return &prepareRequest{
 			Header: h, Incarnations: c.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
@@ -202,8 +203,8 @@ func (s *Server) recoverVoters(d destination) error {
 
 // prepareRecovery wins a ballot from a quorum of active voters or, if there is none, from all voters.
 func (s *Server) prepareRecovery(
-	d destination, statuses votes[*statusReply], announced []deviceIncarnation,
-) (c *coordinator, promises votes[*statusReply], err error) {
+	d destination, statuses quorum.Votes[*statusReply], announced []deviceIncarnation,
+) (c *coordinator, promises quorum.Votes[*statusReply], err error) {
 	hasActiveQuorum := hasCompleteActiveQuorum(d.placement, statuses)
 	if hasActiveQuorum {
 		err = d.checkActive(header{})
@@ -234,9 +235,9 @@ func (s *Server) prepareRecovery(
 
 // hasCompleteActiveQuorum also applies read rule 1. After a rebuild that omitted primaries, only a recovering voter may
 // have the checkpoint.
-func hasCompleteActiveQuorum(placement ring.Placement, statuses votes[*statusReply]) bool {
-	active := slices.DeleteFunc(slices.Clone(statuses), func(status vote[*statusReply]) bool { return status.reply.IsRecovering })
-	if !placement.HasQuorum(active.hasSucceeded) {
+func hasCompleteActiveQuorum(placement ring.Placement, statuses quorum.Votes[*statusReply]) bool {
+	active := slices.DeleteFunc(slices.Clone(statuses), func(status quorum.Vote[*statusReply]) bool { return status.Reply.IsRecovering })
+	if !placement.HasQuorum(active.Contains) {
 		return false
 	}
 	_, err := makeSurvey(active)
@@ -245,15 +246,15 @@ func hasCompleteActiveQuorum(placement ring.Placement, statuses votes[*statusRep
 
 // checkParticipants verifies that statuses omit only voters that are marked down, and that a quorum
 // of them is intact, unless a rebuild order waives that.
-func checkParticipants(d destination, statuses votes[*statusReply]) error {
+func checkParticipants(d destination, statuses quorum.Votes[*statusReply]) error {
 	for _, voter := range d.placement.Voters() {
-		if !statuses.hasSucceeded(voter) && (!d.m.IsDeviceDown(voter) || voter == d.device.ID) {
+		if !statuses.Contains(voter) && (!d.m.IsDeviceDown(voter) || voter == d.device.ID) {
 			return rpc.Errorf(rpc.CodeUnreachable, "device=%d of partition=%v neither answers nor is marked down", voter, d.partition)
 		}
 	}
 	isOrdered := d.m.FindRebuildOrder(d.placement) != nil
 	if !d.placement.HasQuorum(func(device ring.DeviceID) bool {
-		return statuses.hasSucceeded(device) && (isOrdered || statuses.find(device).reply.IsIntact)
+		return statuses.Contains(device) && (isOrdered || statuses.Find(device).Reply.IsIntact)
 	}) {
 		return rpc.Errorf(rpc.CodeConflict, "partition=%v has no quorum of intact voters", d.partition)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/replication/quorum"
 )
 
 const (
@@ -41,7 +42,7 @@ func (w *recoveryWindow) runRequest(request func() bool) {
 func (w *recoveryWindow) recordOutcome(hasRecovered bool, duration time.Duration) int64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !hasRecovered && duration >= unreachableTimeout && w.withheldCount < backgroundConcurrency-minRecoveryConcurrency {
+	if !hasRecovered && duration >= quorum.UnreachableTimeout && w.withheldCount < backgroundConcurrency-minRecoveryConcurrency {
 		w.withheldCount++
 		return 0
 	}

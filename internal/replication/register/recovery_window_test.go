@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/replication/quorum"
 )
 
 func TestRecoveryWindowShrinksOnlyAfterTimeouts(t *testing.T) {
@@ -16,7 +17,7 @@ func TestRecoveryWindowShrinksOnlyAfterTimeouts(t *testing.T) {
 	}{
 		{false, time.Millisecond, backgroundConcurrency},
 		{true, time.Minute, backgroundConcurrency},
-		{false, unreachableTimeout, minRecoveryConcurrency},
+		{false, quorum.UnreachableTimeout, minRecoveryConcurrency},
 		{true, time.Second, backgroundConcurrency},
 	} {
 		for range backgroundConcurrency * recoverySuccessCount {

@@ -122,7 +122,7 @@ func TestCoordinatorFindsProposalOfBucketThatItLacks(t *testing.T) {
 	// The daemon lacks the bucket too, so node 2 takes over without a request that names its revision.
 	var route catalog.Route
 	c.requireNoError(c.runTask(c.daemon, func() (err error) {
-		route, err = c.daemon.Records.FindCoordinator(hotPartition, catalog.Route{}, c.World.Now().Add(time.Minute))
+		route, err = c.daemon.Records.FindCoordinator(hotPartition, c.World.Now().Add(time.Minute))
 		return err
 	}))
 	coordinator, err := c.Node(2).Server.FindLocalCoordinator(rpc.NodePeer(2), route)

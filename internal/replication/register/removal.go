@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -56,9 +57,9 @@ func (d *device) makeReclaimCutoff(m *catalog.Map, clusterTime time.Time) int64 
 // FindReclaimed returns the highest tombstone that a primary of placement has reclaimed. Only a node
 // may call it.
 func (c *Client) FindReclaimed(placement ring.Placement) (reclaimedThrough version.Version, err error) {
-	statuses, err := newStatusRound(c.environment, placement, placement.Primaries()).run()
+	statuses, err := c.fetchPrimaryStatuses(placement)
 	for _, status := range statuses {
-		reclaimedThrough = version.Max(reclaimedThrough, status.reply.Markers.ReclaimedThrough)
+		reclaimedThrough = version.Max(reclaimedThrough, status.Reply.Markers.ReclaimedThrough)
 	}
 	return reclaimedThrough, err
 }
@@ -207,7 +208,7 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 	r := plan.replica
 	var removed []change
 	err = r.update(func(batch *replicaBatch) error {
-		if err := checkPlacement(s.environment.Maps.Current(), plan.Placement); err != nil {
+		if err := quorum.CheckPlacement(s.environment.Maps.Current(), plan.Placement); err != nil {
 			return err
 		}
 		next := &r.editStateLocked(batch).Markers

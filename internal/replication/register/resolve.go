@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -118,19 +119,18 @@ func (c *coordinator) loadRemoteViews(changes []change, indexes []int, views []v
 // readQuorum evaluates the replies of a quorum that has promised the ballot and satisfies isCounted.
 // The quorum consists of targets, unless that is nil.
 func (c *coordinator) readQuorum(keys []catalog.Key, targets ring.List, isCounted func(*readReply) bool) ([]view, error) {
-	f := newRound(c, fetchMethod, targets, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
-	f.isDone = func(replies votes[*readReply]) bool {
-		isMissing := func(device ring.DeviceID) bool { return !replies.hasSucceeded(device) }
-		return !slices.ContainsFunc(f.targets, isMissing) && c.placement.HasQuorum(func(device ring.DeviceID) bool {
-			participant := c.participants.find(device)
-			return replies.hasSucceeded(device) && isCounted(replies.find(device).reply) && (participant == nil || participant.reply.IsIntact)
+	r := newBallotRound(c, fetchMethod, targets)
+	r.IsSufficient = func(replies quorum.Votes[*readReply]) bool {
+		return c.placement.HasQuorum(func(device ring.DeviceID) bool {
+			participant := c.participants.Find(device)
+			return replies.Contains(device) && isCounted(replies.Find(device).Reply) && (participant == nil || participant.Reply.IsIntact)
 		})
 	}
-	replies, err := runRound(c, f)
+	replies, err := runBallotRound(c, r, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
 	if err != nil {
 		return nil, err
 	}
-	return evaluateKeys(c.placement, slices.DeleteFunc(replies, func(v vote[*readReply]) bool { return !isCounted(v.reply) }), len(keys))
+	return evaluateKeys(c.placement, slices.DeleteFunc(replies, func(v quorum.Vote[*readReply]) bool { return !isCounted(v.Reply) }), len(keys))
 }
 
 // repropose proposes the contents of the views at indexes again, and replaces their records.
@@ -208,7 +208,7 @@ func (c *coordinator) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []
 	for _, id := range ids {
 		inline, err := c.replica.device.Blobs.ReadSmallCopy(c.placement.Partition, key.Owner(), id)
 		if err != nil || inline == nil || inline.Header.TrashedAt != 0 {
-			inline, err = c.server.blobs.FetchInline(key.Owner(), id, c.server.environment.Runtime.Now().Add(unreachableTimeout))
+			inline, err = c.server.blobs.FetchInline(key.Owner(), id, c.server.environment.Runtime.Now().Add(quorum.UnreachableTimeout))
 		}
 		if err != nil {
 			return nil, err

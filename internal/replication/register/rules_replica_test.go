@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
@@ -234,21 +235,21 @@ func TestProbeIsRefusedBetweenSwitchAndItsMarkers(t *testing.T) {
 }
 
 func TestPromiseOfSupersededIncarnationIsNotCounted(t *testing.T) {
-	counted, _ := countPromises(testPlacement, nil, votes[*statusReply]{
-		{1, callSucceeded, &statusReply{Incarnation: 1}},
-		{2, callSucceeded, &statusReply{Incarnation: 1, Incarnations: []deviceIncarnation{{1, 2}}}},
+	counted, _ := countPromises(testPlacement, nil, quorum.Votes[*statusReply]{
+		{Device: 1, Reply: &statusReply{Incarnation: 1}},
+		{Device: 2, Reply: &statusReply{Incarnation: 1, Incarnations: []deviceIncarnation{{1, 2}}}},
 	})
-	if len(counted) != 1 || counted[0].device != 2 {
-		t.Errorf("counted devices=%v, expected only device 2", counted.listDevices())
+	if len(counted) != 1 || counted[0].Device != 2 {
+		t.Errorf("counted devices=%v, expected only device 2", counted.ListDevices())
 	}
 }
 
 func TestReadRules(t *testing.T) {
 	evaluateReplies := func(first markers, held version.Version) ([]view, error) {
-		return evaluateKeys(testPlacement, votes[*readReply]{
-			{1, callSucceeded, &readReply{Markers: first, Records: []heldRecord{{}}}},
-			{2, callSucceeded, &readReply{Records: []heldRecord{{Record: &Record{Version: held}}}}},
-			{3, callSucceeded, &readReply{Records: []heldRecord{{Record: &Record{Version: held}}}}},
+		return evaluateKeys(testPlacement, quorum.Votes[*readReply]{
+			{Device: 1, Reply: &readReply{Markers: first, Records: []heldRecord{{}}}},
+			{Device: 2, Reply: &readReply{Records: []heldRecord{{Record: &Record{Version: held}}}}},
+			{Device: 3, Reply: &readReply{Records: []heldRecord{{Record: &Record{Version: held}}}}},
 		}, 1)
 	}
 	checkpoint := makeVersion(1, 5)

@@ -28,7 +28,7 @@ type Server struct {
 	// sequence is the last sequence number that any ballot of this node has assigned.
 	sequence                atomic.Uint64
 	writeHedge, readHedge   quorum.Hedge
-	slowAccepts             slowAcceptCounts
+	slowAccepts             quorum.SlowRequestCounts
 	acknowledgments         acknowledgmentSet
 	fullDevices             fullDeviceSet
 	isRecovered, isResigned atomic.Bool

@@ -7,20 +7,21 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
 // installPrimaries makes the primaries among candidates complete through surveyed.checkpoint.
-func (c *coordinator) installPrimaries(surveyed survey, candidates votes[*statusReply]) error {
+func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[*statusReply]) error {
 	var repaired, targets ring.List
 	for _, status := range candidates {
 		switch {
-		case !slices.Contains(c.placement.Primaries(), status.device) || !status.reply.Markers.CompleteThrough.Less(surveyed.checkpoint):
-		case status.reply.RepairedThrough == surveyed.checkpoint:
-			repaired = append(repaired, status.device)
+		case !slices.Contains(c.placement.Primaries(), status.Device) || !status.Reply.Markers.CompleteThrough.Less(surveyed.checkpoint):
+		case status.Reply.RepairedThrough == surveyed.checkpoint:
+			repaired = append(repaired, status.Device)
 		default:
-			targets = append(targets, status.device)
+			targets = append(targets, status.Device)
 		}
 	}
 	if repaired != nil {
@@ -70,7 +71,7 @@ func (c *coordinator) readInstallPage(
 	if err != nil {
 		return nil, "", err
 	}
-	page := replies[0].reply
+	page := replies[0].Reply
 	var changes []change
 	for _, held := range page.Records {
 		if surveyed.checkpoint.Less(held.Record.Version) {
@@ -138,24 +139,24 @@ func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
 //
 // A recovery passes the status of every voter that answers, and a move passes none. So a recovery skips the
 // changes that all targets still hold, and those that any quorum has accepted in their absence.
-func (c *coordinator) synchronize(promises, targets, voters votes[*statusReply]) error {
+func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*statusReply]) error {
 	surveyed, err := makeSurvey(promises)
 	voters, _ = countPromises(c.placement, c.incarnations, voters)
 	surveyed.addMembers(voters)
 	isNeeded := func(changed heldChange) bool {
-		if voters != nil && !slices.ContainsFunc(targets, func(target vote[*statusReply]) bool { return !changed.isHeldBy(target.device) }) {
+		if voters != nil && !slices.ContainsFunc(targets, func(target quorum.Vote[*statusReply]) bool { return !changed.isHeldBy(target.Device) }) {
 			return false
 		}
 		isCounted := func(device ring.DeviceID) bool {
-			return changed.isHeldBy(device) && (promises.hasSucceeded(device) || !targets.hasSucceeded(device))
+			return changed.isHeldBy(device) && (promises.Contains(device) || !targets.Contains(device))
 		}
-		return slices.ContainsFunc(changed.holders, promises.hasSucceeded) && !c.placement.HasQuorum(isCounted)
+		return slices.ContainsFunc(changed.holders, promises.Contains) && !c.placement.HasQuorum(isCounted)
 	}
 	if err == nil {
 		err = c.installPrimaries(surveyed, targets)
 	}
 	if err == nil {
-		err = c.copyChanges(surveyed, version.Version{Ballot: c.ballot}, targets.listDevices(), isNeeded)
+		err = c.copyChanges(surveyed, version.Version{Ballot: c.ballot}, targets.ListDevices(), isNeeded)
 	}
 	if err != nil {
 		return err

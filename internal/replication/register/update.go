@@ -190,13 +190,12 @@ func (c *coordinator) answerWithoutChange(current Entry, updates []*queuedUpdate
 // check of an Accept is too late for that, because a proposal on a minority may have to be completed.
 func (c *coordinator) confirmAccesses(key catalog.Key, accesses []catalog.Access) error {
 	for _, access := range accesses {
-		f := newRound(c, fetchMethod, nil, func(h header) *readRequest {
-			return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access}
-		})
-		f.check = func(m *catalog.Map) error {
+		r := newBallotRound(c, fetchMethod, nil)
+		r.Check = func(m *catalog.Map) error {
 			return checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access)
 		}
-		if _, err := runRound(c, f); err != nil {
+		_, err := runBallotRound(c, r, func(h header) *readRequest { return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access} })
+		if err != nil {
 			return err
 		}
 	}
@@ -251,7 +250,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 
 func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate) error {
 	outcome, err := machine.Apply(input)
-	if isUnknownOutcome(err) {
+	if rpc.HasUnknownOutcome(err) {
 		err = rpc.Errorf(rpc.CodeInvalid, "apply command to key=%v: %v", input.Key, err)
 	}
 	update.reply.Result = outcome.Result

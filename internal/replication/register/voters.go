@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 )
 
 // VoterState is what a voter says about its replica of one partition.
@@ -45,15 +46,15 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 	statuses := fetchStatuses(environment, m, placement)
 	state := QuorumState{
 		Voters: map[ring.DeviceID]VoterState{}, PossibleLoss: LossAnyRecord,
-		HasActiveQuorum: placement.HasQuorum(makeActiveTest(statuses)), HasAnsweringQuorum: placement.HasQuorum(statuses.hasSucceeded),
+		HasActiveQuorum: placement.HasQuorum(makeActiveTest(statuses)), HasAnsweringQuorum: placement.HasQuorum(statuses.Contains),
 	}
 	for _, device := range placement.Voters() {
-		switch status := statuses.find(device); {
+		switch status := statuses.Find(device); {
 		case status == nil:
 			state.Voters[device] = VoterSilent
-		case !status.reply.IsIntact:
+		case !status.Reply.IsIntact:
 			state.Voters[device] = VoterLostData
-		case status.reply.IsRecovering:
+		case status.Reply.IsRecovering:
 			state.Voters[device] = VoterRecovering
 		default:
 			state.Voters[device] = VoterActive
@@ -66,10 +67,10 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 	if _, err := makeSurvey(statuses); err != nil {
 		return state
 	}
-	intact := slices.DeleteFunc(statuses, func(status vote[*statusReply]) bool { return !status.reply.IsIntact })
-	if placement.HasQuorum(intact.hasSucceeded) {
+	intact := slices.DeleteFunc(statuses, func(status quorum.Vote[*statusReply]) bool { return !status.Reply.IsIntact })
+	if placement.HasQuorum(intact.Contains) {
 		state.PossibleLoss = LossNone
-	} else if slices.ContainsFunc(placement.Primaries(), intact.hasSucceeded) {
+	} else if slices.ContainsFunc(placement.Primaries(), intact.Contains) {
 		if _, err := makeSurvey(intact); err == nil {
 			state.PossibleLoss = LossRecentChanges
 		}

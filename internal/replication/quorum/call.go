@@ -1,16 +1,15 @@
-package catalog
+package quorum
 
 import (
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
 )
 
-const suspicionPollInterval = 25 * time.Millisecond
-
 // CallDevice calls route.Device. It gives up early, with an unknown outcome, if the device is suspected.
 func CallDevice[Request, Reply rpc.Message](
-	environment Environment, method *rpc.Method[Request, Reply], route Route, request Request, deadline time.Time,
+	environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time,
 ) (Reply, error) {
 	var result struct {
 		reply Reply
@@ -21,7 +20,7 @@ func CallDevice[Request, Reply rpc.Message](
 		result.reply, result.err = reply, err
 		signal.Notify()
 	})
-	for !signal.Wait(environment.Runtime.Now().Add(suspicionPollInterval)) {
+	for !signal.Wait(environment.Runtime.Now().Add(checkInterval)) {
 		if !environment.IsReachable(environment.Maps.Current(), route.Device) {
 			var none Reply
 			return none, rpc.Errorf(rpc.CodeNoReply, "%s: device=%d has stopped answering", method.Name, route.Device)

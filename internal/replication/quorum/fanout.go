@@ -1,0 +1,306 @@
+package quorum
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// transferTimePerByte, 20 MB/s, extends the hedge delay, so that bulk transfers are not duplicated
+	// before their Hedge has enough samples.
+	transferTimePerByte = 50 * time.Nanosecond
+	// The mean latency of transfers from MinLargeSize has too few samples to follow the load, and a needless
+	// duplicate is expensive. So they mark no device as slow, and are compared with the rest of their Fanout.
+	MinLargeSize = 256 << 10
+	// A large transfer is not late before peerLatencyFactor times the latency of the others in its Fanout.
+	peerLatencyFactor = 4
+	// inlineRequestCount requests need no allocation of their own. It is the number of voters of the hot policy.
+	inlineRequestCount = 5
+)
+
+// State is the progress of one request. A higher State is more likely to end in success.
+type State uint8
+
+// The states.
+const (
+	// Idle means that the request has not been sent, or has been reset.
+	Idle State = iota
+	Failed
+	// Late is unanswered and no longer counted on: the hedge delay has passed, or the device is slow.
+	Late
+	Pending
+	Succeeded
+)
+
+// pendingRequest is the slot of one request. Only the task changes state, so it reads that without the mutex.
+type pendingRequest[Reply any] struct {
+	state State
+	// isSlow means that the request was late from the start.
+	isSlow bool
+	// isAnswered means that reply and err are set, but state does not show it yet.
+	isAnswered bool
+	reply      Reply
+	err        error
+}
+
+// Fanout is the hedging engine. It tracks the parallel requests of one task, and tells the task when they are late.
+// The task selects the devices, and identifies each request by a small index of its choice.
+//
+// States change only within the methods that the task calls, so the task plans without a lock. While the requests
+// succeed within the hedge delay, the task sets one timer and wakes once.
+//
+// The exported fields are set before the first request. A Fanout must not be copied after that.
+type Fanout[Request, Reply rpc.Message] struct {
+	Environment catalog.Environment
+	Method      *rpc.Method[Request, Reply]
+	// Deadline is that of every request.
+	Deadline time.Time
+	// Hedge is nil if no request becomes late.
+	Hedge *Hedge
+	// TransferSize is the number of bytes of blob data in each request or its reply.
+	TransferSize int
+	// FaultTolerance is the number of silent devices above which large transfers indicate congestion.
+	FaultTolerance int
+	// SlowRequests, if set, bounds the requests to slow devices. It requires Hedge.
+	SlowRequests *SlowRequestCounts
+	// IsUnusable, if set, selects replies that need an alternative at once, like failures. It must not block.
+	IsUnusable func(Reply) bool
+	// OnError, if set, sees every error from the transport, also after the task has moved on. It must not block.
+	OnError func(device ring.DeviceID, err error)
+
+	signal                               sched.Signal
+	startedAt, lastSentAt, hedgeDeadline time.Time
+
+	mutex          sync.Mutex
+	requests       []pendingRequest[Reply]
+	inlineRequests [inlineRequestCount]pendingRequest[Reply]
+	// pendingCount counts the Pending requests that are not answered.
+	pendingCount int
+	// successCount counts the usable replies since the last Wait, which asks for requiredCount.
+	successCount, requiredCount int
+	// needsAlternative means that a request has failed or become late since the last Wait.
+	needsAlternative bool
+	isWaiting        bool
+	// lastLatency is that of the latest usable reply.
+	lastLatency time.Duration
+}
+
+// Reserve allocates the slots of requestCount requests at once. It precedes every other method.
+func (f *Fanout[Request, Reply]) Reserve(requestCount int) {
+	f.requests = slices.Grow(f.inlineRequests[:0], requestCount)
+}
+
+// State returns the state of the request at index.
+func (f *Fanout[Request, Reply]) State(index int) State {
+	if index >= len(f.requests) {
+		return Idle
+	}
+	return f.requests[index].state
+}
+
+// IsUnanswered reports whether the request at index is Pending or Late.
+func (f *Fanout[Request, Reply]) IsUnanswered(index int) bool {
+	state := f.State(index)
+	return state == Pending || state == Late
+}
+
+// Result returns the last result at index, or zero values while the request is unanswered.
+func (f *Fanout[Request, Reply]) Result(index int) (reply Reply, err error) {
+	if index >= len(f.requests) || f.IsUnanswered(index) {
+		return reply, nil
+	}
+	return f.requests[index].reply, f.requests[index].err
+}
+
+// Reset makes the answered request at index Idle, so that it can be sent again.
+func (f *Fanout[Request, Reply]) Reset(index int) { f.requests[index].state = Idle }
+
+// AddSuccess records a reply that the task has obtained elsewhere.
+func (f *Fanout[Request, Reply]) AddSuccess(index int, reply Reply) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	*f.getSlotLocked(index) = pendingRequest[Reply]{state: Succeeded, reply: reply}
+}
+
+func (f *Fanout[Request, Reply]) getSlotLocked(index int) *pendingRequest[Reply] {
+	if f.requests == nil {
+		f.requests = f.inlineRequests[:0]
+	}
+	for index >= len(f.requests) {
+		f.requests = append(f.requests, pendingRequest[Reply]{})
+	}
+	return &f.requests[index]
+}
+
+// Send sends request to device, as the request at the Idle index. now is the current time.
+func (f *Fanout[Request, Reply]) Send(index int, m *catalog.Map, device ring.DeviceID, request Request, now time.Time) {
+	isCounted := f.beginRequest(index, device, now) == Late && f.SlowRequests != nil
+	if isCounted {
+		// A task that has outlasted the hedge delay may need that device, and is exempt from the bound.
+		if f.SlowRequests.isAtLimit(device) && now.Sub(f.startedAt) < f.Hedge.Delay() {
+			f.finishRequest(index, device, now, nil, errSlowDevice)
+			return
+		}
+		f.SlowRequests.add(device, 1)
+	}
+	peer := m.DevicePeer(device)
+	// Method.Send would allocate a second closure.
+	f.Environment.Transport.Send(peer, &f.Method.Descriptor, request, f.Deadline, func(reply rpc.Message, err error) {
+		if isCounted {
+			f.SlowRequests.add(device, -1)
+		}
+		if err != nil {
+			f.Environment.LearnFromError(peer, err)
+			if f.OnError != nil {
+				f.OnError(device, err)
+			}
+		}
+		f.finishRequest(index, device, now, reply, err)
+	})
+}
+
+func (f *Fanout[Request, Reply]) getTransferTime() time.Duration {
+	return time.Duration(f.TransferSize) * transferTimePerByte
+}
+
+// beginRequest returns Pending, or Late for a slow device. The latter still receives the request, which shows when
+// it has recovered.
+func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, now time.Time) State {
+	if f.signal == nil {
+		f.signal, f.startedAt = f.Environment.Runtime.NewSignal(), now
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.Hedge != nil && f.Hedge.IsSlow(device) {
+		*f.getSlotLocked(index) = pendingRequest[Reply]{state: Late, isSlow: true}
+		f.needsAlternative = true
+		return Late
+	}
+	*f.getSlotLocked(index) = pendingRequest[Reply]{state: Pending}
+	f.pendingCount++
+	if f.Hedge != nil {
+		f.lastSentAt, f.hedgeDeadline = now, now.Add(f.Hedge.Delay()+f.getTransferTime())
+	}
+	return Pending
+}
+
+// finishRequest is called once for each request, from any task. It wakes the task only if that has something to do.
+func (f *Fanout[Request, Reply]) finishRequest(index int, device ring.DeviceID, sentAt time.Time, message rpc.Message, err error) {
+	reply, _ := message.(Reply)
+	isUsable := err == nil && (f.IsUnusable == nil || !f.IsUnusable(reply))
+	var latency time.Duration
+	if isUsable && f.Hedge != nil {
+		latency = f.Environment.Runtime.Now().Sub(sentAt)
+		if f.TransferSize < MinLargeSize {
+			f.Hedge.RecordReply(device, latency-f.getTransferTime())
+		}
+	}
+	f.mutex.Lock()
+	request := &f.requests[index]
+	request.isAnswered, request.reply, request.err = true, reply, err
+	if request.state == Pending {
+		f.pendingCount--
+	}
+	if isUsable {
+		f.successCount, f.lastLatency = f.successCount+1, latency
+	} else {
+		f.needsAlternative = true
+	}
+	mustWake := f.isWaiting && f.hasWorkLocked()
+	f.isWaiting = f.isWaiting && !mustWake
+	f.mutex.Unlock()
+	if mustWake {
+		f.signal.Notify()
+	}
+}
+
+func (f *Fanout[Request, Reply]) hasWorkLocked() bool {
+	return f.needsAlternative || f.successCount > 0 && (f.successCount >= f.requiredCount || f.pendingCount == 0)
+}
+
+// Wait follows a request, and updates the states. It returns when requiredCount more requests have succeeded, when
+// one has succeeded and none is Pending, when one has failed or become late, or at deadline unless that is zero.
+func (f *Fanout[Request, Reply]) Wait(requiredCount int, deadline time.Time) {
+	f.mutex.Lock()
+	f.requiredCount = requiredCount
+	for hasExpired := false; !hasExpired && !f.hasWorkLocked(); {
+		wakeAt := deadline
+		isHedging := f.Hedge != nil && f.pendingCount > 0 && (deadline.IsZero() || f.hedgeDeadline.Before(deadline))
+		if isHedging {
+			wakeAt = f.hedgeDeadline
+		}
+		f.isWaiting = true
+		f.mutex.Unlock()
+		isNotified := f.signal.Wait(wakeAt)
+		f.mutex.Lock()
+		hasExpired = !isNotified && !isHedging
+		if !isNotified && isHedging {
+			f.expireHedgeDeadlineLocked()
+		}
+	}
+	f.publishResultsLocked()
+	f.mutex.Unlock()
+}
+
+func (f *Fanout[Request, Reply]) publishResultsLocked() {
+	f.isWaiting, f.needsAlternative, f.successCount = false, false, 0
+	for index := range f.requests {
+		request := &f.requests[index]
+		if !request.isAnswered {
+			continue
+		}
+		request.isAnswered, request.state = false, Succeeded
+		if request.err != nil {
+			request.state = Failed
+		}
+	}
+}
+
+// expireHedgeDeadlineLocked makes the Pending requests Late, unless they are large transfers that deserve more time.
+func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
+	if f.TransferSize >= MinLargeSize {
+		now, peerDeadline := f.Environment.Runtime.Now(), f.lastSentAt.Add(peerLatencyFactor*f.lastLatency)
+		switch {
+		case peerDeadline.After(now):
+			f.hedgeDeadline = peerDeadline
+			return
+		case f.lastLatency == 0 && f.countSilentLocked() > f.FaultTolerance:
+			// So many silent devices indicate congestion, which duplicates would increase.
+			f.hedgeDeadline = now.Add(f.getTransferTime())
+			return
+		}
+	}
+	for index := range f.requests {
+		if f.requests[index].state == Pending {
+			f.requests[index].state = Late
+		}
+	}
+	f.pendingCount, f.needsAlternative = 0, true
+}
+
+// countSilentLocked omits the devices that are known to be slow.
+func (f *Fanout[Request, Reply]) countSilentLocked() (count int) {
+	for index, request := range f.requests {
+		if f.IsUnanswered(index) && !request.isAnswered && !request.isSlow {
+			count++
+		}
+	}
+	return count
+}
+
+// RecordSuccess gives Hedge the latency of the reply that has completed the work of the task. So one slow device does
+// not raise the hedge delay, and a slowdown of most devices does. The duration of the whole work would include the
+// hedge delay, and so raise it without bound.
+func (f *Fanout[Request, Reply]) RecordSuccess() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.lastLatency > 0 {
+		f.Hedge.AddSample(f.lastLatency)
+	}
+}
