@@ -46,10 +46,17 @@ accident to a disk or a name passed all 200 seeds each.
 
 ## What it found in the fixes
 
+Each seed is of the commit at which it was found.
+
 | Seed | Symptom | Cause |
 |---|---|---|
 | `restart_nodes` 66, about 2% of seeds | `uninspected_writes` forever | A delayed report of a daemon replaced a newer one. |
 | `clone_node` 37, 2% | `ok` with 2 replicas | The superseded process stored the count of degraded objects. A restarted daemon found none on the clone, and reported 0. |
+| 2920 | `ok` with a dead node | A heartbeat waited in the socket of a paused leader, and so counted as new. Heartbeats now echo the leader's clock. |
+| 1647, 1724, 2815 | A count of misplaced or degraded objects never fell | Probably progress that a substitute daemon had stored; no later run of these seeds has shown it. |
+| 1741 | A healthy device stayed offline | The node was paused during its start, and the pause counted as a stall of the disk. |
+| 2322 | "Safe to switch off" for a new node | It started late, so it was out, and drained because it was empty. It got partitions 0.1 s later. |
+| 5702 | `scanning` forever | A late duplicate of a daemon's save replaced the next save. |
 | chaos, any run with restarts | `lost-object` at the end | The offline disk check had incarnation 1, and so refused reads as superseded. |
 
 ## Wrong guesses
@@ -60,6 +67,7 @@ accident to a disk or a name passed all 200 seeds each.
   exemption could go, and the operator asks from the instant of the loss.
 - Four of the old code's 29 failures of `recover_lost_quorum`, and two of `restore_trash`, were the test's: a request was in flight when the
   oracle stopped, or the purge of an empty bucket finished before its cancellation. The table omits them.
+- Seed 2322 looked like a status that overlapped the operator's own command. Voiding such verdicts was right, and the seed still failed.
 
 ## Left out
 

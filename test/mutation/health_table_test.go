@@ -18,7 +18,11 @@ var healthGroups = []mutationGroup{
 		{"move-evidence-is-complete", "domain/repair/moves.go", "if !state.hasIncompleteObjects {", "if true {"},
 		{"lost-blob-excuses-only-itself", "domain/repair/moves.go", "return !isLost[id]", "return false"},
 	}},
+	{[]string{"internal/domain/repair"}, []mutation{
+		{"saves-are-ordered", "domain/repair/progress_store.go", "sequence <= p.sequences[entry.Partition.Policy()]", "false"},
+	}},
 	{[]string{"internal/service/admin"}, []mutation{
+		{"out-is-not-drained", "service/admin/progress.go", " && (device.IsRemoved || device.Weight == 0):", ":"},
 		{"status-needs-new-heartbeat", "service/admin/redundancy.go", "node.HeartbeatAge >= maxAge", "false"},
 		{"stop-needs-survey", "service/admin/can_stop.go", "survey.IsCurrent(j.m, placement) && ", ""},
 		{"report-drops-unsaved-rows", "service/admin/verify_files.go", "f.report.Truncate(state.ReportSize)", "nil"},

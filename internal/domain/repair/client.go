@@ -34,10 +34,12 @@ func (c Client) LoadProgress(policy ring.Policy) (entries []Progress, token uint
 	}
 }
 
-// SaveProgress stores entries durably, unless a later LoadProgress has replaced token.
-func (c Client) SaveProgress(entries []Progress, token uint64) error {
+// SaveProgress stores entries durably, unless a later LoadProgress has replaced token. It increments the caller's
+// sequence for each request.
+func (c Client) SaveProgress(entries []Progress, token uint64, sequence *uint64) error {
 	for batch := range slices.Chunk(entries, maxListLength) {
-		if _, err := callNode(c, saveProgressMethod, &progressList{batch, token}); err != nil {
+		*sequence++
+		if _, err := callNode(c, saveProgressMethod, &progressList{Entries: batch, Token: token, Sequence: *sequence}); err != nil {
 			return err
 		}
 	}

@@ -71,6 +71,8 @@ type progressList struct {
 	Entries []Progress
 	// Token is issued by a load, and permits saves of that policy until the next load.
 	Token uint64
+	// Sequence rises with each save under Token, from 1, so that a late duplicate cannot replace newer entries.
+	Sequence uint64
 }
 
 // loadRequest asks for the first entries at or above Lower. A load of progress covers only the policy of Lower.

@@ -32,6 +32,8 @@ type progressStore struct {
 
 	// With requestLock, a save ends before a load or is refused, so no load misses a delayed save.
 	requestLock *sched.Semaphore
+	// sequences, which requestLock guards, holds that of the latest save of each policy since its load.
+	sequences map[ring.Policy]uint64
 
 	mutex          sync.Mutex
 	tokens         map[ring.Policy]uint64
@@ -42,7 +44,7 @@ type progressStore struct {
 
 func loadProgressStore(runtime sched.Runtime, disks []register.Disk) (*progressStore, error) {
 	p := &progressStore{runtime: runtime, disks: disks, entries: map[ring.PartitionID]Progress{}}
-	p.requestLock, p.tokens = sched.NewSemaphore(runtime, 1), map[ring.Policy]uint64{}
+	p.requestLock, p.tokens, p.sequences = sched.NewSemaphore(runtime, 1), map[ring.Policy]uint64{}, map[ring.Policy]uint64{}
 	for _, disk := range disks {
 		if err := p.loadEntries(disk.Store); err != nil {
 			return nil, fmt.Errorf("load repair progress: device=%d: %w", disk.ID, err)
@@ -101,13 +103,16 @@ func (p *progressStore) setEntry(entry Progress) {
 }
 
 // saveEntries succeeds if one disk has stored entries.
-func (p *progressStore) saveEntries(entries []Progress, token uint64) error {
+func (p *progressStore) saveEntries(entries []Progress, token, sequence uint64) error {
 	p.requestLock.Acquire(1, time.Time{})
 	defer p.requestLock.Release(1)
 	batch := storage.Batch{UsesReserve: true}
 	for _, entry := range entries {
 		if err := p.checkToken(entry.Partition.Policy(), token); err != nil {
 			return err
+		}
+		if sequence <= p.sequences[entry.Partition.Policy()] {
+			return nil
 		}
 		key := binary.BigEndian.AppendUint32([]byte{storage.PrefixNode, progressTag}, uint32(entry.Partition))
 		if entry.isEmpty() {
@@ -129,6 +134,7 @@ func (p *progressStore) saveEntries(entries []Progress, token uint64) error {
 	}
 	for _, entry := range entries {
 		p.setEntry(entry)
+		p.sequences[entry.Partition.Policy()] = sequence
 	}
 	return nil
 }
@@ -140,6 +146,7 @@ func (p *progressStore) listEntries(request *loadRequest) (*progressList, error)
 	defer p.mutex.Unlock()
 	page := &progressList{Token: p.runtime.Uint64() | 1}
 	p.tokens[request.Lower.Policy()] = page.Token
+	delete(p.sequences, request.Lower.Policy())
 	for _, partition := range slices.Sorted(maps.Keys(p.entries)) {
 		if partition >= request.Lower && partition.Policy() == request.Lower.Policy() && len(page.Entries) < maxListLength {
 			page.Entries = append(page.Entries, p.entries[partition])

@@ -109,7 +109,7 @@ func (s *Server) handleSaveProgress(request *progressList) (*rpc.Empty, error) {
 			return nil, rpc.Errorf(rpc.CodeInvalid, "invalid progress: partition=%v cursor_length=%d", entry.Partition, len(entry.Cursor))
 		}
 	}
-	return &rpc.Empty{}, s.progress.saveEntries(request.Entries, request.Token)
+	return &rpc.Empty{}, s.progress.saveEntries(request.Entries, request.Token, request.Sequence)
 }
 
 // evidenceScope identifies the conditions under which a partial verification stays valid: the same

@@ -119,7 +119,7 @@ func TestDaemonWithoutPartitionsContinuesTheWorkOfItsSubstitute(t *testing.T) {
 	testutil.RequireNoError(t, c.runTask(peer.Process, func() error {
 		node := repair.Client{Environment: peer.Environment, Node: id}
 		_, token, err := node.LoadProgress(ring.Hot)
-		return cmp.Or(err, node.SaveProgress([]repair.Progress{{Partition: c.partition, Cursor: repair.FirstCursor}}, token))
+		return cmp.Or(err, node.SaveProgress([]repair.Progress{{Partition: c.partition, Cursor: repair.FirstCursor}}, token, new(uint64)))
 	}))
 	c.waitForStatistics(controlapi.Statistics{})
 }

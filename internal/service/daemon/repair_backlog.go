@@ -35,6 +35,8 @@ type backlog struct {
 	exchangeLock *sched.Semaphore
 	// token, which exchangeLock guards, is that of the last load, or 0 if a load is due.
 	token uint64
+	// saveSequence, which exchangeLock guards too, orders the saves.
+	saveSequence uint64
 
 	mutex   sync.Mutex
 	entries map[ring.PartitionID]*backlogEntry
@@ -200,7 +202,7 @@ func (b *backlog) saveLocked() error {
 	for index := range signed {
 		signed[index].Writer = b.writer
 	}
-	if err := b.node.SaveProgress(signed, b.token); err != nil {
+	if err := b.node.SaveProgress(signed, b.token, &b.saveSequence); err != nil {
 		b.token = 0
 		return err
 	}

@@ -277,7 +277,7 @@ func TestNodeRefusesProgressOfEarlierDaemon(t *testing.T) {
 	err := c.runTask(process, func() error {
 		_, earlierToken, earlierErr := node.LoadProgress(ring.Hot)
 		_, _, laterErr := node.LoadProgress(ring.Hot)
-		return cmp.Or(earlierErr, laterErr, node.SaveProgress(entries, earlierToken))
+		return cmp.Or(earlierErr, laterErr, node.SaveProgress(entries, earlierToken, new(uint64)))
 	})
 	if statistics := c.sumStatistics(); rpc.GetCode(err) != rpc.CodeConflict || statistics.DegradedObjectCount != 0 {
 		t.Errorf("error=%v statistics=%+v, expected a conflict and no degraded object", err, statistics)
