@@ -35,6 +35,9 @@ func (c *Client) GetProgress(nodeName string) (Progress, error) {
 
 // DescribeProgress is GetProgress for a given status.
 func DescribeProgress(status *controlapi.Status, nodeName string) (progress Progress, err error) {
+	if status.IsHalted() {
+		return Progress{}, rpc.Errorf(rpc.CodeUnavailable, "the state of the controllers is not reliable; run `ringstore status`")
+	}
 	if nodeName == "" {
 		progress = describeMoves(status)
 	} else {

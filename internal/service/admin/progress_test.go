@@ -60,3 +60,13 @@ func TestHeldMovesRemain(t *testing.T) {
 		t.Errorf("progress=%+v error=%v, expected 7 held partitions", progress, err)
 	}
 }
+
+// The revisions that the controllers have lost may have put the device back into service.
+func TestHaltedControllersCallNoNodeSafe(t *testing.T) {
+	nodes := []controlapi.NodeStatus{{Name: "a", Devices: []controlapi.DeviceStatus{{IsRemoved: true, IsDrained: true}}}}
+	for _, status := range []controlapi.Status{{Nodes: nodes, ForkEvidence: "node-1"}, {Nodes: nodes, IsStateDisputed: true}} {
+		if progress, err := DescribeProgress(&status, "a"); rpc.GetCode(err) != rpc.CodeUnavailable {
+			t.Errorf("progress=%+v error=%v, expected CodeUnavailable", progress, err)
+		}
+	}
+}
