@@ -92,7 +92,8 @@ type queuedBatch struct {
 	blobFileBytes int
 	hasBlobFiles  bool
 	// share is the part of the write-ahead log that the batch may use.
-	share int64
+	share    int64
+	priority Priority
 	// isInternal marks a batch of the device itself, which Status.Sequence does not count.
 	isInternal bool
 	// isSeal asks for a frame even without operations. Such a frame proves to recovery that the

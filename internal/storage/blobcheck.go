@@ -123,5 +123,5 @@ func (c *blobCheck) commitDropped() error {
 	operations := c.dropped
 	c.dropped = nil
 	defer c.options.ObserveProgress()
-	return c.committer.commitInternal(operations)
+	return c.committer.commitInternal(operations, PriorityUrgent)
 }

@@ -59,7 +59,7 @@ func (f *blobFiles) load(maxFileID uint64) error {
 }
 
 // prepareBlob is Store.PrepareBlob.
-func (f *blobFiles) prepareBlob(data []byte) (PreparedBlob, error) {
+func (f *blobFiles) prepareBlob(data []byte, priority Priority) (PreparedBlob, error) {
 	if !f.life.beginUse() {
 		return PreparedBlob{}, ErrOffline
 	}
@@ -70,13 +70,16 @@ func (f *blobFiles) prepareBlob(data []byte) (PreparedBlob, error) {
 	case len(data) > MaxBatchBytes:
 		return PreparedBlob{}, fmt.Errorf("%w: blob size=%d exceeds the limit of %d bytes", ErrInvalid, len(data), MaxBatchBytes)
 	case len(data) < f.options.tuning.fileThresholdBytes:
+		f.disk.waitForAdmission(priority)
 		return PreparedBlob{Data: data}, nil
 	}
 	if err := f.space.reserveOrdinary(int64(len(data))); err != nil {
 		return PreparedBlob{}, err
 	}
 	fileID, directory := f.allocateFile()
+	operation := f.disk.beginOperation(priority, len(data))
 	err := f.writeBlobFile(fileID, directory, data)
+	f.disk.endOperation(operation)
 	if err == nil {
 		f.setExpiry(fileID, len(data), time.Now().Add(f.options.tuning.preparedFileTimeout))
 		return PreparedBlob{FileID: fileID, FileSize: len(data)}, nil

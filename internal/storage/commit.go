@@ -13,7 +13,12 @@ const (
 	maxQueuedBatchCount = 1 << 16
 	// maxGroupBytes ends a group, which always takes at least one batch.
 	maxGroupBytes = 4 << 20
+	// maxDeferredBytes of background batches are worth a disk write of their own.
+	maxDeferredBytes = 64 << 10
 )
+
+// maxCommitDelays has the time after a client's batch during which a batch of each priority waits for the next one.
+var maxCommitDelays = [priorityCount]time.Duration{PriorityRepair: 20 * time.Millisecond, PriorityMaintenance: 200 * time.Millisecond}
 
 // committer queues batches for two workers that take turns: one writes a group while the other
 // applies the previous group. A group stays on one goroutine from its write to its callbacks.
@@ -30,6 +35,10 @@ type committer struct {
 	changed     sync.Cond
 	batches     []queuedBatch
 	queuedBytes int
+	// isDue is set unless all batches may wait. deferralTimer sets it at dueTime, unless that is zero.
+	isDue                   bool
+	dueTime, lastClientTime time.Time
+	deferralTimer           *time.Timer
 	// writingBytes is the size of the group of the worker that has set isWriting.
 	writingBytes int
 	isWriting    bool
@@ -41,7 +50,7 @@ type committer struct {
 }
 
 // commit is Store.Commit.
-func (c *committer) commit(batch *Batch, done func(error)) error {
+func (c *committer) commit(batch *Batch, priority Priority, done func(error)) error {
 	if c.life.isStopped() {
 		return ErrOffline
 	}
@@ -49,6 +58,7 @@ func (c *committer) commit(batch *Batch, done func(error)) error {
 		return ErrReadOnly
 	}
 	queued := measureBatch(batch.Operations, done)
+	queued.priority = priority
 	if err := validateBatch(&queued); err != nil {
 		return err
 	}
@@ -62,10 +72,10 @@ func (c *committer) commit(batch *Batch, done func(error)) error {
 }
 
 // commitInternal commits operations of the device itself, which may use the reserve, and waits for them.
-func (c *committer) commitInternal(operations []Operation) error {
+func (c *committer) commitInternal(operations []Operation, priority Priority) error {
 	result := make(chan error, 1)
 	queued := measureBatch(operations, func(err error) { result <- err })
-	queued.share, queued.isInternal = reserveShare, true
+	queued.share, queued.isInternal, queued.priority = reserveShare, true, priority
 	if err := c.admitBatch(queued); err != nil {
 		return err
 	}
@@ -129,10 +139,36 @@ func (c *committer) enqueueLocked(batch queuedBatch) error {
 	}
 	c.batches = append(c.batches, batch)
 	c.queuedBytes += batch.size
-	if !c.isWriting && len(c.batches) == 1 {
-		c.changed.Signal()
+	now := time.Now()
+	if batch.priority == PriorityClient && batch.size > 0 {
+		c.lastClientTime = now
+	}
+	switch dueTime := c.lastClientTime.Add(maxCommitDelays[batch.priority]); {
+	case c.isDue:
+	case !dueTime.After(now) || c.queuedBytes >= maxDeferredBytes:
+		c.setDueLocked()
+	case c.dueTime.IsZero() || dueTime.Before(c.dueTime):
+		c.dueTime = dueTime
+		c.deferralTimer.Reset(dueTime.Sub(now))
 	}
 	return nil
+}
+
+func (c *committer) setDueLocked() {
+	if !c.dueTime.IsZero() {
+		c.dueTime = time.Time{}
+		c.deferralTimer.Stop()
+	}
+	c.isDue = len(c.batches) > 0
+	if c.isDue && !c.isWriting {
+		c.changed.Signal()
+	}
+}
+
+func (c *committer) setDue() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setDueLocked()
 }
 
 func (c *committer) requestSeal() {
@@ -158,10 +194,12 @@ func (c *committer) runWorkers() {
 	}
 	<-c.life.stopped
 	c.mutex.Lock()
+	c.setDueLocked()
 	c.changed.Broadcast()
 	c.mutex.Unlock()
 	workers.Wait()
 	c.sealTimer.Stop()
+	c.deferralTimer.Stop()
 }
 
 // takeGroup waits for batches and sets isWriting. It returns none once the device has stopped and
@@ -169,7 +207,7 @@ func (c *committer) runWorkers() {
 func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.isWriting || len(c.batches) == 0 {
+	for c.isWriting || !c.isDue {
 		if len(c.batches) == 0 && c.life.isStopped() {
 			c.changed.Broadcast()
 			return nil
@@ -197,6 +235,7 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 	c.batches = spare[:0]
 	c.batches = append(c.batches, rest...)
 	clear(rest)
+	c.isDue = len(c.batches) > 0
 	c.queuedBytes, c.writingBytes = c.queuedBytes-groupBytes, groupBytes
 	return group
 }
@@ -222,10 +261,10 @@ func (c *committer) commitGroup(group []queuedBatch) {
 	if err == nil && needsFrame {
 		frame = newFrameBuffer(groupBytes)
 		defer frame.memory.Release()
-		startedAt := time.Now()
-		err = c.writeGroup(group, &frame, &header, class)
+		var duration time.Duration
+		duration, err = c.measureWrite(group, groupBytes, func() error { return c.writeGroup(group, &frame, &header, class) })
 		if observe := c.options.ObserveCommit; observe != nil && err == nil {
-			observe(time.Since(startedAt), len(frame.data)-frameHeaderBytes+blobFileBytes)
+			observe(duration, len(frame.data)-frameHeaderBytes+blobFileBytes)
 		}
 	} else if err == nil && isSeal {
 		err = c.log.recordEnd()
@@ -242,7 +281,7 @@ func (c *committer) commitGroup(group []queuedBatch) {
 	defer c.index.applyMutex.Unlock()
 	c.mutex.Lock()
 	c.isWriting, c.writingBytes = false, 0
-	if len(c.batches) > 0 {
+	if c.isDue {
 		c.changed.Signal()
 	}
 	c.mutex.Unlock()
@@ -259,6 +298,26 @@ func (c *committer) commitGroup(group []queuedBatch) {
 	for i := range group {
 		group[i].done(err)
 	}
+}
+
+// measureWrite runs write, and reports its duration to the ioScheduler for each priority in proportion to its bytes.
+func (c *committer) measureWrite(group []queuedBatch, groupBytes int, write func() error) (time.Duration, error) {
+	var byteCounts [priorityCount]int
+	for i := range group {
+		byteCounts[group[i].priority] += group[i].size
+	}
+	if byteCounts[PriorityClient] > 0 {
+		defer c.disk.endOperation(c.disk.beginOperation(PriorityClient, byteCounts[PriorityClient]))
+	}
+	startTime := time.Now()
+	err := write()
+	duration := time.Since(startTime)
+	for priority := PriorityUrgent; priority < priorityCount; priority++ {
+		if byteCounts[priority] > 0 {
+			c.disk.chargeDuration(priority, time.Duration(float64(duration)*float64(byteCounts[priority])/float64(groupBytes)))
+		}
+	}
+	return duration, err
 }
 
 // appendEmptyFrame writes and applies a frame without operations.

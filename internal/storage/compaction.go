@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"time"
 )
 
 const (
@@ -28,8 +27,7 @@ type compactor struct {
 
 	relocations     []Operation
 	relocationBytes int
-	isThrottled     bool
-	workStart       time.Time
+	priority        Priority
 }
 
 func (c *compactor) runStep() (hasWorked bool, err error) {
@@ -46,7 +44,11 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 		return true, c.removeSegments(survey.emptyIDs)
 	case survey.garbageBytes > max(survey.fileBytes/divisor, c.segments.getTargetBytes()/4) &&
 		survey.sparsest.liveBytes < c.committer.getWritableBytes(space):
-		c.isThrottled = !space.isUnderPressure() && survey.garbageBytes < survey.fileBytes*2/3
+		c.priority = PriorityMaintenance
+		if space.isUnderPressure() || survey.garbageBytes >= survey.fileBytes*2/3 {
+			c.priority = PriorityUrgent
+		}
+		c.files.readPriority = c.priority
 		return true, c.compactSegment(survey.sparsestID)
 	}
 	return false, nil
@@ -68,7 +70,6 @@ func (c *compactor) removeSegments(segmentIDs []uint64) error {
 // compactSegment relocates the live blobs of a segment to the end of the log. It never removes the
 // segment: that follows only from a live byte count of zero.
 func (c *compactor) compactSegment(segmentID uint64) error {
-	c.workStart = time.Now()
 	c.relocations, c.relocationBytes = nil, 0
 	for _, relocate := range []func(uint64) error{c.relocateLoggedBlobs, c.relocateIndexedBlobs} {
 		if err := relocate(segmentID); err != nil {
@@ -152,22 +153,17 @@ func (c *compactor) relocateBlob(key []byte, address location) error {
 	return c.commitRelocations()
 }
 
-// commitRelocations copies and repoints the collected blobs in one frame. When throttled it then
-// sleeps for as long as it has worked.
+// commitRelocations copies and repoints the collected blobs in one frame.
 func (c *compactor) commitRelocations() error {
 	if len(c.relocations) == 0 {
 		return nil
 	}
 	relocations := c.relocations
 	c.relocations, c.relocationBytes = nil, 0
-	if err := c.committer.commitInternal(relocations); errors.Is(err, ErrNoSpace) {
+	c.disk.waitForAdmission(c.priority)
+	err := c.committer.commitInternal(relocations, c.priority)
+	if errors.Is(err, ErrNoSpace) {
 		return ErrOverloaded
-	} else if err != nil {
-		return err
 	}
-	if c.isThrottled && !c.life.sleep(min(time.Since(c.workStart), time.Second)) {
-		return ErrOffline
-	}
-	c.workStart = time.Now()
-	return nil
+	return err
 }

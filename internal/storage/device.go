@@ -31,6 +31,7 @@ type Device struct {
 	log          *logWriter
 	applier      *applier
 	committer    *committer
+	views        [priorityCount]deviceView
 
 	workers  sync.WaitGroup
 	released chan struct{}
@@ -49,7 +50,7 @@ func newDevice(e *environment) *Device {
 	d.index = &index{environment: e, space: d.space, segments: d.segments}
 	d.index.cache.resetSlots(minCacheSlotCount, e.options.CacheBytes)
 	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
-	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles}
+	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles, readPriority: PriorityUrgent}
 	d.wal = &writeAheadLog{environment: e, space: d.space}
 	d.log = &logWriter{
 		environment: e, wal: d.wal, files: d.segmentFiles, segments: d.segments, space: d.space, writeBehindSignal: make(chan struct{}, 1),
@@ -62,6 +63,9 @@ func newDevice(e *environment) *Device {
 		environment: e, log: d.log, applier: d.applier, index: d.index, space: d.space, segments: d.segments, blobFiles: d.blobFiles,
 	}
 	d.committer.changed.L = &d.committer.mutex
+	for priority := range priorityCount {
+		d.views[priority] = deviceView{Device: d, priority: priority}
+	}
 	return d
 }
 
@@ -128,6 +132,7 @@ func (d *Device) load() error {
 		}
 		// startMaintenance schedules the first seal.
 		d.committer.sealTimer = time.AfterFunc(time.Hour, d.committer.requestSeal)
+		d.committer.deferralTimer = time.AfterFunc(time.Hour, d.committer.setDue)
 		d.workers.Go(d.committer.runWorkers)
 	}
 	return (&blobCheck{
@@ -213,10 +218,14 @@ func (d *Device) releaseResources() {
 
 // PrepareBlob implements Store. A file that is not committed within a minute is removed, and Commit
 // then refuses it. Each result can be committed once.
-func (d *Device) PrepareBlob(data []byte) (PreparedBlob, error) { return d.blobFiles.prepareBlob(data) }
+func (d *Device) PrepareBlob(data []byte) (PreparedBlob, error) {
+	return d.blobFiles.prepareBlob(data, PriorityClient)
+}
 
 // Commit implements Store. Keys of the key-value space must start with a byte other than zero.
-func (d *Device) Commit(batch *Batch, done func(error)) error { return d.committer.commit(batch, done) }
+func (d *Device) Commit(batch *Batch, done func(error)) error {
+	return d.committer.commit(batch, PriorityClient, done)
+}
 
 // Status implements Store. FreeBytes excludes the reserve.
 func (d *Device) Status() Status {

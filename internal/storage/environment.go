@@ -18,6 +18,7 @@ type environment struct {
 	fs      vfs.FS
 	paths   layout
 	life    lifecycle
+	disk    ioScheduler
 	// salt keys the checksums of the log, so that the bytes of a blob cannot pass for a frame.
 	salt uint64
 }

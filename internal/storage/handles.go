@@ -30,8 +30,8 @@ func (h *fileHandle) release() {
 	}
 }
 
-// readAt serves cached bytes without involving the scheduler. Other reads block only their own thread.
-func (h *fileHandle) readAt(data []byte, offset int64) error {
+// readAt serves cached bytes without involving the Go scheduler or the ioScheduler. Other reads block only their own thread.
+func (h *fileHandle) readAt(data []byte, offset int64, priority Priority) error {
 	if len(data) == 0 {
 		return nil
 	}
@@ -40,6 +40,7 @@ func (h *fileHandle) readAt(data []byte, offset int64) error {
 	if mayBeCached && readCached(h.descriptor, data, offset) {
 		return nil
 	}
+	defer h.cache.disk.endOperation(h.cache.disk.beginOperation(priority, len(data)))
 	blockedCount.Add(1)
 	defer blockedCount.Add(-1)
 	_, err := h.file.ReadAt(data, offset)

@@ -77,10 +77,12 @@ func newEnvironment(options Options) *environment {
 		options.ObserveProgress = func() {}
 	}
 	filesystem := cmp.Or(options.FS, vfs.Default)
-	return &environment{
+	e := &environment{
 		options: options,
 		fs:      filesystem,
 		paths:   layout{fs: filesystem, directory: options.Directory, indexDirectory: options.IndexDirectory},
 		life:    lifecycle{logger: options.Logger, unused: make(chan struct{}, 1), stopped: make(chan struct{})},
 	}
+	e.disk.life = &e.life
+	return e
 }

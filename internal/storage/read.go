@@ -131,6 +131,10 @@ func (d *Device) lookUpBlob(key []byte) ([]byte, error) {
 
 // ReadBlob implements Store. It calls allocate at most once.
 func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
+	return d.readBlob(key, offset, allocate, PriorityClient)
+}
+
+func (d *Device) readBlob(key []byte, offset int, allocate func(size int) []byte, priority Priority) ([]byte, int, error) {
 	if !d.life.beginUse() {
 		return nil, 0, ErrOffline
 	}
@@ -176,7 +180,7 @@ func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte
 		case handle == nil:
 			copy(data, inMemory[offset:size])
 		default:
-			if err := handle.readAt(data, int64(address.offset)+int64(offset)); err != nil {
+			if err := handle.readAt(data, int64(address.offset)+int64(offset), priority); err != nil {
 				return nil, 0, wrapBlobReadError(key, err)
 			}
 		}

@@ -37,6 +37,8 @@ type segmentFiles struct {
 	*environment
 	space   *spaceAccount
 	handles *handleCache
+	// readPriority belongs to the one reader: recovery, and then compaction.
+	readPriority Priority
 
 	mutex sync.RWMutex
 	// chunks is in log order. The first frozenCount of them take no more frames.
@@ -219,7 +221,7 @@ func (s *segmentFiles) readFile(position logPosition, data []byte) error {
 		return err
 	}
 	defer handle.release()
-	if err = handle.readAt(data, position.offset); errors.Is(err, io.EOF) {
+	if err = handle.readAt(data, position.offset, s.readPriority); errors.Is(err, io.EOF) {
 		return errInvalidFrame
 	}
 	return err

@@ -1,0 +1,51 @@
+package storage
+
+// Priority orders the I/O of one device. A lower value goes first.
+type Priority uint8
+
+// The priorities. A Store has PriorityClient.
+const (
+	// PriorityClient never waits for the scheduler.
+	PriorityClient Priority = iota
+	// PriorityUrgent is for the repair of data that has no margin left, and for freeing space under disk pressure.
+	PriorityUrgent
+	// PriorityRepair is for other repairs and for moves.
+	PriorityRepair
+	// PriorityMaintenance is for compaction, audit, removals and bookkeeping.
+	PriorityMaintenance
+	priorityCount
+)
+
+// WithPriority returns a view of store whose I/O has priority, without an allocation. A Store that has no
+// scheduler is its own view. An unknown priority stands for PriorityMaintenance.
+//
+// Below PriorityClient, ReadBlob and PrepareBlob block until the disk has spare capacity, so call them only from a task
+// that may block. Commit still never blocks and keeps the order of all batches, but while clients write, the batch
+// waits for one of theirs for up to maxCommitDelays[priority], and shares its disk write.
+func WithPriority(store Store, priority Priority) Store {
+	switch store := store.(type) {
+	case *Device:
+		return &store.views[min(priority, PriorityMaintenance)]
+	case *deviceView:
+		return WithPriority(store.Device, priority)
+	}
+	return store
+}
+
+// deviceView is a Device with a priority.
+type deviceView struct {
+	*Device
+	priority Priority
+}
+
+func (v *deviceView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
+	return v.readBlob(key, offset, allocate, v.priority)
+}
+
+func (v *deviceView) PrepareBlob(data []byte) (PreparedBlob, error) {
+	return v.blobFiles.prepareBlob(data, v.priority)
+}
+
+func (v *deviceView) Commit(batch *Batch, done func(error)) error {
+	return v.committer.commit(batch, v.priority, done)
+}
