@@ -7,6 +7,7 @@ var healthGroups = []mutationGroup{
 		{"survey-by-primary", "service/controller/state/surveys.go", "if isPrimary && ", "if (isPrimary || true) && "},
 		{"survey-after-request", "service/controller/state/surveys.go", "reported.Sequence != survey.Sequence && ", "false && "},
 		{"commit-needs-evidence", "service/controller/state/surveys.go", "(survey.IsOfNextList || hasSamePrimaries)", "(true || hasSamePrimaries)"},
+		{"refutation-outlasts-move", "service/controller/state/surveys.go", "isOfNextList && isRefuted", "false && isRefuted"},
 		{"abort-ends-evidence", "service/controller/state/surveys.go", "slices.Equal(placement.Current, former.Next) && ", ""},
 	}},
 	{[]string{"internal/service/daemon"}, []mutation{
@@ -15,6 +16,8 @@ var healthGroups = []mutationGroup{
 		{"survey-ignores-earlier-page", "service/daemon/repair_backlog.go", "if entry.isRestarted {", "if false {"},
 		{"findings-of-substitute-stay", "service/daemon/repair_backlog.go", "isForeign && loaded.isUnfinished()", "isForeign && false"},
 		{"inspection-after-event", "domain/repair/recent_writes.go", "revision = 0", "revision += 0"},
+		{"counts-precede-checkpoint", "service/daemon/repair_changes.go", "saveBeforeCheckpoint(partition)", "save()"},
+		{"stop-awaits-misplaced-objects", "domain/repair/backlog.go", "entry.Incomplete.Misplaced > 0 &&", "false &&"},
 		{"move-evidence-is-complete", "domain/repair/moves.go", "if !state.hasIncompleteObjects {", "if true {"},
 		{"lost-blob-excuses-only-itself", "domain/repair/moves.go", "return !isLost[id]", "return false"},
 	}},
@@ -24,6 +27,8 @@ var healthGroups = []mutationGroup{
 	{[]string{"internal/service/admin"}, []mutation{
 		{"out-is-not-drained", "service/admin/progress.go", " && (device.IsRemoved || device.Weight == 0):", ":"},
 		{"status-needs-new-heartbeat", "service/admin/redundancy.go", "node.HeartbeatAge >= maxAge", "false"},
+		{"progress-needs-sound-state", "service/admin/progress.go", "if status.IsHalted() {", "if false {"},
+		{"stop-counts-new-failure", "service/admin/can_stop.go", "device.IsOffline && ", "false && "},
 		{"stop-needs-survey", "service/admin/can_stop.go", "survey.IsCurrent(j.m, placement) && ", ""},
 		{"report-drops-unsaved-rows", "service/admin/verify_files.go", "f.report.Truncate(state.ReportSize)", "nil"},
 		{"report-needs-all-partitions", "service/admin/verify_files.go", "if len(state.Cursors) > 0 {", "if false {"},
