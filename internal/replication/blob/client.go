@@ -15,11 +15,14 @@ import (
 const (
 	// extentTimeout bounds the transfer of one extent, hedges and retries included.
 	extentTimeout = 15 * time.Second
-	// A refusal that a newer Map may resolve is retried with exponential backoff, for about 2.5 s.
-	firstRetryDelay = 5 * time.Millisecond
-	maxRetryCount   = 9
-	sizeClassCount  = 4
+	// transferRetry selects the failures after which the same device is asked again. A handoff replaces an unreachable one.
+	transferRetry = rpc.RetryNoReply | rpc.RetryCatchUp | rpc.RetryOverload
+	// maxRetryCount delays of retryBackoff take about 2.5 s.
+	maxRetryCount  = 9
+	sizeClassCount = 4
 )
+
+var retryBackoff = sched.Backoff{Initial: 5 * time.Millisecond, Max: 2 * time.Second}
 
 // Client writes, reads and repairs blobs. It is safe for concurrent use.
 type Client struct {
@@ -47,13 +50,7 @@ func (c *Client) makeExtentDeadline() time.Time {
 
 // waitBeforeRetry returns false, without waiting, if retryCount or deadline permits no further attempt.
 func (c *Client) waitBeforeRetry(retryCount int, deadline time.Time) bool {
-	runtime := c.environment.Runtime
-	delay := sched.Jitter(runtime, firstRetryDelay<<retryCount)
-	if retryCount >= maxRetryCount || !runtime.Now().Add(delay).Before(deadline) {
-		return false
-	}
-	runtime.Sleep(delay)
-	return true
+	return retryCount < maxRetryCount && retryBackoff.SleepBefore(c.environment.Runtime, retryCount, deadline)
 }
 
 // locateOwner returns the current placement of the object key owner.
@@ -62,12 +59,6 @@ func (c *Client) locateOwner(owner catalog.Key) (ring.Placement, error) {
 		return ring.Placement{}, err
 	}
 	return c.environment.Maps.Current().Locate(owner)
-}
-
-// isRetryable reports whether the same request may succeed after a short delay.
-func isRetryable(err error) bool {
-	code := rpc.GetCode(err)
-	return code == rpc.CodeStaleMap || code == rpc.CodeOverloaded || code == rpc.CodeNoReply
 }
 
 func isListed(placement ring.Placement, device ring.DeviceID) bool {

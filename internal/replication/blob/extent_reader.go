@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -24,14 +25,8 @@ type source struct {
 	device           ring.DeviceID
 	expectedFragment uint8
 	// excluded holds the fragments that the device cannot supply.
-	excluded                    fragmentSet
-	wasAsked, isPending, isLate bool
-}
-
-type readResult struct {
-	sourceIndex int
-	reply       *readReply
-	err         error
+	excluded fragmentSet
+	wasAsked bool
 }
 
 // extentReader obtains the verified blocks of a span: from the devices that hold its fragments, or
@@ -52,9 +47,10 @@ type extentReader struct {
 	clusterMap *catalog.Map
 	placement  ring.Placement
 	sources    []source
-	results    *fanout[readResult]
-	lastErr    error
-	mayRetry   bool
+	// reads has the same indexes as sources.
+	reads    *quorum.Fanout[*readRequest, *readReply]
+	lastErr  error
+	mayRetry bool
 	// isRouteStale means that a device has refused the placement epoch of this attempt.
 	isRouteStale bool
 }
@@ -76,17 +72,21 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 				r.partition, r.ref.ID, r.extent, r.blocks.collectFragments().count(), r.lastErr)
 		}
 		// The replies to an earlier attempt index another list of sources.
-		r.results = &fanout[readResult]{}
-		r.results.initialize(environment.Runtime, &r.client.readHedges, r.partition.Policy(), r.getStoredSize(), r.fragments.count())
+		r.reads = &quorum.Fanout[*readRequest, *readReply]{
+			Environment: environment, Method: readMethod, Deadline: deadline, IsUnusable: func(reply *readReply) bool { return reply.IsCorrupt },
+			Hedge: r.client.readHedges.selectHedge(r.getStoredSize()), TransferSize: r.getStoredSize(),
+			FaultTolerance: r.partition.Policy().FaultTolerance(),
+		}
+		r.reads.Reserve(r.partition.Policy().CopyCount())
 		r.clusterMap, r.mayRetry, r.isRouteStale = environment.Maps.Current(), false, false
 		r.placement, _ = r.clusterMap.FindPlacement(r.partition)
 		r.listSources()
-		for !r.hasEnoughFragments() && r.sendRequests(deadline) {
+		for !r.hasEnoughFragments() && r.sendRequests() {
 			r.waitForResults()
 		}
 	}
-	if r.results != nil {
-		r.results.recordSuccess()
+	if r.reads != nil {
+		r.reads.RecordSuccess()
 	}
 	if missing := r.fragments &^ r.blocks.collectFragments(); missing != 0 {
 		return r.blocks.rebuildFragments(r.makeCopyID(0), missing, r.firstBlock)
@@ -144,17 +144,16 @@ func (r *extentReader) selectFirstPosition() int {
 
 // sendRequests returns false if no request is pending and no source is left. With a stale route, the next
 // attempt is preferred to the wait for a suspected device.
-func (r *extentReader) sendRequests(deadline time.Time) bool {
+func (r *extentReader) sendRequests() bool {
 	absent := makeRangeSet(countFragments(r.partition.Policy())) &^ r.blocks.collectFragments()
 	selected, isDirect := r.selectDirectSources(make([]int, 0, maxCopyCount), r.fragments&absent)
 	if !isDirect {
 		selected = r.selectAnySources(selected[:0], absent)
 	}
-	now, results := r.client.environment.Runtime.Now(), r.results
+	now := r.client.environment.Runtime.Now()
 	for _, index := range selected {
 		target := &r.sources[index]
-		sent := r.results.beginRequest(target.device, now)
-		target.wasAsked, target.isPending, target.isLate = true, true, sent.isSlow
+		target.wasAsked = true
 		acceptable := absent &^ target.excluded
 		request := &readRequest{
 			Route: r.clusterMap.MakeRoute(r.placement, target.device), Owner: r.owner, Blob: r.ref.ID, Extent: uint32(r.extent),
@@ -164,21 +163,21 @@ func (r *extentReader) sendRequests(deadline time.Time) bool {
 		if !acceptable.contains(int(request.Fragment)) {
 			request.Fragment = uint8(acceptable.findLowest())
 		}
-		readMethod.Send(r.client.environment.Transport, r.clusterMap.DevicePeer(target.device), request, deadline,
-			func(reply *readReply, err error) {
-				results.addReply(readResult{index, reply, err}, sent, err == nil && !reply.IsCorrupt)
-			})
+		r.reads.Send(index, r.clusterMap, target.device, request, now)
 	}
-	return slices.ContainsFunc(r.sources, func(other source) bool {
-		return other.isPending && (!r.isRouteStale || r.client.environment.IsReachable(r.clusterMap, other.device))
-	})
+	for index, other := range r.sources {
+		if r.reads.IsUnanswered(index) && (!r.isRouteStale || r.client.environment.IsReachable(r.clusterMap, other.device)) {
+			return true
+		}
+	}
+	return false
 }
 
 // selectDirectSources reports whether each missing fragment has a responsive device that is expected
 // to hold it, and appends those that have not been asked yet.
 func (r *extentReader) selectDirectSources(selected []int, missing fragmentSet) ([]int, bool) {
-	for _, candidate := range r.sources {
-		if candidate.isPending && !candidate.isLate {
+	for index, candidate := range r.sources {
+		if r.reads.State(index) == quorum.Pending {
 			missing &^= 1 << candidate.expectedFragment &^ candidate.excluded
 		}
 	}
@@ -196,18 +195,20 @@ func (r *extentReader) selectDirectSources(selected []int, missing fragmentSet) 
 // one that has answered, or whose fragment came with a probe, is asked after the others and before the suspected ones.
 func (r *extentReader) selectAnySources(selected []int, absent fragmentSet) []int {
 	requiredCount := CountDataFragments(r.partition.Policy()) - r.blocks.collectFragments().count()
-	for _, candidate := range r.sources {
-		if candidate.isPending && !candidate.isLate {
+	for index := range r.sources {
+		if r.reads.State(index) == quorum.Pending {
 			requiredCount--
 		}
 	}
-	for _, pass := range [...]struct{ allowsAsked, allowsSuspected bool }{{false, false}, {true, false}, {true, true}} {
+	for _, pass := range [...]struct{ allowsAsked, allowsSuspected bool }{
+		{}, {allowsAsked: true}, {allowsAsked: true, allowsSuspected: true},
+	} {
 		for index, candidate := range r.sources {
 			if len(selected) >= requiredCount {
 				return selected
 			}
 			wasAsked := candidate.wasAsked || candidate.expectedFragment != unknownFragment && !absent.contains(int(candidate.expectedFragment))
-			if !candidate.isPending && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) && (pass.allowsAsked || !wasAsked) &&
+			if !r.reads.IsUnanswered(index) && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) && (pass.allowsAsked || !wasAsked) &&
 				(pass.allowsSuspected || r.client.environment.IsReachable(r.clusterMap, candidate.device)) {
 				selected = append(selected, index)
 			}
@@ -216,37 +217,46 @@ func (r *extentReader) selectAnySources(selected []int, absent fragmentSet) []in
 	return selected
 }
 
+// waitForResults waits for all prompt requests, or for any reply while a late one may make the others needless.
 func (r *extentReader) waitForResults() {
-	results, areOthersLate := r.results.waitForReplies()
-	for _, result := range results {
-		sender := &r.sources[result.sourceIndex]
-		sender.isPending, sender.isLate = false, false
-		if result.err != nil {
-			sender.excluded, r.lastErr, r.mayRetry = allFragments, result.err, r.mayRetry || isRetryable(result.err)
-			r.isRouteStale = r.isRouteStale || rpc.GetCode(result.err) == rpc.CodeStaleMap
-			r.client.environment.LearnFromError(r.clusterMap.DevicePeer(sender.device), result.err)
-			continue
-		}
-		fragment := result.reply.Fragment
-		if int(fragment) >= countFragments(r.partition.Policy()) || sender.excluded.contains(int(fragment)) {
-			sender.excluded, r.lastErr = allFragments, rpc.Errorf(rpc.CodeInternal, "device=%d returned unrequested fragment=%d",
-				sender.device, fragment)
-			continue
-		}
-		sender.excluded |= 1 << fragment
-		if err := r.verifyReply(result.reply); err != nil {
-			r.lastErr = err
-			result.reply.Owner.Release()
-			continue
-		}
-		r.blocks[fragment].Owner.Release()
-		r.blocks[fragment], r.header = result.reply.Payload, result.reply.Header
-	}
+	requiredCount := len(r.sources)
 	for index := range r.sources {
-		if areOthersLate && r.sources[index].isPending {
-			r.sources[index].isLate = true
+		if r.reads.State(index) == quorum.Late {
+			present := r.blocks.collectFragments()
+			requiredCount = min((r.fragments &^ present).count(), CountDataFragments(r.partition.Policy())-present.count())
+			break
 		}
 	}
+	r.reads.Wait(requiredCount, time.Time{})
+	for index := range r.sources {
+		if state := r.reads.State(index); state == quorum.Succeeded || state == quorum.Failed {
+			reply, err := r.reads.Result(index)
+			r.reads.Reset(index)
+			r.applyResult(&r.sources[index], reply, err)
+		}
+	}
+}
+
+func (r *extentReader) applyResult(sender *source, reply *readReply, err error) {
+	if err != nil {
+		sender.excluded, r.lastErr, r.mayRetry = allFragments, err, r.mayRetry || transferRetry.Covers(err)
+		r.isRouteStale = r.isRouteStale || isStaleMap(err)
+		return
+	}
+	fragment := reply.Fragment
+	if int(fragment) >= countFragments(r.partition.Policy()) || sender.excluded.contains(int(fragment)) {
+		sender.excluded = allFragments
+		r.lastErr = rpc.Errorf(rpc.CodeInternal, "device=%d returned unrequested fragment=%d", sender.device, fragment)
+		return
+	}
+	sender.excluded |= 1 << fragment
+	if err := r.verifyReply(reply); err != nil {
+		r.lastErr = err
+		reply.Owner.Release()
+		return
+	}
+	r.blocks[fragment].Owner.Release()
+	r.blocks[fragment], r.header = reply.Payload, reply.Header
 }
 
 func (r *extentReader) verifyReply(reply *readReply) error {

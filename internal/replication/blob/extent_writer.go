@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -13,29 +14,10 @@ import (
 // the Map is replaced by a handoff.
 const staleRetryCount = 5
 
-// putState is the progress of one put. A lower state is more likely to end in a durable copy.
-type putState uint8
-
-const (
-	putDurable putState = iota
-	putPending
-	// putLate is pending beyond the hedge delay.
-	putLate
-	putFailed
-	// putForgotten has failed and does not keep its device from being tried again.
-	putForgotten
-)
-
+// putAttempt is the destination and the contents of one put.
 type putAttempt struct {
-	Receipt
-	state putState
-	err   error
-}
-
-type putResult struct {
-	attemptIndex int
-	reply        *putReply
-	err          error
+	device   ring.DeviceID
+	fragment uint8
 }
 
 // extentWriter stores the copies of one extent until they meet the write rule. Attempts name devices,
@@ -51,31 +33,40 @@ type extentWriter struct {
 
 	clusterMap *catalog.Map
 	placement  ring.Placement
+	// attempts has the same indexes as puts. An Idle put has failed, and does not keep its device from being tried again.
 	attempts   []putAttempt
-	results    fanout[putResult]
+	puts       quorum.Fanout[*putRequest, *putReply]
 	retryCount int
+}
+
+// addDurableCopy makes a copy that already exists count for the write rule.
+func (w *extentWriter) addDurableCopy(receipt Receipt) {
+	w.puts.AddSuccess(len(w.attempts), &putReply{Incarnation: receipt.Incarnation})
+	w.attempts = append(w.attempts, putAttempt{device: receipt.Device, fragment: receipt.Fragment})
 }
 
 // storeCopies returns when the write rule is met and every other put has ended or is late.
 func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
-	policy, environment := w.partition.Policy(), w.client.environment
-	w.results.initialize(environment.Runtime, &w.client.putHedges, policy, len(w.copies[0].Data), policy.CopyCount())
+	policy, environment, size := w.partition.Policy(), w.client.environment, len(w.copies[0].Data)
+	w.puts.Environment, w.puts.Method, w.puts.Deadline = environment, putMethod, deadline
+	w.puts.Hedge, w.puts.TransferSize, w.puts.FaultTolerance = w.client.putHedges.selectHedge(size), size, policy.FaultTolerance()
+	w.puts.Reserve(policy.CopyCount())
 	w.attempts = slices.Grow(w.attempts, policy.CopyCount())
 	for {
 		w.clusterMap = environment.Maps.Current()
 		w.placement, _ = w.clusterMap.FindPlacement(w.partition)
-		durable := w.assignAttempts(putDurable)
-		if durable.meetsWriteRule() && w.collectPositions(putPending) == 0 {
-			w.results.recordSuccess()
+		durable := w.assignAttempts(quorum.Succeeded)
+		if durable.meetsWriteRule() && w.collectPositions(quorum.Pending) == 0 {
+			w.puts.RecordSuccess()
 			return w.makeReceipts(durable), nil
 		}
 		if w.retryCount < staleRetryCount && w.retryFailures(isStaleMap, deadline) {
 			continue
 		}
 		if planned, isFeasible := w.planAssignment(); isFeasible {
-			w.sendCopies(planned, deadline)
-			w.waitForResults()
-		} else if !w.retryFailures(isRetryable, deadline) {
+			w.sendCopies(planned)
+			w.puts.Wait(len(w.attempts), time.Time{})
+		} else if !w.retryFailures(transferRetry.Covers, deadline) {
 			return nil, w.makeError(durable)
 		}
 	}
@@ -83,27 +74,27 @@ func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 
 func isStaleMap(err error) bool { return rpc.GetCode(err) == rpc.CodeStaleMap }
 
-// collectHoldings returns the copies of the attempts in maxState or a lower one.
-func (w *extentWriter) collectHoldings(maxState putState) (held holdings) {
-	for _, attempt := range w.attempts {
-		if position := slices.Index(w.placement.Target(), attempt.Device); position >= 0 && attempt.state <= maxState {
-			held[position] |= 1 << attempt.Fragment
+// collectHoldings returns the copies of the puts in minState or a higher one.
+func (w *extentWriter) collectHoldings(minState quorum.State) (held holdings) {
+	for index, attempt := range w.attempts {
+		if position := slices.Index(w.placement.Target(), attempt.device); position >= 0 && w.puts.State(index) >= minState {
+			held[position] |= 1 << attempt.fragment
 		}
 	}
 	return held
 }
 
-func (w *extentWriter) assignAttempts(maxState putState) assignment {
-	held := w.collectHoldings(maxState)
+func (w *extentWriter) assignAttempts(minState quorum.State) assignment {
+	held := w.collectHoldings(minState)
 	return assignSlots(w.partition.Policy(), &held)
 }
 
-func (w *extentWriter) collectPositions(state putState) (positions positionSet) {
-	for _, attempt := range w.attempts {
-		if attempt.state != state {
+func (w *extentWriter) collectPositions(state quorum.State) (positions positionSet) {
+	for index, attempt := range w.attempts {
+		if w.puts.State(index) != state {
 			continue
 		}
-		if position := slices.Index(w.placement.Target(), attempt.Device); position >= 0 {
+		if position := slices.Index(w.placement.Target(), attempt.device); position >= 0 {
 			positions |= 1 << position
 		}
 	}
@@ -113,7 +104,7 @@ func (w *extentWriter) collectPositions(state putState) (positions positionSet) 
 // planAssignment avoids late and suspected devices, or else only late ones. If that cannot meet the
 // write rule because most devices are slow, as under overload, it relies on the late puts.
 func (w *extentWriter) planAssignment() (assignment, bool) {
-	allowed := makeRangeSet(len(w.placement.Target())) &^ w.collectPositions(putFailed)
+	allowed := makeRangeSet(len(w.placement.Target())) &^ w.collectPositions(quorum.Failed)
 	reachable := allowed
 	for position, device := range w.placement.Target() {
 		if !w.client.environment.IsReachable(w.clusterMap, device) {
@@ -121,14 +112,14 @@ func (w *extentWriter) planAssignment() (assignment, bool) {
 		}
 	}
 	for _, option := range [...]struct {
-		maxState putState
+		minState quorum.State
 		usable   positionSet
 	}{
-		{putPending, reachable &^ w.collectPositions(putLate)},
-		{putPending, allowed &^ w.collectPositions(putLate)},
-		{putLate, allowed},
+		{quorum.Pending, reachable &^ w.collectPositions(quorum.Late)},
+		{quorum.Pending, allowed &^ w.collectPositions(quorum.Late)},
+		{quorum.Late, allowed},
 	} {
-		planned := w.assignAttempts(option.maxState)
+		planned := w.assignAttempts(option.minState)
 		planned.fillSlots(option.usable)
 		planned.replaceParity(option.usable)
 		if planned.meetsWriteRule() {
@@ -138,58 +129,41 @@ func (w *extentWriter) planAssignment() (assignment, bool) {
 	return assignment{}, false
 }
 
-func (w *extentWriter) sendCopies(planned assignment, deadline time.Time) {
-	sent, firstIndex := w.collectHoldings(putLate), len(w.attempts)
+func (w *extentWriter) sendCopies(planned assignment) {
+	sent, firstIndex := w.collectHoldings(quorum.Late), len(w.attempts)
 	for slot, position := range planned.positions {
 		if fragment := GetPositionFragment(planned.policy, slot); position != noPosition && !sent[position].contains(int(fragment)) {
-			w.attempts = append(w.attempts, putAttempt{Receipt: Receipt{Device: w.placement.Target()[position], Fragment: fragment}, state: putPending})
+			w.attempts = append(w.attempts, putAttempt{device: w.placement.Target()[position], fragment: fragment})
 		}
 	}
 	requests := make([]putRequest, len(w.attempts)-firstIndex)
 	now := w.client.environment.Runtime.Now()
 	for index, attempt := range w.attempts[firstIndex:] {
 		request := &requests[index]
-		*request = putRequest{Route: w.clusterMap.MakeRoute(w.placement, attempt.Device), Owner: w.owner, Header: w.header, Payload: w.copies[attempt.Fragment]}
-		request.Header.Fragment, request.FollowingBytes = attempt.Fragment, w.followingBytes
-		sent := w.results.beginRequest(attempt.Device, now)
-		if sent.isSlow {
-			w.attempts[firstIndex+index].state = putLate
+		*request = putRequest{
+			Route: w.clusterMap.MakeRoute(w.placement, attempt.device), Owner: w.owner, Header: w.header,
+			Payload: w.copies[attempt.fragment], FollowingBytes: w.followingBytes,
 		}
-		putMethod.Send(w.client.environment.Transport, w.clusterMap.DevicePeer(attempt.Device), request, deadline, func(reply *putReply, err error) {
-			w.results.addReply(putResult{firstIndex + index, reply, err}, sent, err == nil)
-		})
-	}
-}
-
-func (w *extentWriter) waitForResults() {
-	results, areOthersLate := w.results.waitForReplies()
-	for _, result := range results {
-		if attempt := &w.attempts[result.attemptIndex]; result.err == nil {
-			attempt.state, attempt.Incarnation = putDurable, result.reply.Incarnation
-		} else {
-			attempt.state, attempt.err = putFailed, result.err
-			w.client.environment.LearnFromError(w.clusterMap.DevicePeer(attempt.Device), result.err)
-		}
-	}
-	for index := range w.attempts {
-		if areOthersLate && w.attempts[index].state == putPending {
-			w.attempts[index].state = putLate
-		}
+		request.Header.Fragment = attempt.fragment
+		w.puts.Send(firstIndex+index, w.clusterMap, attempt.device, request, now)
 	}
 }
 
 // retryFailures waits, and then forgets the failures that match. It returns false if there is none,
 // or if no retry is left.
 func (w *extentWriter) retryFailures(matches func(error) bool, deadline time.Time) bool {
-	isSelected := func(attempt putAttempt) bool { return attempt.state == putFailed && matches(attempt.err) }
-	if !slices.ContainsFunc(w.attempts, isSelected) || !w.client.waitBeforeRetry(w.retryCount, deadline) {
+	var selected []int
+	for index := range w.attempts {
+		if _, err := w.puts.Result(index); w.puts.State(index) == quorum.Failed && matches(err) {
+			selected = append(selected, index)
+		}
+	}
+	if selected == nil || !w.client.waitBeforeRetry(w.retryCount, deadline) {
 		return false
 	}
 	w.retryCount++
-	for index, attempt := range w.attempts {
-		if isSelected(attempt) {
-			w.attempts[index].state = putForgotten
-		}
+	for _, index := range selected {
+		w.puts.Reset(index)
 	}
 	return true
 }
@@ -201,20 +175,23 @@ func (w *extentWriter) makeReceipts(durable assignment) Receipts {
 		if position == noPosition {
 			continue
 		}
-		device, fragment := w.placement.Target()[position], GetPositionFragment(durable.policy, slot)
-		index := slices.IndexFunc(w.attempts, func(attempt putAttempt) bool {
-			return attempt.Device == device && attempt.Fragment == fragment && attempt.state == putDurable
-		})
-		receipts = append(receipts, w.attempts[index].Receipt)
+		assigned := putAttempt{device: w.placement.Target()[position], fragment: GetPositionFragment(durable.policy, slot)}
+		for index, attempt := range w.attempts {
+			if attempt == assigned && w.puts.State(index) == quorum.Succeeded {
+				reply, _ := w.puts.Result(index)
+				receipts = append(receipts, Receipt{Device: attempt.device, Incarnation: reply.Incarnation, Fragment: attempt.fragment})
+				break
+			}
+		}
 	}
 	return receipts
 }
 
 func (w *extentWriter) makeError(durable assignment) error {
 	var lastErr error
-	for _, attempt := range w.attempts {
-		if attempt.err != nil {
-			lastErr = attempt.err
+	for index := range w.attempts {
+		if _, err := w.puts.Result(index); err != nil {
+			lastErr = err
 		}
 	}
 	return rpc.Errorf(rpc.CodeUnavailable, "too few devices for the write rule: partition=%v blob=%x extent=%d durable_count=%d last_error=%v",

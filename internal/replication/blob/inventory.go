@@ -30,7 +30,7 @@ func (c *Client) ListCopies(
 		}
 		page, err := quorum.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
 		current, _ := m.FindPlacement(placement.Partition)
-		if !isRetryable(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) ||
+		if !transferRetry.Covers(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) ||
 			!c.waitBeforeRetry(retryCount, deadline) {
 			return page, err
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/base/lru"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -66,7 +67,9 @@ func (c *Client) CacheStatistics() CacheStatistics {
 }
 
 // acceptsBlob excludes small blobs, which travel with the probes of their records and have another cache.
-func (c *readCache) acceptsBlob(ref Ref) bool { return c.capacity > 0 && ref.Size > minLargeSize }
+func (c *readCache) acceptsBlob(ref Ref) bool {
+	return c.capacity > 0 && ref.Size > quorum.MinLargeSize
+}
 
 func (c *readCache) selectCounterLocked(id chunkID) *uint16 {
 	if c.readCounts == nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -12,7 +13,7 @@ func TestCachedRangesMatchContents(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		const capacity = 5 * maxHotSpanSize
 		c.client.EnableReadCache(capacity)
-		for _, size := range []int{minLargeSize + 1, 8*blockSize + 3, getMaxExtentSize(c.policy) + maxHotSpanSize + 7} {
+		for _, size := range []int{quorum.MinLargeSize + 1, 8*blockSize + 3, getMaxExtentSize(c.policy) + maxHotSpanSize + 7} {
 			upload, contents := c.uploadBlob(size)
 			c.corruptCopy(upload.Ref, 0, 10)
 			c.deleteCopy(upload.Ref, 1)
@@ -60,9 +61,9 @@ func TestEvictedChunkStaysValidForItsReader(t *testing.T) {
 	var client Client
 	client.EnableReadCache(maxHotSpanSize)
 	addChunk := func(index uint8) {
-		owner := buffer.Get(minLargeSize)
+		owner := buffer.Get(quorum.MinLargeSize)
 		defer owner.Release()
-		copy(owner.Data, bytes.Repeat([]byte{index}, minLargeSize))
+		copy(owner.Data, bytes.Repeat([]byte{index}, quorum.MinLargeSize))
 		client.cache.addChunk(chunkID{index: index}, rpc.Payload{Data: owner.Data, Owner: owner})
 	}
 	addChunk(0)
@@ -74,7 +75,7 @@ func TestEvictedChunkStaysValidForItsReader(t *testing.T) {
 	if found, _ := client.cache.findChunk(chunkID{}); found.Data != nil {
 		t.Error("the oldest chunk was not evicted")
 	}
-	if !bytes.Equal(held.Data, make([]byte, minLargeSize)) {
+	if !bytes.Equal(held.Data, make([]byte, quorum.MinLargeSize)) {
 		t.Error("the buffer of an evicted chunk was reused while a reader held it")
 	}
 }

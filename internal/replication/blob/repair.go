@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -119,7 +120,7 @@ func (r *blobRepair) sendCopies(extent *ExtentStatus, copies *stripe, transfers 
 		case err == nil:
 			extent.Locations = append(extent.Locations, Location{Receipt: transfer})
 			r.copyCount++
-		case isRetryable(err):
+		case transferRetry.Covers(err):
 			retryableErr = err
 		default:
 			r.usable &^= 1 << slices.Index(placement.Target(), transfer.Device)
@@ -197,10 +198,10 @@ func (c *Client) ensureExtent(status *Status, extent int, deadline time.Time) (R
 	}
 	for _, location := range status.Extents[extent].Locations {
 		if location.IsLive() {
-			writer.attempts = append(writer.attempts, putAttempt{Receipt: location.Receipt, state: putDurable})
+			writer.addDurableCopy(location.Receipt)
 		}
 	}
-	if durable := writer.assignAttempts(putDurable); durable.meetsWriteRule() {
+	if durable := writer.assignAttempts(quorum.Succeeded); durable.meetsWriteRule() {
 		return writer.makeReceipts(durable), nil
 	}
 	defer writer.copies.release()

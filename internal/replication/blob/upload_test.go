@@ -254,7 +254,7 @@ func TestLargePutIsHedgedOnlyIfSlowerThanItsPeers(t *testing.T) {
 					}
 					return testCase.peerDelay, false
 				}
-				upload, _ := c.uploadBlob(ring.DataFragmentCount * minLargeSize)
+				upload, _ := c.uploadBlob(ring.DataFragmentCount * quorum.MinLargeSize)
 				c.checkWriteRuleOnDisks(upload.Ref)
 				if expected := c.policy.CopyCount() + testCase.expectedDuplicateCount; putCount != expected {
 					t.Errorf("put_count=%d, expected %d", putCount, expected)

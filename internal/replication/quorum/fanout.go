@@ -91,9 +91,13 @@ type Fanout[Request, Reply rpc.Message] struct {
 	lastLatency time.Duration
 }
 
-// Reserve allocates the slots of requestCount requests at once. It precedes every other method.
+// Reserve allocates the slots of requestCount further requests at once. It precedes the first Send, and saves
+// the allocation altogether for a hot partition.
 func (f *Fanout[Request, Reply]) Reserve(requestCount int) {
-	f.requests = slices.Grow(f.inlineRequests[:0], requestCount)
+	if f.requests == nil {
+		f.requests = f.inlineRequests[:0]
+	}
+	f.requests = slices.Grow(f.requests, requestCount)
 }
 
 // State returns the state of the request at index.
@@ -129,9 +133,6 @@ func (f *Fanout[Request, Reply]) AddSuccess(index int, reply Reply) {
 }
 
 func (f *Fanout[Request, Reply]) getSlotLocked(index int) *pendingRequest[Reply] {
-	if f.requests == nil {
-		f.requests = f.inlineRequests[:0]
-	}
 	for index >= len(f.requests) {
 		f.requests = append(f.requests, pendingRequest[Reply]{})
 	}
