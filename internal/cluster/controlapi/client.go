@@ -18,9 +18,12 @@ const (
 	queryAttemptTimeout = 2 * time.Second
 	// changeAttemptTimeout also covers the leader's wait for permits or for the nodes.
 	changeAttemptTimeout = 6 * time.Second
-	minRetryDelay        = 10 * time.Millisecond
-	maxRetryDelay        = 300 * time.Millisecond
+	// leaderRetry selects the failures after which another controller is asked. Every other failure is the leader's answer.
+	leaderRetry = rpc.RetryNoReply | rpc.RetryUnreachable | rpc.RetryNewLeader
 )
+
+// leaderBackoff paces the passes over the controllers while none leads.
+var leaderBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Max: 300 * time.Millisecond}
 
 // Client calls the controllers' leader, follows redirects and retries until its timeout. It is safe
 // for concurrent use and runs in the seeded simulation. If no leader answers in time, the error has
@@ -54,11 +57,6 @@ func (c *Client) makeRequestID() (id RequestID) {
 	return id
 }
 
-func isRetryable(err error) bool {
-	code := rpc.GetCode(err)
-	return code == rpc.CodeNotLeader || code == rpc.CodeUnreachable || code == rpc.CodeNoReply
-}
-
 // tryControllers makes one pass over the controllers, starting at the presumed leader, and adds the errors
 // that permit another attempt to failures. request must be idempotent.
 func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request,
@@ -67,7 +65,7 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 		id := c.leaderID.Load()
 		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request,
 			sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
-		if !isRetryable(err) {
+		if !leaderRetry.Covers(err) {
 			break
 		}
 		failures[id] = err
@@ -87,16 +85,14 @@ func callLeader[Request, Reply rpc.Message](
 	c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration,
 ) (Reply, error) {
 	deadline, failures := c.runtime.Now().Add(c.timeout), controllerFailures{}
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for retryCount := 0; ; retryCount++ {
 		reply, err := tryControllers(c, method, request, attemptTimeout, deadline, failures)
-		if !isRetryable(err) {
+		if !leaderRetry.Covers(err) {
 			return reply, err
 		}
-		pause := sched.Jitter(c.runtime, delay)
-		if !c.runtime.Now().Add(pause).Before(deadline) {
+		if !leaderBackoff.SleepBefore(c.runtime, retryCount, deadline) {
 			return reply, wrapUnavailable(fmt.Errorf("%s within timeout=%v: %w", method.Name, c.timeout, c.joinFailures(failures)))
 		}
-		c.runtime.Sleep(pause)
 	}
 }
 

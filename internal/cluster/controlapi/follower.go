@@ -84,7 +84,7 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 	f.client = NewClient(sched.System{}, transport, len(f.config.ControllerAddresses))
 	warningDelay, startedAt := 5*time.Second, time.Now()
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for retryCount := 0; ; retryCount++ {
 		err := f.pollLeader(true, queryAttemptTimeout)
 		if err == nil && f.Current().Revision > 0 {
 			break
@@ -96,7 +96,7 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.ControllerAddresses, "error", err)
 			warningDelay *= 2
 		}
-		if rpc.GetCode(err) != rpc.CodeUnavailable || !sched.SleepContext(ctx, sched.Jitter(sched.System{}, delay)) {
+		if rpc.GetCode(err) != rpc.CodeUnavailable || !leaderBackoff.SleepContext(ctx, retryCount) {
 			return fmt.Errorf("fetch the catalog: %w", err)
 		}
 	}

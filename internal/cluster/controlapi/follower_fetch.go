@@ -96,7 +96,8 @@ func (f *Follower) fetchRevision(request revisionRequest) error {
 }
 
 func (f *Follower) followLeader() {
-	delay, isFailing := minRetryDelay, false
+	backoff := sched.Backoff{Initial: leaderBackoff.Initial, Max: maxPollRetryDelay, Factor: 1.25}
+	failureCount := 0
 	for f.lifetime.Err() == nil {
 		// After a failure the poll asks for an immediate reply, so that Sync works again without delay.
 		isReconnecting, timeout := !f.isConnected.Load(), MaxPollWait+time.Second
@@ -106,17 +107,16 @@ func (f *Follower) followLeader() {
 		err := f.pollLeader(isReconnecting, timeout)
 		f.isConnected.Store(err == nil)
 		switch {
-		case err == nil && isFailing:
+		case err == nil && failureCount > 0:
 			f.config.Logger.Info("following the controllers again", "revision", f.Current().Revision)
-		case err != nil && !isFailing && f.lifetime.Err() == nil:
+		case err != nil && failureCount == 0 && f.lifetime.Err() == nil:
 			f.config.Logger.Warn("cannot follow the controllers; using the cached catalog", "revision", f.Current().Revision, "error", err)
 		}
-		isFailing = err != nil
-		if isFailing {
-			sched.SleepContext(f.lifetime, sched.Jitter(sched.System{}, delay))
-			delay = min(delay+delay/4, maxPollRetryDelay)
+		if err != nil {
+			backoff.SleepContext(f.lifetime, failureCount)
+			failureCount++
 		} else {
-			delay = minRetryDelay
+			failureCount = 0
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 		}
 		failures := controllerFailures{}
 		reply, err := tryControllers(f.client, PollMethod, request, attemptTimeout, deadline, failures)
-		if isRetryable(err) {
+		if leaderRetry.Covers(err) {
 			return wrapUnavailable(f.client.joinFailures(failures))
 		}
 		if err != nil {

@@ -104,7 +104,7 @@ func convertCommitError(err error) error {
 	if errors.Is(err, register.ErrBlobFenced) {
 		return &Error{Code: CodeSlowDown, Message: err.Error()}
 	}
-	if code := rpc.GetCode(err); code == rpc.CodeUnavailable || code == rpc.CodeNoReply || code == rpc.CodeInternal {
+	if rpc.HasUnknownOutcome(err) {
 		return convertError(err, CodeServiceUnavailable)
 	}
 	return convertError(err, CodeSlowDown)

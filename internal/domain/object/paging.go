@@ -8,7 +8,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/replication/blob"
 )
 
@@ -51,7 +50,7 @@ func (h *objectRequest) retryWithPaging(m *mutation, refusal error) (applied res
 	}()
 	for attempt := range maxAttemptCount {
 		if attempt > 0 {
-			h.runtime.Sleep(sched.Jitter(h.runtime, conflictDelay<<(attempt-1)))
+			conflictBackoff.Sleep(h.runtime, attempt-1)
 		}
 		code := GetCode(refusal)
 		if writesPage := code == codeNeedsSpill || code == codeNeedsTrashSpill || m.command.Edit != nil; writesPage && !isLocked {

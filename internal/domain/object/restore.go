@@ -34,7 +34,7 @@ type RestoreOutput struct {
 func (s *Service) Restore(key catalog.Key, undeletes bool) (RestoreOutput, error) {
 	for attempt := range maxAttemptCount {
 		if attempt > 0 {
-			s.runtime.Sleep(sched.Jitter(s.runtime, conflictDelay<<(attempt-1)))
+			conflictBackoff.Sleep(s.runtime, attempt-1)
 		}
 		h, err := s.openKey(key)
 		if err != nil {

@@ -24,9 +24,10 @@ const (
 	maxBufferedSize = 1 << 20
 	// maxAttemptCount bounds the attempts of a write whose earlier attempts had no effect.
 	maxAttemptCount = 12
-	// conflictDelay is the backoff after the first repeated conflict. It doubles with each further one.
-	conflictDelay = 2 * time.Millisecond
 )
+
+// conflictBackoff follows each repeated conflict.
+var conflictBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 2 * time.Second}
 
 // Records is the part of register.Client that a Service uses.
 type Records interface {

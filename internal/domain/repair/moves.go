@@ -15,7 +15,7 @@ import (
 )
 
 // The delay between two attempts on one move, and between two reports of it, doubles within these bounds.
-const minMoveRetryDelay, maxMoveRetryDelay = 250 * time.Millisecond, 2 * time.Second
+var moveBackoff = sched.Backoff{Initial: 250 * time.Millisecond, Max: 2 * time.Second}
 
 // moveState is the verification of one joint placement.
 type moveState struct {
@@ -27,7 +27,7 @@ type moveState struct {
 	// hasIncompleteObjects means that some verified object is lost, or has a copy only on a handoff.
 	hasIncompleteObjects bool
 	retryAt              time.Time
-	retryDelay           time.Duration
+	attemptCount         int
 }
 
 // makeMovesHandler returns a handler that serves one request of each policy at a time.
@@ -61,8 +61,8 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 			states[move.Partition] = &moveState{placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor}
 		}
 		if state := states[move.Partition]; !now.Before(state.retryAt) {
-			state.retryDelay = min(max(2*state.retryDelay, minMoveRetryDelay), maxMoveRetryDelay)
-			state.retryAt, due = now.Add(state.retryDelay), append(due, state)
+			state.retryAt, due = now.Add(moveBackoff.Delay(state.attemptCount)), append(due, state)
+			state.attemptCount++
 		}
 	}
 	errs := make([]error, len(due))

@@ -176,8 +176,9 @@ func (l *leader) updateMonitor(update func(*state.State)) {
 // waitUntil reports whether isDone held within timeout and before the end of the term.
 func (l *leader) waitUntil(timeout time.Duration, isDone func() bool) bool {
 	deadline := time.Now().Add(timeout)
-	for interval := time.Millisecond; !isDone(); interval = min(interval+interval/2, maxWaitInterval) {
-		if time.Now().After(deadline) || !sched.SleepContext(l.lifetime, interval) {
+	backoff := sched.Backoff{Initial: time.Millisecond, Max: maxWaitInterval, Factor: 1.5}
+	for retryCount := 0; !isDone(); retryCount++ {
+		if time.Now().After(deadline) || !sched.SleepContext(l.lifetime, backoff.Delay(retryCount)) {
 			return false
 		}
 	}

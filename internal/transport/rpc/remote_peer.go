@@ -10,11 +10,8 @@ import (
 	"ringstore/internal/base/sched"
 )
 
-const (
-	minRedialDelay = 10 * time.Millisecond
-	// maxRedialDelay is 500 ms with the largest jitter.
-	maxRedialDelay = 333 * time.Millisecond
-)
+// redialBackoff reaches 500 ms with the largest jitter.
+var redialBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Max: 333 * time.Millisecond}
 
 // remotePeer chooses the connections for the calls to one peer, and tracks its health.
 type remotePeer struct {
@@ -139,7 +136,7 @@ func (r *remotePeer) markDownLocked(failed lane, cause error) {
 
 func (r *remotePeer) redial(failed lane) {
 	e := r.endpoint
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	for retryCount := 0; ; retryCount++ {
 		permit, err := e.acquirePermit(e.lifetime, e.redials, r.peer)
 		if err != nil || !r.continueRedial() {
 			permit.releaseAfter(0)
@@ -152,7 +149,7 @@ func (r *remotePeer) redial(failed lane) {
 			permit.releaseAfter(0)
 		}
 		r.finishRedialAttempt(failed, s, err)
-		if !sched.SleepContext(e.lifetime, sched.Jitter(sched.System{}, delay)) {
+		if !redialBackoff.SleepContext(e.lifetime, retryCount) {
 			return
 		}
 	}
