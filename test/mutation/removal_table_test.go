@@ -2,7 +2,7 @@ package mutation_test
 
 var removalGroups = []mutationGroup{
 	{[]string{"internal/domain/removal"}, []mutation{
-		{"removal-caller", "domain/removal/checks.go", "ring.NodeID(caller.ID) != node", "false"},
+		{"removal-caller", "domain/jobs/server.go", "ring.NodeID(caller.ID) != s.Node", "false"},
 		{"removal-lease-owner", "domain/removal/checks.go", "lease.Node != node", "false"},
 		{"removal-request-epoch", "domain/removal/checks.go", `makeEpochError("request", m, epoch)`, "nil"},
 		{"second-epoch-check", "domain/removal/checks.go", `makeEpochError("permit", m, epoch)`, "nil"},
@@ -15,7 +15,7 @@ var removalGroups = []mutationGroup{
 		{"removal-purge-grace", "domain/removal/checks.go", "clusterTime.UnixMilli() < bucket.PurgeAfter", "false"},
 		{"surplus-confirmation", "domain/removal/checks.go", "!status.IsComplete()", "false"},
 		{"surplus-replacement-is-read", "domain/removal/checks.go", "verifiedCount < requiredCount", "false"},
-		{"surplus-is-misplaced", "domain/removal/checks.go", "findOwnFragment(placement, device) != int(fragment)", "true"},
+		{"surplus-is-misplaced", "domain/removal/checks.go", "FindOwnFragment(placement, device) != int(fragment)", "true"},
 		{"garbage-verdict", "domain/removal/checks.go", "verdict == object.Garbage", "verdict != object.Referenced"},
 		{"bucket-is-finished", "domain/removal/checks.go", ".IsFinished()", ".State != catalog.BucketActive"},
 		{"trash-retention", "domain/removal/checks.go", "trashedAt <= m.TimeGaps.Subtract(clusterTime, retention).UnixMilli()", "true"},

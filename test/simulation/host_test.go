@@ -13,7 +13,6 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
-	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/daemon"
 	"ringstore/internal/service/node"
@@ -212,7 +211,7 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	}
 	c, mux := h.newClients(f), rpc.NewMux()
 	c.blobs.LocalNode = h.id
-	h.services = testutil.MustSucceed(node.NewServices(removal.Dependencies{
+	h.services = testutil.MustSucceed(node.NewServices(node.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
 		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/service/admin"
 )
@@ -64,7 +65,7 @@ func newDaemonListCommand() *cobra.Command {
 			for _, daemon := range daemons {
 				if daemon.Node == in.Flags().Arg(0) && daemon.Error == "" {
 					return printList(in.Command, "jobs", daemon.Daemon.Jobs, "ROLE\tJOB\tLAST PASS\tPASSES\tREMOVED\tERROR",
-						func(job removal.JobStatus) []any {
+						func(job jobs.JobStatus) []any {
 							return []any{job.Role, job.Job, formatUnixMilliseconds(job.LastPassAt), job.PassCount, job.RemovedCount, job.LastError}
 						})
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/service/admin"
@@ -80,7 +81,7 @@ func TestBrowserShowsNodeStatesAndUpdatesDialogs(t *testing.T) {
 		nodes[1].AwaitsApproval, nodes[2].UnreachablePeers = true, []string{nodes[3].Name}
 		nodes[3].Repair = controlapi.RepairState{SilentRoles: []string{"purger"}, UnservedRoles: []string{"purger"}}
 		nodes[4].Repair.SilentRoles = []string{"purger"}
-		polled := removal.NodeStatus{DaemonSeenAt: m.status.ReferenceTime}
+		polled := jobs.NodeStatus{DaemonSeenAt: m.status.ReferenceTime}
 		m.documents["daemons"] = []admin.Daemon{
 			{Node: nodes[5].Name, NodeStatus: polled}, {Node: nodes[3].Name, NodeStatus: polled}, {Node: nodes[4].Name, NodeStatus: polled},
 		}
@@ -98,8 +99,8 @@ func TestBrowserShowsNodeStatesAndUpdatesDialogs(t *testing.T) {
 func TestBrowserShowsPausesAndOutages(t *testing.T) {
 	m, p := openMockConsole(t)
 	m.update(func() {
-		jobs := []removal.JobStatus{{LastPassAt: m.status.ReferenceTime}}
-		status := removal.NodeStatus{DaemonSeenAt: m.status.ReferenceTime, Daemon: removal.DaemonStatus{Jobs: jobs}}
+		jobs := []jobs.JobStatus{{LastPassAt: m.status.ReferenceTime}}
+		status := jobs.NodeStatus{DaemonSeenAt: m.status.ReferenceTime, Daemon: jobs.DaemonStatus{Jobs: jobs}}
 		m.documents["daemons"] = []admin.Daemon{{Node: m.status.Nodes[0].Name, NodeStatus: status}}
 	})
 	p.waitForText("#daemons", `running.*\b\d s ago`)

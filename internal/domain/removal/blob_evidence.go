@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -18,8 +19,6 @@ const (
 	maxCopyCount = 1 << 16
 	// verifyTimeout covers reading one page of an inventory from a slow disk.
 	verifyTimeout = 30 * time.Second
-	// evidenceCost is the number of bytes that the throttle charges for one read of a record.
-	evidenceCost = 1 << 10
 )
 
 // finding is what the evidence says about a candidate.
@@ -75,7 +74,7 @@ func (i *inspection) selectCandidates(expected finding) (selected []*candidate) 
 
 func (i *inspection) makeEntry(c *candidate, action Action) Entry {
 	return i.completeEntry(Entry{
-		Action: action, Reason: c.reason, Device: i.device.id, Partition: i.placement.Partition,
+		Action: action, Reason: c.reason, Device: i.device.ID, Partition: i.placement.Partition,
 		Key: c.Owner, Blob: c.ID, Version: c.recordVersion, Detail: c.detail,
 	})
 }
@@ -106,7 +105,7 @@ func (i *inspection) listCandidates(names []blob.Name) bool {
 		if i.copyCount.Load() >= maxCopyCount || i.Runtime.Now().After(i.workDeadline) {
 			return false
 		}
-		page, err := i.device.copies.ListPage(i.placement.Partition, query, cursor)
+		page, err := i.device.Disk.Blobs.ListPage(i.placement.Partition, query, cursor)
 		if err != nil {
 			return false
 		}
@@ -146,7 +145,7 @@ func (i *inspection) findExcludedBlobs(candidates []*candidate) {
 		keys[index] = c.Owner
 	}
 	records := i.Records.ProbeChosen(i.placement, slices.Compact(keys))
-	i.addToResult(0, len(candidates)*evidenceCost)
+	i.addToResult(0, len(candidates)*jobs.ReadCost)
 	var references object.References
 	for index, c := range candidates {
 		if index == 0 || candidates[index-1].Owner != c.Owner {
@@ -179,7 +178,7 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 			keys[index], c.finding = c.Owner, findingUnknown
 		}
 		entries, err := i.Records.ReadBatch(i.placement.Partition, keys, register.ReadOptions{WithHistory: true})
-		i.addToResult(0, len(keys)*evidenceCost)
+		i.addToResult(0, len(keys)*jobs.ReadCost)
 		if err != nil {
 			return
 		}
@@ -207,7 +206,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 	isPart := header.Origin.Upload != nil
 	c.recordVersion = record.GetVersion()
 	switch {
-	case verdict == object.Referenced && isMisplaced(i.placement, i.device.id, header.Fragment):
+	case verdict == object.Referenced && isMisplaced(i.placement, i.device.ID, header.Fragment):
 		c.finding, c.reason = findingNeedsConfirmation, ReasonSurplus
 		c.ref, _ = references.FindBlob(c.ID)
 	case verdict == object.Referenced:
@@ -226,7 +225,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 	default:
 		// The write may still commit, which makes a misplaced copy surplus.
 		c.finding = findingKeep
-		if findOwnFragment(i.placement, i.device.id) != int(header.Fragment) {
+		if FindOwnFragment(i.placement, i.device.ID) != int(header.Fragment) {
 			i.markUnsettled(i.placement.Partition)
 		}
 	}
@@ -263,7 +262,7 @@ func (i *inspection) confirmSurplus(candidates []*candidate) {
 	keep := func(c *candidate, cause error) {
 		c.finding, c.detail, unconfirmed = findingKeep, cause.Error(), append(unconfirmed, c)
 	}
-	for index, status := range i.Blobs.Survey(i.placement, references, blob.SurveyOptions{PageTimeout: queryTimeout}) {
+	for index, status := range i.Blobs.Survey(i.placement, references, blob.SurveyOptions{PageTimeout: jobs.QueryTimeout}) {
 		if err := checkPrimariesConfirm(status); err != nil {
 			keep(candidates[index], err)
 		} else {
@@ -291,7 +290,7 @@ func (i *inspection) verifyReplacements(candidates []*candidate) (verifiedCounts
 	for _, primary := range i.placement.BlobPrimaries() {
 		var indexes []int
 		var names []blob.Name
-		fragment := findOwnFragment(i.placement, primary)
+		fragment := FindOwnFragment(i.placement, primary)
 		for index, c := range candidates {
 			if int(c.headers[0].Fragment) == fragment {
 				indexes, names = append(indexes, index), append(names, c.Name)

@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -143,7 +144,7 @@ func (i *inspection) restoreCandidates() {
 	if len(entries) == 0 {
 		return
 	}
-	i.device.markPartition(i.placement.Partition)
+	i.OnRestoredCopy(slices.Index(i.devices, i.device), i.placement.Partition)
 	if i.device.commitWithLog(batch, entries) != nil {
 		i.markUnsettled(i.placement.Partition)
 	}
@@ -165,7 +166,7 @@ func (i *inspection) commitRemoval(permit controlapi.Permit, candidates []*candi
 	var entries []Entry
 	var commitErr error
 	committed := i.Runtime.NewSignal()
-	err := i.device.copies.CommitRemoval(func(batch *storage.Batch) error {
+	err := i.device.Disk.Blobs.CommitRemoval(func(batch *storage.Batch) error {
 		entries = i.buildRemoval(batch, candidates)
 		if err := i.checkCommit(permit); err != nil {
 			return err
@@ -206,7 +207,9 @@ func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate)
 	}
 	for queue, names := range trashed {
 		if len(names) > 0 {
-			batch.Set(trashQueue(queue).makeKey(now, i.Runtime.Uint64()), encodeValue(&Target{i.device.id, i.placement.Partition, names}))
+			batch.Set(trashQueue(queue).makeKey(now, i.Runtime.Uint64()), jobs.EncodeValue(&Target{
+				Device: i.device.ID, Partition: i.placement.Partition, Blobs: names,
+			}))
 		}
 	}
 	return entries
@@ -216,9 +219,9 @@ func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate)
 func (i *inspection) isCandidateUnchanged(c *candidate) bool {
 	for index := range c.headers {
 		seen := &c.headers[index]
-		current, hasPendingPut := seen, i.device.copies.HasPendingPut(seen.CopyID())
+		current, hasPendingPut := seen, i.device.Disk.Blobs.HasPendingPut(seen.CopyID())
 		if c.reason == ReasonSurplus {
-			header, err := i.device.copies.ReadHeader(i.makeAddress(c, seen))
+			header, err := i.device.Disk.Blobs.ReadHeader(i.makeAddress(c, seen))
 			current = &header
 			if err != nil && rpc.GetCode(err) != rpc.CodeCorrupt {
 				return false

@@ -32,7 +32,7 @@ func TestReplacedBlobsPassThroughTheTrashAndTombstonesAreReclaimed(t *testing.T)
 		requireEqual(c, "raised_fence_count", counts["register.raise_fence"], 0)
 		clear(counts)
 		c.World.RunFor(10 * time.Second)
-		requireEqual(c, "idle_request_count", counts["fence.remove"]+counts["register.probe"]+counts["register.scan"], 0)
+		requireEqual(c, "idle_request_count", counts["removal.remove"]+counts["register.probe"]+counts["register.scan"], 0)
 
 		c.changeSettings("tombstone-retention=0s")
 		c.waitForInventory(c.makeInventory(7, 5, 7))

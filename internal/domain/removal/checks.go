@@ -15,14 +15,6 @@ import (
 
 // Each function of this file is one safety check, and performs no I/O.
 
-// checkCaller admits only the daemon of node, and its substitute.
-func checkCaller(caller rpc.Peer, node ring.NodeID, isSubstitute bool) error {
-	if ring.NodeID(caller.ID) != node && !isSubstitute {
-		return rpc.Errorf(rpc.CodeForbidden, "%v is not the daemon of node_id=%d", caller, node)
-	}
-	return nil
-}
-
 func checkLeaseOwner(lease controlapi.Lease, node ring.NodeID) error {
 	if lease.Node != node {
 		return rpc.Errorf(rpc.CodeForbidden, "the lease with token=%d belongs to node_id=%d, not %d", lease.Token, lease.Node, node)
@@ -75,7 +67,8 @@ func checkOwner(m *catalog.Map, partition ring.PartitionID, owner catalog.Key) e
 	return m.CheckKey(catalog.Route{Partition: partition}, owner, catalog.Access{})
 }
 
-func checkPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
+// CheckPurgeIsDue requires a purge order whose grace period has passed.
+func CheckPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
 	if guard.ChecksPurgeOrders && (bucket.State != catalog.BucketPurging || clusterTime.UnixMilli() < bucket.PurgeAfter) {
 		return rpc.Errorf(rpc.CodeConflict, "no purge of bucket_id=%d is due: state=%v purge_after_ms=%d", bucket.ID,
 			bucket.State, bucket.PurgeAfter)
@@ -103,11 +96,11 @@ func checkReplacementsVerified(verifiedCount, requiredCount int) error {
 
 // isMisplaced reports whether device is not the primary for fragment. Only such a copy can be surplus.
 func isMisplaced(placement ring.Placement, device ring.DeviceID, fragment uint8) bool {
-	return findOwnFragment(placement, device) != int(fragment)
+	return FindOwnFragment(placement, device) != int(fragment)
 }
 
-// findOwnFragment returns the fragment for which device is a primary, or -1.
-func findOwnFragment(placement ring.Placement, device ring.DeviceID) int {
+// FindOwnFragment returns the fragment for which device is a primary, or -1.
+func FindOwnFragment(placement ring.Placement, device ring.DeviceID) int {
 	position := slices.Index(placement.BlobPrimaries(), device)
 	if position < 0 {
 		return -1
@@ -132,8 +125,8 @@ func isCopyUnchanged(seen, current *blob.Header, hasPendingPut bool) bool {
 	return !hasPendingPut && current.TrashedAt == seen.TrashedAt
 }
 
-// isPartitionPurged decides a report that lets the controller finish the bucket, and so free all its blobs.
+// IsPartitionPurged decides a report that lets the controller finish the bucket, and so free all its blobs.
 // A locked or trashed version keeps its record live.
-func isPartitionPurged(isScanComplete, hasLiveRecord bool) bool {
+func IsPartitionPurged(isScanComplete, hasLiveRecord bool) bool {
 	return isScanComplete && !hasLiveRecord
 }

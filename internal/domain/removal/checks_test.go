@@ -25,7 +25,7 @@ func TestCopyWithPendingPutCountsAsChanged(t *testing.T) {
 }
 
 func TestIncompleteScanDoesNotProvePurge(t *testing.T) {
-	if isPartitionPurged(false, false) {
+	if IsPartitionPurged(false, false) {
 		t.Error("isPartitionPurged() = true with is_scan_complete=false")
 	}
 }

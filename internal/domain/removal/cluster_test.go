@@ -24,6 +24,7 @@ import (
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/service/daemon"
+	nodeservice "ringstore/internal/service/node"
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/transport/rpc"
@@ -90,16 +91,12 @@ func (c *testCluster) startServers(node *registertest.Node) {
 	c.requireNoError(err)
 	repairs.Register(node.Mux)
 	node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
-	removals, err := removal.NewServer(removal.Dependencies{
-		Environment: node.Environment, Controller: controller, Blobs: node.Blobs, Records: node.Records, Objects: objects,
-		Replicas: node.Server, Disks: disks,
-		IsSubstitute: repairs.IsSubstitute,
+	c.requireNoError(nodeservice.RegisterJobs(nodeservice.Dependencies{
+		Environment: node.Environment, Controller: controller, Blobs: node.Blobs, Records: node.Records, Objects: objects, Disks: disks,
 		GetUsage: func(catalog.BucketID) (listing.Usage, error) {
 			return listing.Usage{ObjectCount: int64(len(c.contents))}, nil
 		},
-	})
-	c.requireNoError(err)
-	removals.Register(node.Mux)
+	}, node.Server, repairs, node.Mux))
 }
 
 // replaceDaemon kills the daemon of a node, and returns a process with its identity.

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
@@ -59,7 +61,7 @@ func selectLog(entry *Entry) int {
 }
 
 func makeSlotKey(log int, offset uint64) []byte {
-	return binary.BigEndian.AppendUint64(makeKey(logTag, byte(log), offsetMarker), offset)
+	return binary.BigEndian.AppendUint64(jobs.MakeKey(jobs.LogTag, byte(log), offsetMarker), offset)
 }
 
 // parseSlotOffset returns 0 for a numbered slot.
@@ -72,11 +74,11 @@ func parseSlotOffset(key []byte) uint64 {
 
 func (d *device) loadLog() error {
 	for log := range logCount {
-		iterator, err := d.store.NewIterator(makeKey(logTag, byte(log)), makeKey(logTag, byte(log+1)))
+		iterator, err := d.Store.NewIterator(jobs.MakeKey(jobs.LogTag, byte(log)), jobs.MakeKey(jobs.LogTag, byte(log+1)))
 		if err != nil {
 			return err
 		}
-		if iterator.SeekGE(makeKey(logTag, byte(log))) {
+		if iterator.SeekGE(jobs.MakeKey(jobs.LogTag, byte(log))) {
 			d.log.trimmedOffsets[log] = parseSlotOffset(iterator.Key())
 		}
 		if iterator.Last() {
@@ -107,7 +109,7 @@ func (d *device) encodeSlots(entries []Entry, store func(log int, contents []byt
 		}
 		log := selectLog(&entry)
 		if slots[log] == nil {
-			slots[log] = append(make([]byte, 0, entry.Msgsize()+min((len(entries)-index)*entry.Msgsize(), logSlotSize)), formatVersion)
+			slots[log] = append(make([]byte, 0, entry.Msgsize()+min((len(entries)-index)*entry.Msgsize(), logSlotSize)), jobs.FormatVersion)
 		}
 		// Marshalling into memory cannot fail.
 		slots[log], _ = entry.MarshalMsg(slots[log])
@@ -157,16 +159,21 @@ func (l *removalLog) setTrimmedOffset(log int, offset uint64) {
 
 func (d *device) commitWithLog(batch *storage.Batch, entries []Entry) error {
 	d.appendLog(batch, entries)
-	err := storage.CommitAndWait(d.Runtime, d.store, batch)
+	err := storage.CommitAndWait(d.Runtime, d.Store, batch)
 	if err == nil {
 		d.countEntries(entries)
 	}
 	return err
 }
 
+// CommitWithLog commits batch on the local device id, atomically with entries.
+func (s *Server) CommitWithLog(id ring.DeviceID, batch *storage.Batch, entries []Entry) error {
+	return s.devices[slices.IndexFunc(s.devices, func(d *device) bool { return d.ID == id })].commitWithLog(batch, entries)
+}
+
 // writeLog stores entries on the first device that accepts them.
 func (s *Server) writeLog(entries []Entry) {
-	for chunk := range slices.Chunk(entries, planSize) {
+	for chunk := range slices.Chunk(entries, PlanSize) {
 		var err error
 		for _, d := range s.devices {
 			if err = d.commitWithLog(&storage.Batch{UsesReserve: true}, chunk); err == nil {

@@ -22,7 +22,7 @@ func (s *Server) writeIntent(entries []Entry) (intent *logIntent, err error) {
 		d.encodeSlots(entries, func(log int, contents []byte) {
 			intent.slots = append(intent.slots, d.log.appendSlot(batch, log, contents))
 		})
-		if err = storage.CommitAndWait(d.Runtime, d.store, batch); err == nil {
+		if err = storage.CommitAndWait(d.Runtime, d.Store, batch); err == nil {
 			return intent, nil
 		}
 	}
@@ -44,7 +44,7 @@ func (i *logIntent) replaceEntries(outcomes []Entry) error {
 	for _, slot := range unused {
 		batch.Delete(slot.key)
 	}
-	err := storage.CommitAndWait(d.Runtime, d.store, batch)
+	err := storage.CommitAndWait(d.Runtime, d.Store, batch)
 	if err == nil {
 		d.countEntries(outcomes)
 	}

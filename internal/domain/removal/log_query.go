@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -51,14 +52,14 @@ func (d *device) searchLog(log int, query *LogQuery) (entries []Entry, err error
 		lower := makeSlotKey(log, offset-logWindowSize)
 		hasMore = offset > logWindowSize && offset-logWindowSize > d.log.getTrimmedOffset(log)
 		if !hasMore {
-			lower = makeKey(logTag, byte(log))
+			lower = jobs.MakeKey(jobs.LogTag, byte(log))
 		}
 		var window []Entry
-		err = d.iterateValues(lower, makeSlotKey(log, offset), func(_, contents []byte) (bool, error) {
+		err = d.IterateValues(lower, makeSlotKey(log, offset), func(_, contents []byte) (bool, error) {
 			if !query.mayMatchSlot(contents) {
 				return true, nil
 			}
-			body, err := removeFormatVersion(contents)
+			body, err := jobs.RemoveFormatVersion(contents)
 			for len(body) > 0 && err == nil {
 				var entry Entry
 				if body, err = entry.UnmarshalMsg(body); err == nil && query.matchesEntry(&entry) {

@@ -6,6 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/storage"
 )
 
@@ -21,31 +22,29 @@ type logTrimmer struct {
 	nextCheckAt time.Time
 }
 
-func newLogTrimmer(d *device) planner { return &logTrimmer{device: d} }
-
 func readSlotTime(contents []byte) (int64, error) {
 	var first Entry
-	err := decodeValue(contents, &first)
+	err := jobs.DecodeValue(contents, &first)
 	return first.Time, err
 }
 
 // iterateExpired visits the slots of log that are beyond a limit, oldest first, until visit returns false.
 func (t *logTrimmer) iterateExpired(m *catalog.Map, log int, visit func(key []byte, slotTime int64) bool) error {
-	status, nextOffset := t.store.Status(), t.log.getNextOffset(log)
+	status, nextOffset := t.Store.Status(), t.log.getNextOffset(log)
 	maxSize := min(uint64(m.Settings.RemovalLogMiB)<<20, status.UsedBytes/logCapacityDivisor+status.FreeBytes/logCapacityDivisor)
 	cutoff := m.TimeGaps.Subtract(t.Maps.ClusterTime(), m.Settings.RemovalLogRetention).UnixMilli()
-	lower := makeKey(logTag, byte(log))
+	lower := jobs.MakeKey(jobs.LogTag, byte(log))
 	if offset := t.log.getTrimmedOffset(log); offset > 0 {
 		lower = makeSlotKey(log, offset)
 	}
-	return t.iterateValues(lower, makeSlotKey(log, nextOffset), func(key, contents []byte) (bool, error) {
+	return t.IterateValues(lower, makeSlotKey(log, nextOffset), func(key, contents []byte) (bool, error) {
 		slotTime, err := readSlotTime(contents)
 		isExpired := slotTime < cutoff || nextOffset-parseSlotOffset(key) > maxSize/logSizeDivisors[log]
 		return err == nil && isExpired && visit(key, slotTime), err
 	})
 }
 
-func (t *logTrimmer) isDue(m *catalog.Map) (isDue bool) {
+func (t *logTrimmer) IsDue(m *catalog.Map) (isDue bool) {
 	if t.Runtime.Now().Before(t.nextCheckAt) {
 		return false
 	}
@@ -58,26 +57,26 @@ func (t *logTrimmer) isDue(m *catalog.Map) (isDue bool) {
 			return true
 		}
 	}
-	t.nextCheckAt = t.Runtime.Now().Add(getRetryDelay(m))
+	t.nextCheckAt = t.Runtime.Now().Add(jobs.GetRetryDelay(m))
 	return false
 }
 
-func (t *logTrimmer) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+func (t *logTrimmer) RunStep(m *catalog.Map) (cost int, err error) {
 	slotCount := 0
 	for log := range logCount {
 		count, err := t.dropSlots(m, log)
 		if err != nil {
-			return err
+			return cost, err
 		}
-		slotCount, plan.Cost = max(slotCount, count), plan.Cost+count*recordCost
+		slotCount, cost = max(slotCount, count), cost+count*jobs.RecordCost
 	}
-	if slotCount < planSize {
-		t.nextCheckAt = t.Runtime.Now().Add(getRetryDelay(m))
+	if slotCount < PlanSize {
+		t.nextCheckAt = t.Runtime.Now().Add(jobs.GetRetryDelay(m))
 	}
-	return nil
+	return cost, nil
 }
 
-// dropSlots drops up to planSize slots, atomically with the time from which log is still complete.
+// dropSlots drops up to PlanSize slots, atomically with the time from which log is still complete.
 func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 	droppedTime, err := t.readDroppedTime(log)
 	if err != nil {
@@ -86,19 +85,19 @@ func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 	var lastOffset uint64
 	batch := &storage.Batch{UsesReserve: true}
 	err = t.iterateExpired(m, log, func(key []byte, slotTime int64) bool {
-		suffix := key[len(makeKey(logTag)):]
-		batch.Delete(makeKey(logTag, suffix...))
+		suffix := key[len(jobs.MakeKey(jobs.LogTag)):]
+		batch.Delete(jobs.MakeKey(jobs.LogTag, suffix...))
 		if len(key) != slotKeySize {
-			batch.Delete(makeKey(logHeadTag, suffix...))
+			batch.Delete(jobs.MakeKey(jobs.LogHeadTag, suffix...))
 		}
 		count, droppedTime, lastOffset = count+1, max(droppedTime, slotTime), parseSlotOffset(key)
-		return count < planSize
+		return count < PlanSize
 	})
 	if err != nil || count == 0 {
 		return 0, err
 	}
-	batch.Set(makeKey(logDroppedTag, byte(log)), msgp.AppendInt64([]byte{formatVersion}, droppedTime))
-	if err := storage.CommitAndWait(t.Runtime, t.store, batch); err != nil {
+	batch.Set(jobs.MakeKey(jobs.LogDroppedTag, byte(log)), msgp.AppendInt64([]byte{jobs.FormatVersion}, droppedTime))
+	if err := storage.CommitAndWait(t.Runtime, t.Store, batch); err != nil {
 		return 0, err
 	}
 	t.log.setTrimmedOffset(log, lastOffset)
@@ -106,11 +105,11 @@ func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 }
 
 func (d *device) readDroppedTime(log int) (int64, error) {
-	encoded, err := d.store.Get(makeKey(logDroppedTag, byte(log)))
+	encoded, err := d.Store.Get(jobs.MakeKey(jobs.LogDroppedTag, byte(log)))
 	if encoded == nil || err != nil {
 		return 0, err
 	}
-	body, err := removeFormatVersion(encoded)
+	body, err := jobs.RemoveFormatVersion(encoded)
 	if err != nil {
 		return 0, err
 	}
@@ -121,7 +120,7 @@ func (d *device) readDroppedTime(log int) (int64, error) {
 // readCompleteSince returns an element of LogPage.CompleteSince.
 func (d *device) readCompleteSince(log int) (since int64, err error) {
 	// Numbered slots were circular, so nothing is known of the time before the first one.
-	err = d.iterateValues(makeKey(logTag, byte(log)), makeSlotKey(log, 0), func(_, contents []byte) (_ bool, err error) {
+	err = d.IterateValues(jobs.MakeKey(jobs.LogTag, byte(log)), makeSlotKey(log, 0), func(_, contents []byte) (_ bool, err error) {
 		since, err = readSlotTime(contents)
 		return false, err
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/storage"
@@ -28,6 +29,7 @@ func newLogFixture(t *testing.T) *logFixture {
 	f.Cluster = registertest.NewCluster(registertest.Options{OnStart: func(node *registertest.Node) {
 		if node.ID == 1 {
 			dependencies := Dependencies{Environment: node.Environment, Replicas: node.Server, Disks: []register.Disk{node.Disk}}
+			dependencies.Jobs = jobs.NewServer(node.Environment, node.ID, nil)
 			f.server = testutil.MustSucceed(NewServer(dependencies))
 		}
 	}})
@@ -62,8 +64,8 @@ func (f *logFixture) trimLogs() {
 	m := *f.Map()
 	m.Settings.RemovalLogMiB = 4
 	f.runTask(func() {
-		for trimmer := newLogTrimmer(f.server.devices[0]); trimmer.isDue(&m); {
-			testutil.RequireNoError(f.t, trimmer.fillPlan(&m, &pendingPlan{}))
+		for trimmer := (&logTrimmer{device: f.server.devices[0]}); trimmer.IsDue(&m); {
+			testutil.MustSucceed(trimmer.RunStep(&m))
 		}
 	})
 }
@@ -93,7 +95,7 @@ func TestLogKeepsEntriesUntilItsByteLimitOrRetention(t *testing.T) {
 	f.Restart(1)
 	page := f.queryLog(LogQuery{Action: ActionTrashed})
 	count, oldest := len(page.Entries), page.Entries[0]
-	if size := count * (slotKeySize + len(encodeValue(&oldest))); size > 2<<20 || size < 2<<20-2000 {
+	if size := count * (slotKeySize + len(jobs.EncodeValue(&oldest))); size > 2<<20 || size < 2<<20-2000 {
 		t.Fatalf("size=%d, expected half of 4 MiB", size)
 	}
 	since := page.CompleteSince[routineLog]
@@ -116,8 +118,8 @@ func TestNumberedSlotsAreTheOldestPartOfTheLog(t *testing.T) {
 	f := newLogFixture(t)
 	entry := Entry{Time: f.World.Now().UnixMilli(), Action: ActionTrashed, Reason: ReasonGarbage, Key: makeLogKey(0)}
 	batch := &storage.Batch{}
-	batch.Set(makeKey(logTag, routineLog, 0, 0, 0, 7), encodeValue(&entry))
-	batch.Set(makeKey(logHeadTag, routineLog, 0, 0, 0, 7), []byte{formatVersion, 8})
+	batch.Set(jobs.MakeKey(jobs.LogTag, routineLog, 0, 0, 0, 7), jobs.EncodeValue(&entry))
+	batch.Set(jobs.MakeKey(jobs.LogHeadTag, routineLog, 0, 0, 0, 7), []byte{jobs.FormatVersion, 8})
 	f.runTask(func() { testutil.RequireNoError(t, storage.CommitAndWait(f.server.Runtime, f.Node(1).Store, batch)) })
 	f.Restart(1)
 	f.writeRoutineEntries(3000)
@@ -127,7 +129,7 @@ func TestNumberedSlotsAreTheOldestPartOfTheLog(t *testing.T) {
 	}
 	f.writeRoutineEntries(3000)
 	f.trimLogs()
-	head := testutil.MustSucceed(f.Node(1).Store.Get(makeKey(logHeadTag, routineLog, 0, 0, 0, 7)))
+	head := testutil.MustSucceed(f.Node(1).Store.Get(jobs.MakeKey(jobs.LogHeadTag, routineLog, 0, 0, 0, 7)))
 	if page := f.queryLog(LogQuery{Key: entry.Key}); len(page.Entries) != 0 || head != nil {
 		t.Fatalf("entries=%+v head=%v, expected neither", page.Entries, head)
 	}

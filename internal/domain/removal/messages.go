@@ -4,6 +4,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/version"
@@ -11,46 +12,36 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple Target Plan Request Result JobStatus DaemonStatus NodeStatus Entry LogQuery LogPage jobList planRequest retirementList restoreRequest RestoreResult progress quarantinedCopy
+//msgp:vartuple Target Plan Request Result Entry LogQuery LogPage planRequest restoreRequest RestoreResult
+//msgp:replace jobs.Name with:string
 //msgp:limit arrays:65536 maps:16
 
 var (
-	pollMethod        = rpc.NewMethod[DaemonStatus, jobList](rpc.FenceMethods+1, "fence.poll", rpc.RoleDaemon)
-	planMethod        = rpc.NewMethod[planRequest, Plan](rpc.FenceMethods+2, "fence.plan", rpc.RoleDaemon)
-	removeMethod      = rpc.NewMethod[Request, Result](rpc.FenceMethods+3, "fence.remove", rpc.RoleDaemon)
-	retirementsMethod = rpc.NewMethod[retirementList, rpc.Empty](rpc.FenceMethods+4, "fence.add_retirements", rpc.RoleNode)
-	statusMethod      = rpc.NewMethod[rpc.Empty, NodeStatus](rpc.FenceMethods+5, "fence.get_status", rpc.RoleAdmin)
-	logMethod         = rpc.NewMethod[LogQuery, LogPage](rpc.FenceMethods+6, "fence.query_log", rpc.RoleAdmin)
-	restoreMethod     = rpc.NewMethod[restoreRequest, RestoreResult](rpc.FenceMethods+7, "fence.restore", rpc.RoleAdmin)
+	planMethod    = rpc.NewMethod[planRequest, Plan](rpc.RemovalMethods+1, "removal.plan", rpc.RoleDaemon)
+	removeMethod  = rpc.NewMethod[Request, Result](rpc.RemovalMethods+2, "removal.remove", rpc.RoleDaemon)
+	logMethod     = rpc.NewMethod[LogQuery, LogPage](rpc.RemovalMethods+3, "removal.query_log", rpc.RoleAdmin)
+	restoreMethod = rpc.NewMethod[restoreRequest, RestoreResult](rpc.RemovalMethods+4, "removal.restore", rpc.RoleAdmin)
 )
-
-// Job names one kind of background work.
-type Job string
 
 // The jobs that remove blobs, records and versions.
 const (
-	JobGarbage          Job = "garbage"
-	JobSurplusReplicas  Job = "surplus-replicas"
-	JobSurplusFragments Job = "surplus-fragments"
-	JobSweep            Job = "sweep"
-	JobTrash            Job = "trash"
+	JobGarbage          jobs.Name = "garbage"
+	JobSurplusReplicas  jobs.Name = "surplus-replicas"
+	JobSurplusFragments jobs.Name = "surplus-fragments"
+	JobSweep            jobs.Name = "sweep"
+	JobTrash            jobs.Name = "trash"
 
-	JobRecords         Job = "records"
-	JobFinishedBuckets Job = "finished-buckets"
+	JobRecords         jobs.Name = "records"
+	JobFinishedBuckets jobs.Name = "finished-buckets"
 
-	JobParts   Job = "parts"
-	JobCleanup Job = "cleanup"
-	JobExpiry  Job = "expiry"
-	JobPurge   Job = "purge"
+	JobParts   jobs.Name = "parts"
+	JobCleanup jobs.Name = "cleanup"
+	JobExpiry  jobs.Name = "expiry"
+	JobPurge   jobs.Name = "purge"
 )
 
-// The jobs that remove nothing. The node does their work in Client.Plan.
-const (
-	JobRetirements  Job = "retirements"
-	JobObjectCounts Job = "object-counts"
-	JobLog          Job = "log"
-	JobAudit        Job = "audit"
-)
+// JobLog trims the removal log. It is a jobs.Worker.
+const JobLog jobs.Name = "log"
 
 // Target names blobs, or the records, of one partition on one device.
 type Target struct {
@@ -61,7 +52,7 @@ type Target struct {
 
 // Plan holds candidates for removal. It carries no authority and no evidence.
 type Plan struct {
-	Job Job
+	Job jobs.Name
 	// ID lets the node advance the job once it has served a Request with this Plan.
 	ID       uint64
 	Targets  []Target
@@ -95,37 +86,6 @@ type Result struct {
 	RemovedCount, RefusedCount int
 	// Cost is the number of bytes that the daemon's throttle charges.
 	Cost int
-}
-
-// JobStatus describes one job of a daemon since the daemon's start.
-type JobStatus struct {
-	Role string `json:"role"`
-	Job  string `json:"job"`
-	// LastPassAt is the reference time, in Unix milliseconds, at which the last pass ended, or 0.
-	LastPassAt int64  `json:"last_pass_at_ms"`
-	PassCount  uint64 `json:"passes"`
-	// LastError is that of the last pass.
-	LastError string `json:"last_error,omitempty"`
-	// PlannedCount is the number of candidates that are planned and not yet requested.
-	PlannedCount int    `json:"planned"`
-	RemovedCount uint64 `json:"removed"`
-}
-
-// DaemonStatus is what a daemon tells its node at each poll.
-type DaemonStatus struct {
-	Epoch ring.Epoch `json:"ring_epoch"`
-	// LeaseToken is that of the latest lease, or 0. An idle daemon lets its lease expire.
-	LeaseToken uint64      `json:"lease_token"`
-	Jobs       []JobStatus `json:"jobs"`
-}
-
-// NodeStatus describes the removals of a node since its start, and its daemon.
-type NodeStatus struct {
-	Daemon DaemonStatus `json:"daemon"`
-	// DaemonSeenAt is the reference time, in Unix milliseconds, of the daemon's last poll, or 0.
-	DaemonSeenAt int64 `json:"daemon_seen_at_ms"`
-	// Counts holds, for each Action, the number of blobs, records, versions or requests.
-	Counts map[string]uint64 `json:"counts"`
 }
 
 // Action is what an Entry records.
@@ -207,36 +167,11 @@ type LogPage struct {
 	CompleteSince [4]int64
 }
 
-type jobList struct{ Jobs []Job }
-
-type planRequest struct{ Job Job }
-
-// retirementList names retired blobs. A zero ID stands for any blob of its owner, and a Target
-// without Blobs for any blob of its partition.
-type retirementList struct {
-	Targets []Target
-	// IsUrgent is set for the blobs of failed streamed writes.
-	IsUrgent bool
-}
+type planRequest struct{ Job jobs.Name }
 
 type restoreRequest struct {
 	Key       catalog.Key
 	Undeletes bool
 	// Revision is a catalog revision that the node must know, so that it evaluates the current lifecycle rules.
 	Revision catalog.Revision
-}
-
-// progress is where a job continues on a device after a restart. No removal relies on it.
-type progress struct {
-	Partition ring.PartitionID
-	// DueAt is a cluster time in Unix milliseconds.
-	DueAt int64
-}
-
-// quarantinedCopy is a blob.Address.
-type quarantinedCopy struct {
-	Partition ring.PartitionID
-	Name      blob.Name
-	Extent    uint32
-	Fragment  uint8
 }

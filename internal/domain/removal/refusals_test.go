@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
@@ -20,7 +21,7 @@ import (
 )
 
 // makeRequest returns a valid request for every blob of a node.
-func (c *testCluster) makeRequest(id ring.NodeID, job removal.Job) *removal.Request {
+func (c *testCluster) makeRequest(id ring.NodeID, job jobs.Name) *removal.Request {
 	target := removal.Target{Device: ring.DeviceID(id), Partition: c.partition}
 	token := c.requireCommand(state.Command{Node: id, AcquireLease: &controlapi.LeaseRequest{Name: "test"}}).LeaseToken
 	for _, info := range c.listCopies(id) {
@@ -95,7 +96,7 @@ var refusalCases = map[string]func(c *testCluster, request *removal.Request, cal
 }
 
 // prepareRequest returns a request for job that removes data on the first primary.
-func (c *testCluster) prepareRequest(job removal.Job) *removal.Request {
+func (c *testCluster) prepareRequest(job jobs.Name) *removal.Request {
 	c.changeSettings("trash-retention=0s", "tombstone-retention=0s", "purge-grace=0s")
 	c.putObjects(2)
 	c.deleteObject(makeName(0))
@@ -125,7 +126,7 @@ func (c *testCluster) hasEffect(caller ring.NodeID, request *removal.Request) bo
 
 func TestInvalidRequestsAreRefusedLoggedAndCounted(t *testing.T) {
 	t.Parallel()
-	for _, job := range []removal.Job{removal.JobGarbage, removal.JobTrash, removal.JobRecords, removal.JobPurge} {
+	for _, job := range []jobs.Name{removal.JobGarbage, removal.JobTrash, removal.JobRecords, removal.JobPurge} {
 		runCase := func(name string, test func(c *testCluster, request *removal.Request, caller ring.NodeID)) {
 			t.Run(string(job)+"/"+name, func(t *testing.T) {
 				c := newTestCluster(t, 1, ring.Hot)
@@ -184,7 +185,7 @@ func TestMisroutedRequestsAreRefused(t *testing.T) {
 	})
 }
 
-func (c *testCluster) requireNoRemoval(id ring.NodeID, job removal.Job) {
+func (c *testCluster) requireNoRemoval(id ring.NodeID, job jobs.Name) {
 	c.t.Helper()
 	request := c.makeRequest(id, job)
 	before := c.readInventory()
@@ -244,8 +245,10 @@ func TestPausedDaemonIsRefusedAfterItsNodeBecomesPrimary(t *testing.T) {
 		c.removalDelay = 5 * time.Second
 		c.startDaemons()
 		c.waitUntil("the daemon has a plan", func() bool {
-			status := callAsAdministrator(c, handoff, removal.Client.GetStatus).Daemon
-			return status.Epoch == 1 && slices.ContainsFunc(status.Jobs, func(job removal.JobStatus) bool {
+			status := callAsAdministrator(c, handoff, func(client removal.Client) (*jobs.NodeStatus, error) {
+				return jobs.Client(client).GetStatus()
+			}).Daemon
+			return status.Epoch == 1 && slices.ContainsFunc(status.Jobs, func(job jobs.JobStatus) bool {
 				return job.PlannedCount > 0 && strings.HasPrefix(job.Job, "surplus")
 			})
 		})

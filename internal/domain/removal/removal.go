@@ -12,14 +12,12 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
 
 const (
-	// A planner adds nothing to a Plan that has reached planSize candidates or planTargetCount targets.
-	planSize        = 4096
-	planTargetCount = 256
 	// maxCandidateCount is the limit of a Request.
 	maxCandidateCount   = 1 << 16
 	evidenceConcurrency = 8
@@ -34,7 +32,7 @@ type removal struct {
 	m *catalog.Map
 	// clusterTime was read before m, which therefore has all of its time gaps.
 	clusterTime time.Time
-	// retired and abandoned are those of the pendingPlan.
+	// retired and abandoned are those of the PendingPlan.
 	retired   map[blob.ID]struct{}
 	abandoned map[blob.ID]bool
 	// workDeadline and copyCount bound the collection of evidence.
@@ -45,9 +43,8 @@ type removal struct {
 	result Result
 	// entries holds what no commit has written to the log.
 	entries []Entry
-	// unsettled holds the partitions whose candidates need another attempt.
-	unsettled map[ring.PartitionID]bool
-	// failedBuckets holds the buckets whose versions need another attempt, with true after a refused permit.
+	// unsettled and failedBuckets are those of the Outcome.
+	unsettled     map[ring.PartitionID]bool
 	failedBuckets map[catalog.BucketID]bool
 }
 
@@ -65,20 +62,17 @@ func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error
 	if err != nil {
 		return nil, err
 	}
-	defer j.lock.Release(1)
-	if j.execute == nil {
-		return nil, r.refuse(Entry{}, rpc.Errorf(rpc.CodeInvalid, "job=%s removes nothing", j.name))
-	}
-	pending := j.pending
+	defer j.planners.Unlock()
+	pending := j.pending.Load()
 	isPending := pending != nil && pending.ID == request.Plan.ID
-	r.workDeadline = s.Runtime.Now().Add(workTimeout)
+	r.workDeadline = s.Runtime.Now().Add(jobs.WorkTimeout)
 	if isPending {
-		r.retired, r.abandoned = pending.retired, pending.abandoned
+		r.retired, r.abandoned = pending.Retired, pending.abandoned
 	}
-	if err = j.execute(r); err == nil && isPending {
-		j.pending = nil
-		if pending.finish != nil {
-			err = pending.finish(r)
+	if err = executors[request.Plan.Job](r); err == nil && isPending {
+		j.pending.Store(nil)
+		if pending.Finish != nil {
+			err = pending.Finish(&Outcome{RemovedCount: r.result.RemovedCount, Unsettled: r.unsettled, FailedBuckets: r.failedBuckets})
 		}
 	}
 	return &r.result, err
@@ -88,7 +82,7 @@ func (r *removal) checkRequest(caller rpc.Peer) error {
 	if count := r.request.Plan.CountCandidates(); count > maxCandidateCount {
 		return rpc.Errorf(rpc.CodeInvalid, "candidate_count=%d exceeds %d", count, maxCandidateCount)
 	}
-	return cmp.Or(checkCaller(caller, r.node, r.IsSubstitute(caller)), checkLeaseOwner(r.request.Lease, ring.NodeID(caller.ID)),
+	return cmp.Or(r.Jobs.CheckCaller(caller), checkLeaseOwner(r.request.Lease, ring.NodeID(caller.ID)),
 		checkRequestEpoch(r.m, r.request.Epoch))
 }
 
@@ -101,26 +95,28 @@ func makeEpochError(kind string, m *catalog.Map, epoch ring.Epoch) error {
 
 // checkTarget refuses a target that is misrouted or moving.
 func (r *removal) checkTarget(target Target) (*device, ring.Placement, error) {
-	d, placement, err := r.resolveTarget(r.m, target)
+	index, placement, err := r.ResolveTarget(r.m, target)
 	if err = cmp.Or(err, checkNotJoint(placement)); err != nil {
 		r.markUnsettled(target.Partition)
 		return nil, placement, r.refuse(Entry{Device: target.Device, Partition: target.Partition}, err)
 	}
-	return d, placement, nil
+	return r.devices[index], placement, nil
 }
 
-func (s *Server) resolveTarget(m *catalog.Map, target Target) (*device, ring.Placement, error) {
+// ResolveTarget returns the index of the target's device in Disks, and its placement. It refuses a misrouted target.
+func (s *Server) ResolveTarget(m *catalog.Map, target Target) (int, ring.Placement, error) {
 	placement, found := m.FindPlacement(target.Partition)
-	index := slices.IndexFunc(s.devices, func(d *device) bool { return d.id == target.Device })
+	index := slices.IndexFunc(s.devices, func(d *device) bool { return d.ID == target.Device })
 	if !found || index < 0 {
-		return nil, placement, rpc.Errorf(rpc.CodeInvalid, "node_id=%d has no partition=%v on device=%d", s.node, target.Partition, target.Device)
+		return 0, placement, rpc.Errorf(rpc.CodeInvalid, "node_id=%d has no partition=%v on device=%d", s.Jobs.Node,
+			target.Partition, target.Device)
 	}
 	for _, name := range target.Blobs {
 		if err := checkOwner(m, target.Partition, name.Owner); err != nil {
-			return nil, placement, err
+			return 0, placement, err
 		}
 	}
-	return s.devices[index], placement, nil
+	return index, placement, nil
 }
 
 // bucketVolumes holds the ObjectCount and ByteCount of what a batch removes from each bucket.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -14,7 +15,7 @@ func (c Client) Restore(key catalog.Key, undeletes bool) (*RestoreResult, error)
 	if bucket := c.Environment.Maps.Current().FindBucket(key.Bucket()); bucket != nil {
 		request.Revision = bucket.Revision
 	}
-	return callNode(c, restoreMethod, request, jobTimeout)
+	return jobs.CallNode(jobs.Client(c), restoreMethod, request, jobs.StepTimeout)
 }
 
 func (s *Server) handleRestore(caller rpc.Peer, request *restoreRequest) (*RestoreResult, error) {

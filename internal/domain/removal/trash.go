@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage"
 )
@@ -32,7 +33,8 @@ const (
 )
 
 func (q trashQueue) makeKey(trashedAt int64, suffix uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(makeKey(trashTag, byte(q)), uint64(max(trashedAt, 0))), suffix)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(jobs.MakeKey(jobs.TrashTag, byte(q)), uint64(max(trashedAt, 0))),
+		suffix)
 }
 
 // getTrashRetention is called only under the lock of JobTrash.
@@ -55,26 +57,24 @@ type trashPlanner struct {
 	rewindAt time.Time
 }
 
-func (q trashQueue) newPlanner(d *device) planner { return &trashPlanner{device: d, queue: q} }
-
 func (p *trashPlanner) iterateDue(m *catalog.Map, visit func(key, value []byte) (bool, error)) error {
 	retention := m.Settings.TrashRetention
 	if p.queue == abandonedQueue {
 		retention = 0
 	}
-	if p.queue == retiredQueue && p.isUnderPressure() {
+	if p.queue == retiredQueue && p.IsUnderPressure() {
 		p.pressureEndsAt = p.Runtime.Now().Add(pressureDuration)
 		retention = p.getTrashRetention(m, p.queue)
 	}
 	if upper := p.queue.makeKey(m.TimeGaps.Subtract(p.Maps.ClusterTime(), retention).UnixMilli(), 0); bytes.Compare(p.cursor, upper) < 0 {
-		return p.iterateValues(p.cursor, upper, visit)
+		return p.IterateValues(p.cursor, upper, visit)
 	}
 	return nil
 }
 
-func (p *trashPlanner) isDue(m *catalog.Map) (isDue bool) {
+func (p *trashPlanner) IsDue(m *catalog.Map) (isDue bool) {
 	if p.Runtime.Now().After(p.rewindAt) {
-		p.cursor, p.rewindAt = p.queue.makeKey(0, 0), p.Runtime.Now().Add(getRetryDelay(m))
+		p.cursor, p.rewindAt = p.queue.makeKey(0, 0), p.Runtime.Now().Add(jobs.GetRetryDelay(m))
 	}
 	err := p.iterateDue(m, func(_, _ []byte) (bool, error) {
 		isDue = true
@@ -83,29 +83,29 @@ func (p *trashPlanner) isDue(m *catalog.Map) (isDue bool) {
 	return isDue || err != nil
 }
 
-func (p *trashPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
+func (p *trashPlanner) FillPlan(m *catalog.Map, plan *PendingPlan) error {
 	keys, indexes, nameCount := map[ring.PartitionID][][]byte{}, map[ring.PartitionID]int{}, 0
 	plan.abandoned = map[blob.ID]bool{}
-	plan.finish = func(served *removal) error {
+	plan.Finish = func(served *Outcome) error {
 		batch := &storage.Batch{UsesReserve: true}
 		for _, target := range plan.Targets {
 			for _, key := range keys[target.Partition] {
-				if !served.unsettled[target.Partition] {
+				if !served.Unsettled[target.Partition] {
 					batch.Delete(key)
 				}
 			}
 		}
-		return storage.CommitAndWait(p.Runtime, p.store, batch)
+		return storage.CommitAndWait(p.Runtime, p.Store, batch)
 	}
 	return p.iterateDue(m, func(key, value []byte) (bool, error) {
 		var entry Target
 		p.cursor = append(bytes.Clone(key), 0)
-		if err := decodeValue(value, &entry); err != nil {
+		if err := jobs.DecodeValue(value, &entry); err != nil {
 			return false, err
 		}
 		if placement, _ := m.FindPlacement(entry.Partition); !placement.IsJoint() {
 			if keys[entry.Partition] == nil {
-				indexes[entry.Partition], plan.Targets = len(plan.Targets), append(plan.Targets, Target{Device: p.id, Partition: entry.Partition})
+				indexes[entry.Partition], plan.Targets = len(plan.Targets), append(plan.Targets, Target{Device: p.ID, Partition: entry.Partition})
 			}
 			target := &plan.Targets[indexes[entry.Partition]]
 			target.Blobs, keys[entry.Partition] = append(target.Blobs, entry.Blobs...), append(keys[entry.Partition], p.cursor[:len(key)])
@@ -114,6 +114,6 @@ func (p *trashPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
 			plan.abandoned[entry.Blobs[index].ID] = true
 		}
 		nameCount += len(entry.Blobs)
-		return nameCount < planSize && len(plan.Targets) < planTargetCount, nil
+		return nameCount < PlanSize && len(plan.Targets) < PlanTargetCount, nil
 	})
 }

@@ -9,15 +9,14 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/transport/rpc"
 )
 
 const (
-	// versionBatchSize is the number of updates under one permit.
-	versionBatchSize = 256
-	// updateCost is the number of bytes that the throttle charges for one update.
-	updateCost = 32 << 10
+	// VersionBatchSize is the number of updates under one permit.
+	VersionBatchSize = 256
 	// scheduledDayCount is the number of lifecycle days after its due time in which an expiry is on schedule.
 	scheduledDayCount = 2
 )
@@ -29,8 +28,8 @@ type versionBatch struct {
 	removals []object.Removal
 }
 
-// classifyKind returns 0 for an unknown kind.
-func classifyKind(kind object.RemovalKind) controlapi.RemovalClass {
+// ClassifyKind returns 0 for an unknown kind.
+func ClassifyKind(kind object.RemovalKind) controlapi.RemovalClass {
 	switch kind {
 	case object.ExpireVersion, object.ExpireUpload:
 		return controlapi.RemovalExpiry
@@ -47,7 +46,7 @@ func classifyKind(kind object.RemovalKind) controlapi.RemovalClass {
 // classifyRemoval tells a rule's daily work from a backlog, such as a new rule finds. The coordinator refuses a
 // removal whose DueAt or Size would mislead the breakers.
 func (r *removal) classifyRemoval(planned object.Removal) controlapi.RemovalClass {
-	class := classifyKind(planned.Kind)
+	class := ClassifyKind(planned.Kind)
 	if class == controlapi.RemovalExpiry && r.clusterTime.Sub(time.UnixMilli(planned.DueAt)) < scheduledDayCount*r.m.Settings.LifecycleDay {
 		return controlapi.RemovalScheduledExpiry
 	}
@@ -64,7 +63,7 @@ func (r *removal) removeVersions() error {
 		}
 		bucket, class := planned.Key.Bucket(), r.classifyRemoval(planned)
 		index := slices.IndexFunc(batches, func(b versionBatch) bool {
-			return b.bucket == bucket && b.class == class && len(b.removals) < versionBatchSize
+			return b.bucket == bucket && b.class == class && len(b.removals) < VersionBatchSize
 		})
 		if index < 0 {
 			index, batches = len(batches), append(batches, versionBatch{bucket: bucket, class: class})
@@ -94,11 +93,11 @@ func (r *removal) checkVersion(planned object.Removal) error {
 	if err != nil {
 		return err
 	}
-	switch classifyKind(planned.Kind) {
+	switch ClassifyKind(planned.Kind) {
 	case 0:
 		return rpc.Errorf(rpc.CodeInvalid, "unknown kind=%v", planned.Kind)
 	case controlapi.RemovalPurge:
-		err = checkPurgeIsDue(r.m.FindBucket(planned.Key.Bucket()), r.Maps.ClusterTime())
+		err = CheckPurgeIsDue(r.m.FindBucket(planned.Key.Bucket()), r.Maps.ClusterTime())
 	}
 	if err = cmp.Or(err, checkOwner(r.m, placement.Partition, planned.Key.Owner()), checkNotJoint(placement)); err != nil {
 		r.failedBuckets[planned.Key.Bucket()] = false
@@ -147,7 +146,7 @@ func (r *removal) executeBatch(batch versionBatch, permit controlapi.Permit) {
 		}
 		return nil
 	})
-	r.addToResult(0, len(batch.removals)*updateCost)
+	r.addToResult(0, len(batch.removals)*jobs.UpdateCost)
 	if err != nil {
 		r.failedBuckets[batch.bucket] = false
 	}

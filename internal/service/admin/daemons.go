@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
@@ -21,12 +22,12 @@ type Daemon struct {
 	Node string `json:"node"`
 	// Error is set if the node did not answer.
 	Error string `json:"error,omitempty"`
-	removal.NodeStatus
+	jobs.NodeStatus
 }
 
-// queryFences calls query for each node that has a device which is not drained, or only for the node nodeName.
-func queryFences[Result any](
-	environment catalog.Environment, nodeName string, query func(removal.Client) (Result, error),
+// queryNodes calls query for each node that has a device which is not drained, or only for the node nodeName.
+func queryNodes[Result any](
+	environment catalog.Environment, nodeName string, query func(jobs.Client) (Result, error),
 ) (nodes []*catalog.Node, results []Result, errs []error) {
 	m := environment.Maps.Current()
 	for node := range m.AllNodes() {
@@ -40,7 +41,7 @@ func queryFences[Result any](
 		if node := nodes[index]; node.IsDown {
 			errs[index] = rpc.Errorf(rpc.CodeUnreachable, "node=%q is down", node.Name)
 		} else {
-			results[index], errs[index] = query(removal.Client{Environment: environment, Node: node.ID})
+			results[index], errs[index] = query(jobs.Client{Environment: environment, Node: node.ID})
 		}
 	})
 	return nodes, results, errs
@@ -52,7 +53,7 @@ func (c *Client) ListDaemons(ctx context.Context) ([]Daemon, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes, statuses, errs := queryFences(connection.Environment, "", removal.Client.GetStatus)
+	nodes, statuses, errs := queryNodes(connection.Environment, "", jobs.Client.GetStatus)
 	daemons := make([]Daemon, len(nodes))
 	for index, node := range nodes {
 		daemons[index].Node = node.Name
@@ -115,8 +116,8 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 		return nil, err
 	}
 	log := &RemovalLog{Entries: []RemovalEntry{}, SilentNodes: []string{}, ClassCompleteSince: map[string]time.Time{}}
-	nodes, pages, errs := queryFences(connection.Environment, query.Node, func(node removal.Client) (*removal.LogPage, error) {
-		return node.QueryLog(resolved)
+	nodes, pages, errs := queryNodes(connection.Environment, query.Node, func(node jobs.Client) (*removal.LogPage, error) {
+		return removal.Client(node).QueryLog(resolved)
 	})
 	for index, node := range nodes {
 		if errs[index] != nil {

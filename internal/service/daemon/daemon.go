@@ -25,7 +25,7 @@ import (
 // warningInterval separates two log entries about the failures of one job.
 const warningInterval = 30 * time.Second
 
-// roles holds the constructor of the repair jobs of each role. removalJobs holds the other jobs.
+// roles holds the constructor of the repair jobs of each role. nodeJobs holds the other jobs.
 var roles = map[string]func(d *Daemon) []job{
 	config.RoleReplicator:    func(d *Daemon) []job { return newRepairJobs(d, ring.Hot) },
 	config.RoleReconstructor: func(d *Daemon) []job { return newRepairJobs(d, ring.Cold) },
@@ -47,7 +47,7 @@ type Options struct {
 	// BytesPerSecond limits the I/O of all roles for one node. 0 is repair.DefaultBytesPerSecond,
 	// which scans and moves may exceed while no client is active.
 	BytesPerSecond int
-	// Controller issues the leases. Without it, the daemon runs no job of package fence.
+	// Controller issues the leases. Without it, the daemon runs none of the nodeJobs.
 	Controller LeaseIssuer
 	// RemovalDelay is the time between a plan of removals and its request.
 	RemovalDelay time.Duration
@@ -104,7 +104,7 @@ func startJobs(c clients, options Options) *Daemon {
 		}
 	}
 	if options.Controller != nil {
-		environment.Runtime.Go(newRemover(d).pollNode)
+		environment.Runtime.Go(newJobRunner(d).pollNode)
 	}
 	return d
 }

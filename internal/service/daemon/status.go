@@ -8,17 +8,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"ringstore/internal/domain/removal"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/transport/rpc"
 )
 
 // statusTable holds the status of every job of a daemon.
 type statusTable struct {
 	mutex sync.Mutex
-	jobs  []removal.JobStatus
+	jobs  []jobs.JobStatus
 }
 
-func (t *statusTable) listJobs() []removal.JobStatus {
+func (t *statusTable) listJobs() []jobs.JobStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.Clone(t.jobs)
@@ -36,14 +36,14 @@ type passRecorder struct {
 func (d *Daemon) newPassRecorder(role, job string) *passRecorder {
 	d.statuses.mutex.Lock()
 	defer d.statuses.mutex.Unlock()
-	d.statuses.jobs = append(d.statuses.jobs, removal.JobStatus{Role: role, Job: job})
+	d.statuses.jobs = append(d.statuses.jobs, jobs.JobStatus{Role: role, Job: job})
 	return &passRecorder{
 		daemon: d, index: len(d.statuses.jobs) - 1, logger: d.options.Logger.With("role", role, "job", job),
 		passes: passCounter.WithLabelValues(role, job), failures: failedPassCounter.WithLabelValues(role, job),
 	}
 }
 
-func (r *passRecorder) editStatus(edit func(status *removal.JobStatus)) {
+func (r *passRecorder) editStatus(edit func(status *jobs.JobStatus)) {
 	r.daemon.statuses.mutex.Lock()
 	defer r.daemon.statuses.mutex.Unlock()
 	edit(&r.daemon.statuses.jobs[r.index])
@@ -65,7 +65,7 @@ func (r *passRecorder) recordPass(err error) {
 		}
 	}
 	endedAt := environment.Maps.ReferenceTime().UnixMilli()
-	r.editStatus(func(status *removal.JobStatus) {
+	r.editStatus(func(status *jobs.JobStatus) {
 		status.LastPassAt, status.PassCount, status.LastError = endedAt, status.PassCount+1, message
 	})
 }

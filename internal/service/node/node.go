@@ -16,7 +16,6 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/domain/removal"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -63,7 +62,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 
 	c, mux := newClients(connection, settings.S3), rpc.NewMux()
 	c.Blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
-	services, err := NewServices(removal.Dependencies{
+	services, err := NewServices(Dependencies{
 		Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
 		Disks: disks.Disks, GetUsage: c.Listings.GetUsage,
 	}, &object.Machine{}, listing.ServerOptions{}, mux)

@@ -1,10 +1,16 @@
 package node
 
 import (
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/candidates"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/domain/scrub"
+	"ringstore/internal/domain/usage"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -19,23 +25,32 @@ type Services struct {
 	shards  *listing.Server
 }
 
-// NewServices adds all handlers to mux. It sets d.Replicas and d.IsSubstitute. The caller starts
-// Records once mux is served, and must Close the result.
+// Dependencies holds the clients and disks from which a node builds its Services.
+type Dependencies struct {
+	catalog.Environment
+	Controller removal.Controller
+	Blobs      *blob.Client
+	Records    *register.Client
+	Objects    *object.Service
+	// Disks must not be empty.
+	Disks []register.Disk
+	// GetUsage is listing.Client.GetUsage.
+	GetUsage func(bucket catalog.BucketID) (listing.Usage, error)
+}
+
+// NewServices adds all handlers to mux. The caller starts Records once mux is served, and must Close the result.
 func NewServices(
-	d removal.Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux,
+	d Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux,
 ) (_ *Services, err error) {
 	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records)}
 	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, s.Feeder); err != nil {
 		return nil, err
 	}
-	d.Replicas = s.Records
 	if s.Repairs, err = repair.NewServer(repair.NewInspector(d.Environment, d.Records, d.Blobs, d.Objects), s.Records,
 		d.Disks, d.Controller); err != nil {
 		return nil, err
 	}
-	d.IsSubstitute = s.Repairs.IsSubstitute
-	removals, err := removal.NewServer(d)
-	if err != nil {
+	if err := RegisterJobs(d, s.Records, s.Repairs, mux); err != nil {
 		return nil, err
 	}
 	var blobDevices []*blob.Device
@@ -45,9 +60,26 @@ func NewServices(
 	blob.NewServer(d.Environment, blobDevices).Register(mux)
 	s.Records.Register(mux)
 	s.Repairs.Register(mux)
-	removals.Register(mux)
 	s.shards = listing.NewServer(d.Environment, s.Records, d.Records, mux, shardOptions)
 	return s, nil
+}
+
+// RegisterJobs adds the handlers of the removals, the audit and the usage counts to mux.
+func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Server, mux *rpc.Mux) error {
+	server := jobs.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, repairs.IsSubstitute)
+	removals, err := removal.NewServer(removal.Dependencies{
+		Environment: d.Environment, Controller: d.Controller, Blobs: d.Blobs, Records: d.Records, Objects: d.Objects,
+		Replicas: replicas, Jobs: server, Disks: d.Disks,
+	})
+	if err != nil {
+		return err
+	}
+	candidates.NewServer(removals).Register(mux)
+	scrub.AddJob(removals)
+	usage.AddJob(server, usage.Dependencies{Environment: d.Environment, Controller: d.Controller, Disks: d.Disks, GetUsage: d.GetUsage})
+	removals.Register(mux)
+	server.Register(mux)
+	return nil
 }
 
 // MakeHeartbeat returns the node's heartbeat. The caller repeats it every controlapi.HeartbeatInterval.

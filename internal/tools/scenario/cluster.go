@@ -11,7 +11,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/domain/removal"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/admin"
@@ -76,8 +76,8 @@ func signalDaemons(hosts []host, sendSignal func(*devcluster.Process) error) (er
 	return err
 }
 
-func (r *run) makeFenceClient(h host) removal.Client {
-	return removal.Client{Environment: r.administrator.Environment, Node: h.id}
+func (r *run) makeJobsClient(h host) jobs.Client {
+	return jobs.Client{Environment: r.administrator.Environment, Node: h.id}
 }
 
 func (r *run) applyChange(change controlapi.AdminChange) error {

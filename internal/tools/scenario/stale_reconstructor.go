@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/scenario/diskcheck"
@@ -113,7 +114,7 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 // waitForPlan waits until the daemon of h has, or has no, plan to remove surplus copies.
 func (s *staleReconstructor) waitForPlan(h host, isExpected bool) (candidateCount int, err error) {
 	err = s.waitUntil(fmt.Sprintf("%s has planned=%v", h.daemon.Name, isExpected), func() error {
-		status, err := s.makeFenceClient(h).GetStatus()
+		status, err := s.makeJobsClient(h).GetStatus()
 		candidateCount = 0
 		if err != nil {
 			return err
@@ -202,7 +203,7 @@ func (s *staleReconstructor) startRebalance() error {
 func (s *staleReconstructor) countStaleRequests(h host) (refusedCount, removedCount int, err error) {
 	for _, query := range []removal.LogQuery{{Action: removal.ActionRefused}, {Action: removal.ActionTrashed, Reason: removal.ReasonSurplus}} {
 		query.Limit = removal.MaxLogLimit
-		page, err := s.makeFenceClient(h).QueryLog(query)
+		page, err := removal.Client(s.makeJobsClient(h)).QueryLog(query)
 		if err != nil {
 			return 0, 0, err
 		}
@@ -221,13 +222,13 @@ func (s *staleReconstructor) countStaleRequests(h host) (refusedCount, removedCo
 
 // resumeAfterPlan resumes the daemon of h, and waits until it has sent its held requests.
 func (s *staleReconstructor) resumeAfterPlan(h host) error {
-	held, err := s.makeFenceClient(h).GetStatus()
+	held, err := s.makeJobsClient(h).GetStatus()
 	if err := errors.Join(err, h.daemon.Resume()); err != nil {
 		return err
 	}
 	return s.waitUntil(h.daemon.Name+" has sent its requests", func() error {
-		status, err := s.makeFenceClient(h).GetStatus()
-		isHeld := func(job removal.JobStatus) bool {
+		status, err := s.makeJobsClient(h).GetStatus()
+		isHeld := func(job jobs.JobStatus) bool {
 			return job.PlannedCount > 0 && slices.Contains(held.Daemon.Jobs, job)
 		}
 		if err == nil && slices.ContainsFunc(status.Daemon.Jobs, isHeld) {

@@ -76,8 +76,8 @@ const (
 	RegisterMethods
 	BlobMethods
 	ListingMethods
-	_
-	FenceMethods
+	JobMethods
+	RemovalMethods
 	NodeMethods
 )
 

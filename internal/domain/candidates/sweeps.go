@@ -1,4 +1,4 @@
-package removal
+package candidates
 
 import (
 	"maps"
@@ -8,6 +8,8 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
+	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 )
 
@@ -29,33 +31,16 @@ func appendUntrashedName(names []blob.Name, info *blob.CopyInfo) []blob.Name {
 	return append(names, blob.Name{Owner: info.Owner, ID: info.Header.ID})
 }
 
-// copyIterator lists the local copies of partitions, one page at a time.
-type copyIterator struct {
-	partitions []ring.PartitionID
-	cursor     []byte
-}
-
-// readPage skips the rest of a partition after an error.
-func (c *copyIterator) readPage(d *device) (ring.PartitionID, []blob.CopyInfo, error) {
-	partition := c.partitions[0]
-	page, err := d.copies.ListPage(partition, blob.Query{Verify: true}, c.cursor)
-	c.cursor = page.NextCursor
-	if err != nil || len(c.cursor) == 0 {
-		c.partitions, c.cursor = c.partitions[1:], nil
-	}
-	return partition, page.Copies, err
-}
-
 // planPages adds the blobs of the next pages that are outside the trash.
-func (c *copyIterator) planPages(m *catalog.Map, d *device, plan *pendingPlan) error {
-	for copyCount, byteCount := 0, 0; len(c.partitions) > 0 && copyCount < planSize/2 && byteCount < planByteCount &&
-		len(plan.Targets) < planTargetCount; {
-		if placement, _ := m.FindPlacement(c.partitions[0]); placement.IsJoint() {
-			c.partitions, c.cursor = c.partitions[1:], nil
+func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, plan *removal.PendingPlan) error {
+	for copyCount, byteCount := 0, 0; len(c.Partitions) > 0 && copyCount < removal.PlanSize/2 && byteCount < planByteCount &&
+		len(plan.Targets) < removal.PlanTargetCount; {
+		if placement, _ := m.FindPlacement(c.Partitions[0]); placement.IsJoint() {
+			c.SkipPartition()
 			d.markPartition(placement.Partition)
 			continue
 		}
-		partition, copies, err := c.readPage(d)
+		partition, copies, err := c.ReadPage(d.Disk)
 		if err != nil {
 			return err
 		}
@@ -66,7 +51,7 @@ func (c *copyIterator) planPages(m *catalog.Map, d *device, plan *pendingPlan) e
 		if last := len(plan.Targets) - 1; last >= 0 && plan.Targets[last].Partition == partition {
 			plan.Targets[last].Blobs = append(plan.Targets[last].Blobs, names...)
 		} else if len(names) > 0 {
-			plan.Targets = append(plan.Targets, Target{d.id, partition, names})
+			plan.Targets = append(plan.Targets, removal.Target{Device: d.ID, Partition: partition, Blobs: names})
 		}
 		copyCount += len(copies)
 	}
@@ -81,7 +66,7 @@ type markedPartitions struct {
 	// knownRing is the ring whose changes of position are marked.
 	knownRing  *ring.Ring
 	placements ring.PlacementCache
-	iterator   copyIterator
+	iterator   jobs.CopyIterator
 	// attemptCounts holds the number of passes over each partition since it was last settled.
 	attemptCounts map[ring.PartitionID]int
 
@@ -106,10 +91,10 @@ func (d *device) markPartition(partition ring.PartitionID) {
 	}
 }
 
-// markUnsettledPartitions is a pendingPlan.finish.
-func (d *device) markUnsettledPartitions(served *removal) error {
-	for partition := range served.unsettled {
-		if _, found := served.m.FindPlacement(partition); found {
+// markUnsettledPartitions is a removal.PendingPlan.finish.
+func (d *device) markUnsettledPartitions(served *removal.Outcome) error {
+	for partition := range served.Unsettled {
+		if _, found := d.Maps.Current().FindPlacement(partition); found {
 			d.markPartition(partition)
 		}
 	}
@@ -120,23 +105,23 @@ func (p *markedPartitions) markChangedPositions(m *catalog.Map) {
 	if p.knownRing == m.Rings[p.policy] {
 		return
 	}
-	for _, previous := range p.placements.ListPlacements(p.knownRing, p.id) {
+	for _, previous := range p.placements.ListPlacements(p.knownRing, p.ID) {
 		current, _ := m.FindPlacement(previous.Partition)
-		if fragment := findOwnFragment(previous, p.id); fragment >= 0 && fragment != findOwnFragment(current, p.id) {
+		if fragment := removal.FindOwnFragment(previous, p.ID); fragment >= 0 && fragment != removal.FindOwnFragment(current, p.ID) {
 			p.markPartition(previous.Partition)
 		}
 	}
 	p.knownRing = m.Rings[p.policy]
 }
 
-// isDue starts a pass over the due partitions, unless one is in progress.
-func (p *markedPartitions) isDue(m *catalog.Map) bool {
+// IsDue starts a pass over the due partitions, unless one is in progress.
+func (p *markedPartitions) IsDue(m *catalog.Map) bool {
 	// m may be older than p.knownRing, and so predate the ring.
 	if !m.HasRing(p.policy) {
 		return false
 	}
 	p.markChangedPositions(m)
-	if len(p.iterator.partitions) > 0 {
+	if len(p.iterator.Partitions) > 0 {
 		return true
 	}
 	p.mutex.Lock()
@@ -145,70 +130,70 @@ func (p *markedPartitions) isDue(m *catalog.Map) bool {
 	maps.DeleteFunc(p.attemptCounts, func(partition ring.PartitionID, _ int) bool { return markedAt[partition].IsZero() })
 	now := p.Runtime.Now()
 	for _, partition := range slices.Sorted(maps.Keys(markedAt)) {
-		if now.Sub(markedAt[partition]) >= getRetryDelay(m)<<min(p.attemptCounts[partition], maxBackoffShift) && p.canSettle(m, partition) {
-			p.iterator.partitions = append(p.iterator.partitions, partition)
+		if now.Sub(markedAt[partition]) >= jobs.GetRetryDelay(m)<<min(p.attemptCounts[partition], maxBackoffShift) && p.canSettle(m, partition) {
+			p.iterator.Partitions = append(p.iterator.Partitions, partition)
 			p.attemptCounts[partition]++
 			p.mutex.Lock()
 			delete(p.markedAt, partition)
 			p.mutex.Unlock()
 		}
 	}
-	return len(p.iterator.partitions) > 0
+	return len(p.iterator.Partitions) > 0
 }
 
 // canSettle keeps a handoff from asking for confirmations that a missing primary cannot give.
 func (p *markedPartitions) canSettle(m *catalog.Map, partition ring.PartitionID) bool {
 	placement, _ := m.FindPlacement(partition)
-	return !placement.IsJoint() && (findOwnFragment(placement, p.id) >= 0 || p.areBlobPrimariesReachable(m, placement))
+	return !placement.IsJoint() && (removal.FindOwnFragment(placement, p.ID) >= 0 || p.areBlobPrimariesReachable(m, placement))
 }
 
-func (p *markedPartitions) fillPlan(m *catalog.Map, plan *pendingPlan) error {
-	plan.finish = p.markUnsettledPartitions
-	return p.iterator.planPages(m, p.device, plan)
+func (p *markedPartitions) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
+	plan.Finish = p.markUnsettledPartitions
+	return p.planPages(m, &p.iterator, plan)
 }
 
 // sweepPlanner plans every blob of a device: after a restart, which loses the queues and marks, and then
 // on a slow cycle, which finds orphans.
 type sweepPlanner struct {
 	*device
-	iterator copyIterator
+	iterator jobs.CopyIterator
 	// finishedAt is a cluster time, and blobCount the size of the latest pass.
 	finishedAt time.Time
 	blobCount  int
 	needsPass  bool
 }
 
-func newSweepPlanner(d *device) planner {
-	return &sweepPlanner{device: d, finishedAt: d.Maps.ClusterTime(), needsPass: !d.isNew}
+func newSweepPlanner(d *device) removal.Planner {
+	return &sweepPlanner{device: d, finishedAt: d.Maps.ClusterTime(), needsPass: !d.IsNew}
 }
 
 // getSweepInterval returns the time between two passes over itemCount blobs or records.
 func getSweepInterval(m *catalog.Map, itemCount int) time.Duration {
-	return max(min(m.Settings.OrphanAge, m.Settings.TrashRetention), 10*getRetryDelay(m), time.Duration(itemCount)*idleTimePerItem)
+	return max(min(m.Settings.OrphanAge, m.Settings.TrashRetention), 10*jobs.GetRetryDelay(m), time.Duration(itemCount)*idleTimePerItem)
 }
 
-func (p *sweepPlanner) isDue(m *catalog.Map) bool {
+func (p *sweepPlanner) IsDue(m *catalog.Map) bool {
 	idleTime := p.Maps.ClusterTime().Sub(p.finishedAt)
 	// After a power loss, the reads of a pass would fail and delay the recovery that they need.
-	restartDelay := getRetryDelay(m)
+	restartDelay := jobs.GetRetryDelay(m)
 	if p.needsPass && p.Replicas.Statistics().RecoveringCount > 0 {
 		restartDelay <<= maxBackoffShift
 	}
-	return len(p.iterator.partitions) > 0 || p.needsPass && idleTime >= restartDelay || idleTime >= getSweepInterval(m, p.blobCount)
+	return len(p.iterator.Partitions) > 0 || p.needsPass && idleTime >= restartDelay || idleTime >= getSweepInterval(m, p.blobCount)
 }
 
-func (p *sweepPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
-	if len(p.iterator.partitions) > 0 {
-		p.saveProgress(JobSweep, progress{Partition: p.iterator.partitions[0]})
+func (p *sweepPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
+	if len(p.iterator.Partitions) > 0 {
+		p.SaveProgress(removal.JobSweep, jobs.Progress{Partition: p.iterator.Partitions[0]})
 	} else {
-		partitions, err := p.copies.ListPartitions()
+		partitions, err := p.Disk.Blobs.ListPartitions()
 		if err != nil {
 			return err
 		}
-		p.iterator.partitions, p.blobCount, p.needsPass = rotatePartitions(partitions, p.loadProgress(JobSweep).Partition), 0, false
+		p.iterator.Partitions, p.blobCount, p.needsPass = jobs.RotatePartitions(partitions, p.LoadProgress(removal.JobSweep).Partition), 0, false
 	}
-	err := p.iterator.planPages(m, p.device, plan)
-	plan.Cost, plan.finish = plan.CountCandidates()*sweepCost, p.markUnsettledPartitions
+	err := p.planPages(m, &p.iterator, plan)
+	plan.Cost, plan.Finish = plan.CountCandidates()*sweepCost, p.markUnsettledPartitions
 	p.finishedAt, p.blobCount = p.Maps.ClusterTime(), p.blobCount+plan.CountCandidates()
 	return err
 }

@@ -1,4 +1,4 @@
-package removal
+package usage
 
 import (
 	"github.com/prometheus/client_golang/prometheus"

@@ -1,4 +1,4 @@
-package removal
+package usage
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/testing/testutil"
@@ -25,7 +26,7 @@ func readBucketGauges(name string) map[string]float64 {
 }
 
 func TestUsageIsExportedWhileTheNodeCountsTheBucket(t *testing.T) {
-	m := newLogFixture(t).Map()
+	m := catalogtest.NewMap(catalogtest.Options{})
 	m = testutil.MustSucceed(m.Apply(&catalog.Delta{
 		Revision: m.Revision + 1, Tenants: []*catalog.Tenant{{ID: 99, Name: "studio"}},
 		Buckets: []*catalog.Bucket{{ID: 99, Name: "billed", Tenant: 99, Policy: ring.Hot}},

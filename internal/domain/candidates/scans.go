@@ -1,4 +1,4 @@
-package removal
+package candidates
 
 import (
 	"cmp"
@@ -8,7 +8,9 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
@@ -22,7 +24,7 @@ const (
 
 // scanRules selects the buckets that a job scans, and says how often.
 type scanRules struct {
-	job        Job
+	job        jobs.Name
 	isSelected func(bucket *catalog.Bucket, clusterTime time.Time) bool
 	// class is planned in addition to controlapi.RemovalRedundant and controlapi.RemovalTrash.
 	class       controlapi.RemovalClass
@@ -31,24 +33,22 @@ type scanRules struct {
 
 var (
 	// cleanupRules find the parts and the trashed versions that no other job has removed.
-	cleanupRules = scanRules{JobCleanup, func(*catalog.Bucket, time.Time) bool { return true }, controlapi.RemovalRedundant, getSweepInterval}
+	cleanupRules = scanRules{
+		removal.JobCleanup, func(*catalog.Bucket, time.Time) bool { return true }, controlapi.RemovalRedundant, getSweepInterval,
+	}
 
-	expiryRules = scanRules{JobExpiry, func(bucket *catalog.Bucket, _ time.Time) bool {
-		return bucket.State == catalog.BucketActive && hasLifecycle(bucket)
+	expiryRules = scanRules{removal.JobExpiry, func(bucket *catalog.Bucket, _ time.Time) bool {
+		return bucket.State == catalog.BucketActive && object.HasLifecycle(bucket)
 	}, controlapi.RemovalExpiry, func(m *catalog.Map, recordCount int) time.Duration {
 		return limitScanRate(m.Settings.LifecycleDay/2, recordCount)
 	}}
 
-	purgeRules = scanRules{JobPurge, func(bucket *catalog.Bucket, clusterTime time.Time) bool {
-		return bucket.State == catalog.BucketPurging && checkPurgeIsDue(bucket, clusterTime) == nil
+	purgeRules = scanRules{removal.JobPurge, func(bucket *catalog.Bucket, clusterTime time.Time) bool {
+		return bucket.State == catalog.BucketPurging && removal.CheckPurgeIsDue(bucket, clusterTime) == nil
 	}, controlapi.RemovalPurge, func(m *catalog.Map, recordCount int) time.Duration {
 		return limitScanRate(min(m.Settings.TrashRetention/2, time.Hour), recordCount)
 	}}
 )
-
-func hasLifecycle(bucket *catalog.Bucket) bool {
-	return bucket.Configurations[object.LifecycleDocument] != nil
-}
 
 func limitScanRate(interval time.Duration, recordCount int) time.Duration {
 	return max(interval, time.Second, time.Duration(recordCount)*time.Millisecond)
@@ -78,7 +78,7 @@ type scanPlanner struct {
 	pass       []*bucketScan
 	partitions []ring.PartitionID
 	cursor     catalog.Key
-	// No scan was due under idleRevision. While that is current, isDue reads no bucket before idleUntil.
+	// No scan was due under idleRevision. While that is current, IsDue reads no bucket before idleUntil.
 	idleRevision catalog.Revision
 	idleUntil    time.Time
 }
@@ -86,12 +86,12 @@ type scanPlanner struct {
 // idleTimePerBucket keeps the CPU share of idle polls constant as the catalog grows.
 const idleTimePerBucket = time.Millisecond
 
-func (r scanRules) newPlanner(d *device) planner { return &scanPlanner{device: d, rules: r} }
+func (r scanRules) newPlanner(d *device) removal.Planner { return &scanPlanner{device: d, rules: r} }
 
 // listDueScans returns the scans of whose interval at least elapsedShare has passed. It also forgets the
 // buckets that are no longer selected.
 func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []*bucketScan) {
-	now, previous, isCleanup := p.Maps.ClusterTime(), p.scans, p.rules.job == JobCleanup
+	now, previous, isCleanup := p.Maps.ClusterTime(), p.scans, p.rules.job == removal.JobCleanup
 	p.scans = make(map[catalog.BucketID]*bucketScan, len(previous))
 	for bucket := range m.AllBuckets() {
 		if bucket.IsFinished() || !p.rules.isSelected(bucket, now) {
@@ -106,7 +106,7 @@ func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []
 		}
 		interval := p.rules.getInterval(m, scan.recordCount)
 		if scan.hasFailed {
-			interval = min(interval, limitScanRate(getRetryDelay(m), scan.recordCount))
+			interval = min(interval, limitScanRate(jobs.GetRetryDelay(m), scan.recordCount))
 		}
 		p.scans[bucket.ID] = scan
 		if now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
@@ -116,7 +116,7 @@ func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []
 	return due
 }
 
-func (p *scanPlanner) isDue(m *catalog.Map) bool {
+func (p *scanPlanner) IsDue(m *catalog.Map) bool {
 	now := p.Runtime.Now()
 	if p.pass != nil || m.Revision == p.idleRevision && now.Before(p.idleUntil) {
 		return p.pass != nil
@@ -146,32 +146,32 @@ func (p *scanPlanner) startPass(m *catalog.Map) {
 		if !slices.ContainsFunc(p.pass, func(scan *bucketScan) bool { return scan.Policy == ring.Policy(policy) }) {
 			continue
 		}
-		for placement := range policyRing.PlacementsWithDevices(p.id) {
-			if isResponsible(m, placement, p.id) {
+		for placement := range policyRing.PlacementsWithDevices(p.ID) {
+			if isResponsible(m, placement, p.ID) {
 				partitions = append(partitions, placement.Partition)
 			}
 		}
 	}
 	slices.Sort(partitions)
-	p.partitions, p.cursor = rotatePartitions(partitions, p.loadProgress(p.rules.job).Partition), ""
+	p.partitions, p.cursor = jobs.RotatePartitions(partitions, p.LoadProgress(p.rules.job).Partition), ""
 }
 
-func (p *scanPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) (firstErr error) {
+func (p *scanPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) (firstErr error) {
 	if p.pass == nil {
 		p.startPass(m)
 	} else {
-		p.saveProgress(p.rules.job, progress{Partition: p.partitions[0]})
+		p.SaveProgress(p.rules.job, jobs.Progress{Partition: p.partitions[0]})
 	}
-	pass, deadline := p.pass, p.Runtime.Now().Add(workTimeout)
-	plan.finish = func(served *removal) error {
+	pass, deadline := p.pass, p.Runtime.Now().Add(jobs.WorkTimeout)
+	plan.Finish = func(served *removal.Outcome) error {
 		for _, scan := range pass {
-			if isRefused, hasFailed := served.failedBuckets[scan.ID]; hasFailed {
+			if isRefused, hasFailed := served.FailedBuckets[scan.ID]; hasFailed {
 				scan.hasFailed, scan.isRefused = true, isRefused
 			}
 		}
 		return nil
 	}
-	for pageCount := 0; len(p.partitions) > 0 && pageCount < planPageCount && len(plan.Versions) < versionBatchSize &&
+	for pageCount := 0; len(p.partitions) > 0 && pageCount < planPageCount && len(plan.Versions) < removal.VersionBatchSize &&
 		p.Runtime.Now().Before(deadline); pageCount++ {
 		firstErr = cmp.Or(firstErr, p.scanPage(m, plan))
 	}
@@ -182,7 +182,7 @@ func (p *scanPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) (firstErr erro
 }
 
 // scanPage reads from the next bucket of the pass towards the last, so a page may cover many small buckets.
-func (p *scanPlanner) scanPage(m *catalog.Map, plan *pendingPlan) (firstErr error) {
+func (p *scanPlanner) scanPage(m *catalog.Map, plan *removal.PendingPlan) (firstErr error) {
 	placement, _ := m.FindPlacement(p.partitions[0])
 	var lower, upper catalog.Key
 	for _, scan := range p.pass {
@@ -201,7 +201,7 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *pendingPlan) (firstErr erro
 		return err
 	}
 	for _, entry := range entries {
-		if len(plan.Versions) >= planSize {
+		if len(plan.Versions) >= removal.PlanSize {
 			next = entry.Key
 			break
 		}
@@ -214,7 +214,7 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *pendingPlan) (firstErr erro
 	return firstErr
 }
 
-func (p *scanPlanner) planEntry(entry register.Entry, plan *pendingPlan) error {
+func (p *scanPlanner) planEntry(entry register.Entry, plan *removal.PendingPlan) error {
 	index, found := slices.BinarySearchFunc(p.pass, entry.Key.Bucket(), func(scan *bucketScan, id catalog.BucketID) int {
 		return cmp.Compare(scan.ID, id)
 	})
@@ -226,7 +226,7 @@ func (p *scanPlanner) planEntry(entry register.Entry, plan *pendingPlan) error {
 	scan.recordCount++
 	scan.isPartitionLive, scan.hasFailed = scan.isPartitionLive || entry.Record.IsLive(), scan.hasFailed || err != nil
 	for _, planned := range removals {
-		class := classifyKind(planned.Kind)
+		class := removal.ClassifyKind(planned.Kind)
 		if !scan.isRefused && (class == controlapi.RemovalRedundant || class == controlapi.RemovalTrash || class == p.rules.class) {
 			plan.Versions = append(plan.Versions, planned)
 		}
@@ -239,7 +239,7 @@ func (p *scanPlanner) finishPartition(placement ring.Placement, isComplete bool)
 		if scan.Policy != placement.Partition.Policy() {
 			continue
 		}
-		if p.rules.job == JobPurge && isPartitionPurged(isComplete && !scan.isRefused, scan.isPartitionLive) {
+		if p.rules.job == removal.JobPurge && removal.IsPartitionPurged(isComplete && !scan.isRefused, scan.isPartitionLive) {
 			scan.emptyPartitions = append(scan.emptyPartitions, controlapi.PartitionEpoch{Partition: placement.Partition, Epoch: placement.Epoch})
 		}
 		scan.isPartitionLive, scan.hasFailed = false, scan.hasFailed || !isComplete
@@ -264,7 +264,7 @@ func (p *scanPlanner) finishPass() (err error) {
 	return err
 }
 
-// partsPlanner plans the part records of the uploads that the local coordinators have closed. JobCleanup
+// partsPlanner plans the part records of the uploads that the local coordinators have closed. removal.JobCleanup
 // finds those that it misses.
 type partsPlanner struct {
 	*Server
@@ -274,12 +274,12 @@ type partsPlanner struct {
 	cursor catalog.Key
 }
 
-func (p *partsPlanner) isDue(m *catalog.Map) bool {
+func (p *partsPlanner) IsDue(m *catalog.Map) bool {
 	return len(p.owners) > 0 || p.closedUploads.isDue(p.makeBatchCutoff(m.Settings.CheckpointInterval))
 }
 
-func (p *partsPlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
-	for pageCount := 0; pageCount < planPageCount && len(plan.Versions) < versionBatchSize; pageCount++ {
+func (p *partsPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
+	for pageCount := 0; pageCount < planPageCount && len(plan.Versions) < removal.VersionBatchSize; pageCount++ {
 		for len(p.owners) == 0 {
 			batch := p.closedUploads.popBatch(p.Runtime.Now())
 			if batch == nil {

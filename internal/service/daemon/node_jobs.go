@@ -8,8 +8,12 @@ import (
 
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/candidates"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/domain/scrub"
+	"ringstore/internal/domain/usage"
 )
 
 const (
@@ -21,54 +25,54 @@ const (
 	slowRateDivisor = 4
 )
 
-// removalJobs holds the jobs of package fence that each role runs.
-var removalJobs = map[string][]removal.Job{
+// nodeJobs holds the jobs that each role makes its node run.
+var nodeJobs = map[string][]jobs.Name{
 	config.RoleReplicator: {
-		removal.JobRetirements, removal.JobGarbage, removal.JobSurplusReplicas, removal.JobSweep, removal.JobTrash,
-		removal.JobRecords, removal.JobParts, removal.JobCleanup, removal.JobObjectCounts, removal.JobLog,
+		candidates.JobRetirements, removal.JobGarbage, removal.JobSurplusReplicas, removal.JobSweep, removal.JobTrash,
+		removal.JobRecords, removal.JobParts, removal.JobCleanup, usage.Job, removal.JobLog,
 	},
 	config.RoleReconstructor: {removal.JobSurplusFragments},
-	config.RoleAuditor:       {removal.JobAudit},
+	config.RoleAuditor:       {scrub.Job},
 	config.RoleExpirer:       {removal.JobExpiry},
 	config.RolePurger:        {removal.JobPurge, removal.JobFinishedBuckets},
 }
 
-// remover runs the jobs of package fence. The node holds their progress, so a kill loses none.
-type remover struct {
+// jobRunner drives the nodeJobs. The node holds their progress, so a kill loses none.
+type jobRunner struct {
 	*Daemon
-	node         removal.Client
+	node         jobs.Client
 	slowThrottle *repair.Throttle
-	jobs         []*removalJob
+	jobs         []*nodeJob
 }
 
-type removalJob struct {
+type nodeJob struct {
 	*passRecorder
-	name      removal.Job
+	name      jobs.Name
 	isRunning atomic.Bool
 }
 
-func newRemover(d *Daemon) *remover {
+func newJobRunner(d *Daemon) *jobRunner {
 	runtime, roles := d.environment.Runtime, d.options.Roles
-	r := &remover{
-		Daemon: d, node: removal.Client{Environment: d.environment, Node: d.options.Node},
+	r := &jobRunner{
+		Daemon: d, node: jobs.Client{Environment: d.environment, Node: d.options.Node},
 		slowThrottle: repair.NewThrottle(runtime, max(cmp.Or(d.options.BytesPerSecond, repair.DefaultBytesPerSecond)/slowRateDivisor, 1)),
 	}
 	for _, role := range roles {
-		for _, name := range removalJobs[role] {
-			r.jobs = append(r.jobs, &removalJob{passRecorder: d.newPassRecorder(role, string(name)), name: name})
+		for _, name := range nodeJobs[role] {
+			r.jobs = append(r.jobs, &nodeJob{passRecorder: d.newPassRecorder(role, string(name)), name: name})
 		}
 	}
 	return r
 }
 
-func (r *remover) publishStatus() (due []removal.Job, err error) {
-	return r.node.Poll(&removal.DaemonStatus{
+func (r *jobRunner) publishStatus() (due []jobs.Name, err error) {
+	return r.node.Poll(&jobs.DaemonStatus{
 		Epoch: r.environment.Maps.Current().Epoch, LeaseToken: r.leases.token.Load(), Jobs: r.statuses.listJobs(),
 	})
 }
 
 // pollNode starts a task for each job that has work. While none has, its polls are the only requests.
-func (r *remover) pollNode() {
+func (r *jobRunner) pollNode() {
 	runtime := r.environment.Runtime
 	for busyUntil := runtime.Now(); !r.stopped.IsSet(); {
 		due, err := r.publishStatus()
@@ -89,44 +93,58 @@ func (r *remover) pollNode() {
 	}
 }
 
-func (r *remover) runUntilIdle(j *removalJob) {
+func (r *jobRunner) runUntilIdle(j *nodeJob) {
 	defer j.isRunning.Store(false)
 	for !r.stopped.IsSet() {
-		m := r.environment.Maps.Current()
-		plan, err := r.node.Plan(j.name)
-		if err == nil && plan.IsIdle {
+		step, err := r.runStep(j)
+		if err == nil && step.IsIdle {
 			return
-		}
-		result := &removal.Result{}
-		if err == nil && plan.CountCandidates() > 0 {
-			result, err = r.requestRemovals(j, &removal.Request{Epoch: m.Epoch, Revision: m.Revision, Plan: *plan})
 		}
 		j.recordPass(err)
 		if err != nil {
 			return
 		}
-		if j.name == removal.JobAudit || j.name == removal.JobSweep || j.name == removal.JobCleanup {
-			r.slowThrottle.WaitForBudget(plan.Cost + result.Cost)
+		if j.name == scrub.Job || j.name == removal.JobSweep || j.name == removal.JobCleanup {
+			r.slowThrottle.WaitForBudget(step.Cost)
 		}
-		r.throttle.WaitForBudget(plan.Cost + result.Cost)
+		r.throttle.WaitForBudget(step.Cost)
 	}
+}
+
+func (r *jobRunner) runStep(j *nodeJob) (*jobs.StepResult, error) {
+	if !removal.IsRemovalJob(j.name) {
+		return r.node.RunStep(j.name)
+	}
+	m := r.environment.Maps.Current()
+	plan, err := removal.Client(r.node).Plan(j.name)
+	if err != nil {
+		return nil, err
+	}
+	if plan.CountCandidates() == 0 {
+		return &jobs.StepResult{Cost: plan.Cost, IsIdle: plan.IsIdle}, nil
+	}
+	result, err := r.requestRemovals(j, &removal.Request{Epoch: m.Epoch, Revision: m.Revision, Plan: *plan})
+	if err != nil {
+		return nil, err
+	}
+	return &jobs.StepResult{Cost: plan.Cost + result.Cost}, nil
 }
 
 // requestRemovals does not check the epoch or the lease again before it sends them. The process may be
 // paused after any such check, so only the node's checks count.
-func (r *remover) requestRemovals(j *removalJob, request *removal.Request) (result *removal.Result, err error) {
+func (r *jobRunner) requestRemovals(j *nodeJob, request *removal.Request) (result *removal.Result, err error) {
 	if request.Lease, err = r.leases.getLease(); err != nil {
 		return nil, err
 	}
 	if delay := r.options.RemovalDelay; delay > 0 {
 		count := request.Plan.CountCandidates()
-		j.editStatus(func(status *removal.JobStatus) { status.PlannedCount = count })
+		j.editStatus(func(status *jobs.JobStatus) { status.PlannedCount = count })
 		j.logger.Info("planned removals", "candidate_count", count, "ring_epoch", request.Epoch, "lease_token", request.Lease.Token,
 			"delay", delay)
 		r.waitWithLease(delay)
 	}
-	result, err = r.node.Remove(request)
-	j.editStatus(func(status *removal.JobStatus) {
+	result, err = removal.Client(r.node).Remove(request)
+	j.editStatus(func(status *jobs.JobStatus) {
 		status.PlannedCount = 0
 		if err == nil {
 			status.RemovedCount += uint64(result.RemovedCount)
@@ -136,7 +154,7 @@ func (r *remover) requestRemovals(j *removalJob, request *removal.Request) (resu
 }
 
 // waitWithLease publishes the plan and keeps the lease live. The request that follows meets any failure.
-func (r *remover) waitWithLease(delay time.Duration) {
+func (r *jobRunner) waitWithLease(delay time.Duration) {
 	runtime := r.environment.Runtime
 	_, _ = r.publishStatus()
 	for end := runtime.Now().Add(delay); runtime.Now().Before(end); {

@@ -1,4 +1,4 @@
-package removal
+package candidates
 
 import (
 	"maps"
@@ -9,6 +9,8 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
+	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
@@ -120,7 +122,7 @@ func (s *Server) recordAbandonment(partition ring.PartitionID, name blob.Name, c
 
 // makeBatchCutoff returns the start of the newest batch that has accumulated for long enough.
 func (s *Server) makeBatchCutoff(delay time.Duration) time.Time {
-	if slices.ContainsFunc(s.devices, (*device).isUnderPressure) {
+	if slices.ContainsFunc(s.devices, (*device).IsUnderPressure) {
 		delay = min(delay, pressureBatchDelay)
 	}
 	return s.Runtime.Now().Add(-delay)
@@ -134,7 +136,7 @@ type forwarder struct {
 	retryAt time.Time
 }
 
-func newForwarder(s *Server) planner {
+func newForwarder(s *Server) jobs.Worker {
 	return &forwarder{Server: s, missed: map[ring.DeviceID]map[ring.PartitionID]struct{}{}}
 }
 
@@ -145,41 +147,41 @@ func (f *forwarder) listReturnedDevices(m *catalog.Map) []ring.DeviceID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.missed)), func(id ring.DeviceID) bool { return !f.IsReachable(m, id) })
 }
 
-func (f *forwarder) isDue(m *catalog.Map) bool {
+func (f *forwarder) IsDue(m *catalog.Map) bool {
 	return f.retirements.isDue(f.makeBatchCutoff(m.Settings.CheckpointInterval/4)) || f.abandonments.isDue(f.Runtime.Now()) ||
 		len(f.listReturnedDevices(m)) > 0
 }
 
-func (f *forwarder) fillPlan(m *catalog.Map, plan *pendingPlan) error {
-	messages := map[ring.DeviceID][]Target{}
+func (f *forwarder) RunStep(m *catalog.Map) (cost int, err error) {
+	messages := map[ring.DeviceID][]removal.Target{}
 	for _, id := range f.listReturnedDevices(m) {
 		for _, partition := range slices.Sorted(maps.Keys(f.missed[id])) {
-			messages[id] = append(messages[id], Target{Device: id, Partition: partition})
+			messages[id] = append(messages[id], removal.Target{Device: id, Partition: partition})
 		}
 		delete(f.missed, id)
 	}
-	f.forwardQueue(m, plan, &f.abandonments, map[ring.DeviceID][]Target{})
-	f.forwardQueue(m, plan, &f.retirements, messages)
-	return nil
+	cost = f.forwardQueue(m, 0, &f.abandonments, map[ring.DeviceID][]removal.Target{})
+	return f.forwardQueue(m, cost, &f.retirements, messages), nil
 }
 
-// forwardQueue sends messages and the names of queue.
-func (f *forwarder) forwardQueue(m *catalog.Map, plan *pendingPlan, queue *nameQueue, messages map[ring.DeviceID][]Target) {
+// forwardQueue sends messages and the names of queue. It returns size plus the size of those names.
+func (f *forwarder) forwardQueue(m *catalog.Map, size int, queue *nameQueue, messages map[ring.DeviceID][]removal.Target) int {
 	isUrgent := queue == &f.abandonments
-	for now := f.Runtime.Now(); plan.Cost < maxForwardSize; {
+	for now := f.Runtime.Now(); size < maxForwardSize; {
 		batch := queue.popBatch(now)
 		if batch == nil {
 			break
 		}
-		plan.Cost += batch.size
+		size += batch.size
 		if batch.hasOverflowed {
 			batch.names = nil
 		}
 		for _, id := range f.listHolders(m, batch.partition, isUrgent) {
-			messages[id] = append(messages[id], Target{id, batch.partition, batch.names})
+			messages[id] = append(messages[id], removal.Target{Device: id, Partition: batch.partition, Blobs: batch.names})
 		}
 	}
 	f.sendMessages(m, messages, isUrgent)
+	return size
 }
 
 // listHolders omits the handoffs of a healthy partition, which inspect all of their copies anyway, unless isUrgent.
@@ -191,15 +193,15 @@ func (f *forwarder) listHolders(m *catalog.Map, partition ring.PartitionID, isUr
 	return placement.BlobPrimaries()
 }
 
-func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Target, isUrgent bool) {
+func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]removal.Target, isUrgent bool) {
 	ids := slices.Sorted(maps.Keys(messages))
-	unsent := make([][]Target, len(ids))
+	unsent := make([][]removal.Target, len(ids))
 	sched.ForEach(f.Runtime, len(ids), forwardConcurrency, func(index int) {
-		client, targets := Client{f.Environment, m.FindDevice(ids[index]).Node}, messages[ids[index]]
+		client, targets := jobs.Client{Environment: f.Environment, Node: m.FindDevice(ids[index]).Node}, messages[ids[index]]
 		for len(targets) > 0 && f.IsReachable(m, ids[index]) {
-			count := min(len(targets), planSize)
+			count := min(len(targets), removal.PlanSize)
 			list := &retirementList{Targets: targets[:count], IsUrgent: isUrgent}
-			if _, err := callNode(client, retirementsMethod, list, queryTimeout); err != nil {
+			if _, err := jobs.CallNode(client, retirementsMethod, list, jobs.QueryTimeout); err != nil {
 				break
 			}
 			targets = targets[count:]
@@ -208,7 +210,7 @@ func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Ta
 	})
 	for _, target := range slices.Concat(unsent...) {
 		if f.missed[target.Device] == nil {
-			f.missed[target.Device], f.retryAt = map[ring.PartitionID]struct{}{}, f.Runtime.Now().Add(getRetryDelay(m))
+			f.missed[target.Device], f.retryAt = map[ring.PartitionID]struct{}{}, f.Runtime.Now().Add(jobs.GetRetryDelay(m))
 		}
 		f.missed[target.Device][target.Partition] = struct{}{}
 	}
@@ -217,9 +219,11 @@ func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]Ta
 func (s *Server) handleRetirements(_ rpc.Peer, list *retirementList) (*rpc.Empty, error) {
 	m, now := s.Maps.Current(), s.Runtime.Now()
 	for _, target := range list.Targets {
-		switch d, _, err := s.resolveTarget(m, target); {
-		case err != nil:
+		index, _, err := s.removals.ResolveTarget(m, target)
+		if err != nil {
 			return nil, err
+		}
+		switch d := s.devices[index]; {
 		case len(target.Blobs) == 0:
 			d.markPartition(target.Partition)
 		case list.IsUrgent:
@@ -238,7 +242,7 @@ type garbagePlanner struct {
 	nextPlanAt time.Time
 }
 
-func newGarbagePlanner(d *device) planner { return &garbagePlanner{device: d} }
+func newGarbagePlanner(d *device) removal.Planner { return &garbagePlanner{device: d} }
 
 func (p *garbagePlanner) getBatchDelay(m *catalog.Map) time.Duration {
 	return m.Settings.ScaleCheckpointInterval(p.garbage.countBatches(), garbageBatchesPerInterval)
@@ -249,33 +253,34 @@ func (p *garbagePlanner) isOverdue(m *catalog.Map) bool {
 	return p.garbage.isDue(p.makeBatchCutoff(2 * p.getBatchDelay(m)))
 }
 
-func (p *garbagePlanner) isDue(m *catalog.Map) bool {
+func (p *garbagePlanner) IsDue(m *catalog.Map) bool {
 	if p.urgentGarbage.isDue(p.makeBatchCutoff(urgentBatchDelay)) {
 		return true
 	}
 	return p.isOverdue(m) || !p.Runtime.Now().Before(p.nextPlanAt) && p.garbage.isDue(p.makeBatchCutoff(p.getBatchDelay(m)))
 }
 
-func (p *garbagePlanner) fillPlan(m *catalog.Map, plan *pendingPlan) error {
-	plan.retired, plan.finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
-	queue, cutoff, pacedCount := &p.urgentGarbage, p.makeBatchCutoff(urgentBatchDelay), planTargetCount
+func (p *garbagePlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
+	plan.Retired, plan.Finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
+	queue, cutoff, pacedCount := &p.urgentGarbage, p.makeBatchCutoff(urgentBatchDelay), removal.PlanTargetCount
 	if !queue.isDue(cutoff) {
 		// Taking younger batches too keeps the permits few.
 		queue, cutoff = &p.garbage, p.makeBatchCutoff(p.getBatchDelay(m)*3/4)
 		pacedCount = max(p.garbage.countBatches()/pacedPlanCount, minPacedBatchCount)
 		p.nextPlanAt = p.Runtime.Now().Add(p.getBatchDelay(m) / (2 * pacedPlanCount))
 	}
-	for nameCount := 0; nameCount < planSize && len(plan.Targets) < planTargetCount && (len(plan.Targets) < pacedCount || p.isOverdue(m)); {
+	for nameCount := 0; nameCount < removal.PlanSize && len(plan.Targets) < removal.PlanTargetCount &&
+		(len(plan.Targets) < pacedCount || p.isOverdue(m)); {
 		batch := queue.popBatch(cutoff)
 		if batch == nil {
 			break
 		}
 		placement, _ := m.FindPlacement(batch.partition)
-		names, isComplete := p.expandNames(batch, plan.retired)
+		names, isComplete := p.expandNames(batch, plan.Retired)
 		if !isComplete || placement.IsJoint() {
 			p.markPartition(batch.partition)
 		} else if len(names) > 0 {
-			plan.Targets = append(plan.Targets, Target{p.id, batch.partition, names})
+			plan.Targets = append(plan.Targets, removal.Target{Device: p.ID, Partition: batch.partition, Blobs: names})
 		}
 		nameCount += len(names)
 	}
@@ -290,11 +295,11 @@ func (p *garbagePlanner) expandNames(batch *nameBatch, retired map[blob.ID]struc
 			names, retired[name.ID] = append(names, name), struct{}{}
 			continue
 		}
-		err := p.copies.ScanCopies(batch.partition, name.Owner, name.Owner.PrefixEnd(), func(info blob.CopyInfo) bool {
+		err := p.Disk.Blobs.ScanCopies(batch.partition, name.Owner, name.Owner.PrefixEnd(), func(info blob.CopyInfo) bool {
 			names = appendUntrashedName(names, &info)
-			return len(names) < planSize
+			return len(names) < removal.PlanSize
 		})
-		if err != nil || len(names) >= planSize {
+		if err != nil || len(names) >= removal.PlanSize {
 			return names, false
 		}
 	}

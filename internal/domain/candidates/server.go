@@ -1,0 +1,83 @@
+// Package candidates finds the blobs, records and versions that may be removable. It removes nothing: package
+// removal collects its own evidence for each candidate, so a wrong candidate costs time, never data.
+package candidates
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/jobs"
+	"ringstore/internal/domain/removal"
+	"ringstore/internal/transport/rpc"
+)
+
+// JobRetirements sends the IDs of replaced blobs from their coordinator to their holders.
+const JobRetirements jobs.Name = "retirements"
+
+// Server holds the planners of one node.
+type Server struct {
+	removal.Dependencies
+	removals *removal.Server
+	// devices is ordered like removal.Dependencies.Disks.
+	devices []*device
+	// These queues hold what the local coordinators have retired.
+	retirements, abandonments, closedUploads nameQueue
+}
+
+// device holds the candidates on one disk.
+type device struct {
+	*Server
+	*jobs.Disk
+	// These queues hold the retired blobs that coordinators have named.
+	garbage, urgentGarbage nameQueue
+	marks                  [ring.PolicyCount]*markedPartitions
+}
+
+// NewServer adds the planners to removals. It must be called before the replicas and the disks serve requests.
+func NewServer(removals *removal.Server) *Server {
+	s := &Server{Dependencies: removals.Dependencies, removals: removals}
+	s.Replicas.OnRetirement = s.recordRetirement
+	s.Jobs.AddWorker(JobRetirements, nil, newForwarder(s))
+	removals.AddPlanner(removal.JobParts, nil, &partsPlanner{Server: s})
+	for _, disk := range s.Disks {
+		s.addDevice(&jobs.Disk{Disk: disk})
+	}
+	removals.OnRestoredCopy = func(diskIndex int, partition ring.PartitionID) { s.devices[diskIndex].markPartition(partition) }
+	return s
+}
+
+func (s *Server) addDevice(disk *jobs.Disk) {
+	d := &device{Server: s, Disk: disk}
+	s.devices = append(s.devices, d)
+	for policy := range d.marks {
+		d.marks[policy] = newMarkedPartitions(d, ring.Policy(policy))
+	}
+	disk.Blobs.OnPut = d.markMisplacedCopy
+	s.removals.AddPlanner(removal.JobGarbage, disk, newGarbagePlanner(d))
+	s.removals.AddPlanner(removal.JobSurplusReplicas, disk, d.marks[ring.Hot])
+	s.removals.AddPlanner(removal.JobSurplusFragments, disk, d.marks[ring.Cold])
+	s.removals.AddPlanner(removal.JobSweep, disk, newSweepPlanner(d))
+	s.removals.AddPlanner(removal.JobRecords, disk, newRecordsPlanner(d))
+	s.removals.AddPlanner(removal.JobFinishedBuckets, disk, newFinishedBucketsPlanner(d))
+	for _, rules := range []scanRules{cleanupRules, expiryRules, purgeRules} {
+		s.removals.AddPlanner(rules.job, disk, rules.newPlanner(d))
+	}
+}
+
+// Register adds the handlers of s to mux.
+func (s *Server) Register(mux *rpc.Mux) {
+	s.Replicas.RegisterAbandonment(mux, s.recordAbandonment)
+	retirementsMethod.Handle(mux, s.handleRetirements)
+}
+
+func (d *device) markMisplacedCopy(partition ring.PartitionID, fragment uint8) {
+	placement, found := d.Maps.Current().FindPlacement(partition)
+	if found && removal.FindOwnFragment(placement, d.ID) != int(fragment) {
+		d.markPartition(partition)
+	}
+}
+
+func (s *Server) areBlobPrimariesReachable(m *catalog.Map, placement ring.Placement) bool {
+	return !slices.ContainsFunc(placement.BlobPrimaries(), func(id ring.DeviceID) bool { return !s.IsReachable(m, id) })
+}
