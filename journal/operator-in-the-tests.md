@@ -59,6 +59,9 @@ Each seed is of the commit at which it was found.
 | 5702 | `scanning` forever | A late duplicate of a daemon's save replaced the next save. |
 | chaos, any run with restarts | `lost-object` at the end | The offline disk check had incarnation 1, and so refused reads as superseded. |
 
+At `c4c68a3`, with these fixed, seeds 10,000 to 12,999 pass. At `53551d3`, chaos passed with all 16 procedures for seeds 11 and 12 on
+14 nodes, each in about 7 minutes and with 56 verdicts compared with the disks.
+
 ## Wrong guesses
 
 - The first `recover_lost_quorum` passed 24 seeds on the old code. The bug needs absent voters with higher ballots than the
