@@ -17,9 +17,9 @@ type applier struct {
 	blobFiles *blobFiles
 
 	// The remaining fields are guarded by index.applyMutex.
-	checkpoint checkpoint
-	batch      *pebble.Batch
-	stamps     stampFilter
+	appliedState appliedState
+	batch        *pebble.Batch
+	stamps       stampFilter
 	// iterator is opened on demand and reads the state before the current frame.
 	iterator *pebble.Iterator
 	// blobEntries holds the entries that the current frame has changed, nil for a deleted one.
@@ -39,7 +39,7 @@ func getLiveBytes(key []byte, address location) int64 {
 
 // applyFrame makes a durable frame visible. The caller holds applyMutex.
 func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
-	// After a failure the index may lack an earlier frame, so its checkpoint must not advance.
+	// After a failure the index may lack an earlier frame, so its applied state must not advance.
 	if err := a.life.getFailure(); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	if err := errors.Join(err, a.closeIterator()); err != nil {
 		return err
 	}
-	if err := a.writeCheckpoint(header); err != nil {
+	if err := a.writeAppliedState(header); err != nil {
 		return err
 	}
 	if a.index.overlay == nil {
@@ -66,7 +66,7 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	a.index.cache.appliedFrameCount.Add(1)
 	// Files become removable only now that no new lookup can return them.
 	a.index.sequence.Store(header.sequence)
-	a.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
+	a.space.blobFileBytes.Store(a.appliedState.blobFileBytes)
 	a.segments.recordFrame(header, a.segmentChanges, a.deadLocations)
 	clear(a.segmentChanges)
 	a.blobFiles.queueRemovals(a.deletedBlobFiles)
@@ -92,7 +92,7 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 		operation.inlineData, operation.location.offset = frameData[address.offset:][:address.size], 0
 	}
 	previous, isChanged := a.blobEntries[string(operation.key)]
-	a.checkpoint.maxStamp = max(a.checkpoint.maxStamp, operation.stamp)
+	a.appliedState.maxStamp = max(a.appliedState.maxStamp, operation.stamp)
 	if isNew := a.stamps.addKey(operation.key, operation.stamp); !isNew && !isChanged {
 		a.key = appendBlobKey(a.key[:0], operation.key)
 		err := a.space.retryWhileExhausted(func() (err error) {
@@ -207,13 +207,13 @@ func (a *applier) countBlob(key, entry []byte, sign int64) error {
 		a.segmentChanges[address.id] = change
 		return nil
 	}
-	a.checkpoint.blobFileBytes += sign * int64(address.size)
-	a.checkpoint.paddedFileBytes += sign * roundUpToBlock(int64(address.size))
+	a.appliedState.blobFileBytes += sign * int64(address.size)
+	a.appliedState.paddedFileBytes += sign * roundUpToBlock(int64(address.size))
 	a.key = appendNumberKey(a.key[:0], blobFileKeyPrefix, address.id)
 	if sign < 0 {
 		a.deletedBlobFiles = append(a.deletedBlobFiles, address.id)
 		return a.batch.Delete(a.key, nil)
 	}
-	a.checkpoint.maxBlobFileID = max(a.checkpoint.maxBlobFileID, address.id)
+	a.appliedState.maxBlobFileID = max(a.appliedState.maxBlobFileID, address.id)
 	return a.batch.Set(a.key, nil, nil)
 }

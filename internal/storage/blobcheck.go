@@ -86,9 +86,9 @@ func (c *blobCheck) hasExpectedSizes() (bool, error) {
 		paddedFileBytes += size
 		return statErr == nil
 	})
-	isExpected := paddedFileBytes == c.applier.checkpoint.paddedFileBytes && c.segments.hasRequiredBytes(c.segmentBytes)
+	isExpected := paddedFileBytes == c.applier.appliedState.paddedFileBytes && c.segments.hasRequiredBytes(c.segmentBytes)
 	// An index of format 3 has no paddedFileBytes, which also the loss of all files would match.
-	return isExpected && paddedFileBytes >= c.applier.checkpoint.blobFileBytes, errors.Join(err, statErr)
+	return isExpected && paddedFileBytes >= c.applier.appliedState.blobFileBytes, errors.Join(err, statErr)
 }
 
 // measureBlobFile returns 0 for a missing file.

@@ -127,7 +127,7 @@ func (d *Device) load() error {
 		return err
 	}
 	if !d.options.ReadOnly {
-		if err := d.blobFiles.load(d.applier.checkpoint.maxBlobFileID); err != nil {
+		if err := d.blobFiles.load(d.applier.appliedState.maxBlobFileID); err != nil {
 			return err
 		}
 		// startMaintenance schedules the first seal.

@@ -23,7 +23,7 @@ const (
 	blobFileKeyLimit  = "\x00g"
 	segmentKeyPrefix  = "\x00s"
 	segmentKeyLimit   = "\x00t"
-	checkpointKey     = "\x00z"
+	appliedStateKey   = "\x00z"
 )
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] != 0 }

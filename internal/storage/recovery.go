@@ -18,7 +18,7 @@ type recoveredFrame struct {
 	encoded []byte
 }
 
-// logRecovery applies the frames after the index's checkpoint and prepares the log for appending. A log that
+// logRecovery applies the frames after the index's applied state and prepares the log for appending. A log that
 // ends before a frame that was durable is cut there, which gives an older state of the device, and reports the loss.
 type logRecovery struct {
 	*environment
@@ -45,7 +45,7 @@ func (r *logRecovery) run(stored identity) error {
 		return err
 	}
 	// This check precedes every change, because it also finds a wrong salt and the index of another device.
-	start, err := r.readCheckpointFrame()
+	start, err := r.readLastAppliedFrame()
 	if err != nil {
 		return err
 	}
@@ -101,8 +101,8 @@ func (r *logRecovery) loadWAL() (isIntact bool, err error) {
 	return isIntact, err
 }
 
-func (r *logRecovery) readCheckpointFrame() (frameHeader, error) {
-	start := r.applier.checkpoint
+func (r *logRecovery) readLastAppliedFrame() (frameHeader, error) {
+	start := r.applier.appliedState
 	header, err := r.files.readFrameHeader(start.position)
 	if errors.Is(err, errInvalidFrame) || errors.Is(err, fs.ErrNotExist) || err == nil && header.checksum != start.checksum {
 		return header, fmt.Errorf("%w: the log lacks the frame at %v that the index applied last", ErrCorrupt, start.position)
@@ -243,9 +243,9 @@ func (r *logRecovery) rewriteFrame(frame *recoveredFrame) error {
 
 // reportDamage refuses an index that is older than the log: the right index may still exist, and
 // cutting the log would remove the blobs that it names.
-func (r *logRecovery) reportDamage(checkpoint logPosition) error {
-	if flushedID := r.wal.header.flushedID; checkpoint.segmentID < flushedID {
-		return fmt.Errorf("%w: the index is at %v but had reached segment=%d, and %w", ErrCorrupt, checkpoint, flushedID, r.damage)
+func (r *logRecovery) reportDamage(appliedState logPosition) error {
+	if flushedID := r.wal.header.flushedID; appliedState.segmentID < flushedID {
+		return fmt.Errorf("%w: the index is at %v but had reached segment=%d, and %w", ErrCorrupt, appliedState, flushedID, r.damage)
 	}
 	r.options.Logger.Error("device has lost data: the log is cut", "error", r.damage)
 	return r.wal.setDataLoss(true)

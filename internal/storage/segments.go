@@ -48,7 +48,7 @@ type segmentTable struct {
 	// isIdle is set while the last applied frame is a seal.
 	isIdle    bool
 	fileBytes atomic.Int64
-	// flushedID is a segment that the durable checkpoint has reached. No replay needs an earlier one.
+	// flushedID is a segment that the durable applied state has reached. No replay needs an earlier one.
 	flushedID atomic.Uint64
 	// syncedID is a segment before which no frame is pending.
 	syncedID                      atomic.Uint64
@@ -127,7 +127,7 @@ func (t *segmentTable) recordFrame(header *frameHeader, changes map[uint64]segme
 }
 
 func (t *segmentTable) trackDeadBlobsLocked(frame logPosition, deadLocations []location) {
-	// The first frame that recovery records is the checkpoint's, whose dead blobs are unknown.
+	// The first frame that recovery records is the applied state's, whose dead blobs are unknown.
 	if frame.offset == 0 && t.appliedID != 0 {
 		entry := t.segments[frame.segmentID]
 		entry.isTracked = true

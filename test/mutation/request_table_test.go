@@ -40,7 +40,7 @@ var requestGroups = []mutationGroup{
 		{"listing-refuses-old-observation", "domain/listing/shard_feed.go", " && !observed.Less(r.MinObserved)", ""},
 		{"listing-remembers-dropped-tombstones", "domain/listing/shard_feed.go", "case !s.isDeletedLocked(change):", "default:"},
 		{"listing-bounds-forgotten-tombstones", "domain/listing/shard_feed.go", "s.feed.minObserved = version.Max(s.feed.minObserved, s.feed.dropped[0].minObserved)", ""},
-		{"listing-merge-refuses-old-observation", "domain/listing/merge.go", "s.observeVersion().Next()", "h.Checkpoint.MinObserved"},
+		{"listing-merge-refuses-old-observation", "domain/listing/merge.go", "s.observeVersion().Next()", "h.Compacted.MinObserved"},
 		{"listing-retires-only-when-empty", "domain/listing/merge.go", "h.IsRetiring && isEmptied", "h.IsRetiring && (isEmptied || true)"},
 		{"listing-retired-shard-refuses", "domain/listing/merge.go", "case !s.header.IsRetired:", "case true:"},
 		{"listing-feeds-repeated-delete", "replication/register/update.go", "current.Record == nil ||", "true ||"},

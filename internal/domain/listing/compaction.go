@@ -37,7 +37,7 @@ type compactionState struct {
 }
 
 // hasMovedEntries reports whether the blocks or the log may hold names that a split has moved.
-func (h *header) hasMovedEntries() bool { return h.Checkpoint.End > h.Next.Name }
+func (h *header) hasMovedEntries() bool { return h.Compacted.End > h.Next.Name }
 
 func (s *shard) isCompactionDueLocked() bool {
 	logLimit := min(max(s.directory.byteCount, minLogBytes), maxLogBytes)
@@ -60,7 +60,7 @@ func (s *shard) getTombstoneLimitLocked() int {
 }
 
 // compaction merges a memtable into the blocks. It writes new blocks for the ranges that change and a
-// new directory, and one write of the header then replaces the checkpoint.
+// new directory, and one write of the header then replaces the compacted state.
 type compaction struct {
 	*snapshot
 	// logStart is above the log records of the snapshot and at or below all later ones. No other
@@ -87,7 +87,7 @@ func (s *shard) startCompactionLocked(compacted *snapshot) {
 	logSlots := slices.Concat(s.compaction.logSlots, s.log.records.slots)
 	s.log.records, s.compaction = logRecords{}, compactionState{isRunning: true, logSlots: logSlots}
 	s.startTaskLocked(func() {
-		err := c.writeCheckpoint()
+		err := c.writeCompactedState()
 		if err == nil {
 			err = c.eraseGarbage(logSlots, wasClean)
 		}
@@ -102,8 +102,8 @@ func (s *shard) startCompactionLocked(compacted *snapshot) {
 	})
 }
 
-func (c *compaction) writeCheckpoint() error {
-	s, previous := c.shard, c.header.Checkpoint
+func (c *compaction) writeCompactedState() error {
+	s, previous := c.shard, c.header.Compacted
 	// An unchosen header of an earlier ballot may refer to the free slots. This write supersedes it.
 	if err := s.updateHeader(func(h *header) { h.Compactor = s.ballot }, nil); err != nil {
 		return err
@@ -112,7 +112,7 @@ func (c *compaction) writeCheckpoint() error {
 		return err
 	}
 	values := encodeDirectory(c.blocks)
-	next := checkpoint{
+	next := compactedState{
 		LogStart: c.logStart, End: c.header.Next.Name,
 		DirectorySlot: 1 - previous.DirectorySlot, DirectoryRecordCount: len(values),
 	}
@@ -133,11 +133,11 @@ func (c *compaction) writeCheckpoint() error {
 	}
 	return s.updateHeader(func(h *header) {
 		// A split or a merge may have finished since the snapshot.
-		next.MinObserved = version.Max(next.MinObserved, h.Checkpoint.MinObserved)
+		next.MinObserved = version.Max(next.MinObserved, h.Compacted.MinObserved)
 		if h.Next != c.header.Next {
 			next.End = endOfNames
 		}
-		h.Checkpoint = next
+		h.Compacted = next
 	}, func() {
 		s.directory = blocks
 		s.memtable.removeThrough(c.sequence)
@@ -252,17 +252,17 @@ func (c *compaction) flushRecords() {
 	c.keys, c.values, c.byteCount = nil, nil, 0
 }
 
-// eraseGarbage erases the records that the new checkpoint has replaced. Unless wasClean is set, it
+// eraseGarbage erases the records that the new compacted state has replaced. Unless wasClean is set, it
 // also searches for those that interrupted compactions have left.
 func (c *compaction) eraseGarbage(logSlots []int, wasClean bool) (err error) {
 	s := c.shard
-	keys := append(s.key.makeSlotKeys(blockTag, c.replacedSlots), s.key.makeDirectoryKeys(c.header.Checkpoint)...)
+	keys := append(s.key.makeSlotKeys(blockTag, c.replacedSlots), s.key.makeDirectoryKeys(c.header.Compacted)...)
 	if !wasClean {
 		if keys, err = s.listLiveKeys(s.key.makeKey(blockTag, ""), s.key.makeKey(directoryTag, "").PrefixEnd()); err != nil {
 			return err
 		}
 		isReferenced := map[catalog.Key]bool{}
-		for _, key := range s.key.makeDirectoryKeys(s.getHeader().Checkpoint) {
+		for _, key := range s.key.makeDirectoryKeys(s.getHeader().Compacted) {
 			isReferenced[key] = true
 		}
 		for index := range c.blocks {

@@ -73,7 +73,7 @@ func encodeDirectory(blocks []blockReference) [][]byte {
 	return slices.Collect(slices.Chunk(encoded, maxPayloadSize))
 }
 
-func (k shardKey) makeDirectoryKeys(stored checkpoint) []catalog.Key {
+func (k shardKey) makeDirectoryKeys(stored compactedState) []catalog.Key {
 	keys := make([]catalog.Key, stored.DirectoryRecordCount)
 	for index := range keys {
 		keys[index] = k.makeSlotKey(directoryTag, stored.DirectorySlot+2*index)
@@ -81,7 +81,7 @@ func (k shardKey) makeDirectoryKeys(stored checkpoint) []catalog.Key {
 	return keys
 }
 
-func (s shardStore) readDirectory(stored checkpoint) (*directory, error) {
+func (s shardStore) readDirectory(stored compactedState) (*directory, error) {
 	var encoded []byte
 	var err error
 	for _, key := range s.key.makeDirectoryKeys(stored) {

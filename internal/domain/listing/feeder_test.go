@@ -93,7 +93,7 @@ func TestDelayedUpdateDoesNotReviveDroppedDelete(t *testing.T) {
 				return nil
 			})
 			c.dropTombstones()
-			if c.readHeader(rootShard).Checkpoint.MinObserved.IsZero() {
+			if c.readHeader(rootShard).Compacted.MinObserved.IsZero() {
 				t.Fatal("no tombstone was dropped")
 			}
 			testCase.afterDrop(c)

@@ -117,11 +117,11 @@ func (s *Server) handleAbsorb(peer rpc.Peer, request *absorbRequest) (*absorbRep
 func (s *shard) absorbRange(successor, next boundary) error {
 	return s.updateHeader(func(h *header) {
 		if h.Next == successor && h.isSettled() {
-			h.Next, h.Absorbed, h.Checkpoint.MinObserved = next, successor, s.observeVersion().Next()
+			h.Next, h.Absorbed, h.Compacted.MinObserved = next, successor, s.observeVersion().Next()
 		}
 	}, func() {
 		if s.header.Absorbed == successor {
-			s.feed.minObserved, s.feed.dropped = s.header.Checkpoint.MinObserved, nil
+			s.feed.minObserved, s.feed.dropped = s.header.Compacted.MinObserved, nil
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 //msgp:limit arrays:4096 maps:16
 //msgp:vartuple shardAddress boundary header update feedRequest feedReply scanRequest scanReply item
 //msgp:vartuple createRequest createReply boundaryRequest boundaryReply Usage shardRequest usageReply
-//msgp:vartuple checkpoint blockReference handoverRequest handoverReply repairRequest repairReply shardList absorbRequest absorbReply
+//msgp:vartuple compactedState blockReference handoverRequest handoverReply repairRequest repairReply shardList absorbRequest absorbReply
 
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleDaemon
@@ -63,7 +63,7 @@ type header struct {
 	IsNextUnmapped bool
 	// WasLeftFull means that the last split kept most entries here. The next one is at the median.
 	WasLeftFull bool
-	Checkpoint  checkpoint
+	Compacted   compactedState
 	// Compactor is the last ballot that has started a compaction.
 	Compactor version.Ballot
 	// IsRetired means that the shard is empty and will never accept an update again. IsRetiring precedes it.
@@ -72,8 +72,8 @@ type header struct {
 	Absorbed boundary
 }
 
-// checkpoint is the result of the last compaction of a shard.
-type checkpoint struct {
+// compactedState is the result of the last compaction of a shard.
+type compactedState struct {
 	// LogStart is the stamp of the directory, and the lowest stamp of a log record that the blocks lack.
 	LogStart version.Version
 	// MinObserved is above every observation that preceded the commit of a dropped tombstone.

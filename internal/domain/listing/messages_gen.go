@@ -774,7 +774,7 @@ func (z *boundaryRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *compactedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
@@ -795,7 +795,7 @@ func (z *checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *compactedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -856,7 +856,7 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *checkpoint) Msgsize() (s int) {
+func (z *compactedState) Msgsize() (s int) {
 	s = 1 + z.LogStart.Msgsize() + z.MinObserved.Msgsize() + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.End)
 	return
 }
@@ -1603,9 +1603,9 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsTargetAbandoned)
 	o = msgp.AppendBool(o, z.IsNextUnmapped)
 	o = msgp.AppendBool(o, z.WasLeftFull)
-	o, err = z.Checkpoint.MarshalMsg(o)
+	o, err = z.Compacted.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Checkpoint")
+		err = msgp.WrapError(err, "Compacted")
 		return
 	}
 	o, err = z.Compactor.MarshalMsg(o)
@@ -1731,9 +1731,9 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Checkpoint.UnmarshalMsg(bts)
+		bts, err = z.Compacted.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Checkpoint")
+			err = msgp.WrapError(err, "Compacted")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1811,7 +1811,7 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *header) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Lower) + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Target.Name) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Checkpoint.Msgsize() + z.Compactor.Msgsize() + msgp.BoolSize + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Absorbed.Name) + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Lower) + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Target.Name) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Compacted.Msgsize() + z.Compactor.Msgsize() + msgp.BoolSize + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Absorbed.Name) + msgp.Uint64Size
 	return
 }
 

@@ -67,7 +67,7 @@ func (s *Server) handleRepair(peer rpc.Peer, request *repairRequest) (*repairRep
 		if reply.Header, err = store.modifyHeader(func(stored header) header { return stored }); err != nil {
 			return err
 		}
-		if err = store.verifyRecords(reply.Header.Checkpoint); rpc.GetCode(err) == rpc.CodeCorrupt {
+		if err = store.verifyRecords(reply.Header.Compacted); rpc.GetCode(err) == rpc.CodeCorrupt {
 			reply.Header, err = store.discardEntries()
 		}
 		return err
@@ -77,7 +77,7 @@ func (s *Server) handleRepair(peer rpc.Peer, request *repairRequest) (*repairRep
 // discardEntries empties the shard, and returns its header. The next compaction erases the blocks.
 func (s shardStore) discardEntries() (header, error) {
 	emptied, err := s.modifyHeader(func(stored header) header {
-		stored.Checkpoint = checkpoint{LogStart: s.observeVersion(), MinObserved: s.observeVersion()}
+		stored.Compacted = compactedState{LogStart: s.observeVersion(), MinObserved: s.observeVersion()}
 		return stored
 	})
 	if err != nil {
@@ -87,7 +87,7 @@ func (s shardStore) discardEntries() (header, error) {
 }
 
 // verifyRecords decodes the log, the directory and the blocks of stored.
-func (s shardStore) verifyRecords(stored checkpoint) error {
+func (s shardStore) verifyRecords(stored compactedState) error {
 	if _, _, err := s.replayLog(stored.LogStart); err != nil {
 		return err
 	}

@@ -154,7 +154,7 @@ func (s *shard) loadSession() error {
 		return err
 	}
 	s.mutex.Lock()
-	s.header, s.feed.minObserved = loaded, loaded.Checkpoint.MinObserved
+	s.header, s.feed.minObserved = loaded, loaded.Compacted.MinObserved
 	s.mutex.Unlock()
 	s.resumeAccepting()
 	for _, step := range []func() error{
@@ -174,11 +174,11 @@ func (s *shard) loadSession() error {
 
 func (s *shard) loadEntries() error {
 	loaded := s.getHeader()
-	blocks, err := s.readDirectory(loaded.Checkpoint)
+	blocks, err := s.readDirectory(loaded.Compacted)
 	if err != nil {
 		return err
 	}
-	replayed, records, err := s.replayLog(loaded.Checkpoint.LogStart)
+	replayed, records, err := s.replayLog(loaded.Compacted.LogStart)
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (v *snapshot) openBlock(index int) (err error) {
 	if opened != v.openedBlock && opened.EntryCount > 0 {
 		v.openedBlock = nil
 		if v.block, err = v.shard.readBlock(v.block, opened); err != nil {
-			if v.shard.confirmBallot() != nil || v.shard.getFailure() != nil || v.shard.getHeader().Checkpoint != v.header.Checkpoint {
+			if v.shard.confirmBallot() != nil || v.shard.getFailure() != nil || v.shard.getHeader().Compacted != v.header.Compacted {
 				return rpc.Errorf(rpc.CodeConflict, "%v changed its blocks or session during a scan", v.shard.key)
 			}
 			return err

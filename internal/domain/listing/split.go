@@ -142,7 +142,7 @@ func (s *shard) splitRange() error {
 		return err
 	}
 	return s.updateHeader(func(h *header) {
-		h.Next, h.Target, h.IsNextUnmapped, h.WasLeftFull, h.Checkpoint.End = target, boundary{}, true, isLeftFull, endOfNames
+		h.Next, h.Target, h.IsNextUnmapped, h.WasLeftFull, h.Compacted.End = target, boundary{}, true, isLeftFull, endOfNames
 	}, nil)
 }
 

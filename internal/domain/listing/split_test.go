@@ -125,8 +125,8 @@ func (c *testCluster) checkMovedEntriesAreErased() error {
 		key, stored := shardKey{testBucket, start.Shard}, c.readHeader(start.Shard)
 		_, partition, _ := c.locateKey(key.makeHeaderKey())
 		store := shardStore{c.gateway, modelCoordinator{modelAccess{cluster: c, process: c.gateway}, partition, partition.latest.Ballot}, key}
-		entries, _, err := store.replayLog(stored.Checkpoint.LogStart)
-		listed, directoryErr := store.readDirectory(stored.Checkpoint)
+		entries, _, err := store.replayLog(stored.Compacted.LogStart)
+		listed, directoryErr := store.readDirectory(stored.Compacted)
 		if err = errors.Join(err, directoryErr); err != nil {
 			return err
 		}

@@ -3,13 +3,13 @@ package storage
 import "fmt"
 
 const (
-	// Format 3 had no checkpoint.paddedFileBytes.
-	checkpointBytes, format3CheckpointBytes = 64, 56
+	// Format 3 had no appliedState.paddedFileBytes.
+	appliedStateBytes, format3AppliedStateBytes = 64, 56
 )
 
-// checkpoint is written in the same Pebble batch as the effects of each frame. Pebble has no log of
-// its own here, so after a crash it holds some earlier checkpoint with exactly the effects up to it.
-type checkpoint struct {
+// appliedState is written in the same Pebble batch as the effects of each frame. Pebble has no log of
+// its own here, so after a crash it holds some earlier applied state with exactly the effects up to it.
+type appliedState struct {
 	// position and checksum identify the last applied frame.
 	position logPosition
 	checksum uint64
@@ -18,13 +18,13 @@ type checkpoint struct {
 	maxBlobFileID uint64
 	// maxStamp is the highest PreparedBlob.Stamp ever committed.
 	maxStamp uint64
-	// flushedID is segmentTable.flushedID. It holds even if this checkpoint is only in the page cache.
+	// flushedID is segmentTable.flushedID. It holds even if this applied state is only in the page cache.
 	flushedID uint64
 	// paddedFileBytes is blobFileBytes with the padding, which is what the sizes of the files add up to.
 	paddedFileBytes int64
 }
 
-func appendCheckpoint(encoded []byte, c *checkpoint) []byte {
+func appendAppliedState(encoded []byte, c *appliedState) []byte {
 	for _, field := range [...]uint64{
 		c.position.segmentID, uint64(c.position.offset), c.checksum, uint64(c.blobFileBytes),
 		c.maxBlobFileID, c.maxStamp, c.flushedID, uint64(c.paddedFileBytes),
@@ -34,8 +34,8 @@ func appendCheckpoint(encoded []byte, c *checkpoint) []byte {
 	return encoded
 }
 
-func decodeCheckpoint(encoded []byte) checkpoint {
-	return checkpoint{
+func decodeAppliedState(encoded []byte) appliedState {
+	return appliedState{
 		position:        decodePosition(encoded),
 		checksum:        byteOrder.Uint64(encoded[16:]),
 		blobFileBytes:   int64(byteOrder.Uint64(encoded[24:])),
@@ -46,22 +46,22 @@ func decodeCheckpoint(encoded []byte) checkpoint {
 	}
 }
 
-// loadState reads the checkpoint and the state of each segment.
+// loadState reads the applied state and the state of each segment.
 func (a *applier) loadState() error {
-	encoded, err := a.index.readValue([]byte(checkpointKey))
+	encoded, err := a.index.readValue([]byte(appliedStateKey))
 	if err != nil {
 		return err
 	}
-	if len(encoded) == format3CheckpointBytes {
-		encoded = append(encoded, make([]byte, checkpointBytes-format3CheckpointBytes)...)
+	if len(encoded) == format3AppliedStateBytes {
+		encoded = append(encoded, make([]byte, appliedStateBytes-format3AppliedStateBytes)...)
 	}
-	if len(encoded) != checkpointBytes {
-		return fmt.Errorf("%w: index checkpoint has length=%d, expected %d", ErrCorrupt, len(encoded), checkpointBytes)
+	if len(encoded) != appliedStateBytes {
+		return fmt.Errorf("%w: applied state of the index has length=%d, expected %d", ErrCorrupt, len(encoded), appliedStateBytes)
 	}
-	a.checkpoint = decodeCheckpoint(encoded)
-	a.stamps.floor = a.checkpoint.maxStamp
-	a.segments.flushedID.Store(a.checkpoint.flushedID)
-	a.space.blobFileBytes.Store(a.checkpoint.blobFileBytes)
+	a.appliedState = decodeAppliedState(encoded)
+	a.stamps.floor = a.appliedState.maxStamp
+	a.segments.flushedID.Store(a.appliedState.flushedID)
+	a.space.blobFileBytes.Store(a.appliedState.blobFileBytes)
 	return a.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
 		state := segmentChange{liveBytes: int64(byteOrder.Uint64(value)), requiredBytes: unknownRequiredBytes}
 		// Format 3 stored only liveBytes.
@@ -77,15 +77,15 @@ func (a *applier) loadState() error {
 func (a *applier) setExpectedSizes(requiredBytes map[uint64]int64, paddedFileBytes int64) {
 	a.index.applyMutex.Lock()
 	defer a.index.applyMutex.Unlock()
-	a.checkpoint.paddedFileBytes = paddedFileBytes
+	a.appliedState.paddedFileBytes = paddedFileBytes
 	for _, segmentID := range a.segments.listSegmentsAfter(0) {
 		a.segments.updateSegment(segmentID, func(entry *segment) { entry.requiredBytes = requiredBytes[segmentID] })
 		a.segmentChanges[segmentID] = segmentChange{}
 	}
 }
 
-// writeCheckpoint adds the state after the frame of header to the current batch.
-func (a *applier) writeCheckpoint(header *frameHeader) error {
+// writeAppliedState adds the state after the frame of header to the current batch.
+func (a *applier) writeAppliedState(header *frameHeader) error {
 	for segmentID, change := range a.segmentChanges {
 		a.key = appendNumberKey(a.key[:0], segmentKeyPrefix, segmentID)
 		entry := a.segments.getSegment(segmentID)
@@ -101,8 +101,8 @@ func (a *applier) writeCheckpoint(header *frameHeader) error {
 			return err
 		}
 	}
-	a.checkpoint.position, a.checkpoint.checksum = header.position, header.checksum
-	a.checkpoint.flushedID = a.segments.flushedID.Load()
-	a.key, a.value = append(a.key[:0], checkpointKey...), appendCheckpoint(a.value[:0], &a.checkpoint)
+	a.appliedState.position, a.appliedState.checksum = header.position, header.checksum
+	a.appliedState.flushedID = a.segments.flushedID.Load()
+	a.key, a.value = append(a.key[:0], appliedStateKey...), appendAppliedState(a.value[:0], &a.appliedState)
 	return a.batch.Set(a.key, a.value, nil)
 }
