@@ -3,11 +3,12 @@
 // Each archive in testdata is a local cluster with throwaway credentials, and the description of its
 // contents as its own release served them. An archive never changes. A release that changes a format adds one:
 //
-//	go test ./test/formats -run Write -archive testdata/formats-2.zip
+//	go test ./test/formats -run Write -archive testdata/formats-3.zip
 package formats_test
 
 import (
 	"archive/zip"
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -59,8 +60,33 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 			if err := json.Unmarshal(output, &counts); err != nil || counts["degraded_objects"] != 0.0 || counts["objects"] == 0.0 {
 				t.Errorf("verify printed %s, expected every copy of every object", output)
 			}
+			if strings.Contains(string(expected), "bucket "+trashedBucket) {
+				checkRestore(t, cluster, executable)
+			} else {
+				checkNoRootKey(t, cluster)
+			}
 			writeObjects(t, newClient(cluster), "upgraded/")
 		})
+	}
+}
+
+func checkRestore(t *testing.T, cluster *devcluster.Cluster, executable string) {
+	command := exec.Command(executable, "trash", "restore", trashedBucket, "--all", "--config", cluster.Describe().AdminConfigPath)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", command, err, output)
+	}
+	object := testutil.MustSucceed(newClient(cluster).GetObject(t.Context(),
+		&s3.GetObjectInput{Bucket: new(trashedBucket), Key: new(trashedKey)}))
+	if !bytes.Equal(testutil.MustSucceed(io.ReadAll(object.Body)), testutil.MustSucceed(io.ReadAll(makeBody(trashedKey, 1000)))) {
+		t.Error("the restored object has other bytes")
+	}
+}
+
+// checkNoRootKey requires that a migration gives no key of the first release a privilege that it lacked.
+func checkNoRootKey(t *testing.T, cluster *devcluster.Cluster) {
+	m := testutil.MustSucceed(cluster.Admin.FetchMap(t.Context()))
+	if key := m.FindAccessKey(cluster.Describe().AccessKey); key == nil || key.IsRoot {
+		t.Errorf("access_key=%s is missing or has become a root key", cluster.Describe().AccessKey)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -22,6 +23,10 @@ import (
 const (
 	nodeCount    = 12
 	lockedBucket = "locked"
+	// trashedBucket has one key, whose only version is in the trash. The first archive lacks the bucket.
+	trashedBucket, trashedKey = "trashed", "expired"
+	// pagedUploadCount makes a key spill its open uploads to pages.
+	pagedUploadCount = 200
 	// pagedVersionCount makes a key spill its old versions to pages.
 	pagedVersionCount = 150
 )
@@ -33,10 +38,11 @@ func TestWriteArchive(t *testing.T) {
 		t.Skip("-archive is not set")
 	}
 	options := devcluster.Options{
-		Directory: t.TempDir(), NodeCount: nodeCount, PartitionCount: 16, Settings: []string{"checkpoint-interval=1s"},
+		Directory: t.TempDir(), NodeCount: nodeCount, PartitionCount: 16, Settings: []string{"checkpoint-interval=1s", "lifecycle-day=1s"},
 	}
 	cluster := devclustertest.Start(t, options)
 	createLockedBucket(t, newClient(cluster))
+	createTrashedBucket(t, newClient(cluster))
 	writeObjects(t, newClient(cluster), "indexed/")
 	testutil.RequireNoError(t, cluster.Stop())
 
@@ -76,6 +82,29 @@ func createLockedBucket(t *testing.T, client *s3.Client) {
 	testutil.MustSucceed(client.PutBucketPolicy(ctx, &s3.PutBucketPolicyInput{Bucket: bucket, Policy: &policy}))
 }
 
+// createTrashedBucket lets a rule add a delete marker, and then expire the version below it.
+func createTrashedBucket(t *testing.T, client *s3.Client) {
+	ctx, bucket := t.Context(), new(trashedBucket)
+	testutil.MustSucceed(client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: bucket}))
+	testutil.MustSucceed(client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	}))
+	testutil.MustSucceed(client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: new(trashedKey), Body: makeBody(trashedKey, 1000)}))
+	rule := types.LifecycleRule{
+		Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("")},
+		Expiration:                  &types.LifecycleExpiration{Days: new(int32(1))},
+		NoncurrentVersionExpiration: &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(1))},
+	}
+	testutil.MustSucceed(client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}},
+	}))
+	testutil.RequireNoError(t, admin.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+		listing, err := client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket})
+		return err != nil || len(listing.Versions) == 0, err
+	}))
+	testutil.MustSucceed(client.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: bucket}))
+}
+
 // makeBody returns bytes that compress well and differ between names.
 func makeBody(name string, size int) *bytes.Reader {
 	return bytes.NewReader(bytes.Repeat([]byte(name), size/len(name)+1)[:size])
@@ -100,10 +129,15 @@ func writeObjects(t *testing.T, client *s3.Client, prefix string) {
 		uploadParts(t, client, bucket, prefix+"open", 100)
 		testutil.MustSucceed(client.CompleteMultipartUpload(ctx, uploadParts(t, client, bucket, prefix+"multipart", 5<<20, 100)))
 	}
+	bucket, key := new(lockedBucket), new(prefix+"versions")
+	var versionIDs []*string
 	for size := range pagedVersionCount {
-		testutil.MustSucceed(client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: new(lockedBucket), Key: new(prefix + "versions"), Body: makeBody(prefix, size),
-		}))
+		output := testutil.MustSucceed(client.PutObject(ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, Body: makeBody(prefix, size)}))
+		versionIDs = append(versionIDs, output.VersionId)
+	}
+	testutil.MustSucceed(client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: key, VersionId: versionIDs[1]}))
+	for range pagedUploadCount {
+		uploadParts(t, client, devcluster.HotBucket, prefix+"uploads", 1)
 	}
 }
 

@@ -1,6 +1,5 @@
 package mutation_test
 
-// The names in the first group are those of the rules of the protocol model.
 var registerGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"read-rule-1", "replication/register/readrule.go", "if highest.CompleteThrough.Less(highest.Floor) {", "if false {"},
