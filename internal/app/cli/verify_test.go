@@ -227,7 +227,8 @@ func testVerify(s *shell) {
 	}
 	for _, line := range []string{"verify --bucket archive --prefix = --report degraded", "verify --bucket archive --prefix = --json"} {
 		output, _ := s.runLine(line, 0)
-		if s.requirePrintable(output); !strings.Contains(output, "=1+1") {
+		s.requirePrintable(output)
+		if !strings.Contains(output, "=1+1") {
 			s.Fatalf("%s: expected the impaired key in %q", line, output)
 		}
 	}

@@ -28,7 +28,8 @@ func (c Client) LoadProgress(policy ring.Policy) (entries []Progress, token uint
 		if err != nil {
 			return nil, 0, err
 		}
-		if entries = append(entries, page.Entries...); len(page.Entries) < maxListLength {
+		entries = append(entries, page.Entries...)
+		if len(page.Entries) < maxListLength {
 			return entries, page.Token, nil
 		}
 	}
@@ -49,7 +50,8 @@ func (c Client) SaveProgress(entries []Progress, token uint64, sequence *uint64)
 // CountClientRequests returns the number of requests that the node has served for clients since its start.
 func (c Client) CountClientRequests() (uint64, error) {
 	runtime := c.Environment.Runtime
-	reply, err := countRequestsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), &rpc.Empty{}, runtime.Now().Add(countTimeout))
+	reply, err := countRequestsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), &rpc.Empty{},
+		runtime.Now().Add(countTimeout))
 	if err != nil {
 		return 0, err
 	}
@@ -96,7 +98,8 @@ func (c Client) ListDegradedPartitions() (partitions []ring.PartitionID, err err
 		if err != nil {
 			return nil, err
 		}
-		if partitions = append(partitions, page.Partitions...); len(page.Partitions) < maxListLength {
+		partitions = append(partitions, page.Partitions...)
+		if len(page.Partitions) < maxListLength {
 			return partitions, nil
 		}
 	}

@@ -208,7 +208,8 @@ func (r *extentReader) selectAnySources(selected []int, absent fragmentSet) []in
 				return selected
 			}
 			wasAsked := candidate.wasAsked || candidate.expectedFragment != unknownFragment && !absent.contains(int(candidate.expectedFragment))
-			if !r.reads.IsUnanswered(index) && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) && (pass.allowsAsked || !wasAsked) &&
+			if !r.reads.IsUnanswered(index) && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) &&
+				(pass.allowsAsked || !wasAsked) &&
 				(pass.allowsSuspected || r.client.environment.IsReachable(r.clusterMap, candidate.device)) {
 				selected = append(selected, index)
 			}

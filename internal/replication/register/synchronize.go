@@ -144,7 +144,9 @@ func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*status
 	voters, _ = countPromises(c.placement, c.incarnations, voters)
 	surveyed.addMembers(voters)
 	isNeeded := func(changed heldChange) bool {
-		if voters != nil && !slices.ContainsFunc(targets, func(target quorum.Vote[*statusReply]) bool { return !changed.isHeldBy(target.Device) }) {
+		if voters != nil && !slices.ContainsFunc(targets, func(target quorum.Vote[*statusReply]) bool {
+			return !changed.isHeldBy(target.Device)
+		}) {
 			return false
 		}
 		isCounted := func(device ring.DeviceID) bool {

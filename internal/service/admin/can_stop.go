@@ -49,7 +49,8 @@ func (c *Client) CheckStop(ctx context.Context, selector StopSelector, since tim
 
 func (s StopSelector) resolveNodes(m *catalog.Map) (nodes []*catalog.Node, err error) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(s.Names))) {
-		if nodes = append(nodes, m.FindNodeByName(name)); nodes[len(nodes)-1] == nil {
+		nodes = append(nodes, m.FindNodeByName(name))
+		if nodes[len(nodes)-1] == nil {
 			return nil, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist", name)
 		}
 	}
@@ -75,7 +76,9 @@ type stopJudge struct {
 
 // JudgeStop judges each partition that lists a selected node. The Map of environment must be at least as new as status.
 // It follows the rules of package sched.
-func JudgeStop(environment catalog.Environment, source SurveySource, status *controlapi.Status, selector StopSelector) (*StopVerdict, error) {
+func JudgeStop(
+	environment catalog.Environment, source SurveySource, status *controlapi.Status, selector StopSelector,
+) (*StopVerdict, error) {
 	j := stopJudge{
 		m: environment.Maps.Current(), isStopping: map[ring.NodeID]bool{}, isDoubtful: map[ring.NodeID]bool{},
 		isIncomplete: map[ring.PartitionID]bool{}, hasMisplacedObjects: status.Redundancy.MisplacedObjectCount > 0,

@@ -21,7 +21,9 @@ type stopFixture struct {
 }
 
 func newStopFixture() *stopFixture {
-	f := &stopFixture{m: catalogtest.NewMap(catalogtest.Options{NodeCount: 16, PartitionCount: 1}), surveys: map[ring.PartitionID]controlapi.Survey{}}
+	f := &stopFixture{
+		m: catalogtest.NewMap(catalogtest.Options{NodeCount: 16, PartitionCount: 1}), surveys: map[ring.PartitionID]controlapi.Survey{},
+	}
 	for placement := range f.m.AllPlacements() {
 		f.surveys[placement.Partition] = controlapi.Survey{Epoch: placement.Epoch}
 	}
@@ -95,7 +97,8 @@ func TestJudgeStop(t *testing.T) {
 			selector.Names = append(selector.Names, f.m.FindNode(ring.NodeID(device)).Name)
 		}
 		verdict, err := f.judgeStop(selector)
-		if err != nil || verdict.CanStop != (testCase.expectedCode == "") || !verdict.CanStop && verdict.Obstacles[0].Code != testCase.expectedCode {
+		if err != nil || verdict.CanStop != (testCase.expectedCode == "") ||
+			!verdict.CanStop && verdict.Obstacles[0].Code != testCase.expectedCode {
 			t.Errorf("%s: verdict=%+v error=%v, expected code=%q", testCase.name, verdict, err, testCase.expectedCode)
 		}
 	}

@@ -94,7 +94,8 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 	m := environment.Maps.Current()
 	location := &ObjectLocation{
 		Bucket: bucketName, Key: name, Policy: bucket.Policy.String(), Partition: placement.Partition.Index(), IsMoving: placement.IsJoint(),
-		Health: inspected.ComputeHealth(m), RecordNodes: listNodeNames(m, placement.Primaries()), SilentNodes: listNodeNames(m, listSilentDevices(m, &inspected)),
+		Health: inspected.ComputeHealth(m), RecordNodes: listNodeNames(m, placement.Primaries()),
+		SilentNodes: listNodeNames(m, listSilentDevices(m, &inspected)),
 	}
 	location.addCopies(m, placement, inspected.Blobs)
 	location.addGetAnswer(bucket, &inspected, inspector.ListVersions(&inspected))
@@ -192,7 +193,8 @@ func newStoredCopy(m *catalog.Map, placement ring.Placement, id blob.Receipt) *S
 	policy, device := placement.Partition.Policy(), m.FindDevice(id.Device)
 	stored := &StoredCopy{Node: m.FindNode(device.Node).Name, Device: device.Name, Role: "handoff", IsVerified: true, State: "verified"}
 	for _, list := range []ring.List{placement.Current, placement.Next} {
-		if position := slices.Index(list, id.Device); position >= 0 && position < policy.CopyCount() && blob.GetPositionFragment(policy, position) == id.Fragment {
+		if position := slices.Index(list, id.Device); position >= 0 && position < policy.CopyCount() &&
+			blob.GetPositionFragment(policy, position) == id.Fragment {
 			stored.Role = "primary"
 		}
 	}

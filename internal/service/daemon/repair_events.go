@@ -35,7 +35,8 @@ func (e *deviceEvents) observeMap(m *catalog.Map, now time.Time) bool {
 	if repair.HasAnyDeviceEvent(e.latest, m) {
 		e.startAt, e.endAt = now.Add(eventDelay), now.Add(eventDuration)
 	}
-	if e.latest = m; now.Before(e.endAt) {
+	e.latest = m
+	if now.Before(e.endAt) {
 		return !now.Before(e.startAt)
 	}
 	e.before, e.checkpointed = m, nil

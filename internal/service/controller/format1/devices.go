@@ -31,8 +31,8 @@ func (s *State) hasCurrentIncarnation(entry devicePosition) bool {
 
 func (s *State) recordPositions(entries []devicePosition) {
 	for _, entry := range entries {
-		if s.hasCurrentIncarnation(entry) && s.ledger.Positions[entry.Device].isBelow(entry.Position) {
-			s.ledger.Positions[entry.Device] = entry.Position
+		if s.hasCurrentIncarnation(entry) && s.persistent.Positions[entry.Device].isBelow(entry.Position) {
+			s.persistent.Positions[entry.Device] = entry.Position
 		}
 	}
 }
@@ -42,7 +42,7 @@ func (s *State) startDevices(id ring.NodeID, start *start) error {
 		return errRefused
 	}
 	for index, known := range start.Known[:min(len(start.Known), len(start.Found))] {
-		if s.ledger.Positions[start.Found[index].Device].Incarnation > known {
+		if s.persistent.Positions[start.Found[index].Device].Incarnation > known {
 			return errRefused
 		}
 	}
@@ -63,12 +63,12 @@ func (s *State) startDevices(id ring.NodeID, start *start) error {
 }
 
 func (s *State) issueIncarnation(device *catalog.Device, found position) {
-	recorded, highest := s.ledger.Positions[device.ID], max(found.Incarnation, device.Incarnation)
+	recorded, highest := s.persistent.Positions[device.ID], max(found.Incarnation, device.Incarnation)
 	device.Incarnation, device.IsOffline, device.OfflineSince = 1, false, 0
 	if recorded.Incarnation == 0 && highest <= 1 {
 		return
 	}
-	device.Incarnation = max(highest, s.ledger.IncarnationFloor) + 1
+	device.Incarnation = max(highest, s.persistent.IncarnationFloor) + 1
 	if found.isBelow(recorded) || device.LostIncarnation > recorded.Incarnation {
 		device.LostIncarnation = device.Incarnation
 	}
@@ -86,13 +86,14 @@ func (s *State) applyTick(tick *tick) {
 	if !s.isInitialized() {
 		return
 	}
-	s.ledger.ClusterTime = max(s.ledger.ClusterTime, tick.ClusterTime)
+	s.persistent.ClusterTime = max(s.persistent.ClusterTime, tick.ClusterTime)
 	s.recordPositions(tick.Positions)
 	for _, expired := range tick.ExpiredLeases {
-		s.ledger.Leases[expired.Node] = slices.DeleteFunc(s.ledger.Leases[expired.Node], func(other lease) bool { return other == expired })
+		s.persistent.Leases[expired.Node] = slices.DeleteFunc(s.persistent.Leases[expired.Node],
+			func(other lease) bool { return other == expired })
 	}
 	for bucket := range s.current.AllBuckets() {
-		if bucket.State == catalog.BucketDeleting && s.ledger.ClusterTime-bucket.StateSince >= (2*time.Minute).Milliseconds() {
+		if bucket.State == catalog.BucketDeleting && s.persistent.ClusterTime-bucket.StateSince >= (2*time.Minute).Milliseconds() {
 			s.setBucketState(*bucket, catalog.BucketActive)
 		}
 	}
@@ -163,11 +164,11 @@ func (s *State) revokeRetiredNodes(e *memberEditor) {
 		}
 	}
 	for node := range e.AllNodes() {
-		switch retiredAt, isRetired := s.ledger.RetirementTimes[node.ID]; {
+		switch retiredAt, isRetired := s.persistent.RetirementTimes[node.ID]; {
 		case isNeeded[node.ID] || node.IsRevoked:
-			delete(s.ledger.RetirementTimes, node.ID)
+			delete(s.persistent.RetirementTimes, node.ID)
 		case !isRetired:
-			s.ledger.RetirementTimes[node.ID] = e.clusterTime
+			s.persistent.RetirementTimes[node.ID] = e.clusterTime
 		case e.clusterTime-retiredAt >= e.Settings.RevokeAfter.Milliseconds():
 			e.setRevoked(node.ID, true)
 		}

@@ -31,8 +31,8 @@ var errRefused = errors.New("the command is refused")
 
 // State is the controllers' state before the migration. It is not safe for concurrent use.
 type State struct {
-	current *catalog.Map
-	ledger  ledger
+	current    *catalog.Map
+	persistent persistentState
 
 	isCached        map[requestID]bool
 	placementCounts map[ring.DeviceID]int
@@ -40,7 +40,7 @@ type State struct {
 	delta *catalog.Delta
 }
 
-type ledger struct {
+type persistentState struct {
 	PartitionCount      int
 	ClusterTime         int64
 	LastTenant          catalog.TenantID
@@ -67,7 +67,7 @@ type cachedResult struct{ ID requestID }
 func New() *State {
 	return &State{
 		current: catalog.NewMap(), isCached: map[requestID]bool{}, placementCounts: map[ring.DeviceID]int{},
-		ledger: ledger{
+		persistent: persistentState{
 			Positions: map[ring.DeviceID]position{}, UnlistedEpochs: map[ring.DeviceID]ring.Epoch{},
 			RetirementTimes: map[ring.NodeID]int64{},
 			Leases:          map[ring.NodeID][]lease{}, Breakers: map[catalog.TenantID]breaker{},
@@ -76,14 +76,14 @@ func New() *State {
 	}
 }
 
-// Decode returns the State of a snapshot, which is version(1) ledger(gob) catalog_snapshot crc32(4).
+// Decode returns the State of a snapshot, which is version(1) persistent(gob) catalog_snapshot crc32(4).
 func Decode(encoded []byte) (*State, error) {
 	bodySize := len(encoded) - crc32.Size
 	if bodySize < 1 || encoded[0] != Version || crc32.ChecksumIEEE(encoded[:bodySize]) != binary.LittleEndian.Uint32(encoded[bodySize:]) {
 		return nil, fmt.Errorf("decode controller state of format_version=%d: checksum mismatch with size=%d", Version, len(encoded))
 	}
 	s, body := New(), bytes.NewBuffer(encoded[1:bodySize])
-	err := gob.NewDecoder(body).Decode(&s.ledger)
+	err := gob.NewDecoder(body).Decode(&s.persistent)
 	if err == nil {
 		s.current, err = catalog.DecodeSnapshot(body.Bytes())
 	}
@@ -91,7 +91,7 @@ func Decode(encoded []byte) (*State, error) {
 		return nil, fmt.Errorf("decode controller state of format_version=%d: %w", Version, err)
 	}
 	s.countPlacements(catalog.NewMap())
-	for _, cached := range s.ledger.CachedResults {
+	for _, cached := range s.persistent.CachedResults {
 		s.isCached[cached.ID] = true
 	}
 	return s, nil
@@ -100,7 +100,7 @@ func Decode(encoded []byte) (*State, error) {
 // Encode is the inverse of Decode.
 func (s *State) Encode() ([]byte, error) {
 	encoded := bytes.NewBuffer([]byte{Version})
-	if err := gob.NewEncoder(encoded).Encode(&s.ledger); err != nil {
+	if err := gob.NewEncoder(encoded).Encode(&s.persistent); err != nil {
 		return nil, err
 	}
 	encoded.Write(s.current.Snapshot().Encode())
@@ -115,11 +115,11 @@ func (s *State) Apply(term uint64, data []byte) error {
 	}
 	isVoid := c.Term != 0 && c.Term != term || s.isCached[c.ID]
 	if !isVoid && s.executeAndCommit(&c) == nil && c.ID != (requestID{}) {
-		if len(s.ledger.CachedResults) == maxCachedResultCount {
-			delete(s.isCached, s.ledger.CachedResults[0].ID)
-			s.ledger.CachedResults = s.ledger.CachedResults[1:]
+		if len(s.persistent.CachedResults) == maxCachedResultCount {
+			delete(s.isCached, s.persistent.CachedResults[0].ID)
+			s.persistent.CachedResults = s.persistent.CachedResults[1:]
 		}
-		s.ledger.CachedResults, s.isCached[c.ID] = append(s.ledger.CachedResults, cachedResult{ID: c.ID}), true
+		s.persistent.CachedResults, s.isCached[c.ID] = append(s.persistent.CachedResults, cachedResult{ID: c.ID}), true
 	}
 	return nil
 }
@@ -202,11 +202,11 @@ func (s *State) initialize(initialization *initialization, now int64) error {
 	}
 	region := cmp.Or(spec.Region, "us-east-1")
 	s.editCatalog().Identity = &catalog.Identity{ClusterID: initialization.ClusterID, Region: region, HashSecret: initialization.HashSecret}
-	members := &membershipChange{AddNodes: slices.Concat(s.ledger.PendingNodes, spec.Nodes), Revoke: spec.ExcludedNodes}
+	members := &membershipChange{AddNodes: slices.Concat(s.persistent.PendingNodes, spec.Nodes), Revoke: spec.ExcludedNodes}
 	if err := cmp.Or(require(namePattern.MatchString(region)), s.changeSettings(spec.Settings), s.changeMembership(members)); err != nil {
 		return err
 	}
-	s.ledger.PendingNodes, s.ledger.PartitionCount, s.ledger.ClusterTime = nil, spec.PartitionCount, now
+	s.persistent.PendingNodes, s.persistent.PartitionCount, s.persistent.ClusterTime = nil, spec.PartitionCount, now
 	for _, node := range s.delta.Nodes {
 		node.DownSince = now
 	}

@@ -34,10 +34,10 @@ func TestReplayFromEverySnapshotMatchesTheRelease(t *testing.T) {
 			expected := testutil.MustSucceed(Decode(entry.Snapshot))
 			for _, replica := range replicas {
 				actual := testutil.MustSucceed(Decode(testutil.MustSucceed(replica.Encode())))
-				if !reflect.DeepEqual(actual.ledger, expected.ledger) ||
+				if !reflect.DeepEqual(actual.persistent, expected.persistent) ||
 					!reflect.DeepEqual(actual.current.Snapshot(), expected.current.Snapshot()) {
-					t.Fatalf("log=%d entry=%d: revision=%d ledger=%+v, expected revision=%d ledger=%+v",
-						logIndex, index, actual.current.Revision, actual.ledger, expected.current.Revision, expected.ledger)
+					t.Fatalf("log=%d entry=%d: revision=%d persistent=%+v, expected revision=%d persistent=%+v",
+						logIndex, index, actual.current.Revision, actual.persistent, expected.current.Revision, expected.persistent)
 				}
 			}
 			replicas = append(replicas, expected)

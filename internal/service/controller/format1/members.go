@@ -16,7 +16,7 @@ type memberEditor struct {
 }
 
 func (s *State) newMemberEditor() *memberEditor {
-	e := &memberEditor{Map: *s.current, clusterTime: s.ledger.ClusterTime}
+	e := &memberEditor{Map: *s.current, clusterTime: s.persistent.ClusterTime}
 	e.Nodes, e.Devices = slices.Clone(e.Nodes), slices.Clone(e.Devices)
 	return e
 }
@@ -181,7 +181,7 @@ func (s *State) addPendingNode(spec nodeSpec) error {
 	if err := s.newMemberEditor().addNode(spec); err != nil {
 		return err
 	}
-	pending := s.ledger.PendingNodes
+	pending := s.persistent.PendingNodes
 	index := slices.IndexFunc(pending, func(other nodeSpec) bool { return other.Name == spec.Name || other.Address == spec.Address })
 	if index < 0 {
 		index, pending = len(pending), append(pending, spec)
@@ -189,6 +189,6 @@ func (s *State) addPendingNode(spec nodeSpec) error {
 		return errRefused
 	}
 	spec.ID = ring.NodeID(index + 1)
-	pending[index], s.ledger.PendingNodes = spec, pending
+	pending[index], s.persistent.PendingNodes = spec, pending
 	return nil
 }

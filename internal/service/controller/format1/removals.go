@@ -37,19 +37,19 @@ type purgeProgress struct {
 }
 
 func (s *State) acquireLease(node ring.NodeID, name string) error {
-	others := slices.DeleteFunc(slices.Clone(s.ledger.Leases[node]), func(other lease) bool { return other.Name == name })
+	others := slices.DeleteFunc(slices.Clone(s.persistent.Leases[node]), func(other lease) bool { return other.Name == name })
 	if len(name) > 256 || len(others) >= 64 {
 		return errRefused
 	}
-	s.ledger.LastLeaseToken++
-	s.ledger.Leases[node] = append(others, lease{Node: node, Name: name, Token: s.ledger.LastLeaseToken})
+	s.persistent.LastLeaseToken++
+	s.persistent.Leases[node] = append(others, lease{Node: node, Name: name, Token: s.persistent.LastLeaseToken})
 	return nil
 }
 
 func (s *State) grantPermit(request *permitRequest) error {
-	if request.Epoch != s.current.Epoch || !slices.Contains(s.ledger.Leases[request.Lease.Node], request.Lease) ||
+	if request.Epoch != s.current.Epoch || !slices.Contains(s.persistent.Leases[request.Lease.Node], request.Lease) ||
 		s.current.AreRemovalsPaused || slices.ContainsFunc(request.Removals, s.isRefused) || !s.chargeBreakers(request.Removals) {
-		s.ledger.RefusedRemovalCount++
+		s.persistent.RefusedRemovalCount++
 		return errRefused
 	}
 	return nil
@@ -63,7 +63,7 @@ func (s *State) isRefused(removal bucketRemoval) bool {
 }
 
 func (s *State) isPurgeDue(bucket *catalog.Bucket) bool {
-	return bucket.State == catalog.BucketPurging && s.ledger.ClusterTime >= bucket.PurgeAfter
+	return bucket.State == catalog.BucketPurging && s.persistent.ClusterTime >= bucket.PurgeAfter
 }
 
 func (b *breaker) addCount(clusterTime, count int64) (total int64) {
@@ -81,7 +81,7 @@ func (b *breaker) addCount(clusterTime, count int64) (total int64) {
 
 func (s *State) getBreakerLimit(tenant catalog.TenantID) int64 {
 	var objectCount int64
-	for _, counts := range s.ledger.ObjectCounts {
+	for _, counts := range s.persistent.ObjectCounts {
 		for _, entry := range counts {
 			if tenant == allTenants || entry.Tenant == tenant {
 				objectCount += entry.Count
@@ -96,7 +96,7 @@ func (s *State) getBreakerLimit(tenant catalog.TenantID) int64 {
 }
 
 func (s *State) chargeBreakers(removals []bucketRemoval) (isGranted bool) {
-	charged := maps.Clone(s.ledger.Breakers)
+	charged := maps.Clone(s.persistent.Breakers)
 	for _, removal := range removals {
 		if removal.Class == removalRedundant {
 			continue
@@ -110,17 +110,17 @@ func (s *State) chargeBreakers(removals []bucketRemoval) (isGranted bool) {
 		}
 		for _, tenant := range tenants {
 			b := charged[tenant]
-			total := b.addCount(s.ledger.ClusterTime, count)
+			total := b.addCount(s.persistent.ClusterTime, count)
 			if b.IsTripped || count > 0 && total > s.getBreakerLimit(tenant) {
-				tripped := s.ledger.Breakers[tenant]
+				tripped := s.persistent.Breakers[tenant]
 				tripped.IsTripped = true
-				s.ledger.Breakers[tenant] = tripped
+				s.persistent.Breakers[tenant] = tripped
 				return false
 			}
 			charged[tenant] = b
 		}
 	}
-	s.ledger.Breakers = charged
+	s.persistent.Breakers = charged
 	return true
 }
 
@@ -128,7 +128,7 @@ func (s *State) resetBreaker(reset *breakerReset) error {
 	if reset.Allowance < 0 || reset.Tenant != allTenants && s.current.FindTenant(reset.Tenant) == nil {
 		return errRefused
 	}
-	s.ledger.Breakers[reset.Tenant] = breaker{Allowance: reset.Allowance}
+	s.persistent.Breakers[reset.Tenant] = breaker{Allowance: reset.Allowance}
 	return nil
 }
 
@@ -137,10 +137,10 @@ func (s *State) recordPurgeProgress(node ring.NodeID, report purgeReport) {
 	if bucket == nil || bucket.Revision != report.Revision || !s.isPurgeDue(bucket) {
 		return
 	}
-	progress := s.ledger.Purges[bucket.ID]
+	progress := s.persistent.Purges[bucket.ID]
 	if progress == nil {
-		progress = &purgeProgress{Bitmap: make([]byte, (s.ledger.PartitionCount+7)/8)}
-		s.ledger.Purges[bucket.ID] = progress
+		progress = &purgeProgress{Bitmap: make([]byte, (s.persistent.PartitionCount+7)/8)}
+		s.persistent.Purges[bucket.ID] = progress
 	}
 	for _, reported := range report.Partitions {
 		index := reported.Partition.Index()
@@ -149,7 +149,7 @@ func (s *State) recordPurgeProgress(node ring.NodeID, report purgeReport) {
 			progress.FinishedCount++
 		}
 	}
-	if progress.FinishedCount == s.ledger.PartitionCount {
+	if progress.FinishedCount == s.persistent.PartitionCount {
 		s.setBucketState(*bucket, catalog.BucketPurged)
 	}
 }

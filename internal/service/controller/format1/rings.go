@@ -15,7 +15,7 @@ type holds struct {
 }
 
 func (s *State) setHolds(updated holds) error {
-	s.ledger.Holds = updated
+	s.persistent.Holds = updated
 	s.editCatalog()
 	return nil
 }
@@ -24,7 +24,7 @@ func (s *State) abortMoves(abort *moveAbort) error {
 	if abort.IsAll == (len(abort.Partitions) > 0) {
 		return errRefused
 	}
-	updated := holds{IsAll: s.ledger.Holds.IsAll || abort.IsAll, Partitions: maps.Collect(maps.All(s.ledger.Holds.Partitions))}
+	updated := holds{IsAll: s.persistent.Holds.IsAll || abort.IsAll, Partitions: maps.Collect(maps.All(s.persistent.Holds.Partitions))}
 	for _, partition := range abort.Partitions {
 		if _, found := s.current.FindPlacement(partition); !found {
 			return errRefused
@@ -86,9 +86,9 @@ func (s *State) countPlacements(previous *catalog.Map) {
 		if s.placementCounts[device] > 0 {
 			continue
 		}
-		s.ledger.UnlistedEpochs[device] = s.current.Epoch
+		s.persistent.UnlistedEpochs[device] = s.current.Epoch
 		if node := s.current.Devices[device].Node; !slices.ContainsFunc(s.current.ListNodeDevices(node), isListed) {
-			delete(s.ledger.ObjectCounts, node)
+			delete(s.persistent.ObjectCounts, node)
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (s *State) orderRebuild(request *rebuildRequest) error {
 	delta := s.editCatalog()
 	delta.RebuildOrders = []*catalog.RebuildOrder{{
 		Revision: delta.Revision, Partition: request.Partition, Epoch: request.Epoch,
-		OrderedAt: s.ledger.ClusterTime, Reason: request.Reason,
+		OrderedAt: s.persistent.ClusterTime, Reason: request.Reason,
 	}}
 	return require(found && placement.Epoch == request.Epoch && strings.TrimSpace(request.Reason) != "" && len(request.Reason) <= 1024 &&
 		s.findRebuildOrder(partitionEpoch{Partition: request.Partition, Epoch: request.Epoch}) == nil)
@@ -120,9 +120,9 @@ func (s *State) isPrimary(node ring.NodeID, reported partitionEpoch) bool {
 }
 
 func (s *State) applyReport(node ring.NodeID, report *report) {
-	s.ledger.RefusedRemovalCount += uint64(report.RefusedRemovalCount)
+	s.persistent.RefusedRemovalCount += uint64(report.RefusedRemovalCount)
 	if report.HasObjectCounts {
-		s.ledger.ObjectCounts[node] = report.ObjectCounts
+		s.persistent.ObjectCounts[node] = report.ObjectCounts
 	}
 	for _, rebuilt := range report.FinishedRebuilds {
 		if order := s.findRebuildOrder(rebuilt); order != nil && s.isPrimary(node, rebuilt) {
@@ -134,7 +134,7 @@ func (s *State) applyReport(node ring.NodeID, report *report) {
 	for _, entry := range report.Drained {
 		device := s.current.FindDevice(entry.Device)
 		if device != nil && device.Node == node && !device.IsDrained && !isAssignable(device) && s.placementCounts[device.ID] == 0 &&
-			entry.Epoch >= s.ledger.UnlistedEpochs[device.ID] && entry.Epoch <= s.current.Epoch {
+			entry.Epoch >= s.persistent.UnlistedEpochs[device.ID] && entry.Epoch <= s.current.Epoch {
 			drained, delta := *device, s.editCatalog()
 			drained.IsDrained = true
 			delta.Devices = append(delta.Devices, &drained)

@@ -38,7 +38,7 @@ func (s *State) administer(change *adminChange, now int64) error {
 		bindOperation(change.OrderPurge, func(selector *purgeSelector) error { return s.setPurgeState(selector, catalog.BucketPurging) }),
 		bindOperation(change.CancelPurge, func(selector *purgeSelector) error { return s.setPurgeState(selector, catalog.BucketActive) }),
 		bindOperation(change.StepClusterTime, func(step time.Duration) error {
-			s.ledger.ClusterTime += max(0, min(step.Milliseconds(), now-s.ledger.ClusterTime))
+			s.persistent.ClusterTime += max(0, min(step.Milliseconds(), now-s.persistent.ClusterTime))
 			s.editCatalog()
 			return require(step > 0)
 		}),
@@ -73,15 +73,15 @@ func (s *State) putTenant(tenant catalog.Tenant) {
 }
 
 func (s *State) createTenant(creation *tenantCreation) error {
-	creation.AccessKey.Tenant = s.ledger.LastTenant + 1
+	creation.AccessKey.Tenant = s.persistent.LastTenant + 1
 	if !namePattern.MatchString(creation.Name) || s.current.FindTenantByName(creation.Name) != nil {
 		return errRefused
 	}
 	if err := s.addAccessKey(&creation.AccessKey); err != nil {
 		return err
 	}
-	s.ledger.LastTenant++
-	s.putTenant(catalog.Tenant{ID: s.ledger.LastTenant, Name: creation.Name})
+	s.persistent.LastTenant++
+	s.putTenant(catalog.Tenant{ID: s.persistent.LastTenant, Name: creation.Name})
 	return nil
 }
 
@@ -142,10 +142,10 @@ func (s *State) createBucket(creation *bucketCreation, now int64) error {
 		s.current.FindBucketByName(creation.Name) != nil || !s.current.HasRing(creation.Policy) {
 		return errRefused
 	}
-	s.ledger.LastBucket++
+	s.persistent.LastBucket++
 	s.putBucket(catalog.Bucket{
-		ID: s.ledger.LastBucket, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
-		CreatedAt: now, StateSince: s.ledger.ClusterTime, Configurations: creation.Configurations,
+		ID: s.persistent.LastBucket, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
+		CreatedAt: now, StateSince: s.persistent.ClusterTime, Configurations: creation.Configurations,
 	})
 	return nil
 }
@@ -178,11 +178,11 @@ func (s *State) transitionBucket(change *bucketTransition) error {
 }
 
 func (s *State) setBucketState(bucket catalog.Bucket, state catalog.BucketState) {
-	bucket.State, bucket.StateSince, bucket.PurgeAfter = state, s.ledger.ClusterTime, 0
+	bucket.State, bucket.StateSince, bucket.PurgeAfter = state, s.persistent.ClusterTime, 0
 	if state == catalog.BucketPurging {
-		bucket.PurgeAfter = s.ledger.ClusterTime + s.current.Settings.PurgeGrace.Milliseconds()
+		bucket.PurgeAfter = s.persistent.ClusterTime + s.current.Settings.PurgeGrace.Milliseconds()
 	}
-	delete(s.ledger.Purges, bucket.ID)
+	delete(s.persistent.Purges, bucket.ID)
 	s.putBucket(bucket)
 }
 

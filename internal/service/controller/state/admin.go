@@ -25,14 +25,14 @@ func (t *transaction) initialize(initialization *Initialization) error {
 	}
 	region := cmp.Or(spec.Region, defaultRegion)
 	t.editCatalog().Identity = &catalog.Identity{ClusterID: initialization.ClusterID, Region: region, HashSecret: initialization.HashSecret}
-	members := &controlapi.MembershipChange{AddNodes: slices.Concat(t.ledger.PendingNodes, spec.Nodes), Revoke: spec.ExcludedNodes}
+	members := &controlapi.MembershipChange{AddNodes: slices.Concat(t.persistent.PendingNodes, spec.Nodes), Revoke: spec.ExcludedNodes}
 	if err := cmp.Or(checkName("region", region), t.changeSettings(spec.Settings), t.changeMembership(members)); err != nil {
 		return err
 	}
-	t.ledger.PendingNodes = nil
-	t.ledger.PartitionCount, t.ledger.ClusterTime = spec.PartitionCount, t.command.ReferenceTime
+	t.persistent.PendingNodes = nil
+	t.persistent.PartitionCount, t.persistent.ClusterTime = spec.PartitionCount, t.command.ReferenceTime
 	for _, node := range t.delta.Nodes {
-		node.DownSince = t.ledger.ClusterTime
+		node.DownSince = t.persistent.ClusterTime
 	}
 	return nil
 }

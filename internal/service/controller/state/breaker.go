@@ -98,11 +98,11 @@ func (s *State) chargeBreaker(b *breaker, tenant catalog.TenantID, removal contr
 	var total, limit volume
 	period, settings := "hourly", &s.current.Settings
 	if removal.Class == controlapi.RemovalScheduledExpiry {
-		peak := b.advanceDay(s.ledger.ClusterTime, settings.LifecycleDay)
+		peak := b.advanceDay(s.persistent.ClusterTime, settings.LifecycleDay)
 		b.Days[0], b.Today = b.Days[0].add(measureRemoval(removal), 1), b.Today.add(charged, 1)
 		period, total, limit = "daily", b.Today, s.getBreakerLimit(tenant, settings.DailyExpiryPercent).raise(volume{}.add(peak, peakFactor))
 	} else {
-		total, limit = b.addHourly(s.ledger.ClusterTime, charged), s.getBreakerLimit(tenant, 0)
+		total, limit = b.addHourly(s.persistent.ClusterTime, charged), s.getBreakerLimit(tenant, 0)
 	}
 	switch {
 	case charged.ObjectCount > 0 && total.ObjectCount > limit.ObjectCount:
@@ -135,7 +135,7 @@ func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error 
 			continue
 		}
 		charged, tenants := measureRemoval(removal), [...]catalog.TenantID{t.current.FindBucket(removal.Bucket).Tenant, allTenants}
-		if removal.Class == controlapi.RemovalTrash || removal.Class == controlapi.RemovalPurge && t.ledger.AllowedPurges[removal.Bucket] {
+		if removal.Class == controlapi.RemovalTrash || removal.Class == controlapi.RemovalPurge && t.persistent.AllowedPurges[removal.Bucket] {
 			charged = volume{}
 		}
 		var breakers [len(tenants)]breaker
@@ -145,7 +145,7 @@ func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error 
 			}
 			b, found := updated[tenant]
 			if !found {
-				b = t.ledger.Breakers[tenant]
+				b = t.persistent.Breakers[tenant]
 			}
 			charged = b.spendAllowance(charged)
 			breakers[index] = b
@@ -159,7 +159,7 @@ func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error 
 			updated[tenant] = breakers[index]
 		}
 	}
-	maps.Copy(t.ledger.Breakers, updated)
+	maps.Copy(t.persistent.Breakers, updated)
 	return nil
 }
 
@@ -172,7 +172,7 @@ func (s *State) describeBreakerOwner(tenant catalog.TenantID) string {
 
 func (t *transaction) toggleBreaker(tenant catalog.TenantID) {
 	delta := t.editCatalog()
-	delta.TrashFreezes = append(delta.TrashFreezes, t.current.MakeBreakerToggle(tenant, t.ledger.ClusterTime))
+	delta.TrashFreezes = append(delta.TrashFreezes, t.current.MakeBreakerToggle(tenant, t.persistent.ClusterTime))
 }
 
 func (t *transaction) resetBreaker(reset *controlapi.BreakerReset) error {
@@ -186,12 +186,12 @@ func (t *transaction) resetBreaker(reset *controlapi.BreakerReset) error {
 		return err
 	}
 	for _, tenant := range tenants {
-		previous := t.ledger.Breakers[tenant]
+		previous := t.persistent.Breakers[tenant]
 		cleared := breaker{Allowance: previous.Allowance, Days: previous.Days, DayStart: previous.DayStart}
 		if tenant == reset.Tenant {
 			cleared.Allowance = reset.Allowance
 		}
-		t.ledger.Breakers[tenant] = cleared
+		t.persistent.Breakers[tenant] = cleared
 		if t.current.IsBreakerTripped(tenant) {
 			t.toggleBreaker(tenant)
 		}
@@ -200,7 +200,7 @@ func (t *transaction) resetBreaker(reset *controlapi.BreakerReset) error {
 }
 
 // revokeAllowances is part of a restore, because a backup does not show which allowances were spent later.
-func (l *ledger) revokeAllowances() {
+func (l *persistentState) revokeAllowances() {
 	for tenant, b := range l.Breakers {
 		b.Allowance = 0
 		l.Breakers[tenant] = b

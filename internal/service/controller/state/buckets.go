@@ -53,13 +53,13 @@ func (t *transaction) createBucket(creation *controlapi.BucketCreation) error {
 		return rpc.Errorf(rpc.CodeInvalid, "policy=%d has no ring: it is unknown or the cluster has too few nodes", creation.Policy)
 	}
 	bucket := &catalog.Bucket{
-		ID: t.ledger.LastBucket + 1, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
-		CreatedAt: t.command.ReferenceTime, StateSince: t.ledger.ClusterTime, Configurations: creation.Configurations,
+		ID: t.persistent.LastBucket + 1, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
+		CreatedAt: t.command.ReferenceTime, StateSince: t.persistent.ClusterTime, Configurations: creation.Configurations,
 	}
 	if err := t.checkCatalogLimits(bucket); err != nil {
 		return err
 	}
-	t.ledger.LastBucket++
+	t.persistent.LastBucket++
 	t.putBucket(bucket)
 	return nil
 }
@@ -74,14 +74,14 @@ func (t *transaction) putBucket(bucket *catalog.Bucket) {
 // setBucketState stores a copy of bucket in state.
 func (t *transaction) setBucketState(bucket *catalog.Bucket, state catalog.BucketState) {
 	updated := *bucket
-	updated.State, updated.StateSince, updated.PurgeAfter = state, t.ledger.ClusterTime, 0
+	updated.State, updated.StateSince, updated.PurgeAfter = state, t.persistent.ClusterTime, 0
 	if state == catalog.BucketPurging {
-		updated.PurgeAfter = t.ledger.ClusterTime + t.current.Settings.PurgeGrace.Milliseconds()
+		updated.PurgeAfter = t.persistent.ClusterTime + t.current.Settings.PurgeGrace.Milliseconds()
 	}
 	if updated.IsFinished() {
 		updated.Configurations = nil
 	}
-	delete(t.ledger.Purges, bucket.ID)
+	delete(t.persistent.Purges, bucket.ID)
 	t.putBucket(&updated)
 	t.result.IsRestricting = state != catalog.BucketActive
 }
@@ -148,7 +148,7 @@ func (s *State) indexBuckets(buckets ...*catalog.Bucket) {
 
 func (t *transaction) cancelAbandonedDeletions() {
 	for _, id := range slices.Sorted(maps.Keys(t.deletingBuckets)) {
-		if bucket := t.current.FindBucket(id); t.ledger.ClusterTime-bucket.StateSince >= DeletionTimeout.Milliseconds() {
+		if bucket := t.current.FindBucket(id); t.persistent.ClusterTime-bucket.StateSince >= DeletionTimeout.Milliseconds() {
 			t.setBucketState(bucket, catalog.BucketActive)
 		}
 	}

@@ -23,8 +23,8 @@ func (t *transaction) extendChain() {
 // CheckHistory returns an error once a node has shown a catalog that this state never had. The controllers have
 // then lost acknowledged changes, and would issue their IDs, epochs and incarnations again. Only a restore ends that.
 func (s *State) CheckHistory() error {
-	if s.ledger.ForkEvidence != "" {
-		return rpc.Errorf(rpc.CodeUnavailable, "the controllers have lost state and must be restored: %s", s.ledger.ForkEvidence)
+	if s.persistent.ForkEvidence != "" {
+		return rpc.Errorf(rpc.CodeUnavailable, "the controllers have lost state and must be restored: %s", s.persistent.ForkEvidence)
 	}
 	return nil
 }
@@ -35,18 +35,18 @@ func (t *transaction) recordFork(held *HeldCatalog) {
 		if node != nil {
 			holder = fmt.Sprintf("node=%q", node.Name)
 		}
-		t.ledger.ForkEvidence = fmt.Sprintf("%s holds a catalog revision=%d that is not in the history of controller_revision=%d",
+		t.persistent.ForkEvidence = fmt.Sprintf("%s holds a catalog revision=%d that is not in the history of controller_revision=%d",
 			holder, held.Revision, t.current.Revision)
 	}
 }
 
-// recoverClusterTime repairs a rollback that has lost no catalog revision, and so only changes of the ledger. The
+// recoverClusterTime repairs a rollback that has lost no catalog revision, and so only changes of the persistent state. The
 // step is a time gap, because a process may have stamped something with the older time.
 func (t *transaction) recoverClusterTime(seenTime int64) {
-	if size := seenTime - t.ledger.ClusterTime; size > 0 {
-		t.ledger.ClusterTime = seenTime
+	if size := seenTime - t.persistent.ClusterTime; size > 0 {
+		t.persistent.ClusterTime = seenTime
 		t.recordTimeGap(size)
-		t.ledger.discardOutdatedGrants(t.delta.Revision)
+		t.persistent.discardOutdatedGrants(t.delta.Revision)
 	}
 }
 
@@ -58,5 +58,5 @@ func (t *transaction) activateVersion(version uint8) {
 
 // RaiseClusterTime makes cluster time at least clusterTime, which other processes have seen, before a restore.
 func (s *State) RaiseClusterTime(clusterTime int64) {
-	s.ledger.ClusterTime = max(s.ledger.ClusterTime, clusterTime)
+	s.persistent.ClusterTime = max(s.persistent.ClusterTime, clusterTime)
 }

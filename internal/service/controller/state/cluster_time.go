@@ -12,9 +12,9 @@ import (
 const maxUnrecordedSlew = 5 * time.Second
 
 func (t *transaction) advanceClusterTime(tick *Tick) {
-	t.ledger.ClusterTime = max(t.ledger.ClusterTime, tick.ClusterTime)
-	t.ledger.UnrecordedSlew = max(t.ledger.UnrecordedSlew+tick.Slew, 0)
-	if t.ledger.UnrecordedSlew >= maxUnrecordedSlew {
+	t.persistent.ClusterTime = max(t.persistent.ClusterTime, tick.ClusterTime)
+	t.persistent.UnrecordedSlew = max(t.persistent.UnrecordedSlew+tick.Slew, 0)
+	if t.persistent.UnrecordedSlew >= maxUnrecordedSlew {
 		t.recordTimeGap(0)
 	}
 }
@@ -23,8 +23,8 @@ func (t *transaction) stepClusterTime(step time.Duration) error {
 	if step < 0 {
 		return rpc.Errorf(rpc.CodeInvalid, "step=%v is negative: cluster time never decreases", step)
 	}
-	size := max(0, min(step.Milliseconds(), t.command.ReferenceTime-t.ledger.ClusterTime))
-	t.ledger.ClusterTime += size
+	size := max(0, min(step.Milliseconds(), t.command.ReferenceTime-t.persistent.ClusterTime))
+	t.persistent.ClusterTime += size
 	t.recordTimeGap(size)
 	return nil
 }
@@ -32,12 +32,12 @@ func (t *transaction) stepClusterTime(step time.Duration) error {
 // recordTimeGap takes the last stepSize milliseconds of cluster time, and the unrecorded slew, out of every
 // retention and grace period. Its revision also answers the held polls, whose replies carry the new time.
 func (t *transaction) recordTimeGap(stepSize int64) {
-	delta, size := t.editCatalog(), stepSize+t.ledger.UnrecordedSlew.Milliseconds()
+	delta, size := t.editCatalog(), stepSize+t.persistent.UnrecordedSlew.Milliseconds()
 	if size == 0 {
 		return
 	}
-	gap := catalog.TimeGap{Start: t.ledger.ClusterTime - size, End: t.ledger.ClusterTime}
-	delta.TimeGaps, t.ledger.UnrecordedSlew = t.current.TimeGaps.WithGap(gap), 0
+	gap := catalog.TimeGap{Start: t.persistent.ClusterTime - size, End: t.persistent.ClusterTime}
+	delta.TimeGaps, t.persistent.UnrecordedSlew = t.current.TimeGaps.WithGap(gap), 0
 	for bucket := range t.current.AllBucketsByName() {
 		if bucket.State == catalog.BucketPurging && bucket.PurgeAfter > max(gap.Start, bucket.StateSince) {
 			extended := *bucket

@@ -50,7 +50,7 @@ func (t *transaction) startDevices(start *Start) error {
 	// The delayed request of a process that has died must not supersede the process that serves the device.
 	for index, known := range start.Known[:min(len(start.Known), len(start.Found))] {
 		device := start.Found[index].Device
-		if confirmed := t.ledger.Positions[device].Incarnation; confirmed > known {
+		if confirmed := t.persistent.Positions[device].Incarnation; confirmed > known {
 			return rpc.Errorf(rpc.CodeConflict, "another process has started device=%d: confirmed_incarnation=%d known_incarnation=%d",
 				device, confirmed, known)
 		}
@@ -66,11 +66,11 @@ func (t *transaction) startDevices(start *Start) error {
 		// Positions are reported once a second, so only a recorded stop shows that the disk has all that it acknowledged.
 		if started.HasLostData || !started.IsFirst && !slices.Contains(start.Stopped, device.ID) {
 			device.UncleanIncarnation, device.UncleanRevision = started.Incarnation, delta.Revision
-			t.ledger.UncleanStarts[device.ID] = uncleanStart{Found: found.Position, Incarnation: started.Incarnation}
+			t.persistent.UncleanStarts[device.ID] = uncleanStart{Found: found.Position, Incarnation: started.Incarnation}
 		}
 		if started.HasLostData {
 			device.LostIncarnation = started.Incarnation
-			delete(t.ledger.UncleanStarts, device.ID)
+			delete(t.persistent.UncleanStarts, device.ID)
 		}
 		e.Devices[device.ID] = &device
 		t.result.Started = append(t.result.Started, started)
@@ -92,7 +92,7 @@ func (t *transaction) startDevices(start *Start) error {
 }
 
 func (s *State) issueIncarnation(device *catalog.Device, found controlapi.Position) controlapi.StartedDevice {
-	recorded := s.ledger.Positions[device.ID]
+	recorded := s.persistent.Positions[device.ID]
 	if recorded.Incarnation == 0 && max(found.Incarnation, device.Incarnation) <= 1 {
 		// Two copies of a new node may start at once, so no incarnation is issued twice.
 		return controlapi.StartedDevice{Incarnation: device.Incarnation + 1, IsFirst: true}
@@ -101,7 +101,7 @@ func (s *State) issueIncarnation(device *catalog.Device, found controlapi.Positi
 	// so the loss is reported again until that incarnation is confirmed.
 	isLossUnconfirmed := device.LostIncarnation > recorded.Incarnation
 	return controlapi.StartedDevice{
-		Incarnation: max(device.Incarnation, found.Incarnation, s.ledger.IncarnationFloor) + 1,
+		Incarnation: max(device.Incarnation, found.Incarnation, s.persistent.IncarnationFloor) + 1,
 		HasLostData: found.Compare(recorded) < 0 || isLossUnconfirmed,
 	}
 }

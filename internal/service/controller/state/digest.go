@@ -16,9 +16,9 @@ import (
 
 // Digest is equal for the snapshots of replicas that have applied the same commands.
 func (s Snapshot) Digest() uint64 {
-	var decoded ledger
-	if err := gob.NewDecoder(bytes.NewReader(s.ledger)).Decode(&decoded); err != nil {
-		panic(fmt.Sprintf("state: decode the ledger: %v", err))
+	var decoded persistentState
+	if err := gob.NewDecoder(bytes.NewReader(s.persistent)).Decode(&decoded); err != nil {
+		panic(fmt.Sprintf("state: decode the persistent state: %v", err))
 	}
 	return computeDigest(&decoded, s.catalog.Snapshot())
 }

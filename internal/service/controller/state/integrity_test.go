@@ -124,12 +124,12 @@ func TestMigrationKeepsTrippedBreakersAndEndsRebuildOrders(t *testing.T) {
 		if len(entry.Snapshot) == 0 {
 			continue
 		}
-		var ledger struct {
+		var persistent struct {
 			Breakers map[catalog.TenantID]struct{ IsTripped bool }
 		}
-		testutil.RequireNoError(t, gob.NewDecoder(bytes.NewReader(entry.Snapshot[1:])).Decode(&ledger))
+		testutil.RequireNoError(t, gob.NewDecoder(bytes.NewReader(entry.Snapshot[1:])).Decode(&persistent))
 		m := testutil.MustSucceed(state.Decode(entry.Snapshot)).Map()
-		for tenant, breaker := range ledger.Breakers {
+		for tenant, breaker := range persistent.Breakers {
 			if breaker.IsTripped {
 				trippedCount++
 			}

@@ -61,7 +61,7 @@ func (t *transaction) addPendingNode(spec controlapi.NodeSpec) error {
 	if err := t.newMembershipEditor().addNode(spec); err != nil {
 		return err
 	}
-	pending := t.ledger.PendingNodes
+	pending := t.persistent.PendingNodes
 	index := slices.IndexFunc(pending, func(other controlapi.NodeSpec) bool {
 		return other.Name == spec.Name || other.Address == spec.Address
 	})
@@ -71,7 +71,7 @@ func (t *transaction) addPendingNode(spec controlapi.NodeSpec) error {
 		return rpc.Errorf(rpc.CodeConflict, "node=%q has already joined with address=%q", other.Name, other.Address)
 	}
 	spec.ID = ring.NodeID(index + 1)
-	pending[index], t.ledger.PendingNodes, t.result.Node = spec, pending, spec.ID
+	pending[index], t.persistent.PendingNodes, t.result.Node = spec, pending, spec.ID
 	return nil
 }
 
@@ -99,11 +99,11 @@ func (t *transaction) revokeRetiredNodes(e *membershipEditor) {
 		}
 	}
 	for node := range e.AllNodes() {
-		switch retiredAt, isRetired := t.ledger.RetirementTimes[node.ID]; {
+		switch retiredAt, isRetired := t.persistent.RetirementTimes[node.ID]; {
 		case isNeeded[node.ID] || node.IsRevoked:
-			delete(t.ledger.RetirementTimes, node.ID)
+			delete(t.persistent.RetirementTimes, node.ID)
 		case !isRetired:
-			t.ledger.RetirementTimes[node.ID] = e.clusterTime
+			t.persistent.RetirementTimes[node.ID] = e.clusterTime
 		case e.clusterTime-retiredAt >= e.Settings.RevokeAfter.Milliseconds():
 			e.setRevoked(node.ID, true)
 		}

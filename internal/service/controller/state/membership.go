@@ -21,7 +21,7 @@ type membershipEditor struct {
 }
 
 func (s *State) newMembershipEditor() *membershipEditor {
-	e := &membershipEditor{*s.current, s.ledger.ClusterTime}
+	e := &membershipEditor{*s.current, s.persistent.ClusterTime}
 	e.Nodes, e.Devices = slices.Clone(e.Nodes), slices.Clone(e.Devices)
 	return e
 }

@@ -10,7 +10,7 @@ const format1Version = 1
 
 // migrateFormat1 adds one revision that brings a catalog of format 1 up to date. It runs when a snapshot or
 // backup of that format is decoded, and again if a restore adopts a node's catalog of that format.
-// So its changes to the ledger are idempotent.
+// So its changes to the persistent state are idempotent.
 func (t *transaction) migrateFormat1() {
 	delta := t.editCatalog()
 	for bucket := range t.current.AllBuckets() {
@@ -20,8 +20,8 @@ func (t *transaction) migrateFormat1() {
 			delta.Buckets = append(delta.Buckets, &finished)
 		}
 	}
-	for _, tenant := range slices.Sorted(maps.Keys(t.ledger.Breakers)) {
-		if t.ledger.Breakers[tenant].IsTripped && !t.current.IsBreakerTripped(tenant) {
+	for _, tenant := range slices.Sorted(maps.Keys(t.persistent.Breakers)) {
+		if t.persistent.Breakers[tenant].IsTripped && !t.current.IsBreakerTripped(tenant) {
 			t.toggleBreaker(tenant)
 		}
 	}

@@ -19,7 +19,7 @@ type Holds struct {
 func (h Holds) Contains(partition ring.PartitionID) bool { return h.IsAll || h.Partitions[partition] }
 
 // Holds returns the partitions that must not move.
-func (s *State) Holds() Holds { return s.ledger.Holds }
+func (s *State) Holds() Holds { return s.persistent.Holds }
 
 func (s *State) getPlacement(partition ring.PartitionID) (ring.Placement, error) {
 	placement, found := s.current.FindPlacement(partition)
@@ -34,7 +34,7 @@ func (t *transaction) abortMoves(abort *controlapi.MoveAbort) error {
 		return rpc.Errorf(rpc.CodeInvalid, "abort with all=%t partition_count=%d: expected either all or a list",
 			abort.IsAll, len(abort.Partitions))
 	}
-	holds := Holds{t.ledger.Holds.IsAll || abort.IsAll, maps.Collect(maps.All(t.ledger.Holds.Partitions))}
+	holds := Holds{t.persistent.Holds.IsAll || abort.IsAll, maps.Collect(maps.All(t.persistent.Holds.Partitions))}
 	for _, partition := range abort.Partitions {
 		if _, err := t.getPlacement(partition); err != nil {
 			return err
@@ -52,7 +52,7 @@ func (t *transaction) resumeMoves() error {
 
 // setHolds takes a revision, so that the revision identifies all input of the scheduler.
 func (t *transaction) setHolds(holds Holds) {
-	t.ledger.Holds = holds
+	t.persistent.Holds = holds
 	t.editCatalog()
 }
 
@@ -107,7 +107,7 @@ func (s *State) countPlacements(previous *catalog.Map) {
 	for _, device := range formerDevices {
 		s.placementCounts[device]--
 		if s.placementCounts[device] == 0 {
-			s.ledger.UnlistedEpochs[device] = s.current.Epoch
+			s.persistent.UnlistedEpochs[device] = s.current.Epoch
 			s.clearUnlistedObjectCounts(s.current.Devices[device].Node)
 		}
 	}

@@ -20,11 +20,11 @@ const (
 )
 
 // ListLeases returns the live leases of the daemons of node. The result is valid until the next Command.
-func (s *State) ListLeases(node ring.NodeID) []controlapi.Lease { return s.ledger.Leases[node] }
+func (s *State) ListLeases(node ring.NodeID) []controlapi.Lease { return s.persistent.Leases[node] }
 
 // CheckLease returns an error with rpc.CodeConflict unless lease is live.
 func (s *State) CheckLease(lease controlapi.Lease) error {
-	if !slices.Contains(s.ledger.Leases[lease.Node], lease) {
+	if !slices.Contains(s.persistent.Leases[lease.Node], lease) {
 		return rpc.Errorf(rpc.CodeConflict, "lease=%.140q of node_id=%d with token=%d has expired or is superseded",
 			lease.Name, lease.Node, lease.Token)
 	}
@@ -39,13 +39,13 @@ func (t *transaction) acquireLease(name string) error {
 	if len(name) > maxLeaseNameLength {
 		return rpc.Errorf(rpc.CodeInvalid, "lease name_length=%d exceeds %d", len(name), maxLeaseNameLength)
 	}
-	others := slices.DeleteFunc(t.ledger.Leases[node], func(lease controlapi.Lease) bool { return lease.Name == name })
+	others := slices.DeleteFunc(t.persistent.Leases[node], func(lease controlapi.Lease) bool { return lease.Name == name })
 	if len(others) >= maxLeasesPerNode {
 		return rpc.Errorf(rpc.CodeOverloaded, "node_id=%d already has lease_count=%d", node, len(others))
 	}
-	t.ledger.LastLeaseToken++
-	t.result.LeaseToken = t.ledger.LastLeaseToken
-	t.ledger.Leases[node] = slices.Concat(others, []controlapi.Lease{{Node: node, Name: name, Token: t.result.LeaseToken}})
+	t.persistent.LastLeaseToken++
+	t.result.LeaseToken = t.persistent.LastLeaseToken
+	t.persistent.Leases[node] = slices.Concat(others, []controlapi.Lease{{Node: node, Name: name, Token: t.result.LeaseToken}})
 	return nil
 }
 
@@ -55,7 +55,7 @@ func (t *transaction) grantPermit(request *controlapi.PermitRequest) error {
 		err = t.chargeBreakers(request.Removals)
 	}
 	if err != nil {
-		t.ledger.RefusedRemovalCount++
+		t.persistent.RefusedRemovalCount++
 	}
 	return err
 }
@@ -73,8 +73,8 @@ func (s *State) checkPermit(request *controlapi.PermitRequest) error {
 	isDestructive := slices.ContainsFunc(request.Removals, func(r controlapi.BucketRemoval) bool {
 		return r.Class != controlapi.RemovalRedundant
 	})
-	if isDestructive && s.ledger.ClusterTime-request.ClusterTime > maxClusterTimeLag.Milliseconds() {
-		return s.refuseStale("request_time_ms=%d cluster_time_ms=%d", request.ClusterTime, s.ledger.ClusterTime)
+	if isDestructive && s.persistent.ClusterTime-request.ClusterTime > maxClusterTimeLag.Milliseconds() {
+		return s.refuseStale("request_time_ms=%d cluster_time_ms=%d", request.ClusterTime, s.persistent.ClusterTime)
 	}
 	return applyEach(request.Removals, s.checkRemoval)
 }
@@ -89,7 +89,7 @@ func (s *State) checkRemoval(removal controlapi.BucketRemoval) error {
 		return s.refuseStale("bucket_id=%d request_revision=%d bucket_revision=%d", bucket.ID, removal.Revision, bucket.Revision)
 	case guard.ChecksPurgeOrders && removal.Class == controlapi.RemovalPurge && !s.isPurgeDue(bucket):
 		return rpc.Errorf(rpc.CodeConflict, "no purge is due for bucket_id=%d: state=%v purge_after_ms=%d cluster_time_ms=%d",
-			bucket.ID, bucket.State, bucket.PurgeAfter, s.ledger.ClusterTime)
+			bucket.ID, bucket.State, bucket.PurgeAfter, s.persistent.ClusterTime)
 	case removal.Class.IsExpiry() && bucket.State != catalog.BucketActive:
 		return rpc.Errorf(rpc.CodeConflict, "nothing expires in bucket_id=%d with state=%v", bucket.ID, bucket.State)
 	}

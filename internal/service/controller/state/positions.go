@@ -19,18 +19,18 @@ func (s *State) IsNewPosition(entry controlapi.DevicePosition) bool {
 func (s *State) isAboveRecorded(entry controlapi.DevicePosition) bool {
 	device := s.current.FindDevice(entry.Device)
 	return device != nil && device.Incarnation > 0 && device.Incarnation == entry.Position.Incarnation &&
-		entry.Position.Compare(s.ledger.Positions[entry.Device]) > 0
+		entry.Position.Compare(s.persistent.Positions[entry.Device]) > 0
 }
 
 func (s *State) revealsLoss(entry controlapi.DevicePosition) bool {
-	start, found := s.ledger.UncleanStarts[entry.Device]
+	start, found := s.persistent.UncleanStarts[entry.Device]
 	return found && entry.Position.Incarnation == start.Found.Incarnation && entry.Position.Sequence > start.Found.Sequence
 }
 
 func (s *State) recordPositions(entries []controlapi.DevicePosition) {
 	for _, entry := range entries {
 		if s.isAboveRecorded(entry) {
-			s.ledger.Positions[entry.Device] = entry.Position
+			s.persistent.Positions[entry.Device] = entry.Position
 		}
 	}
 }
@@ -40,9 +40,9 @@ func (t *transaction) markRevealedLosses(e *membershipEditor, entries []controla
 	for _, entry := range entries {
 		if t.revealsLoss(entry) {
 			device := *e.Devices[entry.Device]
-			device.LostIncarnation = max(device.LostIncarnation, t.ledger.UncleanStarts[entry.Device].Incarnation)
+			device.LostIncarnation = max(device.LostIncarnation, t.persistent.UncleanStarts[entry.Device].Incarnation)
 			e.Devices[entry.Device] = &device
-			delete(t.ledger.UncleanStarts, entry.Device)
+			delete(t.persistent.UncleanStarts, entry.Device)
 		}
 	}
 }

@@ -74,9 +74,9 @@ func (t *transaction) setPurgeState(selector *controlapi.PurgeSelector, state ca
 			return rpc.Errorf(rpc.CodeConflict, "bucket=%q is already %v", bucket.Name, bucket.State)
 		}
 		if isAllowed {
-			t.ledger.AllowedPurges[bucket.ID] = true
+			t.persistent.AllowedPurges[bucket.ID] = true
 		} else if !isPurging {
-			delete(t.ledger.AllowedPurges, bucket.ID)
+			delete(t.persistent.AllowedPurges, bucket.ID)
 		}
 	}
 	return nil
@@ -87,10 +87,10 @@ func (t *transaction) recordPurgeProgress(report controlapi.PurgeReport) {
 	if bucket == nil || bucket.Revision != report.Revision || !t.isPurgeDue(bucket) {
 		return
 	}
-	progress := t.ledger.Purges[bucket.ID]
+	progress := t.persistent.Purges[bucket.ID]
 	if progress == nil {
-		progress = &purgeProgress{Bitmap: make([]byte, (t.ledger.PartitionCount+7)/8)}
-		t.ledger.Purges[bucket.ID] = progress
+		progress = &purgeProgress{Bitmap: make([]byte, (t.persistent.PartitionCount+7)/8)}
+		t.persistent.Purges[bucket.ID] = progress
 	}
 	for _, reported := range report.Partitions {
 		if _, isValid := FindReportedPlacement(t.current, t.command.Node, reported); !isValid || reported.Partition.Policy() != bucket.Policy {
@@ -101,12 +101,12 @@ func (t *transaction) recordPurgeProgress(report controlapi.PurgeReport) {
 			progress.FinishedCount++
 		}
 	}
-	if progress.FinishedCount == t.ledger.PartitionCount {
+	if progress.FinishedCount == t.persistent.PartitionCount {
 		t.setBucketState(bucket, catalog.BucketPurged)
-		delete(t.ledger.AllowedPurges, bucket.ID)
+		delete(t.persistent.AllowedPurges, bucket.ID)
 	}
 }
 
 func (s *State) isPurgeDue(bucket *catalog.Bucket) bool {
-	return bucket.State == catalog.BucketPurging && s.ledger.ClusterTime >= bucket.PurgeAfter
+	return bucket.State == catalog.BucketPurging && s.persistent.ClusterTime >= bucket.PurgeAfter
 }

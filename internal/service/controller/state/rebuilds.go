@@ -44,7 +44,7 @@ func (t *transaction) orderRebuild(request *controlapi.RebuildRequest) error {
 		}
 		delta.RebuildOrders = append(delta.RebuildOrders, &catalog.RebuildOrder{
 			Revision: delta.Revision, Partition: entry.Partition, Epoch: delta.Epoch,
-			OrderedAt: t.ledger.ClusterTime, Reason: request.Reason,
+			OrderedAt: t.persistent.ClusterTime, Reason: request.Reason,
 		})
 		policy := entry.Partition.Policy()
 		unchanged := ring.Change{Index: entry.Partition.Index(), Current: placement.Current, Next: placement.Next}

@@ -31,7 +31,7 @@ func (s *State) ReduceReport(node ring.NodeID, report *controlapi.Report) *Repor
 	}
 	if report.ObjectCounts != nil {
 		reduced.ObjectCounts = s.sumByTenant(report.ObjectCounts.Buckets)
-		reduced.HasObjectCounts = !slices.Equal(reduced.ObjectCounts, s.ledger.ObjectCounts[node])
+		reduced.HasObjectCounts = !slices.Equal(reduced.ObjectCounts, s.persistent.ObjectCounts[node])
 	}
 	if len(report.FinishedRebuilds)+len(report.Drained)+len(report.Purged) == 0 && report.RefusedRemovalCount == 0 &&
 		!reduced.HasObjectCounts {
@@ -61,11 +61,11 @@ func (t *transaction) applyReport(report *Report) error {
 	if err := t.CheckNode(node); err != nil {
 		return err
 	}
-	t.ledger.RefusedRemovalCount += uint64(report.RefusedRemovalCount)
+	t.persistent.RefusedRemovalCount += uint64(report.RefusedRemovalCount)
 	if report.HasObjectCounts {
-		t.addObjectCounts(t.ledger.ObjectCounts[node], -1)
+		t.addObjectCounts(t.persistent.ObjectCounts[node], -1)
 		t.addObjectCounts(report.ObjectCounts, 1)
-		t.ledger.ObjectCounts[node] = report.ObjectCounts
+		t.persistent.ObjectCounts[node] = report.ObjectCounts
 	}
 	for _, reported := range report.FinishedRebuilds {
 		t.finishRebuild(reported)
@@ -82,8 +82,8 @@ func (t *transaction) applyReport(report *Report) error {
 // clearUnlistedObjectCounts drops the counts of a node that is on no list, which may never report again.
 func (s *State) clearUnlistedObjectCounts(node ring.NodeID) {
 	if !slices.ContainsFunc(s.current.ListNodeDevices(node), func(device *catalog.Device) bool { return s.placementCounts[device.ID] > 0 }) {
-		s.addObjectCounts(s.ledger.ObjectCounts[node], -1)
-		delete(s.ledger.ObjectCounts, node)
+		s.addObjectCounts(s.persistent.ObjectCounts[node], -1)
+		delete(s.persistent.ObjectCounts, node)
 	}
 }
 
@@ -109,7 +109,7 @@ func (t *transaction) finishRebuild(reported controlapi.PartitionEpoch) {
 func (t *transaction) markDrained(report controlapi.DrainReport) {
 	device := t.FindOwnedDevice(t.command.Node, report.Device)
 	if device == nil || device.IsDrained || device.IsAssignable() || t.placementCounts[device.ID] > 0 ||
-		report.Epoch < t.ledger.UnlistedEpochs[device.ID] || report.Epoch > t.current.Epoch {
+		report.Epoch < t.persistent.UnlistedEpochs[device.ID] || report.Epoch > t.current.Epoch {
 		return
 	}
 	drained, delta := *device, t.editCatalog()

@@ -21,7 +21,7 @@ const (
 // PrepareRestore returns the Command.Restore for a backup and the newest catalog that a node holds,
 // or that of the backup. It changes backup.
 func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
-	snapshot, ledger := newest.Snapshot(), &backup.ledger
+	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
 	snapshot.Epoch += epochGap
 	snapshot.Hashes = nil
@@ -33,29 +33,29 @@ func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
 	backup.current = restored
 
 	for _, tenant := range snapshot.Tenants {
-		ledger.LastTenant = max(ledger.LastTenant, tenant.ID)
+		persistent.LastTenant = max(persistent.LastTenant, tenant.ID)
 	}
 	for _, bucket := range snapshot.Buckets {
-		ledger.LastBucket, ledger.ClusterTime = max(ledger.LastBucket, bucket.ID), max(ledger.ClusterTime, bucket.StateSince)
+		persistent.LastBucket, persistent.ClusterTime = max(persistent.LastBucket, bucket.ID), max(persistent.ClusterTime, bucket.StateSince)
 	}
 	backup.RaiseClusterTime(restored.GetLatestGapTime())
 	for _, device := range snapshot.Devices {
-		ledger.IncarnationFloor = max(ledger.IncarnationFloor, device.Incarnation)
-		ledger.UnlistedEpochs[device.ID] = restored.Epoch
+		persistent.IncarnationFloor = max(persistent.IncarnationFloor, device.Incarnation)
+		persistent.UnlistedEpochs[device.ID] = restored.Epoch
 		// An incarnation that is newer than the backup may have voted.
 		backup.recordPositions([]controlapi.DevicePosition{{Device: device.ID, Position: controlapi.Position{Incarnation: device.Incarnation}}})
 	}
-	ledger.LastTenant += entityIDGap
-	ledger.LastBucket += entityIDGap
-	ledger.IncarnationFloor += incarnationGap
-	ledger.CachedResults, ledger.ForkEvidence = nil, ""
-	ledger.discardOutdatedGrants(restored.Revision)
+	persistent.LastTenant += entityIDGap
+	persistent.LastBucket += entityIDGap
+	persistent.IncarnationFloor += incarnationGap
+	persistent.CachedResults, persistent.ForkEvidence = nil, ""
+	persistent.discardOutdatedGrants(restored.Revision)
 	return backup.Snapshot().Encode(), nil
 }
 
-// discardOutdatedGrants ends the leases, allowances and evidence of an old ledger, which lost commands may have
+// discardOutdatedGrants ends the leases, allowances and evidence of an old persistent, which lost commands may have
 // superseded, spent or refuted. revision is above all that the lost controllers have issued.
-func (l *ledger) discardOutdatedGrants(revision catalog.Revision) {
+func (l *persistentState) discardOutdatedGrants(revision catalog.Revision) {
 	l.LastLeaseToken = max(l.LastLeaseToken, uint64(revision)<<leaseTokenShift)
 	l.Surveys = SurveyTable{}
 	clear(l.Leases)

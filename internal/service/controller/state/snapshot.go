@@ -11,27 +11,27 @@ import (
 	"ringstore/internal/cluster/catalog"
 )
 
-// An encoded State is version(1) ledger(gob) catalog_snapshot crc32(4). The checksum covers all before it.
+// An encoded State is version(1) persistent(gob) catalog_snapshot crc32(4). The checksum covers all before it.
 const snapshotFormatVersion = 2
 
 // Snapshot is an immutable copy of a State.
 type Snapshot struct {
-	ledger  []byte
-	catalog *catalog.Map
+	persistent []byte
+	catalog    *catalog.Map
 }
 
 // Snapshot copies s in a time that is independent of the numbers of partitions and buckets.
 func (s *State) Snapshot() Snapshot {
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(&s.ledger); err != nil {
-		panic(fmt.Sprintf("state: encode the ledger: %v", err))
+	if err := gob.NewEncoder(&encoded).Encode(&s.persistent); err != nil {
+		panic(fmt.Sprintf("state: encode the persistent state: %v", err))
 	}
 	return Snapshot{encoded.Bytes(), s.current}
 }
 
 // Encode returns the form in which Raft snapshots and backups hold the state.
 func (s Snapshot) Encode() []byte {
-	encoded := s.catalog.Snapshot().Append(append([]byte{snapshotFormatVersion}, s.ledger...))
+	encoded := s.catalog.Snapshot().Append(append([]byte{snapshotFormatVersion}, s.persistent...))
 	return binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
 }
 
@@ -46,7 +46,7 @@ func Decode(encoded []byte) (*State, error) {
 	}
 	s, body := New(), bytes.NewBuffer(encoded[1:bodySize])
 	// gob does not read ahead from an io.ByteReader, so the catalog remains in body.
-	err := gob.NewDecoder(body).Decode(&s.ledger)
+	err := gob.NewDecoder(body).Decode(&s.persistent)
 	if err == nil {
 		s.current, err = catalog.DecodeSnapshot(body.Bytes())
 	}
@@ -58,10 +58,10 @@ func Decode(encoded []byte) (*State, error) {
 		s.indexBuckets(bucket)
 	}
 	s.countCatalogUsage(catalog.NewMap(), slices.Collect(s.current.AllBuckets()))
-	for _, cached := range s.ledger.CachedResults {
+	for _, cached := range s.persistent.CachedResults {
 		s.results[cached.ID] = cached.Result
 	}
-	for _, counts := range s.ledger.ObjectCounts {
+	for _, counts := range s.persistent.ObjectCounts {
 		s.addObjectCounts(counts, 1)
 	}
 	if encoded[0] == format1Version && s.IsInitialized() {

@@ -18,8 +18,8 @@ const maxCachedResultCount = 1 << 15
 
 // State is the catalog and the bookkeeping that only controllers need. It is not safe for concurrent use.
 type State struct {
-	current *catalog.Map
-	ledger  ledger
+	current    *catalog.Map
+	persistent persistentState
 
 	// The fields below are derived from those above.
 	results         map[controlapi.RequestID]Result
@@ -32,8 +32,8 @@ type State struct {
 	deviceRevision catalog.Revision
 }
 
-// ledger is the persistent state outside the catalog. Its field names are part of the disk format.
-type ledger struct {
+// persistentState is the state outside the catalog. Its field names are part of the disk format.
+type persistentState struct {
 	PartitionCount int
 	// ClusterTime is in Unix milliseconds.
 	ClusterTime    int64
@@ -99,7 +99,7 @@ type Result struct {
 func New() *State {
 	return &State{
 		current: catalog.NewMap(),
-		ledger: ledger{
+		persistent: persistentState{
 			Positions:       map[ring.DeviceID]controlapi.Position{},
 			UncleanStarts:   map[ring.DeviceID]uncleanStart{},
 			UnlistedEpochs:  map[ring.DeviceID]ring.Epoch{},
@@ -126,10 +126,10 @@ func (s *State) Map() *catalog.Map { return s.current }
 func (s *State) IsInitialized() bool { return s.current.Revision > 0 }
 
 // ClusterTime returns cluster time in Unix milliseconds.
-func (s *State) ClusterTime() int64 { return s.ledger.ClusterTime }
+func (s *State) ClusterTime() int64 { return s.persistent.ClusterTime }
 
 // PartitionCount returns the number of partitions of each ring.
-func (s *State) PartitionCount() int { return s.ledger.PartitionCount }
+func (s *State) PartitionCount() int { return s.persistent.PartitionCount }
 
 // The refusals that depend on whether the catalog exists.
 var (
@@ -138,7 +138,7 @@ var (
 )
 
 // transaction is the application of one Command. An operation makes all of its checks before it
-// changes the ledger; its delta is discarded after an error.
+// changes the persistent state; its delta is discarded after an error.
 type transaction struct {
 	*State
 	command *Command
@@ -224,7 +224,7 @@ func (t *transaction) execute() error {
 	case c.Report != nil:
 		return t.applyReport(c.Report)
 	case len(c.Surveys) > 0:
-		t.ledger.Surveys.ApplyReports(t.current, c.Node, c.Surveys, t.ledger.ClusterTime)
+		t.persistent.Surveys.ApplyReports(t.current, c.Node, c.Surveys, t.persistent.ClusterTime)
 		return nil
 	case c.AcquireLease != nil:
 		return t.acquireLease(c.AcquireLease.Name)
@@ -253,11 +253,11 @@ func (s *State) commit(delta *catalog.Delta) error {
 }
 
 func (s *State) cacheResult(id controlapi.RequestID, result Result) {
-	if len(s.ledger.CachedResults) == maxCachedResultCount {
-		delete(s.results, s.ledger.CachedResults[0].ID)
-		s.ledger.CachedResults = s.ledger.CachedResults[1:]
+	if len(s.persistent.CachedResults) == maxCachedResultCount {
+		delete(s.results, s.persistent.CachedResults[0].ID)
+		s.persistent.CachedResults = s.persistent.CachedResults[1:]
 	}
-	s.ledger.CachedResults = append(s.ledger.CachedResults, cachedResult{id, result})
+	s.persistent.CachedResults = append(s.persistent.CachedResults, cachedResult{id, result})
 	s.results[id] = result
 }
 

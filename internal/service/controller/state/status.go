@@ -11,11 +11,11 @@ import (
 func (s *State) Describe() *controlapi.Status {
 	m := s.current
 	status := &controlapi.Status{
-		ClusterID: m.ClusterID, Revision: m.Revision, Epoch: m.Epoch, ClusterTime: s.ledger.ClusterTime,
-		ClusterVersion: uint8(m.ClusterVersion), ForkEvidence: s.ledger.ForkEvidence,
-		HasHeldMoves:            s.ledger.Holds.IsAll || len(s.ledger.Holds.Partitions) > 0,
+		ClusterID: m.ClusterID, Revision: m.Revision, Epoch: m.Epoch, ClusterTime: s.persistent.ClusterTime,
+		ClusterVersion: uint8(m.ClusterVersion), ForkEvidence: s.persistent.ForkEvidence,
+		HasHeldMoves:            s.persistent.Holds.IsAll || len(s.persistent.Holds.Partitions) > 0,
 		AreRemovalsPaused:       m.AreRemovalsPaused,
-		RefusedRemovalCount:     s.ledger.RefusedRemovalCount,
+		RefusedRemovalCount:     s.persistent.RefusedRemovalCount,
 		IsClusterBreakerTripped: m.IsBreakerTripped(allTenants),
 	}
 	status.TrippedTenants = slices.DeleteFunc(m.ListTrippedBreakers(), func(tenant catalog.TenantID) bool { return tenant == allTenants })
@@ -45,7 +45,7 @@ func (s *State) Describe() *controlapi.Status {
 			status.DownNodeCount++
 		}
 	}
-	for _, spec := range s.ledger.PendingNodes {
+	for _, spec := range s.persistent.PendingNodes {
 		node := controlapi.NodeStatus{ID: spec.ID, Name: spec.Name, Zone: spec.Zone, Address: spec.Address}
 		for _, device := range spec.Devices {
 			node.Devices = append(node.Devices, controlapi.DeviceStatus{Name: device.Name, Weight: device.Weight})

@@ -130,7 +130,7 @@ func (t *SurveyTable) AddToStatus(m *catalog.Map, status *controlapi.Status) {
 
 // ListSurveys returns the surveys of partitions in order.
 func (s *State) ListSurveys(partitions []ring.PartitionID) *controlapi.SurveyList {
-	return s.ledger.Surveys.ListSurveys(partitions)
+	return s.persistent.Surveys.ListSurveys(partitions)
 }
 
 // MakeSurveyCommand returns the Command for the reports of a node or an administrator.
@@ -143,7 +143,7 @@ func MakeSurveyCommand(caller rpc.Peer, reports []controlapi.SurveyReport) Comma
 
 // AddEvidence completes status, which holds the gauges of the nodes.
 func (s *State) AddEvidence(status *controlapi.Status) {
-	s.ledger.Surveys.AddToStatus(s.current, status)
+	s.persistent.Surveys.AddToStatus(s.current, status)
 	status.Redundancy.DeviceRevision = cmp.Or(s.deviceRevision, s.current.Revision)
 }
 
@@ -153,6 +153,6 @@ func (s *State) updateEvidence(previous *catalog.Map, delta *catalog.Delta) {
 		s.deviceRevision = delta.Revision
 	}
 	if delta.Epoch != 0 {
-		s.ledger.Surveys.carryOver(previous, s.current)
+		s.persistent.Surveys.carryOver(previous, s.current)
 	}
 }

@@ -117,7 +117,8 @@ func TestSnapshotKeepsSurveys(t *testing.T) {
 		t.Fatal(err)
 	}
 	var status controlapi.Status
-	if decoded.AddEvidence(&status); status.Statistics != (controlapi.Statistics{LostObjectCount: 3}) {
+	decoded.AddEvidence(&status)
+	if status.Statistics != (controlapi.Statistics{LostObjectCount: 3}) {
 		t.Errorf("statistics=%+v, expected 3 lost objects in a surveyed partition", status.Statistics)
 	}
 }
@@ -125,7 +126,9 @@ func TestSnapshotKeepsSurveys(t *testing.T) {
 func BenchmarkSumSurveys(b *testing.B) {
 	m, table := catalogtest.NewMap(catalogtest.Options{NodeCount: 240, PartitionCount: 65_536}), SurveyTable{}
 	for placement := range m.AllPlacements() {
-		report := controlapi.SurveyReport{Kind: controlapi.SurveyFinished, Partition: placement.Partition, Survey: controlapi.Survey{Epoch: placement.Epoch}}
+		report := controlapi.SurveyReport{
+			Kind: controlapi.SurveyFinished, Partition: placement.Partition, Survey: controlapi.Survey{Epoch: placement.Epoch},
+		}
 		table.ApplyReports(m, ring.NodeID(placement.Current[0]), []controlapi.SurveyReport{report}, 0)
 	}
 	for b.Loop() {

@@ -44,11 +44,11 @@ func (t *transaction) createTenant(creation *controlapi.TenantCreation) error {
 		return rpc.Errorf(rpc.CodeConflict, "tenant=%q already exists", creation.Name)
 	}
 	accessKey := creation.AccessKey
-	accessKey.Tenant, accessKey.IsRoot = t.ledger.LastTenant+1, true
+	accessKey.Tenant, accessKey.IsRoot = t.persistent.LastTenant+1, true
 	if err := t.addAccessKey(&accessKey); err != nil {
 		return err
 	}
-	t.ledger.LastTenant = accessKey.Tenant
+	t.persistent.LastTenant = accessKey.Tenant
 	t.delta.Tenants = []*catalog.Tenant{
 		{ID: accessKey.Tenant, Name: creation.Name, Revision: t.delta.Revision, CreationRevision: t.delta.Revision},
 	}
@@ -87,7 +87,7 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 
 func (t *transaction) revokeAccessKey(id string) error {
 	accessKey := t.current.FindAccessKey(id)
-	if accessKey == nil && t.ledger.RevokedKeys[id] {
+	if accessKey == nil && t.persistent.RevokedKeys[id] {
 		// The caller may not have learned that the first revocation is in force.
 		t.result.IsRestricting = true
 		return nil
@@ -95,7 +95,7 @@ func (t *transaction) revokeAccessKey(id string) error {
 	if accessKey == nil {
 		return rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
 	}
-	t.ledger.RevokedKeys[id] = true
+	t.persistent.RevokedKeys[id] = true
 	t.editCatalog().RevokedAccessKeys = []string{id}
 	t.restrictTenant(new(*t.current.FindTenant(accessKey.Tenant)))
 	return nil

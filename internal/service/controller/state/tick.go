@@ -19,7 +19,8 @@ func (t *transaction) applyTick(tick *Tick) {
 	t.advanceClusterTime(tick)
 	t.recordPositions(tick.Positions)
 	for _, lease := range tick.ExpiredLeases {
-		t.ledger.Leases[lease.Node] = slices.DeleteFunc(t.ledger.Leases[lease.Node], func(other controlapi.Lease) bool { return other == lease })
+		t.persistent.Leases[lease.Node] = slices.DeleteFunc(t.persistent.Leases[lease.Node],
+			func(other controlapi.Lease) bool { return other == lease })
 	}
 	t.cancelAbandonedDeletions()
 
