@@ -104,8 +104,10 @@ func (d document) getText(path string) string {
 		array, isArray := value.([]any)
 		if index, err := strconv.Atoi(element); err == nil && index < len(array) {
 			value = array[index]
-		} else if value = object[element]; isArray && element == "#" {
+		} else if isArray && element == "#" {
 			value = len(array)
+		} else {
+			value = object[element]
 		}
 	}
 	return fmt.Sprint(value)

@@ -123,10 +123,11 @@ func (c *Client) appendVersions(rows []Version, target object.Target, marker obj
 		}
 		for _, info := range list.Versions {
 			marker = info.VersionID
-			rows = append(rows, Version{target.Name, info.IsLatest, info.IsDeleteMarker, object.CurrentVersion{
-				VersionID: info.VersionID, Size: info.Size, ETag: info.ETag, LastModified: info.LastModified,
-				ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(),
-			}})
+			rows = append(rows,
+				Version{Name: target.Name, IsLatest: info.IsLatest, IsDeleteMarker: info.IsDeleteMarker, CurrentVersion: object.CurrentVersion{
+					VersionID: info.VersionID, Size: info.Size, ETag: info.ETag, LastModified: info.LastModified,
+					ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(),
+				}})
 		}
 		if !list.IsTruncated {
 			break

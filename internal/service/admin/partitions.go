@@ -77,7 +77,8 @@ func describePositions(m *catalog.Map, policy ring.Policy, list ring.List, quoru
 	for index, id := range list {
 		device := m.FindDevice(id)
 		positions = append(positions, Position{
-			m.FindNode(device.Node).Name, device.Name, index < policy.VoterCount(), m.IsDeviceDown(id), quorum.Voters[id],
+			Node: m.FindNode(device.Node).Name, Device: device.Name, IsVoter: index < policy.VoterCount(), IsDown: m.IsDeviceDown(id),
+			VoterState: quorum.Voters[id],
 		})
 	}
 	return positions

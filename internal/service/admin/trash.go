@@ -195,7 +195,10 @@ func (c *Client) RestoreTrash(
 		if err == nil {
 			total.RestoredCount, total.SkippedCount = total.RestoredCount+result.RestoredCount, total.SkippedCount+result.SkippedCount
 			total.DueCount, total.DueRuleID = total.DueCount+result.DueCount, cmp.Or(total.DueRuleID, result.DueRuleID)
-		} else if total.FailedKeyCount++; len(total.Errors) < DefaultFindingLimit {
+			return
+		}
+		total.FailedKeyCount++
+		if len(total.Errors) < DefaultFindingLimit {
 			total.Errors = append(total.Errors, fmt.Sprintf("key=%q: %v", key.Name(), err))
 		}
 	})

@@ -265,7 +265,10 @@ func (v *verifier) verifyPartitions(ctx context.Context, runtime sched.Runtime) 
 		v.update(ctx, func() {
 			if err == nil {
 				delete(v.Cursors, partition)
-			} else if v.Result.UnreadablePartitionCount++; len(v.Result.PartitionErrors) < v.options.FindingLimit {
+			} else {
+				v.Result.UnreadablePartitionCount++
+			}
+			if err != nil && len(v.Result.PartitionErrors) < v.options.FindingLimit {
 				v.Result.PartitionErrors = append(v.Result.PartitionErrors, partition.String()+": "+err.Error())
 			}
 			doneCount++

@@ -142,12 +142,30 @@ func TestDecideElection(t *testing.T) {
 		expectedMayVote bool
 		expectedMinLog  logPosition
 	}{
-		{"all answer", short, map[uint32]*probeReply{2: short, 3: long}, false, true, long.Log},
-		{"one is missing", short, map[uint32]*probeReply{2: short}, false, false, short.Log},
-		{"one is omitted", short, map[uint32]*probeReply{2: short}, true, true, short.Log},
-		{"own data is lost", damaged, map[uint32]*probeReply{2: short, 3: short}, true, false, short.Log},
-		{"damaged log is ignored", short, map[uint32]*probeReply{2: short, 3: damaged}, false, true, short.Log},
-		{"minority is intact", short, map[uint32]*probeReply{2: damaged, 3: damaged}, true, false, logPosition{}},
+		{
+			name: "all answer", own: short, peers: map[uint32]*probeReply{2: short, 3: long}, mayOmit: false, expectedMayVote: true,
+			expectedMinLog: long.Log,
+		},
+		{
+			name: "one is missing", own: short, peers: map[uint32]*probeReply{2: short}, mayOmit: false, expectedMayVote: false,
+			expectedMinLog: short.Log,
+		},
+		{
+			name: "one is omitted", own: short, peers: map[uint32]*probeReply{2: short}, mayOmit: true, expectedMayVote: true,
+			expectedMinLog: short.Log,
+		},
+		{
+			name: "own data is lost", own: damaged, peers: map[uint32]*probeReply{2: short, 3: short}, mayOmit: true,
+			expectedMayVote: false, expectedMinLog: short.Log,
+		},
+		{
+			name: "damaged log is ignored", own: short, peers: map[uint32]*probeReply{2: short, 3: damaged}, mayOmit: false,
+			expectedMayVote: true, expectedMinLog: short.Log,
+		},
+		{
+			name: "minority is intact", own: short, peers: map[uint32]*probeReply{2: damaged, 3: damaged}, mayOmit: true,
+			expectedMayVote: false, expectedMinLog: logPosition{},
+		},
 	}
 	for _, testCase := range testCases {
 		if minLog, mayVote := decideElection(testCase.own, testCase.peers, 3, testCase.mayOmit); mayVote != testCase.expectedMayVote ||

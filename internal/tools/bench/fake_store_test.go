@@ -129,15 +129,20 @@ func (s *fakeStore) authenticateRequest(request *http.Request) (accessKey string
 	var claimed, actual string
 	if payloadHash := request.Header.Get("X-Amz-Content-Sha256"); strings.HasPrefix(payloadHash, "STREAMING") {
 		chunks := sigv4.NewChunkReader(request.Body, &signature)
-		if body, err = io.ReadAll(chunks); request.Header.Get("X-Amz-Trailer") != "" {
+		body, err = io.ReadAll(chunks)
+		if request.Header.Get("X-Amz-Trailer") != "" {
 			claimed = chunks.Trailers().Get(trailerName)
 			actual = base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)))
 		}
-	} else if body, err = io.ReadAll(request.Body); payloadHash != sigv4.UnsignedPayload {
-		claimed, actual = payloadHash, fmt.Sprintf("%x", sha256.Sum256(body))
-	} else if claimed = request.Header.Get("Content-Md5"); claimed != "" {
-		digest := md5.Sum(body)
-		actual = base64.StdEncoding.EncodeToString(digest[:])
+	} else {
+		body, err = io.ReadAll(request.Body)
+		claimed = request.Header.Get("Content-Md5")
+		if payloadHash != sigv4.UnsignedPayload {
+			claimed, actual = payloadHash, fmt.Sprintf("%x", sha256.Sum256(body))
+		} else if claimed != "" {
+			digest := md5.Sum(body)
+			actual = base64.StdEncoding.EncodeToString(digest[:])
+		}
 	}
 	if err == nil && claimed != actual {
 		err = fmt.Errorf("digest=%s, expected %s", claimed, actual)

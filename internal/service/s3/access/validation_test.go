@@ -68,17 +68,32 @@ func TestUnvalidatedPolicyFailsClosed(t *testing.T) {
 		action                Action
 		isNewTenant, expected bool
 	}{
-		{[]string{allow + everything, deny + `"Action":"s3:GetObject","Resource":"BUCKET"`}, GetObject, false, false},
-		{[]string{allow + everything, deny + `"Action":"s3:GetObject","Resource":"BUCKET"`}, PutObject, false, true},
-		{[]string{allow + everything, denyTagged}, DeleteObject, false, false},
-		{[]string{allow + everything, denyTagged}, GetObject, false, true},
-		{[]string{allowUntagged}, PutObject, false, false},
-		{[]string{allowUntagged}, GetObject, true, true},
-		{[]string{allow + everything + `,"Principal":{"AWS":"2"}`}, GetObject, false, true},
-		{[]string{allow + everything + `,"Principal":{"AWS":"2"}`}, GetObject, true, false},
-		{[]string{allow + everything + `,"Condition":{"StringEquals":{"aws:PrincipalAccount":"2"}}`}, GetObject, true, false},
-		{[]string{allow + everything, deny + everything + `,"NotPrincipal":{"AWS":"2"}`}, GetObject, true, false},
-		{[]string{allow + everything, deny + everything + `,"Principal":{"AWS":"2"}`}, GetObject, true, false},
+		{
+			statements: []string{allow + everything, deny + `"Action":"s3:GetObject","Resource":"BUCKET"`}, action: GetObject,
+			isNewTenant: false, expected: false,
+		},
+		{
+			statements: []string{allow + everything, deny + `"Action":"s3:GetObject","Resource":"BUCKET"`}, action: PutObject,
+			isNewTenant: false, expected: true,
+		},
+		{statements: []string{allow + everything, denyTagged}, action: DeleteObject, isNewTenant: false, expected: false},
+		{statements: []string{allow + everything, denyTagged}, action: GetObject, isNewTenant: false, expected: true},
+		{statements: []string{allowUntagged}, action: PutObject, isNewTenant: false, expected: false},
+		{statements: []string{allowUntagged}, action: GetObject, isNewTenant: true, expected: true},
+		{statements: []string{allow + everything + `,"Principal":{"AWS":"2"}`}, action: GetObject, isNewTenant: false, expected: true},
+		{statements: []string{allow + everything + `,"Principal":{"AWS":"2"}`}, action: GetObject, isNewTenant: true, expected: false},
+		{
+			statements: []string{allow + everything + `,"Condition":{"StringEquals":{"aws:PrincipalAccount":"2"}}`},
+			action:     GetObject, isNewTenant: true, expected: false,
+		},
+		{
+			statements: []string{allow + everything, deny + everything + `,"NotPrincipal":{"AWS":"2"}`}, action: GetObject,
+			isNewTenant: true, expected: false,
+		},
+		{
+			statements: []string{allow + everything, deny + everything + `,"Principal":{"AWS":"2"}`}, action: GetObject,
+			isNewTenant: true, expected: false,
+		},
 	} {
 		rules := Rules{Owner: owner, Policy: parseStatement(t, testCase.statements...).MakeFailClosed()}
 		request := Request{
