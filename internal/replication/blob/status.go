@@ -46,7 +46,7 @@ func (s *Status) addCopy(receipt Receipt, info *CopyInfo) {
 	if !isCorrupt && extent.header == nil {
 		extent.header = header
 	}
-	extent.Locations = append(extent.Locations, Location{receipt, isCorrupt, header.TrashedAt != 0})
+	extent.Locations = append(extent.Locations, Location{Receipt: receipt, IsCorrupt: isCorrupt, IsTrashed: header.TrashedAt != 0})
 }
 
 // checkBlobDigest marks all copies corrupt if their headers do not describe the blob of the record.

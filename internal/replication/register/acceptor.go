@@ -184,7 +184,8 @@ func (s *Server) handleChanges(caller rpc.Peer, request *changesRequest) (*chang
 func (s *Server) checkEntries(caller rpc.Peer, route catalog.Route, entries []Entry) (destination, error) {
 	d, err := s.checkRoute(caller, route)
 	for index := 0; err == nil && index < len(entries); index++ {
-		if err = checkEntry(d.m, route, entries[index]); err == nil && index > 0 && entries[index].Key <= entries[index-1].Key {
+		err = checkEntry(d.m, route, entries[index])
+		if err == nil && index > 0 && entries[index].Key <= entries[index-1].Key {
 			err = rpc.Errorf(rpc.CodeInvalid, "key=%v is out of order", entries[index].Key)
 		}
 	}

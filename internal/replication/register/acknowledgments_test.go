@@ -23,7 +23,8 @@ func TestHistoryKeepsOnlyUnacknowledgedWrites(t *testing.T) {
 		var err error
 		isFinished := gateway.Process.Run(time.Minute, func() {
 			for index := 0; index < count && err == nil; index++ {
-				if last, err = gateway.Records.Begin(key, blob.Buffered); err == nil {
+				last, err = gateway.Records.Begin(key, blob.Buffered)
+				if err == nil {
 					_, err = gateway.Records.Commit(last, register.Change{
 						Command: binary.BigEndian.AppendUint64(nil, 1), Authorizer: registertest.Authorizer{},
 					})

@@ -148,7 +148,8 @@ func (c *coordinator) takeCheckpoint(through version.Version) error {
 		return &checkpointRequest{h, through}
 	}
 	// Without this round, a primary that crashed before its commit would need an Install of the whole partition.
-	if _, err = callDevices(c, repairedMethod, primaries, makeRequest); err == nil {
+	_, err = callDevices(c, repairedMethod, primaries, makeRequest)
+	if err == nil {
 		_, err = callDevices(c, commitMethod, primaries, makeRequest)
 	}
 	c.replica.setNeedsCheckpoint(err != nil)

@@ -118,7 +118,10 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 			changes[position] = change{keys[index], views[index].record.Version}
 		}
 		reply, err := callPlacement(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
-			return &resolveRequest{route, a.access, changes, a.options.WithHistory, a.options.WithBlob && a.placement.Partition.Policy() == ring.Hot}
+			return &resolveRequest{
+				Route: route, Access: a.access, Changes: changes, WithHistory: a.options.WithHistory,
+				WithBlob: a.options.WithBlob && a.placement.Partition.Policy() == ring.Hot,
+			}
 		})
 		if err != nil {
 			return nil, err
@@ -144,7 +147,7 @@ func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) 
 	if err != nil {
 		return ReadResult{}, err
 	}
-	identity := readIdentity{key, a.access, options.WithBlob, options.WithHistory}
+	identity := readIdentity{key: key, access: a.access, withBlob: options.WithBlob, withHistory: options.WithHistory}
 	result := c.reads.shareRead(c.environment.Runtime, identity, c.probeHedge.Delay(), func() (result ReadResult, isShared bool) {
 		err = a.repeatRead(placement.Partition, func(a *readAttempt) (err error) {
 			result, err = a.probeKey(key)
@@ -212,7 +215,10 @@ func (c *Client) Scan(
 	}
 	err = c.runRead(partition, options, func(a *readAttempt) error {
 		replies, err := runProbes(a, newReadRound(a, scanMethod, &c.scanHedge), func(m *catalog.Map, device ring.DeviceID) *scanRequest {
-			return &scanRequest{header{Route: m.MakeRoute(a.placement, device)}, lower, upper, limit, options.WithHistory, isBucketClosed(m, lower)}
+			return &scanRequest{
+				Header: header{Route: m.MakeRoute(a.placement, device)}, Lower: lower, Upper: upper, Limit: limit,
+				WithHistory: options.WithHistory, Drain: isBucketClosed(m, lower),
+			}
 		})
 		if err != nil {
 			return err

@@ -54,7 +54,8 @@ func (c *coordinator) Modify(
 		if len(proposals) == 0 {
 			return c.confirmBallot()
 		}
-		if err = c.proposeAll(proposals, usesReserve, false); rpc.GetCode(err) == rpc.CodeNoSpace && c.replica.device.Store.Status().IsFull {
+		err = c.proposeAll(proposals, usesReserve, false)
+		if rpc.GetCode(err) == rpc.CodeNoSpace && c.replica.device.Store.Status().IsFull {
 			c.server.client.requestCoordinatorWithSpace(c.placement)
 		}
 		return err

@@ -56,7 +56,8 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 			r.visible.Store(&visibleState{markers: r.state.Markers, promise: r.state.Promise})
 			return true, err
 		})
-	if err = errors.Join(err, d.loadChangeBounds()); err != nil {
+	err = errors.Join(err, d.loadChangeBounds())
+	if err != nil {
 		return nil, fmt.Errorf("load replicas: device=%d: %w", disk.ID, err)
 	}
 	if disk.IsNew {

@@ -11,7 +11,11 @@ const feedCheckInterval = 64
 // scheduleFeedCheck counts proposals, and raises progress.FedThrough in the background when that is due.
 // So the changes that the next coordinator feeds again depend neither on a daemon nor on an absent primary.
 func (c *coordinator) scheduleFeedCheck(proposalCount int) {
-	if c.uncheckedCount.Add(int64(proposalCount)) < feedCheckInterval || c.isCheckingFeed.Swap(true) {
+	uncheckedCount := c.uncheckedCount.Add(int64(proposalCount))
+	if uncheckedCount < feedCheckInterval {
+		return
+	}
+	if wasChecking := c.isCheckingFeed.Swap(true); wasChecking {
 		return
 	}
 	c.uncheckedCount.Store(0)
@@ -41,7 +45,8 @@ func (c *coordinator) waitUntilFed() error {
 	cursor := version.Max(r.progress.FedThrough, r.visible.Load().markers.CompleteThrough)
 	r.mutex.Unlock()
 	for end := version.Min(through, r.droppedThrough); cursor.Less(end); c.raiseFedThrough(cursor) {
-		if cursor, err = c.feedPage(cursor, end); err != nil {
+		cursor, err = c.feedPage(cursor, end)
+		if err != nil {
 			return err
 		}
 	}

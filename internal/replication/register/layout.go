@@ -148,7 +148,8 @@ func seekStore(store storage.Store, lower, upper []byte, visit func(key, value [
 	}
 	for proceed := iterator.SeekGE(lower); proceed && err == nil; {
 		var skipTo []byte
-		if skipTo, proceed, err = visit(iterator.Key(), iterator.Value()); skipTo != nil {
+		skipTo, proceed, err = visit(iterator.Key(), iterator.Value())
+		if skipTo != nil {
 			proceed = proceed && iterator.SeekGE(skipTo)
 		} else {
 			proceed = proceed && iterator.Next()

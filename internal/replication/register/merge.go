@@ -248,7 +248,8 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 	if len(entries) > 0 {
 		m := c.server.environment.Maps.Current()
 		var d destination
-		if d, err = c.server.checkEntries(m.DevicePeer(c.ballot.Device), m.MakeRoute(c.placement, c.ballot.Device), entries); err == nil {
+		d, err = c.server.checkEntries(m.DevicePeer(c.ballot.Device), m.MakeRoute(c.placement, c.ballot.Device), entries)
+		if err == nil {
 			err = d.device.runCopy(d.device.mergePermits, func() error { return d.storeCopies(entries, true) })
 		}
 	}

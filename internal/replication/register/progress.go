@@ -26,7 +26,10 @@ func (p *progress) raiseChosen(through version.Version) {
 	index, found := p.findBallot(through.Ballot)
 	if found {
 		p.ChosenThrough[index] = version.Max(p.ChosenThrough[index], through)
-	} else if p.ChosenThrough = slices.Insert(p.ChosenThrough, index, through); len(p.ChosenThrough) > maxProgressBallotCount {
+		return
+	}
+	p.ChosenThrough = slices.Insert(p.ChosenThrough, index, through)
+	if len(p.ChosenThrough) > maxProgressBallotCount {
 		p.ChosenThrough = slices.Delete(p.ChosenThrough, 0, 1)
 	}
 }

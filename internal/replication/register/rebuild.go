@@ -29,7 +29,10 @@ func (s *Server) suspendForRebuild(m *catalog.Map, placement ring.Placement, r *
 	r.rebuildEpoch = max(r.rebuildEpoch, order.Epoch)
 	isSuspended := r.activeEpoch < r.rebuildEpoch && !r.isRecovering.Swap(true)
 	r.mutex.Unlock()
-	if isSuspended && s.isRecovered.Swap(false) {
+	if !isSuspended {
+		return
+	}
+	if wasRecovered := s.isRecovered.Swap(false); wasRecovered {
 		s.environment.Runtime.Go(s.runRecovery)
 	}
 }
@@ -85,10 +88,12 @@ func (c *coordinator) rebuildPartition(promises quorum.Votes[*statusReply]) (quo
 	if _, err := callDevices(c, commitMethod, ring.List{source.Device}, makeRequest); err != nil {
 		return nil, err
 	}
-	if promises, err = callDevices(c, statusMethod, nil, makeStatusRequest); err != nil {
+	promises, err = callDevices(c, statusMethod, nil, makeStatusRequest)
+	if err != nil {
 		return nil, err
 	}
-	if surveyed, err = makeSurvey(promises); err != nil {
+	surveyed, err = makeSurvey(promises)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.installPrimaries(surveyed, promises); err != nil {

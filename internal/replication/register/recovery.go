@@ -39,7 +39,10 @@ func (s *Server) runRecovery() {
 		if len(replicas) == 0 {
 			s.isRecovered.Store(true)
 			// A replica that was suspended before that store has started no other task.
-			if len(s.listReplicas(isRecovering)) == 0 || !s.isRecovered.Swap(false) {
+			if len(s.listReplicas(isRecovering)) == 0 {
+				return
+			}
+			if wasRecovered := s.isRecovered.Swap(false); !wasRecovered {
 				return
 			}
 			continue
@@ -103,7 +106,8 @@ func (s *Server) handleRecover(caller rpc.Peer, request *header) (*rpc.Empty, er
 		return nil, rpc.Errorf(rpc.CodeConflict, "recovery of partition=%v is in progress", d.partition)
 	}
 	defer d.isCoordinatingRecovery.Store(false)
-	if err = s.recoverVoters(d); err != nil {
+	err = s.recoverVoters(d)
+	if err != nil {
 		slog.Debug("recovery failed", "partition", d.partition.String(), "device", d.device.ID, "error", err)
 	}
 	// CodeNotLeader would send the caller to the next primary, which would preempt the ballot that has just won.

@@ -56,7 +56,8 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	reply = &readReply{Records: make([]heldRecord, len(request.Keys)), IsRecovering: r.isRecovering.Load()}
 	reply.Markers, err = r.readSnapshot(func() (err error) {
 		for index, key := range request.Keys {
-			if reply.Records[index].Record, err = r.readDurable(key, request.WithHistory); err != nil {
+			reply.Records[index].Record, err = r.readDurable(key, request.WithHistory)
+			if err != nil {
 				break
 			}
 		}

@@ -166,7 +166,8 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 		if err == nil {
 			return proposal{key, &record, blobs}, nil
 		}
-		if v, err = c.readBelow(key, record.Version); err != nil {
+		v, err = c.readBelow(key, record.Version)
+		if err != nil {
 			return proposal{}, err
 		}
 	}

@@ -142,7 +142,8 @@ func TestRecordRemovalIsRefusedAfterPlacementChanges(t *testing.T) {
 	c.requireNoError(err)
 	c.setPlacement(ring.List{1, 2, 4, 3, 5}, nil)
 	c.requireCode(c.executeRemoval(plan), rpc.CodeStaleMap)
-	if plan, err = server.PlanRecordRemoval(3, hotPartition); plan != nil || err != nil {
+	plan, err = server.PlanRecordRemoval(3, hotPartition)
+	if plan != nil || err != nil {
 		t.Errorf("plan=%+v error=%v, expected none until floor exceeds complete_through", plan, err)
 	}
 }

@@ -264,7 +264,8 @@ func TestReadRules(t *testing.T) {
 		history.BlobFences[0] != complete.ReclaimedThrough {
 		t.Errorf("history=%+v, expected the bounds to equal reclaimed_through", history)
 	}
-	if views, err = evaluateReplies(complete, checkpoint.Next()); err != nil || views[0].record == nil || views[0].isChosen {
+	views, err = evaluateReplies(complete, checkpoint.Next())
+	if err != nil || views[0].record == nil || views[0].isChosen {
 		t.Errorf("views=%+v error=%v, expected a record that is not known to be chosen", views, err)
 	}
 }

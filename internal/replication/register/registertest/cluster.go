@@ -114,7 +114,8 @@ func (c *Cluster) startNode(id ring.NodeID, image *memstore.Snapshot) *Node {
 		feed = c.options.NewFeed(node)
 	}
 	var err error
-	if node.Server, err = register.NewServer(node.Records, []register.Disk{node.Disk}, c.options.Machine, feed); err != nil {
+	node.Server, err = register.NewServer(node.Records, []register.Disk{node.Disk}, c.options.Machine, feed)
+	if err != nil {
 		panic(fmt.Sprintf("registertest: start node=%d: %v", id, err))
 	}
 	node.Server.Register(node.Mux)
@@ -189,7 +190,8 @@ func (c *Client) TakeCheckpoint(partition ring.PartitionID) error {
 	page := &register.ChangePage{HasMore: true}
 	for page.HasMore {
 		var err error
-		if page, err = c.Records.ListChanges(partition, page.Through); err != nil {
+		page, err = c.Records.ListChanges(partition, page.Through)
+		if err != nil {
 			return err
 		}
 	}
