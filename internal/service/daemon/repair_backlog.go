@@ -18,11 +18,12 @@ const (
 	// maxBacklogSize bounds the memory for keys. Further objects are only counted, and a scan finds them.
 	maxBacklogSize  = 16 << 20
 	keyOverheadSize = 48
-	minRetryDelay   = 2 * time.Second
-	maxRetryDelay   = 30 * time.Minute
 	// rescanDelayFactor slows the retries that need a scan.
 	rescanDelayFactor = 16
 )
+
+// repairBackoff paces the attempts on an unfinished partition.
+var repairBackoff = sched.Backoff{Initial: 2 * time.Second, Max: 30 * time.Minute}
 
 // backlog holds the unfinished scans and the incomplete objects of one policy. The node stores the
 // cursors and counts. The keys are only in memory.
@@ -65,7 +66,7 @@ type backlogEntry struct {
 	// availability is the digest at the last attempt, or 0 if an attempt is due at once.
 	availability uint64
 	attemptedAt  time.Time
-	retryDelay   time.Duration
+	retryCount   int
 }
 
 type recordedHealth struct {
@@ -248,7 +249,7 @@ func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, heal
 			return
 		}
 		if !entry.isUnfinished() {
-			entry.availability, entry.attemptedAt, entry.retryDelay = began.availability, b.node.Environment.Runtime.Now(), minRetryDelay
+			entry.availability, entry.attemptedAt, entry.retryCount = began.availability, b.node.Environment.Runtime.Now(), 0
 		} else if health != repair.Complete && began.availability != entry.availability {
 			entry.availability = 0
 		}
@@ -350,7 +351,7 @@ func (b *backlog) listUnfinished() []ring.PartitionID {
 // isDue reports whether availability has changed since the last attempt, or its retry delay has passed.
 func (b *backlog) isDue(partition ring.PartitionID, availability uint64) (isDue bool) {
 	b.editEntry(partition, func(entry *backlogEntry) {
-		delay := entry.retryDelay
+		delay := repairBackoff.Delay(entry.retryCount)
 		if entry.Cursor == "" && !entry.hasAllKeys() {
 			delay *= rescanDelayFactor
 		}
@@ -363,9 +364,9 @@ func (b *backlog) isDue(partition ring.PartitionID, availability uint64) (isDue 
 func (b *backlog) beginAttempt(partition ring.PartitionID, availability uint64) (cursor catalog.Key, keys []catalog.Key) {
 	b.editEntry(partition, func(entry *backlogEntry) {
 		if availability != entry.availability {
-			entry.retryDelay = minRetryDelay
+			entry.retryCount = 0
 		} else if !entry.attemptedAt.IsZero() {
-			entry.retryDelay = min(2*entry.retryDelay, maxRetryDelay)
+			entry.retryCount++
 		}
 		entry.availability, entry.attemptedAt = availability, b.node.Environment.Runtime.Now()
 		if entry.Cursor == "" && !entry.hasAllKeys() {
