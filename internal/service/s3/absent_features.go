@@ -18,11 +18,11 @@ func makeAbsenceReader(name string, code object.Code) func(*call) error {
 }
 
 func makeEmptyReader(root string) func(*call) error {
-	return func(c *call) error { return c.sendXML(200, newResultWriter(root)) }
+	return func(c *call) error { return c.response.sendXML(200, newResultWriter(root)) }
 }
 
-func (c *call) getRequestPayment() error {
+func (h configurationHandler) getRequestPayment() error {
 	writer := newResultWriter("RequestPaymentConfiguration")
 	writer.addText("Payer", "BucketOwner")
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }

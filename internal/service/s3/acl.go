@@ -26,12 +26,12 @@ var groupURIs = map[access.Grantee]string{
 }
 
 // parseGrantee takes the kind "id", "uri" or "emailAddress", in any letter case.
-func (c *call) parseGrantee(kind, name string) (access.Grantee, error) {
+func (r *requester) parseGrantee(kind, name string) (access.Grantee, error) {
 	switch strings.ToLower(kind) {
 	case "emailaddress":
 		return 0, newError("UnresolvableGrantByEmailAddress", "Tenants have no email addresses.")
 	case "id":
-		if id, isValid := parseSize(name); isValid && c.catalog.FindTenant(catalog.TenantID(id)) != nil {
+		if id, isValid := parseSize(name); isValid && r.catalog.FindTenant(catalog.TenantID(id)) != nil {
 			return access.Grantee(id), nil
 		}
 	case "uri":
@@ -45,22 +45,22 @@ func (c *call) parseGrantee(kind, name string) (access.Grantee, error) {
 }
 
 // parseACLHeaders returns nil if the headers state no ACL.
-func (c *call) parseACLHeaders(owner catalog.TenantID) (acl access.ACL, err error) {
+func (r *requester) parseACLHeaders(owner catalog.TenantID) (acl access.ACL, err error) {
 	for permission := access.Read; permission <= access.FullControl; permission++ {
-		list, found := c.request.Headers.Find(aclHeaders[permission])
+		list, found := r.request.Headers.Find(aclHeaders[permission])
 		if !found {
 			continue
 		}
 		for entry := range strings.SplitSeq(list, ",") {
 			kind, name, _ := strings.Cut(strings.TrimSpace(entry), "=")
-			grantee, err := c.parseGrantee(kind, strings.Trim(name, `"`))
+			grantee, err := r.parseGrantee(kind, strings.Trim(name, `"`))
 			if err != nil {
 				return nil, err
 			}
 			acl = append(acl, access.Grant{Grantee: grantee, Permission: permission})
 		}
 	}
-	name := c.header(cannedACLHeader)
+	name := r.request.header(cannedACLHeader)
 	if name == "" {
 		return acl, checkGrantCount(acl)
 	}
@@ -82,19 +82,19 @@ func checkGrantCount(acl access.ACL) error {
 }
 
 // parseACL returns the ACL of PutBucketAcl or PutObjectAcl, from the headers or from the document.
-func (c *call) parseACL() (access.ACL, error) {
-	acl, err := c.parseACLHeaders(c.bucket.Tenant)
-	switch hasDocument := len(c.document) > 0; {
+func (t *target) parseACL() (access.ACL, error) {
+	acl, err := t.requester.parseACLHeaders(t.bucket.Tenant)
+	switch hasDocument := len(t.request.document) > 0; {
 	case err == nil && (acl != nil) == hasDocument:
 		return nil, newError(object.CodeInvalidRequest, "The request must state an ACL either in its headers or in its body.")
 	case err != nil || !hasDocument:
 		return acl, err
 	}
-	root, err := parseXML(c.document, aclShape, "AccessControlPolicy")
+	root, err := parseXML(t.request.document, aclShape, "AccessControlPolicy")
 	if err != nil {
 		return nil, err
 	}
-	if owner := root.findChild("Owner"); owner != nil && owner.getToken("ID") != c.bucket.Tenant.String() {
+	if owner := root.findChild("Owner"); owner != nil && owner.getToken("ID") != t.bucket.Tenant.String() {
 		return nil, newError(object.CodeAccessDenied, "An ACL cannot change the owner.")
 	}
 	for _, grant := range root.findChild("AccessControlList").findChildren("Grant") {
@@ -104,7 +104,7 @@ func (c *call) parseACL() (access.ACL, error) {
 		if !found || len(identifiers) != 1 {
 			return nil, newError("MalformedACLError", "A grant requires one grantee and a valid permission.")
 		}
-		grantee, err := c.parseGrantee(identifiers[0].name, entry.getToken(identifiers[0].name))
+		grantee, err := t.requester.parseGrantee(identifiers[0].name, entry.getToken(identifiers[0].name))
 		if err != nil {
 			return nil, err
 		}
@@ -125,82 +125,84 @@ func (s *sharing) checkNewACL(acl access.ACL) error {
 }
 
 // prepareVersionACL returns the encoded acl once the bucket is ready for a version that has it.
-func (c *call) prepareVersionACL(acl access.ACL) ([]byte, error) {
-	current, err := c.handler.getSharing(c.bucket)
+func (t *target) prepareVersionACL(acl access.ACL) ([]byte, error) {
+	current, err := t.requester.handler.getSharing(t.bucket)
 	if err != nil {
 		return nil, err
 	}
 	if err = current.checkNewACL(acl); err == nil && !current.HasSharedVersions && acl.IsShared(current.Owner) {
-		err = c.changeDocument(sharedVersionsDocument, func(*object.Configuration) ([]byte, error) { return []byte("true"), nil })
-		c.authorizer.bucket = c.bucket
-		err = cmp.Or(err, c.authorizer.start())
+		err = t.changeDocument(sharedVersionsDocument, func(*object.Configuration) ([]byte, error) { return []byte("true"), nil })
+		t.authorizer.bucket = t.bucket
+		err = cmp.Or(err, t.authorizer.start())
 	}
 	return acl.Encode(current.Owner), err
 }
 
 // parseUploadACL returns the encoded ACL of a new object.
-func (c *call) parseUploadACL() ([]byte, error) {
-	acl, err := c.parseACLHeaders(c.bucket.Tenant)
-	if err != nil || acl == nil || c.header(cannedACLHeader) == "bucket-owner-full-control" {
+func (u uploader) parseUploadACL() ([]byte, error) {
+	acl, err := u.requester.parseACLHeaders(u.target.bucket.Tenant)
+	if err != nil || acl == nil || u.request.header(cannedACLHeader) == "bucket-owner-full-control" {
 		return nil, err
 	}
-	if acl.IsShared(c.bucket.Tenant) {
-		if err := c.authorizer.requireAction(access.PutObjectACL); err != nil {
+	if acl.IsShared(u.target.bucket.Tenant) {
+		if err := u.target.authorizer.requireAction(access.PutObjectACL); err != nil {
 			return nil, err
 		}
 	}
-	return c.prepareVersionACL(acl)
+	return u.target.prepareVersionACL(acl)
 }
 
-func (c *call) putBucketACL() error {
-	acl, err := c.parseACL()
+func (h configurationHandler) putBucketACL() error {
+	acl, err := h.target.parseACL()
 	if err != nil {
 		return err
 	}
-	return c.configureSharing(200, aclDocument, func(current *sharing) ([]byte, error) {
+	return h.configureSharing(200, aclDocument, func(current *sharing) ([]byte, error) {
 		return acl.Encode(current.Owner), current.checkNewACL(acl)
 	})
 }
 
-func (c *call) putObjectACL() error {
-	acl, aclErr := c.parseACL()
+func (h objectHandler) putObjectACL() error {
+	acl, aclErr := h.target.parseACL()
 	// The read also completes an authorization that depends on the version, before the bucket changes.
-	_, readErr := c.headVersion()
+	_, readErr := h.headVersion()
 	if err := cmp.Or(readErr, aclErr); err != nil {
 		return err
 	}
-	encoded, err := c.prepareVersionACL(acl)
+	encoded, err := h.target.prepareVersionACL(acl)
 	if err != nil {
 		return err
 	}
-	versionID, err := c.handler.objects.PutACL(c.target(), object.VersionID(c.parameter("versionId")), encoded)
+	versionID, err := h.objects.PutACL(h.target.makeObjectTarget(), object.VersionID(h.request.parameter("versionId")), encoded)
 	if err != nil {
 		return err
 	}
-	c.setHeader(versionIDHeader, string(versionID))
-	return c.sendEmpty(200)
+	h.response.setHeader(versionIDHeader, string(versionID))
+	return h.response.sendEmpty(200)
 }
 
-func (c *call) getBucketACL() error { return c.sendACL(c.bucket.Configurations[aclDocument]) }
+func (h configurationHandler) getBucketACL() error {
+	return h.target.sendACL(h.response, h.target.bucket.Configurations[aclDocument])
+}
 
-func (c *call) getObjectACL() error {
-	output, err := c.headVersion()
+func (h objectHandler) getObjectACL() error {
+	output, err := h.headVersion()
 	if err != nil {
 		return err
 	}
-	c.setHeader(versionIDHeader, string(output.VersionID))
-	return c.sendACL(output.ACL)
+	h.response.setHeader(versionIDHeader, string(output.VersionID))
+	return h.target.sendACL(h.response, output.ACL)
 }
 
-func (c *call) sendACL(encoded []byte) error {
+func (t *target) sendACL(r *response, encoded []byte) error {
 	const typeAttribute = ` xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type=`
-	acl, err := access.DecodeACL(encoded, c.bucket.Tenant)
+	acl, err := access.DecodeACL(encoded, t.bucket.Tenant)
 	if err != nil {
 		return err
 	}
 	slices.SortStableFunc(acl, func(a, b access.Grant) int { return cmp.Compare(a.Grantee, b.Grantee) })
 	writer := newResultWriter("AccessControlPolicy")
-	writer.addTenant("Owner", c.bucketOwner())
+	writer.addTenant("Owner", t.owner())
 	writer.openElement("AccessControlList")
 	for _, grant := range acl {
 		writer.openElement("Grant")
@@ -210,11 +212,11 @@ func (c *call) sendACL(encoded []byte) error {
 		} else {
 			writer.openElementWithAttributes("Grantee", typeAttribute+`"CanonicalUser"`)
 			writer.addInteger("ID", int64(grant.Grantee))
-			writer.addOptionalText("DisplayName", dereference(c.catalog.FindTenant(catalog.TenantID(grant.Grantee))).Name)
+			writer.addOptionalText("DisplayName", dereference(t.requester.catalog.FindTenant(catalog.TenantID(grant.Grantee))).Name)
 		}
 		writer.closeElement()
 		writer.addText("Permission", grant.Permission.String())
 		writer.closeElement()
 	}
-	return c.sendXML(200, writer)
+	return r.sendXML(200, writer)
 }

@@ -39,39 +39,17 @@ func isStoredHeader(name string) bool {
 	return strings.HasPrefix(name, metadataPrefix)
 }
 
-// parseTagsAndLock adds to c.requestTags and sets c.requestLock. It precedes authorization, which may depend on them.
-func (c *call) parseTagsAndLock() error {
-	tags, err := sigv4.AppendQuery(nil, c.header("x-amz-tagging"))
+// parseTagsAndLock adds to r.tags and sets r.lock. It precedes authorization, which may depend on them.
+func (r *request) parseTagsAndLock() error {
+	tags, err := sigv4.AppendQuery(nil, r.header("x-amz-tagging"))
 	if err != nil {
-		return newArgumentError("x-amz-tagging", c.header("x-amz-tagging"), "URL query parameters")
+		return newArgumentError("x-amz-tagging", r.header("x-amz-tagging"), "URL query parameters")
 	}
 	for _, tag := range tags {
-		c.requestTags = append(c.requestTags, object.Tag{Key: tag.Name, Value: tag.Value})
+		r.tags = append(r.tags, object.Tag{Key: tag.Name, Value: tag.Value})
 	}
-	c.requestLock, err = c.parseLockHeaders()
+	r.lock, err = r.parseLockHeaders()
 	return err
-}
-
-// parseAttributes returns what the headers state about a new object, if the requester may set it.
-func (c *call) parseAttributes() (attributes object.Attributes, err error) {
-	if class := c.header(storageClassHeader); class != "" && !slices.Contains(acceptedStorageClasses, class) {
-		return attributes, newError("InvalidStorageClass", "%s is %.64q, expected one of %v. The bucket selects the storage policy.",
-			storageClassHeader, class, acceptedStorageClasses)
-	}
-	attributes.Headers, attributes.Tags, attributes.Lock = collectStoredHeaders(c.request.Headers), c.requestTags, c.requestLock
-	if len(attributes.Tags) > 0 {
-		err = c.authorizer.requireAction(access.PutObjectTagging)
-	}
-	if err == nil && attributes.Lock.Retention.Mode != object.NoRetention {
-		err = c.authorizer.requireAction(access.PutObjectRetention)
-	}
-	if err == nil && attributes.Lock.LegalHold != object.LegalHoldUnset {
-		err = c.authorizer.requireAction(access.PutObjectLegalHold)
-	}
-	if err == nil {
-		attributes.ACL, err = c.parseUploadACL()
-	}
-	return attributes, err
 }
 
 // collectStoredHeaders joins repeated headers with commas, and sorts the result by name.
@@ -108,11 +86,11 @@ func removeChunkedEncoding(encodings string) string {
 }
 
 // setStoredHeaders sets the headers that were stored with an object, or their overrides in the query.
-func (c *call) setStoredHeaders(stored []object.Header) error {
+func (h readHandler) setStoredHeaders(stored []object.Header) error {
 	for index := range standardHeaders {
 		standard := &standardHeaders[index]
-		value := c.parameter(standard.overrideParameter)
-		if value != "" && c.tenant() == access.Anonymous {
+		value := h.request.parameter(standard.overrideParameter)
+		if value != "" && h.requester.tenant() == access.Anonymous {
 			return newError(object.CodeInvalidRequest, "%s requires a signed request.", standard.overrideParameter)
 		}
 		if !(sigv4.Field{Value: value}).IsValidHeader() {
@@ -123,19 +101,19 @@ func (c *call) setStoredHeaders(stored []object.Header) error {
 				value = header.Value
 			}
 		}
-		c.setHeader(standard.wireName, cmp.Or(value, standard.defaultValue))
+		h.response.setHeader(standard.wireName, cmp.Or(value, standard.defaultValue))
 	}
 	for _, header := range stored {
 		if strings.HasPrefix(header.Name, metadataPrefix) {
-			c.responseHeaders = append(c.responseHeaders, sigv4.Field(header))
+			h.response.headers = append(h.response.headers, sigv4.Field(header))
 		}
 	}
 	return nil
 }
 
-func (c *call) setExpirationHeader(expiration *lifecycle.Expiration) {
+func (r *response) setExpirationHeader(expiration *lifecycle.Expiration) {
 	if expiration != nil {
-		c.setHeader("x-amz-expiration", `expiry-date="`+formatHTTPTime(expiration.DueAt)+`", rule-id="`+escapeRuleID(expiration.RuleID)+`"`)
+		r.setHeader("x-amz-expiration", `expiry-date="`+formatHTTPTime(expiration.DueAt)+`", rule-id="`+escapeRuleID(expiration.RuleID)+`"`)
 	}
 }
 

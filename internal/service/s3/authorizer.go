@@ -18,8 +18,8 @@ var (
 // register.Authorizer, so that a catalog change applies to a request in progress, and
 // object.VersionAuthorizer.
 type authorizer struct {
-	call   *call
-	action access.Action
+	requester *requester
+	action    access.Action
 	// bucket is the entry under which start ran.
 	bucket *catalog.Bucket
 	key    string
@@ -33,13 +33,13 @@ type authorizer struct {
 
 // start makes the first decision.
 func (a *authorizer) start() error {
-	sharing, err := a.call.handler.getSharing(a.bucket)
+	sharing, err := a.requester.handler.getSharing(a.bucket)
 	if err != nil {
 		return err
 	}
-	tenant := a.call.tenant()
+	tenant := a.requester.tenant()
 	a.needsVersion = tenant != a.bucket.Tenant && a.action.UsesVersion() || sharing.DependsOnVersion(tenant, a.action)
-	_, err = a.Authorize(a.call.catalog)
+	_, err = a.Authorize(a.requester.catalog)
 	return err
 }
 
@@ -53,7 +53,7 @@ func (a *authorizer) requireAction(action access.Action) error {
 	if !slices.Contains(a.extraActions, action) {
 		a.extraActions = append(a.extraActions, action)
 	}
-	_, err := a.Authorize(a.call.catalog)
+	_, err := a.Authorize(a.requester.catalog)
 	return err
 }
 
@@ -62,11 +62,11 @@ func (a *authorizer) makeTarget() object.Target {
 }
 
 func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
-	return catalog.Access{Tenant: a.call.tenant(), Revision: m.Revision}, a.checkCatalog(m)
+	return catalog.Access{Tenant: a.requester.tenant(), Revision: m.Revision}, a.checkCatalog(m)
 }
 
 func (a *authorizer) checkCatalog(m *catalog.Map) error {
-	if err := a.call.checkCredential(m); err != nil {
+	if err := a.requester.checkCredential(m); err != nil {
 		return err
 	}
 	bucket := m.FindBucket(a.bucket.ID)
@@ -80,10 +80,10 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	if err := a.checkKeyScope(bucket); err != nil {
 		return err
 	}
-	sharing, err := a.call.handler.getSharing(bucket)
+	sharing, err := a.requester.handler.getSharing(bucket)
 	switch {
 	case err != nil, a.isProvisional && sharing.Policy != nil:
-	case !sharing.DependsOnVersion(a.call.tenant(), a.action):
+	case !sharing.DependsOnVersion(a.requester.tenant(), a.action):
 		err = a.checkRules(&sharing.Rules, nil)
 		if err != nil && a.needsVersion && !a.action.IsWrite() && bucket.Revision == a.bucket.Revision && a.mayListKey(&sharing.Rules) {
 			// AuthorizeVersion refuses the version, or lets the read report its absence.
@@ -101,28 +101,27 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 
 // checkKeyScope applies the restrictions of the access key, which never change.
 func (a *authorizer) checkKeyScope(bucket *catalog.Bucket) error {
-	c := a.call
-	if !c.credential.IsRestricted() {
+	if !a.requester.credential.IsRestricted() {
 		return nil
 	}
 	operation := access.Operation{
 		Bucket: bucket.ID, Key: a.key, HasKey: a.key != "",
-		LiftsLegalHold: a.action == access.PutObjectLegalHold && c.requestLock.LegalHold == object.LegalHoldOff,
+		LiftsLegalHold: a.action == access.PutObjectLegalHold && a.requester.request.lock.LegalHold == object.LegalHoldOff,
 	}
-	if slices.Contains(c.operation.parameters, "prefix") {
-		operation.Key, operation.HasKey = c.parameter("prefix"), true
+	if slices.Contains(a.requester.request.operation.parameters, "prefix") {
+		operation.Key, operation.HasKey = a.requester.request.parameter("prefix"), true
 	}
 	for index, action := range append([]access.Action{a.action}, a.extraActions...) {
 		operation.Action, operation.IsUpload = action, index > 0 && a.action == access.PutObject
-		if !operation.IsInScope(c.credential) {
+		if !operation.IsInScope(a.requester.credential) {
 			return newError(object.CodeAccessDenied, "The scope of the access key excludes this s3:%s on bucket=%q key=%q.",
 				action, bucket.Name, operation.Key)
 		}
 	}
-	if !c.credential.IsAppendOnly || a.action != access.PutObject {
+	if !a.requester.credential.IsAppendOnly || a.action != access.PutObject {
 		return nil
 	}
-	configuration, err := c.handler.objects.GetConfiguration(bucket)
+	configuration, err := a.requester.handler.objects.GetConfiguration(bucket)
 	if err == nil && configuration.Versioning == object.VersioningSuspended {
 		return newError(object.CodeAccessDenied, "Versioning is suspended, so a write by an append-only key could replace a noncurrent version.")
 	}
@@ -132,7 +131,7 @@ func (a *authorizer) checkKeyScope(bucket *catalog.Bucket) error {
 func (a *authorizer) NeedsVersion() bool { return a.needsVersion }
 
 func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
-	sharing, err := a.call.handler.getSharing(a.bucket)
+	sharing, err := a.requester.handler.getSharing(a.bucket)
 	if err != nil {
 		return err
 	}
@@ -147,7 +146,9 @@ func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
 
 // mayRead reports whether the requester may also perform action on version, which it has just read.
 func (a *authorizer) mayRead(action access.Action, version *object.Attributes) bool {
-	other := authorizer{call: a.call, action: action, bucket: a.call.handler.catalog.Current().FindBucket(a.bucket.ID), key: a.key}
+	other := authorizer{
+		requester: a.requester, action: action, bucket: a.requester.handler.catalog.Current().FindBucket(a.bucket.ID), key: a.key,
+	}
 	return other.AuthorizeVersion(version) == nil
 }
 
@@ -166,7 +167,7 @@ func (a *authorizer) mayListKey(rules *access.Rules) bool {
 
 // checkRules takes a nil version if it is unknown.
 func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes) (err error) {
-	if rules.Policy == nil && rules.Owner == a.call.tenant() {
+	if rules.Policy == nil && rules.Owner == a.requester.tenant() {
 		return nil
 	}
 	request := a.makeRequest(dereference(version).Tags)
@@ -184,9 +185,10 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 
 func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
 	return access.Request{
-		Tenant: a.call.tenant(), AccessKeyID: a.call.credential.ID, BucketName: a.bucket.Name, Key: a.key,
-		IsRootKey: a.call.credential.IsRoot, IsNewTenant: dereference(a.call.catalog.FindTenant(a.call.tenant())).CreationRevision > 0,
-		FindValue: func(key access.Key) (string, bool) { return a.call.findConditionValue(key, existingTags) },
+		Tenant: a.requester.tenant(), AccessKeyID: a.requester.credential.ID, BucketName: a.bucket.Name, Key: a.key,
+		IsRootKey:   a.requester.credential.IsRoot,
+		IsNewTenant: dereference(a.requester.catalog.FindTenant(a.requester.tenant())).CreationRevision > 0,
+		FindValue:   func(key access.Key) (string, bool) { return a.requester.findConditionValue(key, existingTags) },
 	}
 }
 
@@ -199,6 +201,8 @@ func (a *authorizer) newDenial(action access.Action) error {
 type tagCopyAuthorizer struct {
 	*authorizer
 	readAction access.Action
+	// destination authorizes the write of the copy.
+	destination *authorizer
 }
 
 func (a tagCopyAuthorizer) NeedsVersion() bool { return true }
@@ -209,12 +213,21 @@ func (a tagCopyAuthorizer) AuthorizeVersion(version *object.Attributes) error {
 			return err
 		}
 	}
-	a.call.requestTags = dereference(version).Tags
+	a.requester.request.tags = dereference(version).Tags
 	switch {
-	case len(a.call.requestTags) == 0:
+	case len(a.requester.request.tags) == 0:
 		return nil
 	case !a.mayRead(a.readAction, version):
 		return a.newDenial(a.readAction)
 	}
-	return a.call.authorizer.requireAction(access.PutObjectTagging)
+	return a.destination.requireAction(access.PutObjectTagging)
+}
+
+// parseBypass reports whether the request bypasses governance retention, and makes a require that permission.
+func (a *authorizer) parseBypass() (bool, error) {
+	bypasses, err := parseBoolean(a.requester.request.Headers, bypassHeader)
+	if !bypasses {
+		return false, err
+	}
+	return true, a.requireAction(access.BypassGovernance)
 }

@@ -36,8 +36,8 @@ type bodyReader struct {
 	trailerAlgorithm checksum.Algorithm
 	trailerDigest    []byte
 	err              error
-	// scheduledCall, if not nil, acquires its slot at the end of the body.
-	scheduledCall *call
+	// permit, if not nil, acquires its slot at the end of the body.
+	permit *permit
 }
 
 func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
@@ -50,8 +50,8 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 	}
 	if err != nil {
 		r.err = r.finish(err)
-		if r.scheduledCall != nil && errors.Is(r.err, io.EOF) && r.scheduledCall.exchange.ReceivedBytes <= maxScheduledSize {
-			r.scheduledCall.acquireSlot()
+		if r.permit != nil && errors.Is(r.err, io.EOF) && r.permit.request.exchange.ReceivedBytes <= maxScheduledSize {
+			r.permit.acquireSlot()
 		}
 	}
 	return byteCount, r.err
@@ -122,49 +122,49 @@ func (r *plainBodyReader) Read(destination []byte) (int, error) {
 }
 
 // openPayload describes the body and the digests that it must have. It reads nothing.
-func (c *call) openPayload() (payload object.Payload, err error) {
-	reader := &bodyReader{source: c.exchange}
-	payload = object.Payload{Reader: reader, Size: c.contentLength}
-	if c.operation.streamsBody {
-		reader.scheduledCall = c
+func (r *request) openPayload(p *permit) (payload object.Payload, err error) {
+	reader := &bodyReader{source: r.exchange}
+	payload = object.Payload{Reader: reader, Size: r.exchange.ContentLength}
+	if r.operation.streamsBody {
+		reader.permit = p
 	}
-	if c.form != nil {
-		reader.source, payload.Size = c.form, object.UnknownSize
+	if r.form != nil {
+		reader.source, payload.Size = r.form, object.UnknownSize
 	}
-	if c.signature.PayloadMode == sigv4.PayloadHashed {
-		reader.payloadHash, reader.expectedHash = sha256.New(), &c.signature.PayloadHash
+	if r.signature.PayloadMode == sigv4.PayloadHashed {
+		reader.payloadHash, reader.expectedHash = sha256.New(), &r.signature.PayloadHash
 	}
-	decodedLength, err := parseOptionalSize(c.request.Headers, "x-amz-decoded-content-length")
+	decodedLength, err := parseOptionalSize(r.Headers, "x-amz-decoded-content-length")
 	if err != nil {
 		return payload, err
 	}
 	if decodedLength != nil {
 		payload.Size = *decodedLength
 	}
-	if c.signature.PayloadMode.IsChunked() {
+	if r.signature.PayloadMode.IsChunked() {
 		if decodedLength == nil {
 			payload.Size = object.UnknownSize
 		}
-		reader.chunks = sigv4.NewChunkReader(c.exchange, &c.signature)
+		reader.chunks = sigv4.NewChunkReader(r.exchange, &r.signature)
 		reader.source = reader.chunks
-	} else if declaresChunkedEncoding(c.request.Headers) {
-		if c.signature.PayloadMode != sigv4.PayloadHashed {
+	} else if declaresChunkedEncoding(r.Headers) {
+		if r.signature.PayloadMode != sigv4.PayloadHashed {
 			return payload, errUndeclaredChunks
 		}
 		reader.source = &plainBodyReader{source: bufio.NewReaderSize(reader.source, chunkHeaderProbeSize)}
 	}
-	if text, found := c.request.Headers.Find("content-md5"); found {
+	if text, found := r.Headers.Find("content-md5"); found {
 		if payload.MD5, err = base64.StdEncoding.DecodeString(text); err != nil || len(payload.MD5) != md5.Size {
 			return payload, newError("InvalidDigest", "Content-MD5 is %.64q, expected the base64 form of an MD5 digest.", text)
 		}
 	}
 	// The checksum headers of CompleteMultipartUpload describe the object and not the body.
-	if c.operation.name != completeUploadName {
-		if payload.Checksum, err = c.parseChecksumHeaders(); err != nil {
+	if r.operation.name != completeUploadName {
+		if payload.Checksum, err = r.parseChecksumHeaders(); err != nil {
 			return payload, err
 		}
 	}
-	if name, found := c.request.Headers.Find("x-amz-trailer"); found {
+	if name, found := r.Headers.Find("x-amz-trailer"); found {
 		reader.trailerAlgorithm = findAlgorithmByHeader(strings.ToLower(name))
 		if reader.trailerAlgorithm == checksum.None {
 			return payload, newError(codeNotImplemented, "The trailer %.64q is not implemented.", name)
@@ -178,33 +178,13 @@ func (c *call) openPayload() (payload object.Payload, err error) {
 	return payload, nil
 }
 
-// admitPayload returns the body of PutObject or UploadPart once there are quota and memory for it.
-func (c *call) admitPayload() (object.Payload, error) {
-	payload, err := c.openPayload()
-	switch {
-	case err != nil:
-		return payload, err
-	case c.contentLength == 0 && !c.request.Headers.Has("content-length"):
-		return payload, newError("MissingContentLength", "The header Content-Length is missing.")
-	case payload.Size > object.MaxPutSize:
-		return payload, newError(object.CodeEntityTooLarge, "The body has %d bytes, and the limit is %d.", payload.Size, int64(object.MaxPutSize))
-	}
-	if err := c.checkQuotas(payload.Size); err != nil {
-		return payload, err
-	}
-	if payload.Size == object.UnknownSize {
-		payload.Reader = &quotaReader{call: c, source: payload.Reader}
-	}
-	return payload, c.reserveBuffers(object.EstimatePutMemory(c.bucket.Policy, payload.Size))
-}
-
-// readDocument sets c.document to the verified body.
-func (c *call) readDocument() error {
-	limit := c.operation.maxDocumentSize
-	if limit == 0 && c.contentLength == 0 {
+// readDocument sets r.document to the verified body.
+func (r *request) readDocument(p *permit) error {
+	limit := r.operation.maxDocumentSize
+	if limit == 0 && r.exchange.ContentLength == 0 {
 		return nil
 	}
-	payload, err := c.openPayload()
+	payload, err := r.openPayload(p)
 	if err != nil {
 		return err
 	}
@@ -212,20 +192,20 @@ func (c *call) readDocument() error {
 		if payload.Size != object.UnknownSize {
 			limit = payload.Size
 		}
-		if err := c.reserveBuffers(documentMemoryFactor * limit); err != nil {
+		if err := p.reserveBuffers(documentMemoryFactor * limit); err != nil {
 			return err
 		}
-		if c.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {
+		if r.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {
 			return err
 		}
 	}
-	switch size := int64(len(c.document)); {
-	case max(size, payload.Size) > c.operation.maxDocumentSize:
-		return newError("MaxMessageLengthExceeded", "The body of %s is limited to %d bytes.", c.operation.name, c.operation.maxDocumentSize)
+	switch size := int64(len(r.document)); {
+	case max(size, payload.Size) > r.operation.maxDocumentSize:
+		return newError("MaxMessageLengthExceeded", "The body of %s is limited to %d bytes.", r.operation.name, r.operation.maxDocumentSize)
 	case payload.Size != object.UnknownSize && size != payload.Size:
 		return newError(object.CodeIncompleteBody, "The body does not have the declared length of %d bytes.", payload.Size)
 	}
-	return verifyDocument(c.document, payload)
+	return verifyDocument(r.document, payload)
 }
 
 func verifyDocument(document []byte, payload object.Payload) (err error) {

@@ -3,9 +3,7 @@ package s3
 import (
 	"slices"
 
-	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/transport/rpc"
 )
 
 var versioningNames = []string{object.Unversioned: "", object.VersioningEnabled: "Enabled", object.VersioningSuspended: "Suspended"}
@@ -13,77 +11,63 @@ var versioningNames = []string{object.Unversioned: "", object.VersioningEnabled:
 // documentEncoder returns the new content of a document, or nothing to delete it.
 type documentEncoder func(current *object.Configuration) ([]byte, error)
 
-// configureBucket changes the document name and responds with status.
-func (c *call) configureBucket(status int, name string, encode documentEncoder) error {
-	if err := c.changeDocument(name, encode); err != nil {
-		return err
-	}
-	return c.sendEmpty(status)
+// configurationHandler reads and changes the configuration documents of a bucket.
+type configurationHandler struct {
+	request   *request
+	requester *requester
+	target    *target
+	response  *response
+	objects   *object.Service
 }
 
-// changeDocument calls encode again whenever another request has changed c.bucket first.
-func (c *call) changeDocument(name string, encode documentEncoder) error {
-	for range maxChangeAttempts {
-		configuration, err := c.handler.objects.GetConfiguration(c.bucket)
-		if err != nil {
-			return err
-		}
-		document, err := encode(configuration)
-		if err != nil {
-			return err
-		}
-		_, err = c.changeBucket(controlapi.BucketChange{Configure: &controlapi.BucketConfiguration{
-			Bucket: c.bucket.ID, IfRevision: c.bucket.Revision, Name: name, Document: document,
-		}})
-		switch code := rpc.GetCode(err); {
-		case code == rpc.CodeInvalid:
-			return newError(object.CodeInvalidRequest, "%v", err)
-		case code != rpc.CodeConflict:
-			return err
-		}
-		if _, err := c.authorizer.Authorize(c.catalog); err != nil {
-			return err
-		}
-		// Many uploads may race to store this marker. It restricts nothing, so none of them needs to wait until it is in force.
-		if name == sharedVersionsDocument && c.bucket.Configurations[name] != nil {
-			return nil
-		}
+func bindConfiguration(method func(configurationHandler) error) func(*call) error {
+	return func(c *call) error {
+		return method(configurationHandler{
+			request: &c.request, requester: &c.requester, target: &c.target, response: &c.response, objects: c.handler.objects,
+		})
 	}
-	return errConcurrentChange
+}
+
+// configureBucket changes the document name and responds with status.
+func (h configurationHandler) configureBucket(status int, name string, encode documentEncoder) error {
+	if err := h.target.changeDocument(name, encode); err != nil {
+		return err
+	}
+	return h.response.sendEmpty(status)
 }
 
 // storeDocument is configureBucket for a document that depends on no other.
-func (c *call) storeDocument(status int, name string, document []byte) error {
-	return c.configureBucket(status, name, func(*object.Configuration) ([]byte, error) { return document, nil })
+func (h configurationHandler) storeDocument(status int, name string, document []byte) error {
+	return h.configureBucket(status, name, func(*object.Configuration) ([]byte, error) { return document, nil })
 }
 
 // makeDocumentReader returns the operation that sends the stored XML document name.
 func makeDocumentReader(name string, absenceCode object.Code) func(*call) error {
 	return func(c *call) error {
-		document, found := c.bucket.Configurations[name]
+		document, found := c.target.bucket.Configurations[name]
 		if !found {
 			return newAbsenceError(name, absenceCode)
 		}
-		return c.sendXML(200, &xmlWriter{data: document})
+		return c.response.sendXML(200, &xmlWriter{data: document})
 	}
 }
 
 func makeDocumentDeleter(name string) func(*call) error {
-	return func(c *call) error { return c.storeDocument(204, name, nil) }
+	return bindConfiguration(func(h configurationHandler) error { return h.storeDocument(204, name, nil) })
 }
 
-func (c *call) getBucketVersioning() error {
-	configuration, err := c.handler.objects.GetConfiguration(c.bucket)
+func (h configurationHandler) getBucketVersioning() error {
+	configuration, err := h.objects.GetConfiguration(h.target.bucket)
 	if err != nil {
 		return err
 	}
 	writer := newResultWriter("VersioningConfiguration")
 	writer.addOptionalText("Status", versioningNames[configuration.Versioning])
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
-func (c *call) putBucketVersioning() error {
-	root, err := parseXML(c.document, versioningShape, "VersioningConfiguration")
+func (h configurationHandler) putBucketVersioning() error {
+	root, err := parseXML(h.request.document, versioningShape, "VersioningConfiguration")
 	if err != nil {
 		return err
 	}
@@ -91,7 +75,7 @@ func (c *call) putBucketVersioning() error {
 		return newError(codeNotImplemented, "MfaDelete=%.16q is not implemented.", status)
 	}
 	state := object.Versioning(max(slices.Index(versioningNames, root.getToken("Status")), 0))
-	return c.configureBucket(200, object.VersioningDocument, func(current *object.Configuration) ([]byte, error) {
+	return h.configureBucket(200, object.VersioningDocument, func(current *object.Configuration) ([]byte, error) {
 		return current.EncodeVersioning(state)
 	})
 }

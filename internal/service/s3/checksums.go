@@ -27,8 +27,8 @@ func parseChecksum(algorithm checksum.Algorithm, text string) (checksum.Value, e
 }
 
 // parseChecksumAlgorithm returns the algorithm that the request names, or checksum.None.
-func (c *call) parseChecksumAlgorithm() (checksum.Algorithm, error) {
-	name := cmp.Or(c.header("x-amz-checksum-algorithm"), c.header("x-amz-sdk-checksum-algorithm"))
+func (r *request) parseChecksumAlgorithm() (checksum.Algorithm, error) {
+	name := cmp.Or(r.header("x-amz-checksum-algorithm"), r.header("x-amz-sdk-checksum-algorithm"))
 	if name == "" {
 		return checksum.None, nil
 	}
@@ -39,8 +39,8 @@ func (c *call) parseChecksumAlgorithm() (checksum.Algorithm, error) {
 	return algorithm, nil
 }
 
-func (c *call) parseChecksumType() (checksum.Type, error) {
-	name := c.header("x-amz-checksum-type")
+func (r *request) parseChecksumType() (checksum.Type, error) {
+	name := r.header("x-amz-checksum-type")
 	checksumType, found := checksum.ParseType(name)
 	if !found {
 		return checksumType, newArgumentError("x-amz-checksum-type", name, "COMPOSITE or FULL_OBJECT")
@@ -49,11 +49,11 @@ func (c *call) parseChecksumType() (checksum.Type, error) {
 }
 
 // parseChecksumHeaders returns the checksum in the headers. Its Digest is nil if they only name an algorithm.
-func (c *call) parseChecksumHeaders() (result checksum.Value, err error) {
-	if result.Algorithm, err = c.parseChecksumAlgorithm(); err != nil {
+func (r *request) parseChecksumHeaders() (result checksum.Value, err error) {
+	if result.Algorithm, err = r.parseChecksumAlgorithm(); err != nil {
 		return result, err
 	}
-	for _, header := range c.request.Headers {
+	for _, header := range r.Headers {
 		algorithm := findAlgorithmByHeader(header.Name)
 		if algorithm == checksum.None {
 			continue
@@ -65,16 +65,16 @@ func (c *call) parseChecksumHeaders() (result checksum.Value, err error) {
 			return result, err
 		}
 		// The JavaScript SDK presigns uploads with the checksum of an empty body, whatever is sent later.
-		if c.request.Query.Has(header.Name) && bytes.Equal(result.Digest, algorithm.NewHash().Sum(nil)) {
+		if r.Query.Has(header.Name) && bytes.Equal(result.Digest, algorithm.NewHash().Sum(nil)) {
 			result.Digest = nil
 		}
 	}
 	return result, nil
 }
 
-func (c *call) setChecksumHeader(value checksum.Value) {
+func (r *response) setChecksumHeader(value checksum.Value) {
 	if value.Algorithm != checksum.None {
-		c.setHeader(value.Algorithm.HeaderName(), value.String())
+		r.setHeader(value.Algorithm.HeaderName(), value.String())
 	}
 }
 

@@ -91,18 +91,26 @@ func (r *corsRule) matches(origin, method, headerList string) bool {
 	return slices.Contains(r.Methods, method) && matchesCORSPattern(r.Origins, origin)
 }
 
+// corsHandler adds the CORS headers to every response, and answers preflight requests.
+type corsHandler struct {
+	request   *request
+	requester *requester
+	response  *response
+}
+
 // setCORSHeaders applies the first rule that matches a request with an Origin, and reports whether there is one.
-func (c *call) setCORSHeaders() (bool, error) {
-	bucket := c.catalog.FindBucketByName(c.bucketName)
+func (h corsHandler) setCORSHeaders() (bool, error) {
+	bucket := h.requester.catalog.FindBucketByName(h.request.bucketName)
 	if bucket == nil || bucket.Configurations[corsDocument] == nil {
 		return false, nil
 	}
-	current, err := c.handler.getSharing(bucket)
+	current, err := h.requester.handler.getSharing(bucket)
 	if err != nil {
 		return false, err
 	}
-	c.setHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
-	origin, method, headerList := c.header("origin"), cmp.Or(c.header(corsMethodHeader), c.request.Method), c.header(corsHeadersHeader)
+	h.response.setHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	origin, method, headerList := h.request.header("origin"), cmp.Or(h.request.header(corsMethodHeader),
+		h.request.Method), h.request.header(corsHeadersHeader)
 	index := slices.IndexFunc(current.corsRules, func(rule corsRule) bool { return rule.matches(origin, method, headerList) })
 	if origin == "" || index < 0 {
 		return false, nil
@@ -111,35 +119,35 @@ func (c *call) setCORSHeaders() (bool, error) {
 	if slices.Contains(rule.Origins, "*") {
 		origin = "*"
 	} else {
-		c.setHeader("Access-Control-Allow-Credentials", "true")
+		h.response.setHeader("Access-Control-Allow-Credentials", "true")
 	}
-	c.setHeader("Access-Control-Allow-Origin", origin)
-	c.setHeader("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
-	c.setHeader("Access-Control-Allow-Headers", headerList)
-	c.setHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
+	h.response.setHeader("Access-Control-Allow-Origin", origin)
+	h.response.setHeader("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
+	h.response.setHeader("Access-Control-Allow-Headers", headerList)
+	h.response.setHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
 	if rule.MaxAgeSeconds != nil {
-		c.setHeader("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAgeSeconds)))
+		h.response.setHeader("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAgeSeconds)))
 	}
 	return true, nil
 }
 
 // answerPreflight needs no signature: a browser sends none.
-func (c *call) answerPreflight() error {
-	if c.header("origin") == "" || c.header(corsMethodHeader) == "" {
+func (h corsHandler) answerPreflight() error {
+	if h.request.header("origin") == "" || h.request.header(corsMethodHeader) == "" {
 		return newError("BadRequest", "A preflight request requires the headers Origin and Access-Control-Request-Method.")
 	}
-	if _, err := c.findBucket(c.bucketName, expectedOwnerHeader); err != nil {
+	if _, err := h.requester.findBucket(h.request.bucketName, expectedOwnerHeader); err != nil {
 		return err
 	}
-	if isAllowed, err := c.setCORSHeaders(); !isAllowed {
+	if isAllowed, err := h.setCORSHeaders(); !isAllowed {
 		return cmp.Or(err, newError("AccessForbidden", "No CORS rule of the bucket allows the origin, the method and the headers."))
 	}
-	return c.sendEmpty(200)
+	return h.response.sendEmpty(200)
 }
 
-func (c *call) putBucketCORS() error {
-	if err := validateCORS(c.document); err != nil {
+func (h configurationHandler) putBucketCORS() error {
+	if err := validateCORS(h.request.document); err != nil {
 		return err
 	}
-	return c.storeDocument(200, corsDocument, c.document)
+	return h.storeDocument(200, corsDocument, h.request.document)
 }

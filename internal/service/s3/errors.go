@@ -68,14 +68,14 @@ func convertError(err error) *object.Error {
 }
 
 // describeError returns the status and the error that the client sees. It logs server failures.
-func (c *call) describeError(err error) (int, *object.Error) {
+func (r *response) describeError(err error) (int, *object.Error) {
 	failure := convertError(err)
 	status, found := statusByCode[failure.Code]
 	if !found {
 		status = failure.Code.HTTPStatus()
 	}
 	if status == 500 || status == 503 {
-		c.logFailure(err)
+		r.logFailure(err)
 	}
 	if status == 500 {
 		failure = &object.Error{Code: failure.Code, Message: "The server had an internal error. Retry the request."}
@@ -83,24 +83,24 @@ func (c *call) describeError(err error) (int, *object.Error) {
 	return status, failure
 }
 
-func (c *call) sendError(err error) error {
-	status, failure := c.describeError(err)
-	c.responseHeaders = c.responseHeaders[:c.commonHeaderCount]
+func (r *response) sendError(err error) error {
+	status, failure := r.describeError(err)
+	r.headers = r.headers[:r.commonHeaderCount]
 	if failure.DeleteMarker != "" {
-		c.setHeader("x-amz-delete-marker", "true")
-		c.setHeader(versionIDHeader, string(failure.DeleteMarker))
+		r.setHeader("x-amz-delete-marker", "true")
+		r.setHeader(versionIDHeader, string(failure.DeleteMarker))
 	}
 	if failure.DeleteMarkerCreatedAt != 0 {
-		c.setHeader("Last-Modified", formatHTTPTime(time.Unix(failure.DeleteMarkerCreatedAt, 0)))
-		c.setHeader("Allow", "DELETE")
+		r.setHeader("Last-Modified", formatHTTPTime(time.Unix(failure.DeleteMarkerCreatedAt, 0)))
+		r.setHeader("Allow", "DELETE")
 	}
 	if failure.Code == object.CodeInvalidRange {
-		c.setHeader("Content-Range", "bytes */"+strconv.FormatInt(failure.ObjectSize, 10))
+		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(failure.ObjectSize, 10))
 	}
 	writer := newXMLWriter("Error", "")
 	writer.addText("Code", string(failure.Code))
 	writer.addText("Message", failure.Message)
-	writer.addText("Resource", string(sigv4.AppendEscapedPath(nil, c.request.Path)))
-	writer.addText("RequestId", c.requestID)
-	return c.sendXML(status, writer)
+	writer.addText("Resource", string(sigv4.AppendEscapedPath(nil, r.request.Path)))
+	writer.addText("RequestId", r.request.id)
+	return r.sendXML(status, writer)
 }

@@ -48,8 +48,8 @@ func (f *form) Read(destination []byte) (int, error) {
 	return byteCount, err
 }
 
-func (c *call) isFormUpload() bool {
-	return c.request.Method == "POST" && c.bucketName != "" && c.key == "" && len(c.request.Query) == 0
+func (r *request) isFormUpload() bool {
+	return r.Method == "POST" && r.bucketName != "" && r.key == "" && len(r.Query) == 0
 }
 
 func convertFormError(err error) error {
@@ -59,76 +59,76 @@ func convertFormError(err error) error {
 	return newError("MalformedPOSTRequest", "The body is not multipart/form-data with a file within its first %d bytes.", maxFormPrefixSize)
 }
 
-// readForm sets c.form, and reads up to the start of the file.
-func (c *call) readForm() error {
-	mediaType, parameters, err := mime.ParseMediaType(c.header("content-type"))
+// readForm sets r.form, and reads up to the start of the file.
+func (r *request) readForm() error {
+	mediaType, parameters, err := mime.ParseMediaType(r.header("content-type"))
 	if err != nil || mediaType != "multipart/form-data" {
 		return convertFormError(err)
 	}
-	source := &io.LimitedReader{R: c.exchange, N: maxFormPrefixSize}
+	source := &io.LimitedReader{R: r.exchange, N: maxFormPrefixSize}
 	reader := multipart.NewReader(source, parameters["boundary"])
-	for c.form = (&form{maxSize: object.MaxPutSize}); ; {
+	for r.form = (&form{maxSize: object.MaxPutSize}); ; {
 		part, err := reader.NextRawPart()
 		if err != nil {
 			return convertFormError(err)
 		}
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
-			source.N, c.form.file = math.MaxInt64, part
-			c.key = strings.ReplaceAll(c.form.fields.Get("key"), "${filename}", part.FileName())
-			if c.key == "" {
+			source.N, r.form.file = math.MaxInt64, part
+			r.key = strings.ReplaceAll(r.form.fields.Get("key"), "${filename}", part.FileName())
+			if r.key == "" {
 				return newError(object.CodeInvalidArgument, "The form has no key before its file.")
 			}
-			return validateKey(c.key)
+			return validateKey(r.key)
 		}
 		value, err := io.ReadAll(part)
 		if err != nil {
 			return convertFormError(err)
 		}
-		if c.form.fields.Has(name) || len(c.form.fields) == maxFormFields {
+		if r.form.fields.Has(name) || len(r.form.fields) == maxFormFields {
 			return newError(object.CodeInvalidArgument, "The form repeats the field %.64q or has more than %d fields.", name, maxFormFields)
 		}
-		c.form.fields = append(c.form.fields, sigv4.Field{Name: name, Value: string(value)})
+		r.form.fields = append(r.form.fields, sigv4.Field{Name: name, Value: string(value)})
 	}
 }
 
-// authenticateForm also sets c.key, and replaces the headers that describe an object by the form's fields.
-func (c *call) authenticateForm() error {
-	if c.request.Headers.Has("authorization") {
+// authenticateForm also sets r.request.key, and replaces the headers that describe an object by the form's fields.
+func (r *requester) authenticateForm() error {
+	if r.request.Headers.Has("authorization") {
 		return newError(object.CodeInvalidArgument, "A POST upload is signed in its form, and not in the Authorization header.")
 	}
-	if err := c.runAnonymously(c.readForm); err != nil {
+	if err := r.runAnonymously(r.request.readForm); err != nil {
 		return err
 	}
-	if err := c.signature.ParseForm(c.form.fields); err != nil {
+	if err := r.request.signature.ParseForm(r.request.form.fields); err != nil {
 		return err
 	}
-	if err := c.findCredential(); err != nil {
+	if err := r.findCredential(); err != nil {
 		return err
 	}
-	encodedPolicy := c.form.fields.Get("policy")
-	if c.signature.Scheme != sigv4.Anonymous {
-		if err := c.handler.verifier.VerifyPolicy(&c.signature, encodedPolicy, c.credential.Secret); err != nil {
+	encodedPolicy := r.request.form.fields.Get("policy")
+	if r.request.signature.Scheme != sigv4.Anonymous {
+		if err := r.handler.verifier.VerifyPolicy(&r.request.signature, encodedPolicy, r.credential.Secret); err != nil {
 			return err
 		}
 	}
 	if encodedPolicy != "" {
-		if err := c.checkFormPolicy(encodedPolicy); err != nil {
+		if err := r.request.checkFormPolicy(encodedPolicy); err != nil {
 			return err
 		}
 	}
-	return c.convertFormFields()
+	return r.request.convertFormFields()
 }
 
-func (c *call) convertFormFields() error {
+func (r *request) convertFormFields() error {
 	// The form's signature covers no header, so no header may affect the object.
-	for _, header := range c.request.Headers {
+	for _, header := range r.Headers {
 		if isSignificantHeader(header.Name) && !slices.Contains(commonHeaders, header.Name) {
 			return newError(codeNotImplemented, "The header %.64q is not implemented for PostObject. Send it as a form field.", header.Name)
 		}
 	}
-	c.request.Headers = slices.DeleteFunc(c.request.Headers, func(header sigv4.Field) bool { return isStoredHeader(header.Name) })
-	for _, field := range c.form.fields {
+	r.Headers = slices.DeleteFunc(r.Headers, func(header sigv4.Field) bool { return isStoredHeader(header.Name) })
+	for _, field := range r.form.fields {
 		switch {
 		case slices.Contains(formControlFields, field.Name):
 			continue
@@ -136,7 +136,7 @@ func (c *call) convertFormFields() error {
 			field.Name = cannedACLHeader
 		case field.Name == "tagging":
 			tags, err := parseTagging([]byte(field.Value))
-			c.requestTags = tags
+			r.tags = tags
 			if err != nil {
 				return err
 			}
@@ -148,34 +148,34 @@ func (c *call) convertFormFields() error {
 		if !field.IsValidHeader() {
 			return newError(object.CodeInvalidArgument, "The field %.64q is not a valid header.", field.Name)
 		}
-		c.request.Headers = append(c.request.Headers, field)
+		r.Headers = append(r.Headers, field)
 	}
 	return nil
 }
 
-func (c *call) postObject() error {
-	output, err := c.storeObject()
+func (h writeHandler) postObject() error {
+	output, err := h.storeObject()
 	if err != nil {
 		return err
 	}
-	fields, etag := c.form.fields, quoteETag(output.ETag)
+	fields, etag := h.request.form.fields, quoteETag(output.ETag)
 	if target, err := url.Parse(cmp.Or(fields.Get("success_action_redirect"), fields.Get("redirect"))); err == nil && target.IsAbs() {
-		result := "bucket=" + c.bucketName + "&key=" + url.QueryEscape(c.key) + "&etag=" + url.QueryEscape(etag)
+		result := "bucket=" + h.request.bucketName + "&key=" + url.QueryEscape(h.request.key) + "&etag=" + url.QueryEscape(etag)
 		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+result, "&")
-		c.setHeader("Location", target.String())
-		return c.sendEmpty(303)
+		h.response.setHeader("Location", target.String())
+		return h.response.sendEmpty(303)
 	}
-	c.setHeader("Location", c.formatObjectURL())
+	h.response.setHeader("Location", h.request.formatObjectURL())
 	switch fields.Get("success_action_status") {
 	case "200":
-		return c.sendEmpty(200)
+		return h.response.sendEmpty(200)
 	case "201":
 		writer := newXMLWriter("PostResponse", "")
-		writer.addText("Location", c.formatObjectURL())
-		writer.addText("Bucket", c.bucketName)
-		writer.addText("Key", c.key)
+		writer.addText("Location", h.request.formatObjectURL())
+		writer.addText("Bucket", h.request.bucketName)
+		writer.addText("Key", h.request.key)
 		writer.addETag(output.ETag)
-		return c.sendXML(201, writer)
+		return h.response.sendXML(201, writer)
 	}
-	return c.sendEmpty(204)
+	return h.response.sendEmpty(204)
 }

@@ -53,17 +53,17 @@ func parseFormPolicy(encoded string) (expiration time.Time, conditions []formCon
 }
 
 // checkFormPolicy requires every condition to hold and every field to have a condition.
-func (c *call) checkFormPolicy(encoded string) error {
+func (r *request) checkFormPolicy(encoded string) error {
 	expiration, conditions, err := parseFormPolicy(encoded)
 	if err != nil {
 		return err
 	}
-	if c.startedAt.After(expiration) {
+	if r.startedAt.After(expiration) {
 		return newError(object.CodeAccessDenied, "The form's policy expired at %s.", formatXMLTime(expiration))
 	}
 	isCovered := map[string]bool{"$policy": true, "$signature": true, "$awsaccesskeyid": true, "$x-amz-signature": true}
 	for _, condition := range conditions {
-		if err := c.checkFormCondition(condition); err != nil {
+		if err := r.checkFormCondition(condition); err != nil {
 			return err
 		}
 		isCovered[strings.ToLower(condition[1])] = true
@@ -71,7 +71,7 @@ func (c *call) checkFormPolicy(encoded string) error {
 	if !isCovered["$bucket"] {
 		return newError(object.CodeAccessDenied, "The form's policy has no condition on the bucket.")
 	}
-	for _, field := range c.form.fields {
+	for _, field := range r.form.fields {
 		// A checksum can only cause a refusal, so it needs no condition.
 		if !isCovered["$"+field.Name] && !strings.HasPrefix(field.Name, "x-ignore-") && !strings.HasPrefix(field.Name, "x-amz-checksum-") {
 			return newError(object.CodeAccessDenied, "The form's policy has no condition on the field %.64q.", field.Name)
@@ -80,7 +80,7 @@ func (c *call) checkFormPolicy(encoded string) error {
 	return nil
 }
 
-func (c *call) checkFormCondition(condition formCondition) error {
+func (r *request) checkFormCondition(condition formCondition) error {
 	operator, expected := condition[0], condition[2]
 	if operator == "content-length-range" {
 		minSize, isMinValid := parseSize(condition[1])
@@ -88,14 +88,14 @@ func (c *call) checkFormCondition(condition formCondition) error {
 		if !isMinValid || !isMaxValid || minSize > maxSize {
 			return newFormPolicyError("content-length-range requires two ascending sizes")
 		}
-		c.form.minSize, c.form.maxSize = max(c.form.minSize, minSize), min(c.form.maxSize, maxSize)
+		r.form.minSize, r.form.maxSize = max(r.form.minSize, minSize), min(r.form.maxSize, maxSize)
 		return nil
 	}
 	name, isField := strings.CutPrefix(strings.ToLower(condition[1]), "$")
 	if !isField || operator != "eq" && operator != "starts-with" {
 		return newFormPolicyError("a condition must apply eq or starts-with to a $field")
 	}
-	actual := cmp.Or(map[string]string{"bucket": c.bucketName, "key": c.key}[name], c.form.fields.Get(name))
+	actual := cmp.Or(map[string]string{"bucket": r.bucketName, "key": r.key}[name], r.form.fields.Get(name))
 	values := []string{actual}
 	if name == "content-type" && operator == "starts-with" {
 		// A browser uses the last type of a list, so each must match.

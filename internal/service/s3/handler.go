@@ -4,8 +4,6 @@ package s3
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -69,7 +67,6 @@ type Handler struct {
 	objects    *object.Service
 	listings   Listings
 	isReady    func() bool
-	logger     *slog.Logger
 	accessLog  *accesslog.Log
 	// domains is lowercase, longest first.
 	domains          []string
@@ -81,8 +78,8 @@ type Handler struct {
 	scheduler        scheduler
 	refusals         refusalBudget
 	sharings         *lru.Cache[catalog.BucketID, *sharing]
-	usages           *lru.Cache[quotaScope, *usageEstimate]
-	failureLog       rate.Sometimes
+	usages           usageCache
+	failures         failureLog
 }
 
 // NewHandler returns a Handler. It needs no shutdown.
@@ -96,88 +93,14 @@ func NewHandler(dependencies Dependencies) *Handler {
 	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
 	return &Handler{
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
-		listings: dependencies.Listings, isReady: dependencies.IsReady, logger: cmp.Or(dependencies.Logger, slog.Default()),
+		listings: dependencies.Listings, isReady: dependencies.IsReady,
 		requests: newLimiter(cmp.Or(limits.MaxRequests, 4096), maxWait),
 		memory:   newLimiter(maxBufferedBytes, maxWait), maxBufferedBytes: maxBufferedBytes,
 		maxSilence: cmp.Or(limits.MaxSilence, 20*time.Second),
 		domains:    domains,
 		accessLog:  dependencies.AccessLog,
 		sharings:   lru.New[catalog.BucketID, *sharing](maxCachedSharings, nil),
-		usages:     lru.New[quotaScope, *usageEstimate](maxCachedUsages, nil),
-		failureLog: rate.Sometimes{Interval: time.Second},
+		usages:     usageCache{listings: dependencies.Listings, estimates: lru.New[quotaScope, *usageEstimate](maxCachedUsages, nil)},
+		failures:   failureLog{logger: cmp.Or(dependencies.Logger, slog.Default()), limiter: rate.Sometimes{Interval: time.Second}},
 	}
-}
-
-// serve answers c. It ignores a failure to send, after which the server closes the connection.
-func (h *Handler) serve(c *call, rawQuery string) {
-	c.handler, c.requestID, c.startedAt, c.commonHeaderCount = h, makeRequestID(), time.Now(), 1
-	c.responseHeaders = append(c.responseHeaderStorage[:0], sigv4.Field{Name: "x-amz-request-id", Value: c.requestID})
-	if path := c.request.RawPath; (path == "/-/live" || path == "/-/ready") && (c.request.Method == "GET" || c.request.Method == "HEAD") &&
-		h.findHostBucket(c.header("host")) == "" {
-		status := 200
-		if path == "/-/ready" && !h.isReady() {
-			status = 503
-		}
-		_ = c.sendEmpty(status)
-		return
-	}
-	switch err := c.run(rawQuery); {
-	case err == nil:
-		h.refusals.recordCompletion()
-		c.recordResult(resultOK)
-	case c.hasResponded:
-		c.recordResult(resultAborted)
-	default:
-		if errors.Is(err, errSlowDown) {
-			h.refusals.waitBeforeRefusal()
-		}
-		_ = c.sendError(err)
-		c.recordResult(string(convertError(err).Code))
-	}
-}
-
-func (c *call) run(rawQuery string) error {
-	if err := c.parseTarget(rawQuery); err != nil {
-		return err
-	}
-	c.catalog = c.handler.catalog.Current()
-	if c.request.Method == "OPTIONS" {
-		return c.runAnonymously(c.answerPreflight)
-	}
-	if _, err := c.setCORSHeaders(); err != nil {
-		return err
-	}
-	c.commonHeaderCount = len(c.responseHeaders)
-	if err := c.authenticate(); err != nil {
-		return err
-	}
-	if err := cmp.Or(c.route(), c.parseTagsAndLock()); err != nil {
-		if c.bucketName != "" {
-			return cmp.Or(validateBucketName(c.bucketName), err)
-		}
-		return err
-	}
-	if !c.handler.scheduler.admitRequest(c.tenant(), c.startedAt) || !c.handler.requests.acquire(c.tenant(), 1) {
-		return errSlowDown
-	}
-	defer c.releaseCapacity()
-	if err := c.authorizeTarget(); err != nil {
-		return err
-	}
-	if !c.operation.streamsBody {
-		if err := c.readDocument(); err != nil {
-			return err
-		}
-		c.acquireSlot()
-	}
-	err := c.operation.handle(c)
-	c.releaseSlot(object.GetCode(err) == object.CodeNoSuchKey)
-	return c.explainImplicitCondition(err)
-}
-
-func (c *call) logFailure(err error) {
-	c.handler.failureLog.Do(func() {
-		c.handler.logger.Warn("S3 request failed", "request_id", c.requestID, "method", c.request.Method,
-			"path", fmt.Sprintf("%q", c.request.Path), "error", err)
-	})
 }

@@ -16,11 +16,11 @@ const (
 	variedTransitionSize  = "varies_by_storage_class"
 )
 
-func (c *call) setTransitionSizeHeader(configuration *lifecycle.Configuration) {
+func (r *response) setTransitionSizeHeader(configuration *lifecycle.Configuration) {
 	if configuration.HasVariedTransitionSize {
-		c.setHeader(transitionSizeHeader, variedTransitionSize)
+		r.setHeader(transitionSizeHeader, variedTransitionSize)
 	} else {
-		c.setHeader(transitionSizeHeader, defaultTransitionSize)
+		r.setHeader(transitionSizeHeader, defaultTransitionSize)
 	}
 }
 
@@ -97,12 +97,12 @@ func parseLifecycleFilter(filter *element) lifecycle.Filter {
 	}
 }
 
-func (c *call) putBucketLifecycle() error {
-	configuration, err := parseLifecycle(c.document)
+func (h configurationHandler) putBucketLifecycle() error {
+	configuration, err := parseLifecycle(h.request.document)
 	if err != nil {
 		return err
 	}
-	transitionSize := cmp.Or(c.header(transitionSizeHeader), defaultTransitionSize)
+	transitionSize := cmp.Or(h.request.header(transitionSizeHeader), defaultTransitionSize)
 	if transitionSize != defaultTransitionSize && transitionSize != variedTransitionSize {
 		return newArgumentError(transitionSizeHeader, transitionSize, defaultTransitionSize+" or "+variedTransitionSize)
 	}
@@ -111,24 +111,24 @@ func (c *call) putBucketLifecycle() error {
 	if err != nil {
 		return err
 	}
-	c.setTransitionSizeHeader(configuration)
-	return c.storeDocument(200, object.LifecycleDocument, document)
+	h.response.setTransitionSizeHeader(configuration)
+	return h.storeDocument(200, object.LifecycleDocument, document)
 }
 
-func (c *call) getBucketLifecycle() error {
-	configuration, err := c.handler.objects.GetConfiguration(c.bucket)
+func (h configurationHandler) getBucketLifecycle() error {
+	configuration, err := h.objects.GetConfiguration(h.target.bucket)
 	if err != nil {
 		return err
 	}
 	if configuration.Lifecycle == nil {
 		return newError("NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 	}
-	c.setTransitionSizeHeader(configuration.Lifecycle)
+	h.response.setTransitionSizeHeader(configuration.Lifecycle)
 	writer := newResultWriter("LifecycleConfiguration")
 	for index := range configuration.Lifecycle.Rules {
 		writer.addLifecycleRule(&configuration.Lifecycle.Rules[index])
 	}
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
 func (w *xmlWriter) addLifecycleRule(rule *lifecycle.Rule) {

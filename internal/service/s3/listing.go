@@ -25,19 +25,37 @@ type listWriter struct {
 	isURLEncoded bool
 }
 
-func (c *call) makeListQuery() listing.Query {
-	return listing.Query{Bucket: c.bucket.ID, Authorizer: &c.authorizer, Prefix: c.parameter("prefix"), Delimiter: c.parameter("delimiter")}
+// listingHandler lists the objects, versions and uploads of a bucket.
+type listingHandler struct {
+	request  *request
+	target   *target
+	response *response
+	listings Listings
+}
+
+func bindListing(method func(listingHandler) error) func(*call) error {
+	return func(c *call) error {
+		return method(listingHandler{
+			request: &c.request, target: &c.target, response: &c.response, listings: c.handler.listings,
+		})
+	}
+}
+
+func (t *target) makeListQuery() listing.Query {
+	return listing.Query{
+		Bucket: t.bucket.ID, Authorizer: &t.authorizer, Prefix: t.request.parameter("prefix"), Delimiter: t.request.parameter("delimiter"),
+	}
 }
 
 // startListing parses the parameters that all listings share.
-func (c *call) startListing(root, limitParameter, markerParameter string) (*listWriter, error) {
-	encoding := c.parameter("encoding-type")
+func (h listingHandler) startListing(root, limitParameter, markerParameter string) (*listWriter, error) {
+	encoding := h.request.parameter("encoding-type")
 	if encoding != "" && encoding != "url" {
 		return nil, newArgumentError("encoding-type", encoding, "url")
 	}
-	limit, err := parseCount(c.request.Query, limitParameter, listing.MaxPageSize)
-	writer := &listWriter{newResultWriter(root), c.makeListQuery(), encoding != ""}
-	writer.query.Marker, writer.query.MaxKeys = c.parameter(markerParameter), min(limit, listing.MaxPageSize)
+	limit, err := parseCount(h.request.Query, limitParameter, listing.MaxPageSize)
+	writer := &listWriter{newResultWriter(root), h.target.makeListQuery(), encoding != ""}
+	writer.query.Marker, writer.query.MaxKeys = h.request.parameter(markerParameter), min(limit, listing.MaxPageSize)
 	writer.addOptionalText("EncodingType", encoding)
 	writer.addOptionalKey("Delimiter", writer.query.Delimiter)
 	return writer, err
@@ -78,10 +96,10 @@ func (w *listWriter) addVersionContents(version *object.CurrentVersion) {
 }
 
 // sendObjects completes both versions of ListObjects.
-func (c *call) sendObjects(writer *listWriter, page *listing.ObjectPage, includesOwner bool) error {
-	writer.addText("Name", c.bucketName)
+func (h listingHandler) sendObjects(writer *listWriter, page *listing.ObjectPage, includesOwner bool) error {
+	writer.addText("Name", h.request.bucketName)
 	writer.addInteger("MaxKeys", int64(writer.query.MaxKeys))
-	owner := c.bucketOwner()
+	owner := h.target.owner()
 	for index := range page.Objects {
 		entry := &page.Objects[index]
 		writer.openElement("Contents")
@@ -93,15 +111,15 @@ func (c *call) sendObjects(writer *listWriter, page *listing.ObjectPage, include
 		}
 		writer.closeElement()
 	}
-	return c.sendXML(200, writer.finishPage(&page.Page))
+	return h.response.sendXML(200, writer.finishPage(&page.Page))
 }
 
-func (c *call) listObjects() error {
-	writer, err := c.startListing("ListBucketResult", "max-keys", "marker")
+func (h listingHandler) listObjects() error {
+	writer, err := h.startListing("ListBucketResult", "max-keys", "marker")
 	if err != nil {
 		return err
 	}
-	page, err := c.handler.listings.ListObjects(writer.query)
+	page, err := h.listings.ListObjects(writer.query)
 	if err != nil {
 		return err
 	}
@@ -109,20 +127,20 @@ func (c *call) listObjects() error {
 	writer.addText("Prefix", writer.query.Prefix)
 	writer.addKey("Marker", writer.query.Marker)
 	writer.addOptionalKey("NextMarker", page.NextMarker)
-	return c.sendObjects(writer, &page, true)
+	return h.sendObjects(writer, &page, true)
 }
 
-func (c *call) listObjectsV2() error {
-	if listType := c.parameter("list-type"); listType != "2" {
+func (h listingHandler) listObjectsV2() error {
+	if listType := h.request.parameter("list-type"); listType != "2" {
 		return newArgumentError("list-type", listType, "2")
 	}
-	writer, queryErr := c.startListing("ListBucketResult", "max-keys", "start-after")
-	includesOwner, ownerErr := parseBoolean(c.request.Query, "fetch-owner")
+	writer, queryErr := h.startListing("ListBucketResult", "max-keys", "start-after")
+	includesOwner, ownerErr := parseBoolean(h.request.Query, "fetch-owner")
 	if err := cmp.Or(queryErr, ownerErr); err != nil {
 		return err
 	}
 	writer.addOptionalKey("StartAfter", writer.query.Marker)
-	if token, found := c.request.Query.Find("continuation-token"); found {
+	if token, found := h.request.Query.Find("continuation-token"); found {
 		marker, err := base64.RawURLEncoding.DecodeString(token)
 		if err != nil {
 			return newArgumentError("continuation-token", token, "the NextContinuationToken of a listing")
@@ -130,33 +148,33 @@ func (c *call) listObjectsV2() error {
 		writer.query.Marker = cmp.Or(string(marker), writer.query.Marker)
 		writer.addText("ContinuationToken", token)
 	}
-	page, err := c.handler.listings.ListObjects(writer.query)
+	page, err := h.listings.ListObjects(writer.query)
 	if err != nil {
 		return err
 	}
 	writer.addKey("Prefix", writer.query.Prefix)
 	writer.addInteger("KeyCount", int64(len(page.Objects)+len(page.CommonPrefixes)))
 	writer.addOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.NextMarker)))
-	return c.sendObjects(writer, &page, includesOwner)
+	return h.sendObjects(writer, &page, includesOwner)
 }
 
-func (c *call) listVersions() error {
-	writer, err := c.startListing("ListVersionsResult", "max-keys", "key-marker")
+func (h listingHandler) listVersions() error {
+	writer, err := h.startListing("ListVersionsResult", "max-keys", "key-marker")
 	if err != nil {
 		return err
 	}
-	versionMarker := c.parameter("version-id-marker")
+	versionMarker := h.request.parameter("version-id-marker")
 	if versionMarker != "" && writer.query.Marker == "" {
 		return newError(object.CodeInvalidArgument, "version-id-marker requires key-marker.")
 	}
-	page, err := c.handler.listings.ListVersions(writer.query, object.VersionID(versionMarker))
+	page, err := h.listings.ListVersions(writer.query, object.VersionID(versionMarker))
 	if err != nil {
 		return err
 	}
-	writer.addText("Name", c.bucketName)
+	writer.addText("Name", h.request.bucketName)
 	writer.addInteger("MaxKeys", int64(writer.query.MaxKeys))
 	writer.addMarkers(&page.Page, "VersionIdMarker", versionMarker, string(page.NextVersionMarker))
-	owner := c.bucketOwner()
+	owner := h.target.owner()
 	for index := range page.Versions {
 		version := &page.Versions[index]
 		if version.IsDeleteMarker {
@@ -172,23 +190,23 @@ func (c *call) listVersions() error {
 		writer.addTenant("Owner", owner)
 		writer.closeElement()
 	}
-	return c.sendXML(200, writer.finishPage(&page.Page))
+	return h.response.sendXML(200, writer.finishPage(&page.Page))
 }
 
-func (c *call) listUploads() error {
-	writer, err := c.startListing("ListMultipartUploadsResult", "max-uploads", "key-marker")
+func (h listingHandler) listUploads() error {
+	writer, err := h.startListing("ListMultipartUploadsResult", "max-uploads", "key-marker")
 	if err != nil {
 		return err
 	}
-	uploadMarker := c.parameter("upload-id-marker")
-	page, err := c.handler.listings.ListUploads(writer.query, uploadMarker)
+	uploadMarker := h.request.parameter("upload-id-marker")
+	page, err := h.listings.ListUploads(writer.query, uploadMarker)
 	if err != nil {
 		return err
 	}
-	writer.addText("Bucket", c.bucketName)
+	writer.addText("Bucket", h.request.bucketName)
 	writer.addInteger("MaxUploads", int64(writer.query.MaxKeys))
 	writer.addMarkers(&page.Page, "UploadIdMarker", uploadMarker, page.NextUploadMarker)
-	owner := c.bucketOwner()
+	owner := h.target.owner()
 	for index := range page.Uploads {
 		upload := &page.Uploads[index]
 		writer.openElement("Upload")
@@ -197,7 +215,7 @@ func (c *call) listUploads() error {
 		writer.addTime("Initiated", upload.InitiatedAt)
 		writer.closeElement()
 	}
-	return c.sendXML(200, writer.finishPage(&page.Page))
+	return h.response.sendXML(200, writer.finishPage(&page.Page))
 }
 
 // addMarkers writes the position of a listing whose entries have a key and the ID called name.

@@ -23,16 +23,16 @@ var (
 )
 
 // parseLockHeaders returns the lock of a new object.
-func (c *call) parseLockHeaders() (lock object.Lock, err error) {
-	mode, hold := slices.Index(retentionModeNames, c.header(lockModeHeader)), slices.Index(legalHoldNames, c.header(legalHoldHeader))
+func (r *request) parseLockHeaders() (lock object.Lock, err error) {
+	mode, hold := slices.Index(retentionModeNames, r.header(lockModeHeader)), slices.Index(legalHoldNames, r.header(legalHoldHeader))
 	if mode < 0 {
-		return lock, newArgumentError(lockModeHeader, c.header(lockModeHeader), "GOVERNANCE or COMPLIANCE")
+		return lock, newArgumentError(lockModeHeader, r.header(lockModeHeader), "GOVERNANCE or COMPLIANCE")
 	}
 	if hold < 0 {
-		return lock, newArgumentError(legalHoldHeader, c.header(legalHoldHeader), "ON or OFF")
+		return lock, newArgumentError(legalHoldHeader, r.header(legalHoldHeader), "ON or OFF")
 	}
 	lock.Retention.Mode, lock.LegalHold = object.RetentionMode(mode), object.LegalHold(hold)
-	if text, found := c.request.Headers.Find(retainUntilHeader); found {
+	if text, found := r.Headers.Find(retainUntilHeader); found {
 		retainUntil, err := time.Parse(time.RFC3339, text)
 		if err != nil || retainUntil.UTC().Year() > maxRetainUntilYear {
 			return lock, newArgumentError(retainUntilHeader, text, "an RFC 3339 time before the year 10000")
@@ -43,30 +43,30 @@ func (c *call) parseLockHeaders() (lock object.Lock, err error) {
 }
 
 // setLockHeaders omits what the requester may not read.
-func (c *call) setLockHeaders(version *object.Attributes) {
+func (h readHandler) setLockHeaders(version *object.Attributes) {
 	lock := version.Lock
-	if lock.Retention.Mode != object.NoRetention && c.authorizer.mayRead(access.GetObjectRetention, version) {
-		c.setHeader(lockModeHeader, retentionModeNames[lock.Retention.Mode])
-		c.setHeader(retainUntilHeader, formatXMLTime(time.UnixMilli(lock.Retention.RetainUntil)))
+	if lock.Retention.Mode != object.NoRetention && h.target.authorizer.mayRead(access.GetObjectRetention, version) {
+		h.response.setHeader(lockModeHeader, retentionModeNames[lock.Retention.Mode])
+		h.response.setHeader(retainUntilHeader, formatXMLTime(time.UnixMilli(lock.Retention.RetainUntil)))
 	}
-	if lock.LegalHold != object.LegalHoldUnset && c.authorizer.mayRead(access.GetObjectLegalHold, version) {
-		c.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])
+	if lock.LegalHold != object.LegalHoldUnset && h.target.authorizer.mayRead(access.GetObjectLegalHold, version) {
+		h.response.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])
 	}
 }
 
-func (c *call) getObjectRetention() error {
-	versionID, err := c.parseVersionID()
+func (h objectHandler) getObjectRetention() error {
+	versionID, err := h.request.parseVersionID()
 	if err != nil {
 		return err
 	}
-	retention, err := c.handler.objects.GetRetention(c.target(), versionID)
+	retention, err := h.objects.GetRetention(h.target.makeObjectTarget(), versionID)
 	if err != nil {
 		return err
 	}
 	writer := newResultWriter("Retention")
 	writer.addText("Mode", retentionModeNames[retention.Mode])
 	writer.addTime("RetainUntilDate", time.UnixMilli(retention.RetainUntil))
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
 // parseRetention returns the zero Retention for an empty element, which removes a retention.
@@ -88,32 +88,32 @@ func parseRetention(document []byte) (retention object.Retention, err error) {
 	return retention, nil
 }
 
-func (c *call) putObjectRetention() error {
-	versionID, versionErr := c.parseVersionID()
-	retention, documentErr := parseRetention(c.document)
+func (h objectHandler) putObjectRetention() error {
+	versionID, versionErr := h.request.parseVersionID()
+	retention, documentErr := parseRetention(h.request.document)
 	if err := cmp.Or(versionErr, documentErr); err != nil {
 		return err
 	}
-	c.requestLock.Retention = retention
-	if err := c.authorizer.finishProvisional(); err != nil {
+	h.request.lock.Retention = retention
+	if err := h.target.authorizer.finishProvisional(); err != nil {
 		return err
 	}
-	bypassGovernance, err := c.parseBypass(&c.authorizer)
+	bypassGovernance, err := h.target.authorizer.parseBypass()
 	if err != nil {
 		return err
 	}
-	if err := c.handler.objects.PutRetention(c.target(), versionID, retention, bypassGovernance); err != nil {
+	if err := h.objects.PutRetention(h.target.makeObjectTarget(), versionID, retention, bypassGovernance); err != nil {
 		return err
 	}
-	return c.sendEmpty(200)
+	return h.response.sendEmpty(200)
 }
 
-func (c *call) getObjectLegalHold() error {
-	versionID, err := c.parseVersionID()
+func (h objectHandler) getObjectLegalHold() error {
+	versionID, err := h.request.parseVersionID()
 	if err != nil {
 		return err
 	}
-	isOn, err := c.handler.objects.GetLegalHold(c.target(), versionID)
+	isOn, err := h.objects.GetLegalHold(h.target.makeObjectTarget(), versionID)
 	if err != nil {
 		return err
 	}
@@ -123,12 +123,12 @@ func (c *call) getObjectLegalHold() error {
 	}
 	writer := newResultWriter("LegalHold")
 	writer.addText("Status", legalHoldNames[status])
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
-func (c *call) putObjectLegalHold() error {
-	versionID, versionErr := c.parseVersionID()
-	root, documentErr := parseXML(c.document, legalHoldShape, "LegalHold", "ObjectLockLegalHold")
+func (h objectHandler) putObjectLegalHold() error {
+	versionID, versionErr := h.request.parseVersionID()
+	root, documentErr := parseXML(h.request.document, legalHoldShape, "LegalHold", "ObjectLockLegalHold")
 	if err := cmp.Or(versionErr, documentErr); err != nil {
 		return err
 	}
@@ -136,18 +136,18 @@ func (c *call) putObjectLegalHold() error {
 	if status != "ON" && status != "OFF" {
 		return newMalformedXMLError("A legal hold consists of the Status ON or OFF.")
 	}
-	c.requestLock.LegalHold = object.LegalHold(slices.Index(legalHoldNames, status))
-	if err := c.authorizer.finishProvisional(); err != nil {
+	h.request.lock.LegalHold = object.LegalHold(slices.Index(legalHoldNames, status))
+	if err := h.target.authorizer.finishProvisional(); err != nil {
 		return err
 	}
-	if err := c.handler.objects.PutLegalHold(c.target(), versionID, status == "ON"); err != nil {
+	if err := h.objects.PutLegalHold(h.target.makeObjectTarget(), versionID, status == "ON"); err != nil {
 		return err
 	}
-	return c.sendEmpty(200)
+	return h.response.sendEmpty(200)
 }
 
-func (c *call) getLockConfiguration() error {
-	configuration, err := c.handler.objects.GetConfiguration(c.bucket)
+func (h configurationHandler) getLockConfiguration() error {
+	configuration, err := h.objects.GetConfiguration(h.target.bucket)
 	if err != nil {
 		return err
 	}
@@ -164,11 +164,11 @@ func (c *call) getLockConfiguration() error {
 		writer.addPositiveInteger("Days", int64(lock.DefaultDays))
 		writer.addPositiveInteger("Years", int64(lock.DefaultYears))
 	}
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
-func (c *call) putLockConfiguration() error {
-	root, err := parseXML(c.document, lockConfigurationShape, "ObjectLockConfiguration")
+func (h configurationHandler) putLockConfiguration() error {
+	root, err := parseXML(h.request.document, lockConfigurationShape, "ObjectLockConfiguration")
 	if err != nil {
 		return err
 	}
@@ -184,5 +184,5 @@ func (c *call) putLockConfiguration() error {
 	lock := object.LockConfiguration{
 		DefaultMode: object.RetentionMode(mode), DefaultDays: int(dereference(days)), DefaultYears: int(dereference(years)),
 	}
-	return c.configureBucket(200, object.LockDocument, func(current *object.Configuration) ([]byte, error) { return current.EncodeLock(lock) })
+	return h.configureBucket(200, object.LockDocument, func(current *object.Configuration) ([]byte, error) { return current.EncodeLock(lock) })
 }

@@ -66,32 +66,34 @@ func getOperationMetrics(routed *operation) *operationMetrics {
 
 // recordResult adds the finished call to the metrics and the access log.
 func (c *call) recordResult(result string) {
-	metrics, duration := getOperationMetrics(c.operation), time.Since(c.startedAt)
+	metrics, duration := getOperationMetrics(c.request.operation), time.Since(c.request.startedAt)
 	metrics.durations.Observe(duration.Seconds())
 	if result == resultOK {
 		metrics.successes.Inc()
 	} else {
 		requestCounter.WithLabelValues(metrics.name, result).Inc()
 	}
-	if c.status == 500 || c.status == 503 {
+	if c.response.status == 500 || c.response.status == 503 {
 		serverErrorCounter.Inc()
 	}
-	if c.exchange.ReceivedBytes > 0 {
-		receivedByteCounter.Add(float64(c.exchange.ReceivedBytes))
+	if c.request.exchange.ReceivedBytes > 0 {
+		receivedByteCounter.Add(float64(c.request.exchange.ReceivedBytes))
 	}
-	if c.sentBytes > 0 {
-		sentByteCounter.Add(float64(c.sentBytes))
+	if c.response.sentBytes > 0 {
+		sentByteCounter.Add(float64(c.response.sentBytes))
 	}
 	if c.handler.accessLog == nil {
 		return
 	}
 	entry := accesslog.Entry{
-		StartedAt: c.startedAt, Duration: duration, RequestID: c.requestID, RemoteAddress: c.remoteAddress,
-		Method: c.request.Method, Operation: metrics.name, Bucket: c.bucketName, Key: c.key, VersionID: c.parameter("versionId"),
-		Status: c.status, Result: result, ReceivedBytes: c.exchange.ReceivedBytes, SentBytes: c.sentBytes, UserAgent: c.header("user-agent"),
+		StartedAt: c.request.startedAt, Duration: duration, RequestID: c.request.id, RemoteAddress: c.request.exchange.RemoteAddress,
+		Method: c.request.Method, Operation: metrics.name, Bucket: c.request.bucketName, Key: c.request.key,
+		VersionID: c.request.parameter("versionId"),
+		Status:    c.response.status, Result: result, ReceivedBytes: c.request.exchange.ReceivedBytes, SentBytes: c.response.sentBytes,
+		UserAgent: c.request.header("user-agent"),
 	}
-	if c.credential != nil && c.credential != anonymousCredential {
-		entry.AccessKeyID, entry.TenantID = c.credential.ID, uint64(c.credential.Tenant)
+	if c.requester.credential != nil && c.requester.credential != anonymousCredential {
+		entry.AccessKeyID, entry.TenantID = c.requester.credential.ID, uint64(c.requester.credential.Tenant)
 	}
 	c.handler.accessLog.Record(&entry)
 }

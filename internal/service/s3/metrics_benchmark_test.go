@@ -2,7 +2,6 @@ package s3
 
 import (
 	"testing"
-	"time"
 
 	"ringstore/internal/service/s3/http1"
 )
@@ -11,7 +10,8 @@ func BenchmarkRecordResult(b *testing.B) {
 	routed := &operation{name: "GetObject"}
 	b.ReportAllocs()
 	b.RunParallel(func(iterations *testing.PB) {
-		c := &call{exchange: new(http1.Exchange), handler: &Handler{}, operation: routed, startedAt: time.Now(), status: 200, sentBytes: 4096}
+		c := new(Handler).newCall(new(http1.Exchange))
+		c.request.operation, c.response.status, c.response.sentBytes = routed, 200, 4096
 		for iterations.Next() {
 			c.recordResult(resultOK)
 		}

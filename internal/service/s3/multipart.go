@@ -11,79 +11,88 @@ import (
 
 const completeUploadName = "CompleteMultipartUpload"
 
-func (c *call) newUploadWriter(root string) *xmlWriter {
+// multipartHandler serves the operations on one multipart upload.
+type multipartHandler struct{ uploader }
+
+func bindMultipart(method func(multipartHandler) error) func(*call) error {
+	return func(c *call) error {
+		return method(multipartHandler{uploader: makeUploader(c)})
+	}
+}
+
+func (r *request) newUploadWriter(root string) *xmlWriter {
 	writer := newResultWriter(root)
-	writer.addText("Bucket", c.bucketName)
-	writer.addText("Key", c.key)
+	writer.addText("Bucket", r.bucketName)
+	writer.addText("Key", r.key)
 	return writer
 }
 
-func (c *call) createUpload() error {
-	input := object.CreateUploadInput{Target: c.target()}
+func (h multipartHandler) createUpload() error {
+	input := object.CreateUploadInput{Target: h.target.makeObjectTarget()}
 	var errs [3]error
-	input.Attributes, errs[0] = c.parseAttributes()
-	input.ChecksumAlgorithm, errs[1] = c.parseChecksumAlgorithm()
-	input.ChecksumType, errs[2] = c.parseChecksumType()
+	input.Attributes, errs[0] = h.parseAttributes()
+	input.ChecksumAlgorithm, errs[1] = h.request.parseChecksumAlgorithm()
+	input.ChecksumType, errs[2] = h.request.parseChecksumType()
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
-	if err := c.checkQuotas(object.UnknownSize); err != nil {
+	if err := h.quotas.checkQuotas(object.UnknownSize); err != nil {
 		return err
 	}
-	upload, err := c.handler.objects.CreateUpload(input)
+	upload, err := h.objects.CreateUpload(input)
 	if err != nil {
 		return err
 	}
-	c.recordUsage(0)
-	c.setHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
-	c.setHeader("x-amz-checksum-type", upload.ChecksumType.String())
-	writer := c.newUploadWriter("InitiateMultipartUploadResult")
+	h.quotas.recordUsage(0)
+	h.response.setHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
+	h.response.setHeader("x-amz-checksum-type", upload.ChecksumType.String())
+	writer := h.request.newUploadWriter("InitiateMultipartUploadResult")
 	writer.addText("UploadId", upload.UploadID)
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
-func (c *call) uploadPart() (err error) {
-	input := object.UploadPartInput{Target: c.target(), UploadID: c.parameter("uploadId")}
-	if input.PartNumber, err = c.parsePartNumber(true); err != nil {
+func (h multipartHandler) uploadPart() (err error) {
+	input := object.UploadPartInput{Target: h.target.makeObjectTarget(), UploadID: h.request.parameter("uploadId")}
+	if input.PartNumber, err = h.request.parsePartNumber(true); err != nil {
 		return err
 	}
-	if input.Payload, err = c.admitPayload(); err != nil {
+	if input.Payload, err = h.admitPayload(); err != nil {
 		return err
 	}
-	part, err := c.handler.objects.UploadPart(input)
+	part, err := h.objects.UploadPart(input)
 	if err != nil {
 		return err
 	}
-	c.recordUsage(part.Size)
-	c.setHeader("ETag", quoteETag(part.ETag))
-	c.setChecksumHeader(part.Checksum)
-	return c.sendEmpty(200)
+	h.quotas.recordUsage(part.Size)
+	h.response.setHeader("ETag", quoteETag(part.ETag))
+	h.response.setChecksumHeader(part.Checksum)
+	return h.response.sendEmpty(200)
 }
 
-func (c *call) uploadPartCopy() (err error) {
-	input := object.UploadPartCopyInput{Target: c.target(), UploadID: c.parameter("uploadId")}
-	if input.PartNumber, err = c.parsePartNumber(true); err != nil {
+func (h multipartHandler) uploadPartCopy() (err error) {
+	input := object.UploadPartCopyInput{Target: h.target.makeObjectTarget(), UploadID: h.request.parameter("uploadId")}
+	if input.PartNumber, err = h.request.parsePartNumber(true); err != nil {
 		return err
 	}
-	if text, found := c.request.Headers.Find("x-amz-copy-source-range"); found {
+	if text, found := h.request.Headers.Find("x-amz-copy-source-range"); found {
 		input.Range = parseRange(text)
 		if input.Range == nil || input.Range.First < 0 || input.Range.Last < 0 {
 			return newArgumentError("x-amz-copy-source-range", text, "bytes=FIRST-LAST")
 		}
 	}
-	if input.Source, err = c.admitCopySource(input.Range); err != nil {
+	if input.Source, err = h.admitCopySource(input.Range); err != nil {
 		return err
 	}
 	var output object.UploadPartCopyOutput
-	c.runWithKeepAlive(func() { output, err = c.handler.objects.UploadPartCopy(input) })
+	h.response.runWithKeepAlive(h.maxSilence, func() { output, err = h.objects.UploadPartCopy(input) })
 	if err != nil {
 		return err
 	}
-	c.recordUsage(output.Size)
-	c.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
+	h.quotas.recordUsage(output.Size)
+	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
 	writer := newResultWriter("CopyPartResult")
 	writer.addPartContents(&output.PartInfo)
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
 func parseCompletedParts(document []byte) ([]object.CompletedPart, error) {
@@ -111,36 +120,36 @@ func parseCompletedParts(document []byte) ([]object.CompletedPart, error) {
 	return parts, nil
 }
 
-func (c *call) completeUpload() error {
-	input := object.CompleteUploadInput{Target: c.target(), UploadID: c.parameter("uploadId")}
+func (h multipartHandler) completeUpload() error {
+	input := object.CompleteUploadInput{Target: h.target.makeObjectTarget(), UploadID: h.request.parameter("uploadId")}
 	var errs [5]error
-	input.Parts, errs[0] = parseCompletedParts(c.document)
-	input.Conditions, errs[1] = c.parseWriteConditions()
-	input.Checksum, errs[2] = c.parseChecksumHeaders()
-	input.ChecksumType, errs[3] = c.parseChecksumType()
-	input.Size, errs[4] = parseOptionalSize(c.request.Headers, "x-amz-mp-object-size")
+	input.Parts, errs[0] = parseCompletedParts(h.request.document)
+	input.Conditions, errs[1] = h.requester.parseWriteConditions()
+	input.Checksum, errs[2] = h.request.parseChecksumHeaders()
+	input.ChecksumType, errs[3] = h.request.parseChecksumType()
+	input.Size, errs[4] = parseOptionalSize(h.request.Headers, "x-amz-mp-object-size")
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
 	if input.Checksum.Digest == nil {
 		input.Checksum = checksum.Value{}
 	}
-	output, err := c.handler.objects.CompleteUpload(input)
+	output, err := h.objects.CompleteUpload(input)
 	if err != nil {
 		return err
 	}
-	c.reportVersion(&output)
-	writer := c.newUploadWriter("CompleteMultipartUploadResult")
-	writer.addText("Location", c.formatObjectURL())
+	h.reportVersion(&output)
+	writer := h.request.newUploadWriter("CompleteMultipartUploadResult")
+	writer.addText("Location", h.request.formatObjectURL())
 	writer.addPutOutput(&output)
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
-func (c *call) abortUpload() error {
-	if err := c.handler.objects.AbortUpload(c.target(), c.parameter("uploadId")); err != nil {
+func (h multipartHandler) abortUpload() error {
+	if err := h.objects.AbortUpload(h.target.makeObjectTarget(), h.request.parameter("uploadId")); err != nil {
 		return err
 	}
-	return c.sendEmpty(204)
+	return h.response.sendEmpty(204)
 }
 
 func parsePartPage(fields sigv4.Fields, prefix string) (object.PartPage, error) {
@@ -149,23 +158,23 @@ func parsePartPage(fields sigv4.Fields, prefix string) (object.PartPage, error) 
 	return object.PartPage{Marker: marker, MaxParts: min(maxParts, object.MaxPageSize)}, cmp.Or(markerErr, maxPartsErr)
 }
 
-func (c *call) listParts() error {
-	page, err := parsePartPage(c.request.Query, "")
+func (h multipartHandler) listParts() error {
+	page, err := parsePartPage(h.request.Query, "")
 	if err != nil {
 		return err
 	}
-	output, err := c.handler.objects.ListParts(c.target(), c.parameter("uploadId"), page)
+	output, err := h.objects.ListParts(h.target.makeObjectTarget(), h.request.parameter("uploadId"), page)
 	if err != nil {
 		return err
 	}
 	if output.Abort != nil {
-		c.setHeader("x-amz-abort-date", formatHTTPTime(output.Abort.DueAt))
-		c.setHeader("x-amz-abort-rule-id", escapeRuleID(output.Abort.RuleID))
+		h.response.setHeader("x-amz-abort-date", formatHTTPTime(output.Abort.DueAt))
+		h.response.setHeader("x-amz-abort-rule-id", escapeRuleID(output.Abort.RuleID))
 	}
-	writer := c.newUploadWriter("ListPartsResult")
-	writer.addUpload(&output.UploadInfo, c.bucketOwner())
+	writer := h.request.newUploadWriter("ListPartsResult")
+	writer.addUpload(&output.UploadInfo, h.target.owner())
 	writer.addPartList(page, output.PartList)
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
 func (w *xmlWriter) addUpload(upload *object.UploadInfo, owner *catalog.Tenant) {

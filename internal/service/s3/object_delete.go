@@ -9,16 +9,33 @@ import (
 
 const maxDeleteCount = 1000
 
-func (c *call) deleteObject() error {
-	input := object.DeleteInput{Target: c.target()}
+// objectHandler deletes objects, and serves their tags, ACLs, retention and legal holds.
+type objectHandler struct {
+	request   *request
+	requester *requester
+	target    *target
+	response  *response
+	objects   *object.Service
+}
+
+func bindObject(method func(objectHandler) error) func(*call) error {
+	return func(c *call) error {
+		return method(objectHandler{
+			request: &c.request, requester: &c.requester, target: &c.target, response: &c.response, objects: c.handler.objects,
+		})
+	}
+}
+
+func (h objectHandler) deleteObject() error {
+	input := object.DeleteInput{Target: h.target.makeObjectTarget()}
 	var conditions object.WriteConditions
 	var errs [5]error
-	input.VersionID, errs[0] = c.parseVersionID()
-	input.BypassGovernance, errs[1] = c.parseBypass(&c.authorizer)
-	input.Conditions.IfMatchSize, errs[2] = parseOptionalSize(c.request.Headers, "x-amz-if-match-size")
-	conditions, errs[3] = c.parseWriteConditions()
+	input.VersionID, errs[0] = h.request.parseVersionID()
+	input.BypassGovernance, errs[1] = h.target.authorizer.parseBypass()
+	input.Conditions.IfMatchSize, errs[2] = parseOptionalSize(h.request.Headers, "x-amz-if-match-size")
+	conditions, errs[3] = h.requester.parseWriteConditions()
 	input.Conditions.IfMatch = conditions.IfMatch
-	if text, found := c.request.Headers.Find("x-amz-if-match-last-modified-time"); found {
+	if text, found := h.request.Headers.Find("x-amz-if-match-last-modified-time"); found {
 		modifiedAt := parseHTTPTime(text)
 		input.Conditions.IfMatchLastModified = new(modifiedAt.Unix())
 		if modifiedAt.IsZero() {
@@ -28,15 +45,15 @@ func (c *call) deleteObject() error {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
-	output, err := c.handler.objects.Delete(input)
+	output, err := h.objects.Delete(input)
 	if err != nil {
 		return err
 	}
-	c.setHeader(versionIDHeader, string(output.VersionID))
+	h.response.setHeader(versionIDHeader, string(output.VersionID))
 	if output.IsDeleteMarker {
-		c.setHeader("x-amz-delete-marker", "true")
+		h.response.setHeader("x-amz-delete-marker", "true")
 	}
-	return c.sendEmpty(204)
+	return h.response.sendEmpty(204)
 }
 
 func parseDeletions(document []byte) (deletions []object.Deletion, isQuiet bool, err error) {
@@ -58,39 +75,41 @@ func parseDeletions(document []byte) (deletions []object.Deletion, isQuiet bool,
 	return deletions, root.getBoolean("Quiet"), nil
 }
 
-func (c *call) deleteObjects() error {
-	deletions, isQuiet, documentErr := parseDeletions(c.document)
-	_, headerErr := parseBoolean(c.request.Headers, bypassHeader)
+func (h objectHandler) deleteObjects() error {
+	deletions, isQuiet, documentErr := parseDeletions(h.request.document)
+	_, headerErr := parseBoolean(h.request.Headers, bypassHeader)
 	if err := cmp.Or(documentErr, headerErr); err != nil {
 		return err
 	}
 	for index := range deletions {
 		if entry := &deletions[index]; entry.Err == nil {
-			entry.Err = c.authorizeDeletion(&entry.Input)
+			entry.Err = h.authorizeDeletion(&entry.Input)
 		}
 	}
-	c.handler.objects.DeleteMany(deletions)
+	h.objects.DeleteMany(deletions)
 	writer := newResultWriter("DeleteResult")
 	for index := range deletions {
 		if entry := &deletions[index]; entry.Err != nil || !isQuiet {
-			c.addDeletionResult(writer, entry)
+			h.addDeletionResult(writer, entry)
 		}
 	}
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
 // authorizeDeletion completes input.
-func (c *call) authorizeDeletion(input *object.DeleteInput) (err error) {
-	entry := &authorizer{call: c, action: access.DeleteObject.ForVersion(string(input.VersionID)), bucket: c.bucket, key: input.Name}
+func (h objectHandler) authorizeDeletion(input *object.DeleteInput) (err error) {
+	entry := &authorizer{
+		requester: h.requester, action: access.DeleteObject.ForVersion(string(input.VersionID)), bucket: h.target.bucket, key: input.Name,
+	}
 	if err = entry.start(); err != nil {
 		return err
 	}
 	input.Target = entry.makeTarget()
-	input.BypassGovernance, err = c.parseBypass(entry)
+	input.BypassGovernance, err = entry.parseBypass()
 	return err
 }
 
-func (c *call) addDeletionResult(writer *xmlWriter, entry *object.Deletion) {
+func (h objectHandler) addDeletionResult(writer *xmlWriter, entry *object.Deletion) {
 	if entry.Err != nil {
 		writer.openElement("Error")
 	} else {
@@ -99,7 +118,7 @@ func (c *call) addDeletionResult(writer *xmlWriter, entry *object.Deletion) {
 	writer.addText("Key", entry.Input.Name)
 	writer.addOptionalText("VersionId", string(entry.Input.VersionID))
 	if entry.Err != nil {
-		_, failure := c.describeError(entry.Err)
+		_, failure := h.response.describeError(entry.Err)
 		writer.addText("Code", string(failure.Code))
 		writer.addText("Message", failure.Message)
 	} else if entry.Output.IsDeleteMarker {

@@ -11,30 +11,55 @@ import (
 	"ringstore/internal/service/s3/access"
 )
 
-func (c *call) parseGetInput() (input object.GetInput, err error) {
-	input = object.GetInput{Target: c.target(), Conditions: c.parseReadConditions(""), Range: parseRange(c.header("range"))}
-	if input.VersionID, err = c.parseVersionID(); err != nil {
+// readHandler serves GetObject, HeadObject and GetObjectAttributes.
+type readHandler struct {
+	request   *request
+	requester *requester
+	target    *target
+	response  *response
+	objects   *object.Service
+	memory    object.MemoryReserver
+}
+
+func bindRead(method func(readHandler) error) func(*call) error {
+	return func(c *call) error {
+		return method(readHandler{
+			request: &c.request, requester: &c.requester, target: &c.target, response: &c.response, objects: c.handler.objects, memory: c,
+		})
+	}
+}
+
+// ReserveMemory admits a download of size bytes.
+func (c *call) ReserveMemory(size int64) error {
+	return c.permit.reserveBuffers(object.EstimateGetMemory(c.target.bucket.Policy, size))
+}
+
+func (h readHandler) parseGetInput() (input object.GetInput, err error) {
+	input = object.GetInput{
+		Target: h.target.makeObjectTarget(), Conditions: h.request.parseReadConditions(""), Range: parseRange(h.request.header("range")),
+	}
+	if input.VersionID, err = h.request.parseVersionID(); err != nil {
 		return input, err
 	}
-	if input.PartNumber, err = c.parsePartNumber(false); err == nil && input.PartNumber > 0 && input.Range != nil {
+	if input.PartNumber, err = h.request.parsePartNumber(false); err == nil && input.PartNumber > 0 && input.Range != nil {
 		err = newError(object.CodeInvalidRequest, "A request cannot have both a Range header and a partNumber.")
 	}
 	return input, err
 }
 
 // getObject serves GetObject and HeadObject.
-func (c *call) getObject() error {
-	input, err := c.parseGetInput()
+func (h readHandler) getObject() error {
+	input, err := h.parseGetInput()
 	if err != nil {
 		return err
 	}
-	output, err := c.readObject(input)
-	if validator := c.header("if-range"); validator != "" && input.Range != nil && !isRangeCurrent(validator, &output, err) {
+	output, err := h.readObject(input)
+	if validator := h.request.header("if-range"); validator != "" && input.Range != nil && !isRangeCurrent(validator, &output, err) {
 		if output.Body != nil {
 			output.Body.Close()
 		}
 		input.Range = nil
-		output, err = c.readObject(input)
+		output, err = h.readObject(input)
 	}
 	if err != nil {
 		return err
@@ -42,36 +67,36 @@ func (c *call) getObject() error {
 	if output.Body != nil {
 		defer output.Body.Close()
 	}
-	c.setHeader("ETag", quoteETag(output.ETag))
-	c.setHeader("Last-Modified", formatHTTPTime(output.LastModified))
-	c.setHeader(versionIDHeader, string(output.VersionID))
-	if err := c.setStoredHeaders(output.Headers); err != nil {
+	h.response.setHeader("ETag", quoteETag(output.ETag))
+	h.response.setHeader("Last-Modified", formatHTTPTime(output.LastModified))
+	h.response.setHeader(versionIDHeader, string(output.VersionID))
+	if err := h.setStoredHeaders(output.Headers); err != nil {
 		return err
 	}
 	if output.IsNotModified {
-		return c.sendEmpty(304)
+		return h.response.sendEmpty(304)
 	}
-	c.setObjectHeaders(&output, input.PartNumber)
+	h.setObjectHeaders(&output, input.PartNumber)
 	status := 200
 	if output.IsPartial {
 		status = 206
-		c.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", output.Offset, output.Offset+output.Length-1, output.Size))
+		h.response.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", output.Offset, output.Offset+output.Length-1, output.Size))
 	}
 	if output.Body == nil {
-		return c.send(status, nil)
+		return h.response.send(status, nil)
 	}
 	if data, isInMemory := output.Body.Bytes(); isInMemory {
-		return c.send(status, data)
+		return h.response.send(status, data)
 	}
-	return c.streamBody(status, output.Body)
+	return h.response.streamBody(status, output.Body)
 }
 
-func (c *call) readObject(input object.GetInput) (object.GetOutput, error) {
-	if c.request.Method == "HEAD" {
-		return c.handler.objects.Head(input)
+func (h readHandler) readObject(input object.GetInput) (object.GetOutput, error) {
+	if h.request.Method == "HEAD" {
+		return h.objects.Head(input)
 	}
-	input.Memory = c
-	return c.handler.objects.Get(input)
+	input.Memory = h.memory
+	return h.objects.Get(input)
 }
 
 // isRangeCurrent reports whether the result of a ranged read stands under the If-Range validator. A
@@ -83,55 +108,29 @@ func isRangeCurrent(validator string, output *object.GetOutput, err error) bool 
 	return validator == quoteETag(output.ETag)
 }
 
-func (c *call) setObjectHeaders(output *object.GetOutput, partNumber int) {
-	c.setHeader("Content-Length", strconv.FormatInt(output.Length, 10))
-	c.setHeader("Accept-Ranges", "bytes")
-	if output.BodyChecksum.Algorithm != checksum.None && strings.EqualFold(c.header("x-amz-checksum-mode"), "ENABLED") {
-		c.setChecksumHeader(output.BodyChecksum)
-		c.setHeader("x-amz-checksum-type", output.Checksum.Type().String())
+func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) {
+	h.response.setHeader("Content-Length", strconv.FormatInt(output.Length, 10))
+	h.response.setHeader("Accept-Ranges", "bytes")
+	if output.BodyChecksum.Algorithm != checksum.None && strings.EqualFold(h.request.header("x-amz-checksum-mode"), "ENABLED") {
+		h.response.setChecksumHeader(output.BodyChecksum)
+		h.response.setHeader("x-amz-checksum-type", output.Checksum.Type().String())
 	}
 	if partNumber > 0 && output.PartCount > 0 {
-		c.setHeader("x-amz-mp-parts-count", strconv.Itoa(output.PartCount))
+		h.response.setHeader("x-amz-mp-parts-count", strconv.Itoa(output.PartCount))
 	}
-	if len(output.Tags) > 0 && c.authorizer.mayRead(access.GetObjectTagging.ForVersion(c.parameter("versionId")), &output.Attributes) {
-		c.setHeader("x-amz-tagging-count", strconv.Itoa(len(output.Tags)))
+	if len(output.Tags) > 0 && h.target.authorizer.mayRead(access.GetObjectTagging.ForVersion(h.request.parameter("versionId")),
+		&output.Attributes) {
+		h.response.setHeader("x-amz-tagging-count", strconv.Itoa(len(output.Tags)))
 	}
-	c.setLockHeaders(&output.Attributes)
-	c.setExpirationHeader(output.Expiration)
+	h.setLockHeaders(&output.Attributes)
+	h.response.setExpirationHeader(output.Expiration)
 }
 
-// responseStream sends the headers with the first byte, so that an earlier failure gets an error response.
-type responseStream struct {
-	call          *call
-	status        int
-	hasSendFailed bool
-}
-
-func (s *responseStream) Write(data []byte) (int, error) {
-	if !s.call.hasResponded {
-		s.call.hasResponded, s.call.status = true, s.status
-		s.call.exchange.StartResponse(s.status, s.call.responseHeaders)
-	}
-	byteCount, err := s.call.exchange.Write(data)
-	s.hasSendFailed = err != nil
-	s.call.sentBytes += int64(byteCount)
-	return byteCount, err
-}
-
-func (c *call) streamBody(status int, body *object.Body) error {
-	stream := &responseStream{call: c, status: status}
-	_, err := body.WriteTo(stream)
-	if err != nil && c.hasResponded && !stream.hasSendFailed {
-		c.logFailure(err)
-	}
-	return err
-}
-
-func (c *call) parseAttributeNames() (map[string]bool, error) {
+func (r *request) parseAttributeNames() (map[string]bool, error) {
 	const headerName = "x-amz-object-attributes"
 	const expected = "a list of ETag, Checksum, ObjectParts, StorageClass and ObjectSize"
 	names := map[string]bool{}
-	for _, header := range c.request.Headers {
+	for _, header := range r.Headers {
 		if header.Name != headerName {
 			continue
 		}
@@ -151,21 +150,21 @@ func (c *call) parseAttributeNames() (map[string]bool, error) {
 	return names, nil
 }
 
-func (c *call) getObjectAttributes() error {
-	input, inputErr := c.parseGetInput()
-	names, namesErr := c.parseAttributeNames()
-	page, pageErr := parsePartPage(c.request.Headers, "x-amz-")
+func (h readHandler) getObjectAttributes() error {
+	input, inputErr := h.parseGetInput()
+	names, namesErr := h.request.parseAttributeNames()
+	page, pageErr := parsePartPage(h.request.Headers, "x-amz-")
 	if err := cmp.Or(inputErr, namesErr, pageErr); err != nil {
 		return err
 	}
-	output, parts, err := c.handler.objects.HeadWithParts(input, page)
+	output, parts, err := h.objects.HeadWithParts(input, page)
 	if err != nil {
 		return err
 	}
-	c.setHeader("Last-Modified", formatHTTPTime(output.LastModified))
-	c.setHeader(versionIDHeader, string(output.VersionID))
+	h.response.setHeader("Last-Modified", formatHTTPTime(output.LastModified))
+	h.response.setHeader(versionIDHeader, string(output.VersionID))
 	if output.IsNotModified {
-		return c.sendEmpty(304)
+		return h.response.sendEmpty(304)
 	}
 	writer := newResultWriter("GetObjectAttributesResponse")
 	if names["ETag"] {
@@ -189,5 +188,5 @@ func (c *call) getObjectAttributes() error {
 	if names["ObjectSize"] {
 		writer.addInteger("ObjectSize", output.Size)
 	}
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
 )
@@ -47,19 +48,31 @@ type usageEstimate struct {
 	hasLocalWrites bool
 }
 
+// usageCache holds the estimates of the scopes that have a quota.
+type usageCache struct {
+	listings  Listings
+	estimates *lru.Cache[quotaScope, *usageEstimate]
+}
+
+// quotaChecker applies the quotas of a bucket and of its owner to one write.
+type quotaChecker struct {
+	usages *usageCache
+	target *target
+}
+
 // exceedsQuota does not apply MaxObjectCount to a part, which adds no object.
 func exceedsQuota(usage, added quotaUsage, quota catalog.Quota) bool {
 	return quota.MaxByteCount > 0 && usage.byteCount+added.byteCount > quota.MaxByteCount ||
 		quota.MaxObjectCount > 0 && added.objectCount > 0 && usage.objectCount+added.objectCount > quota.MaxObjectCount
 }
 
-// computeAddedUsage returns what the operation of c adds if it stores size bytes.
-func (c *call) computeAddedUsage(size int64) quotaUsage {
+// computeAddedUsage returns what the operation of r adds if it stores size bytes.
+func (r *request) computeAddedUsage(size int64) quotaUsage {
 	switch {
-	case c.operation.name == completeUploadName:
+	case r.operation.name == completeUploadName:
 		// The upload and its parts are already counted.
 		return quotaUsage{}
-	case c.operation.subresource == "uploadId":
+	case r.operation.subresource == "uploadId":
 		return quotaUsage{byteCount: size}
 	}
 	return quotaUsage{objectCount: 1, byteCount: size}
@@ -75,13 +88,13 @@ func listTenantBuckets(m *catalog.Map, tenant catalog.TenantID) (buckets []*cata
 	return buckets
 }
 
-func (h *Handler) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Usage, total listing.Usage, err error) {
+func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Usage, total listing.Usage, err error) {
 	usages = make([]listing.Usage, len(buckets))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentUsageReads)
 	for index, bucket := range buckets {
 		group.Go(func() (err error) {
-			usages[index], err = h.listings.GetUsage(bucket.ID)
+			usages[index], err = c.listings.GetUsage(bucket.ID)
 			return err
 		})
 	}
@@ -92,14 +105,14 @@ func (h *Handler) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Usage
 	return usages, total, err
 }
 
-// visitQuotas calls visit, with the estimate locked, for each quota that applies to c.bucket.
-func (c *call) visitQuotas(visit func(quotaScope, catalog.Quota, *usageEstimate)) {
-	for index, quota := range [...]catalog.Quota{c.bucketOwner().Quota, c.bucket.Quota} {
+// visitQuotas calls visit, with the estimate locked, for each quota that applies to q.target.bucket.
+func (q quotaChecker) visitQuotas(visit func(quotaScope, catalog.Quota, *usageEstimate)) {
+	for index, quota := range [...]catalog.Quota{q.target.owner().Quota, q.target.bucket.Quota} {
 		if quota == (catalog.Quota{}) {
 			continue
 		}
-		scope := quotaScope{c.bucket.Tenant, [...]catalog.BucketID{0, c.bucket.ID}[index]}
-		estimate := c.handler.usages.FindOrAdd(scope, &usageEstimate{}, 1)
+		scope := quotaScope{q.target.bucket.Tenant, [...]catalog.BucketID{0, q.target.bucket.ID}[index]}
+		estimate := q.usages.estimates.FindOrAdd(scope, &usageEstimate{}, 1)
 		estimate.mutex.Lock()
 		visit(scope, quota, estimate)
 		estimate.mutex.Unlock()
@@ -107,15 +120,15 @@ func (c *call) visitQuotas(visit func(quotaScope, catalog.Quota, *usageEstimate)
 }
 
 // checkQuotas refuses a write of size bytes that would exceed a quota. size is negative if it is unknown.
-func (c *call) checkQuotas(size int64) (err error) {
+func (q quotaChecker) checkQuotas(size int64) (err error) {
 	if size < 0 {
 		size = 1
 	}
-	c.visitQuotas(func(scope quotaScope, quota catalog.Quota, estimate *usageEstimate) {
-		added := c.computeAddedUsage(size)
-		isOutdated := c.startedAt.Sub(estimate.fetchedAt) > usageLifetime
+	q.visitQuotas(func(scope quotaScope, quota catalog.Quota, estimate *usageEstimate) {
+		added := q.target.request.computeAddedUsage(size)
+		isOutdated := q.target.request.startedAt.Sub(estimate.fetchedAt) > usageLifetime
 		if err == nil && (isOutdated || estimate.hasLocalWrites && exceedsQuota(estimate.usage, added, quota)) {
-			err = c.refreshUsage(scope, estimate)
+			err = q.refreshUsage(scope, estimate)
 		}
 		if err == nil && exceedsQuota(estimate.usage, added, quota) {
 			err = newError("QuotaExceeded", "The write exceeds a quota: byte_count=%d max_byte_count=%d object_count=%d max_object_count=%d.",
@@ -127,7 +140,7 @@ func (c *call) checkQuotas(size int64) (err error) {
 
 // quotaReader checks the quotas at the end of a body whose size was not declared.
 type quotaReader struct {
-	call   *call
+	quotas quotaChecker
 	source io.Reader
 	size   int64
 }
@@ -136,19 +149,19 @@ func (r *quotaReader) Read(destination []byte) (int, error) {
 	byteCount, err := r.source.Read(destination)
 	r.size += int64(byteCount)
 	if errors.Is(err, io.EOF) {
-		err = cmp.Or(r.call.checkQuotas(r.size), err)
+		err = cmp.Or(r.quotas.checkQuotas(r.size), err)
 	}
 	return byteCount, err
 }
 
 // refreshUsage keeps the previous estimate for another usageLifetime after a failure, so that
 // requests do not queue behind an unavailable index.
-func (c *call) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
-	buckets := []*catalog.Bucket{c.bucket}
+func (q quotaChecker) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
+	buckets := []*catalog.Bucket{q.target.bucket}
 	if scope.bucket == 0 {
-		buckets = listTenantBuckets(c.catalog, scope.tenant)
+		buckets = listTenantBuckets(q.target.requester.catalog, scope.tenant)
 	}
-	_, total, err := c.handler.fetchUsages(buckets)
+	_, total, err := q.usages.fetchUsages(buckets)
 	estimate.fetchedAt, estimate.hasLocalWrites = time.Now(), false
 	if err == nil {
 		estimate.usage = makeQuotaUsage(total)
@@ -157,9 +170,9 @@ func (c *call) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
 }
 
 // recordUsage counts a write of size bytes.
-func (c *call) recordUsage(size int64) {
-	c.visitQuotas(func(_ quotaScope, _ catalog.Quota, estimate *usageEstimate) {
-		added := c.computeAddedUsage(size)
+func (q quotaChecker) recordUsage(size int64) {
+	q.visitQuotas(func(_ quotaScope, _ catalog.Quota, estimate *usageEstimate) {
+		added := q.target.request.computeAddedUsage(size)
 		estimate.usage.objectCount += added.objectCount
 		estimate.usage.byteCount += added.byteCount
 		estimate.hasLocalWrites = true
@@ -177,29 +190,29 @@ func (w *xmlWriter) addUsage(usage listing.Usage, quota catalog.Quota) {
 	w.addPositiveInteger("MaxByteCount", quota.MaxByteCount)
 }
 
-func (c *call) getBucketUsage() error {
-	usage, err := c.handler.listings.GetUsage(c.bucket.ID)
+func (h bucketHandler) getBucketUsage() error {
+	usage, err := h.listings.GetUsage(h.target.bucket.ID)
 	if err != nil {
 		return err
 	}
 	writer := newResultWriter("Usage")
-	writer.addUsage(usage, c.bucket.Quota)
-	return c.sendXML(200, writer)
+	writer.addUsage(usage, h.target.bucket.Quota)
+	return h.response.sendXML(200, writer)
 }
 
-func (c *call) getTenantUsage() error {
-	buckets := c.listVisibleBuckets()
-	usages, total, err := c.handler.fetchUsages(buckets)
+func (h bucketHandler) getTenantUsage() error {
+	buckets := h.requester.listVisibleBuckets()
+	usages, total, err := h.usages.fetchUsages(buckets)
 	if err != nil {
 		return err
 	}
 	writer := newResultWriter("Usage")
-	writer.addUsage(total, c.catalog.FindTenant(c.tenant()).Quota)
+	writer.addUsage(total, h.requester.catalog.FindTenant(h.requester.tenant()).Quota)
 	for index, bucket := range buckets {
 		writer.openElement("Bucket")
 		writer.addText("Name", bucket.Name)
 		writer.addUsage(usages[index], bucket.Quota)
 		writer.closeElement()
 	}
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }

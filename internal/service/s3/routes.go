@@ -30,7 +30,8 @@ type operation struct {
 	action access.Action
 	// authorizesDocument means that handle completes the authorization, which depends on the body.
 	authorizesDocument bool
-	handle             func(*call) error
+	// handle is usually the method of a handler type. Its bind function builds the handler as a value, without an allocation.
+	handle func(*call) error
 
 	parameters []string
 	// headers holds names, where metadataPrefix stands for all user metadata.
@@ -87,75 +88,79 @@ var (
 // plain one of its method, which refuses every subresource that no other operation has claimed.
 var operations = []operation{
 	{name: "GetObjectTagging", resource: objectResource, method: "GET", subresource: "tagging", action: "GetObjectTagging",
-		handle:     (*call).getObjectTagging,
+		handle:     bindObject(objectHandler.getObjectTagging),
 		parameters: versionParameters},
 	{name: "GetObjectAttributes", resource: objectResource, method: "GET", subresource: "attributes", action: "GetObject",
-		handle:     (*call).getObjectAttributes,
+		handle:     bindRead(readHandler.getObjectAttributes),
 		parameters: versionParameters,
 		headers:    slices.Concat(readConditionHeaders, []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"})},
 	{name: "GetObjectRetention", resource: objectResource, method: "GET", subresource: "retention", action: "GetObjectRetention",
-		handle:     (*call).getObjectRetention,
+		handle:     bindObject(objectHandler.getObjectRetention),
 		parameters: versionParameters},
 	{name: "GetObjectLegalHold", resource: objectResource, method: "GET", subresource: "legal-hold", action: "GetObjectLegalHold",
-		handle:     (*call).getObjectLegalHold,
+		handle:     bindObject(objectHandler.getObjectLegalHold),
 		parameters: versionParameters},
-	{name: "GetObjectAcl", resource: objectResource, method: "GET", subresource: "acl", action: "GetObjectAcl", handle: (*call).getObjectACL,
+	{name: "GetObjectAcl", resource: objectResource, method: "GET", subresource: "acl", action: "GetObjectAcl",
+		handle:     bindObject(objectHandler.getObjectACL),
 		parameters: versionParameters},
 	{name: "ListParts", resource: objectResource, method: "GET", subresource: "uploadId", action: "ListMultipartUploadParts",
-		handle:     (*call).listParts,
+		handle:     bindMultipart(multipartHandler.listParts),
 		parameters: []string{"max-parts", "part-number-marker"}},
-	{name: "GetObject", resource: objectResource, method: "GET", action: "GetObject", handle: (*call).getObject,
+	{name: "GetObject", resource: objectResource, method: "GET", action: "GetObject", handle: bindRead(readHandler.getObject),
 		parameters: readParameters, headers: readHeaders},
-	{name: "HeadObject", resource: objectResource, method: "HEAD", action: "GetObject", handle: (*call).getObject,
+	{name: "HeadObject", resource: objectResource, method: "HEAD", action: "GetObject", handle: bindRead(readHandler.getObject),
 		parameters: readParameters, headers: readHeaders},
 
 	{name: "UploadPartCopy", resource: objectResource, method: "PUT", subresource: "uploadId", isCopy: true, action: "PutObject",
-		handle:     (*call).uploadPartCopy,
+		handle:     bindMultipart(multipartHandler.uploadPartCopy),
 		parameters: []string{"partNumber"}, headers: slices.Concat(copySourceHeaders, []string{"x-amz-copy-source-range"})},
-	{name: "UploadPart", resource: objectResource, method: "PUT", subresource: "uploadId", action: "PutObject", handle: (*call).uploadPart,
+	{name: "UploadPart", resource: objectResource, method: "PUT", subresource: "uploadId", action: "PutObject",
+		handle:     bindMultipart(multipartHandler.uploadPart),
 		parameters: []string{"partNumber"}, streamsBody: true},
 	{name: "PutObjectTagging", resource: objectResource, method: "PUT", subresource: "tagging", action: "PutObjectTagging",
-		handle:             (*call).putObjectTagging,
+		handle:             bindObject(objectHandler.putObjectTagging),
 		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
 	{name: "PutObjectRetention", resource: objectResource, method: "PUT", subresource: "retention", action: "PutObjectRetention",
-		handle:             (*call).putObjectRetention,
+		handle:             bindObject(objectHandler.putObjectRetention),
 		authorizesDocument: true, parameters: versionParameters, headers: []string{bypassHeader}, maxDocumentSize: smallDocumentSize},
 	{name: "PutObjectLegalHold", resource: objectResource, method: "PUT", subresource: "legal-hold", action: "PutObjectLegalHold",
-		handle:             (*call).putObjectLegalHold,
+		handle:             bindObject(objectHandler.putObjectLegalHold),
 		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
-	{name: "PutObjectAcl", resource: objectResource, method: "PUT", subresource: "acl", action: "PutObjectAcl", handle: (*call).putObjectACL,
+	{name: "PutObjectAcl", resource: objectResource, method: "PUT", subresource: "acl", action: "PutObjectAcl",
+		handle:     bindObject(objectHandler.putObjectACL),
 		parameters: versionParameters, headers: aclHeaders, maxDocumentSize: smallDocumentSize},
-	{name: "CopyObject", resource: objectResource, method: "PUT", isCopy: true, action: "PutObject", handle: (*call).copyObject,
+	{name: "CopyObject", resource: objectResource, method: "PUT", isCopy: true, action: "PutObject",
+		handle: bindWrite(writeHandler.copyObject),
 		headers: slices.Concat(copySourceHeaders, attributeHeaders, writeConditionHeaders,
 			[]string{"x-amz-metadata-directive", taggingDirectiveHeader, annotationHeader, "x-amz-checksum-algorithm"})},
-	{name: "PutObject", resource: objectResource, method: "PUT", action: "PutObject", handle: (*call).putObject,
+	{name: "PutObject", resource: objectResource, method: "PUT", action: "PutObject", handle: bindWrite(writeHandler.putObject),
 		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
 
 	{name: "CreateMultipartUpload", resource: objectResource, method: "POST", subresource: "uploads", action: "PutObject",
-		handle:  (*call).createUpload,
+		handle:  bindMultipart(multipartHandler.createUpload),
 		headers: slices.Concat(attributeHeaders, []string{"x-amz-checksum-algorithm", "x-amz-checksum-type"})},
 	{name: completeUploadName, resource: objectResource, method: "POST", subresource: "uploadId", action: "PutObject",
-		handle:          (*call).completeUpload,
+		handle:          bindMultipart(multipartHandler.completeUpload),
 		headers:         slices.Concat(writeConditionHeaders, []string{"x-amz-checksum-type", "x-amz-mp-object-size"}),
 		maxDocumentSize: largeDocumentSize},
 
 	{
 		name: "AbortMultipartUpload", resource: objectResource, method: "DELETE", subresource: "uploadId", action: "AbortMultipartUpload",
-		handle: (*call).abortUpload,
+		handle: bindMultipart(multipartHandler.abortUpload),
 	},
 	{name: "DeleteObjectTagging", resource: objectResource, method: "DELETE", subresource: "tagging", action: "DeleteObjectTagging",
-		handle:     (*call).deleteObjectTagging,
+		handle:     bindObject(objectHandler.deleteObjectTagging),
 		parameters: versionParameters},
-	{name: "DeleteObject", resource: objectResource, method: "DELETE", action: "DeleteObject", handle: (*call).deleteObject,
+	{name: "DeleteObject", resource: objectResource, method: "DELETE", action: "DeleteObject", handle: bindObject(objectHandler.deleteObject),
 		parameters: versionParameters, headers: []string{"if-match", "x-amz-if-match-size", "x-amz-if-match-last-modified-time", bypassHeader}},
 
 	{
 		name: "GetBucketLocation", resource: bucketResource, method: "GET", subresource: "location", action: "GetBucketLocation",
-		handle: (*call).getBucketLocation,
+		handle: bindBucket(bucketHandler.getBucketLocation),
 	},
 	{
 		name: "GetBucketVersioning", resource: bucketResource, method: "GET", subresource: "versioning", action: "GetBucketVersioning",
-		handle: (*call).getBucketVersioning,
+		handle: bindConfiguration(configurationHandler.getBucketVersioning),
 	},
 	{
 		name: "GetBucketTagging", resource: bucketResource, method: "GET", subresource: "tagging", action: "GetBucketTagging",
@@ -163,24 +168,27 @@ var operations = []operation{
 	},
 	{
 		name: "GetBucketLifecycleConfiguration", resource: bucketResource, method: "GET", subresource: "lifecycle",
-		action: "GetLifecycleConfiguration", handle: (*call).getBucketLifecycle,
+		action: "GetLifecycleConfiguration", handle: bindConfiguration(configurationHandler.getBucketLifecycle),
 	},
 	{
 		name: "GetObjectLockConfiguration", resource: bucketResource, method: "GET", subresource: "object-lock",
-		action: "GetBucketObjectLockConfiguration", handle: (*call).getLockConfiguration,
+		action: "GetBucketObjectLockConfiguration", handle: bindConfiguration(configurationHandler.getLockConfiguration),
 	},
-	{name: "GetBucketAcl", resource: bucketResource, method: "GET", subresource: "acl", action: "GetBucketAcl", handle: (*call).getBucketACL},
+	{
+		name: "GetBucketAcl", resource: bucketResource, method: "GET", subresource: "acl", action: "GetBucketAcl",
+		handle: bindConfiguration(configurationHandler.getBucketACL),
+	},
 	{
 		name: "GetBucketPolicy", resource: bucketResource, method: "GET", subresource: "policy", action: "GetBucketPolicy",
-		handle: (*call).getBucketPolicy,
+		handle: bindConfiguration(configurationHandler.getBucketPolicy),
 	},
 	{
 		name: "GetBucketPolicyStatus", resource: bucketResource, method: "GET", subresource: "policyStatus", action: "GetBucketPolicyStatus",
-		handle: (*call).getPolicyStatus,
+		handle: bindConfiguration(configurationHandler.getPolicyStatus),
 	},
 	{
 		name: "GetBucketUsage", resource: bucketResource, method: "GET", subresource: "usage", action: "GetBucketUsage",
-		handle: (*call).getBucketUsage,
+		handle: bindBucket(bucketHandler.getBucketUsage),
 	},
 	{name: "GetBucketCors", resource: bucketResource, method: "GET", subresource: "cors", action: "GetBucketCORS",
 		handle: makeDocumentReader(corsDocument, "NoSuchCORSConfiguration")},
@@ -203,52 +211,53 @@ var operations = []operation{
 	{name: "GetBucketAccelerateConfiguration", resource: bucketResource, method: "GET", subresource: "accelerate",
 		action: "GetAccelerateConfiguration", handle: makeEmptyReader("AccelerateConfiguration")},
 	{name: "GetBucketRequestPayment", resource: bucketResource, method: "GET", subresource: "requestPayment",
-		action: "GetBucketRequestPayment", handle: (*call).getRequestPayment},
+		action: "GetBucketRequestPayment", handle: bindConfiguration(configurationHandler.getRequestPayment)},
 	{name: "ListMultipartUploads", resource: bucketResource, method: "GET", subresource: "uploads", action: "ListBucketMultipartUploads",
-		handle:     (*call).listUploads,
+		handle:     bindListing(listingHandler.listUploads),
 		parameters: []string{"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
 	{name: "ListObjectVersions", resource: bucketResource, method: "GET", subresource: "versions", action: "ListBucketVersions",
-		handle:     (*call).listVersions,
+		handle:     bindListing(listingHandler.listVersions),
 		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"}, headers: listHeaders},
 	{name: "ListObjectsV2", resource: bucketResource, method: "GET", subresource: "list-type", action: "ListBucket",
-		handle:     (*call).listObjectsV2,
+		handle:     bindListing(listingHandler.listObjectsV2),
 		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "continuation-token", "start-after", "fetch-owner"},
 		headers:    listHeaders},
-	{name: "ListObjects", resource: bucketResource, method: "GET", action: "ListBucket", handle: (*call).listObjects,
+	{name: "ListObjects", resource: bucketResource, method: "GET", action: "ListBucket", handle: bindListing(listingHandler.listObjects),
 		parameters: []string{"prefix", "delimiter", "encoding-type", "max-keys", "marker"}, headers: listHeaders},
-	{name: "HeadBucket", resource: bucketResource, method: "HEAD", action: "ListBucket", handle: (*call).headBucket},
+	{name: "HeadBucket", resource: bucketResource, method: "HEAD", action: "ListBucket", handle: bindBucket(bucketHandler.headBucket)},
 
 	{name: "PutBucketVersioning", resource: bucketResource, method: "PUT", subresource: "versioning", action: "PutBucketVersioning",
-		handle:          (*call).putBucketVersioning,
+		handle:          bindConfiguration(configurationHandler.putBucketVersioning),
 		maxDocumentSize: smallDocumentSize},
 	{name: "PutBucketTagging", resource: bucketResource, method: "PUT", subresource: "tagging", action: "PutBucketTagging",
-		handle:          (*call).putBucketTagging,
+		handle:          bindConfiguration(configurationHandler.putBucketTagging),
 		maxDocumentSize: smallDocumentSize},
 	{name: "PutBucketLifecycleConfiguration", resource: bucketResource, method: "PUT", subresource: "lifecycle",
-		action: "PutLifecycleConfiguration", handle: (*call).putBucketLifecycle,
+		action: "PutLifecycleConfiguration", handle: bindConfiguration(configurationHandler.putBucketLifecycle),
 		headers: []string{transitionSizeHeader}, maxDocumentSize: largeDocumentSize},
 	{name: "PutObjectLockConfiguration", resource: bucketResource, method: "PUT", subresource: "object-lock",
-		action: "PutBucketObjectLockConfiguration", handle: (*call).putLockConfiguration,
+		action: "PutBucketObjectLockConfiguration", handle: bindConfiguration(configurationHandler.putLockConfiguration),
 		maxDocumentSize: smallDocumentSize},
-	{name: "PutBucketAcl", resource: bucketResource, method: "PUT", subresource: "acl", action: "PutBucketAcl", handle: (*call).putBucketACL,
+	{name: "PutBucketAcl", resource: bucketResource, method: "PUT", subresource: "acl", action: "PutBucketAcl",
+		handle:  bindConfiguration(configurationHandler.putBucketACL),
 		headers: aclHeaders, maxDocumentSize: smallDocumentSize},
 	{name: "PutBucketPolicy", resource: bucketResource, method: "PUT", subresource: "policy", action: "PutBucketPolicy",
-		handle:          (*call).putBucketPolicy,
+		handle:          bindConfiguration(configurationHandler.putBucketPolicy),
 		maxDocumentSize: smallDocumentSize},
 	{name: "PutBucketCors", resource: bucketResource, method: "PUT", subresource: "cors", action: "PutBucketCORS",
-		handle:          (*call).putBucketCORS,
+		handle:          bindConfiguration(configurationHandler.putBucketCORS),
 		maxDocumentSize: smallDocumentSize},
 	{name: "PutPublicAccessBlock", resource: bucketResource, method: "PUT", subresource: "publicAccessBlock",
-		action: "PutBucketPublicAccessBlock", handle: (*call).putPublicAccessBlock,
+		action: "PutBucketPublicAccessBlock", handle: bindConfiguration(configurationHandler.putPublicAccessBlock),
 		maxDocumentSize: smallDocumentSize},
 	{name: "PutBucketOwnershipControls", resource: bucketResource, method: "PUT", subresource: "ownershipControls",
-		action: "PutBucketOwnershipControls", handle: (*call).putOwnershipControls,
+		action: "PutBucketOwnershipControls", handle: bindConfiguration(configurationHandler.putOwnershipControls),
 		maxDocumentSize: smallDocumentSize},
-	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: "CreateBucket", handle: (*call).createBucket,
+	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: "CreateBucket", handle: bindBucket(bucketHandler.createBucket),
 		headers:         slices.Concat(aclHeaders, []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}),
 		maxDocumentSize: smallDocumentSize},
 	{name: "DeleteObjects", resource: bucketResource, method: "POST", subresource: "delete", action: "DeleteObject",
-		handle:             (*call).deleteObjects,
+		handle:             bindObject(objectHandler.deleteObjects),
 		authorizesDocument: true, headers: []string{bypassHeader}, maxDocumentSize: largeDocumentSize},
 	{
 		name: "DeleteBucketTagging", resource: bucketResource, method: "DELETE", subresource: "tagging", action: "PutBucketTagging",
@@ -270,41 +279,41 @@ var operations = []operation{
 	{name: "DeleteBucketOwnershipControls", resource: bucketResource, method: "DELETE", subresource: "ownershipControls",
 		action: "PutBucketOwnershipControls",
 		handle: makeDocumentDeleter(ownershipDocument)},
-	{name: "DeleteBucket", resource: bucketResource, method: "DELETE", action: "DeleteBucket", handle: (*call).deleteBucket},
+	{name: "DeleteBucket", resource: bucketResource, method: "DELETE", action: "DeleteBucket", handle: bindBucket(bucketHandler.deleteBucket)},
 
-	{name: "PostObject", resource: formResource, method: "POST", action: "PutObject", handle: (*call).postObject,
+	{name: "PostObject", resource: formResource, method: "POST", action: "PutObject", handle: bindWrite(writeHandler.postObject),
 		headers: slices.Concat(attributeHeaders, writeConditionHeaders), streamsBody: true},
 
 	{
 		name: "GetTenantUsage", resource: serviceResource, method: "GET", subresource: "usage", action: "ListAllMyBuckets",
-		handle: (*call).getTenantUsage,
+		handle: bindBucket(bucketHandler.getTenantUsage),
 	},
-	{name: "ListBuckets", resource: serviceResource, method: "GET", action: "ListAllMyBuckets", handle: (*call).listBuckets,
+	{name: "ListBuckets", resource: serviceResource, method: "GET", action: "ListAllMyBuckets", handle: bindBucket(bucketHandler.listBuckets),
 		parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
 
-// route sets c.operation.
-func (c *call) route() error {
+// route sets r.operation.
+func (r *request) route() error {
 	resource := objectResource
 	switch {
-	case c.form != nil:
+	case r.form != nil:
 		resource = formResource
-	case c.bucketName == "":
+	case r.bucketName == "":
 		resource = serviceResource
-	case c.key == "":
+	case r.key == "":
 		resource = bucketResource
 	}
 	for index := range operations {
 		candidate := &operations[index]
-		if candidate.resource == resource && candidate.method == c.request.Method &&
-			(candidate.subresource == "" || c.request.Query.Has(candidate.subresource)) &&
-			(!candidate.isCopy || c.request.Headers.Has(copySourceHeader)) {
-			c.operation = candidate
-			return candidate.filterRequest(&c.request)
+		if candidate.resource == resource && candidate.method == r.Method &&
+			(candidate.subresource == "" || r.Query.Has(candidate.subresource)) &&
+			(!candidate.isCopy || r.Headers.Has(copySourceHeader)) {
+			r.operation = candidate
+			return candidate.filterRequest(&r.Request)
 		}
 	}
-	if c.request.Method == "POST" && resource != serviceResource {
+	if r.Method == "POST" && resource != serviceResource {
 		return newError(codeNotImplemented, "This POST operation is not implemented.")
 	}
-	return newError(object.CodeMethodNotAllowed, "The method %.16q is not allowed on this resource.", c.request.Method)
+	return newError(object.CodeMethodNotAllowed, "The method %.16q is not allowed on this resource.", r.Method)
 }

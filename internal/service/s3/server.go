@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringstore/internal/service/s3/http1"
-	"ringstore/internal/service/s3/sigv4"
 )
 
 const defaultStallTimeout = 30 * time.Second
@@ -25,20 +24,13 @@ type Server = http1.Server
 
 // NewServer returns an error if the certificate cannot be loaded.
 func NewServer(handler *Handler, options ServerOptions) (*Server, error) {
-	s := &Server{Handle: handler.handleExchange, StallTimeout: cmp.Or(options.StallTimeout, defaultStallTimeout), Logger: handler.logger}
+	s := &Server{Handle: handler.serve, StallTimeout: cmp.Or(options.StallTimeout, defaultStallTimeout), Logger: handler.failures.logger}
 	if options.CertificateFile != "" || options.KeyFile != "" {
-		loader, err := newCertificateLoader(options.CertificateFile, options.KeyFile, handler.logger)
+		loader, err := newCertificateLoader(options.CertificateFile, options.KeyFile, handler.failures.logger)
 		if err != nil {
 			return nil, err
 		}
 		s.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate, NextProtos: []string{"http/1.1"}}
 	}
 	return s, nil
-}
-
-func (h *Handler) handleExchange(exchange *http1.Exchange) {
-	h.serve(&call{
-		exchange: exchange, request: sigv4.Request{Method: exchange.Method, RawPath: exchange.RawPath, Headers: exchange.Headers},
-		contentLength: exchange.ContentLength, remoteAddress: exchange.RemoteAddress, isSecure: exchange.IsSecure,
-	}, exchange.RawQuery)
 }

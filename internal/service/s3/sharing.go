@@ -74,9 +74,9 @@ func decodePolicy(document []byte, bucketName string) (*access.Policy, error) {
 }
 
 // configureSharing is configureBucket for a document that depends on the other documents of this file.
-func (c *call) configureSharing(status int, name string, encode func(*sharing) ([]byte, error)) error {
-	return c.configureBucket(status, name, func(*object.Configuration) ([]byte, error) {
-		current, err := c.handler.getSharing(c.bucket)
+func (h configurationHandler) configureSharing(status int, name string, encode func(*sharing) ([]byte, error)) error {
+	return h.configureBucket(status, name, func(*object.Configuration) ([]byte, error) {
+		current, err := h.requester.handler.getSharing(h.target.bucket)
 		if err != nil {
 			return nil, err
 		}
@@ -84,53 +84,53 @@ func (c *call) configureSharing(status int, name string, encode func(*sharing) (
 	})
 }
 
-func (c *call) getBucketPolicy() error {
-	document, found := c.bucket.Configurations[policyDocument]
+func (h configurationHandler) getBucketPolicy() error {
+	document, found := h.target.bucket.Configurations[policyDocument]
 	if !found {
 		return newError("NoSuchBucketPolicy", "The bucket has no policy.")
 	}
 	document = bytes.TrimPrefix(document, []byte(validatedPolicyPrefix))
-	c.setHeader("Content-Type", "application/json")
-	c.setHeader("Content-Length", strconv.Itoa(len(document)))
-	return c.send(200, document)
+	h.response.setHeader("Content-Type", "application/json")
+	h.response.setHeader("Content-Length", strconv.Itoa(len(document)))
+	return h.response.send(200, document)
 }
 
-func (c *call) putBucketPolicy() error {
-	policy, err := access.ParsePolicy(c.document, c.bucketName, isConditionKey)
-	if err == nil && policy.Validate(c.principalExists) != nil {
+func (h configurationHandler) putBucketPolicy() error {
+	policy, err := access.ParsePolicy(h.request.document, h.request.bucketName, isConditionKey)
+	if err == nil && policy.Validate(h.requester.principalExists) != nil {
 		// A principal may be newer than the gateway's catalog.
-		if err := c.syncCatalog(); err != nil {
+		if err := h.requester.syncCatalog(); err != nil {
 			return err
 		}
-		err = policy.Validate(c.principalExists)
+		err = policy.Validate(h.requester.principalExists)
 	}
 	if err != nil {
 		return newError("MalformedPolicy", "The policy is invalid: %v", err)
 	}
-	return c.configureSharing(204, policyDocument, func(current *sharing) ([]byte, error) {
+	return h.configureSharing(204, policyDocument, func(current *sharing) ([]byte, error) {
 		if current.Block.BlocksPolicy && policy.IsPublic() {
 			return nil, newError(object.CodeAccessDenied, "The bucket's BlockPublicPolicy setting refuses a public policy.")
 		}
-		return append([]byte(validatedPolicyPrefix), c.document...), nil
+		return append([]byte(validatedPolicyPrefix), h.request.document...), nil
 	})
 }
 
-func (c *call) principalExists(tenant catalog.TenantID, accessKeyID string) bool {
+func (r *requester) principalExists(tenant catalog.TenantID, accessKeyID string) bool {
 	if accessKeyID == "" {
-		return c.catalog.FindTenant(tenant) != nil
+		return r.catalog.FindTenant(tenant) != nil
 	}
-	key := c.catalog.FindAccessKey(accessKeyID)
+	key := r.catalog.FindAccessKey(accessKeyID)
 	return key != nil && key.Tenant == tenant
 }
 
-func (c *call) getPolicyStatus() error {
-	current, err := c.handler.getSharing(c.bucket)
+func (h configurationHandler) getPolicyStatus() error {
+	current, err := h.requester.handler.getSharing(h.target.bucket)
 	if err != nil {
 		return err
 	}
 	writer := newResultWriter("PolicyStatus")
 	writer.addBoolean("IsPublic", current.Policy.IsPublic() || current.ACL.IsPublic() && !current.Block.IgnoresACLs)
-	return c.sendXML(200, writer)
+	return h.response.sendXML(200, writer)
 }
 
 func parsePublicAccessBlock(document []byte) (access.PublicAccessBlock, error) {
@@ -144,8 +144,8 @@ func parsePublicAccessBlock(document []byte) (access.PublicAccessBlock, error) {
 	}, nil
 }
 
-func (c *call) putPublicAccessBlock() error {
-	block, err := parsePublicAccessBlock(c.document)
+func (h configurationHandler) putPublicAccessBlock() error {
+	block, err := parsePublicAccessBlock(h.request.document)
 	if err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (c *call) putPublicAccessBlock() error {
 	writer.addBoolean("IgnorePublicAcls", block.IgnoresACLs)
 	writer.addBoolean("BlockPublicPolicy", block.BlocksPolicy)
 	writer.addBoolean("RestrictPublicBuckets", block.RestrictsPolicy)
-	return c.storeDocument(200, publicBlockDocument, writer.finish())
+	return h.storeDocument(200, publicBlockDocument, writer.finish())
 }
 
 // encodeOwnership returns the ownershipDocument of a bucket of owner that has acl.
@@ -174,13 +174,13 @@ func encodeOwnership(ownership string, acl access.ACL, owner catalog.TenantID) (
 	return writer.finish(), nil
 }
 
-func (c *call) putOwnershipControls() error {
-	root, err := parseXML(c.document, ownershipShape, "OwnershipControls")
+func (h configurationHandler) putOwnershipControls() error {
+	root, err := parseXML(h.request.document, ownershipShape, "OwnershipControls")
 	if err != nil {
 		return err
 	}
 	ownership := root.findChild("Rule").getToken("ObjectOwnership")
-	return c.configureSharing(200, ownershipDocument, func(current *sharing) ([]byte, error) {
+	return h.configureSharing(200, ownershipDocument, func(current *sharing) ([]byte, error) {
 		return encodeOwnership(ownership, current.ACL, current.Owner)
 	})
 }

@@ -45,56 +45,56 @@ func formatTagging(tags []object.Tag) *xmlWriter {
 }
 
 // headVersion reads the version that the request names, without conditions.
-func (c *call) headVersion() (object.GetOutput, error) {
-	versionID, err := c.parseVersionID()
+func (h objectHandler) headVersion() (object.GetOutput, error) {
+	versionID, err := h.request.parseVersionID()
 	if err != nil {
 		return object.GetOutput{}, err
 	}
-	return c.handler.objects.Head(object.GetInput{Target: c.target(), VersionID: versionID})
+	return h.objects.Head(object.GetInput{Target: h.target.makeObjectTarget(), VersionID: versionID})
 }
 
-func (c *call) getObjectTagging() error {
-	output, err := c.headVersion()
+func (h objectHandler) getObjectTagging() error {
+	output, err := h.headVersion()
 	if err != nil {
 		return err
 	}
-	c.setHeader(versionIDHeader, string(output.VersionID))
-	return c.sendXML(200, formatTagging(output.Tags))
+	h.response.setHeader(versionIDHeader, string(output.VersionID))
+	return h.response.sendXML(200, formatTagging(output.Tags))
 }
 
-func (c *call) putObjectTagging() error {
-	tags, err := parseTagging(c.document)
+func (h objectHandler) putObjectTagging() error {
+	tags, err := parseTagging(h.request.document)
 	if err != nil {
 		return err
 	}
-	c.requestTags = tags
-	if err := c.authorizer.finishProvisional(); err != nil {
+	h.request.tags = tags
+	if err := h.target.authorizer.finishProvisional(); err != nil {
 		return err
 	}
-	return c.replaceObjectTags(200, tags)
+	return h.replaceObjectTags(200, tags)
 }
 
-func (c *call) deleteObjectTagging() error { return c.replaceObjectTags(204, nil) }
+func (h objectHandler) deleteObjectTagging() error { return h.replaceObjectTags(204, nil) }
 
-func (c *call) replaceObjectTags(status int, tags []object.Tag) error {
-	versionID, err := c.parseVersionID()
+func (h objectHandler) replaceObjectTags(status int, tags []object.Tag) error {
+	versionID, err := h.request.parseVersionID()
 	if err != nil {
 		return err
 	}
-	if versionID, err = c.handler.objects.PutTags(c.target(), versionID, tags); err != nil {
+	if versionID, err = h.objects.PutTags(h.target.makeObjectTarget(), versionID, tags); err != nil {
 		return err
 	}
-	c.setHeader(versionIDHeader, string(versionID))
-	return c.sendEmpty(status)
+	h.response.setHeader(versionIDHeader, string(versionID))
+	return h.response.sendEmpty(status)
 }
 
-func (c *call) putBucketTagging() error {
-	tags, err := parseTagging(c.document)
+func (h configurationHandler) putBucketTagging() error {
+	tags, err := parseTagging(h.request.document)
 	if err := cmp.Or(err, object.ValidateTags(tags, maxBucketTags)); err != nil {
 		return err
 	}
 	if len(tags) == 0 {
-		return c.storeDocument(204, taggingDocument, nil)
+		return h.storeDocument(204, taggingDocument, nil)
 	}
-	return c.storeDocument(204, taggingDocument, formatTagging(tags).finish())
+	return h.storeDocument(204, taggingDocument, formatTagging(tags).finish())
 }

@@ -103,8 +103,8 @@ func parseRangeBound(text string) (int64, bool) {
 	return int64(bound), true
 }
 
-func (c *call) parseVersionID() (object.VersionID, error) {
-	text, found := c.request.Query.Find("versionId")
+func (r *request) parseVersionID() (object.VersionID, error) {
+	text, found := r.Query.Find("versionId")
 	if found && text == "" {
 		return "", newArgumentError("versionId", text, "a version ID")
 	}
@@ -112,8 +112,8 @@ func (c *call) parseVersionID() (object.VersionID, error) {
 }
 
 // parsePartNumber returns 0 if the parameter is absent and not required.
-func (c *call) parsePartNumber(isRequired bool) (int, error) {
-	text, found := c.request.Query.Find("partNumber")
+func (r *request) parsePartNumber(isRequired bool) (int, error) {
+	text, found := r.Query.Find("partNumber")
 	if !found && !isRequired {
 		return 0, nil
 	}
@@ -125,9 +125,9 @@ func (c *call) parsePartNumber(isRequired bool) (int, error) {
 }
 
 // parseReadConditions ignores an invalid date, as RFC 9110 requires.
-func (c *call) parseReadConditions(prefix string) object.ReadConditions {
+func (r *request) parseReadConditions(prefix string) object.ReadConditions {
 	var conditions object.ReadConditions
-	for _, header := range c.request.Headers {
+	for _, header := range r.Headers {
 		if name, found := strings.CutPrefix(header.Name, prefix); found {
 			switch name {
 			case "if-match":
@@ -145,31 +145,31 @@ func (c *call) parseReadConditions(prefix string) object.ReadConditions {
 }
 
 // parseWriteConditions refuses an empty condition, which would otherwise make the write unconditional.
-func (c *call) parseWriteConditions() (object.WriteConditions, error) {
+func (r *requester) parseWriteConditions() (object.WriteConditions, error) {
 	for _, name := range writeConditionHeaders {
-		if value, found := c.request.Headers.Find(name); found && value == "" {
+		if value, found := r.request.Headers.Find(name); found && value == "" {
 			return object.WriteConditions{}, newArgumentError(name, value, "an ETag or *")
 		}
 	}
-	conditions := object.WriteConditions{IfMatch: c.header("if-match"), IfNoneMatch: c.header("if-none-match")}
+	conditions := object.WriteConditions{IfMatch: r.request.header("if-match"), IfNoneMatch: r.request.header("if-none-match")}
 	if conditions.IfNoneMatch != "" && conditions.IfNoneMatch != "*" {
 		// Any other value overwrites, and yet satisfies a policy that requires the header.
 		return conditions, newError(codeNotImplemented, "If-None-Match is %.64q, and a write implements only *.", conditions.IfNoneMatch)
 	}
-	if c.credential.IsAppendOnly {
+	if r.credential.IsAppendOnly {
 		conditions.IfNoneMatch = "*"
 	}
 	return conditions, nil
 }
 
 // explainImplicitCondition reports the failure of the condition that an append-only key adds as a denial.
-func (c *call) explainImplicitCondition(err error) error {
+func (r *requester) explainImplicitCondition(err error) error {
 	isCondition := func(header sigv4.Field) bool {
 		return strings.HasPrefix(header.Name, "if-") || strings.HasPrefix(header.Name, copySourceHeader+"-if-")
 	}
-	if c.credential.IsAppendOnly && object.GetCode(err) == object.CodePreconditionFailed &&
-		!slices.ContainsFunc(c.request.Headers, isCondition) {
-		return newError(object.CodeAccessDenied, "The access key is append-only, and key=%q exists.", c.key)
+	if r.credential.IsAppendOnly && object.GetCode(err) == object.CodePreconditionFailed &&
+		!slices.ContainsFunc(r.request.Headers, isCondition) {
+		return newError(object.CodeAccessDenied, "The access key is append-only, and key=%q exists.", r.request.key)
 	}
 	return err
 }

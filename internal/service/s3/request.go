@@ -1,0 +1,105 @@
+package s3
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"net/url"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/http1"
+	"ringstore/internal/service/s3/sigv4"
+)
+
+const maxKeyLength = 1024
+
+// request is what the client sent. Its methods parse it, and need neither the catalog nor the requester.
+type request struct {
+	sigv4.Request
+	exchange        *http1.Exchange
+	id              string
+	startedAt       time.Time
+	bucketName, key string
+	signature       sigv4.Signature
+	operation       *operation
+	// document is the verified body of an operation that does not stream it.
+	document []byte
+	// form is nil unless the request is a POST upload.
+	form *form
+	// tags and lock are what the request sets, in its headers or in its document.
+	tags []object.Tag
+	lock object.Lock
+}
+
+func makeRequestID() string {
+	var raw [8]byte
+	binary.BigEndian.PutUint64(raw[:], rand.Uint64())
+	return string(hex.AppendEncode(make([]byte, 0, 2*len(raw)), raw[:]))
+}
+
+func (r *request) header(name string) string { return r.Headers.Get(name) }
+
+func (r *request) parameter(name string) string { return r.Query.Get(name) }
+
+// parseTarget decodes the path and the query. It is the only place that does, and it never normalizes a key.
+func (r *request) parseTarget(domains []string) (err error) {
+	if r.Path, err = url.PathUnescape(r.RawPath); err != nil || !strings.HasPrefix(r.Path, "/") {
+		return newError("InvalidURI", "The path %.128q is not a valid absolute path.", r.RawPath)
+	}
+	resource := r.Path[1:]
+	r.HostBucket = findHostBucket(r.header("host"), domains)
+	if r.HostBucket != "" {
+		resource = r.HostBucket + r.Path
+	}
+	if resource != "" {
+		if r.bucketName, r.key, err = splitResource(resource); err != nil {
+			return err
+		}
+	}
+	r.Query, err = sigv4.AppendQuery(nil, r.exchange.RawQuery)
+	return err
+}
+
+// findHostBucket returns BUCKET if host is BUCKET.DOMAIN for one of the domains, and otherwise "".
+func findHostBucket(host string, domains []string) string {
+	name, _, _ := strings.Cut(host, ":")
+	for _, domain := range domains {
+		if rest, found := strings.CutSuffix(strings.ToLower(name), domain); found && (rest == "" || strings.HasSuffix(rest, ".")) {
+			return strings.TrimSuffix(rest, ".")
+		}
+	}
+	return ""
+}
+
+func (r *request) formatObjectURL() string {
+	scheme, path := "http://", "/"+r.key
+	if r.exchange.IsSecure {
+		scheme = "https://"
+	}
+	if r.HostBucket == "" {
+		path = "/" + r.bucketName + path
+	}
+	return string(sigv4.AppendEscapedPath([]byte(scheme+r.header("host")), path))
+}
+
+// splitResource splits the decoded text "BUCKET" or "BUCKET/KEY".
+func splitResource(resource string) (bucketName, key string, err error) {
+	bucketName, key, _ = strings.Cut(resource, "/")
+	if bucketName == "" {
+		return "", "", validateBucketName(bucketName)
+	}
+	return bucketName, key, validateKey(key)
+}
+
+func validateKey(key string) error {
+	if len(key) > maxKeyLength {
+		return newError(object.CodeKeyTooLong, "The key has %d bytes, and the limit is %d.", len(key), maxKeyLength)
+	}
+	if !utf8.ValidString(key) {
+		return newError("InvalidURI", "The key %.128q is not valid UTF-8.", key)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package s3
+
+import (
+	"fmt"
+	"log/slog"
+	"strconv"
+
+	"golang.org/x/time/rate"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/http1"
+	"ringstore/internal/service/s3/sigv4"
+)
+
+// response collects the headers of the answer to request, and sends it.
+type response struct {
+	exchange *http1.Exchange
+	request  *request
+	permit   *permit
+	failures *failureLog
+
+	headers sigv4.Fields
+	// commonHeaderCount is the number of leading headers that an error response keeps.
+	commonHeaderCount int
+	hasResponded      bool
+	// isKeptAlive means that the status 200, the headers and the XML declaration were sent before the result was known.
+	isKeptAlive bool
+	// status and sentBytes are kept for recordResult.
+	status    int
+	sentBytes int64
+
+	headerStorage [10]sigv4.Field
+}
+
+// setHeader adds a response header, unless value is empty.
+func (r *response) setHeader(name, value string) {
+	if value != "" {
+		r.headers = append(r.headers, sigv4.Field{Name: name, Value: value})
+	}
+}
+
+func (r *response) send(status int, body []byte) error {
+	r.permit.releaseSlot(true)
+	r.hasResponded, r.status, r.sentBytes = true, status, int64(len(body))
+	if r.isKeptAlive {
+		body = body[len(xmlDeclaration):]
+	} else {
+		r.exchange.StartResponse(status, r.headers)
+	}
+	_, err := r.exchange.Write(body)
+	return err
+}
+
+func (r *response) sendEmpty(status int) error {
+	if status != 204 && status != 304 {
+		r.setHeader("Content-Length", "0")
+	}
+	return r.send(status, nil)
+}
+
+func (r *response) sendXML(status int, writer *xmlWriter) error {
+	body := writer.finish()
+	r.setHeader("Content-Type", "application/xml")
+	r.setHeader("Content-Length", strconv.Itoa(len(body)))
+	if r.request.Method == "HEAD" {
+		body = nil
+	}
+	return r.send(status, body)
+}
+
+// responseStream sends the headers with the first byte, so that an earlier failure gets an error response.
+type responseStream struct {
+	response      *response
+	status        int
+	hasSendFailed bool
+}
+
+func (s *responseStream) Write(data []byte) (int, error) {
+	if !s.response.hasResponded {
+		s.response.hasResponded, s.response.status = true, s.status
+		s.response.exchange.StartResponse(s.status, s.response.headers)
+	}
+	byteCount, err := s.response.exchange.Write(data)
+	s.hasSendFailed = err != nil
+	s.response.sentBytes += int64(byteCount)
+	return byteCount, err
+}
+
+func (r *response) streamBody(status int, body *object.Body) error {
+	stream := &responseStream{response: r, status: status}
+	_, err := body.WriteTo(stream)
+	if err != nil && r.hasResponded && !stream.hasSendFailed {
+		r.logFailure(err)
+	}
+	return err
+}
+
+// failureLog logs at most one server failure per second.
+type failureLog struct {
+	logger  *slog.Logger
+	limiter rate.Sometimes
+}
+
+func (r *response) logFailure(err error) {
+	r.failures.limiter.Do(func() {
+		r.failures.logger.Warn("S3 request failed", "request_id", r.request.id, "method", r.request.Method,
+			"path", fmt.Sprintf("%q", r.request.Path), "error", err)
+	})
+}

@@ -1,0 +1,132 @@
+package s3
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+// uploader has the steps that single and multipart uploads share.
+type uploader struct {
+	request    *request
+	requester  *requester
+	target     *target
+	permit     *permit
+	response   *response
+	objects    *object.Service
+	maxSilence time.Duration
+	quotas     quotaChecker
+}
+
+func makeUploader(c *call) uploader {
+	return uploader{
+		request: &c.request, requester: &c.requester, target: &c.target, permit: &c.permit, response: &c.response,
+		objects: c.handler.objects, maxSilence: c.handler.maxSilence,
+		quotas: quotaChecker{usages: &c.handler.usages, target: &c.target},
+	}
+}
+
+// parseAttributes returns what the headers state about a new object, if the requester may set it.
+func (u uploader) parseAttributes() (attributes object.Attributes, err error) {
+	if class := u.request.header(storageClassHeader); class != "" && !slices.Contains(acceptedStorageClasses, class) {
+		return attributes, newError("InvalidStorageClass", "%s is %.64q, expected one of %v. The bucket selects the storage policy.",
+			storageClassHeader, class, acceptedStorageClasses)
+	}
+	attributes.Headers, attributes.Tags, attributes.Lock = collectStoredHeaders(u.request.Headers), u.request.tags, u.request.lock
+	if len(attributes.Tags) > 0 {
+		err = u.target.authorizer.requireAction(access.PutObjectTagging)
+	}
+	if err == nil && attributes.Lock.Retention.Mode != object.NoRetention {
+		err = u.target.authorizer.requireAction(access.PutObjectRetention)
+	}
+	if err == nil && attributes.Lock.LegalHold != object.LegalHoldUnset {
+		err = u.target.authorizer.requireAction(access.PutObjectLegalHold)
+	}
+	if err == nil {
+		attributes.ACL, err = u.parseUploadACL()
+	}
+	return attributes, err
+}
+
+// admitPayload returns the body of PutObject or UploadPart once there are quota and memory for it.
+func (u uploader) admitPayload() (object.Payload, error) {
+	payload, err := u.request.openPayload(u.permit)
+	switch {
+	case err != nil:
+		return payload, err
+	case u.request.exchange.ContentLength == 0 && !u.request.Headers.Has("content-length"):
+		return payload, newError("MissingContentLength", "The header Content-Length is missing.")
+	case payload.Size > object.MaxPutSize:
+		return payload, newError(object.CodeEntityTooLarge, "The body has %d bytes, and the limit is %d.", payload.Size, int64(object.MaxPutSize))
+	}
+	if err := u.quotas.checkQuotas(payload.Size); err != nil {
+		return payload, err
+	}
+	if payload.Size == object.UnknownSize {
+		payload.Reader = &quotaReader{quotas: u.quotas, source: payload.Reader}
+	}
+	return payload, u.permit.reserveBuffers(object.EstimatePutMemory(u.target.bucket.Policy, payload.Size))
+}
+
+// parseCopySource decodes "[/]BUCKET/KEY[?versionId=ID]", in which the key is percent-encoded.
+// A "+" is a space, as s5cmd sends it.
+func parseCopySource(text string) (bucketName, key string, versionID object.VersionID, err error) {
+	encoded, versionText, hasVersion := strings.Cut(text, "?versionId=")
+	resource, resourceErr := url.QueryUnescape(encoded)
+	versionText, versionErr := url.PathUnescape(versionText)
+	resource = strings.TrimPrefix(resource, "/")
+	if _, key, _ := strings.Cut(resource, "/"); resourceErr != nil || versionErr != nil || key == "" || hasVersion && versionText == "" {
+		return "", "", "", newArgumentError(copySourceHeader, text, "BUCKET/KEY with an optional ?versionId=ID")
+	}
+	bucketName, key, err = splitResource(resource)
+	return bucketName, key, object.VersionID(versionText), err
+}
+
+// admitCopySource returns the authorized source of a copy once there are quota and memory for it.
+// byteRange is nil for the whole source.
+func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySource, err error) {
+	bucketName, key, versionID, err := parseCopySource(u.request.header(copySourceHeader))
+	if err != nil {
+		return source, err
+	}
+	bucket, err := u.requester.findBucket(bucketName, "x-amz-source-expected-bucket-owner")
+	if err != nil {
+		return source, err
+	}
+	sourceAuthorizer := &authorizer{requester: u.requester, action: access.GetObject.ForVersion(string(versionID)), bucket: bucket, key: key}
+	if err := sourceAuthorizer.start(); err != nil {
+		return source, err
+	}
+	source = object.CopySource{
+		Target:    sourceAuthorizer.makeTarget(),
+		VersionID: versionID, Conditions: u.request.parseReadConditions(copySourceHeader + "-"),
+	}
+	if u.request.operation.subresource == "" && u.request.header(taggingDirectiveHeader) != "REPLACE" {
+		source.Authorizer = tagCopyAuthorizer{
+			authorizer: sourceAuthorizer, destination: &u.target.authorizer, readAction: access.GetObjectTagging.ForVersion(string(versionID)),
+		}
+	}
+	// This read only sizes the reservation. The copy reads the source again and reports its errors.
+	size := int64(object.UnknownSize)
+	if current, err := u.objects.Head(object.GetInput{Target: source.Target, VersionID: versionID}); err == nil {
+		size = current.Size
+	}
+	if byteRange != nil {
+		size = min(size, byteRange.Last-byteRange.First+1)
+	}
+	if err := u.quotas.checkQuotas(size); err != nil {
+		return source, err
+	}
+	return source, u.permit.reserveBuffers(object.EstimateCopyMemory(bucket.Policy, u.target.bucket.Policy, size))
+}
+
+// reportVersion counts a new version toward the quotas and sets its response headers.
+func (u uploader) reportVersion(output *object.PutOutput) {
+	u.quotas.recordUsage(output.Size)
+	u.response.setHeader(versionIDHeader, string(output.VersionID))
+	u.response.setExpirationHeader(output.Expiration)
+}
