@@ -12,7 +12,7 @@ var requestGroups = []mutationGroup{
 		{"write-rule-kept-data", "replication/blob/rule.go", " && receipt.Incarnation >= minIncarnation(receipt.Device)", ""},
 		{"trash-confirms-nothing", "replication/blob/status.go", " && !l.IsTrashed", ""},
 		{"confirmation-awaits-removals", "replication/blob/inventory.go", "device.waitForRemovals(s.environment.Runtime)", "error(nil)"},
-		{"put-verifies-copy", "replication/blob/server.go", "verifyCopy(request.Route.Partition.Policy(), &request.Header, request.Data)", "error(nil)"},
+		{"put-verifies-copy", "replication/blob/device.go", "verifyCopy(partition.Policy(), header, data)", "error(nil)"},
 		{"blob-checks-key", "replication/blob/server.go", "m.CheckKey(route, owner, catalog.Access{})", "nil"},
 		{"blob-checks-route", "replication/blob/server.go", "err != nil && (!isUnlisted", "false && (!isUnlisted"},
 	}},

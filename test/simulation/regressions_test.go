@@ -121,7 +121,7 @@ func (s *scenario) putCheckpointedObject() (etag string, replicas *storedFragmen
 
 func TestRepairContinuesAfterAbortedMove(t *testing.T) {
 	// The first method leaves the key in the backlog, and the second leaves the scan unfinished.
-	for _, dropped := range []string{"blob.put", "register.scan"} {
+	for _, dropped := range []string{"blob.put_copies", "register.scan"} {
 		t.Run(dropped, func(t *testing.T) {
 			s := newScenario(t, ring.Hot)
 			s.putCheckpointedObject()

@@ -134,7 +134,7 @@ func TestRebuildLosesItsSources(t *testing.T) {
 			var cut []*host
 			readCount := 0
 			s.network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-				if method.Name == "blob.read" {
+				if method.Name == "blob.read" || method.Name == "blob.read_copies" {
 					readCount++
 					if readCount > test.readCount && len(cut) < test.cutCount {
 						cut = append(cut, s.hosts[to.ID-1])

@@ -8,6 +8,7 @@ package repair
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -29,11 +30,12 @@ const (
 	surveyTimeout     = 5 * time.Second
 	// verifyTimeout covers reading one page of an inventory from a slow disk.
 	verifyTimeout = time.Minute
-	// The blobs of a batch are on the same devices, so concurrent repairs share system calls and syncs.
-	maxRepairConcurrency = 128
+	// Blobs share their requests up to maxGroupCopySize bytes for each device, which delays a client's commit by little.
+	maxGroupCopySize = 512 << 10
+	groupConcurrency = 8
 	// repairMemoryLimit bounds the extents that all repairs of one Inspector hold.
 	repairMemoryLimit = 32 << 20
-	minRepairWeight   = 32 << 10
+	minRepairWeight   = 2 << 10
 	maxRepairWeight   = 8 << 20
 )
 
@@ -233,37 +235,57 @@ func getRepairWeight(status *blob.Status) int64 {
 	return int64(min(max(status.Ref.Size, minRepairWeight), maxRepairWeight))
 }
 
-// RepairObjects adds the missing copies, lowest margin first, and updates objects. Unless usesHandoffs
-// is set, handoffs receive copies only of blobs that lack more than one. It continues after a failure,
-// and returns the first.
-func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, waitForBudget func(size int)) (copyCount int, err error) {
-	type candidate struct {
-		status            *blob.Status
-		margin, copyCount int
-		err               error
-	}
-	var candidates []candidate
-	concurrency := int64(maxRepairConcurrency)
+// repairGroup holds blobs that share their requests.
+type repairGroup struct {
+	statuses []*blob.Status
+	weight   int64
+}
+
+// groupIncompleteBlobs orders them by margin.
+func groupIncompleteBlobs(objects []Object) (groups []repairGroup) {
+	var byMargin [ring.ParityFragmentCount + 2][]*blob.Status
 	for _, inspected := range objects {
-		err = cmp.Or(err, inspected.Err)
 		for _, status := range inspected.Blobs {
 			if !status.IsComplete() {
-				candidates = append(candidates, candidate{status: status, margin: status.ComputeMargin()})
-				concurrency = min(concurrency, 2*repairMemoryLimit/getRepairWeight(status))
+				index := min(max(status.ComputeMargin()+1, 0), len(byMargin)-1)
+				byMargin[index] = append(byMargin[index], status)
 			}
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return a.margin - b.margin })
-	sched.ForEach(i.environment.Runtime, len(candidates), int(concurrency), func(index int) {
-		c := &candidates[index]
-		weight := getRepairWeight(c.status)
-		i.repairMemory.Acquire(weight, time.Time{})
-		defer i.repairMemory.Release(weight)
-		isUrgent := c.margin < c.status.Placement.Partition.Policy().FaultTolerance()-1
-		c.copyCount, c.err = i.blobs.Repair(c.status, usesHandoffs || isUrgent, waitForBudget)
-	})
-	for _, c := range candidates {
-		copyCount, err = copyCount+c.copyCount, cmp.Or(err, c.err)
+	isGrouped := map[*blob.Status]bool{}
+	for _, status := range slices.Concat(byMargin[:]...) {
+		if isGrouped[status] {
+			continue
+		}
+		isGrouped[status] = true
+		weight, maxWeight := getRepairWeight(status), int64(maxGroupCopySize*blob.CountDataFragments(status.Placement.Partition.Policy()))
+		if len(groups) == 0 || groups[len(groups)-1].weight+weight > maxWeight {
+			groups = append(groups, repairGroup{})
+		}
+		last := &groups[len(groups)-1]
+		last.statuses, last.weight = append(last.statuses, status), last.weight+weight
 	}
-	return copyCount, err
+	return groups
+}
+
+// RepairObjects adds the missing copies, lowest margin first, and updates objects. Unless usesHandoffs
+// is set, handoffs receive copies only of blobs that lack more than one. It continues after a failure,
+// and returns the first.
+func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, limiter Limiter) (copyCount int, err error) {
+	for _, inspected := range objects {
+		err = cmp.Or(err, inspected.Err)
+	}
+	needsHandoffs := func(status *blob.Status) bool {
+		return usesHandoffs || status.ComputeMargin() < status.Placement.Partition.Policy().FaultTolerance()-1
+	}
+	groups := groupIncompleteBlobs(objects)
+	var totalCount atomic.Int64
+	repairErr := sched.TryEach(i.environment.Runtime, len(groups), groupConcurrency, func(index int) error {
+		i.repairMemory.Acquire(groups[index].weight, time.Time{})
+		defer i.repairMemory.Release(groups[index].weight)
+		count, err := i.blobs.Repair(groups[index].statuses, needsHandoffs, limiter.RunTransfer)
+		totalCount.Add(int64(count))
+		return err
+	})
+	return int(totalCount.Load()), cmp.Or(err, repairErr)
 }

@@ -147,7 +147,7 @@ func omitLostBlobs(m *catalog.Map, objects []Object) []Object {
 // requireRedundancy fails unless objects are fully redundant on the target list. It first adds the
 // copies that are missing, so that a stream of writes with 10 fragments cannot starve a verification.
 func (s *Server) requireRedundancy(objects []Object) error {
-	_, repairErr := s.inspector.RepairObjects(objects, true, s.pacer.WaitForBudget)
+	_, repairErr := s.inspector.RepairObjects(objects, true, s.pacer)
 	m := s.environment.Maps.Current()
 	for _, inspected := range objects {
 		if health := inspected.ComputeHealth(m); health > Misplaced {

@@ -121,7 +121,13 @@ func (p *Pacer) runStep(rateFactor float64, step func() error) error {
 	return err
 }
 
-// WaitForBudget blocks until a transfer of size bytes may start.
+// RunTransfer implements Limiter.
+func (p *Pacer) RunTransfer(size int, transfer func()) {
+	p.WaitForBudget(size)
+	transfer()
+}
+
+// WaitForBudget implements Limiter.
 func (p *Pacer) WaitForBudget(size int) {
 	if clientRate := p.measureClientRate(); clientRate >= idleRate || p.IsLimitFixed {
 		p.throttle.WaitForBudget(int(float64(size) / min(computeConcurrency(clientRate), 1)))

@@ -14,6 +14,14 @@ const (
 	burstSize = 16 << 20
 )
 
+// Limiter paces background I/O.
+type Limiter interface {
+	// WaitForBudget blocks until I/O of size bytes may start.
+	WaitForBudget(size int)
+	// RunTransfer calls transfer, which writes size bytes, when it may start.
+	RunTransfer(size int, transfer func())
+}
+
 // Throttle limits the rate of background I/O. It is safe for concurrent use.
 type Throttle struct {
 	runtime sched.Runtime
@@ -25,7 +33,13 @@ func NewThrottle(runtime sched.Runtime, bytesPerSecond int) *Throttle {
 	return &Throttle{runtime, rate.NewLimiter(rate.Limit(bytesPerSecond), burstSize)}
 }
 
-// WaitForBudget blocks until a transfer of size bytes may start.
+// RunTransfer implements Limiter.
+func (t *Throttle) RunTransfer(size int, transfer func()) {
+	t.WaitForBudget(size)
+	transfer()
+}
+
+// WaitForBudget implements Limiter.
 func (t *Throttle) WaitForBudget(size int) {
 	for remaining := max(size, minCost); remaining > 0; remaining -= burstSize {
 		now := t.runtime.Now()

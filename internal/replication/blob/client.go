@@ -32,6 +32,7 @@ type Client struct {
 	environment           catalog.Environment
 	putHedges, readHedges hedgeSet
 	cache                 readCache
+	slowSources           slowSources
 }
 
 // NewClient returns a Client that starts no task while it is idle.

@@ -85,29 +85,57 @@ func addLiveCopy(batch *storage.Batch, key []byte, header Header, prepared stora
 	batch.PutBlob(key, EncodeHeader(key, &header), prepared)
 }
 
-// commitCopy stores a verified copy and calls done once, when it is durable or has failed.
-func (d *Device) commitCopy(key []byte, header *Header, prepared storage.PreparedBlob, done func(error)) {
-	var batch storage.Batch
-	addLiveCopy(&batch, key, *header, prepared)
-	id := header.CopyID()
+// preparedCopy is a verified copy that is not committed yet.
+type preparedCopy struct {
+	key    []byte
+	header *Header
+	blob   storage.PreparedBlob
+}
+
+// prepareCopy blocks for a copy that has its own file, and below storage.PriorityClient.
+func (d *Device) prepareCopy(
+	priority storage.Priority, partition ring.PartitionID, owner catalog.Key, header *Header, data []byte,
+) (preparedCopy, error) {
+	if err := verifyCopy(partition.Policy(), header, data); err != nil {
+		return preparedCopy{}, err
+	}
+	prepared, err := storage.WithPriority(d.Store, priority).PrepareBlob(data)
+	if err != nil {
+		return preparedCopy{}, err
+	}
+	d.OnPut(partition, header.Fragment)
+	return preparedCopy{key: Address{partition, owner, header.CopyID()}.StorageKey(), header: header, blob: prepared}, nil
+}
+
+// commitCopies stores copies atomically and calls done once, when they are durable or have failed.
+func (d *Device) commitCopies(priority storage.Priority, copies []preparedCopy, done func(error)) {
+	batch := storage.Batch{Operations: make([]storage.Operation, 0, len(copies))}
+	for _, prepared := range copies {
+		addLiveCopy(&batch, prepared.key, *prepared.header, prepared.blob)
+	}
 	finish := func(err error) {
 		d.stateMutex.Lock()
-		d.pendingPutCounts[id]--
-		if d.pendingPutCounts[id] == 0 {
-			delete(d.pendingPutCounts, id)
-		}
-		if err == nil {
-			delete(d.corruptCopies, string(key))
+		for _, prepared := range copies {
+			id := prepared.header.CopyID()
+			d.pendingPutCounts[id]--
+			if d.pendingPutCounts[id] == 0 {
+				delete(d.pendingPutCounts, id)
+			}
+			if err == nil {
+				delete(d.corruptCopies, string(prepared.key))
+			}
 		}
 		d.stateMutex.Unlock()
 		done(err)
 	}
 	d.orderMutex.Lock()
 	d.stateMutex.Lock()
-	d.pendingPutCounts[id]++
+	for _, prepared := range copies {
+		d.pendingPutCounts[prepared.header.CopyID()]++
+	}
 	d.stateMutex.Unlock()
 	d.orderMutex.Unlock()
-	if err := d.Store.Commit(&batch, finish); err != nil {
+	if err := storage.WithPriority(d.Store, priority).Commit(&batch, finish); err != nil {
 		finish(err)
 	}
 }
@@ -181,7 +209,7 @@ func (d *Device) ReadSmallCopy(partition ring.PartitionID, owner catalog.Key, id
 
 func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error) {
 	var data []byte
-	header, err := d.readBlocks(policy, key, 0, func(size int) []byte {
+	header, err := d.readBlocks(storage.PriorityClient, policy, key, 0, func(size int) []byte {
 		if size <= storedBlockSize {
 			data = make([]byte, size)
 		}
@@ -211,11 +239,13 @@ func (d *Device) findFragment(key []byte, candidates fragmentSet) (found bool, e
 
 // readBlocks reads and verifies whole blocks from firstBlock. allocate receives the number of
 // stored bytes from there to the end of the copy.
-func (d *Device) readBlocks(policy ring.Policy, key []byte, firstBlock int, allocate func(remainingSize int) []byte) (Header, error) {
+func (d *Device) readBlocks(
+	priority storage.Priority, policy ring.Policy, key []byte, firstBlock int, allocate func(remainingSize int) []byte,
+) (Header, error) {
 	var header Header
 	var data []byte
 	offset := firstBlock * storedBlockSize
-	encoded, size, err := d.Store.ReadBlob(key, offset, func(size int) []byte {
+	encoded, size, err := storage.WithPriority(d.Store, priority).ReadBlob(key, offset, func(size int) []byte {
 		data = allocate(max(size-offset, 0))
 		return data
 	})
@@ -236,7 +266,7 @@ func (d *Device) readBlocks(policy ring.Policy, key []byte, firstBlock int, allo
 
 // ReadHeader returns the header of a local copy, or an error with rpc.CodeNotFound.
 func (d *Device) ReadHeader(address Address) (Header, error) {
-	return d.readBlocks(address.Partition.Policy(), address.StorageKey(), 0, func(int) []byte { return nil })
+	return d.readBlocks(storage.PriorityClient, address.Partition.Policy(), address.StorageKey(), 0, func(int) []byte { return nil })
 }
 
 // VerifyCopy reads a whole local copy and checks it against the digest from its upload.
@@ -244,7 +274,7 @@ func (d *Device) VerifyCopy(address Address) error {
 	var data *buffer.Buffer
 	defer func() { data.Release() }()
 	key := address.StorageKey()
-	header, err := d.readBlocks(address.Partition.Policy(), key, 0, func(size int) []byte {
+	header, err := d.readBlocks(storage.PriorityClient, address.Partition.Policy(), key, 0, func(size int) []byte {
 		data = buffer.Get(size)
 		return data.Data
 	})

@@ -3,12 +3,12 @@ package blob
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/transport/rpc"
 )
@@ -17,117 +17,204 @@ const (
 	// ensurePageTimeout is the time after which EnsureWriteRule replaces a silent device.
 	ensurePageTimeout = time.Second
 	ensureConcurrency = 4
+	// fetchConcurrency applies to the blobs of one Repair whose batched reads have failed.
+	fetchConcurrency = 32
 )
 
-// Repair copies or rebuilds the copies that the responsive primaries of the target list lack. If
-// usesHandoffs is set, it also gives the copies of the other primaries to handoffs. It adds the new
-// copies to status and removes nothing. throttle receives the size of each transfer before it starts.
-func (c *Client) Repair(status *Status, usesHandoffs bool, throttle func(size int)) (copyCount int, err error) {
-	usable := makeRangeSet(len(status.Placement.Target()))
-	for position, device := range status.Placement.Target() {
-		if slices.Contains(status.SilentDevices, device) {
-			usable &^= 1 << position
+// Repair copies or rebuilds the copies that the responsive primaries of the target list lack. For a blob for which
+// usesHandoffs holds, it also gives the copies of the other primaries to handoffs. It adds the new copies to statuses,
+// which belong to one placement, and removes nothing. It continues after a failure, and returns the first.
+//
+// It holds one extent of each blob in memory, and moves these with one read and one put for each device.
+// runTransfer must call transfer once, which then reads and puts copies of size bytes in total.
+func (c *Client) Repair(
+	statuses []*Status, usesHandoffs func(*Status) bool, runTransfer func(size int, transfer func()),
+) (copyCount int, err error) {
+	var pending []*extentRepair
+	for _, status := range statuses {
+		usable := makeRangeSet(len(status.Placement.Target()))
+		for position, device := range status.Placement.Target() {
+			if slices.Contains(status.SilentDevices, device) {
+				usable &^= 1 << position
+			}
 		}
+		pending = append(pending, &extentRepair{status: status, usable: usable, usesHandoffs: usesHandoffs(status)})
 	}
-	repair := blobRepair{client: c, status: status, usable: usable, usesHandoffs: usesHandoffs, throttle: throttle}
-	for extent := range status.Extents {
-		if status.Extents[extent].computeMargin(status.getPolicy()) < 0 {
-			repair.firstErr = cmp.Or(repair.firstErr, status.makeUnreadableError(extent))
-		} else if err := repair.repairExtent(extent); err != nil {
-			return repair.copyCount, err
+	repairs := slices.Clone(pending)
+	// Each round adds a copy to each pending blob, excludes one of its positions, or stops it.
+	for {
+		pending = slices.DeleteFunc(pending, func(r *extentRepair) bool { return !r.planNextRound() })
+		if len(pending) == 0 {
+			break
 		}
+		size := 0
+		for _, r := range pending {
+			size += len(r.puts) * r.getStoredSize()
+		}
+		runTransfer(size, func() {
+			c.obtainCopies(pending)
+			copyCount += c.distributeCopies(pending)
+		})
 	}
-	return repair.copyCount, repair.firstErr
+	for _, r := range repairs {
+		err = cmp.Or(err, r.firstErr)
+	}
+	return copyCount, err
 }
 
-type blobRepair struct {
-	client *Client
+// extentRepair is the repair of one blob, which has reached extent.
+type extentRepair struct {
 	status *Status
 	// usable holds the positions that have answered the survey and refused no put.
-	usable       positionSet
-	usesHandoffs bool
-	throttle     func(size int)
-	copyCount    int
-	firstErr     error
+	usable         positionSet
+	usesHandoffs   bool
+	extent, margin int
+	firstErr       error
+	isStopped      bool
+
+	// puts holds the device and fragment of each copy that the current round adds, and fragments their set.
+	puts      []Receipt
+	fragments fragmentSet
+	copies    stripe
 }
 
-// planTransfers returns the device and fragment of each copy to add.
-func (r *blobRepair) planTransfers(extent int) (transfers []Receipt, fragments fragmentSet) {
+func (r *extentRepair) getStoredSize() int {
+	return makeLayout(r.status.getPolicy(), r.status.Ref.Size, r.extent).storedSize()
+}
+
+func (r *extentRepair) stop(err error) { r.firstErr, r.isStopped = cmp.Or(r.firstErr, err), true }
+
+// planNextRound advances to the first extent to which a copy can be added, and reports whether there is one.
+func (r *extentRepair) planNextRound() bool {
+	for ; !r.isStopped && r.extent < len(r.status.Extents); r.extent++ {
+		r.margin = r.status.Extents[r.extent].computeMargin(r.status.getPolicy())
+		if r.margin < 0 {
+			r.firstErr = cmp.Or(r.firstErr, r.status.makeUnreadableError(r.extent))
+			continue
+		}
+		r.planPuts()
+		if len(r.puts) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *extentRepair) planPuts() {
 	policy, list := r.status.getPolicy(), r.status.Placement.Target()
-	held := r.status.Extents[extent].collectHoldings(list)
-	addTransfer := func(position, slot int) {
+	held := r.status.Extents[r.extent].collectHoldings(list)
+	r.puts, r.fragments = r.puts[:0], 0
+	addPut := func(position, slot int) {
 		if fragment := GetPositionFragment(policy, slot); r.usable.contains(position) && !held[position].contains(int(fragment)) {
 			held[position] |= 1 << fragment
-			fragments |= 1 << fragment
-			transfers = append(transfers, Receipt{Device: list[position], Fragment: fragment})
+			r.fragments |= 1 << fragment
+			r.puts = append(r.puts, Receipt{Device: list[position], Fragment: fragment})
 		}
 	}
 	for slot := range policy.CopyCount() {
-		addTransfer(slot, slot)
+		addPut(slot, slot)
 	}
 	if r.usesHandoffs {
 		planned := assignSlots(policy, &held)
 		planned.fillSlots(r.usable)
 		for slot, position := range planned.positions {
 			if position != noPosition {
-				addTransfer(int(position), slot)
+				addPut(int(position), slot)
 			}
 		}
 	}
-	return transfers, fragments
 }
 
-// repairExtent ends because each round adds a copy or excludes a position.
-func (r *blobRepair) repairExtent(extent int) error {
-	for {
-		transfers, fragments := r.planTransfers(extent)
-		if len(transfers) == 0 {
-			return nil
+// planReads selects one source for each fragment of the puts if all exist, and otherwise enough for a reconstruction.
+// It selects slowDevices only if the others do not suffice.
+func (r *extentRepair) planReads(plan *transferPlan, slowDevices ring.List) {
+	var sources [maxCopyCount]ring.DeviceID
+	var existing fragmentSet
+	requiredCount := CountDataFragments(r.status.getPolicy())
+	for _, isSlow := range [...]bool{false, true} {
+		for _, location := range r.status.Extents[r.extent].Locations {
+			if !location.IsCorrupt && !existing.contains(int(location.Fragment)) && slices.Contains(slowDevices, location.Device) == isSlow {
+				sources[location.Fragment], existing = location.Device, existing|1<<location.Fragment
+			}
 		}
-		r.throttle(len(transfers) * makeLayout(r.status.getPolicy(), r.status.Ref.Size, extent).storedSize())
-		copies, err := r.client.fetchCopies(r.status, extent, fragments, r.client.makeExtentDeadline())
-		if err == nil {
-			err = r.sendCopies(&r.status.Extents[extent], &copies, transfers)
+		if existing.count() >= requiredCount {
+			break
 		}
-		copies.release()
-		if err != nil {
-			return err
-		}
+	}
+	selected := r.fragments & existing
+	for r.fragments&^existing != 0 && selected != existing && selected.count() < requiredCount {
+		selected |= 1 << (existing &^ selected).findLowest()
+	}
+	for ; selected != 0; selected &= selected - 1 {
+		plan.addTransfer(sources[selected.findLowest()], transfer{extentRepair: r, fragment: uint8(selected.findLowest())})
 	}
 }
 
-// sendCopies returns the failures that do not justify a handoff, and records the others.
-func (r *blobRepair) sendCopies(extent *ExtentStatus, copies *stripe, transfers []Receipt) (retryableErr error) {
-	environment, placement := r.client.environment, r.status.Placement
-	m, errs := environment.Maps.Current(), make([]error, len(transfers))
-	sched.ForEach(environment.Runtime, len(transfers), len(transfers), func(index int) {
-		transfer := &transfers[index]
-		request := &putRequest{
-			Route: m.MakeRoute(placement, transfer.Device), Owner: r.status.Owner, Header: *extent.header, Payload: copies[transfer.Fragment],
+// obtainCopies gives each of repairs the fragments of its puts, or stops it.
+func (c *Client) obtainCopies(repairs []*extentRepair) {
+	var plan transferPlan
+	slowDevices := c.slowSources.listDevices(c.environment.Runtime.Now())
+	for _, r := range repairs {
+		r.planReads(&plan, slowDevices)
+	}
+	c.readCopies(repairs[0].status.Placement, plan)
+	var incomplete []*extentRepair
+	for _, r := range repairs {
+		if present := r.copies.collectFragments(); r.fragments&^present == 0 || present.count() >= CountDataFragments(r.status.getPolicy()) {
+			c.completeCopies(r)
+		} else {
+			incomplete = append(incomplete, r)
 		}
-		request.Header.Fragment = transfer.Fragment
-		reply, err := putMethod.Call(environment.Runtime, environment.Transport, m.DevicePeer(transfer.Device), request,
-			r.client.makeExtentDeadline())
-		if err != nil {
-			environment.LearnFromError(m.DevicePeer(transfer.Device), err)
-			errs[index] = fmt.Errorf("copy blob=%x to device=%d: %w", request.Header.ID, transfer.Device, err)
-			return
+	}
+	sched.ForEach(c.environment.Runtime, len(incomplete), fetchConcurrency, func(index int) { c.completeCopies(incomplete[index]) })
+}
+
+// completeCopies reads and rebuilds what r.copies lacks. It checks the digests, because a device refuses a whole request
+// for one wrong copy.
+func (c *Client) completeCopies(r *extentRepair) {
+	err := c.fetchCopies(r.status, r.extent, r.fragments, &r.copies, c.makeExtentDeadline())
+	for _, put := range r.puts {
+		if err == nil && computeCopyDigest(r.copies[put.Fragment].Data) != r.status.Extents[r.extent].header.Digests[put.Fragment] {
+			err = rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d: digest differs from that of the upload",
+				r.status.Ref.ID, r.extent, put.Fragment)
 		}
-		transfer.Incarnation = reply.Incarnation
+	}
+	if err != nil {
+		r.stop(err)
+	}
+}
+
+// distributeCopies executes the puts of repairs, and releases their copies. A failure that justifies a handoff excludes
+// the position, and any other stops the repair.
+func (c *Client) distributeCopies(repairs []*extentRepair) (copyCount int) {
+	var plan transferPlan
+	for _, r := range repairs {
+		for index := 0; index < len(r.puts) && !r.isStopped; index++ {
+			plan.addTransfer(r.puts[index].Device, transfer{extentRepair: r, fragment: r.puts[index].Fragment})
+		}
+	}
+	placement, incarnations, errs := repairs[0].status.Placement, make([]catalog.Incarnation, len(plan)), make([]error, len(plan))
+	sched.ForEach(c.environment.Runtime, len(plan), len(plan), func(index int) {
+		incarnations[index], errs[index] = c.putCopies(placement, &plan[index])
 	})
-	for index, transfer := range transfers {
-		switch err := errs[index]; {
-		case err == nil:
-			extent.Locations = append(extent.Locations, Location{Receipt: transfer})
-			r.copyCount++
-		case transferRetry.Covers(err):
-			retryableErr = err
-		default:
-			r.usable &^= 1 << slices.Index(placement.Target(), transfer.Device)
-			r.firstErr = cmp.Or(r.firstErr, err)
+	for index, request := range plan {
+		for _, t := range request.transfers {
+			switch err := errs[index]; {
+			case err == nil:
+				extent, receipt := &t.status.Extents[t.extent], Receipt{Device: request.device, Incarnation: incarnations[index], Fragment: t.fragment}
+				extent.Locations, copyCount = append(extent.Locations, Location{Receipt: receipt}), copyCount+1
+			case transferRetry.Covers(err):
+				t.stop(err)
+			default:
+				t.usable &^= 1 << slices.Index(placement.Target(), request.device)
+				t.firstErr = cmp.Or(t.firstErr, err)
+			}
 		}
 	}
-	return retryableErr
+	for _, r := range repairs {
+		r.copies.release()
+	}
+	return copyCount
 }
 
 func (s *Status) makeUnreadableError(extent int) error {
@@ -135,14 +222,16 @@ func (s *Status) makeUnreadableError(extent int) error {
 		s.Owner, s.Ref.ID, extent, s.SilentDevices)
 }
 
-// fetchCopies returns whole copies, which the caller releases, also after an error.
-func (c *Client) fetchCopies(status *Status, extent int, fragments fragmentSet, deadline time.Time) (stripe, error) {
+// fetchCopies adds the whole copies of fragments to copies, which the caller releases, also after an error.
+func (c *Client) fetchCopies(status *Status, extent int, fragments fragmentSet, copies *stripe, deadline time.Time) error {
 	reader := &extentReader{
 		client: c, partition: status.Placement.Partition, owner: status.Owner, ref: status.Ref, locations: status.Extents[extent].Locations,
-		span: span{extent: extent, fragments: fragments, blockCount: makeLayout(status.getPolicy(), status.Ref.Size, extent).blockCount()},
+		span:   span{extent: extent, fragments: fragments, blockCount: makeLayout(status.getPolicy(), status.Ref.Size, extent).blockCount()},
+		blocks: *copies,
 	}
 	err := reader.fetchBlocks(deadline)
-	return reader.blocks, err
+	*copies = reader.blocks
+	return err
 }
 
 // EnsureWriteRule adds copies until every extent of refs meets the write rule on the current target
@@ -205,8 +294,7 @@ func (c *Client) ensureExtent(status *Status, extent int, deadline time.Time) (R
 		return writer.makeReceipts(durable), nil
 	}
 	defer writer.copies.release()
-	var err error
-	if writer.copies, err = c.fetchCopies(status, extent, makeRangeSet(countFragments(policy)), deadline); err != nil {
+	if err := c.fetchCopies(status, extent, makeRangeSet(countFragments(policy)), &writer.copies, deadline); err != nil {
 		return nil, err
 	}
 	return writer.storeCopies(deadline)

@@ -12,11 +12,25 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
+func (c *testCluster) repairStatuses(usesHandoffs bool, statuses ...*Status) (copyCount int, err error) {
+	return c.client.Repair(statuses, func(*Status) bool { return usesHandoffs }, func(_ int, transfer func()) { transfer() })
+}
+
+// countRequests returns the counts of later requests by method name.
+func (c *testCluster) countRequests() map[string]int {
+	counts := map[string]int{}
+	c.network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		counts[method.Name]++
+		return 0, false
+	}
+	return counts
+}
+
 func (c *testCluster) repairBlob(ref Ref, usesHandoffs bool, expectedCopyCount int) *Status {
 	c.t.Helper()
 	status, copyCount := c.surveyBlob(ref), 0
 	c.requireSuccess(func() (err error) {
-		copyCount, err = c.client.Repair(status, usesHandoffs, func(int) {})
+		copyCount, err = c.repairStatuses(usesHandoffs, status)
 		return err
 	})
 	if copyCount != expectedCopyCount {
@@ -65,9 +79,9 @@ func TestRepairUsesHandoffUntilPrimaryReturns(t *testing.T) {
 		}
 		c.repairBlob(upload.Ref, true, 0)
 		store.SetOffline(false)
-		reads := c.recordReads()
-		if !c.repairBlob(upload.Ref, true, 1).IsComplete() || len(*reads) != 1 {
-			t.Errorf("read_count=%d, expected one copy to the primary without reconstruction", len(*reads))
+		counts := c.countRequests()
+		if !c.repairBlob(upload.Ref, true, 1).IsComplete() || counts[readCopiesMethod.Name]+counts[readMethod.Name] != 1 {
+			t.Errorf("request_counts=%v, expected one copy to the primary without reconstruction", counts)
 		}
 	})
 }
@@ -80,7 +94,7 @@ func TestRepairReportsUnreadableBlob(t *testing.T) {
 		}
 		status := c.surveyBlob(upload.Ref)
 		err := c.runTask(func() error {
-			_, err := c.client.Repair(status, true, func(int) {})
+			_, err := c.repairStatuses(true, status)
 			return err
 		})
 		if status.ComputeMargin() != -1 || rpc.GetCode(err) != rpc.CodeUnavailable {

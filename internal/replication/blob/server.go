@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -25,6 +26,8 @@ func (s *Server) Register(mux *rpc.Mux) {
 	readMethod.HandleAsync(mux, func(caller rpc.Peer, request *readRequest, respond func(*readReply, error)) {
 		respond(s.handleRead(caller, request))
 	})
+	readCopiesMethod.Handle(mux, s.handleReadCopies)
+	putCopiesMethod.Handle(mux, s.handlePutCopies)
 	inventoryMethod.Handle(mux, s.handleInventory)
 	corruptionMethod.Handle(mux, s.handleListCorruption)
 }
@@ -83,22 +86,16 @@ func checkFollowingBytes(device *Device, followingBytes uint64) error {
 }
 
 func storeCopy(device *Device, request *putRequest, respond func(*putReply, error)) {
-	if err := verifyCopy(request.Route.Partition.Policy(), &request.Header, request.Data); err != nil {
-		respond(nil, err)
-		return
-	}
 	if err := checkFollowingBytes(device, request.FollowingBytes); err != nil {
 		respond(nil, err)
 		return
 	}
-	prepared, err := device.Store.PrepareBlob(request.Data)
+	prepared, err := device.prepareCopy(storage.PriorityClient, request.Route.Partition, request.Owner, &request.Header, request.Data)
 	if err != nil {
 		respond(nil, err)
 		return
 	}
-	key := Address{request.Route.Partition, request.Owner, request.Header.CopyID()}.StorageKey()
-	device.OnPut(request.Route.Partition, request.Header.Fragment)
-	device.commitCopy(key, &request.Header, prepared, func(err error) { respond(&putReply{device.Incarnation}, err) })
+	device.commitCopies(storage.PriorityClient, []preparedCopy{prepared}, func(err error) { respond(&putReply{device.Incarnation}, err) })
 }
 
 func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, error) {
@@ -107,11 +104,13 @@ func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, 
 		return nil, err
 	}
 	if request.BlockCount == 0 || int(request.FirstBlock)+int(request.BlockCount) > maxBlockCount || request.Fragment >= maxCopyCount {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "invalid read: fragment=%d first_block=%d block_count=%d", request.Fragment, request.FirstBlock, request.BlockCount)
+		return nil, rpc.Errorf(rpc.CodeInvalid, "invalid read: fragment=%d first_block=%d block_count=%d", request.Fragment,
+			request.FirstBlock, request.BlockCount)
 	}
 	key := Address{request.Route.Partition, request.Owner, CopyID{request.Blob, request.Extent, request.Fragment}}.StorageKey()
 	reply, err := readCopy(device, key, request)
-	if alternatives := fragmentSet(request.Alternatives) &^ (1 << request.Fragment); rpc.GetCode(err) == rpc.CodeNotFound && alternatives != 0 {
+	if alternatives := fragmentSet(request.Alternatives) &^ (1 << request.Fragment); rpc.GetCode(err) == rpc.CodeNotFound &&
+		alternatives != 0 {
 		found, scanErr := device.findFragment(key, alternatives)
 		if scanErr != nil {
 			return nil, scanErr
@@ -125,11 +124,12 @@ func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, 
 
 func readCopy(device *Device, key []byte, request *readRequest) (*readReply, error) {
 	reply := &readReply{Fragment: parseCopyID(key).Fragment}
-	header, err := device.readBlocks(request.Route.Partition.Policy(), key, int(request.FirstBlock), func(remainingSize int) []byte {
-		reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*storedBlockSize))
-		reply.Data = reply.Owner.Data
-		return reply.Data
-	})
+	header, err := device.readBlocks(storage.PriorityClient, request.Route.Partition.Policy(), key, int(request.FirstBlock),
+		func(remainingSize int) []byte {
+			reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*storedBlockSize))
+			reply.Data = reply.Owner.Data
+			return reply.Data
+		})
 	if err != nil {
 		reply.Owner.Release()
 		if rpc.GetCode(err) == rpc.CodeCorrupt {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +28,8 @@ import (
 const (
 	testNodeCount = 13
 	spareDevice   = testNodeCount + 1
+	// putCopyCount is the key of countDaemonRequests for the copies in all puts.
+	putCopyCount = "put_copy_count"
 )
 
 // testCluster is a simulated cluster with one partition per policy and a daemon beside each node. It
@@ -284,9 +287,12 @@ func (c *testCluster) waitForCheckpoint() {
 // countDaemonRequests returns the counts, by method name, of the daemons' later requests.
 func (c *testCluster) countDaemonRequests() map[string]int {
 	counts := map[string]int{}
-	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
 		if from.Role == rpc.RoleDaemon {
 			counts[method.Name]++
+			if method.Name == "blob.put_copies" {
+				counts[putCopyCount] += reflect.ValueOf(request).Elem().FieldByName("Copies").Len()
+			}
 		}
 		return 0, false
 	}

@@ -58,17 +58,17 @@ func (r *repairRole) listOwnedPlacements(m *catalog.Map) (owned []ring.Placement
 }
 
 // makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.
-func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, waitForBudget func(size int)) func([]repair.Object) {
-	return r.makeFilteringRepairer(placement, usesHandoffs, waitForBudget, func(repair.Health) bool { return true })
+func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, limiter repair.Limiter) func([]repair.Object) {
+	return r.makeFilteringRepairer(placement, usesHandoffs, limiter, func(repair.Health) bool { return true })
 }
 
 // makeFilteringRepairer is makeRepairer, but notes only the results for which isRecorded holds.
 func (r *repairRole) makeFilteringRepairer(
-	placement ring.Placement, usesHandoffs bool, waitForBudget func(size int), isRecorded func(repair.Health) bool,
+	placement ring.Placement, usesHandoffs bool, limiter repair.Limiter, isRecorded func(repair.Health) bool,
 ) func([]repair.Object) {
 	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
 	return func(objects []repair.Object) {
-		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, waitForBudget)
+		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, limiter)
 		if err != nil {
 			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
 		}
@@ -88,7 +88,7 @@ func (r *repairRole) makeFilteringRepairer(
 				r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
 			}
 		}
-		waitForBudget(len(objects) * inspectionCost)
+		limiter.WaitForBudget(len(objects) * inspectionCost)
 	}
 }
 

@@ -72,7 +72,9 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		state := previous[w.Partition]
 		if state == nil {
 			// The jitter spreads the checkpoints of partitions that changed together.
-			state = &changedPartition{dueAt: now.Add(sched.Jitter(runtime, interval*2/3)), sparseDueAt: now.Add(sched.Jitter(runtime, sparseInterval*2/3))}
+			state = &changedPartition{
+				dueAt: now.Add(sched.Jitter(runtime, interval*2/3)), sparseDueAt: now.Add(sched.Jitter(runtime, sparseInterval*2/3)),
+			}
 		}
 		state.work, j.partitions[w.Partition] = w, state
 		isAffected := hasRecentEvent && w.CanCheckpoint && j.events.needsCheckpoint(m, w.Partition, now)
@@ -133,7 +135,8 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 		if placement.IsJoint() {
 			return nil
 		}
-		if err := j.inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes, j.makeFilteringRepairer(placement, true, j.throttle.WaitForBudget, isRecorded)); err != nil {
+		if err := j.inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes,
+			j.makeFilteringRepairer(placement, true, j.throttle, isRecorded)); err != nil {
 			return err
 		}
 		state.cursor, hasMore = page.Through, page.HasMore
@@ -141,7 +144,8 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 	if err := j.backlog.saveBeforeCheckpoint(partition); err != nil {
 		return err
 	}
-	if state.inspectedLatest = state.work.Latest; !state.work.CanCheckpoint || state.skippedAvailability != 0 {
+	state.inspectedLatest = state.work.Latest
+	if !state.work.CanCheckpoint || state.skippedAvailability != 0 {
 		return nil
 	}
 	return j.records.Checkpoint(partition, state.cursor)

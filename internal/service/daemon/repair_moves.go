@@ -80,6 +80,6 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 
 func (j *movesJob) copyPage(placement ring.Placement) (err error) {
 	cursor := j.cursors[makeMoveID(placement)]
-	*cursor, err = j.inspector.InspectPage(placement, *cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer.WaitForBudget))
+	*cursor, err = j.inspector.InspectPage(placement, *cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer))
 	return err
 }

@@ -49,7 +49,7 @@ func TestMoveIsReportedOnlyWithFullRedundancy(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.waitForCheckpoint()
-		c.dropRequests("blob.put")
+		c.dropRequests("blob.put_copies")
 		c.removeDevice(0)
 		c.World.RunFor(time.Minute)
 		if c.isMoveReported() {
@@ -67,7 +67,7 @@ func TestMoveIsReportedOnlyWithFullRedundancy(t *testing.T) {
 }
 
 func TestDrainWaitsForCheckpointAndCopies(t *testing.T) {
-	for _, blockedMethod := range []string{"register.checkpoint", "blob.put"} {
+	for _, blockedMethod := range []string{"register.checkpoint", "blob.put_copies"} {
 		runForPolicies(t, func(t *testing.T, c *testCluster) {
 			c.putObjects(4)
 			c.removeDevice(1)
@@ -185,7 +185,7 @@ func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
 		}
 		c.removeDevice(0)
 		c.waitUntil("move", c.isMoveReported)
-		c.dropRequests("blob.put")
+		c.dropRequests("blob.put_copies")
 		c.corruptCopy(objects[0], spareDevice, 0)
 		c.commitMove()
 		c.World.RunFor(time.Minute)

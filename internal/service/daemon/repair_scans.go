@@ -103,7 +103,7 @@ func (j *scansJob) samplePartitions() {
 		}
 		return j.pacer.RunStep(func() error {
 			_, err := j.inspector.InspectPage(placement, repair.FirstCursor, repair.ReadIndexes,
-				j.makeRepairer(placement, false, j.throttle.WaitForBudget))
+				j.makeRepairer(placement, false, j.throttle))
 			return err
 		})
 	})
@@ -126,7 +126,7 @@ func (j *scansJob) collectCorruption() error {
 
 // repairPage scans one page, or retries the incomplete objects.
 func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) error {
-	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.WaitForBudget)
+	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer)
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
 	if cursor == "" {
 		return j.inspector.InspectKeys(placement, keys, repair.ReadIndexes, repairObjects)

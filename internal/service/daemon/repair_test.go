@@ -116,8 +116,8 @@ func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
 		id, counts := c.getNodeID(0), c.countDaemonRequests()
 		c.stopNode(id)
 		c.World.RunFor(c.Map().Settings.RepairAfter - 10*time.Second)
-		if counts["blob.put"] != 0 {
-			t.Errorf("put_count=%d before repair-after", counts["blob.put"])
+		if counts[putCopyCount] != 0 {
+			t.Errorf("put_count=%d before repair-after", counts[putCopyCount])
 		}
 		c.waitForHealth(repair.Misplaced)
 		c.RestartWithLoss(id, nil)
@@ -131,7 +131,7 @@ func TestEmptyDiskIsRefilledAcrossDaemonRestart(t *testing.T) {
 		c.waitForCheckpoint()
 		c.RestartWithLoss(c.getNodeID(2), nil)
 		counts := c.countDaemonRequests()
-		if !c.World.RunUntil(time.Minute, func() bool { return counts["blob.put"] > repair.PageLength }) ||
+		if !c.World.RunUntil(time.Minute, func() bool { return counts[putCopyCount] > repair.PageLength }) ||
 			c.sumStatistics().ScanningPartitionCount != 1 {
 			t.Fatalf("the scan did not reach its second page: %v", counts)
 		}
@@ -169,8 +169,8 @@ func TestPartsAreRepaired(t *testing.T) {
 		counts := c.countDaemonRequests()
 		c.RestartWithLoss(c.getNodeID(1), nil)
 		c.waitForHealth(repair.Complete)
-		if counts["blob.put"] != 3 {
-			t.Errorf("put_count=%d, expected two parts and a manifest", counts["blob.put"])
+		if counts[putCopyCount] != 3 {
+			t.Errorf("put_count=%d, expected two parts and a manifest", counts[putCopyCount])
 		}
 	})
 }

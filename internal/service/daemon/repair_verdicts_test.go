@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +76,7 @@ func TestResumedDaemonStoresItsCountBeforeCheckpoint(t *testing.T) {
 	putDegradedObject := func() {
 		c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 			isRefusing := slices.Index(c.getPlacement().Current, ring.DeviceID(to.ID)) >= ring.Cold.CopyCount()-1
-			return 0, method.Name == "blob.put" && isRefusing || method.Name == "redundancy.exchange_surveys"
+			return 0, strings.HasPrefix(method.Name, "blob.put") && isRefusing || method.Name == "redundancy.exchange_surveys"
 		}
 		clear(c.contents)
 		c.putObjects(1)

@@ -1,0 +1,65 @@
+package blob
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/transport/rpc"
+)
+
+//go:generate go tool msgp -file transfer_messages.go -io=false -tests=false -unexported
+//msgp:vartuple copyName readCopiesRequest readCopiesReply ownedHeader putCopiesRequest
+//msgp:limit arrays:1024 maps:16
+
+// The limits of the copies in one request.
+const (
+	maxTransferCount = 1024
+	maxTransferSize  = 16 << 20
+)
+
+// Repair moves whole copies of one partition with these methods.
+var (
+	readCopiesMethod = rpc.NewMethod[readCopiesRequest, readCopiesReply](rpc.BlobMethods+5, "blob.read_copies", writerRoles)
+	putCopiesMethod  = rpc.NewMethod[putCopiesRequest, putReply](rpc.BlobMethods+6, "blob.put_copies", writerRoles)
+)
+
+type copyName struct {
+	Owner      catalog.Key
+	Blob       ID
+	Extent     uint32
+	Fragment   uint8
+	StoredSize uint32
+}
+
+type readCopiesRequest struct {
+	Route  catalog.Route
+	Copies []copyName
+	// IsUnlisted states that the caller knows that Route.Device is on neither list.
+	IsUnlisted bool
+	// IsUrgent states that some copy belongs to an extent without a margin.
+	IsUrgent bool
+}
+
+// IsBulk implements rpc.BulkCarrier.
+func (*readCopiesRequest) IsBulk() bool { return true }
+
+// readCopiesReply carries the stored forms of the copies that were read, in the order of the request.
+type readCopiesReply struct {
+	// IsRead has one element for each of the first copies. A slow device omits the others.
+	IsRead      []bool
+	rpc.Payload `msg:"-"`
+}
+
+type ownedHeader struct {
+	Owner  catalog.Key
+	Header Header
+}
+
+// putCopiesRequest carries the stored forms of Copies, in their order. The device stores all or none.
+type putCopiesRequest struct {
+	Route       catalog.Route
+	Copies      []ownedHeader
+	IsUrgent    bool
+	rpc.Payload `msg:"-"`
+}
+
+// IsBulk implements rpc.BulkCarrier.
+func (*putCopiesRequest) IsBulk() bool { return true }

@@ -1,0 +1,86 @@
+package blob
+
+import (
+	"time"
+
+	"ringstore/internal/base/buffer"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
+)
+
+// maxReadCopiesDuration ends the reads of one request early, so that a slow disk answers within readCopiesTimeout.
+const maxReadCopiesDuration = time.Second
+
+func selectPriority(isUrgent bool) storage.Priority {
+	if isUrgent {
+		return storage.PriorityUrgent
+	}
+	return storage.PriorityRepair
+}
+
+// handleReadCopies omits each copy that is absent, corrupt or of another size.
+func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (*readCopiesReply, error) {
+	m, partition := s.environment.LearnFromRoute(caller, request.Route), request.Route.Partition
+	device, err := s.findDevice(m, request.Route, request.IsUnlisted)
+	if err != nil {
+		return nil, err
+	}
+	totalSize := 0
+	for _, name := range request.Copies {
+		if err := checkOwner(m, request.Route, name.Owner); err != nil {
+			return nil, err
+		}
+		totalSize += int(name.StoredSize)
+	}
+	if totalSize > maxTransferSize {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "read of total_size=%d exceeds the limit of %d bytes", totalSize, maxTransferSize)
+	}
+	reply := &readCopiesReply{IsRead: make([]bool, 0, len(request.Copies)), Payload: rpc.Payload{Owner: buffer.Get(totalSize)}}
+	offset, deadline := 0, s.environment.Runtime.Now().Add(maxReadCopiesDuration)
+	for index := 0; index < len(request.Copies) && (index == 0 || s.environment.Runtime.Now().Before(deadline)); index++ {
+		name := &request.Copies[index]
+		key := Address{Partition: partition, Owner: name.Owner, CopyID: name.getCopyID()}.StorageKey()
+		var data []byte
+		_, err := device.readBlocks(selectPriority(request.IsUrgent), partition.Policy(), key, 0, func(size int) []byte {
+			if size == int(name.StoredSize) {
+				data = reply.Owner.Data[offset : offset+size]
+			}
+			return data
+		})
+		if err != nil {
+			data = nil
+		}
+		reply.IsRead, offset = append(reply.IsRead, data != nil), offset+len(data)
+	}
+	reply.Data = reply.Owner.Data[:offset]
+	return reply, nil
+}
+
+func (n *copyName) getCopyID() CopyID {
+	return CopyID{Blob: n.Blob, Extent: n.Extent, Fragment: n.Fragment}
+}
+
+func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*putReply, error) {
+	m, partition := s.environment.LearnFromRoute(caller, request.Route), request.Route.Partition
+	device, err := s.findDevice(m, request.Route, false)
+	if err != nil {
+		return nil, err
+	}
+	copies, remaining, priority := make([]preparedCopy, len(request.Copies)), request.Data, selectPriority(request.IsUrgent)
+	for index := range request.Copies {
+		owned := &request.Copies[index]
+		if err := checkOwner(m, request.Route, owned.Owner); err != nil {
+			return nil, err
+		}
+		size := min(layout{policy: partition.Policy(), extentSize: int(owned.Header.ExtentSize)}.storedSize(), len(remaining))
+		if copies[index], err = device.prepareCopy(priority, partition, owned.Owner, &owned.Header, remaining[:size:size]); err != nil {
+			return nil, err
+		}
+		remaining = remaining[size:]
+	}
+	var commitErr error
+	committed := s.environment.Runtime.NewSignal()
+	device.commitCopies(priority, copies, func(err error) { commitErr = err; committed.Notify() })
+	committed.Wait(time.Time{})
+	return &putReply{Incarnation: device.Incarnation}, commitErr
+}
