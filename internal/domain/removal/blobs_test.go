@@ -276,7 +276,7 @@ func (c *testCluster) copyMovedObjects() {
 	var errs []error
 	c.requireNoError(c.runTask(c.gateway.Process, func() error {
 		return inspector.InspectKeys(c.getPlacement(), keys, repair.ReadIndexes, func(objects []repair.Object) {
-			_, err := inspector.RepairObjects(objects, false, func(int) {})
+			_, err := inspector.RepairObjects(objects, false, repair.NewThrottle(c.gateway.Process, repair.DefaultBytesPerSecond))
 			errs = append(errs, err)
 		})
 	}))
