@@ -108,6 +108,14 @@ var registerGroups = []mutationGroup{
 		{"active-quorum-has-checkpoint", "replication/register/recovery.go", "makeSurvey(active)", "makeSurvey(statuses)"},
 		{"only-node-names-ballot", "replication/register/acceptor.go", "if caller.Role != rpc.RoleNode &&", "if false &&"},
 	}},
+	{[]string{"internal/replication/quorum"}, []mutation{
+		{"round-needs-quorum", "replication/quorum/round.go", "r.hasEnough(r.votes.Contains) &&", "len(r.votes) > 1 &&"},
+		{"round-needs-all-targets", "replication/quorum/round.go", "return !isMember(device) })", "return len(r.votes) < 2 })"},
+		{"round-needs-sufficient-votes", "replication/quorum/round.go", "r.IsSufficient == nil ||", "true ||"},
+		{"round-checks-before-repeating", "replication/quorum/round.go", "if r.Check != nil {", "if false {"},
+		{"round-ends-when-preempted", "replication/quorum/round.go", "if r.isPreempted() {", "if false {"},
+		{"failure-is-no-vote", "replication/quorum/fanout.go", "request.state = Failed", ""},
+	}},
 	{[]string{"test/simulation"}, []mutation{
 		{"read-rule-4", "replication/register/recovered_voters.go", "if v.Reply.Recovery == nil {", "if true {"},
 	}},

@@ -50,8 +50,8 @@ type ObjectPage struct {
 	Objects []Object
 }
 
-// Version is one version or delete marker.
-type Version struct {
+// ObjectVersion is one version or delete marker.
+type ObjectVersion struct {
 	Name                     string
 	IsLatest, IsDeleteMarker bool
 	object.CurrentVersion
@@ -61,7 +61,7 @@ type Version struct {
 type VersionPage struct {
 	Page
 	// Versions is ordered by name, then newest first.
-	Versions []Version
+	Versions []ObjectVersion
 	// NextVersionMarker is set if the page is truncated and does not end with a common prefix.
 	NextVersionMarker object.VersionID
 }
@@ -97,13 +97,13 @@ func (c *Client) ListObjects(query Query) (ObjectPage, error) {
 // starts with the older versions of the key query.Marker.
 func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (VersionPage, error) {
 	page, versions, err := listPage(c, query, versionView, versionMarker != "", expansionCount,
-		func(rows []Version, name string, summary object.Summary, limit int) ([]Version, error) {
+		func(rows []ObjectVersion, name string, summary object.Summary, limit int) ([]ObjectVersion, error) {
 			var marker object.VersionID
 			if name == query.Marker {
 				marker = versionMarker
 			}
 			if !summary.HasOtherVersions && summary.Current != nil && marker == "" {
-				return append(rows, Version{Name: name, IsLatest: true, CurrentVersion: *summary.Current}), nil
+				return append(rows, ObjectVersion{Name: name, IsLatest: true, CurrentVersion: *summary.Current}), nil
 			}
 			return c.appendVersions(rows, object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}, marker, limit)
 		})
@@ -115,7 +115,7 @@ func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (Vers
 }
 
 // appendVersions appends at most limit versions that are older than marker.
-func (c *Client) appendVersions(rows []Version, target object.Target, marker object.VersionID, limit int) ([]Version, error) {
+func (c *Client) appendVersions(rows []ObjectVersion, target object.Target, marker object.VersionID, limit int) ([]ObjectVersion, error) {
 	for end := len(rows) + limit; len(rows) < end; {
 		list, err := c.versions.ListVersions(target, marker, min(end-len(rows), object.MaxPageSize))
 		if err != nil {
@@ -124,7 +124,7 @@ func (c *Client) appendVersions(rows []Version, target object.Target, marker obj
 		for _, info := range list.Versions {
 			marker = info.VersionID
 			rows = append(rows,
-				Version{Name: target.Name, IsLatest: info.IsLatest, IsDeleteMarker: info.IsDeleteMarker, CurrentVersion: object.CurrentVersion{
+				ObjectVersion{Name: target.Name, IsLatest: info.IsLatest, IsDeleteMarker: info.IsDeleteMarker, CurrentVersion: object.CurrentVersion{
 					VersionID: info.VersionID, Size: info.Size, ETag: info.ETag, LastModified: info.LastModified,
 					ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(),
 				}})

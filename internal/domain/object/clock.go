@@ -50,7 +50,7 @@ func (c clock) finishCheck(check dueCheck, start time.Time) dueCheck {
 	return check
 }
 
-func (c clock) checkVersionAge(rules *lifecycle.Configuration, version lifecycle.Version) (check dueCheck) {
+func (c clock) checkVersionAge(rules *lifecycle.Configuration, version lifecycle.ObjectVersion) (check dueCheck) {
 	start := version.NoncurrentSince
 	if start.IsZero() {
 		start = version.ModifiedAt

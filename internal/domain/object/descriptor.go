@@ -68,8 +68,8 @@ func (c *Configuration) formatVisibleID(version *descriptor) VersionID {
 }
 
 // makeLifecycleVersion takes the number of newer versions, the current one included.
-func (d *descriptor) makeLifecycleVersion(name string, newerCount int, isOnlyVersion bool) lifecycle.Version {
-	version := lifecycle.Version{
+func (d *descriptor) makeLifecycleVersion(name string, newerCount int, isOnlyVersion bool) lifecycle.ObjectVersion {
+	version := lifecycle.ObjectVersion{
 		Name: name, Size: d.Size, Tags: d.Attributes.Tags, IsDeleteMarker: d.IsDeleteMarker,
 		ModifiedAt: convertTimestamp(d.Timestamp), IsOnlyVersion: isOnlyVersion,
 	}

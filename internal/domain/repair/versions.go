@@ -5,8 +5,8 @@ import (
 	"ringstore/internal/replication/blob"
 )
 
-// Version is the result of an inspection for one version of a key.
-type Version struct {
+// ObjectVersion is the result of an inspection for one version of a key.
+type ObjectVersion struct {
 	// Info is zero for the versions of an unreadable page.
 	object.Info
 	// Health is that of the worst blob that a GET of the version reads.
@@ -17,7 +17,7 @@ type Version struct {
 }
 
 // ListVersions divides the blobs of inspected among its versions. It omits delete markers, the trash and open uploads.
-func (i *Inspector) ListVersions(inspected *Object) (versions []Version) {
+func (i *Inspector) ListVersions(inspected *Object) (versions []ObjectVersion) {
 	m := i.environment.Maps.Current()
 	if bucket := m.FindBucket(inspected.Key.Bucket()); bucket != nil && bucket.IsFinished() {
 		return nil
@@ -27,7 +27,7 @@ func (i *Inspector) ListVersions(inspected *Object) (versions []Version) {
 		statuses[status.Ref.ID] = status
 	}
 	for _, listed := range i.objects.ListVersionBlobs(inspected.Key, inspected.Record) {
-		version := Version{Info: listed.Info}
+		version := ObjectVersion{Info: listed.Info}
 		if listed.Err != nil {
 			version.Health = Unavailable
 		}

@@ -26,7 +26,7 @@ type fixityRow struct {
 	Time             time.Time `json:"time"`
 }
 
-func makeFixityRow(m *catalog.Map, key catalog.Key, version repair.Version, now time.Time) fixityRow {
+func makeFixityRow(m *catalog.Map, key catalog.Key, version repair.ObjectVersion, now time.Time) fixityRow {
 	row := fixityRow{
 		Bucket: m.FindBucket(key.Bucket()).Name, Key: key.Name(), VersionID: version.VersionID, IsLatest: version.IsLatest, Size: version.Size,
 		ETag: version.ETag, ChecksumAlgorithm: version.Checksum.Algorithm.String(), Checksum: version.Checksum.String(),

@@ -102,10 +102,10 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 	return location, nil
 }
 
-func (l *ObjectLocation) addGetAnswer(bucket *catalog.Bucket, inspected *repair.Object, versions []repair.Version) {
+func (l *ObjectLocation) addGetAnswer(bucket *catalog.Bucket, inspected *repair.Object, versions []repair.ObjectVersion) {
 	summary, err := object.Summarize(inspected.Record.State)
 	l.NoncurrentCount, l.UploadCount = summary.Hidden.NoncurrentCount, summary.Hidden.UploadCount
-	isReadable := summary.Current != nil && slices.ContainsFunc(versions, func(version repair.Version) bool {
+	isReadable := summary.Current != nil && slices.ContainsFunc(versions, func(version repair.ObjectVersion) bool {
 		return version.VersionID == summary.Current.VersionID && version.Health < repair.Unavailable
 	})
 	switch {

@@ -305,7 +305,7 @@ func (v *verifier) verifyPartition(ctx context.Context, partition ring.Partition
 func (v *verifier) recordObject(ctx context.Context, partition ring.PartitionID, inspected *repair.Object) {
 	m := v.maps.Current()
 	health := inspected.ComputeHealth(m)
-	var versions []repair.Version
+	var versions []repair.ObjectVersion
 	if v.options.ReportPath != "" {
 		versions = v.inspector.ListVersions(inspected)
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// Version is what the rules need to know about one version or delete marker.
-type Version struct {
+// ObjectVersion is what the rules need to know about one version or delete marker.
+type ObjectVersion struct {
 	Name           string
 	Size           int64
 	Tags           []Tag
@@ -30,7 +30,7 @@ type Expiration struct {
 
 // FindExpiration returns the earliest expiration of version, if a rule applies to it. day is the
 // length of a lifecycle day. A nil Configuration has no rules.
-func (c *Configuration) FindExpiration(version Version, day time.Duration) (Expiration, bool) {
+func (c *Configuration) FindExpiration(version ObjectVersion, day time.Duration) (Expiration, bool) {
 	return c.findEarliest(func(rule *Rule) (time.Time, bool) {
 		if !rule.Filter.matchesVersion(&version) {
 			return time.Time{}, false
@@ -65,7 +65,7 @@ func (c *Configuration) findEarliest(findDueTime func(rule *Rule) (time.Time, bo
 	return earliest, found
 }
 
-func (r *Rule) findDueTime(version *Version, day time.Duration) (time.Time, bool) {
+func (r *Rule) findDueTime(version *ObjectVersion, day time.Duration) (time.Time, bool) {
 	switch {
 	case !version.NoncurrentSince.IsZero():
 		if version.NewerNoncurrentCount < int(r.NewerNoncurrentVersions) {
@@ -83,7 +83,7 @@ func (r *Rule) findDueTime(version *Version, day time.Duration) (time.Time, bool
 	return addDays(version.ModifiedAt, r.ExpirationDays, day)
 }
 
-func (f *Filter) matchesVersion(version *Version) bool {
+func (f *Filter) matchesVersion(version *ObjectVersion) bool {
 	return strings.HasPrefix(version.Name, f.Prefix) &&
 		(f.SizeGreaterThan == nil || version.Size > *f.SizeGreaterThan) &&
 		(f.SizeLessThan == nil || version.Size < *f.SizeLessThan) &&

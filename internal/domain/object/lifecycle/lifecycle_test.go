@@ -11,16 +11,16 @@ const day = 24 * time.Hour
 func makeDate(dayOfMonth int) time.Time { return time.Date(2030, 1, dayOfMonth, 0, 0, 0, 0, time.UTC) }
 
 func TestFindExpiration(t *testing.T) {
-	current := Version{Name: "logs/a", Size: 100, Tags: []Tag{{"class", "temporary"}}, ModifiedAt: makeDate(1).Add(10 * time.Hour)}
+	current := ObjectVersion{Name: "logs/a", Size: 100, Tags: []Tag{{"class", "temporary"}}, ModifiedAt: makeDate(1).Add(10 * time.Hour)}
 	noncurrent := current
 	noncurrent.NoncurrentSince, noncurrent.NewerNoncurrentCount = makeDate(10), 1
-	marker := Version{Name: "logs/a", IsDeleteMarker: true, ModifiedAt: makeDate(2)}
+	marker := ObjectVersion{Name: "logs/a", IsDeleteMarker: true, ModifiedAt: makeDate(2)}
 	onlyMarker := marker
 	onlyMarker.IsOnlyVersion = true
 	for _, testCase := range []struct {
 		name    string
 		rule    Rule
-		version Version
+		version ObjectVersion
 		// expectedDay is 0 if the rule does not apply.
 		expectedDay int
 	}{
