@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -45,8 +46,6 @@ type committer struct {
 	// hasAdmittedBatch is set by the first batch of a caller, which stores the incarnation of a starting node.
 	hasAdmittedBatch bool
 	sealTimer        *time.Timer
-	// window belongs to the worker that has set isWriting.
-	window commitWindow
 }
 
 // commit is Store.Commit.
@@ -215,11 +214,10 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 		c.changed.Wait()
 	}
 	c.isWriting = true
-	if c.queuedBytes > 0 && c.queuedBytes < maxDelayedBytes {
-		c.mutex.Unlock()
-		c.window.waitForBatches()
-		c.mutex.Lock()
-	}
+	// Runnable goroutines add their batches first, so that one tick of the processor governor makes one group.
+	c.mutex.Unlock()
+	runtime.Gosched()
+	c.mutex.Lock()
 	count, groupBytes := 0, 0
 	for count < len(c.batches) && groupBytes < maxGroupBytes {
 		groupBytes += c.batches[count].size
@@ -229,7 +227,6 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 			break
 		}
 	}
-	c.window.machineWindow.RecordBatch(count)
 	group := c.batches[:count]
 	rest := c.batches[count:]
 	c.batches = spare[:0]
