@@ -141,10 +141,13 @@ func (p *markedPartitions) IsDue(m *catalog.Map) bool {
 	return len(p.iterator.Partitions) > 0
 }
 
-// canSettle keeps a handoff from asking for confirmations that a missing primary cannot give.
+// canSettle keeps a handoff from asking for confirmations that a missing primary cannot give. A device that leaves keeps its
+// surplus copies, because its drain reads their replacements.
 func (p *markedPartitions) canSettle(m *catalog.Map, partition ring.PartitionID) bool {
 	placement, _ := m.FindPlacement(partition)
-	return !placement.IsJoint() && (removal.FindOwnFragment(placement, p.ID) >= 0 || p.areBlobPrimariesReachable(m, placement))
+	device := m.FindDevice(p.ID)
+	isLeaving := device.IsDraining() || device.IsRemoved
+	return !placement.IsJoint() && (removal.FindOwnFragment(placement, p.ID) >= 0 || !isLeaving && p.areBlobPrimariesReachable(m, placement))
 }
 
 func (p *markedPartitions) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {

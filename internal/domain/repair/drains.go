@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ringstore/internal/base/sched"
@@ -99,11 +100,12 @@ func (s *Server) verifyCheckpoint(state *drainState) error {
 
 // verifyLocalCopies checks, for one page of owners, that each referenced blob with a local copy is
 // fully redundant on its list. So a fragment of a lost blob keeps its device from being drained.
-// It reads the copies, because the local one may be the only intact replacement of a corrupt one.
+// It reads all replicas, or all copies of the same fragment, because the local one may be the only intact one among them.
 func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error {
 	var owners []catalog.Key
 	var next catalog.Key
 	isLocal, localSize := map[blob.ID]bool{}, 0
+	depth := Depth{PageTimeout: verifyTimeout, Verify: true, UnverifiedFragments: math.MaxUint16}
 	err := device.ScanCopies(state.placement.Partition, state.cursor, "", func(info blob.CopyInfo) bool {
 		if len(owners) == 0 || owners[len(owners)-1] != info.Owner {
 			if len(owners) == PageLength || localSize >= maxDrainPageSize {
@@ -113,20 +115,21 @@ func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error
 			owners = append(owners, info.Owner)
 		}
 		isLocal[info.Header.ID] = true
+		depth.UnverifiedFragments &^= 1 << info.Header.Fragment
 		localSize += int(info.StoredSize)
 		return true
 	})
 	if err != nil {
 		return err
 	}
-	// Each device with a copy reads about localSize bytes.
-	s.pacer.WaitForBudget(localSize)
 	var blockingErr error
-	err = s.inspector.InspectKeys(state.placement, owners, ReadContents, func(objects []Object) {
-		for index := range objects {
-			objects[index].Blobs = slices.DeleteFunc(objects[index].Blobs, func(status *blob.Status) bool { return !isLocal[status.Ref.ID] })
-		}
-		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(objects))
+	s.pacer.RunTransfer(localSize, func() {
+		err = s.inspector.InspectKeys(state.placement, owners, depth, func(objects []Object) {
+			for index := range objects {
+				objects[index].Blobs = slices.DeleteFunc(objects[index].Blobs, func(status *blob.Status) bool { return !isLocal[status.Ref.ID] })
+			}
+			blockingErr = cmp.Or(blockingErr, s.requireRedundancy(objects))
+		})
 	})
 	if err = cmp.Or(err, blockingErr); err == nil {
 		state.cursor = next

@@ -43,14 +43,13 @@ const (
 var FirstCursor, _ = catalog.MakeObjectRange(0)
 
 // Depth selects how much an inspection reads.
-type Depth uint8
+type Depth blob.SurveyOptions
 
-// The values of Depth.
-const (
+var (
 	// ReadIndexes reads no blob contents, and asks handoffs only about incomplete blobs.
-	ReadIndexes Depth = iota
+	ReadIndexes = Depth{PageTimeout: surveyTimeout}
 	// ReadContents checks every copy on every listed device against the digest from its upload.
-	ReadContents
+	ReadContents = Depth{PageTimeout: verifyTimeout, Verify: true, IsExhaustive: true}
 )
 
 // Inspector surveys and repairs objects through RPCs. It is safe for concurrent use.
@@ -163,11 +162,7 @@ func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.En
 			references, size = append(references, blob.Reference{Owner: entry.Key, Ref: ref}), size+ref.Size
 		}
 	}
-	options := blob.SurveyOptions{PageTimeout: surveyTimeout}
-	if depth == ReadContents {
-		options = blob.SurveyOptions{PageTimeout: verifyTimeout, Verify: true, IsExhaustive: true}
-	}
-	statuses := i.surveyBlobs(placement, references, options)
+	statuses := i.surveyBlobs(placement, references, blob.SurveyOptions(depth))
 	for _, surveyed := range objects {
 		statuses = statuses[copy(surveyed.Blobs, statuses):]
 	}

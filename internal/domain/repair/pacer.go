@@ -19,30 +19,67 @@ const (
 	minConcurrency = 0.25
 	// rebalanceRateFactor multiplies client_rate for the moves of partitions whose primaries are all up.
 	rebalanceRateFactor = 4
-	// idleRate is the number of client requests per second below which the default byte limit is lifted.
+	// idleRate is the number of client requests per second below which nothing is paced.
 	idleRate           = 1
 	loadSampleInterval = 250 * time.Millisecond
 	// A count older than maxLoadSampleAge says little about the current rate.
 	maxLoadSampleAge = 10 * time.Second
-	// maxStepDuration caps the effect of a timeout, or of large transfers, which the byte limit paces.
+	// maxStepDuration caps the effect of a timeout, or of large transfers, which have their own pace.
 	maxStepDuration     = 500 * time.Millisecond
-	initialStepDuration = 20 * time.Millisecond
+	maxTransferDuration = 2 * time.Second
+	initialDuration     = 20 * time.Millisecond
+	// The pace of the steps covers the transfers of groups, whose size includes checksums.
+	maxSmallTransferSize = maxGroupCopySize + maxGroupCopySize/64
+	// Each device of the node adds transfersPerStep larger transfers for each step that may run.
+	transfersPerStep = 0.5
 )
 
-// Pacer keeps scans and moves behind client requests. It spaces the starts of their steps in proportion to
-// the duration of recent steps and to the client request rate of the node. So it needs no model of the
-// hardware: congestion lengthens the steps, and thereby the pauses. It is safe for concurrent use.
-type Pacer struct {
-	// IsLimitFixed applies the byte limit also while no client is active. It may be set before the first call.
-	IsLimitFixed bool
-
-	throttle            *Throttle
-	countClientRequests func() (uint64, error)
-	meanStepDuration    atomic.Int64
-
+// spacer spaces the starts of operations by their recent duration.
+type spacer struct {
+	maxDuration  time.Duration
+	meanDuration atomic.Int64
 	// startLock guards lastStart.
 	startLock *sched.Semaphore
 	lastStart time.Time
+}
+
+func newSpacer(runtime sched.Runtime, maxDuration time.Duration) *spacer {
+	s := &spacer{maxDuration: maxDuration, startLock: sched.NewSemaphore(runtime, 1)}
+	s.meanDuration.Store(int64(initialDuration))
+	return s
+}
+
+// runOperation keeps the mean number of running operations at getConcurrency, which may block.
+func (s *spacer) runOperation(runtime sched.Runtime, getConcurrency func() float64, operation func()) {
+	s.startLock.Acquire(1, time.Time{})
+	spacing := time.Duration(float64(s.meanDuration.Load()) / getConcurrency())
+	if delay := spacing - runtime.Now().Sub(s.lastStart); delay > 0 {
+		runtime.Sleep(delay)
+	}
+	start := runtime.Now()
+	s.lastStart = start
+	s.startLock.Release(1)
+	operation()
+	s.meanDuration.Add((int64(min(runtime.Now().Sub(start), s.maxDuration)) - s.meanDuration.Load()) / 4)
+}
+
+// PacerOptions configures a Pacer.
+type PacerOptions struct {
+	// CountClientRequests may block. It is called only while the Pacer is in use.
+	CountClientRequests func() (uint64, error)
+	// CountDevices returns the number of the node's devices.
+	CountDevices func() int
+	// Throttle is an additional byte limit, or nil.
+	Throttle *Throttle
+}
+
+// Pacer keeps scans and moves behind client requests. It spaces the starts of their steps, and of their large transfers, in
+// proportion to their recent duration and to the client request rate of the node. So it needs no model of the
+// hardware: congestion lengthens the steps, and thereby the pauses. It is safe for concurrent use.
+type Pacer struct {
+	runtime          sched.Runtime
+	options          PacerOptions
+	steps, transfers *spacer
 
 	// loadLock guards the fields below.
 	loadLock     *sched.Semaphore
@@ -51,19 +88,17 @@ type Pacer struct {
 	clientRate   float64
 }
 
-// NewPacer returns a Pacer that calls countClientRequests, which may block, only while it is in use.
-func NewPacer(throttle *Throttle, countClientRequests func() (uint64, error)) *Pacer {
-	p := &Pacer{
-		throttle: throttle, countClientRequests: countClientRequests,
-		startLock: sched.NewSemaphore(throttle.runtime, 1), loadLock: sched.NewSemaphore(throttle.runtime, 1),
+// NewPacer returns a Pacer that starts no task.
+func NewPacer(runtime sched.Runtime, options PacerOptions) *Pacer {
+	return &Pacer{
+		runtime: runtime, options: options, loadLock: sched.NewSemaphore(runtime, 1),
+		steps: newSpacer(runtime, maxStepDuration), transfers: newSpacer(runtime, maxTransferDuration),
 	}
-	p.meanStepDuration.Store(int64(initialStepDuration))
-	return p
 }
 
 // measureClientRate follows a rise at once, and a fall by half in each sample.
 func (p *Pacer) measureClientRate() float64 {
-	runtime := p.throttle.runtime
+	runtime := p.runtime
 	p.loadLock.Acquire(1, time.Time{})
 	defer p.loadLock.Release(1)
 	if runtime.Now().Sub(p.sampledAt) > maxLoadSampleAge {
@@ -79,8 +114,8 @@ func (p *Pacer) measureClientRate() float64 {
 
 // sampleLoad keeps the rate if the node does not answer or has restarted.
 func (p *Pacer) sampleLoad() {
-	count, err := p.countClientRequests()
-	now := p.throttle.runtime.Now()
+	count, err := p.options.CountClientRequests()
+	now := p.runtime.Now()
 	if err != nil {
 		count = math.MaxUint64
 	} else if count >= p.requestCount {
@@ -89,8 +124,12 @@ func (p *Pacer) sampleLoad() {
 	p.sampledAt, p.requestCount = now, count
 }
 
-func computeConcurrency(clientRate float64) float64 {
-	return max(StepConcurrency/(1+clientRate/halvingRate), minConcurrency)
+// computeConcurrency is infinite while no client is active.
+func (p *Pacer) computeConcurrency(rateFactor float64) float64 {
+	if clientRate := p.measureClientRate(); clientRate >= idleRate {
+		return max(StepConcurrency/(1+rateFactor*clientRate/halvingRate), minConcurrency)
+	}
+	return math.Inf(1)
 }
 
 // RunStep runs step, which handles about one page of objects, when its turn has come.
@@ -104,32 +143,26 @@ func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step 
 	return p.RunStep(step)
 }
 
-func (p *Pacer) runStep(rateFactor float64, step func() error) error {
-	runtime := p.throttle.runtime
-	p.startLock.Acquire(1, time.Time{})
-	if clientRate := p.measureClientRate(); clientRate >= idleRate {
-		spacing := time.Duration(float64(p.meanStepDuration.Load()) / computeConcurrency(rateFactor*clientRate))
-		if delay := spacing - runtime.Now().Sub(p.lastStart); delay > 0 {
-			runtime.Sleep(delay)
-		}
-	}
-	start := runtime.Now()
-	p.lastStart = start
-	p.startLock.Release(1)
-	err := step()
-	p.meanStepDuration.Add((int64(min(runtime.Now().Sub(start), maxStepDuration)) - p.meanStepDuration.Load()) / 4)
+func (p *Pacer) runStep(rateFactor float64, step func() error) (err error) {
+	p.steps.runOperation(p.runtime, func() float64 { return p.computeConcurrency(rateFactor) }, func() { err = step() })
 	return err
 }
 
 // RunTransfer implements Limiter.
 func (p *Pacer) RunTransfer(size int, transfer func()) {
 	p.WaitForBudget(size)
-	transfer()
+	if size <= maxSmallTransferSize {
+		transfer()
+		return
+	}
+	p.transfers.runOperation(p.runtime, func() float64 {
+		return p.computeConcurrency(1) * transfersPerStep * float64(max(p.options.CountDevices(), 1))
+	}, transfer)
 }
 
 // WaitForBudget implements Limiter.
 func (p *Pacer) WaitForBudget(size int) {
-	if clientRate := p.measureClientRate(); clientRate >= idleRate || p.IsLimitFixed {
-		p.throttle.WaitForBudget(int(float64(size) / min(computeConcurrency(clientRate), 1)))
+	if p.options.Throttle != nil {
+		p.options.Throttle.WaitForBudget(size)
 	}
 }

@@ -22,8 +22,9 @@ func (r *virtualRuntime) Sleep(duration time.Duration) { r.elapsed += duration }
 
 func newTestPacer(clientRate float64, countErr error) (*Pacer, *virtualRuntime) {
 	runtime := &virtualRuntime{}
-	return NewPacer(NewThrottle(runtime, DefaultBytesPerSecond), func() (uint64, error) {
-		return uint64(clientRate * runtime.elapsed.Seconds()), countErr
+	return NewPacer(runtime, PacerOptions{
+		CountClientRequests: func() (uint64, error) { return uint64(clientRate * runtime.elapsed.Seconds()), countErr },
+		CountDevices:        func() int { return 1 },
 	}), runtime
 }
 
@@ -57,22 +58,30 @@ func TestStepsYieldToClients(t *testing.T) {
 	}
 }
 
-func TestOnlyDefaultByteLimitIsLiftedWhileIdle(t *testing.T) {
+func TestTransfersFollowTheirMeasuredDuration(t *testing.T) {
+	// At this rate, one step runs at a time.
+	const heavyRate = (StepConcurrency - 1) * halvingRate
 	for _, c := range []struct {
-		name         string
-		clientRate   float64
-		isLimitFixed bool
-		expected     time.Duration
+		name                              string
+		clientRate                        float64
+		size, deviceCount, bytesPerSecond int
+		duration, expected                time.Duration
 	}{
-		{"idle", 0, false, 0},
-		{"configured limit", 0, true, 10 * time.Second},
-		{"light load", halvingRate, false, 10 * time.Second},
-		{"overload", 1e9, false, 10 * time.Second * (1 / minConcurrency)},
+		{name: "idle", size: 4 << 20, duration: 10 * time.Millisecond, expected: 10 * time.Second},
+		{name: "configured limit", size: 4 << 20, bytesPerSecond: 100 << 20, duration: 10 * time.Millisecond, expected: 40 * time.Second},
+		{name: "light load", clientRate: halvingRate, size: 4 << 20, duration: 10 * time.Millisecond, expected: 10 * time.Second},
+		{name: "heavy load", clientRate: heavyRate, size: 4 << 20, duration: 10 * time.Millisecond, expected: 20 * time.Second},
+		{name: "congestion", clientRate: heavyRate, size: 4 << 20, duration: time.Second, expected: 2000 * time.Second},
+		{name: "two devices", clientRate: heavyRate, size: 4 << 20, deviceCount: 2, duration: time.Second, expected: 1000 * time.Second},
+		{name: "small copies", clientRate: heavyRate, size: maxGroupCopySize, duration: 10 * time.Millisecond, expected: 10 * time.Second},
 	} {
 		pacer, runtime := newTestPacer(c.clientRate, nil)
-		pacer.IsLimitFixed = c.isLimitFixed
-		for range 100 {
-			pacer.WaitForBudget(DefaultBytesPerSecond / 10)
+		pacer.options.CountDevices = func() int { return c.deviceCount }
+		if c.bytesPerSecond != 0 {
+			pacer.options.Throttle = NewThrottle(runtime, c.bytesPerSecond)
+		}
+		for range 1000 {
+			pacer.RunTransfer(c.size, func() { runtime.Sleep(c.duration) })
 		}
 		expectDuration(t, c.name, runtime.elapsed, c.expected)
 	}

@@ -44,8 +44,9 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 	}
 	return &Server{
 		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
-		pacer: NewPacer(NewThrottle(environment.Runtime, DefaultBytesPerSecond), func() (uint64, error) {
-			return replicas.CountClientRequests(), nil
+		pacer: NewPacer(environment.Runtime, PacerOptions{
+			CountClientRequests: func() (uint64, error) { return replicas.CountClientRequests(), nil },
+			CountDevices:        func() int { return len(disks) },
 		}),
 		progress: progress, drains: map[replicaKey]*drainState{},
 		substitutes: newSubstitutes(environment, environment.Maps.Current().FindDevice(disks[0].ID).Node),

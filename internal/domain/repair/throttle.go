@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond is the default repair rate of one process.
+	// DefaultBytesPerSecond is the default rate of the jobs that have no Pacer.
 	DefaultBytesPerSecond = 128 << 20
 	// minCost is the number of bytes that stands for the fixed cost of a transfer.
 	minCost   = 16 << 10

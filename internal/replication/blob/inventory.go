@@ -12,10 +12,11 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// A page of an inventory ends after maxPageLength copies, or after it has verified maxVerifiedSize bytes.
+// A page of an inventory ends after maxPageLength copies, or after it has verified maxVerifiedSize bytes or for maxVerifyDuration.
 const (
-	maxPageLength   = 1024
-	maxVerifiedSize = 64 << 20
+	maxPageLength     = 1024
+	maxVerifiedSize   = 64 << 20
+	maxVerifyDuration = 5 * time.Second
 )
 
 // ListCopies returns the page of device's copies that starts at cursor, which is nil for the first
@@ -71,7 +72,7 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 	}
 	page, err := device.ListPage(request.Route.Partition, request.Query, request.Cursor)
 	if err == nil && request.Query.Verify {
-		page.Copies, err = device.verifyCopies(request.Route.Partition, page.Copies)
+		err = s.verifyPage(device, request, page)
 	}
 	return page, err
 }
@@ -81,7 +82,7 @@ func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte
 	page, totalSize := &InventoryPage{Incarnation: d.Incarnation}, 0
 	addCopy := func(info CopyInfo) bool {
 		if len(page.Copies) == maxPageLength || query.Verify && totalSize >= maxVerifiedSize {
-			page.NextCursor = Address{partition, info.Owner, info.Header.CopyID()}.StorageKey()[partitionPrefixSize:]
+			page.NextCursor = makeCursor(&info)
 			return false
 		}
 		page.Copies, totalSize = append(page.Copies, info), totalSize+int(info.StoredSize)
@@ -104,19 +105,35 @@ func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte
 	return page, d.scanKeys(ranges, addCopy)
 }
 
-// verifyCopies sets IsCorrupt from a complete read of each copy, and omits those removed meanwhile.
-func (d *Device) verifyCopies(partition ring.PartitionID, copies []CopyInfo) ([]CopyInfo, error) {
-	remaining := copies[:0]
-	for _, info := range copies {
-		switch err := d.VerifyCopy(Address{partition, info.Owner, info.Header.CopyID()}); {
+// makeCursor returns the cursor of the page that starts with info.
+func makeCursor(info *CopyInfo) []byte {
+	return Address{Owner: info.Owner, CopyID: info.Header.CopyID()}.StorageKey()[partitionPrefixSize:]
+}
+
+// verifyPage sets IsCorrupt from a complete read of each selected copy, and omits those removed meanwhile. It shortens the
+// page if the disk is slow or busy with clients.
+func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *InventoryPage) error {
+	copies, deadline := page.Copies, s.environment.Runtime.Now().Add(maxVerifyDuration)
+	page.Copies = copies[:0]
+	for index, info := range copies {
+		if fragmentSet(request.Query.UnverifiedFragments).contains(int(info.Header.Fragment)) {
+			page.Copies = append(page.Copies, info)
+			continue
+		}
+		if index > 0 && s.environment.Runtime.Now().After(deadline) {
+			page.NextCursor = makeCursor(&info)
+			break
+		}
+		address := Address{Partition: request.Route.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
+		switch err := device.VerifyCopy(address); {
 		case err == nil || rpc.GetCode(err) == rpc.CodeCorrupt:
 			info.IsCorrupt = err != nil
-			remaining = append(remaining, info)
+			page.Copies = append(page.Copies, info)
 		case rpc.GetCode(err) != rpc.CodeNotFound:
-			return nil, err
+			return err
 		}
 	}
-	return remaining, nil
+	return nil
 }
 
 // ListPartitions returns, in ascending order, the partitions of which the device holds a copy.

@@ -84,6 +84,8 @@ type Query struct {
 	Lower, Upper catalog.Key
 	// Verify makes the device read each copy and check it against the digest from its upload.
 	Verify bool
+	// UnverifiedFragments is the bit set of the fragments that Verify omits.
+	UnverifiedFragments uint16
 }
 
 type inventoryRequest struct {

@@ -326,8 +326,8 @@ func (z *Name) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
 	for za0001 := range z.Blobs {
 		// array header, size 2
@@ -354,6 +354,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Verify)
+	o = msgp.AppendUint16(o, z.UnverifiedFragments)
 	return
 }
 
@@ -441,6 +442,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnverifiedFragments, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnverifiedFragments")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -459,7 +468,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += 1 + z.Blobs[za0001].Owner.Msgsize() + z.Blobs[za0001].ID.Msgsize()
 	}
-	s += z.Lower.Msgsize() + z.Upper.Msgsize() + msgp.BoolSize
+	s += z.Lower.Msgsize() + z.Upper.Msgsize() + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 

@@ -21,6 +21,8 @@ type SurveyOptions struct {
 	PageTimeout time.Duration
 	// Verify makes the devices read every copy.
 	Verify bool
+	// UnverifiedFragments is the bit set of the fragments that Verify omits.
+	UnverifiedFragments uint16
 	// IsExhaustive asks all devices even for a blob whose primaries hold every copy.
 	IsExhaustive bool
 }
@@ -89,8 +91,9 @@ func (c *Client) listDrainingDevices(excluded ring.List) (devices ring.List) {
 
 func (c *Client) surveyDevices(placement ring.Placement, devices ring.List, names []Name, byName map[Name]*Status, options SurveyOptions) {
 	pages := make([][]*InventoryPage, len(devices))
+	query := Query{Blobs: names, Verify: options.Verify, UnverifiedFragments: options.UnverifiedFragments}
 	sched.ForEach(c.environment.Runtime, len(devices), len(devices), func(index int) {
-		pages[index] = c.listAllPages(placement, devices[index], Query{Blobs: names, Verify: options.Verify}, options.PageTimeout)
+		pages[index] = c.listAllPages(placement, devices[index], query, options.PageTimeout)
 	})
 	for index, device := range devices {
 		if pages[index] == nil {

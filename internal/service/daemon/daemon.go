@@ -45,7 +45,7 @@ type Options struct {
 	Node  ring.NodeID
 	Roles []string
 	// BytesPerSecond limits the I/O of all roles for one node. 0 is repair.DefaultBytesPerSecond,
-	// which scans and moves may exceed while no client is active.
+	// which does not apply to scans and moves.
 	BytesPerSecond int
 	// Controller issues the leases. Without it, the daemon runs none of the nodeJobs.
 	Controller LeaseIssuer
@@ -92,8 +92,14 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 func startJobs(c clients, options Options) *Daemon {
 	environment, d := c.environment, &Daemon{clients: c, options: options}
 	d.throttle = repair.NewThrottle(environment.Runtime, cmp.Or(options.BytesPerSecond, repair.DefaultBytesPerSecond))
-	d.pacer = repair.NewPacer(d.throttle, repair.Client{Environment: environment, Node: options.Node}.CountClientRequests)
-	d.pacer.IsLimitFixed = options.BytesPerSecond != 0
+	pacerOptions := repair.PacerOptions{
+		CountClientRequests: repair.Client{Environment: environment, Node: options.Node}.CountClientRequests,
+		CountDevices:        func() int { return len(environment.Maps.Current().ListNodeDevices(options.Node)) },
+	}
+	if options.BytesPerSecond != 0 {
+		pacerOptions.Throttle = d.throttle
+	}
+	d.pacer = repair.NewPacer(environment.Runtime, pacerOptions)
 	for _, role := range options.Roles {
 		newJobs := roles[role]
 		if newJobs == nil {

@@ -29,6 +29,14 @@ func makeMoveID(placement ring.Placement) controlapi.PartitionEpoch {
 	return controlapi.PartitionEpoch{Partition: placement.Partition, Epoch: placement.Epoch}
 }
 
+// selectFirstCursor skips the copying of a move that changes only handoffs. The node's verification adds any missing copy.
+func selectFirstCursor(placement ring.Placement) catalog.Key {
+	if copyCount := placement.Partition.Policy().CopyCount(); slices.Equal(placement.Current[:copyCount], placement.Next[:copyCount]) {
+		return ""
+	}
+	return repair.FirstCursor
+}
+
 func (j *movesJob) runPass() (hasMore bool, err error) {
 	m := j.environment.Maps.Current()
 	isMoving := m.Rings[j.policy] != nil && m.Rings[j.policy].JointCount() > 0
@@ -63,7 +71,7 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 	for _, w := range work {
 		if placement, _ := m.FindPlacement(w.Partition); placement.IsJoint() {
 			joint = append(joint, placement)
-			j.cursors[makeMoveID(placement)] = cmp.Or(previous[makeMoveID(placement)], new(repair.FirstCursor))
+			j.cursors[makeMoveID(placement)] = cmp.Or(previous[makeMoveID(placement)], new(selectFirstCursor(placement)))
 		}
 	}
 	sortByMargin(m, joint)

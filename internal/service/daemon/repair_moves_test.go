@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -196,6 +197,43 @@ func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
 		c.World.RunFor(time.Minute)
 		c.waitUntil("drain", c.isDrainReported)
 		c.waitForHealth(repair.Complete)
+	})
+}
+
+func TestDrainReadsOnlyTheReplacements(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(4)
+		c.removeDevice(1)
+		c.waitUntil("move", c.isMoveReported)
+		readers := map[ring.DeviceID]bool{}
+		c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+			if method.Name == "blob.inventory" {
+				query := reflect.ValueOf(request).Elem().FieldByName("Query").Interface().(blob.Query)
+				position := slices.Index(c.getPlacement().Current, ring.DeviceID(to.ID))
+				if query.Verify && (position < 0 || query.UnverifiedFragments>>blob.GetPositionFragment(c.policy, position)&1 == 0) {
+					readers[ring.DeviceID(to.ID)] = true
+				}
+			}
+			return 0, false
+		}
+		c.commitMove()
+		c.waitUntil("drain", c.isDrainReported)
+		if expected := map[ring.Policy]int{ring.Hot: 3, ring.Cold: 1}[c.policy]; len(readers) != expected || !readers[spareDevice] {
+			t.Errorf("devices=%v have read their copies, expected %d with the new primary", readers, expected)
+		}
+	})
+}
+
+func TestMoveOfHandoffIsInspectedOnlyByTheNode(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(2)
+		c.waitForCheckpoint()
+		counts := c.countDaemonRequests()
+		c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.partition, c.policy.CopyCount(), spareDevice))
+		c.waitUntil("move", c.isMoveReported)
+		if counts["blob.inventory"] != 0 {
+			t.Errorf("daemon_request_counts=%v, expected no inventory", counts)
+		}
 	})
 }
 
