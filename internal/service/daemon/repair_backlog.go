@@ -222,7 +222,8 @@ func (b *backlog) collectChanges() (changed []repair.Progress) {
 			changed, entry.stored = append(changed, progress), nil
 		} else if !entry.isUnfinished() {
 			delete(b.unsettled, partition)
-			if entry.keys = nil; entry.FaultDigest == 0 && entry.SurveyDigest == 0 {
+			entry.keys = nil
+			if entry.FaultDigest == 0 && entry.SurveyDigest == 0 {
 				delete(b.entries, partition)
 			}
 		}
@@ -301,7 +302,8 @@ func (b *backlog) setSurveyDigest(partition ring.PartitionID, surveyDigest uint6
 		return
 	}
 	b.editEntry(partition, func(entry *backlogEntry) {
-		if entry.SurveyDigest = surveyDigest; surveyDigest != 0 {
+		entry.SurveyDigest = surveyDigest
+		if surveyDigest != 0 {
 			b.startCancelableScanLocked(entry)
 		}
 	})
@@ -345,17 +347,29 @@ func (b *backlog) startScanLocked(entry *backlogEntry) {
 func (b *backlog) listUnfinished() []ring.PartitionID {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.unsettled)), func(partition ring.PartitionID) bool { return !b.entries[partition].isUnfinished() })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.unsettled)), func(partition ring.PartitionID) bool {
+		return !b.entries[partition].isUnfinished()
+	})
+}
+
+// retryPolicy delays the retries of known incomplete objects. It never delays a scan in progress.
+type retryPolicy struct {
+	minDelay time.Duration
+	// ignoresAvailability leaves the delay as the only reason for a retry.
+	ignoresAvailability bool
 }
 
 // isDue reports whether availability has changed since the last attempt, or its retry delay has passed.
-func (b *backlog) isDue(partition ring.PartitionID, availability uint64) (isDue bool) {
+func (b *backlog) isDue(partition ring.PartitionID, availability uint64, policy retryPolicy) (isDue bool) {
 	b.editEntry(partition, func(entry *backlogEntry) {
-		delay := repairBackoff.Delay(entry.retryCount)
-		if entry.Cursor == "" && !entry.hasAllKeys() {
-			delay *= rescanDelayFactor
+		delay, hasChanged := repairBackoff.Delay(entry.retryCount), availability != entry.availability
+		if entry.Cursor == "" {
+			if !entry.hasAllKeys() {
+				delay *= rescanDelayFactor
+			}
+			delay, hasChanged = max(delay, policy.minDelay), hasChanged && !policy.ignoresAvailability
 		}
-		isDue = availability != entry.availability || b.node.Environment.Runtime.Now().Sub(entry.attemptedAt) >= delay
+		isDue = hasChanged || b.node.Environment.Runtime.Now().Sub(entry.attemptedAt) >= delay
 	})
 	return isDue
 }
@@ -373,7 +387,8 @@ func (b *backlog) beginAttempt(partition ring.PartitionID, availability uint64) 
 			b.startScanLocked(entry)
 		}
 		entry.isRestarted = false
-		if cursor = entry.Cursor; cursor == "" {
+		cursor = entry.Cursor
+		if cursor == "" {
 			keys = slices.Sorted(maps.Keys(entry.keys))
 		}
 	})
@@ -386,7 +401,8 @@ func (b *backlog) advanceScan(partition ring.PartitionID, next catalog.Key) {
 		if entry.isRestarted {
 			return
 		}
-		if entry.Cursor = next; next == "" {
+		entry.Cursor = next
+		if next == "" {
 			entry.beforeScan = repair.Counts{}
 		} else {
 			entry.attemptedAt = time.Time{}

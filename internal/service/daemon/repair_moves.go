@@ -46,7 +46,7 @@ func (j *movesJob) runPass() (hasMore bool, err error) {
 	if !hasMore && slices.ContainsFunc(m.ListNodeDevices(j.options.Node), (*catalog.Device).IsDraining) {
 		err = cmp.Or(err, j.node.FinishDrains())
 	}
-	return hasMore || isMoving && len(j.cursors) > 0 && j.waitForNextEpoch(m.Epoch), err
+	return hasMore || isMoving && j.waitForNextEpoch(m.Epoch), err
 }
 
 // waitForNextEpoch lets the next moves begin as soon as the controller has committed the finished ones.

@@ -16,6 +16,8 @@ const (
 	idlePollInterval = 5 * time.Second
 	// maxPassLength is the number of partitions after which priorities are evaluated again.
 	maxPassLength = 64
+	// deferredRetryDelay is the least delay of a retry that is unlikely to add a copy.
+	deferredRetryDelay = 30 * time.Second
 )
 
 // scansJob repairs what no change index lists. It scans a partition for a survey or during an outage
@@ -46,7 +48,8 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 	}
 	var due []ring.Placement
 	for _, partition := range j.backlog.listUnfinished() {
-		if placement, _ := m.FindPlacement(partition); j.backlog.isDue(partition, j.digestAvailability(m, placement)) {
+		placement, _ := m.FindPlacement(partition)
+		if j.backlog.isDue(partition, j.digestAvailability(m, placement), j.selectRetryPolicy(placement)) {
 			due = append(due, placement)
 		}
 	}
@@ -56,6 +59,17 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 	})
 	j.samplePartitions()
 	return successCount > 0 || len(j.unsampled) > 0, cmp.Or(err, j.backlog.save())
+}
+
+// selectRetryPolicy avoids the retries that would repeat the work of a move, or wait for the same down primary.
+func (j *scansJob) selectRetryPolicy(placement ring.Placement) retryPolicy {
+	switch {
+	case placement.IsJoint():
+		return retryPolicy{minDelay: deferredRetryDelay, ignoresAvailability: true}
+	case j.faults.countDownPrimaries(placement) > 0 && !j.faults.needsHandoffs(placement):
+		return retryPolicy{minDelay: deferredRetryDelay}
+	}
+	return retryPolicy{}
 }
 
 // startScans covers the outages in the node's own partitions.
@@ -98,7 +112,10 @@ func (j *scansJob) samplePartitions() {
 	j.unsampled = j.unsampled[len(batch):]
 	// A failure only lowers the count, until the scan after repair-after.
 	_, _ = processEach(j.Daemon, batch, len(batch), func(placement ring.Placement) error {
-		if countImpairedPrimaries(j.environment.Maps.Current(), placement, false) == 0 {
+		m := j.environment.Maps.Current()
+		placement, _ = m.FindPlacement(placement.Partition)
+		// A move inspects all objects anyway.
+		if placement.IsJoint() || countImpairedPrimaries(m, placement, false) == 0 || isMoveExpected(m, placement) {
 			return nil
 		}
 		return j.pacer.RunStep(func() error {
@@ -107,6 +124,14 @@ func (j *scansJob) samplePartitions() {
 			return err
 		})
 	})
+}
+
+// isMoveExpected reports whether a primary of placement is to be replaced, and the ring is moving.
+func isMoveExpected(m *catalog.Map, placement ring.Placement) bool {
+	return m.Rings[placement.Partition.Policy()].JointCount() > 0 && slices.ContainsFunc(placement.BlobPrimaries(),
+		func(device ring.DeviceID) bool {
+			return !m.FindDevice(device).IsAssignable()
+		})
 }
 
 func (j *scansJob) collectCorruption() error {

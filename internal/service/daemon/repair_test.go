@@ -97,6 +97,25 @@ func TestShortOutageIsCountedAndSecondOutageIsRepaired(t *testing.T) {
 	}
 }
 
+func TestObjectsThatWaitForPrimaryAreRarelyRetried(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(4)
+		c.waitForCheckpoint()
+		id := c.getNodeID(c.policy.CopyCount() - 1)
+		c.stopNode(id)
+		c.waitForStatistics(controlapi.Statistics{DegradedObjectCount: 4})
+		counts := c.countDaemonRequests()
+		c.World.RunFor(deferredRetryDelay * 2 / 3)
+		if counts["blob.inventory"] != 0 {
+			t.Errorf("request_counts=%v, expected no inventory while nothing changes", counts)
+		}
+		c.Restart(id)
+		if !c.World.RunUntil(deferredRetryDelay/4, func() bool { return c.sumStatistics().DegradedObjectCount == 0 }) {
+			t.Error("the return of the primary caused no retry")
+		}
+	})
+}
+
 func TestSecondColdOutageIsRepairedOntoTheOnlyHandoff(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Cold)
 	c.stopTwoPrimaries()
@@ -122,6 +141,24 @@ func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
 		c.waitForHealth(repair.Misplaced)
 		c.RestartWithLoss(id, nil)
 		c.waitForHealth(repair.Complete)
+	})
+}
+
+func TestRetriesDoNotRepeatTheWorkOfMove(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(4)
+		c.waitForCheckpoint()
+		c.stopNode(c.getNodeID(c.policy.CopyCount() - 1))
+		c.waitForStatistics(controlapi.Statistics{DegradedObjectCount: 4})
+		counts := c.countDaemonRequests()
+		c.removeDevice(c.policy.CopyCount() - 1)
+		c.waitUntil("move", c.isMoveReported)
+		c.World.RunFor(5 * time.Second)
+		if counts[putCopyCount] != 4 || counts["blob.inventory"] > len(c.getPlacement().Next) {
+			t.Errorf("request_counts=%v, expected one survey and 4 copies", counts)
+		}
+		c.commitMove()
+		c.waitForStatistics(controlapi.Statistics{})
 	})
 }
 
