@@ -214,6 +214,8 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	h.services = testutil.MustSucceed(node.NewServices(node.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
 		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
+		// The cache is small, and absent from every third node, so that most reads still need the fragments.
+		PlainCopyBytes: int(h.id%3) * 2048,
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))
 	controlapi.PollMethod.Handle(mux, f.answerPeer)
 	disks.Register(mux)

@@ -62,6 +62,13 @@ func (c *Cache[K, V]) Add(key K, value V, size int) {
 	c.addLocked(key, value, size)
 }
 
+// Remove evicts the entry of key, if there is one.
+func (c *Cache[K, V]) Remove(key K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries.Remove(key)
+}
+
 // FindOrAdd returns the value of key, after adding value if there was none.
 func (c *Cache[K, V]) FindOrAdd(key K, value V, size int) V {
 	c.mutex.Lock()

@@ -43,7 +43,7 @@ type S3 struct {
 	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
 	AccessLogPath      string   `toml:"access_log,omitempty" path:"" help:"file that gets one JSON line for each S3 request (default none)"`
 	MaxBufferedBytes   int      `toml:"max_buffered_bytes,omitempty" help:"memory for the object bytes of the S3 requests in progress (default 2147483648)"`
-	ReadCacheBytes     int      `toml:"read_cache_bytes,omitempty" help:"memory for the contents of popular large objects; negative for none (default 268435456)"`
+	ReadCacheBytes     int      `toml:"read_cache_bytes,omitempty" help:"memory for popular large objects; a node uses half as much again for small cold ones; negative for none (default 268435456)"`
 }
 
 // Controller configures `ringstore controller`.

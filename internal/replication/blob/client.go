@@ -3,6 +3,7 @@ package blob
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -32,7 +33,9 @@ type Client struct {
 	environment           catalog.Environment
 	putHedges, readHedges hedgeSet
 	cache                 readCache
-	slowSources           slowSources
+	// plainHitRate is the recent share, of fullHitRate, of the reads of small cold blobs that found a plain copy.
+	plainHitRate atomic.Int32
+	slowSources  slowSources
 }
 
 // NewClient returns a Client that starts no task while it is idle.

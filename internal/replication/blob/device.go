@@ -39,6 +39,8 @@ type Device struct {
 	// recentFragments maps a cold partition to the fragment that ReadSmallCopy found last. It is nearly
 	// always the same for the next blob, so a point lookup replaces a scan.
 	recentFragments sync.Map
+	// plainCopies is nil unless EnablePlainCopies has set it.
+	plainCopies *plainCopyCache
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
 	stateMutex          sync.Mutex
@@ -188,12 +190,16 @@ func (d *Device) waitForRemovals(runtime sched.Runtime) error {
 }
 
 // ReadSmallCopy returns a verified local copy of a blob whose copies are one block long. It returns
-// nil if the device has none, or only a corrupt one.
+// nil if the device has none, or only a corrupt one. The caller must not modify the result.
 func (d *Device) ReadSmallCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
-	key := Address{partition, owner, CopyID{Blob: id}}.StorageKey()
-	if partition.Policy() == ring.Hot {
-		return d.readOneBlockCopy(ring.Hot, key)
+	if partition.Policy() == ring.Cold {
+		return d.readSmallColdCopy(partition, owner, id)
 	}
+	return d.readOneBlockCopy(ring.Hot, Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey())
+}
+
+func (d *Device) readSmallFragment(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+	key := Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey()
 	if fragment, isKnown := d.recentFragments.Load(partition); isKnown {
 		key[len(key)-1] = fragment.(uint8)
 		if found, err := d.readOneBlockCopy(ring.Cold, key); found != nil || err != nil {

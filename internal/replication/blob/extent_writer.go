@@ -30,6 +30,8 @@ type extentWriter struct {
 	copies    stripe
 	// followingBytes is putRequest.FollowingBytes.
 	followingBytes uint64
+	// sendsPlainCopy adds the plain copy to the put of its holder.
+	sendsPlainCopy bool
 
 	clusterMap *catalog.Map
 	placement  ring.Placement
@@ -138,6 +140,10 @@ func (w *extentWriter) sendCopies(planned assignment) {
 	}
 	requests := make([]putRequest, len(w.attempts)-firstIndex)
 	now := w.client.environment.Runtime.Now()
+	var holder ring.DeviceID
+	if w.sendsPlainCopy {
+		holder = w.client.findPlainCopyHolder(w.clusterMap, w.placement)
+	}
 	for index, attempt := range w.attempts[firstIndex:] {
 		request := &requests[index]
 		*request = putRequest{
@@ -145,6 +151,10 @@ func (w *extentWriter) sendCopies(planned assignment) {
 			Payload: w.copies[attempt.fragment], FollowingBytes: w.followingBytes,
 		}
 		request.Header.Fragment = attempt.fragment
+		if attempt.device == holder {
+			request.Payload = w.copies.joinPlainCopy(attempt.fragment)
+			defer request.Payload.Owner.Release()
+		}
 		w.puts.Send(firstIndex+index, w.clusterMap, attempt.device, request, now)
 	}
 }

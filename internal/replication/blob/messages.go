@@ -26,7 +26,7 @@ var (
 	corruptionMethod = rpc.NewMethod[rpc.Empty, corruptionReply](rpc.BlobMethods+4, "blob.list_corruption", readerRoles)
 )
 
-// putRequest carries a whole copy in its stored form.
+// putRequest carries a whole copy in its stored form, which the plain copy of a small cold blob may follow.
 type putRequest struct {
 	Route  catalog.Route
 	Owner  catalog.Key
@@ -37,7 +37,9 @@ type putRequest struct {
 }
 
 // IsBulk implements rpc.BulkCarrier.
-func (r *putRequest) IsBulk() bool { return len(r.Data) > storedBlockSize }
+func (r *putRequest) IsBulk() bool {
+	return len(r.Data) > storedBlockSize && r.Header.ExtentSize > maxPlainCopySize
+}
 
 type putReply struct {
 	Incarnation catalog.Incarnation

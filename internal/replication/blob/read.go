@@ -60,15 +60,20 @@ func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, refs []Ref, offs
 }
 
 // ReadAll returns a whole blob.
-// The result may alias one of copies.
+// The result may alias one of copies, and must not be modified.
 func (c *Client) ReadAll(owner catalog.Key, ref Ref, copies []Copy) ([]byte, error) {
 	if contents := findWholeReplica(copies, ref); contents != nil {
 		return contents, nil
 	}
-	contents := bytes.NewBuffer(make([]byte, 0, ref.Size))
+	if contents := c.findPlainContents(copies, ref); contents != nil {
+		return contents, nil
+	}
+	// The spare capacity is the padding of a plain copy.
+	contents := bytes.NewBuffer(make([]byte, 0, ref.Size+ring.DataFragmentCount-1))
 	if err := c.ReadRange(contents, owner, []Ref{ref}, 0, ref.Size, copies); err != nil {
 		return nil, err
 	}
+	c.offerPlainCopy(owner, ref, contents.Bytes(), copies)
 	return contents.Bytes(), nil
 }
 
@@ -101,10 +106,13 @@ func (c *Client) FetchInline(owner catalog.Key, id ID, deadline time.Time) (*Cop
 
 // isWholeCopyOf reports whether c is an intact copy, one block long, of the only extent of ref.
 func (c *Copy) isWholeCopyOf(policy ring.Policy, ref Ref) bool {
-	header := &c.Header
-	return header.ID == ref.ID && header.Extent == 0 && uint64(header.ExtentSize) == ref.Size && len(c.Data) <= storedBlockSize &&
-		len(header.Digests) == countFragments(policy) && extendBlobDigest(0, header.Digests) == ref.Digest &&
-		verifyCopy(policy, header, c.Data) == nil
+	return !c.IsPlain && len(c.Data) <= storedBlockSize && c.Header.describesBlob(policy, ref) && verifyCopy(policy, &c.Header, c.Data) == nil
+}
+
+// describesBlob reports whether h belongs to the only extent of ref, and holds the digests from its upload.
+func (h *Header) describesBlob(policy ring.Policy, ref Ref) bool {
+	return h.ID == ref.ID && h.Extent == 0 && uint64(h.ExtentSize) == ref.Size && len(h.Digests) == countFragments(policy) &&
+		extendBlobDigest(0, h.Digests) == ref.Digest
 }
 
 // rangeReader reads the bytes [start, end) of one extent, which lie in one span.

@@ -28,6 +28,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	})
 	readCopiesMethod.Handle(mux, s.handleReadCopies)
 	putCopiesMethod.Handle(mux, s.handlePutCopies)
+	offerMethod.HandleAsync(mux, s.handleOffer)
 	inventoryMethod.Handle(mux, s.handleInventory)
 	corruptionMethod.Handle(mux, s.handleListCorruption)
 }
@@ -90,7 +91,11 @@ func storeCopy(device *Device, request *putRequest, respond func(*putReply, erro
 		respond(nil, err)
 		return
 	}
-	prepared, err := device.prepareCopy(storage.PriorityClient, request.Route.Partition, request.Owner, &request.Header, request.Data)
+	stored, plain := request.splitPlainCopy()
+	prepared, err := device.prepareCopy(storage.PriorityClient, request.Route.Partition, request.Owner, &request.Header, stored)
+	if err == nil && len(plain) > 0 {
+		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, plain)
+	}
 	if err != nil {
 		respond(nil, err)
 		return

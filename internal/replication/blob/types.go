@@ -71,6 +71,10 @@ type Header struct {
 type Copy struct {
 	Header Header
 	Data   []byte `msg:",zerocopy,limit=65544"`
+	// IsPlain means that Data is instead the plain copy of a cold blob.
+	IsPlain bool
+	// RequestsPlainCopy asks the reader of a fragment to send the plain copy to its device.
+	RequestsPlainCopy bool
 }
 
 // Receipt states that one incarnation of a device held a durable copy outside its trash.

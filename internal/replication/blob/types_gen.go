@@ -46,14 +46,16 @@ func (z Class) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendBool(o, z.IsPlain)
+	o = msgp.AppendBool(o, z.RequestsPlainCopy)
 	return
 }
 
@@ -93,6 +95,22 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPlain, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPlain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestsPlainCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsPlainCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -107,7 +125,7 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Copy) Msgsize() (s int) {
-	s = 1 + z.Header.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + z.Header.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

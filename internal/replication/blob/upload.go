@@ -30,7 +30,9 @@ func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte
 	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), false)
 }
 
-func (c *Client) uploadBlob(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, mayBeInline bool) (*Upload, error) {
+func (c *Client) uploadBlob(
+	owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, mayTravelWithRecord bool,
+) (*Upload, error) {
 	placement, err := c.locateOwner(owner)
 	if err != nil {
 		return nil, err
@@ -45,10 +47,10 @@ func (c *Client) uploadBlob(owner catalog.Key, id ID, origin Origin, reader io.R
 	switch {
 	case input.extentSize == 0:
 		err = input.checkEndOfStream()
-	case policy == ring.Hot && input.extentSize <= MaxInlineSize && mayBeInline:
+	case policy == ring.Hot && input.extentSize <= MaxInlineSize && mayTravelWithRecord:
 		err = upload.readInline(&input)
 	default:
-		err = c.uploadExtents(upload, placement.Partition, owner, &input)
+		err = c.uploadExtents(upload, placement.Partition, owner, &input, mayTravelWithRecord)
 	}
 	if err != nil {
 		return nil, err
@@ -63,7 +65,7 @@ func (u *Upload) readInline(input *extentSplitter) error {
 		return err
 	}
 	digests := []uint64{computeCopyDigest(stored)}
-	u.Inline = &Copy{Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests}, stored}
+	u.Inline = &Copy{Header: Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests}, Data: stored}
 	u.Ref.Digest = extendBlobDigest(0, digests)
 	return input.checkEndOfStream()
 }
@@ -75,7 +77,9 @@ type storedExtent struct {
 	err      error
 }
 
-func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter) error {
+func (c *Client) uploadExtents(
+	upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter, mayTravelWithRecord bool,
+) error {
 	transfers := pipeline[storedExtent]{runtime: c.environment.Runtime}
 	for extent := 0; ; extent++ {
 		geometry := layout{partition.Policy(), input.extentSize}
@@ -85,6 +89,7 @@ func (c *Client) uploadExtents(upload *Upload, partition ring.PartitionID, owner
 			header: Header{ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin},
 		}
 		writer.followingBytes = input.estimateRemainingSize(upload.Ref.Size) / uint64(CountDataFragments(partition.Policy()))
+		writer.sendsPlainCopy = mayTravelWithRecord && getPlainCopySize(partition.Policy(), &writer.header) > 0
 		err := writer.copies.readData(writer.header.CopyID(), geometry, input.contents)
 		if err == nil && input.isLast {
 			err = input.checkEndOfStream()

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -64,7 +66,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	c.Blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
 	services, err := NewServices(Dependencies{
 		Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
-		Disks: disks.Disks, GetUsage: c.Listings.GetUsage,
+		Disks: disks.Disks, GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
 	}, &object.Machine{}, listing.ServerOptions{}, mux)
 	if err != nil {
 		return err

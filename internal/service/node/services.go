@@ -34,6 +34,9 @@ type Dependencies struct {
 	Objects    *object.Service
 	// Disks must not be empty.
 	Disks []register.Disk
+	// PlainCopyBytes is the memory of all Disks for the contents of small cold blobs.
+	PlainCopyBytes int
+
 	// GetUsage is listing.Client.GetUsage.
 	GetUsage func(bucket catalog.BucketID) (listing.Usage, error)
 }
@@ -55,6 +58,7 @@ func NewServices(
 	}
 	var blobDevices []*blob.Device
 	for _, disk := range d.Disks {
+		disk.Blobs.EnablePlainCopies(d.PlainCopyBytes / len(d.Disks))
 		blobDevices = append(blobDevices, disk.Blobs)
 	}
 	blob.NewServer(d.Environment, blobDevices).Register(mux)
