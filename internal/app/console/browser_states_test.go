@@ -99,8 +99,8 @@ func TestBrowserShowsNodeStatesAndUpdatesDialogs(t *testing.T) {
 func TestBrowserShowsPausesAndOutages(t *testing.T) {
 	m, p := openMockConsole(t)
 	m.update(func() {
-		jobs := []jobs.JobStatus{{LastPassAt: m.status.ReferenceTime}}
-		status := jobs.NodeStatus{DaemonSeenAt: m.status.ReferenceTime, Daemon: jobs.DaemonStatus{Jobs: jobs}}
+		jobStatuses := []jobs.JobStatus{{LastPassAt: m.status.ReferenceTime}}
+		status := jobs.NodeStatus{DaemonSeenAt: m.status.ReferenceTime, Daemon: jobs.DaemonStatus{Jobs: jobStatuses}}
 		m.documents["daemons"] = []admin.Daemon{{Node: m.status.Nodes[0].Name, NodeStatus: status}}
 	})
 	p.waitForText("#daemons", `running.*\b\d s ago`)

@@ -1,5 +1,4 @@
-// Package config defines, loads and validates the TOML file of each kind of process, and connects a
-// process to its cluster.
+// Package config defines, loads and validates the TOML file of each kind of process.
 //
 // The tag `toml` names a key, `help` documents it, and `path` marks a value that is relative to the file.
 package config

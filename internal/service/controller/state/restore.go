@@ -53,7 +53,7 @@ func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
 	return backup.Snapshot().Encode(), nil
 }
 
-// discardOutdatedGrants ends the leases, allowances and evidence of an old persistent, which lost commands may have
+// discardOutdatedGrants ends the leases, allowances and evidence of an old state, which lost commands may have
 // superseded, spent or refuted. revision is above all that the lost controllers have issued.
 func (l *persistentState) discardOutdatedGrants(revision catalog.Revision) {
 	l.LastLeaseToken = max(l.LastLeaseToken, uint64(revision)<<leaseTokenShift)
