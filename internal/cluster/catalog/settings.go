@@ -100,6 +100,20 @@ func (s Settings) ScaleCheckpointInterval(partitionCount, maxCount int) time.Dur
 	return s.CheckpointInterval / time.Duration(maxCount) * time.Duration(min(max(partitionCount, maxCount), maxIntervalFactor*maxCount))
 }
 
+// deferralFactor is the limit of GetCheckpointDeferral and GetGarbageDeferral, in checkpoint intervals.
+const deferralFactor = 20
+
+// GetCheckpointDeferral returns how long a partition with few changes may wait for its checkpoint. The tombstones
+// that wait for it are delayed by a small part of their retention.
+func (s Settings) GetCheckpointDeferral() time.Duration {
+	return min(deferralFactor*s.CheckpointInterval, s.TombstoneRetention/deferralFactor)
+}
+
+// GetGarbageDeferral returns how long the retired or trashed blobs of a partition may wait to share their evidence.
+func (s Settings) GetGarbageDeferral() time.Duration {
+	return min(deferralFactor*s.CheckpointInterval, s.TrashRetention/deferralFactor)
+}
+
 type settingField struct {
 	name, summary string
 	format        func() string

@@ -81,7 +81,7 @@ func newFinishedBucketsPlanner(d *device) removal.Planner {
 
 // IsDue starts a pass, unless one is in progress.
 func (p *finishedBucketsPlanner) IsDue(m *catalog.Map) bool {
-	now, settleTime := p.Maps.ClusterTime(), 4*jobs.GetRetryDelay(m)
+	now, settleTime := p.Maps.ClusterTime(), 4*jobs.GetRetryDelay(m)+m.Settings.GetCheckpointDeferral()
 	if len(p.partitions) > 0 || now.Sub(p.startedAt) < settleTime {
 		return len(p.partitions) > 0
 	}

@@ -10,20 +10,6 @@ import (
 	"ringstore/internal/replication/version"
 )
 
-// HasDeviceEvent reports whether a device of devices, or its node, has changed between previous and m. It holds for a nil
-// previous. Every change replaces the entry, so the pointers also differ after an outage that has ended.
-func HasDeviceEvent(previous, m *catalog.Map, devices ring.List) bool {
-	return previous == nil || slices.ContainsFunc(devices, func(id ring.DeviceID) bool {
-		device := m.FindDevice(id)
-		return device != previous.FindDevice(id) || m.FindNode(device.Node) != previous.FindNode(device.Node)
-	})
-}
-
-// HasAnyDeviceEvent is HasDeviceEvent for all devices.
-func HasAnyDeviceEvent(previous, m *catalog.Map) bool {
-	return previous == nil || !slices.Equal(previous.Nodes, m.Nodes) || !slices.Equal(previous.Devices, m.Devices)
-}
-
 type replicaKey struct {
 	device    ring.DeviceID
 	partition ring.PartitionID
@@ -47,7 +33,7 @@ func (w *recentWrites) computeRevision(maps catalog.Source, replicas *register.S
 	defer w.mutex.Unlock()
 	previous, m := w.previous, maps.Current()
 	w.previous = m
-	if len(w.awaited) == 0 && !HasAnyDeviceEvent(previous, m) {
+	if len(w.awaited) == 0 && !catalog.HasAnyDeviceEvent(previous, m) {
 		return m.Revision
 	}
 	revision, awaited := m.Revision, map[replicaKey]version.Version{}
@@ -58,7 +44,7 @@ func (w *recentWrites) computeRevision(maps catalog.Source, replicas *register.S
 		}
 		key := replicaKey{device: replica.Device, partition: replica.Partition}
 		target := w.awaited[key]
-		if HasDeviceEvent(previous, m, placement.Devices()) {
+		if catalog.HasDeviceEvent(previous, m, placement.Devices()) {
 			target = replica.Highest
 		}
 		if !replica.Checkpoint.Less(target) {

@@ -170,6 +170,9 @@ func (s *Server) handleScan(caller rpc.Peer, request *scanRequest) (*readReply, 
 	if err != nil {
 		return nil, err
 	}
+	if caller.Role == rpc.RoleDaemon {
+		d.recordScan(request.Header.Route.Revision)
+	}
 	return d.scanRecords(request)
 }
 
@@ -200,10 +203,13 @@ func (s *Server) handleCopy(caller rpc.Peer, request *copyRequest) (*rpc.Empty, 
 	return &rpc.Empty{}, err
 }
 
-func (s *Server) handleSeal(caller rpc.Peer, request *checkpointRequest) (*statusReply, error) {
+func (s *Server) handleSeal(caller rpc.Peer, request *sealRequest) (*statusReply, error) {
 	d, err := s.checkPrimaryRoute(caller, request.Header.Route)
 	if err == nil {
-		err = d.seal(request)
+		err = d.checkGeneration(request.Generation)
+	}
+	if err == nil {
+		err = d.seal(&checkpointRequest{Header: request.Header, Through: request.Through})
 	}
 	return d.replyWithStatus(err)
 }

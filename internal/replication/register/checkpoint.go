@@ -43,13 +43,19 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 	for _, r := range s.listReplicas(func(r *replica) bool { return r.coordinator.Load() != nil }) {
 		placement, _ := m.FindPlacement(r.partition)
 		r.mutex.Lock()
-		latest, isDue := r.highest, r.needsCheckpoint || r.state.Markers.CompleteThrough.Less(r.highest)
+		latest, checkpoint, isRequested := r.highest, r.state.Markers.CompleteThrough, r.needsCheckpoint
 		r.mutex.Unlock()
-		if c := r.findCoordinator(placement); isDue && !placement.IsJoint() && c != nil {
-			reply.Work = append(reply.Work, Work{
+		if c := r.findCoordinator(placement); (isRequested || checkpoint.Less(latest)) && !placement.IsJoint() && c != nil {
+			changeCount := c.changeCount.Load()
+			work := Work{
 				Partition: r.partition, Latest: latest, CanCheckpoint: areAllReachable(s.environment, m, placement.Primaries()),
-				IsUrgent: c.changeCount.Load() >= urgentChangeCount, IsSparse: c.changeCount.Load() < sparseChangeCount,
-			})
+				IsUrgent: changeCount >= urgentChangeCount, IsSparse: changeCount < sparseChangeCount,
+				Confirmed: c.describeConfirmed(checkpoint),
+			}
+			// The checkpoint also settles earlier ballots, hands the partition back, and lets tombstones be reclaimed.
+			work.CanDefer = work.IsSparse && !isRequested && !work.Confirmed.Through.IsZero() &&
+				r.device.ID == placement.Primaries()[0] && !r.device.Store.Status().IsUnderDiskPressure
+			reply.Work = append(reply.Work, work)
 		}
 	}
 	local := make(ring.List, len(s.devices))
@@ -79,8 +85,8 @@ func (c *coordinator) settleChanges() (version.Version, error) {
 	return through, err
 }
 
-func (s *Server) handleListChanges(caller rpc.Peer, request *changesRequest) (*ChangePage, error) {
-	c, err := s.findCoordinator(caller, request.Header.Route)
+func (s *Server) handleListChanges(caller rpc.Peer, request *listChangesRequest) (*ChangePage, error) {
+	c, err := s.findCoordinator(caller, request.Route)
 	if err != nil {
 		return nil, err
 	}
@@ -95,18 +101,18 @@ func (s *Server) handleListChanges(caller rpc.Peer, request *changesRequest) (*C
 		if err != nil {
 			return nil, err
 		}
-		page.Keys = append(page.Keys,
-			slices.DeleteFunc(listKeys(listed.Changes), func(key catalog.Key) bool { return key.Kind() == catalog.KindIndex })...)
 		page.Through, page.HasMore = through, listed.HasMore
 		if listed.HasMore {
 			page.Through = listed.Changes[len(listed.Changes)-1].Version
 		}
+		keys := listKeys(c.omitConfirmed(listed.Changes, request.Generation))
+		page.Keys = append(page.Keys, slices.DeleteFunc(keys, func(key catalog.Key) bool { return key.Kind() == catalog.KindIndex })...)
 	}
 	// A key that a later proposal has hidden from this page is on a later page once that is chosen.
 	return page, c.waitForRounds()
 }
 
-func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {
+func (s *Server) handleCheckpoint(caller rpc.Peer, request *sealRequest) (*rpc.Empty, error) {
 	c, err := s.findCoordinator(caller, request.Header.Route)
 	if err != nil {
 		return nil, err
@@ -118,17 +124,19 @@ func (s *Server) handleCheckpoint(caller rpc.Peer, request *checkpointRequest) (
 	if !areAllReachable(s.environment, s.environment.Maps.Current(), c.placement.Primaries()) {
 		return nil, rpc.Errorf(rpc.CodeConflict, "a primary of partition=%v is unreachable", c.placement.Partition)
 	}
-	return c.runMaintenance(func() error { return c.takeCheckpoint(request.Through) })
+	return c.runMaintenance(func() error { return c.takeCheckpoint(request.Through, request.Generation) })
 }
 
 // takeCheckpoint seals, repairs and commits all primaries.
-func (c *coordinator) takeCheckpoint(through version.Version) error {
+func (c *coordinator) takeCheckpoint(through version.Version, generation Generation) error {
 	s, primaries := c.server, c.placement.Primaries()
 	c.changeCount.Store(0)
 	if err := c.waitUntilFed(); err != nil {
 		return err
 	}
-	seals, err := callDevices(c, sealMethod, primaries, func(h header) *checkpointRequest { return &checkpointRequest{h, through} })
+	seals, err := callDevices(c, sealMethod, primaries, func(h header) *sealRequest {
+		return &sealRequest{Header: h, Through: through, Generation: generation}
+	})
 	if err != nil {
 		return err
 	}
@@ -157,6 +165,7 @@ func (c *coordinator) takeCheckpoint(through version.Version) error {
 		return err
 	}
 	s.counters.checkpoints.Add(1)
+	c.forgetConfirmed(through)
 	// The first primary now holds every record, so it takes over at little cost.
 	if first := seals.Find(primaries[0]); first.Device != c.ballot.Device && !first.Reply.IsFull &&
 		s.environment.Runtime.Now().After(c.handBackAt) {

@@ -53,7 +53,8 @@ type coordinator struct {
 	failedRounds []*round
 	isMerged     bool
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
-	uncertain map[catalog.Key]version.Version
+	uncertain     map[catalog.Key]version.Version
+	confirmations confirmations
 }
 
 // keyState exists while a task holds or waits for the lock of a key.

@@ -34,22 +34,33 @@ func (c *Client) ListWork(node ring.NodeID) ([]Work, error) {
 // ListChanges returns at most MaxBatchSize distinct keys whose latest records are above both cursor
 // and the last checkpoint. The first cursor is zero. A cursor stays valid across ballots.
 func (c *Client) ListChanges(partition ring.PartitionID, cursor version.Version) (*ChangePage, error) {
+	return c.ListUnconfirmedChanges(partition, cursor, 0)
+}
+
+// ListUnconfirmedChanges is ListChanges without the changes that are confirmed in generation, if that is not 0.
+func (c *Client) ListUnconfirmedChanges(partition ring.PartitionID, cursor version.Version, generation Generation) (*ChangePage, error) {
 	_, placement, err := c.findPlacement(partition)
 	if err != nil {
 		return nil, err
 	}
-	return callPlacement(c, listChangesMethod, placement, maintenanceTimeout, func(route catalog.Route) *changesRequest {
-		return &changesRequest{Header: header{Route: route}, After: cursor}
+	return callPlacement(c, listChangesMethod, placement, maintenanceTimeout, func(route catalog.Route) *listChangesRequest {
+		return &listChangesRequest{Route: route, After: cursor, Generation: generation}
 	})
 }
 
 // Checkpoint takes a checkpoint at through, which is the Through of a last ChangePage. ListChanges
 // never returns those changes again. It fails with rpc.CodeConflict if the ballot has changed since.
 func (c *Client) Checkpoint(partition ring.PartitionID, through version.Version) error {
+	return c.CheckpointConfirmed(partition, through, 0)
+}
+
+// CheckpointConfirmed is Checkpoint for a caller that has skipped changes that are confirmed in generation. It fails if their
+// receipts may be void.
+func (c *Client) CheckpointConfirmed(partition ring.PartitionID, through version.Version, generation Generation) error {
 	_, placement, err := c.findPlacement(partition)
 	if err == nil {
-		_, err = callPlacement(c, checkpointMethod, placement, maintenanceTimeout, func(route catalog.Route) *checkpointRequest {
-			return &checkpointRequest{header{Route: route}, through}
+		_, err = callPlacement(c, checkpointMethod, placement, maintenanceTimeout, func(route catalog.Route) *sealRequest {
+			return &sealRequest{Header: header{Route: route}, Through: through, Generation: generation}
 		})
 	}
 	return err

@@ -131,6 +131,9 @@ func (c *coordinator) startMerge(promises quorum.Votes[*statusReply]) {
 	local := promises.Find(c.ballot.Device)
 	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil &&
 		local.Reply.Markers.CompleteThrough == surveyed.checkpoint {
+		c.mutex.Lock()
+		c.confirmations.isFirst = true
+		c.mutex.Unlock()
 		c.finishMerge(nil)
 		c.mergeFinished.Set()
 		return

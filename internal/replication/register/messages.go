@@ -14,7 +14,7 @@ import (
 //msgp:vartuple readRequest heldRecord readReply recoveryMark scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest rewriteRequest
-//msgp:vartuple Work workReply ChangePage bucketRequest bucketReply devicePartitions
+//msgp:vartuple sealRequest listChangesRequest ConfirmedRange Work workReply ChangePage bucketRequest bucketReply devicePartitions
 
 const (
 	clientRoles      = rpc.RoleNode | rpc.RoleGateway
@@ -35,7 +35,7 @@ var (
 	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles)
 	changesMethod  = rpc.NewMethod[changesRequest, changesReply](rpc.RegisterMethods+6, "register.changes", rpc.RoleNode)
 	copyMethod     = rpc.NewMethod[copyRequest, rpc.Empty](rpc.RegisterMethods+7, "register.copy", rpc.RoleNode)
-	sealMethod     = rpc.NewMethod[checkpointRequest, statusReply](rpc.RegisterMethods+8, "register.seal", rpc.RoleNode)
+	sealMethod     = rpc.NewMethod[sealRequest, statusReply](rpc.RegisterMethods+8, "register.seal", rpc.RoleNode)
 	commitMethod   = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+9, "register.commit", rpc.RoleNode)
 	stageMethod    = rpc.NewMethod[stageRequest, rpc.Empty](rpc.RegisterMethods+10, "register.stage", rpc.RoleNode)
 	switchMethod   = rpc.NewMethod[switchRequest, rpc.Empty](rpc.RegisterMethods+11, "register.switch", rpc.RoleNode)
@@ -52,8 +52,8 @@ var (
 	resolveMethod     = rpc.NewMethod[resolveRequest, resolveReply](rpc.RegisterMethods+34, "register.resolve", readerRoles)
 	recoverMethod     = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+35, "register.recover", rpc.RoleNode)
 	fenceMethod       = rpc.NewMethod[fenceRequest, rpc.Empty](rpc.RegisterMethods+36, "register.raise_fence", rpc.RoleNode)
-	listChangesMethod = rpc.NewMethod[changesRequest, ChangePage](rpc.RegisterMethods+37, "register.list_changes", maintenanceRoles)
-	checkpointMethod  = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
+	listChangesMethod = rpc.NewMethod[listChangesRequest, ChangePage](rpc.RegisterMethods+37, "register.list_changes", maintenanceRoles)
+	checkpointMethod  = rpc.NewMethod[sealRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
 	moveMethod        = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+39, "register.synchronize_move", maintenanceRoles)
 	rewriteMethod     = rpc.NewMethod[rewriteRequest, rpc.Empty](rpc.RegisterMethods+40, "register.rewrite", maintenanceRoles)
 )
@@ -225,6 +225,31 @@ type checkpointRequest struct {
 	Through version.Version
 }
 
+// Generation identifies the contents of the blob primaries of a placement. It rises when one of them starts after a
+// crash or with an old or empty disk, which voids its earlier receipts. It is never 0.
+type Generation uint64
+
+// sealRequest starts a checkpoint.
+type sealRequest struct {
+	Header  header
+	Through version.Version
+	// Generation is that of the confirmed changes that were not surveyed, or 0 if all were.
+	Generation Generation
+}
+
+type listChangesRequest struct {
+	Route catalog.Route
+	After version.Version
+	// Generation, unless it is 0, omits the changes that are confirmed in it.
+	Generation Generation
+}
+
+// ConfirmedRange states that all changes in (After, Through] that no checkpoint covers are confirmed in Generation.
+type ConfirmedRange struct {
+	Generation     Generation
+	After, Through version.Version
+}
+
 // stageRequest carries all records in [Lower, Upper) that a replica complete through Through holds.
 // The pages of one Install are adjacent. The first has an empty Lower and the last an empty Upper.
 type stageRequest struct {
@@ -352,6 +377,9 @@ type Work struct {
 	IsUrgent bool
 	// IsSparse means that the requests of a checkpoint cost more than its changes do.
 	IsSparse bool
+	// CanDefer means that nothing waits for the checkpoint, so that it may collect changes for Settings.GetCheckpointDeferral.
+	CanDefer  bool
+	Confirmed ConfirmedRange
 }
 
 type workReply struct{ Work []Work }

@@ -112,10 +112,112 @@ func (z *ChangePage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ConfirmedRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Generation))
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ConfirmedRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ConfirmedRange) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.After.Msgsize() + z.Through.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Generation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Generation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Generation(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Generation) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -130,6 +232,12 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.CanCheckpoint)
 	o = msgp.AppendBool(o, z.IsUrgent)
 	o = msgp.AppendBool(o, z.IsSparse)
+	o = msgp.AppendBool(o, z.CanDefer)
+	o, err = z.Confirmed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Confirmed")
+		return
+	}
 	return
 }
 
@@ -190,6 +298,22 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CanDefer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CanDefer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Confirmed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -204,7 +328,7 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Work) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.BoolSize + z.Latest.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Partition.Msgsize() + msgp.BoolSize + z.Latest.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Confirmed.Msgsize()
 	return
 }
 
@@ -1576,6 +1700,80 @@ func (z *heldRecord) Msgsize() (s int) {
 		s += z.Record.Msgsize()
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *listChangesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Generation))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *listChangesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *listChangesRequest) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + z.After.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -3414,6 +3612,126 @@ func (z *scanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *scanRequest) Msgsize() (s int) {
 	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + z.Lower.Msgsize() + z.Upper.Msgsize() + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sealRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Header.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header", "Route")
+		return
+	}
+	o, err = z.Header.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header", "Ballot")
+		return
+	}
+	o, err = z.Header.Incarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header", "Incarnation")
+		return
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Generation))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sealRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Header")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Header.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Header", "Route")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Header.Ballot.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Header", "Ballot")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Header.Incarnation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Header", "Incarnation")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sealRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + z.Through.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -19,15 +19,32 @@ const (
 // replica without changes causes no request.
 func (s *Server) runMonitor() {
 	runtime := s.environment.Runtime
+	var previous *catalog.Map
 	for m := s.environment.Maps.Current(); !s.isResigned.Load(); {
 		runtime.Sleep(sched.Jitter(runtime, min(monitorInterval, m.Settings.CheckpointInterval)))
 		m = s.environment.Maps.Current()
 		s.suspendOrderedReplicas(m)
+		s.recordDeviceEvents(previous, m)
+		previous = m
 		now := runtime.Now()
 		due := slices.DeleteFunc(s.listReplicas(func(r *replica) bool { return r.hasUnsettledChanges(m, now) }), func(r *replica) bool {
 			return !s.isReportDue(r, m, now)
 		})
 		sched.ForEach(runtime, len(due), backgroundConcurrency, func(index int) { s.reportChanges(due[index]) })
+	}
+}
+
+// recordDeviceEvents keeps the changes from before an event, whose checkpoint the health waits for, from being deferred.
+func (s *Server) recordDeviceEvents(previous, m *catalog.Map) {
+	if !catalog.HasAnyDeviceEvent(previous, m) {
+		return
+	}
+	for _, r := range s.listReplicas(func(*replica) bool { return true }) {
+		if placement, _ := m.FindPlacement(r.partition); catalog.HasDeviceEvent(previous, m, placement.Devices()) {
+			r.mutex.Lock()
+			r.awaitedVersion = r.highest
+			r.mutex.Unlock()
+		}
 	}
 }
 
@@ -55,7 +72,8 @@ func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettle
 	return isUnsettled
 }
 
-// isReportDue schedules the next report of r. A primary whose coordinator is gone reports at once.
+// isReportDue schedules the next report of r. A primary whose coordinator is gone reports at once. While
+// the coordinator may defer its checkpoint, so does the report.
 func (s *Server) isReportDue(r *replica, m *catalog.Map, now time.Time) bool {
 	placement, _ := m.FindPlacement(r.partition)
 	ballot := r.findHighestBallot()
@@ -63,9 +81,16 @@ func (s *Server) isReportDue(r *replica, m *catalog.Map, now time.Time) bool {
 	isUrgent := !hasCoordinator && slices.Contains(placement.Primaries(), r.device.ID)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	held := r.state.Markers
+	interval := min(2*m.Settings.CheckpointInterval, maxReportInterval)
+	isFormerPrimary := !held.CompleteThrough.IsZero() && !slices.Contains(placement.Primaries(), r.device.ID)
+	if hasCoordinator && !r.needsCheckpoint && !isFormerPrimary && held.Floor.Less(r.highest) && !held.Floor.Less(r.awaitedVersion) {
+		interval += 2 * m.Settings.GetCheckpointDeferral()
+	}
 	isDue := isUrgent || !r.reportAt.IsZero() && now.After(r.reportAt)
-	if isDue || r.reportAt.IsZero() {
-		r.reportAt = now.Add(sched.Jitter(s.environment.Runtime, min(2*m.Settings.CheckpointInterval, maxReportInterval)))
+	// sched.Jitter adds at most half.
+	if isDue || r.reportAt.IsZero() || r.reportedCheckpoint != held.CompleteThrough || r.reportAt.Sub(now) > interval*3/2 {
+		r.reportAt, r.reportedCheckpoint = now.Add(sched.Jitter(s.environment.Runtime, interval)), held.CompleteThrough
 	}
 	return isDue
 }

@@ -18,10 +18,10 @@ func toRefusal(err error) error {
 }
 
 // propose assigns a version to each proposal of request and has a quorum accept them. The caller
-// holds the locks of their keys. onChosen runs before any checkpoint can cover them.
+// holds the locks of their keys. onChosen runs before any checkpoint can cover them. evidence may be nil.
 //
 // An error with rpc.CodeUnavailable is an unknown outcome. After any other, no device has stored a proposal.
-func (c *coordinator) propose(request acceptRequest, onChosen func()) error {
+func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, onChosen func()) error {
 	s, self := c.server, c.replica.device.ID
 	m := s.environment.Maps.Current()
 	if err := s.checkQuorum(m, c.placement, !request.UsesReserve); err != nil {
@@ -41,7 +41,7 @@ func (c *coordinator) propose(request acceptRequest, onChosen func()) error {
 	if err := s.queueAccept(m.DevicePeer(self), &request, accepts.BeginLocalRequest(self)); err != nil {
 		return toRefusal(err)
 	}
-	_, err = accepts.Run(func(m *catalog.Map, device ring.DeviceID) *acceptRequest {
+	votes, err := accepts.Run(func(m *catalog.Map, device ring.DeviceID) *acceptRequest {
 		addressed := request
 		addressed.Header = c.makeHeader(m, device)
 		return &addressed
@@ -53,7 +53,13 @@ func (c *coordinator) propose(request acceptRequest, onChosen func()) error {
 		c.mutex.Unlock()
 		return rpc.Errorf(rpc.CodeUnavailable, "proposal under ballot=%v has an unknown outcome: %v", c.ballot, err)
 	}
+	if !evidence.isComplete(m, c.placement, &request.Proposals[0], votes.Contains) {
+		evidence = nil
+	}
 	c.mutex.Lock()
+	if slices.ContainsFunc(request.Proposals, func(p proposal) bool { return p.Key.Kind() != catalog.KindIndex }) {
+		c.recordChosenLocked(r, ComputeGeneration(m, c.placement), evidence)
+	}
 	for index := 0; index < len(request.Proposals) && len(c.uncertain) > 0; index++ {
 		delete(c.uncertain, request.Proposals[index].Key)
 	}
@@ -101,7 +107,7 @@ func (c *coordinator) proposeAll(proposals []proposal, usesReserve, isFed bool) 
 			byteCount += proposals[count].Msgsize()
 		}
 		batch, since := proposals[:count], c.server.environment.Runtime.Now()
-		err := c.propose(acceptRequest{Proposals: batch, UsesReserve: usesReserve}, func() {
+		err := c.propose(acceptRequest{Proposals: batch, UsesReserve: usesReserve}, nil, func() {
 			for index := 0; isFed && index < len(batch); index++ {
 				c.server.feed.PublishRecord(c.placement.Partition, Entry{batch[index].Key, batch[index].Record}, since, nil)
 			}

@@ -67,6 +67,12 @@ type replica struct {
 	oldestTombstoneTime int64
 	// reportAt is when the monitor next reports this replica's changes to the coordinator.
 	reportAt time.Time
+	// reportedCheckpoint is the CompleteThrough with which reportAt was set.
+	reportedCheckpoint version.Version
+	// awaitedVersion is the highest version that the replica held at the last event of a device of its partition.
+	awaitedVersion version.Version
+	// scanRevision is the highest catalog revision with which a daemon has scanned the replica.
+	scanRevision catalog.Revision
 }
 
 type visibleState struct {

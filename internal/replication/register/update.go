@@ -116,6 +116,7 @@ type draft struct {
 	version  version.Version
 	blobs    []*blob.Copy
 	accesses []catalog.Access
+	receipts []blob.Receipts
 	// isRequired means that the answers are valid only once the proposal is chosen.
 	isRequired bool
 
@@ -161,7 +162,8 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		}
 		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth)
 		since := s.environment.Runtime.Now()
-		err := c.propose(acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}, func() {
+		request := acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}
+		err := c.propose(request, &writeEvidence{previous: views[0].record.GetVersion(), receipts: d.receipts}, func() {
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
 				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
 			}
@@ -268,6 +270,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if update.Inline != nil {
 		d.blobs = append(d.blobs, update.Inline)
 	}
+	d.receipts = append(d.receipts, update.Receipts...)
 	d.blobs = slices.DeleteFunc(d.blobs, func(inline *blob.Copy) bool {
 		return outcome.Next.IsTombstone || slices.Contains(outcome.Retired, inline.Header.ID)
 	})

@@ -24,8 +24,10 @@ const checkpointsPerInterval = 96
 type changesJob struct {
 	*repairRole
 	partitions map[ring.PartitionID]*changedPartition
-	pollAt     time.Time
-	events     deviceEvents
+	// isQuiet means that every changed partition could defer its checkpoint, so that the next pass waits for pollAt.
+	isQuiet bool
+	pollAt  time.Time
+	events  deviceEvents
 }
 
 // changedPartition exists while the partition is in the node's work list.
@@ -33,7 +35,13 @@ type changedPartition struct {
 	work register.Work
 	// dueAt ends the current checkpoint interval, and sparseDueAt replaces it while work.IsSparse.
 	dueAt, sparseDueAt time.Time
-	cursor             version.Version
+	// deferredAt ends the deferral of the checkpoint. Until then, dueAt and sparseDueAt schedule only surveys.
+	deferredAt time.Time
+	cursor     version.Version
+	// generation is that of the confirmed changes that cursor has passed without a survey, or 0.
+	generation register.Generation
+	// hasFailed means that the last checkpoint has failed, perhaps because receipts were void.
+	hasFailed bool
 	// inspectedLatest is the Work.Latest that cursor covers.
 	inspectedLatest version.Version
 	// skippedAvailability is 0 unless cursor has passed misplaced objects that the backlog lacks. It is then the
@@ -49,14 +57,56 @@ func (p *changedPartition) isDue(now time.Time) bool {
 	return p.work.IsUrgent || !now.Before(p.dueAt)
 }
 
+// canDefer reports whether the checkpoint may wait for more changes, among which it shares its requests.
+func (j *changesJob) canDefer(p *changedPartition) bool {
+	return p.work.CanDefer && p.work.CanCheckpoint && !p.hasFailed && p.skippedAvailability == 0 &&
+		j.environment.Runtime.Now().Before(p.deferredAt) && !j.hasIncompleteObjects(p)
+}
+
+func (j *changesJob) hasIncompleteObjects(state *changedPartition) bool {
+	return j.backlog.getProgress(state.work.Partition).Incomplete != repair.Counts{}
+}
+
+func (p *changedPartition) rewindCursor() {
+	p.cursor, p.inspectedLatest, p.skippedAvailability, p.generation = version.Version{}, version.Version{}, 0, 0
+}
+
+// selectGeneration returns the generation whose confirmed changes need no survey, or 0 if all changes need one: to find the
+// copies that an unreachable device hides, or to take replaced objects out of the backlog. It makes the cursor revisit
+// the changes whose receipts are void.
+func (j *changesJob) selectGeneration(state *changedPartition) register.Generation {
+	m := j.environment.Maps.Current()
+	placement, _ := m.FindPlacement(state.work.Partition)
+	generation := register.ComputeGeneration(m, placement)
+	if state.generation != 0 && (state.generation != generation || state.hasFailed) {
+		state.rewindCursor()
+	}
+	isUnreachable := func(device ring.DeviceID) bool { return !j.environment.IsReachable(m, device) }
+	if state.hasFailed || slices.ContainsFunc(placement.BlobPrimaries(), isUnreachable) || j.hasIncompleteObjects(state) {
+		return 0
+	}
+	return generation
+}
+
+// skipConfirmed advances the cursor without a request, and reports whether no change needs a survey.
+func (j *changesJob) skipConfirmed(state *changedPartition) bool {
+	generation, confirmed := j.selectGeneration(state), state.work.Confirmed
+	if generation != 0 && generation == confirmed.Generation && !state.cursor.Less(confirmed.After) {
+		state.cursor, state.generation = version.Max(state.cursor, confirmed.Through), generation
+		return true
+	}
+	// Without a generation, the ballot has written only index records.
+	return state.inspectedLatest == state.work.Latest || confirmed.Generation == 0
+}
+
 func (j *changesJob) runPass() (hasMore bool, err error) {
 	runtime, m := j.environment.Runtime, j.environment.Maps.Current()
 	now, interval := runtime.Now(), m.Settings.CheckpointInterval
 	hasRecentEvent := j.events.observeMap(m, now)
-	if m.Rings[j.policy] == nil || len(j.partitions) == 0 && now.Before(j.pollAt) && !hasRecentEvent {
+	if m.Rings[j.policy] == nil || j.isQuiet && now.Before(j.pollAt) && !hasRecentEvent {
 		return false, nil
 	}
-	j.pollAt = now.Add(min(interval/4, idlePollInterval))
+	j.pollAt, j.isQuiet = now.Add(min(interval/4, idlePollInterval)), false
 	if err := j.backlog.load(); err != nil {
 		return false, err
 	}
@@ -64,6 +114,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	j.isQuiet = !slices.ContainsFunc(work, func(w register.Work) bool { return !w.CanDefer || !w.CanCheckpoint })
 	sparseInterval := m.Settings.ScaleCheckpointInterval(len(work), checkpointsPerInterval)
 	var due []*changedPartition
 	previous := j.partitions
@@ -77,8 +128,20 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			}
 		}
 		state.work, j.partitions[w.Partition] = w, state
+		if state.deferredAt.IsZero() {
+			state.deferredAt = now.Add(sched.Jitter(runtime, m.Settings.GetCheckpointDeferral()*2/3))
+		}
 		isAffected := hasRecentEvent && w.CanCheckpoint && j.events.needsCheckpoint(m, w.Partition, now)
-		if isAffected || state.isDue(now) && (w.CanCheckpoint || w.Latest != state.inspectedLatest) || j.hasStaleSkips(state) {
+		if isAffected {
+			state.deferredAt = now
+		}
+		switch {
+		case isAffected || j.hasStaleSkips(state):
+			due = append(due, state)
+		case !state.isDue(now):
+		case j.canDefer(state) && j.skipConfirmed(state):
+			state.dueAt, state.sparseDueAt = now.Add(interval), now.Add(sparseInterval)
+		case w.CanCheckpoint || w.Latest != state.inspectedLatest:
 			due = append(due, state)
 		}
 	}
@@ -86,7 +149,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		if err := j.processChanges(state); err != nil {
 			return fmt.Errorf("partition=%v: %w", state.work.Partition, err)
 		}
-		if hasRecentEvent && state.work.CanCheckpoint && state.skippedAvailability == 0 {
+		if hasRecentEvent && state.deferredAt.IsZero() {
 			j.events.recordCheckpoint(m, state.work.Partition)
 		}
 		state.dueAt, state.sparseDueAt = runtime.Now().Add(interval), runtime.Now().Add(sparseInterval)
@@ -123,11 +186,12 @@ func (j *changesJob) makeBacklogFilter(state *changedPartition) func(repair.Heal
 func (j *changesJob) processChanges(state *changedPartition) error {
 	partition := state.work.Partition
 	if state.skippedAvailability != 0 && state.work.CanCheckpoint || j.hasStaleSkips(state) {
-		state.cursor, state.inspectedLatest, state.skippedAvailability = version.Version{}, version.Version{}, 0
+		state.rewindCursor()
 	}
-	isRecorded := j.makeBacklogFilter(state)
+	isRecorded, generation := j.makeBacklogFilter(state), j.selectGeneration(state)
+	state.generation = max(state.generation, generation)
 	for hasMore := true; hasMore; {
-		page, err := j.records.ListChanges(partition, state.cursor)
+		page, err := j.records.ListUnconfirmedChanges(partition, state.cursor, generation)
 		if err != nil {
 			return err
 		}
@@ -145,8 +209,13 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 		return err
 	}
 	state.inspectedLatest = state.work.Latest
-	if !state.work.CanCheckpoint || state.skippedAvailability != 0 {
+	if !state.work.CanCheckpoint || state.skippedAvailability != 0 || j.canDefer(state) {
 		return nil
 	}
-	return j.records.Checkpoint(partition, state.cursor)
+	err := j.records.CheckpointConfirmed(partition, state.cursor, state.generation)
+	state.hasFailed = err != nil
+	if err == nil {
+		state.deferredAt, state.generation = time.Time{}, 0
+	}
+	return err
 }

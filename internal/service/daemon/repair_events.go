@@ -8,7 +8,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/domain/repair"
 )
 
 const (
@@ -32,7 +31,7 @@ type deviceEvents struct {
 
 // observeMap reports whether an event is recent, and the latest one is at least eventDelay old.
 func (e *deviceEvents) observeMap(m *catalog.Map, now time.Time) bool {
-	if repair.HasAnyDeviceEvent(e.latest, m) {
+	if catalog.HasAnyDeviceEvent(e.latest, m) {
 		e.startAt, e.endAt = now.Add(eventDelay), now.Add(eventDuration)
 	}
 	e.latest = m
@@ -46,7 +45,7 @@ func (e *deviceEvents) observeMap(m *catalog.Map, now time.Time) bool {
 // needsCheckpoint keeps the events recent for as long as it holds.
 func (e *deviceEvents) needsCheckpoint(m *catalog.Map, partition ring.PartitionID, now time.Time) bool {
 	placement, found := m.FindPlacement(partition)
-	isNeeded := found && repair.HasDeviceEvent(cmp.Or(e.checkpointed[partition], e.before), m, placement.Devices())
+	isNeeded := found && catalog.HasDeviceEvent(cmp.Or(e.checkpointed[partition], e.before), m, placement.Devices())
 	if isNeeded {
 		e.endAt = now.Add(eventDuration)
 	}

@@ -22,6 +22,7 @@ import (
 func TestCostFollowsChanges(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(20)
+		c.World.RunFor(c.Map().Settings.GetCheckpointDeferral())
 		c.waitForCheckpoint()
 		counts := c.countDaemonRequests()
 		c.World.RunFor(time.Minute)
@@ -32,8 +33,9 @@ func TestCostFollowsChanges(t *testing.T) {
 		c.Restart(c.getNodeID(1))
 		c.WaitUntilActive(time.Minute)
 		c.putObjects(1)
+		c.World.RunFor(c.Map().Settings.GetCheckpointDeferral())
 		c.waitForCheckpoint()
-		if counts["register.scan"] != 0 || counts["blob.inventory"] != c.policy.CopyCount() {
+		if counts["register.scan"] != 0 || counts["blob.inventory"] != 0 {
 			t.Errorf("a restart and one PUT caused %v", counts)
 		}
 	})
