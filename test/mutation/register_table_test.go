@@ -5,6 +5,7 @@ var registerGroups = []mutationGroup{
 		{"read-rule-1", "replication/register/readrule.go", "if highest.CompleteThrough.Less(highest.Floor) {", "if false {"},
 		{"read-rule-2", "replication/register/readrule.go", "&& isVoid {", "&& isVoid && false {"},
 		{"read-rule-3", "replication/register/client_read.go", "!v.isChosen {", "false {"},
+		{"read-rule-4", "replication/register/recovered_voters.go", "if v.Reply.Recovery == nil {", "if true {"},
 		{"read-awaits-proposal", "replication/register/coordinator.go", "c.findRound(held) == nil && ", ""},
 		{"round-excludes-recovering", "replication/register/coordinator.go", "r.BlocksRecovery = true", ""},
 		{"confirm-ballot", "replication/register/update.go", "toRefusal(c.confirmBallot())", "error(nil)"},
@@ -62,7 +63,7 @@ var registerGroups = []mutationGroup{
 		{"probe-awaits-switch", "replication/register/replica_read.go", "if visible.isSwitching {", "if false {"},
 		{"reclaim-raises-marker", "replication/register/removal.go", "if plan.Reason == ReasonTombstone {", "if false {"},
 		{"reclaim-needs-checkpoint", "replication/register/removal.go", "ReasonTombstone, held.CompleteThrough", "ReasonTombstone, version.Highest"},
-		{"record-removal-epoch", "replication/register/removal.go", "quorum.CheckPlacement(s.environment.Maps.Current(), plan.Placement)", "error(nil)"},
+		{"record-removal-epoch", "replication/register/removal.go", "plan.Placement); err != nil", "plan.Placement); false"},
 		{"inherited-failed-rounds", "replication/register/merge.go", "slices.Concat(c.rounds, c.failedRounds)", "c.rounds"},
 		{"inherited-uncertain-keys", "replication/register/merge.go", "maps.Copy(uncertain, c.uncertain)", "maps.Copy(uncertain, uncertain)"},
 		{"merge-marks-uncertain", "replication/register/merge.go", "unresolved = append(unresolved, changed)", ""},
@@ -115,8 +116,5 @@ var registerGroups = []mutationGroup{
 		{"round-checks-before-repeating", "replication/quorum/round.go", "if r.Check != nil {", "if false {"},
 		{"round-ends-when-preempted", "replication/quorum/round.go", "if r.isPreempted() {", "if false {"},
 		{"failure-is-no-vote", "replication/quorum/fanout.go", "request.state = Failed", ""},
-	}},
-	{[]string{"test/simulation"}, []mutation{
-		{"read-rule-4", "replication/register/recovered_voters.go", "if v.Reply.Recovery == nil {", "if true {"},
 	}},
 }

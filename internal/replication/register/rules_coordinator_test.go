@@ -62,7 +62,7 @@ func TestMinorityProposalWithUnreadableBlobIsSuperseded(t *testing.T) {
 	c.requireValue(firstKey, 1)
 }
 
-func TestBlobBornBelowFenceIsRefused(t *testing.T) {
+func TestUploadThatStartedBelowFenceIsRefused(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	write, node := c.beginWrite(firstKey), &c.Node(2).Client
 	c.requireNoError(c.runTask(node, func() error { return node.Records.RaiseFence(firstKey, write.Origin) }))

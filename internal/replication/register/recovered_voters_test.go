@@ -1,0 +1,32 @@
+package register_test
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/transport/rpc"
+)
+
+// The handoffs answer before a recovery, and the emptied primary after it. None of the three has the record. The primary
+// has started before the read, so the Map does not change during the read, and only read rule 4 rejects that quorum.
+func TestReadSpansRecoveryOfPrimaryThatStartedEarlier(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.RestartWithLoss(3, nil)
+	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name == "register.recover" {
+			return time.Second, false
+		}
+		return 0, method.Name == "register.probe" && to.ID < 3 && c.Node(3).Server.IsRecovering(3, hotPartition)
+	}
+	c.World.RunFor(2 * c.Publisher.MaxDelay)
+	// This write leaves the record on a quorum without the primary, so the recovery does not copy it.
+	writer := c.NewClient(rpc.RoleGateway)
+	writeErr := rpc.Errorf(rpc.CodeInternal, "the write did not finish during the read")
+	writer.Process.Go(func() {
+		writer.Process.Sleep(200 * time.Millisecond)
+		_, writeErr = executeOperation(writer, firstKey, operation{isWrite: true, value: 2})
+	})
+	c.requireValue(firstKey, 2)
+	c.requireNoError(writeErr)
+}
