@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
@@ -16,8 +17,8 @@ import (
 const (
 	// planByteCount bounds the stored bytes of a Plan, which a surplus removal reads again.
 	planByteCount = 256 << 20
-	// maxBackoffShift limits the delay of an unsettled partition to 32 retry delays.
-	maxBackoffShift = 5
+	// maxRetryDelayFactor limits the delay of an unsettled partition, in retry delays.
+	maxRetryDelayFactor = 32
 	// sweepCost is the number of bytes that the throttle charges for one blob of a sweep.
 	sweepCost = 7 << 10
 	// idleTimePerItem separates two periodic passes in proportion to their size.
@@ -130,7 +131,8 @@ func (p *markedPartitions) IsDue(m *catalog.Map) bool {
 	maps.DeleteFunc(p.attemptCounts, func(partition ring.PartitionID, _ int) bool { return markedAt[partition].IsZero() })
 	now := p.Runtime.Now()
 	for _, partition := range slices.Sorted(maps.Keys(markedAt)) {
-		if now.Sub(markedAt[partition]) >= jobs.GetRetryDelay(m)<<min(p.attemptCounts[partition], maxBackoffShift) && p.canSettle(m, partition) {
+		backoff := sched.Backoff{Initial: jobs.GetRetryDelay(m), Max: maxRetryDelayFactor * jobs.GetRetryDelay(m)}
+		if now.Sub(markedAt[partition]) >= backoff.Delay(p.attemptCounts[partition]) && p.canSettle(m, partition) {
 			p.iterator.Partitions = append(p.iterator.Partitions, partition)
 			p.attemptCounts[partition]++
 			p.mutex.Lock()
@@ -180,7 +182,7 @@ func (p *sweepPlanner) IsDue(m *catalog.Map) bool {
 	// After a power loss, the reads of a pass would fail and delay the recovery that they need.
 	restartDelay := jobs.GetRetryDelay(m)
 	if p.needsPass && p.Replicas.Statistics().RecoveringCount > 0 {
-		restartDelay <<= maxBackoffShift
+		restartDelay *= maxRetryDelayFactor
 	}
 	return len(p.iterator.Partitions) > 0 || p.needsPass && idleTime >= restartDelay || idleTime >= getSweepInterval(m, p.blobCount)
 }

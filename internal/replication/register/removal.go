@@ -203,7 +203,7 @@ func (p *RecordRemoval) selectRecords(isSelected func(catalog.BucketID) bool) er
 
 // ExecuteRecordRemoval removes those records of plan that are unchanged, and returns their number.
 // After a success, plan holds only those records.
-// checkPermit runs atomically with the commit and must not block. Only package fence calls it.
+// checkPermit runs atomically with the commit and must not block. Only package removal calls it.
 func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() error) (removedCount int, err error) {
 	r := plan.replica
 	var removed []change
