@@ -118,6 +118,26 @@ func TestFormerHoldersDropCopiesAndRecordsOnlyAfterTheMove(t *testing.T) {
 	})
 }
 
+// The drain reads the replacements, so a removal would only read them again.
+func TestLeavingDeviceKeepsItsSurplusCopies(t *testing.T) {
+	runForPolicies(t, func(c *testCluster) {
+		c.putObjects(4)
+		current := c.getPlacement().Current
+		c.startDaemons()
+		setWeight := func(weight uint32) {
+			selector := controlapi.DeviceSelector{Node: c.Map().FindNode(ring.NodeID(current[1])).Name}
+			change := controlapi.MembershipChange{Reweight: []controlapi.DeviceWeight{{Selector: selector, Weight: weight}}}
+			c.applyAdminChange(controlapi.AdminChange{ChangeMembership: &change})
+		}
+		setWeight(0)
+		c.movePartition(swapPositions(current, 1, len(current)-1))
+		c.World.RunFor(time.Minute)
+		requireEqual(c, "live_count", c.readInventory().liveCount, 4*(c.policy.CopyCount()+1))
+		setWeight(100)
+		c.waitUntil("only primaries hold live copies", func() bool { return c.readInventory().liveCount == 4*c.policy.CopyCount() })
+	})
+}
+
 func TestGarbageIsFoundAfterMissedRetirements(t *testing.T) {
 	runForPolicies(t, func(c *testCluster) {
 		c.putObjects(4)

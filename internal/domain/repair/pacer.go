@@ -124,6 +124,9 @@ func (p *Pacer) sampleLoad() {
 	p.sampledAt, p.requestCount = now, count
 }
 
+// IsIdle reports whether no client is active. It may block.
+func (p *Pacer) IsIdle() bool { return p.measureClientRate() < idleRate }
+
 // computeConcurrency is infinite while no client is active.
 func (p *Pacer) computeConcurrency(rateFactor float64) float64 {
 	if clientRate := p.measureClientRate(); clientRate >= idleRate {

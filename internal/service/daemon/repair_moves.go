@@ -3,8 +3,10 @@ package daemon
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
@@ -14,6 +16,8 @@ import (
 const (
 	epochPollInterval = 25 * time.Millisecond
 	epochPollCount    = 30
+	// earlyReportInterval separates the reports of moves during a pass.
+	earlyReportInterval = 200 * time.Millisecond
 )
 
 // movesJob copies the blobs of joint partitions to their new lists. It then asks its node to verify and
@@ -76,7 +80,7 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 	}
 	sortByMargin(m, joint)
 	isCopied := func(placement ring.Placement) bool { return *j.cursors[makeMoveID(placement)] == "" }
-	successCount, err := j.advancePartitions(m, slices.DeleteFunc(slices.Clone(joint), isCopied), j.copyPage)
+	successCount, err := j.copyPages(m, slices.DeleteFunc(slices.Clone(joint), isCopied))
 	var copied []controlapi.PartitionEpoch
 	for _, placement := range joint {
 		if isCopied(placement) {
@@ -86,8 +90,35 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 	return successCount > 0 && len(copied) < len(joint), cmp.Or(err, j.backlog.save(), j.node.FinishMoves(copied))
 }
 
-func (j *movesJob) copyPage(placement ring.Placement) (err error) {
-	cursor := j.cursors[makeMoveID(placement)]
-	*cursor, err = j.inspector.InspectPage(placement, *cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer))
-	return err
+// copyPages copies one page of each of placements. While no client is active, the node meanwhile finishes the moves whose last
+// page is copied, so that their successors have started when the pass ends. The caller repeats those requests.
+func (j *movesJob) copyPages(m *catalog.Map, placements []ring.Placement) (successCount int, err error) {
+	var mutex sync.Mutex
+	var copied []controlapi.PartitionEpoch
+	var passEnded, reportsEnded sched.Event
+	runtime := j.environment.Runtime
+	runtime.Go(func() {
+		defer reportsEnded.Set()
+		for !passEnded.Wait(runtime, runtime.Now().Add(earlyReportInterval)) {
+			mutex.Lock()
+			batch := copied
+			copied = nil
+			mutex.Unlock()
+			if len(batch) > 0 && j.pacer.IsIdle() && j.backlog.save() == nil {
+				_ = j.node.FinishMoves(batch)
+			}
+		}
+	})
+	defer reportsEnded.Wait(runtime, time.Time{})
+	defer passEnded.Set()
+	return j.advancePartitions(m, placements, func(placement ring.Placement) (err error) {
+		cursor := j.cursors[makeMoveID(placement)]
+		*cursor, err = j.inspector.InspectPage(placement, *cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer))
+		if *cursor == "" {
+			mutex.Lock()
+			defer mutex.Unlock()
+			copied = append(copied, makeMoveID(placement))
+		}
+		return err
+	})
 }
