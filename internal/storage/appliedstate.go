@@ -7,7 +7,7 @@ const (
 	appliedStateBytes, format3AppliedStateBytes = 64, 56
 )
 
-// appliedState is written in the same Pebble batch as the effects of each frame. Pebble has no log of
+// appliedState is written in the same Pebble batch as the frames up to it. Pebble has no log of
 // its own here, so after a crash it holds some earlier applied state with exactly the effects up to it.
 type appliedState struct {
 	// position and checksum identify the last applied frame.
@@ -48,7 +48,7 @@ func decodeAppliedState(encoded []byte) appliedState {
 
 // loadState reads the applied state and the state of each segment.
 func (a *applier) loadState() error {
-	encoded, err := a.index.readValue([]byte(appliedStateKey))
+	encoded, err := a.index.readTables([]byte(appliedStateKey))
 	if err != nil {
 		return err
 	}
@@ -63,46 +63,40 @@ func (a *applier) loadState() error {
 	a.segments.flushedID.Store(a.appliedState.flushedID)
 	a.space.blobFileBytes.Store(a.appliedState.blobFileBytes)
 	return a.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
-		state := segmentChange{liveBytes: int64(byteOrder.Uint64(value)), requiredBytes: unknownRequiredBytes}
+		state := segmentChange{
+			segmentID: byteOrder.Uint64(key[len(segmentKeyPrefix):]), liveBytes: int64(byteOrder.Uint64(value)), requiredBytes: unknownRequiredBytes,
+		}
 		// Format 3 stored only liveBytes.
 		if len(value) > 8 {
 			state.requiredBytes = int64(byteOrder.Uint64(value[8:]))
 		}
-		a.segments.applyChange(byteOrder.Uint64(key[len(segmentKeyPrefix):]), state)
+		a.segments.applyChange(state)
 		return true
 	})
 }
 
-// setExpectedSizes replaces the sizes that blobCheck compares. The next frame stores them.
+// setExpectedSizes replaces the sizes that blobCheck compares. The next flush stores them.
 func (a *applier) setExpectedSizes(requiredBytes map[uint64]int64, paddedFileBytes int64) {
 	a.index.applyMutex.Lock()
 	defer a.index.applyMutex.Unlock()
 	a.appliedState.paddedFileBytes = paddedFileBytes
 	for _, segmentID := range a.segments.listSegmentsAfter(0) {
 		a.segments.updateSegment(segmentID, func(entry *segment) { entry.requiredBytes = requiredBytes[segmentID] })
-		a.segmentChanges[segmentID] = segmentChange{}
+		a.changedSegments[segmentID] = struct{}{}
 	}
 }
 
-// writeAppliedState adds the state after the frame of header to the current batch.
-func (a *applier) writeAppliedState(header *frameHeader) error {
-	for segmentID, change := range a.segmentChanges {
-		a.key = appendNumberKey(a.key[:0], segmentKeyPrefix, segmentID)
+// writeAppliedState adds the state after the last applied frame to buffer. The caller holds applyMutex.
+func (a *applier) writeAppliedState(buffer *writeBuffer) {
+	for segmentID := range a.changedSegments {
 		entry := a.segments.getSegment(segmentID)
-		var err error
-		entry.applyChange(change)
-		if entry.liveBytes == 0 {
-			err = a.batch.Delete(a.key, nil)
-		} else {
-			a.value = byteOrder.AppendUint64(byteOrder.AppendUint64(a.value[:0], uint64(entry.liveBytes)), uint64(entry.requiredBytes))
-			err = a.batch.Set(a.key, a.value, nil)
+		var value []byte
+		if entry.liveBytes != 0 {
+			value = byteOrder.AppendUint64(byteOrder.AppendUint64(nil, uint64(entry.liveBytes)), uint64(entry.requiredBytes))
 		}
-		if err != nil {
-			return err
-		}
+		buffer.addEntry(makeNumberKey(segmentKeyPrefix, segmentID), value, value == nil)
 	}
-	a.appliedState.position, a.appliedState.checksum = header.position, header.checksum
+	clear(a.changedSegments)
 	a.appliedState.flushedID = a.segments.flushedID.Load()
-	a.key, a.value = append(a.key[:0], appliedStateKey...), appendAppliedState(a.value[:0], &a.appliedState)
-	return a.batch.Set(a.key, a.value, nil)
+	buffer.addEntry([]byte(appliedStateKey), appendAppliedState(nil, &a.appliedState), false)
 }

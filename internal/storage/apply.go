@@ -18,17 +18,17 @@ type applier struct {
 
 	// The remaining fields are guarded by index.applyMutex.
 	appliedState appliedState
-	batch        *pebble.Batch
 	stamps       stampFilter
-	// iterator is opened on demand and reads the state before the current frame.
-	iterator *pebble.Iterator
-	// blobEntries holds the entries that the current frame has changed, nil for a deleted one.
-	blobEntries      map[string][]byte
-	segmentChanges   map[uint64]segmentChange
+	// changedSegments holds the segments whose state differs from that of the last flush.
+	changedSegments map[uint64]struct{}
+	// views includes the entries of the current frame. iterator is opened on demand, and so is not older than the tables below views.
+	views            bufferViews
+	iterator         *pebble.Iterator
+	segmentChanges   []segmentChange
 	deletedBlobFiles []uint64
 	deadLocations    []location
-	// key and value are scratch space.
-	key, value []byte
+	// key and entry are scratch space.
+	key, entry []byte
 }
 
 // getLiveBytes returns the log bytes that relocating a blob takes. Counting the operation as well
@@ -43,34 +43,33 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	if err := a.life.getFailure(); err != nil {
 		return err
 	}
-	clear(a.blobEntries)
-	a.deletedBlobFiles, a.deadLocations = a.deletedBlobFiles[:0], a.deadLocations[:0]
-	a.batch = a.index.overlay
-	if a.batch == nil {
-		a.batch = a.index.database.NewBatch()
-		defer a.batch.Close()
-	}
+	a.segmentChanges, a.deletedBlobFiles, a.deadLocations = a.segmentChanges[:0], a.deletedBlobFiles[:0], a.deadLocations[:0]
+	buffers := a.index.buffers.Load()
+	a.views = bufferViews{{buffer: buffers.active, end: allEntries}, buffers.flushing.getView()}
 	data, operations := splitFrame(frame, header)
 	err := decodeOperations(operations, func(operation loggedOperation) error { return a.applyOperation(operation, data) })
+	a.views = bufferViews{}
 	if err := errors.Join(err, a.closeIterator()); err != nil {
 		return err
 	}
-	if err := a.writeAppliedState(header); err != nil {
-		return err
+	buffers.active.publishEntries()
+	a.appliedState.position, a.appliedState.checksum = header.position, header.checksum
+	for _, change := range a.segmentChanges {
+		a.changedSegments[change.segmentID] = struct{}{}
 	}
-	if a.index.overlay == nil {
-		if err := a.batch.Commit(pebble.NoSync); err != nil {
-			return err
-		}
-	}
-	a.index.cache.appliedFrameCount.Add(1)
 	// Files become removable only now that no new lookup can return them.
 	a.index.sequence.Store(header.sequence)
 	a.space.blobFileBytes.Store(a.appliedState.blobFileBytes)
 	a.segments.recordFrame(header, a.segmentChanges, a.deadLocations)
-	clear(a.segmentChanges)
 	a.blobFiles.queueRemovals(a.deletedBlobFiles)
+	if a.index.isBufferAbove(1) {
+		notify(a.segments.flushSignal)
+	}
 	return nil
+}
+
+func (a *applier) addEntry(key, value []byte, isDeleted bool) {
+	a.views[0].buffer.addEntry(key, value, isDeleted)
 }
 
 func (a *applier) applyOperation(operation loggedOperation, frameData []byte) error {
@@ -79,11 +78,11 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 		if isRecordKey(operation.key) {
 			a.index.records.addKeyLocked(operation.key)
 		}
-		a.index.cache.stageValue(operation.key, operation.value)
-		return a.batch.Set(operation.key, operation.value, nil)
+		a.addEntry(operation.key, operation.value, false)
+		return nil
 	case OperationDelete:
-		a.index.cache.stageValue(operation.key, nil)
-		return a.batch.Delete(operation.key, nil)
+		a.addEntry(operation.key, nil, true)
+		return nil
 	}
 	if address := operation.location; address.isInline {
 		if address.getEnd() > int64(len(frameData)) {
@@ -91,10 +90,10 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 		}
 		operation.inlineData, operation.location.offset = frameData[address.offset:][:address.size], 0
 	}
-	previous, isChanged := a.blobEntries[string(operation.key)]
+	var previous []byte
+	a.key = appendBlobKey(a.key[:0], operation.key)
 	a.appliedState.maxStamp = max(a.appliedState.maxStamp, operation.stamp)
-	if isNew := a.stamps.addKey(operation.key, operation.stamp); !isNew && !isChanged {
-		a.key = appendBlobKey(a.key[:0], operation.key)
+	if isNew := a.stamps.addKey(operation.key, operation.stamp); !isNew {
 		err := a.space.retryWhileExhausted(func() (err error) {
 			previous, err = a.lookUpPrevious(a.key, operation.kind)
 			return err
@@ -103,7 +102,7 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 			return err
 		}
 	}
-	next := computeBlobEntry(previous, operation)
+	next := a.computeBlobEntry(previous, operation)
 	if bytes.Equal(previous, next) {
 		if operation.kind == operationRelocateBlob {
 			// The blob died after compaction had read it, so its copy is never live.
@@ -112,28 +111,25 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 		return nil
 	}
 	if operation.kind != OperationSetBlobHeader {
-		if err := errors.Join(a.countBlob(operation.key, previous, -1), a.countBlob(operation.key, next, 1)); err != nil {
-			return err
-		}
+		a.countBlob(operation.key, previous, -1)
+		a.countBlob(operation.key, next, 1)
 	}
-	a.blobEntries[string(operation.key)] = next
-	a.key = appendBlobKey(a.key[:0], operation.key)
-	a.index.cache.stageValue(a.key, next)
-	if next == nil {
-		return a.batch.Delete(a.key, nil)
-	}
-	return a.batch.Set(a.key, next, nil)
+	a.addEntry(a.key, next, next == nil)
+	return nil
 }
 
-// lookUpPrevious returns the entry that an operation of kind changes. A put uses the Bloom filters of the
-// last level, which Pebble's Get skips, so that storing a new blob reads no data block. The keys of a removal
-// ascend, so each seek continues from the previous one. Those of relocations have no order.
+// lookUpPrevious returns the entry that an operation of kind changes, which is valid until the next call. A put uses
+// the Bloom filters of the last level, which Pebble's Get skips, so that storing a new blob reads no data block. The
+// keys of a removal ascend, so each seek continues from the previous one. Those of relocations have no order.
 func (a *applier) lookUpPrevious(key []byte, kind OperationKind) (value []byte, err error) {
+	if value, isFound := a.index.findInMemory(&a.views, key, hashKey(key)); isFound {
+		return value, nil
+	}
 	if kind == operationRelocateBlob {
-		return a.index.readValue(key)
+		return a.index.readTables(key)
 	}
 	if a.iterator == nil {
-		if a.iterator, err = a.index.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		if a.iterator, err = a.index.database.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
 			return nil, err
 		}
 	}
@@ -142,7 +138,7 @@ func (a *applier) lookUpPrevious(key []byte, kind OperationKind) (value []byte, 
 		seek = a.iterator.SeekPrefixGE
 	}
 	if seek(key) && bytes.Equal(a.iterator.Key(), key) {
-		value = bytes.Clone(a.iterator.Value())
+		value = a.iterator.Value()
 	}
 	if err := a.iterator.Error(); err != nil {
 		return nil, errors.Join(err, a.closeIterator())
@@ -169,7 +165,7 @@ func splitBlobEntry(entry []byte) (address location, inlineData, header []byte) 
 }
 
 // computeBlobEntry returns the entry of a blob after operation. nil stands for no blob.
-func computeBlobEntry(previous []byte, operation loggedOperation) []byte {
+func (a *applier) computeBlobEntry(previous []byte, operation loggedOperation) []byte {
 	address, inlineData, header := operation.location, operation.inlineData, operation.value
 	switch {
 	case operation.kind == OperationPutBlob:
@@ -183,37 +179,38 @@ func computeBlobEntry(previous []byte, operation loggedOperation) []byte {
 		// The blob was replaced after compaction read it. Locations are never reused.
 		return previous
 	}
-	entry := appendLocation(make([]byte, 0, locationBytes+len(inlineData)+len(header)), address)
-	return append(append(entry, inlineData...), header...)
+	a.entry = append(append(appendLocation(a.entry[:0], address), inlineData...), header...)
+	return a.entry
 }
 
 // countBlob adds (sign 1) or removes (sign -1) the space of an entry.
-func (a *applier) countBlob(key, entry []byte, sign int64) error {
+func (a *applier) countBlob(key, entry []byte, sign int64) {
 	if entry == nil {
-		return nil
+		return
 	}
 	address := decodeLocation(entry)
 	if address.isInline {
-		return nil
+		return
 	}
 	if address.isInSegment() {
-		change := a.segmentChanges[address.id]
+		if last := len(a.segmentChanges) - 1; last < 0 || a.segmentChanges[last].segmentID != address.id {
+			a.segmentChanges = append(a.segmentChanges, segmentChange{segmentID: address.id})
+		}
+		change := &a.segmentChanges[len(a.segmentChanges)-1]
 		change.liveBytes += sign * getLiveBytes(key, address)
 		if sign < 0 {
 			a.deadLocations = append(a.deadLocations, address)
 		} else {
 			change.requiredBytes = max(change.requiredBytes, address.getEnd())
 		}
-		a.segmentChanges[address.id] = change
-		return nil
+		return
 	}
 	a.appliedState.blobFileBytes += sign * int64(address.size)
 	a.appliedState.paddedFileBytes += sign * roundUpToBlock(int64(address.size))
-	a.key = appendNumberKey(a.key[:0], blobFileKeyPrefix, address.id)
 	if sign < 0 {
 		a.deletedBlobFiles = append(a.deletedBlobFiles, address.id)
-		return a.batch.Delete(a.key, nil)
+	} else {
+		a.appliedState.maxBlobFileID = max(a.appliedState.maxBlobFileID, address.id)
 	}
-	a.appliedState.maxBlobFileID = max(a.appliedState.maxBlobFileID, address.id)
-	return a.batch.Set(a.key, nil, nil)
+	a.addEntry(makeNumberKey(blobFileKeyPrefix, address.id), nil, sign < 0)
 }

@@ -67,7 +67,7 @@ func (b *Batch) SetBlobHeader(key, header []byte) {
 	b.Operations = append(b.Operations, Operation{Kind: OperationSetBlobHeader, Key: key, Value: header})
 }
 
-// DeleteBlob removes the blob under key and frees its bytes. Only package fence calls it.
+// DeleteBlob removes the blob under key and frees its bytes. Only package removal calls it.
 func (b *Batch) DeleteBlob(key []byte) {
 	b.Operations = append(b.Operations, Operation{Kind: OperationDeleteBlob, Key: key})
 }

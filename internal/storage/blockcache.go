@@ -28,7 +28,7 @@ func newBlockCache(baseBytes int64) blockCache {
 	return c
 }
 
-// fitToIndex is called while the device opens, and then only by runFlushStep.
+// fitToIndex is called while the device opens, and then only by the flusher.
 func (c *blockCache) fitToIndex(tableBytes int64) {
 	reservedCount := max(c.maxStepCount-int(tableBytes/tableBytesPerCacheByte/cacheStepBytes), 0)
 	for len(c.releaseSteps) < reservedCount {

@@ -104,8 +104,8 @@ func (f *blobFiles) sweepDirectory(directoryID uint64) error {
 		return ignoreMissing(err)
 	}
 	isLive := map[uint64]bool{}
-	lower := appendNumberKey(nil, blobFileKeyPrefix, directoryID*filesPerDirectory)
-	upper := appendNumberKey(nil, blobFileKeyPrefix, (directoryID+1)*filesPerDirectory)
+	lower := makeNumberKey(blobFileKeyPrefix, directoryID*filesPerDirectory)
+	upper := makeNumberKey(blobFileKeyPrefix, (directoryID+1)*filesPerDirectory)
 	err = f.index.scan(lower, upper, func(key, _ []byte) bool {
 		isLive[byteOrder.Uint64(key[len(blobFileKeyPrefix):])] = true
 		return true

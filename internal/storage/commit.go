@@ -256,6 +256,7 @@ func (c *committer) commitGroup(group []queuedBatch) {
 	var frame frameBuffer
 	err := c.life.getFailure()
 	if err == nil && needsFrame {
+		c.index.waitForBufferSpace()
 		frame = newFrameBuffer(groupBytes)
 		defer frame.memory.Release()
 		var duration time.Duration

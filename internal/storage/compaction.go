@@ -106,7 +106,7 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 				return nil
 			}
 			if !entry.isTracked {
-				indexed, err := c.index.readValue(appendBlobKey(nil, operation.key))
+				indexed, err := c.index.lookUp(appendBlobKey(nil, operation.key), c.priority)
 				if indexed == nil || decodeLocation(indexed) != operation.location {
 					return c.index.handleError(err)
 				}

@@ -20,7 +20,7 @@ func buildClosedDevice(t testing.TB) *faultFS {
 	for i, batch := range workloadBatches {
 		testutil.RequireNoError(t, prepareAndCommit(device, batch.Operations...))
 		if i == len(workloadBatches)/2 {
-			testutil.RequireNoError(t, device.index.database.Flush())
+			testutil.RequireNoError(t, device.flusher.flushBuffer())
 		}
 	}
 	testutil.RequireNoError(t, device.Close())

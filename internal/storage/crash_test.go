@@ -217,11 +217,25 @@ func TestFailedIndexFlushKeepsSegments(t *testing.T) {
 
 // Another goroutine may have recorded a failure without having stopped the device yet.
 func TestIndexFlushDoesNotCountAfterRecordedFailure(t *testing.T) {
-	device := openDevice(t, buildFaultOptions(newFaultFS()))
-	defer device.Close()
-	device.life.failure.Store(new(error(syscall.EIO)))
-	if device.index.flush(firstSegmentID) == nil {
-		t.Error("flush() = nil, expected an error")
+	for _, isDuringFlush := range []bool{false, true} {
+		filesystem := newFaultFS()
+		device := openDevice(t, buildFaultOptions(filesystem))
+		recordFailure := func() { device.life.failure.Store(new(error(syscall.EIO))) }
+		if !isDuringFlush {
+			recordFailure()
+		}
+		filesystem.runLocked(func() {
+			filesystem.intercept = func(_, name string) error {
+				if strings.HasSuffix(name, ".sst") {
+					recordFailure()
+				}
+				return nil
+			}
+		})
+		if device.flusher.flushBuffer() == nil {
+			t.Errorf("is_during_flush=%v: flushBuffer() = nil, expected an error", isDuringFlush)
+		}
+		_ = device.Close() // It reports the failure.
 	}
 }
 

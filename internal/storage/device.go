@@ -30,6 +30,7 @@ type Device struct {
 	wal          *writeAheadLog
 	log          *logWriter
 	applier      *applier
+	flusher      *flusher
 	committer    *committer
 	views        [priorityCount]deviceView
 
@@ -44,11 +45,14 @@ var _ Store = (*Device)(nil)
 // newDevice does no I/O. Each part depends only on parts that precede it.
 func newDevice(e *environment) *Device {
 	d := &Device{environment: e, directory: directoryLock{environment: e}, released: make(chan struct{})}
-	d.segments = &segmentTable{environment: e, compactionSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1)}
+	d.segments = &segmentTable{
+		environment: e, segments: map[uint64]segment{}, compactionSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1),
+	}
 	d.space = &spaceAccount{environment: e, segments: d.segments, reserve: reserveFile{environment: e}}
 	d.handles = &handleCache{environment: e}
 	d.index = &index{environment: e, space: d.space, segments: d.segments}
-	d.index.cache.resetSlots(minCacheSlotCount, e.options.CacheBytes)
+	d.index.buffers.Store(&bufferSet{active: newWriteBuffer()})
+	d.index.cache.initialize(e.options.CacheBytes)
 	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
 	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles, readPriority: PriorityUrgent}
 	d.wal = &writeAheadLog{environment: e, space: d.space}
@@ -57,8 +61,9 @@ func newDevice(e *environment) *Device {
 	}
 	d.applier = &applier{
 		environment: e, index: d.index, segments: d.segments, space: d.space, blobFiles: d.blobFiles,
-		blobEntries: map[string][]byte{}, segmentChanges: map[uint64]segmentChange{},
+		changedSegments: map[uint64]struct{}{},
 	}
+	d.flusher = &flusher{environment: e, index: d.index, applier: d.applier, segments: d.segments, space: d.space}
 	d.committer = &committer{
 		environment: e, log: d.log, applier: d.applier, index: d.index, space: d.space, segments: d.segments, blobFiles: d.blobFiles,
 	}
@@ -134,6 +139,7 @@ func (d *Device) load() error {
 		d.committer.sealTimer = time.AfterFunc(time.Hour, d.committer.requestSeal)
 		d.committer.deferralTimer = time.AfterFunc(time.Hour, d.committer.setDue)
 		d.workers.Go(d.committer.runWorkers)
+		d.workers.Go(func() { d.runMaintenance("flush index", d.segments.flushSignal, d.flusher.runStep) })
 	}
 	return (&blobCheck{
 		environment: d.environment, index: d.index, applier: d.applier, segments: d.segments, committer: d.committer,
@@ -157,7 +163,7 @@ func (d *Device) writeEmptyState() (err error) {
 	if err := d.log.writeBehind(); err != nil {
 		return err
 	}
-	return d.index.database.Flush()
+	return d.flusher.flushBuffer()
 }
 
 func (d *Device) startMaintenance() {
@@ -173,7 +179,7 @@ func (d *Device) startMaintenance() {
 		notify(d.log.writeBehindSignal)
 	}
 	d.workers.Go(d.log.runWriteBehind)
-	d.workers.Go(func() { d.runMaintenance("flush index", d.segments.flushSignal, d.index.runFlushStep) })
+	notify(d.segments.flushSignal)
 	d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, d.newCompactor().runStep) })
 	d.workers.Go(d.blobFiles.runCollection)
 }

@@ -1,31 +1,138 @@
 package storage
 
-// maxUnflushedBytes, plus the active segment, bounds the log that recovery replays.
-const maxUnflushedBytes = 256 << 20
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"time"
 
-// runFlushStep has its own goroutine. On a full filesystem Pebble waits for the space that the
-// compactor frees, and a slow relocation must not lengthen the log that recovery replays.
-func (i *index) runFlushStep() (hasWorked bool, err error) {
-	i.measure()
-	space, survey := i.space.measure(), i.segments.surveySegments()
-	minUnflushedBytes := min(i.options.tuning.minUnflushedBytes, space.totalBytes/16)
-	if survey.unflushedBytes >= min(max(4*i.segments.getTargetBytes(), minUnflushedBytes), maxUnflushedBytes) ||
-		survey.unflushedBytes > 0 && (survey.isIdle || space.isUnderPressure()) {
-		return true, i.flush(survey.appliedID)
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maxUnflushedBytes, plus the active segment, bounds the log that recovery replays.
+	maxUnflushedBytes = 256 << 20
+	// Commits wait while the active buffer has maxBufferFactor times the size at which it is flushed.
+	maxBufferFactor = 3
+	// On a full device the flush may be waiting for the space that commits free, so they wait only from maxFullBufferBytes.
+	maxFullBufferBytes = 512 << 20
+)
+
+// flusher moves the write buffer into Pebble's tables. It has its own goroutine: on a full filesystem Pebble waits
+// for the space that the compactor frees, and a slow relocation must not lengthen the log that recovery replays.
+type flusher struct {
+	*environment
+	index    *index
+	applier  *applier
+	segments *segmentTable
+	space    *spaceAccount
+	// mutex serializes flushes.
+	mutex sync.Mutex
+}
+
+func (f *flusher) runStep() (hasWorked bool, err error) {
+	f.index.measure()
+	space, survey := f.space.measure(), f.segments.surveySegments()
+	minUnflushedBytes := min(f.options.tuning.minUnflushedBytes, space.totalBytes/16)
+	hasLongLog := survey.unflushedBytes >= min(max(4*f.segments.getTargetBytes(), minUnflushedBytes), maxUnflushedBytes) ||
+		survey.unflushedBytes > 0 && (survey.isIdle || space.isUnderPressure())
+	// A device that is opening needs no space that it can do without.
+	if hasLongLog && f.life.isOpen.Load() || f.index.isBufferAbove(1) {
+		return true, f.flushBuffer()
 	}
 	return false, nil
 }
 
-func (i *index) flush(appliedID uint64) error {
-	if err := i.database.Flush(); err != nil {
+// isBufferAbove reports whether the active buffer has factor times the size at which it is flushed.
+func (i *index) isBufferAbove(factor int64) bool {
+	return i.buffers.Load().active.byteCount.Load() >= factor*i.options.tuning.writeBufferBytes
+}
+
+// waitForBufferSpace is called by the one commit worker that writes. It also returns if the device stops.
+func (i *index) waitForBufferSpace() {
+	for i.isBufferAbove(maxBufferFactor) {
+		isExempt := i.space.measure().getFreeBytes() <= 0 && i.buffers.Load().active.byteCount.Load() < maxFullBufferBytes
+		if isExempt || !i.life.sleep(time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (f *flusher) flushBuffer() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	buffer, appliedID, err := f.replaceActiveBuffer()
+	if err != nil {
 		return err
 	}
-	i.completeDeferredWrites()
+	// This error is never retried, because the next flush would drop buffer.
+	if err := f.writeTables(buffer); err != nil {
+		return f.life.fail(err)
+	}
+	f.index.buffers.Store(&bufferSet{active: f.index.buffers.Load().active})
+	if err := f.index.database.Flush(); err != nil {
+		return err
+	}
+	f.index.completeDeferredWrites()
 	// indexFS hides write errors from Pebble, so Flush succeeds even if nothing was written.
-	if i.life.getFailure() != nil {
+	if f.life.getFailure() != nil {
 		return ErrOffline
 	}
-	i.segments.flushedID.Store(appliedID)
-	i.segments.notifyChange()
+	f.segments.flushedID.Store(appliedID)
+	f.segments.notifyChange()
+	return nil
+}
+
+// replaceActiveBuffer returns the previous buffer, which ends with an applied state in the segment appliedID.
+func (f *flusher) replaceActiveBuffer() (buffer *writeBuffer, appliedID uint64, err error) {
+	f.index.applyMutex.Lock()
+	defer f.index.applyMutex.Unlock()
+	// A failed frame has left a part of its entries in the buffer.
+	if f.life.getFailure() != nil {
+		return nil, 0, ErrOffline
+	}
+	buffer = f.index.buffers.Load().active
+	f.applier.writeAppliedState(buffer)
+	buffer.publishEntries()
+	f.index.buffers.Store(&bufferSet{active: newWriteBuffer(), flushing: buffer})
+	return buffer, f.applier.appliedState.position.segmentID, nil
+}
+
+// writeTables gives buffer to Pebble as one sorted batch, which it flushes without copying it to a memtable.
+func (f *flusher) writeTables(buffer *writeBuffer) error {
+	batch := f.index.database.NewBatchWithSize(int(buffer.byteCount.Load()))
+	err := visitNewestEntries(buffer, func(entry bufferEntry) error {
+		if entry.isDeleted {
+			return batch.Delete(entry.key, nil)
+		}
+		return batch.Set(entry.key, entry.value, nil)
+	})
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err := errors.Join(err, batch.Close()); err != nil {
+		return err
+	}
+	f.index.cache.flushCount.Add(1)
+	return visitNewestEntries(buffer, func(entry bufferEntry) error {
+		isLookedUp := isRecordKey(entry.key) || bytes.HasPrefix(entry.key, []byte(blobKeyPrefix))
+		f.index.cache.updateValue(entry.key, entry.value, isLookedUp && !entry.isDeleted)
+		return nil
+	})
+}
+
+// visitNewestEntries visits the keys of buffer in ascending order, in time slices.
+func visitNewestEntries(buffer *writeBuffer, visit func(bufferEntry) error) error {
+	var slicer timeSlicer
+	cursor := bufferCursor{view: buffer.getView()}
+	for cursor.loadKeys(nil, nil, false, cursorKeyCount); cursor.getKey() != nil; cursor.advance(nil) {
+		entry, _ := cursor.view.findEntry(cursor.getKey(), hashKey(cursor.getKey()))
+		if err := visit(entry); err != nil {
+			return err
+		}
+		if cursor.position == 0 {
+			slicer.yieldIfDue()
+		}
+	}
 	return nil
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	memtableBytes = 16 << 20
+	// Pebble flushes a batch of more than half of memtableBytes as it is.
+	memtableBytes = 256 << 10
 	tableBytes    = 8 << 20
 
 	// The device's own keys start with a zero byte. All other keys are the key-value space.
@@ -32,8 +33,8 @@ func appendBlobKey(encoded, key []byte) []byte {
 	return append(append(encoded, blobKeyPrefix...), key...)
 }
 
-func appendNumberKey(encoded []byte, prefix string, id uint64) []byte {
-	return byteOrder.AppendUint64(append(encoded, prefix...), id)
+func makeNumberKey(prefix string, id uint64) []byte {
+	return byteOrder.AppendUint64([]byte(prefix), id)
 }
 
 // index is the Pebble database of a device, with its caches.
@@ -42,10 +43,8 @@ type index struct {
 	space    *spaceAccount
 	segments *segmentTable
 	database *pebble.DB
-	// overlay holds the replayed tail of the log on a read-only device, and is never committed.
-	overlay *pebble.Batch
-	// reader is overlay if there is one, and database otherwise.
-	reader    pebble.Reader
+	// buffers is replaced only by the flusher, and its active buffer only under applyMutex.
+	buffers   atomic.Pointer[bufferSet]
 	sequence  atomic.Uint64
 	cache     valueCache
 	blocks    blockCache
@@ -80,10 +79,6 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 			FlushEnd:        func(pebble.FlushInfo) { i.segments.notifyChange() },
 			TableDeleted:    func(pebble.TableDeleteInfo) { i.segments.notifyChange() },
 		},
-	}
-	if i.space.measure().availableBytes < 4*memtableBytes {
-		// The replay must not wait for a flush. What a full device admits is bounded by its reserve.
-		options.MemTableStopWritesThreshold = 32
 	}
 	options.Experimental.LevelMultiplier = 5
 	options.Experimental.L0CompactionConcurrency = 5
@@ -120,11 +115,7 @@ func (i *index) open(isNew bool) error {
 	if err != nil {
 		return fmt.Errorf("open index: %w", err)
 	}
-	i.database, i.reader = database, database
-	if i.options.ReadOnly {
-		i.overlay = database.NewIndexedBatch()
-		i.reader = i.overlay
-	}
+	i.database = database
 	i.measure()
 	return nil
 }
@@ -143,30 +134,6 @@ func (i *index) close() error {
 	}
 	i.database = nil
 	return database.Close()
-}
-
-// readValue returns a copy of the value of key, or nil if there is none.
-func (i *index) readValue(key []byte) ([]byte, error) {
-	value, closer, err := i.reader.Get(key)
-	if err == pebble.ErrNotFound { //nolint:errorlint // Pebble never wraps it, and misses are a hot path.
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	value = append([]byte(nil), value...)
-	return value, closer.Close()
-}
-
-func (i *index) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	iterator, err := i.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	for isValid := iterator.First(); isValid && visit(iterator.Key(), iterator.Value()); {
-		isValid = iterator.Next()
-	}
-	return iterator.Close()
 }
 
 // handleError takes the device offline unless err is nil or can pass by itself.

@@ -25,7 +25,7 @@ func buildUncompactedDevice(t *testing.T, isClosed bool) *faultFS {
 	for i, batch := range workloadBatches {
 		testutil.RequireNoError(t, prepareAndCommit(device, batch.Operations...))
 		if i == len(workloadBatches)/2 {
-			testutil.RequireNoError(t, device.index.database.Flush())
+			testutil.RequireNoError(t, device.flusher.flushBuffer())
 		}
 	}
 	image := filesystem

@@ -48,6 +48,7 @@ type tuning struct {
 	reserveStepBytes    int64
 	minSegmentBytes     int64
 	minUnflushedBytes   int64
+	writeBufferBytes    int64
 	maxInlineBytes      int
 	fileThresholdBytes  int
 	sealDelay           time.Duration
@@ -61,6 +62,7 @@ var defaultTuning = tuning{
 	reserveStepBytes:    1 << 20,
 	minSegmentBytes:     4 << 20,
 	minUnflushedBytes:   64 << 20,
+	writeBufferBytes:    16 << 20,
 	maxInlineBytes:      256,
 	fileThresholdBytes:  512 << 10,
 	sealDelay:           time.Second,

@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"ringstore/internal/base/buffer"
 )
 
-var keyPool = sync.Pool{New: func() any { return new([]byte) }}
+// A lookup of a key of up to stackKeyBytes allocates nothing.
+const stackKeyBytes = 256
 
 // Get implements Store.
 func (d *Device) Get(key []byte) ([]byte, error) {
@@ -22,14 +20,16 @@ func (d *Device) Get(key []byte) ([]byte, error) {
 	if !isClientKey(key) {
 		return nil, nil
 	}
-	if isRecordKey(key) {
-		return d.index.lookUpRecord(key)
+	value, err := d.index.lookUp(key, PriorityClient)
+	if value == nil && isRecordKey(key) {
+		d.index.countAbsentRecord()
 	}
-	return d.index.lookUpCached(key)
+	// A caller that kept the value itself would keep a whole chunk of a write buffer.
+	return append([]byte(nil), value...), d.index.handleError(err)
 }
 
 type deviceIterator struct {
-	*pebble.Iterator
+	*indexIterator
 	index *index
 }
 
@@ -54,26 +54,25 @@ func (d *Device) openIterator(lower, upper []byte) (*deviceIterator, error) {
 	if !d.life.beginUse() {
 		return nil, ErrOffline
 	}
-	iterator, err := d.index.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := d.index.newIterator(lower, upper)
 	if err != nil {
 		d.life.endUse()
 		return nil, d.index.handleError(err)
 	}
-	return &deviceIterator{Iterator: iterator, index: d.index}, nil
+	return &deviceIterator{indexIterator: iterator, index: d.index}, nil
 }
 
 // Close may be called again, and then does nothing.
 func (i *deviceIterator) Close() error {
-	iterator := i.Iterator
+	iterator := i.indexIterator
 	if iterator == nil {
 		return nil
 	}
-	i.Iterator = nil
+	i.indexIterator = nil
 	defer i.index.life.endUse()
 	if err := i.index.handleError(iterator.Close()); err != nil || i.index.life.getFailure() == nil {
 		return err
 	}
-	// A seek clears the error of the previous move, but corruption has also stopped the device.
 	return ErrOffline
 }
 
@@ -83,7 +82,7 @@ func (d *Device) ScanBlobs(ranges []KeyRange, visit func(key, header []byte, siz
 	if err != nil {
 		return err
 	}
-	visitBlobs(iterator.Iterator, ranges, visit)
+	visitBlobs(iterator.indexIterator, ranges, visit)
 	return iterator.Close()
 }
 
@@ -94,39 +93,25 @@ func makeBlobLimit(ranges []KeyRange) []byte {
 	return appendBlobKey(nil, ranges[len(ranges)-1].Upper)
 }
 
-// visitBlobs never moves an exhausted iterator, so Close reports the error that has exhausted it.
-func visitBlobs(iterator *pebble.Iterator, ranges []KeyRange, visit func(key, header []byte, size int) bool) {
+func visitBlobs(iterator *indexIterator, ranges []KeyRange, visit func(key, header []byte, size int) bool) {
 	var lower []byte
-	for index, keys := range ranges {
+	isValid := true
+	for index := 0; index < len(ranges) && isValid; index++ {
+		keys := ranges[index]
 		lower = appendBlobKey(lower[:0], keys.Lower)
 		if index == 0 || string(iterator.Key()) < string(lower) {
-			iterator.SeekGE(lower)
+			isValid = iterator.SeekGE(lower)
 		}
-		for ; iterator.Valid(); iterator.Next() {
+		for ; isValid; isValid = iterator.Next() {
 			key := iterator.Key()[len(blobKeyPrefix):]
 			if keys.Upper != nil && string(key) >= string(keys.Upper) {
 				break
 			}
-			entry, err := iterator.ValueAndErr()
-			if err != nil {
+			if address, _, header := splitBlobEntry(iterator.Value()); !visit(key, header, int(address.size)) {
 				return
 			}
-			if address, _, header := splitBlobEntry(entry); !visit(key, header, int(address.size)) {
-				return
-			}
-		}
-		if !iterator.Valid() {
-			return
 		}
 	}
-}
-
-// lookUpBlob returns a copy of the index entry of a blob, or nil if there is none.
-func (d *Device) lookUpBlob(key []byte) ([]byte, error) {
-	indexKey := keyPool.Get().(*[]byte)
-	defer keyPool.Put(indexKey)
-	*indexKey = appendBlobKey((*indexKey)[:0], key)
-	return d.index.lookUpCached(*indexKey)
 }
 
 // ReadBlob implements Store. It calls allocate at most once.
@@ -139,52 +124,73 @@ func (d *Device) readBlob(key []byte, offset int, allocate func(size int) []byte
 		return nil, 0, ErrOffline
 	}
 	defer d.life.endUse()
-	var missing location
-	for {
-		entry, err := d.lookUpBlob(key)
+	source, err := d.openBlob(key, allocate != nil, priority)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer source.release()
+	size := int(source.address.size)
+	var data []byte
+	if allocate != nil {
+		data = allocate(size)
+	}
+	switch {
+	case len(data) == 0:
+	case offset < 0 || offset > size-len(data):
+		return nil, 0, fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), size)
+	case source.handle == nil:
+		copy(data, source.inMemory[offset:size])
+	default:
+		if err := source.handle.readAt(data, int64(source.address.offset)+int64(offset), priority); err != nil {
+			return nil, 0, wrapBlobReadError(key, err)
+		}
+	}
+	return source.header, size, nil
+}
+
+// blobSource keeps the bytes of a blob readable until release.
+type blobSource struct {
+	address location
+	header  []byte
+	// inMemory starts with the bytes of an inline blob, or of one in a pending frame. Otherwise handle has them.
+	inMemory []byte
+	memory   *buffer.Buffer
+	handle   *fileHandle
+}
+
+func (s *blobSource) release() {
+	s.memory.Release()
+	if s.handle != nil {
+		s.handle.release()
+	}
+}
+
+func (d *Device) openBlob(key []byte, needsBytes bool, priority Priority) (source blobSource, _ error) {
+	indexKey := appendBlobKey(make([]byte, 0, stackKeyBytes), key)
+	for missing := (location{}); ; missing = source.address {
+		entry, err := d.index.lookUp(indexKey, priority)
 		if err != nil {
-			return nil, 0, err
+			return source, d.index.handleError(err)
 		}
 		if entry == nil {
-			return nil, 0, ErrBlobNotFound
+			return source, ErrBlobNotFound
 		}
-		address, inlineData, header := splitBlobEntry(entry)
-		size := int(address.size)
-		if allocate == nil {
-			return header, size, nil
+		source.address, source.inMemory, source.header = splitBlobEntry(entry)
+		address := source.address
+		if needsBytes && address.isInSegment() {
+			source.inMemory, source.memory = d.segmentFiles.acquirePending(logPosition{segmentID: address.id, offset: int64(address.offset)})
 		}
-		// inMemory starts with the bytes of an inline blob, or of one in a pending frame.
-		inMemory := inlineData
-		if address.isInSegment() {
-			var memory *buffer.Buffer
-			inMemory, memory = d.segmentFiles.acquirePending(logPosition{segmentID: address.id, offset: int64(address.offset)})
-			defer memory.Release()
+		if !needsBytes || address.isInline || source.memory != nil {
+			return source, nil
 		}
-		var handle *fileHandle
-		if !address.isInline && inMemory == nil {
-			handle, err = d.handles.acquire(address.fileName)
-			if errors.Is(err, fs.ErrNotExist) && address != missing {
-				// The blob may have been relocated, replaced or deleted since the lookup.
-				missing = address
-				continue
-			}
-			if err != nil {
-				return nil, 0, wrapBlobReadError(key, err)
-			}
-			defer handle.release()
+		source.handle, err = d.handles.acquire(address.fileName)
+		if err == nil {
+			return source, nil
 		}
-		switch data := allocate(size); {
-		case len(data) == 0:
-		case offset < 0 || offset > size-len(data):
-			return nil, 0, fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), size)
-		case handle == nil:
-			copy(data, inMemory[offset:size])
-		default:
-			if err := handle.readAt(data, int64(address.offset)+int64(offset), priority); err != nil {
-				return nil, 0, wrapBlobReadError(key, err)
-			}
+		// The blob may have been relocated, replaced or deleted since the lookup.
+		if !errors.Is(err, fs.ErrNotExist) || address == missing {
+			return source, wrapBlobReadError(key, err)
 		}
-		return header, size, nil
 	}
 }
 

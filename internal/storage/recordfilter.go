@@ -91,16 +91,16 @@ func (r *recordFilter) addKeyLocked(key []byte) {
 	}
 }
 
-// lookUpRecord is lookUpCached for a key with PrefixRecord. It starts a rebuild of a missing or full filter.
-func (i *index) lookUpRecord(key []byte) ([]byte, error) {
+// mayContain returns false only for an absent record.
+func (r *recordFilter) mayContain(key []byte) bool {
+	return r.current.Load().mayContain(key) && r.partial.Load().mayContain(key)
+}
+
+// countAbsentRecord starts a rebuild of a missing or full filter.
+func (i *index) countAbsentRecord() {
 	r := &i.records
 	filter := r.current.Load()
-	var value []byte
-	var err error
-	if filter.mayContain(key) && r.partial.Load().mayContain(key) {
-		value, err = i.lookUpCached(key)
-	}
-	needsRebuild := value == nil && !i.options.ReadOnly && (filter == nil || filter.freeCount.Load() < 0)
+	needsRebuild := !i.options.ReadOnly && (filter == nil || filter.freeCount.Load() < 0)
 	if needsRebuild && r.absentCount.Add(1) == filterTriggerCount && i.life.beginUse() {
 		go func() {
 			defer i.life.endUse()
@@ -109,7 +109,6 @@ func (i *index) lookUpRecord(key []byte) ([]byte, error) {
 			r.absentCount.Store(0)
 		}()
 	}
-	return value, err
 }
 
 // rebuildRecordFilter builds a filter for twice the stored records, within twice Options.CacheBytes.
@@ -128,12 +127,16 @@ func (i *index) rebuildRecordFilter() error {
 	i.applyMutex.Unlock()
 
 	var scannedCount int64
+	var slicer timeSlicer
 	for lower != nil && err == nil && !i.life.isStopped() {
 		start := lower
 		lower = nil
 		err = i.scan(start, upper, func(key, _ []byte) bool {
 			filter.addKey(key)
 			scannedCount++
+			if scannedCount%cursorKeyCount == 0 {
+				slicer.yieldIfDue()
+			}
 			if scannedCount%filterScanKeyCount == 0 {
 				lower = bytes.Clone(key)
 			}

@@ -18,7 +18,10 @@ const (
 const unknownRequiredBytes = math.MaxInt64
 
 // segmentChange is the effect of one frame on a segment.
-type segmentChange struct{ liveBytes, requiredBytes int64 }
+type segmentChange struct {
+	segmentID                uint64
+	liveBytes, requiredBytes int64
+}
 
 func (s *segment) applyChange(change segmentChange) {
 	s.liveBytes += change.liveBytes
@@ -78,9 +81,6 @@ func (t *segmentTable) getSegment(segmentID uint64) segment {
 func (t *segmentTable) updateSegment(segmentID uint64, update func(*segment)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.segments == nil {
-		t.segments = map[uint64]segment{}
-	}
 	entry := t.segments[segmentID]
 	previousBytes := entry.fileBytes
 	update(&entry)
@@ -92,8 +92,8 @@ func (t *segmentTable) setFileBytes(segmentID uint64, fileBytes int64) {
 	t.updateSegment(segmentID, func(entry *segment) { entry.fileBytes = fileBytes })
 }
 
-func (t *segmentTable) applyChange(segmentID uint64, change segmentChange) {
-	t.updateSegment(segmentID, func(entry *segment) { entry.applyChange(change) })
+func (t *segmentTable) applyChange(change segmentChange) {
+	t.updateSegment(change.segmentID, func(entry *segment) { entry.applyChange(change) })
 }
 
 func (t *segmentTable) setSyncedID(segmentID uint64) {
@@ -110,14 +110,16 @@ func (t *segmentTable) removeSegment(segmentID uint64) {
 }
 
 // recordFrame accounts for a frame that the index has applied.
-func (t *segmentTable) recordFrame(header *frameHeader, changes map[uint64]segmentChange, deadLocations []location) {
-	hasNewGarbage := false
-	for segmentID, change := range changes {
-		t.applyChange(segmentID, change)
-		hasNewGarbage = hasNewGarbage || segmentID != header.position.segmentID
-	}
+func (t *segmentTable) recordFrame(header *frameHeader, changes []segmentChange, deadLocations []location) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	hasNewGarbage := false
+	for _, change := range changes {
+		entry := t.segments[change.segmentID]
+		entry.applyChange(change)
+		t.segments[change.segmentID] = entry
+		hasNewGarbage = hasNewGarbage || change.segmentID != header.position.segmentID
+	}
 	t.trackDeadBlobsLocked(header.position, deadLocations)
 	t.isIdle = header.kind == frameKindGroup && header.operationBytes == 0
 	if hasNewGarbage || t.isIdle || t.appliedID != header.position.segmentID {

@@ -131,7 +131,7 @@ func TestRelocationIgnoresReplacedAndDeletedBlobs(t *testing.T) {
 	encodeEntry := func(offset uint32) []byte { return append(appendLocation(nil, location{offset: offset}), "header"...) }
 	relocation := loggedOperation{kind: operationRelocateBlob, value: encodeEntry(1)[:locationBytes], location: location{offset: 3}}
 	for _, testCase := range []struct{ previous, expected []byte }{{encodeEntry(1), encodeEntry(3)}, {encodeEntry(2), encodeEntry(2)}, {}} {
-		if entry := computeBlobEntry(testCase.previous, relocation); !bytes.Equal(entry, testCase.expected) {
+		if entry := new(applier).computeBlobEntry(testCase.previous, relocation); !bytes.Equal(entry, testCase.expected) {
 			t.Errorf("computeBlobEntry(%x) = %x, expected %x", testCase.previous, entry, testCase.expected)
 		}
 	}

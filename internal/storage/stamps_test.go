@@ -26,7 +26,7 @@ func TestStampedPutsKeepLiveBytesExact(t *testing.T) {
 			testutil.RequireNoError(t, CommitAndWait(sched.System{}, device, &batch))
 		}
 		if round%2 == 0 {
-			testutil.RequireNoError(t, device.index.database.Flush())
+			testutil.RequireNoError(t, device.flusher.flushBuffer())
 		}
 		testutil.RequireNoError(t, device.Close())
 		var liveBytes, expectedBytes int64

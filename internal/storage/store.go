@@ -21,7 +21,7 @@ const (
 	PrefixPartitionState = 'p'
 	PrefixRecord         = 'r'
 	PrefixChange         = 'c'
-	PrefixFence          = 'f'
+	PrefixJobs           = 'f'
 	PrefixNode           = 'n'
 )
 
@@ -37,6 +37,7 @@ type Store interface {
 	ScanBlobs(ranges []KeyRange, visit func(key, header []byte, size int) bool) error
 	// ReadBlob returns the header and size of a blob, and reads its bytes from offset into the
 	// slice that allocate returns, which must not extend past size. A nil allocate reads no bytes.
+	// The caller must neither change the header nor keep it.
 	ReadBlob(key []byte, offset int, allocate func(size int) []byte) (header []byte, size int, err error)
 	// PrepareBlob readies data for Batch.PutBlob. It blocks while it writes and syncs a blob that
 	// is large enough for its own file. data must not change until the batch has committed.

@@ -1,120 +1,184 @@
 package storage
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
-
-	"github.com/zeebo/xxh3"
 )
 
 const (
-	// meanCacheSlotBytes relates the number of slots to Options.CacheBytes.
-	meanCacheSlotBytes = 256
-	minCacheSlotCount  = 128
-	maxCacheEntryBytes = 32 << 10
+	// meanCacheEntryBytes relates the number of sets to Options.CacheBytes.
+	meanCacheEntryBytes = 256
+	cacheWayCount       = 4
+	minCacheSetCount    = 32
+	maxCacheEntryBytes  = 32 << 10
 )
 
-// cacheSlot holds one key followed by its value, which is empty for an absent key.
-type cacheSlot struct {
+// cacheWays holds the entries whose hashes select one set.
+type cacheWays struct {
+	hashes     [cacheWayCount]uint32
+	keyLengths [cacheWayCount]uint16
+	// isUsed is set by a hit and cleared by the hand of the CLOCK algorithm.
+	isUsed [cacheWayCount]bool
+	hand   uint8
+	// An entry is a key followed by its value, which is empty for an absent key. Its bytes never change.
+	entries [cacheWayCount][]byte
+}
+
+type cacheSet struct {
 	mutex sync.Mutex
-	// frameNumber is the last frame that changed any key that hashes to this slot.
-	frameNumber uint64
-	// visibleFrom is the frame that the index must have applied before the entry may be read.
-	visibleFrom uint64
-	keyBytes    int
-	entry       []byte
+	cacheWays
 }
 
-func (s *cacheSlot) hasKey(key []byte) bool { return bytes.Equal(s.entry[:s.keyBytes], key) }
-
-// cacheTable is one generation of slots.
-type cacheTable struct {
-	// slots has a length that is a power of two.
-	slots []cacheSlot
-	// freeBytes is the capacity that the entries may still allocate.
-	freeBytes atomic.Int64
-}
-
-// valueCache is a direct-mapped, write-through cache of index lookups that grows with its misses.
-//
-// Invariant: the cached keys of a frame are hidden from before the index applies it until after, and a
-// lookup that began before the index had applied it cannot fill their slots. Frames therefore stay atomic.
-type valueCache struct {
-	// table is replaced only under index.applyMutex.
-	table             atomic.Pointer[cacheTable]
-	appliedFrameCount atomic.Uint64
-	missCount         atomic.Int64
-}
-
-func (c *valueCache) resetSlots(slotCount int, capacityBytes int64) {
-	table := &cacheTable{slots: make([]cacheSlot, slotCount)}
-	table.freeBytes.Store(capacityBytes)
-	c.table.Store(table)
-	c.missCount.Store(0)
-}
-
-func (t *cacheTable) lockSlot(key []byte) *cacheSlot {
-	slot := &t.slots[xxh3.Hash(key)&uint64(len(t.slots)-1)]
-	slot.mutex.Lock()
-	return slot
-}
-
-// fillSlot empties slot, which the caller has locked, if the entry does not fit.
-func (t *cacheTable) fillSlot(slot *cacheSlot, key, value []byte, visibleFrom uint64) {
-	if size, capacity := len(key)+len(value), cap(slot.entry); size > capacity || size < capacity/2 {
-		slot.keyBytes, slot.entry = 0, nil
-		if t.freeBytes.Add(int64(capacity)) < int64(size) || size > maxCacheEntryBytes {
-			return
+// findWay returns -1 if the set lacks key.
+func (s *cacheWays) findWay(key []byte, hash uint32) int {
+	for way := range s.hashes {
+		if s.hashes[way] == hash && string(s.entries[way][:s.keyLengths[way]]) == string(key) {
+			return way
 		}
-		slot.entry = make([]byte, 0, size+size/8)
-		t.freeBytes.Add(-int64(cap(slot.entry)))
 	}
-	slot.keyBytes, slot.visibleFrom = len(key), visibleFrom
-	slot.entry = append(append(slot.entry[:0], key...), value...)
+	return -1
 }
 
-// stageValue is called for each key of the frame that the index is about to apply. value is nil for a deletion.
-func (c *valueCache) stageValue(key, value []byte) {
+// findFreeWay returns -1 if the set is full.
+func (s *cacheWays) findFreeWay() int {
+	for way, length := range s.keyLengths {
+		if length == 0 {
+			return way
+		}
+	}
+	return -1
+}
+
+func (s *cacheWays) selectVictim() int {
+	if way := s.findFreeWay(); way >= 0 {
+		return way
+	}
+	for {
+		s.hand = (s.hand + 1) % cacheWayCount
+		if !s.isUsed[s.hand] {
+			return int(s.hand)
+		}
+		s.isUsed[s.hand] = false
+	}
+}
+
+// cacheTable has a number of sets that is a power of two.
+type cacheTable struct {
+	sets                  []cacheSet
+	entryCount, byteCount atomic.Int64
+}
+
+func (t *cacheTable) lockSet(hash uint32) *cacheSet {
+	set := &t.sets[int(hash)&(len(t.sets)-1)]
+	set.mutex.Lock()
+	return set
+}
+
+// valueCache holds what lookups have found in Pebble's tables, and what flushes have written to them. It grows with its entries.
+//
+// Invariant: an entry is stale only while a write buffer hides its key.
+type valueCache struct {
+	capacityBytes int64
+	table         atomic.Pointer[cacheTable]
+	// flushCount rises after the tables have changed, and before the entries follow.
+	flushCount atomic.Uint64
+	// mutex keeps the table from being replaced while a flush updates it.
+	mutex sync.Mutex
+}
+
+func (c *valueCache) initialize(capacityBytes int64) {
+	c.capacityBytes = capacityBytes
+	c.table.Store(&cacheTable{sets: make([]cacheSet, minCacheSetCount)})
+}
+
+// findValue returns a value that must not be changed, and nil for a key that is known to be absent.
+func (c *valueCache) findValue(key []byte, hash uint32) (value []byte, isFound bool) {
+	set := c.table.Load().lockSet(hash)
+	defer set.mutex.Unlock()
+	way := set.findWay(key, hash)
+	if way < 0 {
+		return nil, false
+	}
+	set.isUsed[way] = true
+	if entry := set.entries[way]; len(entry) > len(key) {
+		value = entry[len(key):len(entry):len(entry)]
+	}
+	return value, true
+}
+
+// replaceWay leaves the way free if the entry does not fit.
+func (c *valueCache) replaceWay(table *cacheTable, set *cacheSet, way int, hash uint32, key, value []byte) {
+	if set.keyLengths[way] > 0 {
+		table.entryCount.Add(-1)
+		table.byteCount.Add(-int64(len(set.entries[way])))
+		set.keyLengths[way], set.entries[way] = 0, nil
+	}
+	if size := len(key) + len(value); size <= maxCacheEntryBytes && table.byteCount.Load()+int64(size) <= c.capacityBytes {
+		table.entryCount.Add(1)
+		table.byteCount.Add(int64(size))
+		set.hashes[way], set.keyLengths[way] = hash, uint16(len(key))
+		set.entries[way] = append(append(make([]byte, 0, size), key...), value...)
+	}
+}
+
+// addValue stores the result of a lookup in the tables that began at flushCount.
+func (c *valueCache) addValue(key []byte, hash uint32, value []byte, flushCount uint64) {
 	table := c.table.Load()
-	slot := table.lockSlot(key)
-	defer slot.mutex.Unlock()
-	slot.frameNumber = c.appliedFrameCount.Load() + 1
-	if slot.hasKey(key) {
-		table.fillSlot(slot, key, value, slot.frameNumber)
+	set := table.lockSet(hash)
+	if c.flushCount.Load() == flushCount && set.findWay(key, hash) < 0 {
+		c.replaceWay(table, set, set.selectVictim(), hash, key, value)
+	}
+	set.mutex.Unlock()
+	if c.needsGrowth(table) && c.mutex.TryLock() {
+		defer c.mutex.Unlock()
+		c.growTableLocked()
 	}
 }
 
-// lookUpCached returns a copy of the value of a non-empty index key, or nil if there is none.
-func (i *index) lookUpCached(key []byte) ([]byte, error) {
-	c := &i.cache
-	table := c.table.Load()
-	slot := table.lockSlot(key)
-	appliedFrameCount := c.appliedFrameCount.Load()
-	if slot.hasKey(key) && slot.visibleFrom <= appliedFrameCount {
-		defer slot.mutex.Unlock()
-		return append([]byte(nil), slot.entry[slot.keyBytes:]...), nil
+// updateValue follows a flushed change. If isAdded, an uncached key takes a free way, but evicts nothing.
+func (c *valueCache) updateValue(key, value []byte, isAdded bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	table, hash := c.table.Load(), hashKey(key)
+	set := table.lockSet(hash)
+	way := set.findWay(key, hash)
+	if way < 0 && isAdded {
+		way = set.findFreeWay()
 	}
-	slot.mutex.Unlock()
-
-	value, err := i.readValue(key)
-	if err != nil || len(key)+len(value) > maxCacheEntryBytes {
-		return value, i.handleError(err)
+	if way >= 0 {
+		c.replaceWay(table, set, way, hash, key, value)
 	}
-	slot.mutex.Lock()
-	if slot.frameNumber <= appliedFrameCount {
-		table.fillSlot(slot, key, value, 0)
-	}
-	slot.mutex.Unlock()
-	i.recordCacheMiss()
-	return value, nil
+	set.mutex.Unlock()
+	c.growTableLocked()
 }
 
-func (i *index) recordCacheMiss() {
-	c := &i.cache
-	nextSlotCount := 2 * int64(len(c.table.Load().slots))
-	if nextSlotCount*meanCacheSlotBytes <= i.options.CacheBytes && c.missCount.Add(1) > nextSlotCount/8 && i.applyMutex.TryLock() {
-		defer i.applyMutex.Unlock()
-		c.resetSlots(int(nextSlotCount), i.options.CacheBytes)
+func (c *valueCache) needsGrowth(table *cacheTable) bool {
+	wayCount := int64(len(table.sets)) * cacheWayCount
+	return 2*wayCount*meanCacheEntryBytes <= c.capacityBytes && table.entryCount.Load() > wayCount/2
+}
+
+// growTableLocked doubles a table that is half full. Each set splits in two, so every entry finds a free way.
+func (c *valueCache) growTableLocked() {
+	previous := c.table.Load()
+	if !c.needsGrowth(previous) {
+		return
 	}
+	table := &cacheTable{sets: make([]cacheSet, 2*len(previous.sets))}
+	var entryCount, byteCount int64
+	for index := range previous.sets {
+		source := previous.lockSet(uint32(index))
+		ways := source.cacheWays
+		source.mutex.Unlock()
+		for way, entry := range ways.entries {
+			if entry != nil {
+				set := &table.sets[int(ways.hashes[way])&(len(table.sets)-1)]
+				free := set.findFreeWay()
+				set.hashes[free], set.keyLengths[free], set.entries[free] = ways.hashes[way], ways.keyLengths[way], entry
+				entryCount, byteCount = entryCount+1, byteCount+int64(len(entry))
+			}
+		}
+	}
+	table.entryCount.Store(entryCount)
+	table.byteCount.Store(byteCount)
+	c.table.Store(table)
 }

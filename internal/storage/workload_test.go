@@ -25,7 +25,7 @@ func buildFaultOptions(filesystem *faultFS) Options {
 		tuning: tuning{
 			// The workload wraps the ring twice, and its larger frames go straight to their segments.
 			walBytes: 64 << 10, maxWALFrameBytes: 2000, reserveStepBytes: 4 << 10,
-			minSegmentBytes: 4 << 10, maxInlineBytes: 3, fileThresholdBytes: 2000,
+			writeBufferBytes: 2 * arenaChunkBytes, minSegmentBytes: 4 << 10, maxInlineBytes: 3, fileThresholdBytes: 2000,
 			sealDelay: 20 * time.Millisecond, maintenanceInterval: time.Millisecond, preparedFileTimeout: time.Minute,
 		},
 	}

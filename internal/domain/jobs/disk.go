@@ -14,7 +14,7 @@ import (
 	"ringstore/internal/storage"
 )
 
-// After storage.PrefixFence, a device holds, with big-endian integers:
+// After storage.PrefixJobs, a device holds, with big-endian integers:
 //
 //	'd' log(1)                           format(1) time of the newest dropped removal.Entry
 //	'l' log(1) 0xff offset(8)            format(1) removal.Entry...
@@ -55,7 +55,7 @@ func (d *Disk) IsUnderPressure() bool { return d.Store.Status().IsUnderDiskPress
 
 // MakeKey returns the key with tag and suffix.
 func MakeKey(tag byte, suffix ...byte) []byte {
-	return append([]byte{storage.PrefixFence, tag}, suffix...)
+	return append([]byte{storage.PrefixJobs, tag}, suffix...)
 }
 
 // EncodeValue returns FormatVersion followed by value.
