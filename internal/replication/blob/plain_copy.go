@@ -70,8 +70,8 @@ func verifyPlainCopy(policy ring.Policy, header *Header, contents []byte) error 
 type plainCopyCache struct {
 	entries *lru.Cache[ID, *Copy]
 	// recentMisses holds a part of the hash of the last blob that missed in each slot.
-	recentMisses        []atomic.Uint32
-	hitCount, missCount atomic.Int64
+	recentMisses []atomic.Uint32
+	hitCount     atomic.Int64
 }
 
 // EnablePlainCopies lets the device cache up to capacity bytes of small cold blobs. It may be called before the
@@ -84,13 +84,13 @@ func (d *Device) EnablePlainCopies(capacity int) {
 	}
 }
 
-// PlainCopyStatistics counts the reads of small cold blobs. Every primary that returns a fragment counts a miss.
+// PlainCopyStatistics has no MissCount, because a device does not know whether it should hold a plain copy.
 func (d *Device) PlainCopyStatistics() CacheStatistics {
 	c := d.plainCopies
 	if c == nil {
 		return CacheStatistics{}
 	}
-	return CacheStatistics{HitCount: int(c.hitCount.Load()), MissCount: int(c.missCount.Load()), Size: c.entries.Size()}
+	return CacheStatistics{HitCount: int(c.hitCount.Load()), Size: c.entries.Size()}
 }
 
 // EvictPlainCopies frees the memory of blobs that will not be read again. It never blocks.
@@ -130,7 +130,6 @@ func (d *Device) readSmallColdCopy(partition ring.PartitionID, owner catalog.Key
 
 // recordMiss reports whether id is also the last miss of its slot. So a scan causes no transfer and no eviction.
 func (c *plainCopyCache) recordMiss(id ID) bool {
-	c.missCount.Add(1)
 	hash := xxh3.Hash(id[:])
 	return c.recentMisses[hash%uint64(len(c.recentMisses))].Swap(uint32(hash>>32)) == uint32(hash>>32)
 }

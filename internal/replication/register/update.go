@@ -164,6 +164,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		since := s.environment.Runtime.Now()
 		request := acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}
 		err := c.propose(request, &writeEvidence{previous: views[0].record.GetVersion(), receipts: d.receipts}, func() {
+			c.replica.device.Blobs.EvictPlainCopies(d.retired)
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
 				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
 			}

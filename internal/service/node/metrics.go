@@ -40,6 +40,7 @@ func newCommitObserver(deviceName string) func(time.Duration, int) {
 type monitor struct {
 	connection *member.Connection
 	devices    deviceSet
+	disks      []register.Disk
 	records    *register.Server
 	repairs    *repair.Server
 	feeder     *listing.Feeder
@@ -76,10 +77,21 @@ func (m monitor) collectMetrics(samples telemetry.Samples) {
 	samples.AddGauge("register_recovering_partitions", "Replicas that do not vote yet.", float64(statistics.RecoveringCount))
 	samples.AddGauge("listing_backlog_changes", "Changes that are not yet durable in the listing index.", float64(m.feeder.Backlog()))
 	samples.AddFlag("listing_backlogged", "Whether the listing backlog is large enough to refuse writes.", m.feeder.IsBacklogged())
+	m.collectPlainCopyMetrics(samples)
 	catalogMap := m.connection.Follower.Current()
 	for _, d := range m.devices {
 		d.collectMetrics(samples.WithLabel("device", catalogMap.FindDevice(d.ID).Name))
 	}
+}
+
+func (m monitor) collectPlainCopyMetrics(samples telemetry.Samples) {
+	var hitCount, size int
+	for _, disk := range m.disks {
+		statistics := disk.Blobs.PlainCopyStatistics()
+		hitCount, size = hitCount+statistics.HitCount, size+statistics.Size
+	}
+	samples.AddCounter("plain_copy_hits_total", "Small cold objects that a probe returned from memory.", uint64(hitCount))
+	samples.AddGauge("plain_copy_bytes", "Memory that the plain copies of small cold objects occupy.", float64(size))
 }
 
 func (d *device) collectMetrics(samples telemetry.Samples) {

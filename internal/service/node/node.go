@@ -76,7 +76,9 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	connection.Follower.RegisterHandlers(mux)
 	disks.Register(mux)
 	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)
-	defer monitor{connection, devices, records, services.Repairs, services.Feeder}.start(ctx, mux)()
+	defer monitor{
+		connection: connection, devices: devices, disks: disks.Disks, records: records, repairs: services.Repairs, feeder: services.Feeder,
+	}.start(ctx, mux)()
 
 	connection.Endpoint.Serve(listener, mux)
 	records.Start()
