@@ -104,6 +104,7 @@ format_report() {
 	query_report "$1" '"\(.total.ops_per_s | round) ops/s \(.total.mib_per_s | round) MiB/s"
 		+ " p50/p99/p99.9 \([.operations | (map(.p50_ms), map(.p99_ms), map(.p999_ms)) | max | tenths] | join("/")) ms"
 		+ " cpu \(.server_cpu.us_per_op | round) us/op errors \(.total.live_errors)"
+		+ if .no_op_probe then " no-op p50/p99 \(.no_op_probe | "\(.p50_ms | tenths)/\(.p99_ms | tenths)") ms" else "" end
 		+ if .unsent > 0 then " unsent \(.unsent)" else "" end'
 }
 

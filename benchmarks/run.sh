@@ -117,6 +117,22 @@ case_range-cold() { measure_load 14 "${large[@]}" --workload range --connections
 case_popular-key() { measure_load 5 "${small[@]}" --workload mix --distribution single; }
 case_uniform-keys() { measure_load 5 "${small[@]}" --workload mix --distribution uniform; }
 
+# An archive of 240 nodes serves 115,000 ops/s, which is 480 on each.
+case_archive-rate() {
+	local node_count=${NODES:-14}
+	start_cluster "$node_count" --max-threads 4
+	run_load result "${archive[@]}" --rate $((480 * node_count)) --warmup "${PEAK_WARMUP:-45}s"
+	format_report result
+}
+
+case_idle-client() {
+	local load=("${archive[@]}" --workload mix --size 4KiB --keys "${KEYS:-2000}" --state "$case_directory/state")
+	start_cluster "${NODES:-14}"
+	run_load preload "${load[@]}" --warmup 0 --operations 1
+	run_load result "${load[@]}" --connections 1
+	echo "$(query_report result '[.operations[] | "\(.operation) \(.policy) p50 \(.p50_ms) ms"] | join(", ")'); $(format_report result)"
+}
+
 case_dead-node() {
 	local start seconds
 	measure_peak

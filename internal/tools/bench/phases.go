@@ -58,6 +58,14 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 		start: time.Now(), duration: g.options.Warmup + cmp.Or(g.options.Duration, unlimitedDuration),
 		rate: g.options.Rate, maxCount: cmp.Or(g.options.OperationCount, math.MaxInt64),
 	}
+	probeContext, stopProbe := context.WithCancel(ctx)
+	var probe sync.WaitGroup
+	var noOpLatency Latency
+	probe.Go(func() {
+		if sleepFor(probeContext, g.options.Warmup) {
+			noOpLatency = g.measureNoOps(probeContext)
+		}
+	})
 	report, err := g.runWorkers(ctx, g.options.Workload, g.options.Warmup, func(ctx context.Context, w *worker) error {
 		for {
 			start, ok := s.waitForOperation(ctx)
@@ -68,7 +76,10 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 			_ = w.measureOperation(kind, target, start) // The report counts the error.
 		}
 	})
-	report.OfferedRate, report.UnsentCount = s.rate, s.countUnsent(ctx)
+	stopProbe()
+	probe.Wait()
+	noOpLatency.computePercentiles()
+	report.OfferedRate, report.UnsentCount, report.NoOpProbe = s.rate, s.countUnsent(ctx), noOpLatency
 	return report, err
 }
 

@@ -29,6 +29,8 @@ type Report struct {
 	UnsentCount int64 `json:"unsent"`
 	// StartDelay is the part of the latency in which operations waited for a connection or a timer.
 	StartDelay Latency `json:"start_delay"`
+	// NoOpProbe is the latency of `GET /-/live` beside the load. It is zero without a sample.
+	NoOpProbe Latency `json:"no_op_probe,omitzero"`
 
 	Total      Statistics            `json:"total"`
 	Operations []OperationStatistics `json:"operations"`
@@ -123,6 +125,7 @@ func (r *Report) ensureSecond(unixTime int64) *Statistics {
 // computeSummaries derives the rates and percentiles from the counts and histograms.
 func (r *Report) computeSummaries() {
 	r.StartDelay.computePercentiles()
+	r.NoOpProbe.computePercentiles()
 	r.Total.computeSummary(r.DurationSeconds)
 	for index := range r.Operations {
 		r.Operations[index].computeSummary(r.DurationSeconds)
@@ -203,6 +206,7 @@ func (r *Report) addReport(other *Report) {
 	r.ServerCPU.Seconds += other.ServerCPU.Seconds
 	r.GeneratorCPU.Seconds += other.GeneratorCPU.Seconds
 	r.StartDelay.addLatency(other.StartDelay)
+	r.NoOpProbe.addLatency(other.NoOpProbe)
 	r.Total.addStatistics(other.Total)
 	r.WrongAnswers.addFailures(other.WrongAnswers)
 	r.LiveErrors.addFailures(other.LiveErrors)

@@ -26,6 +26,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "open loop: %.0f ops/s offered, %d unsent, start delay p50 %.2f ms, p99 %.2f ms\n",
 			r.OfferedRate, r.UnsentCount, r.StartDelay.P50Milliseconds, r.StartDelay.P99Milliseconds)
 	}
+	if r.NoOpProbe.Histogram != nil {
+		fmt.Fprintf(&text, "no-op probe: p50 %.2f ms, p99 %.2f ms\n", r.NoOpProbe.P50Milliseconds, r.NoOpProbe.P99Milliseconds)
+	}
 	r.ServerCPU.writeLine(&text, "server", r.DurationSeconds)
 	r.GeneratorCPU.writeLine(&text, "generator", r.DurationSeconds)
 	if r.StaleListingCount > 0 {
