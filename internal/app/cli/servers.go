@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/service/controller"
 	"ringstore/internal/service/daemon"
@@ -41,6 +42,7 @@ func newNodeCommand() *cobra.Command {
 	var allowEmpty bool
 	command := newProcessCommand("node", "Run a storage node, or list, add and remove nodes", &file, &file.Process,
 		func(ctx context.Context) error {
+			go cpuload.RunGovernor(ctx)
 			return node.Run(ctx, file, allowEmpty)
 		})
 	addAllowEmptyFlag(command, &allowEmpty)
@@ -51,6 +53,7 @@ func newNodeCommand() *cobra.Command {
 func newGatewayCommand() *cobra.Command {
 	var file config.Gateway
 	return newProcessCommand("gateway", "Run a stateless S3 front end", &file, &file.Process, func(ctx context.Context) error {
+		go cpuload.RunGovernor(ctx)
 		return node.RunGateway(ctx, file)
 	})
 }

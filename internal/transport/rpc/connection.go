@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"ringstore/internal/base/cpuload"
 )
 
 var errIdle = errors.New("connection was idle")
@@ -36,9 +34,6 @@ type connection struct {
 	queuedBytes int
 	// isFlushing means that the connection is queued or running as a job. That job is the only writer.
 	isFlushing bool
-	// isDelayed means that the Endpoint's flushWindow will visit the connection.
-	isDelayed bool
-	window    cpuload.Window
 	// isRetired means that both sides have been told to start no more calls here.
 	isRetired bool
 	schedule  sweepSchedule

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ringstore/internal/base/cpuload"
 	"ringstore/internal/base/sched"
 )
 
@@ -68,12 +67,11 @@ type Endpoint struct {
 	// getActiveVersion may be nil.
 	getActiveVersion func() ClusterVersion
 
-	executor    executor
-	monitor     monitor
-	loopback    loopback
-	flushWindow flushWindow
-	mux         atomic.Pointer[Mux]
-	streams     atomic.Pointer[streamListener]
+	executor executor
+	monitor  monitor
+	loopback loopback
+	mux      atomic.Pointer[Mux]
+	streams  atomic.Pointer[streamListener]
 	// peers maps Peer.getKey to *remotePeer. Entries are never removed.
 	peers sync.Map
 
@@ -107,7 +105,7 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 	}
 	e.supportedVersion = SupportedClusterVersion
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
-	e.loopback.endpoint, e.flushWindow.getUtilization = e, cpuload.GetUtilization
+	e.loopback.endpoint = e
 	e.startGoroutine(e.closeIdleConnections)
 	return e
 }

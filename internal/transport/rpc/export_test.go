@@ -36,8 +36,3 @@ func (e *Endpoint) ConnectionCount() int { return len(e.listConnections()) }
 func (e *Endpoint) HasReservedCapacity() bool {
 	return e.handlerCount.Load() != 0 || e.requestBytes.Load() != 0
 }
-
-// SetUtilizationSource must precede the first call.
-func (e *Endpoint) SetUtilizationSource(getUtilization func() float64) {
-	e.flushWindow.getUtilization = getUtilization
-}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/cpuload"
 )
 
 const (
@@ -131,8 +132,10 @@ func (r *frameReader) abandonFrame() {
 
 func (r *frameReader) dispatchFrame(now instant) {
 	c := r.connection
+	cpuload.RecordTransfer(r.header.messageSize + r.header.payloadSize)
 	switch r.header.kind {
 	case frameRequest:
+		cpuload.RecordRequest()
 		if r.isAccepted {
 			c.endpoint.executor.submit(&inboundRequest{
 				connection: c, handler: r.handler, callID: r.header.callID, message: r.message, payload: r.payload,

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+
+	"ringstore/internal/base/cpuload"
 )
 
 const (
@@ -112,18 +114,10 @@ func (c *connection) popFrameLocked() outboundFrame {
 	return frame
 }
 
-func (c *connection) needsFlushLocked() bool {
-	return !c.isFlushing && c.socket != nil && c.queue.length > 0
-}
-
-func (c *connection) startFlushLocked() {
-	c.isFlushing = true
-	c.endpoint.executor.submit(c)
-}
-
 func (c *connection) scheduleFlushLocked() {
-	if c.needsFlushLocked() && !c.delayFlushLocked() {
-		c.startFlushLocked()
+	if !c.isFlushing && c.socket != nil && c.queue.length > 0 {
+		c.isFlushing = true
+		c.endpoint.executor.submit(c)
 	}
 }
 
@@ -180,9 +174,9 @@ func (c *connection) fillBatch(batch *writeBatch) {
 			c.table.calls[frame.callID] = outgoing
 		}
 		size += frameHeaderSize + frame.size
+		cpuload.RecordTransfer(frame.size)
 		batch.frames = append(batch.frames, frame)
 	}
-	c.window.RecordBatch(len(batch.frames))
 }
 
 func (b *writeBatch) writeTo(s *socket) (err error) {

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ringstore/internal/base/cpuload"
 )
 
 const (
@@ -189,6 +191,7 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	c.socket.limitReads(c.server.StallTimeout, true)
+	cpuload.RecordRequest()
 	c.server.Handle(e)
 	return e.finishResponse() && !e.isLast && e.discardBody()
 }

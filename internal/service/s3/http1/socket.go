@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/base/rawio"
 )
 
@@ -113,6 +114,7 @@ func (d *direction) transferOnce(data []byte) (int, error) {
 	if err == nil {
 		err = d.err
 	}
+	cpuload.RecordTransfer(d.byteCount)
 	d.progressBytes += d.byteCount
 	if d.renewal > 0 && d.progressBytes >= minProgressBytes {
 		d.budget, d.progressBytes = d.renewal, 0

@@ -1,0 +1,72 @@
+package cpuload
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func TestGovernorLowersAndRestoresGOMAXPROCS(t *testing.T) {
+	const maxProcessorCount = 16
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(maxProcessorCount))
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		RunGovernor(ctx)
+		close(stopped)
+	}()
+	isBatching := func() bool {
+		requestCount.Add(100)
+		return runtime.GOMAXPROCS(0) < maxProcessorCount
+	}
+	waitUntil(t, "small requests lower GOMAXPROCS", isBatching)
+	waitUntil(t, "large transfers restore it", func() bool {
+		RecordTransfer(maxBulkByteRate)
+		return !isBatching()
+	})
+	waitUntil(t, "small requests lower it again", isBatching)
+	cancel()
+	<-stopped
+	if count := runtime.GOMAXPROCS(0); count != maxProcessorCount {
+		t.Errorf("GOMAXPROCS=%d after the end, expected %d", count, maxProcessorCount)
+	}
+}
+
+func TestPollersServeDescriptorsAndYieldToLongTasks(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1 + standbyCount))
+	pollers := startPollers(1)
+	defer pollers.stop()
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	defer writer.Close()
+	for index := range 50 {
+		time.AfterFunc(tickInterval, func() { _, _ = writer.Write([]byte{1}) })
+		if _, err := reader.Read(make([]byte, 1)); err != nil {
+			t.Fatalf("read_index=%d: %v", index, err)
+		}
+		if index%10 == 0 {
+			runtime.GC()
+		}
+	}
+	pollers.takeSuspendedTime()
+	waitUntil(t, "a long task suspends the pollers", func() bool {
+		for start := time.Now(); time.Since(start) < 5*maxBusyTime; {
+			continue
+		}
+		return pollers.takeSuspendedTime() > 0
+	})
+}
