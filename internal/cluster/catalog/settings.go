@@ -100,18 +100,27 @@ func (s Settings) ScaleCheckpointInterval(partitionCount, maxCount int) time.Dur
 	return s.CheckpointInterval / time.Duration(maxCount) * time.Duration(min(max(partitionCount, maxCount), maxIntervalFactor*maxCount))
 }
 
-// deferralFactor is the limit of GetCheckpointDeferral and GetGarbageDeferral, in checkpoint intervals.
-const deferralFactor = 20
+// Background work on few changes waits for more, with which it shares its requests. It waits for a number of checkpoint
+// intervals, and for at most 1/deferralRetentionDivisor of the retention that it prolongs.
+const (
+	deferralIntervalCount      = 20
+	trashDeferralIntervalCount = 120
+	deferralRetentionDivisor   = 8
+)
 
-// GetCheckpointDeferral returns how long a partition with few changes may wait for its checkpoint. The tombstones
-// that wait for it are delayed by a small part of their retention.
+// GetCheckpointDeferral returns how long a partition with few changes may wait for its checkpoint.
 func (s Settings) GetCheckpointDeferral() time.Duration {
-	return min(deferralFactor*s.CheckpointInterval, s.TombstoneRetention/deferralFactor)
+	return min(deferralIntervalCount*s.CheckpointInterval, s.TombstoneRetention/deferralRetentionDivisor)
 }
 
-// GetGarbageDeferral returns how long the retired or trashed blobs of a partition may wait to share their evidence.
+// GetGarbageDeferral returns how long a retired blob may wait to enter the trash. Its tombstone outlasts that.
 func (s Settings) GetGarbageDeferral() time.Duration {
-	return min(deferralFactor*s.CheckpointInterval, s.TrashRetention/deferralFactor)
+	return min(s.GetCheckpointDeferral(), s.TrashRetention/deferralRetentionDivisor)
+}
+
+// GetTrashDeferral returns how long a blob may stay in the trash after its retention.
+func (s Settings) GetTrashDeferral() time.Duration {
+	return min(trashDeferralIntervalCount*s.CheckpointInterval, s.TrashRetention/deferralRetentionDivisor)
 }
 
 type settingField struct {

@@ -24,6 +24,8 @@ const (
 	maxForwardSize = 2 << 20
 	// garbageBatchesPerInterval is the number of batches above which a device lets them accumulate for longer.
 	garbageBatchesPerInterval = 1024
+	// fullBatchSize is the size of about 100 names, whose evidence costs much more than its request.
+	fullBatchSize = 8 << 10
 	// A paced Plan takes 1/pacedPlanCount of the batches, and at least minPacedBatchCount.
 	pacedPlanCount     = 16
 	minPacedBatchCount = 32
@@ -82,6 +84,13 @@ func (q *nameQueue) countBatches() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return len(q.batches)
+}
+
+// computeFillRatio reaches 1 when further names would save few requests, or the queue is an eighth full.
+func (q *nameQueue) computeFillRatio() float64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return min(max(float64(q.size)/float64(fullBatchSize*max(len(q.batches), 1)), float64(q.size)/(maxQueueSize/8)), 1)
 }
 
 // popBatch returns nil unless the queue is due. A queue has one consumer.
@@ -244,8 +253,10 @@ type garbagePlanner struct {
 
 func newGarbagePlanner(d *device) removal.Planner { return &garbagePlanner{device: d} }
 
+// getBatchDelay falls from the deferral, of which the pacing may use the second half, as the batches fill.
 func (p *garbagePlanner) getBatchDelay(m *catalog.Map) time.Duration {
-	return m.Settings.ScaleCheckpointInterval(p.garbage.countBatches(), garbageBatchesPerInterval)
+	deferral := time.Duration(float64(m.Settings.GetGarbageDeferral()/2) * (1 - p.garbage.computeFillRatio()))
+	return max(deferral, m.Settings.ScaleCheckpointInterval(p.garbage.countBatches(), garbageBatchesPerInterval))
 }
 
 // isOverdue lifts the pacing, also under disk pressure and when the queue is a quarter full.

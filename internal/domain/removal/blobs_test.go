@@ -151,7 +151,7 @@ func TestGarbageIsFoundAfterMissedRetirements(t *testing.T) {
 			return 0, method.Name == "redundancy.request_substitute"
 		}
 		c.deleteObjects()
-		c.World.RunFor(20 * time.Second)
+		c.World.RunFor(20*time.Second + c.Map().Settings.GetGarbageDeferral()/2)
 		requireEqual(c, "live_count", c.readInventory().liveCount, 8)
 		c.resumeNode(paused)
 		c.restartNode(restarted)

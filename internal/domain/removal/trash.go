@@ -2,11 +2,12 @@ package removal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage"
@@ -18,6 +19,8 @@ const (
 	// pressureDuration is how long a device counts as under pressure after it last was, so that a Plan
 	// that pressure made due is still due at its Request.
 	pressureDuration = 30 * time.Second
+	// trashWindowSize bounds the stored bytes of the entries that a trashPlanner holds in memory.
+	trashWindowSize = 2 << 20
 )
 
 // trashQueue is an index of trashed blobs by time. Each entry is committed with the headers that it names.
@@ -48,72 +51,107 @@ func (d *device) getTrashRetention(m *catalog.Map, queue trashQueue) time.Durati
 	return m.Settings.TrashRetention
 }
 
-// trashPlanner plans the entries of one queue whose retention has passed, oldest first.
+// trashPlanner plans the entries of one queue whose retention has passed. It reads them oldest first, in windows, and
+// plans each window by partition, so that many blobs share one read of records.
 type trashPlanner struct {
 	*device
 	queue trashQueue
-	// cursor skips, until rewindAt, the entries that have been attempted.
+	// cursor skips, until rewindAt, the entries that have been read.
 	cursor   []byte
 	rewindAt time.Time
+	// window holds the entries that have been read and not planned, ordered by partition.
+	window []trashEntry
 }
 
-func (p *trashPlanner) iterateDue(m *catalog.Map, visit func(key, value []byte) (bool, error)) error {
-	retention := m.Settings.TrashRetention
-	if p.queue == abandonedQueue {
-		retention = 0
-	}
-	if p.queue == retiredQueue && p.IsUnderPressure() {
+type trashEntry struct {
+	Target
+	key []byte
+}
+
+// selectRetention returns the retention of the queue, and the further time for which its oldest entry waits for others.
+func (p *trashPlanner) selectRetention(m *catalog.Map) (retention, deferral time.Duration) {
+	switch {
+	case p.queue == abandonedQueue:
+		return 0, 0
+	case !p.IsUnderPressure():
+		return m.Settings.TrashRetention, m.Settings.GetTrashDeferral()
+	case p.queue == retiredQueue:
 		p.pressureEndsAt = p.Runtime.Now().Add(pressureDuration)
-		retention = p.getTrashRetention(m, p.queue)
 	}
-	if upper := p.queue.makeKey(m.TimeGaps.Subtract(p.Maps.ClusterTime(), retention).UnixMilli(), 0); bytes.Compare(p.cursor, upper) < 0 {
+	return p.getTrashRetention(m, p.queue), 0
+}
+
+// iterateEntries visits the entries after the cursor that have reached minAge.
+func (p *trashPlanner) iterateEntries(m *catalog.Map, minAge time.Duration, visit func(key, value []byte) (bool, error)) error {
+	if upper := p.queue.makeKey(m.TimeGaps.Subtract(p.Maps.ClusterTime(), minAge).UnixMilli(), 0); bytes.Compare(p.cursor, upper) < 0 {
 		return p.IterateValues(p.cursor, upper, visit)
 	}
 	return nil
 }
 
 func (p *trashPlanner) IsDue(m *catalog.Map) (isDue bool) {
+	retention, deferral := p.selectRetention(m)
+	if len(p.window) > 0 {
+		return true
+	}
 	if p.Runtime.Now().After(p.rewindAt) {
 		p.cursor, p.rewindAt = p.queue.makeKey(0, 0), p.Runtime.Now().Add(jobs.GetRetryDelay(m))
 	}
-	err := p.iterateDue(m, func(_, _ []byte) (bool, error) {
+	err := p.iterateEntries(m, retention+deferral, func(_, _ []byte) (bool, error) {
 		isDue = true
 		return false, nil
 	})
 	return isDue || err != nil
 }
 
-func (p *trashPlanner) FillPlan(m *catalog.Map, plan *PendingPlan) error {
-	keys, indexes, nameCount := map[ring.PartitionID][][]byte{}, map[ring.PartitionID]int{}, 0
+// readWindow keeps the entries that precede an error.
+func (p *trashPlanner) readWindow(m *catalog.Map) error {
+	retention, _ := p.selectRetention(m)
+	size := 0
+	err := p.iterateEntries(m, retention, func(key, value []byte) (bool, error) {
+		p.cursor = append(bytes.Clone(key), 0)
+		entry := trashEntry{key: p.cursor[:len(key)]}
+		if err := jobs.DecodeValue(value, &entry.Target); err != nil {
+			return false, err
+		}
+		p.window, size = append(p.window, entry), size+len(key)+len(value)
+		return size < trashWindowSize, nil
+	})
+	slices.SortStableFunc(p.window, func(a, b trashEntry) int { return cmp.Compare(a.Partition, b.Partition) })
+	return err
+}
+
+func (p *trashPlanner) FillPlan(m *catalog.Map, plan *PendingPlan) (err error) {
+	if len(p.window) == 0 {
+		err = p.readWindow(m)
+	}
+	var planned []trashEntry
 	plan.abandoned = map[blob.ID]bool{}
+	for nameCount := 0; len(p.window) > 0 && nameCount < PlanSize && len(plan.Targets) < PlanTargetCount; p.window = p.window[1:] {
+		entry := p.window[0]
+		if placement, _ := m.FindPlacement(entry.Partition); placement.IsJoint() {
+			continue
+		}
+		if len(planned) == 0 || planned[len(planned)-1].Partition != entry.Partition {
+			plan.Targets = append(plan.Targets, Target{Device: p.ID, Partition: entry.Partition})
+		}
+		target := &plan.Targets[len(plan.Targets)-1]
+		target.Blobs, planned, nameCount = append(target.Blobs, entry.Blobs...), append(planned, entry), nameCount+len(entry.Blobs)
+		for index := 0; p.queue == abandonedQueue && index < len(entry.Blobs); index++ {
+			plan.abandoned[entry.Blobs[index].ID] = true
+		}
+	}
+	if len(p.window) == 0 {
+		p.window = nil
+	}
 	plan.Finish = func(served *Outcome) error {
 		batch := &storage.Batch{UsesReserve: true}
-		for _, target := range plan.Targets {
-			for _, key := range keys[target.Partition] {
-				if !served.Unsettled[target.Partition] {
-					batch.Delete(key)
-				}
+		for _, entry := range planned {
+			if !served.Unsettled[entry.Partition] {
+				batch.Delete(entry.key)
 			}
 		}
 		return storage.CommitAndWait(p.Runtime, p.Store, batch)
 	}
-	return p.iterateDue(m, func(key, value []byte) (bool, error) {
-		var entry Target
-		p.cursor = append(bytes.Clone(key), 0)
-		if err := jobs.DecodeValue(value, &entry); err != nil {
-			return false, err
-		}
-		if placement, _ := m.FindPlacement(entry.Partition); !placement.IsJoint() {
-			if keys[entry.Partition] == nil {
-				indexes[entry.Partition], plan.Targets = len(plan.Targets), append(plan.Targets, Target{Device: p.ID, Partition: entry.Partition})
-			}
-			target := &plan.Targets[indexes[entry.Partition]]
-			target.Blobs, keys[entry.Partition] = append(target.Blobs, entry.Blobs...), append(keys[entry.Partition], p.cursor[:len(key)])
-		}
-		for index := 0; p.queue == abandonedQueue && index < len(entry.Blobs); index++ {
-			plan.abandoned[entry.Blobs[index].ID] = true
-		}
-		nameCount += len(entry.Blobs)
-		return nameCount < PlanSize && len(plan.Targets) < PlanTargetCount, nil
-	})
+	return err
 }
