@@ -92,7 +92,8 @@ func (m *Map) locateInBucket(bucket *Bucket, key Key) ring.PartitionID {
 	if key[0] == indexTag {
 		policy = ring.Hot
 	}
-	hash := siphash.Hash(m.HashSecret[0], m.HashSecret[1], []byte(key.Owner()))
+	// The capacity keeps the copy of a usual key on the stack.
+	hash := siphash.Hash(m.HashSecret[0], m.HashSecret[1], append(make([]byte, 0, 256), key.Owner()...))
 	return ring.MakePartitionID(policy, int(hash%uint64(m.Rings[policy].PartitionCount())))
 }
 

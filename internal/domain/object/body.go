@@ -91,10 +91,10 @@ func (r *sectionReader) releaseBuffer() {
 
 // Body is the selected bytes of one version.
 type Body struct {
-	// streamed is nil if data holds the bytes. pooled, if not nil, owns data.
+	// streamed is nil if data holds the bytes. pooled may own data.
 	streamed *section
 	data     []byte
-	pooled   *buffer.Buffer
+	pooled   buffer.List
 }
 
 // WriteTo writes the bytes once. An error after the first byte must abort the response.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sort"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/replication/blob"
 )
 
@@ -16,8 +17,9 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 	}
 	cached := s.smallBlobs.findBlob(h.key)
 	if cached != nil {
-		h.knownBlob = &cached.id
+		h.knownBlob = cached.id
 	}
+	defer func() { h.probedBuffers.Release() }()
 	version, copies, err := h.readVersion(input.VersionID, input.VersionID == "")
 	if err != nil {
 		return GetOutput{}, err
@@ -36,7 +38,7 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 		if err != nil {
 			return GetOutput{}, err
 		}
-		output.Body = &Body{data: data[output.Offset:][:output.Length]}
+		output.Body, h.probedBuffers = &Body{data: data[output.Offset:][:output.Length], pooled: h.probedBuffers}, nil
 		return output, nil
 	}
 	output.Body, err = h.openBody(version, output.Offset, output.Length)
@@ -70,7 +72,7 @@ func (h *objectRequest) openBody(version *descriptor, offset, length int64) (*Bo
 	if err != nil {
 		return nil, err
 	}
-	return &Body{data: pooled.Data, pooled: pooled}, nil
+	return &Body{data: pooled.Data, pooled: buffer.List{pooled}}, nil
 }
 
 // Head is Get without a Body. Its Info also answers GetObjectTagging and GetObjectAttributes.

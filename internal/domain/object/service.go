@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/lru"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -89,8 +90,10 @@ type objectRequest struct {
 	authorizer    register.Authorizer
 	bucket        *catalog.Bucket
 	configuration *Configuration
-	// knownBlob is the cached blob of the key, which a probe need not return, or nil.
-	knownBlob *blob.ID
+	// knownBlob is the cached blob of the key, which a probe need not return, or zero.
+	knownBlob blob.ID
+	// probedBuffers own the copies that the last probe has returned.
+	probedBuffers buffer.List
 }
 
 func (s *Service) openTarget(target Target) (objectRequest, error) {
@@ -117,7 +120,7 @@ func (s *Service) makeObjectRequest(key catalog.Key, authorizer register.Authori
 		return objectRequest{}, newError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
 	}
 	configuration, err := s.GetConfiguration(bucket)
-	return objectRequest{s, key, authorizer, bucket, configuration, nil}, err
+	return objectRequest{Service: s, key: key, authorizer: authorizer, bucket: bucket, configuration: configuration}, err
 }
 
 // readValue returns the latest value, which is empty for an absent key.
@@ -132,6 +135,7 @@ func (h *objectRequest) probeValue(withBlob bool) (value objectValue, copies []b
 	if err != nil {
 		return value, nil, convertError(err, CodeServiceUnavailable)
 	}
+	h.probedBuffers = read.Buffers
 	if err = value.decodeRecord(read.Record); err == nil && h.authorizer != nil && len(value.Versions) > 0 {
 		// A write without a reply may be chosen after DeleteBucket has found the bucket empty.
 		err = checkBucketActive(h.maps.Current().FindBucket(h.bucket.ID))

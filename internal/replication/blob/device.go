@@ -214,20 +214,22 @@ func (d *Device) readSmallFragment(partition ring.PartitionID, owner catalog.Key
 }
 
 func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error) {
-	var data []byte
-	header, err := d.readBlocks(storage.PriorityClient, policy, key, 0, func(size int) []byte {
+	found := &Copy{}
+	var err error
+	found.Header, err = d.readBlocks(storage.PriorityClient, policy, key, 0, func(size int) []byte {
 		if size <= storedBlockSize {
-			data = make([]byte, size)
+			found.Buffer = buffer.Get(size)
+			found.Data = found.Buffer.Data
 		}
-		return data
+		return found.Data
 	})
 	if code := rpc.GetCode(err); code == rpc.CodeNotFound || code == rpc.CodeCorrupt {
 		return nil, nil
 	}
-	if err != nil || data == nil {
+	if err != nil || found.Data == nil {
 		return nil, err
 	}
-	return &Copy{Header: header, Data: data}, nil
+	return found, nil
 }
 
 // findFragment sets the last byte of key to the lowest local fragment of its extent in candidates.

@@ -6,6 +6,7 @@
 package blob
 
 import (
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/version"
@@ -75,6 +76,8 @@ type Copy struct {
 	IsPlain bool
 	// RequestsPlainCopy asks the reader of a fragment to send the plain copy to its device.
 	RequestsPlainCopy bool
+	// Buffer is nil unless Data is pooled. Whoever has read the copy from a Device may release it.
+	Buffer *buffer.Buffer `msg:"-"`
 }
 
 // Receipt states that one incarnation of a device held a durable copy outside its trash.

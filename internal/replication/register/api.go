@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
@@ -78,8 +79,8 @@ type ReadOptions struct {
 	Authorizer Authorizer
 	// WithBlob asks for small copies of State.ProbeBlob.
 	WithBlob bool
-	// KnownBlob, if not nil, is a blob that the caller already has.
-	KnownBlob *blob.ID
+	// KnownBlob, if not zero, is a blob that the caller already has.
+	KnownBlob blob.ID
 	// WithHistory asks for Record.History.
 	WithHistory bool
 }
@@ -90,6 +91,8 @@ type ReadResult struct {
 	Record *Record
 	// Copies holds unverified copies of Record.State.ProbeBlob that arrived with the probes.
 	Copies []blob.Copy
+	// Buffers own the Data of Copies. The caller holds one reference to each.
+	Buffers buffer.List
 }
 
 // Write is the identity of one client write, obtained before its blob is uploaded.

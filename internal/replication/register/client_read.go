@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
@@ -22,8 +23,12 @@ type readAttempt struct {
 	placement ring.Placement
 	deadline  time.Time
 	retry     retryState
-	// resolvedCopy is the blob copy that came with the coordinator's answer, or nil.
-	resolvedCopy *blob.Copy
+	// resolvedCopy is the blob copy that came with the coordinator's answer.
+	resolvedCopy probedCopy
+	// singleKey, singleView and singleBuffer save Read their allocations.
+	singleKey    [1]catalog.Key
+	singleView   [1]view
+	singleBuffer [1]*buffer.Buffer
 }
 
 func (c *Client) newReadAttempt(options ReadOptions) *readAttempt {
@@ -65,8 +70,11 @@ func newReadRound[Request rpc.Message](
 	return r
 }
 
-// selectBlobSource returns the hot primary whose probe returns the blob: a local one, or else a random one.
+// selectBlobSource returns the primary whose probe returns the blob, or 0 for all. A hot one is local, or else random.
 func (c *Client) selectBlobSource(placement ring.Placement) ring.DeviceID {
+	if placement.Partition.Policy() == ring.Cold {
+		return c.blobs.SelectPlainCopySource(placement)
+	}
 	m, primaries := c.environment.Maps.Current(), placement.Current[:ring.Hot.QuorumSize()]
 	start := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return m.FindDevice(device).Node == c.blobs.LocalNode })
 	if start < 0 {
@@ -78,36 +86,35 @@ func (c *Client) selectBlobSource(placement ring.Placement) ring.DeviceID {
 	return findFirstReachable(c.environment, m, primaries[:start])
 }
 
-// probeKeys returns the latest chosen record of each key, and the replies of the quorum.
-func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]Entry, quorum.Votes[*readReply], error) {
-	r, isHot := newReadRound(a, probeMethod, hedge), a.placement.Partition.Policy() == ring.Hot
-	if a.options.WithBlob && isHot {
+// probeKeys returns a view of the latest chosen record of each key, and the replies of the quorum.
+func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view, quorum.Votes[*readReply], error) {
+	r := newReadRound(a, probeMethod, hedge)
+	if a.options.WithBlob {
 		r.First = a.client.selectBlobSource(a.placement)
 	}
-	blobSource := r.First
+	// The requests share one allocation. If hedging enlarges it, those that were sent stay where they are.
+	blobSource, requests := r.First, make([]readRequest, 0, a.placement.Partition.Policy().QuorumSize())
 	replies, err := runProbes(a, r, func(m *catalog.Map, device ring.DeviceID) *readRequest {
-		return &readRequest{
+		requests = append(requests, readRequest{
 			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
-			WithBlob: a.options.WithBlob && (!isHot || device == blobSource), WithHistory: a.options.WithHistory,
-		}
+			WithBlob: a.options.WithBlob && (blobSource == 0 || device == blobSource), WithHistory: a.options.WithHistory,
+		})
+		return &requests[len(requests)-1]
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	views, err := evaluateKeys(a.placement, replies, len(keys))
+	views, err := appendViews(a.singleView[:0], a.placement, replies, len(keys))
 	if err != nil {
 		return nil, nil, err
 	}
-	entries, err := a.resolveViews(keys, views)
-	return entries, replies, err
+	return views, replies, a.resolveViews(keys, views)
 }
 
 // resolveViews is read rule 3: it asks the coordinator for each record that is not known to be chosen.
-func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, error) {
-	entries := make([]Entry, len(keys))
+func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) error {
 	var unresolved []int
 	for index, v := range views {
-		entries[index] = (Entry{keys[index], v.record})
 		if !v.isChosen {
 			unresolved = append(unresolved, index)
 		}
@@ -119,22 +126,21 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 		}
 		reply, err := callPlacement(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
 			return &resolveRequest{
-				Route: route, Access: a.access, Changes: changes, WithHistory: a.options.WithHistory,
-				WithBlob: a.options.WithBlob && a.placement.Partition.Policy() == ring.Hot,
+				Route: route, Access: a.access, Changes: changes, WithHistory: a.options.WithHistory, WithBlob: a.options.WithBlob,
 			}
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if len(reply.Records) != len(indexes) {
-			return nil, rpc.Errorf(rpc.CodeInternal, "the coordinator returned %d records for %d keys", len(reply.Records), len(indexes))
+			return rpc.Errorf(rpc.CodeInternal, "the coordinator returned %d records for %d keys", len(reply.Records), len(indexes))
 		}
 		a.resolvedCopy = reply.Copy
 		for position, index := range indexes {
-			entries[index].Record = reply.Records[position]
+			views[index].record, views[index].isChosen = reply.Records[position], true
 		}
 	}
-	return entries, nil
+	return nil
 }
 
 // Read implements Records.
@@ -147,10 +153,11 @@ func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) 
 	if err != nil {
 		return ReadResult{}, err
 	}
+	a.singleKey[0] = key
 	identity := readIdentity{key: key, access: a.access, withBlob: options.WithBlob, withHistory: options.WithHistory}
 	result := c.reads.shareRead(c.environment.Runtime, identity, c.probeHedge.Delay(), func() (result ReadResult, isShared bool) {
 		err = a.repeatRead(placement.Partition, func(a *readAttempt) (err error) {
-			result, err = a.probeKey(key)
+			result, err = a.probeSingleKey()
 			return err
 		})
 		// Under a newer Map, each of the other readers needs its own authorization.
@@ -159,25 +166,32 @@ func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) 
 	return result, err
 }
 
-func (a *readAttempt) probeKey(key catalog.Key) (result ReadResult, err error) {
-	entries, replies, err := a.probeKeys([]catalog.Key{key}, &a.client.probeHedge)
+// probeSingleKey leaves the buffers of late replies and failed attempts to the garbage collector.
+func (a *readAttempt) probeSingleKey() (ReadResult, error) {
+	views, replies, err := a.probeKeys(a.singleKey[:], &a.client.probeHedge)
 	if err != nil {
-		return result, err
+		return ReadResult{}, err
 	}
-	result.Record = entries[0].Record
-	if result.Record == nil || result.Record.State.ProbeBlob == nil {
-		return result, nil
+	result := ReadResult{Record: views[0].record, Buffers: a.singleBuffer[:0]}
+	if a.options.WithBlob && a.placement.Partition.Policy() == ring.Cold {
+		result.Copies, result.Buffers = make([]blob.Copy, 0, len(replies)), make(buffer.List, 0, len(replies))
 	}
-	addCopy := func(found *blob.Copy) {
-		if found != nil && found.Header.ID == *result.Record.State.ProbeBlob {
-			result.Copies = append(result.Copies, *found)
-		}
-	}
-	addCopy(a.resolvedCopy)
+	result.takeCopy(a.resolvedCopy)
 	for _, v := range replies {
-		addCopy(v.Reply.Copy)
+		result.takeCopy(v.Reply.Copy)
 	}
 	return result, nil
+}
+
+// takeCopy takes over the reference to the buffer of probed. It keeps only a copy of the State.ProbeBlob of r.
+func (r *ReadResult) takeCopy(probed probedCopy) {
+	if probed.Copy == nil || r.Record == nil || r.Record.State.ProbeBlob == nil || probed.Copy.Header.ID != *r.Record.State.ProbeBlob {
+		probed.Owner.Release()
+		return
+	}
+	found := *probed.Copy
+	found.Data = probed.Data
+	r.Copies, r.Buffers = append(r.Copies, found), append(r.Buffers, probed.Owner)
 }
 
 // ReadBatch implements Records.
@@ -189,9 +203,9 @@ func (c *Client) ReadBatch(partition ring.PartitionID, keys []catalog.Key, optio
 	records := make(map[catalog.Key]*Record, len(keys))
 	for batch := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(keys))), recordBatchSize) {
 		err := c.runRead(partition, options, func(a *readAttempt) error {
-			entries, _, err := a.probeKeys(batch, &c.scanHedge)
-			for _, entry := range entries {
-				records[entry.Key] = entry.Record
+			views, _, err := a.probeKeys(batch, &c.scanHedge)
+			for index := 0; err == nil && index < len(views); index++ {
+				records[batch[index]] = views[index].record
 			}
 			return err
 		})
@@ -231,12 +245,21 @@ func (c *Client) Scan(
 		keys, next = mergeScannedKeys(replies, limit)
 		views := make([]view, len(keys))
 		for keyIndex, key := range keys {
-			views[keyIndex] = evaluateKey(a.placement, replies, highest, func(index int) heldRecord {
+			views[keyIndex], err = evaluateKey(a.placement, replies, highest, func(index int) heldRecord {
 				return findHeld(replies[index].Reply.Records, key)
 			})
+			if err != nil {
+				return err
+			}
 		}
-		entries, err = a.resolveViews(keys, views)
-		return err
+		if err := a.resolveViews(keys, views); err != nil {
+			return err
+		}
+		entries = make([]Entry, len(keys))
+		for index, key := range keys {
+			entries[index] = Entry{Key: key, Record: views[index].record}
+		}
+		return nil
 	})
 	return entries, next, err
 }

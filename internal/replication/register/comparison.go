@@ -35,10 +35,10 @@ func isDivergent(replies quorum.Votes[*readReply], key catalog.Key) bool {
 	var highest version.Version
 	checkpoint, liveVersions := version.Highest, make([]version.Version, len(replies))
 	for index, v := range replies {
-		record := findHeld(v.Reply.Records, key).Record
-		checkpoint, highest = version.Min(checkpoint, v.Reply.Markers.CompleteThrough), version.Max(highest, record.GetVersion())
-		if record.IsLive() {
-			liveVersions[index] = record.Version
+		held := findHeld(v.Reply.Records, key)
+		checkpoint, highest = version.Min(checkpoint, v.Reply.Markers.CompleteThrough), version.Max(highest, held.Version)
+		if !held.IsTombstone {
+			liveVersions[index] = held.Version
 		}
 	}
 	return !checkpoint.Less(highest) && len(slices.Compact(liveVersions)) > 1

@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 )
@@ -53,7 +54,11 @@ type deviceLoss struct {
 var lossKey = []byte{storage.PrefixNode, 'l'}
 
 func makePartitionPrefix(prefix byte, partition ring.PartitionID, suffixSize int) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, partitionPrefixSize+suffixSize), prefix), uint32(partition))
+	return appendPartitionPrefix(make([]byte, 0, partitionPrefixSize+suffixSize), prefix, partition)
+}
+
+func appendPartitionPrefix(destination []byte, prefix byte, partition ring.PartitionID) []byte {
+	return binary.BigEndian.AppendUint32(append(destination, prefix), uint32(partition))
 }
 
 func parsePartition(storageKey []byte) ring.PartitionID {
@@ -61,7 +66,11 @@ func parsePartition(storageKey []byte) ring.PartitionID {
 }
 
 func makeRecordKey(partition ring.PartitionID, key catalog.Key) []byte {
-	return append(makePartitionPrefix(storage.PrefixRecord, partition, len(key)), key...)
+	return appendRecordKey(make([]byte, 0, partitionPrefixSize+len(key)), partition, key)
+}
+
+func appendRecordKey(destination []byte, partition ring.PartitionID, key catalog.Key) []byte {
+	return append(appendPartitionPrefix(destination, storage.PrefixRecord, partition), key...)
 }
 
 // makeRecordBounds treats an empty upper as the end of the partition.
@@ -101,24 +110,79 @@ func encodeRecord(record *Record) []byte {
 	return encoded
 }
 
+// decodeHead fills record, whose ProbeBlob and Attached may offer memory, and returns the encoded history.
+func decodeHead(record *Record, encoded []byte) (history []byte, err error) {
+	if len(encoded) == 0 || encoded[0] != formatVersion {
+		return nil, makeFormatError("record", encoded)
+	}
+	history, err = record.UnmarshalMsg(encoded[1:])
+	if err != nil {
+		return nil, fmt.Errorf("decode record: %w", err)
+	}
+	return history, nil
+}
+
 // decodeRecord returns a record that aliases encoded, or nil if encoded is nil.
 func decodeRecord(encoded []byte, withHistory bool) (*Record, error) {
 	if encoded == nil {
 		return nil, nil
 	}
-	if len(encoded) == 0 || encoded[0] != formatVersion {
-		return nil, makeFormatError("record", encoded)
-	}
-	record := &Record{}
-	rest, err := record.UnmarshalMsg(encoded[1:])
-	if err == nil && withHistory {
-		record.History = &History{}
-		_, err = record.History.UnmarshalMsg(rest)
-	}
+	// The record of a small object is one allocation.
+	allocated := &struct {
+		record    Record
+		probeBlob blob.ID
+		attached  [1]blob.ID
+	}{}
+	record := &allocated.record
+	record.State.ProbeBlob, record.Attached = &allocated.probeBlob, allocated.attached[:0]
+	history, err := decodeHead(record, encoded)
 	if err != nil {
-		return nil, fmt.Errorf("decode record: %w", err)
+		return nil, err
+	}
+	if len(record.Attached) == 0 {
+		record.Attached = nil
+	}
+	if withHistory {
+		record.History = &History{}
+		if _, err := record.History.UnmarshalMsg(history); err != nil {
+			return nil, fmt.Errorf("decode the history of a record: %w", err)
+		}
 	}
 	return record, nil
+}
+
+// inspectRecord validates encoded, which is nil for an absent key. It allocates nothing unless withHistory is set.
+// held aliases encoded. probeBlob is State.ProbeBlob, or zero.
+func inspectRecord(encoded []byte, withHistory bool) (held heldRecord, probeBlob blob.ID, err error) {
+	if encoded == nil {
+		return heldRecord{}, blob.ID{}, nil
+	}
+	var attached [1]blob.ID
+	record := Record{State: State{ProbeBlob: &probeBlob}, Attached: attached[:0]}
+	history, err := decodeHead(&record, encoded)
+	if err == nil && withHistory {
+		_, err = new(History).UnmarshalMsg(history)
+	} else {
+		encoded = encoded[:len(encoded)-len(history)]
+	}
+	if err != nil {
+		return heldRecord{}, blob.ID{}, err
+	}
+	return heldRecord{
+		Version: record.Version, Encoded: encoded, HasHistory: withHistory, IsTombstone: record.State.IsTombstone,
+	}, probeBlob, nil
+}
+
+// decode returns nil for an absent key.
+func (h heldRecord) decode() (*Record, error) {
+	if h.Version.IsZero() {
+		return nil, nil
+	}
+	// A version without a record must not read as an absent key.
+	if len(h.Encoded) == 0 {
+		return nil, makeFormatError("record", h.Encoded)
+	}
+	return decodeRecord(h.Encoded, h.HasHistory)
 }
 
 func encodeState(state msgp.Marshaler) []byte {

@@ -240,11 +240,16 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 		}
 		for index, changed := range bySource[source] {
 			// Any other record of the key may not be chosen.
-			if records := replies[0].Reply.Records; index < len(records) && records[index].Record.GetVersion() == changed.Version {
-				entries = append(entries, Entry{changed.Key, records[index].Record})
-			} else {
+			records := replies[0].Reply.Records
+			if index >= len(records) || records[index].Version != changed.Version {
 				remaining = append(remaining, changed)
+				continue
 			}
+			record, err := records[index].decode()
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, Entry{Key: changed.Key, Record: record})
 		}
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })

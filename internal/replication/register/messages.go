@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:limit arrays:1048576 maps:64
 //msgp:vartuple header markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
-//msgp:vartuple readRequest heldRecord readReply recoveryMark scanRequest changesRequest change changesReply
+//msgp:vartuple scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest rewriteRequest
 //msgp:vartuple sealRequest listChangesRequest ConfirmedRange Work workReply ChangePage bucketRequest bucketReply devicePartitions
@@ -30,8 +30,8 @@ var (
 	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.RoleAdmin)
 	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode)
 	acceptMethod   = rpc.NewMethod[acceptRequest, rpc.Empty](rpc.RegisterMethods+2, "register.accept", rpc.RoleNode)
-	probeMethod    = rpc.NewMethod[readRequest, readReply](rpc.RegisterMethods+3, "register.probe", readerRoles)
-	fetchMethod    = rpc.NewMethod[readRequest, readReply](rpc.RegisterMethods+4, "register.fetch", readerRoles)
+	probeMethod    = newProbeMethod(rpc.RegisterMethods+3, "register.probe")
+	fetchMethod    = newProbeMethod(rpc.RegisterMethods+4, "register.fetch")
 	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles)
 	changesMethod  = rpc.NewMethod[changesRequest, changesReply](rpc.RegisterMethods+6, "register.changes", rpc.RoleNode)
 	copyMethod     = rpc.NewMethod[copyRequest, rpc.Empty](rpc.RegisterMethods+7, "register.copy", rpc.RoleNode)
@@ -147,42 +147,6 @@ type acceptRequest struct {
 }
 
 func (r *acceptRequest) IsBulk() bool { return len(r.Proposals) >= bulkEntryCount }
-
-type readRequest struct {
-	Header                header
-	Keys                  []catalog.Key
-	Access                catalog.Access
-	WithBlob, WithHistory bool
-	// KnownBlob, if not nil, is exempt from WithBlob.
-	KnownBlob *blob.ID
-}
-
-func (r *readRequest) IsBulk() bool { return len(r.Keys) >= bulkEntryCount }
-
-type heldRecord struct {
-	// Key is empty in the reply to a readRequest, which follows the order of its keys.
-	Key      catalog.Key
-	Record   *Record
-	IsChosen bool
-}
-
-// readReply is one snapshot of the durable state of a replica.
-type readReply struct {
-	Markers      markers
-	Records      []heldRecord
-	Copy         *blob.Copy
-	IsRecovering bool
-	// HasMore means that a scan ended before its upper bound.
-	HasMore bool
-	// Recovery is nil unless the replica may lack records that an earlier incarnation accepted.
-	Recovery *recoveryMark
-}
-
-type recoveryMark struct {
-	Incarnation catalog.Incarnation
-	// Through is at or above every record that was chosen before the recovery.
-	Through version.Version
-}
 
 type scanRequest struct {
 	Header       header
@@ -349,8 +313,11 @@ type resolveRequest struct {
 
 type resolveReply struct {
 	Records []*Record
-	Copy    *blob.Copy
+	Copy    probedCopy
 }
+
+// PayloadField implements rpc.PayloadCarrier.
+func (r *resolveReply) PayloadField() *rpc.Payload { return &r.Copy.Payload }
 
 func (r *resolveRequest) IsBulk() bool { return len(r.Changes) >= bulkEntryCount }
 

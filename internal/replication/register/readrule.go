@@ -42,36 +42,42 @@ func findHighestMarkers(replies quorum.Votes[*readReply]) (highest markers, err 
 }
 
 // evaluateKey applies read rules 2 and 3. getHeld returns what replies[index] holds for the key.
-func evaluateKey(placement ring.Placement, replies quorum.Votes[*readReply], highest markers, getHeld func(index int) heldRecord) view {
-	result := view{markers: highest}
+func evaluateKey(
+	placement ring.Placement, replies quorum.Votes[*readReply], highest markers, getHeld func(index int) heldRecord,
+) (view, error) {
+	var winner heldRecord
 	checkpoint := highest.CompleteThrough
 	for index, v := range replies {
 		held := getHeld(index)
-		heldVersion := held.Record.GetVersion()
-		if isVoid := !checkpoint.Less(heldVersion) && v.Reply.Markers.CompleteThrough != checkpoint; guard.VoidsOldRecords && isVoid {
+		if isVoid := !checkpoint.Less(held.Version) && v.Reply.Markers.CompleteThrough != checkpoint; guard.VoidsOldRecords && isVoid {
 			continue
 		}
-		switch result.record.GetVersion().Compare(heldVersion) {
+		switch winner.Version.Compare(held.Version) {
 		case -1:
-			result.record, result.isChosen = held.Record, held.IsChosen
+			winner = held
 		case 0:
-			result.isChosen = result.isChosen || held.IsChosen
+			winner.IsChosen = winner.IsChosen || held.IsChosen
 		}
 	}
-	winner := result.record.GetVersion()
-	result.isChosen = result.isChosen || !checkpoint.Less(winner) || placement.HasQuorum(func(device ring.DeviceID) bool {
+	isChosen := winner.IsChosen || !checkpoint.Less(winner.Version) || placement.HasQuorum(func(device ring.DeviceID) bool {
 		for index, v := range replies {
 			if v.Device == device {
-				return getHeld(index).Record.GetVersion() == winner
+				return getHeld(index).Version == winner.Version
 			}
 		}
 		return false
 	})
-	return result
+	record, err := winner.decode()
+	return view{record: record, isChosen: isChosen, markers: highest}, err
 }
 
 // evaluateKeys returns a view of each of the keyCount keys of a readRequest.
 func evaluateKeys(placement ring.Placement, replies quorum.Votes[*readReply], keyCount int) ([]view, error) {
+	return appendViews(make([]view, 0, keyCount), placement, replies, keyCount)
+}
+
+// appendViews is evaluateKeys with the memory of views.
+func appendViews(views []view, placement ring.Placement, replies quorum.Votes[*readReply], keyCount int) ([]view, error) {
 	highest, err := findHighestMarkers(replies)
 	if err != nil {
 		return nil, err
@@ -81,9 +87,12 @@ func evaluateKeys(placement ring.Placement, replies quorum.Votes[*readReply], ke
 			return nil, rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.Device, len(v.Reply.Records), keyCount)
 		}
 	}
-	views := make([]view, keyCount)
-	for keyIndex := range views {
-		views[keyIndex] = evaluateKey(placement, replies, highest, func(index int) heldRecord { return replies[index].Reply.Records[keyIndex] })
+	for keyIndex := range keyCount {
+		v, err := evaluateKey(placement, replies, highest, func(index int) heldRecord { return replies[index].Reply.Records[keyIndex] })
+		if err != nil {
+			return nil, err
+		}
+		views = append(views, v)
 	}
 	return views, nil
 }

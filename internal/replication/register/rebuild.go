@@ -134,8 +134,11 @@ func (c *coordinator) proposeSurvivors(changes []change) error {
 			return rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.Device, len(v.Reply.Records), len(keys))
 		}
 		for index, held := range v.Reply.Records {
-			if latest[index].GetVersion().Less(held.Record.GetVersion()) {
-				latest[index] = held.Record
+			if latest[index].GetVersion().Less(held.Version) {
+				latest[index], err = held.decode()
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}

@@ -2,6 +2,8 @@ package register
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
@@ -15,8 +17,28 @@ const (
 	snapshotAttempts = 4
 )
 
+// recordKeyPool holds the *[]byte in which lookups build their keys.
+var recordKeyPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// readEncoded returns the durable record of key in its stored form, or nil.
+func (r *replica) readEncoded(key catalog.Key) ([]byte, error) {
+	storageKey := recordKeyPool.Get().(*[]byte)
+	defer recordKeyPool.Put(storageKey)
+	*storageKey = appendRecordKey((*storageKey)[:0], r.partition, key)
+	return r.device.Store.Get(*storageKey)
+}
+
+// readHeld returns the results of inspectRecord for the durable record of key.
+func (r *replica) readHeld(key catalog.Key, withHistory bool) (heldRecord, blob.ID, error) {
+	encoded, err := r.readEncoded(key)
+	if err != nil {
+		return heldRecord{}, blob.ID{}, err
+	}
+	return inspectRecord(encoded, withHistory)
+}
+
 func (r *replica) readDurable(key catalog.Key, withHistory bool) (*Record, error) {
-	encoded, err := r.device.Store.Get(makeRecordKey(r.partition, key))
+	encoded, err := r.readEncoded(key)
 	if err != nil {
 		return nil, err
 	}
@@ -53,10 +75,12 @@ func (r *replica) readSnapshot(read func() error) (markers, error) {
 }
 
 func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
-	reply = &readReply{Records: make([]heldRecord, len(request.Keys)), IsRecovering: r.isRecovering.Load()}
+	reply = newReadReply()
+	reply.Records, reply.IsRecovering = slices.Grow(reply.Records, len(request.Keys))[:len(request.Keys)], r.isRecovering.Load()
+	var probeBlob blob.ID
 	reply.Markers, err = r.readSnapshot(func() (err error) {
 		for index, key := range request.Keys {
-			reply.Records[index].Record, err = r.readDurable(key, request.WithHistory)
+			reply.Records[index], probeBlob, err = r.readHeld(key, request.WithHistory)
 			if err != nil {
 				break
 			}
@@ -70,25 +94,27 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	for index, key := range request.Keys {
 		r.markChosen(key, &reply.Records[index], reply.Markers)
 	}
-	if request.WithBlob && len(request.Keys) == 1 {
-		reply.Copy = r.readProbeBlob(request.Keys[0], reply.Records[0].Record, request.KnownBlob)
+	if request.WithBlob && len(request.Keys) == 1 && probeBlob != (blob.ID{}) && probeBlob != request.KnownBlob {
+		reply.Copy = r.readProbeBlob(request.Keys[0], probeBlob)
 	}
 	return reply, nil
 }
 
-// readProbeBlob returns the local copy of the State.ProbeBlob of record, unless that is known.
-func (r *replica) readProbeBlob(key catalog.Key, record *Record, known *blob.ID) *blob.Copy {
-	if record == nil || record.State.ProbeBlob == nil || known != nil && *known == *record.State.ProbeBlob {
-		return nil
-	}
+// readProbeBlob returns the local copy, if there is one, of the State.ProbeBlob of key.
+func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy {
 	// A reader that gets no copy fetches the blob by itself, and meets the error there.
-	found, _ := r.device.Blobs.ReadSmallCopy(r.partition, key.Owner(), *record.State.ProbeBlob)
-	return found
+	found, _ := r.device.Blobs.ReadSmallCopy(r.partition, key.Owner(), id)
+	if found == nil {
+		return probedCopy{}
+	}
+	stripped := *found
+	stripped.Data, stripped.Buffer = nil, nil
+	return probedCopy{Copy: &stripped, Payload: rpc.Payload{Data: found.Data, Owner: found.Buffer}}
 }
 
 func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers) {
-	if c := r.coordinator.Load(); c != nil && snapshot.CompleteThrough.Less(held.Record.GetVersion()) {
-		held.IsChosen = c.isKnownChosen(key, held.Record.Version)
+	if c := r.coordinator.Load(); c != nil && snapshot.CompleteThrough.Less(held.Version) {
+		held.IsChosen = c.isKnownChosen(key, held.Version)
 	}
 }
 
@@ -103,8 +129,9 @@ func (r *replica) scanRecords(request *scanRequest) (reply *readReply, err error
 			if reply.HasMore {
 				return false, nil
 			}
-			record, err := decodeRecord(bytes.Clone(value), request.WithHistory)
-			reply.Records = append(reply.Records, heldRecord{Key: catalog.Key(key[partitionPrefixSize:]), Record: record})
+			held, _, err := inspectRecord(value, request.WithHistory)
+			held.Key, held.Encoded = catalog.Key(key[partitionPrefixSize:]), bytes.Clone(held.Encoded)
+			reply.Records = append(reply.Records, held)
 			byteCount += len(key) + len(value)
 			return true, err
 		})

@@ -130,7 +130,8 @@ func (c *coordinator) readQuorum(keys []catalog.Key, targets ring.List, isCounte
 	if err != nil {
 		return nil, err
 	}
-	return evaluateKeys(c.placement, slices.DeleteFunc(replies, func(v quorum.Vote[*readReply]) bool { return !isCounted(v.Reply) }), len(keys))
+	return evaluateKeys(c.placement, slices.DeleteFunc(replies, func(v quorum.Vote[*readReply]) bool { return !isCounted(v.Reply) }),
+		len(keys))
 }
 
 // repropose proposes the contents of the views at indexes again, and replaces their records.
@@ -176,7 +177,7 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 // readBelow reads key from a quorum that holds only versions below bound.
 func (c *coordinator) readBelow(key catalog.Key, bound version.Version) (view, error) {
 	views, err := c.readQuorum([]catalog.Key{key}, nil, func(reply *readReply) bool {
-		return len(reply.Records) == 1 && reply.Records[0].Record.GetVersion().Less(bound)
+		return len(reply.Records) == 1 && reply.Records[0].Version.Less(bound)
 	})
 	if err != nil {
 		return view{}, err
@@ -345,8 +346,8 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 			record.History, reply.Records[index] = nil, &record
 		}
 	}
-	if request.WithBlob {
-		reply.Copy = c.replica.readProbeBlob(request.Changes[0].Key, reply.Records[0], nil)
+	if first := reply.Records[0]; request.WithBlob && first != nil && first.State.ProbeBlob != nil {
+		reply.Copy = c.replica.readProbeBlob(request.Changes[0].Key, *first.State.ProbeBlob)
 	}
 	return reply, nil
 }

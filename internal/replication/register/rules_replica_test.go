@@ -246,10 +246,12 @@ func TestPromiseOfSupersededIncarnationIsNotCounted(t *testing.T) {
 
 func TestReadRules(t *testing.T) {
 	evaluateReplies := func(first markers, held version.Version) ([]view, error) {
+		record, _, err := inspectRecord(encodeRecord(makeEntries(held)[0].Record), false)
+		RequireCode(t, err, 0)
 		return evaluateKeys(testPlacement, quorum.Votes[*readReply]{
 			{Device: 1, Reply: &readReply{Markers: first, Records: []heldRecord{{}}}},
-			{Device: 2, Reply: &readReply{Records: []heldRecord{{Record: &Record{Version: held}}}}},
-			{Device: 3, Reply: &readReply{Records: []heldRecord{{Record: &Record{Version: held}}}}},
+			{Device: 2, Reply: &readReply{Records: []heldRecord{record}}},
+			{Device: 3, Reply: &readReply{Records: []heldRecord{record}}},
 		}, 1)
 	}
 	checkpoint := makeVersion(1, 5)

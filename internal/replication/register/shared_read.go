@@ -26,6 +26,8 @@ type readGroup struct {
 	finished sched.Event
 	result   ReadResult
 	isValid  bool
+	// followerCount counts the members but the first. It is written under readSharer.mutex, until the group is closed.
+	followerCount int
 }
 
 // readSharer bounds the probes of a popular key by the round trips, not by the readers.
@@ -44,6 +46,7 @@ func (s *readSharer) shareRead(
 	s.mutex.Lock()
 	group, isInProgress := s.nextGroups[identity]
 	if group != nil {
+		group.followerCount++
 		s.mutex.Unlock()
 		group.finished.Wait(runtime, time.Time{})
 		if group.isValid {
@@ -68,6 +71,9 @@ func (s *readSharer) shareRead(
 		defer s.startNextGroup(identity)
 	}
 	group.result, group.isValid = read()
+	for index := 0; group.isValid && index < group.followerCount; index++ {
+		group.result.Buffers.Retain()
+	}
 	return group.result
 }
 

@@ -74,11 +74,15 @@ func (c *coordinator) readInstallPage(
 	page := replies[0].Reply
 	var changes []change
 	for _, held := range page.Records {
-		if surveyed.checkpoint.Less(held.Record.Version) {
+		if surveyed.checkpoint.Less(held.Version) {
 			changes = append(changes, change{Key: held.Key})
-		} else {
-			entries = append(entries, Entry{held.Key, held.Record})
+			continue
 		}
+		record, err := held.decode()
+		if err != nil {
+			return nil, "", err
+		}
+		entries = append(entries, Entry{Key: held.Key, Record: record})
 	}
 	views, err := c.resolve(changes)
 	if err != nil {
