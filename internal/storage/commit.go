@@ -311,7 +311,8 @@ func (c *committer) measureWrite(group []queuedBatch, groupBytes int, write func
 	err := write()
 	duration := time.Since(startTime)
 	for priority := PriorityUrgent; priority < priorityCount; priority++ {
-		if byteCounts[priority] > 0 {
+		// A few bytes add nothing to the write of a client.
+		if byteCounts[priority] > min(byteCounts[PriorityClient], 1)*maxDeferredBytes {
 			c.disk.chargeDuration(priority, time.Duration(float64(duration)*float64(byteCounts[priority])/float64(groupBytes)))
 		}
 	}

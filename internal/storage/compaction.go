@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+
+	"ringstore/internal/base/buffer"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
 	relocationBatchBytes = 512 << 10
+	windowBytes          = 256 << 10
 	// Compaction runs while garbage exceeds one part in garbageDivisor of the flushed segments.
 	garbageDivisor              = 3
 	garbageDivisorUnderPressure = 32
@@ -27,7 +32,11 @@ type compactor struct {
 
 	relocations     []Operation
 	relocationBytes int
-	priority        Priority
+	// relocationData holds the bytes of relocations, and is reused after their commit.
+	relocationData []byte
+	priority       Priority
+	window         pendingChunk
+	slicer         timeSlicer
 }
 
 func (c *compactor) runStep() (hasWorked bool, err error) {
@@ -48,7 +57,6 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 		if space.isUnderPressure() || survey.garbageBytes >= survey.fileBytes*2/3 {
 			c.priority = PriorityUrgent
 		}
-		c.files.readPriority = c.priority
 		return true, c.compactSegment(survey.sparsestID)
 	}
 	return false, nil
@@ -70,7 +78,10 @@ func (c *compactor) removeSegments(segmentIDs []uint64) error {
 // compactSegment relocates the live blobs of a segment to the end of the log. It never removes the
 // segment: that follows only from a live byte count of zero.
 func (c *compactor) compactSegment(segmentID uint64) error {
-	c.relocations, c.relocationBytes = nil, 0
+	defer func() {
+		c.releaseWindow()
+		c.relocations, c.relocationData, c.relocationBytes = nil, nil, 0
+	}()
 	for _, relocate := range []func(uint64) error{c.relocateLoggedBlobs, c.relocateIndexedBlobs} {
 		if err := relocate(segmentID); err != nil {
 			return err
@@ -84,20 +95,61 @@ func (c *compactor) compactSegment(segmentID uint64) error {
 	return nil
 }
 
+// readRange returns size bytes of a segment, which are valid until the next call. It reads windowBytes at once, so that
+// a segment of small frames takes few system calls and few turns of the ioScheduler.
+func (c *compactor) readRange(position logPosition, size int) ([]byte, error) {
+	c.slicer.yieldIfDue()
+	offset := position.offset - c.window.position.offset
+	if position.segmentID == c.window.position.segmentID && offset >= 0 && offset+int64(size) <= int64(len(c.window.data)) {
+		return c.window.data[offset:][:size], nil
+	}
+	remainingBytes := c.segments.getSegment(position.segmentID).fileBytes - position.offset
+	var err error
+	// An unreadable sector in the window must not affect the blobs beside it.
+	for _, length := range slices.Compact([]int{max(size, int(min(windowBytes, remainingBytes))), size}) {
+		c.releaseWindow()
+		memory := buffer.Get(length)
+		c.window.memory = memory
+		if err = c.files.readAt(position, memory.Data, c.priority); err == nil {
+			c.window.position, c.window.data = position, memory.Data
+			return memory.Data[:size], nil
+		}
+	}
+	return nil, err
+}
+
+func (c *compactor) releaseWindow() {
+	c.window.memory.Release()
+	c.window = pendingChunk{}
+}
+
+// readFrame returns the header and the verified operations of a frame. It appends them to spare[:0].
+func (c *compactor) readFrame(position logPosition, spare []byte) (header frameHeader, operations []byte, err error) {
+	encoded, err := c.readRange(position, frameHeaderBytes)
+	if err == nil {
+		header, err = decodeFrameHeader(encoded, c.salt, position)
+	}
+	if err == nil {
+		operations, err = c.readRange(position.add(frameHeaderBytes+int64(header.dataBytes)), int(header.operationBytes))
+	}
+	if err == nil && xxh3.Hash(operations) != header.operationChecksum {
+		err = errInvalidFrame
+	}
+	return header, append(spare[:0], operations...), err
+}
+
 // relocateLoggedBlobs finds blobs through the frames of the segment, up to the first damaged one.
 func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 	entry := c.segments.getSegment(segmentID)
 	deadOffsets := slices.Sorted(slices.Values(entry.deadOffsets))
+	var spare []byte
 	for position := (logPosition{segmentID: segmentID}); position.segmentID == segmentID; {
-		var operations []byte
-		header, err := c.files.readFrameHeader(position)
-		if err == nil {
-			operations, err = c.files.readOperations(&header)
-		}
+		header, operations, err := c.readFrame(position, spare)
 		if err != nil {
 			c.options.Logger.Warn("segment is damaged", "position", position, "error", err)
 			return nil
 		}
+		spare = operations
 		err = decodeOperations(operations, func(operation loggedOperation) error {
 			if !hasLocation(operation.kind) || !operation.location.isInSegment() {
 				return nil
@@ -137,11 +189,12 @@ func (c *compactor) relocateIndexedBlobs(segmentID uint64) error {
 
 // relocateBlob skips a blob that cannot be read. Its segment stays until the blob is replaced.
 func (c *compactor) relocateBlob(key []byte, address location) error {
-	data := make([]byte, address.size)
-	switch err := c.files.readAt(logPosition{segmentID: address.id, offset: int64(address.offset)}, data); {
+	switch data, err := c.readRange(logPosition{segmentID: address.id, offset: int64(address.offset)}, int(address.size)); {
 	case isResourceExhausted(err):
 		return ErrOverloaded
 	case err == nil:
+		c.relocationData = append(c.relocationData, data...)
+		data = c.relocationData[len(c.relocationData)-len(data):]
 		c.relocations = append(c.relocations, Operation{
 			Kind: operationRelocateBlob, Key: bytes.Clone(key), Value: appendLocation(nil, address), Blob: PreparedBlob{Data: data},
 		})
@@ -159,7 +212,7 @@ func (c *compactor) commitRelocations() error {
 		return nil
 	}
 	relocations := c.relocations
-	c.relocations, c.relocationBytes = nil, 0
+	c.relocations, c.relocationData, c.relocationBytes = relocations[:0], c.relocationData[:0], 0
 	c.disk.waitForAdmission(c.priority)
 	err := c.committer.commitInternal(relocations, c.priority)
 	if errors.Is(err, ErrNoSpace) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Errors of Open.
@@ -54,10 +56,11 @@ func newDevice(e *environment) *Device {
 	d.index.buffers.Store(&bufferSet{active: newWriteBuffer()})
 	d.index.cache.initialize(e.options.CacheBytes)
 	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
-	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles, readPriority: PriorityUrgent}
+	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles}
 	d.wal = &writeAheadLog{environment: e, space: d.space}
 	d.log = &logWriter{
 		environment: e, wal: d.wal, files: d.segmentFiles, segments: d.segments, space: d.space, writeBehindSignal: make(chan struct{}, 1),
+		largeFrameBudget: rate.NewLimiter(rate.Limit(e.options.tuning.largeFrameByteRate), largeFrameBurstBytes),
 	}
 	d.applier = &applier{
 		environment: e, index: d.index, segments: d.segments, space: d.space, blobFiles: d.blobFiles,

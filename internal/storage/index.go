@@ -16,6 +16,8 @@ const (
 	// Pebble flushes a batch of more than half of memtableBytes as it is.
 	memtableBytes = 256 << 10
 	tableBytes    = 8 << 20
+	// A compaction is due at 4 sublevels.
+	maxPacedSublevelCount = 6
 
 	// The device's own keys start with a zero byte. All other keys are the key-value space.
 	blobKeyPrefix     = "\x00b"
@@ -44,13 +46,15 @@ type index struct {
 	segments *segmentTable
 	database *pebble.DB
 	// buffers is replaced only by the flusher, and its active buffer only under applyMutex.
-	buffers   atomic.Pointer[bufferSet]
-	sequence  atomic.Uint64
-	cache     valueCache
-	blocks    blockCache
-	records   recordFilter
-	deferred  deferredWrites
-	scheduler *indexScheduler
+	buffers  atomic.Pointer[bufferSet]
+	sequence atomic.Uint64
+	// sublevelCount is the number of overlapping tables in level 0.
+	sublevelCount atomic.Int32
+	cache         valueCache
+	blocks        blockCache
+	records       recordFilter
+	deferred      deferredWrites
+	scheduler     *indexScheduler
 	// applyMutex is held while a frame is applied.
 	applyMutex sync.Mutex
 }
@@ -124,6 +128,15 @@ func (i *index) measure() {
 	metrics := i.database.Metrics()
 	i.space.indexBytes.Store(int64(metrics.DiskSpaceUsage()))
 	i.blocks.fitToIndex(metrics.Total().TablesSize)
+	i.sublevelCount.Store(metrics.Levels[0].Sublevels)
+}
+
+// getCompactionPriority rises as unmerged flushes make lookups slower.
+func (i *index) getCompactionPriority() Priority {
+	if i.sublevelCount.Load() > maxPacedSublevelCount {
+		return PriorityUrgent
+	}
+	return PriorityMaintenance
 }
 
 func (i *index) close() error {

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const tableWriteBytes = 128 << 10
+
 // indexFS is the filesystem that Pebble sees. Pebble answers a write error with an endless retry
 // or a panic, so it never gets one. A write that lacks space waits. Any other error takes the
 // device offline, and from then on writes are discarded: the disk keeps the state of a crash at
@@ -184,23 +186,49 @@ type indexFile struct {
 	index *index
 	name  string
 	kind  indexWriteKind
+	// unwritten is the end of a table. Pebble syncs a table before it reads or names it.
+	unwritten []byte
+	slicer    timeSlicer
 }
 
+// Write collects the blocks of a table, which Pebble writes one at a time, and divides its flush or compaction into time slices.
 func (f *indexFile) Write(data []byte) (int, error) {
-	remaining := data
 	if f.kind == metadataWrite {
-		remaining = bytes.Clone(data)
+		f.writeBytes(bytes.Clone(data))
+		return len(data), nil
 	}
+	f.unwritten = append(f.unwritten, data...)
+	if len(f.unwritten) >= tableWriteBytes {
+		f.writeUnwritten()
+	}
+	f.slicer.yieldIfDue()
+	return len(data), nil
+}
+
+func (f *indexFile) writeUnwritten() {
+	if len(f.unwritten) > 0 {
+		f.writeBytes(f.unwritten)
+		f.unwritten = f.unwritten[:0]
+	}
+}
+
+func (f *indexFile) writeBytes(remaining []byte) {
 	f.index.runWrite(f.kind, func() error {
 		writtenBytes, err := f.File.Write(remaining)
 		remaining = remaining[writtenBytes:]
 		return err
 	})
-	return len(data), nil
 }
 
+// runSync is where the bytes of a table reach the disk, so the ioScheduler paces a compaction here.
 func (f *indexFile) runSync(syncFile func(vfs.File) error) error {
-	f.index.runWrite(f.kind, func() error { return wrapSyncError(syncFile(f.File), f.name) })
+	f.writeUnwritten()
+	f.index.runWrite(f.kind, func() error {
+		if f.kind == compactionWrite {
+			defer f.index.disk.endOperation(f.index.disk.beginOperation(f.index.getCompactionPriority(), 0))
+		}
+		return wrapSyncError(syncFile(f.File), f.name)
+	})
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -123,4 +125,27 @@ func TestBackgroundBatchSharesWriteOfClient(t *testing.T) {
 	commitInBackground(time.Now().Add(time.Hour))
 	testutil.RequireNoError(t, device.Close())
 	testutil.RequireNoError(t, <-results)
+}
+
+func TestLargeFramesTakeWALUntilLoadIsBulk(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildFaultOptions(filesystem)
+	options.tuning = defaultTuning
+	// The budget is its burst alone, and no write-behind is due before the ring holds that.
+	options.tuning.largeFrameByteRate, options.tuning.walBytes, options.tuning.sealDelay = 1, 16<<20, time.Hour
+	device, expected := openDevice(t, options), contents{}
+	defer device.Close()
+	const blobBytes = 300 << 10
+	for index := range largeFrameBurstBytes/blobBytes + 1 {
+		key, data := fmt.Sprint(index), bytes.Repeat([]byte{byte(index)}, blobBytes)
+		testutil.RequireNoError(t, putBlob(device, key, data))
+		expected["data "+key] = string(data)
+		if isPending := device.space.pendingBytes.Load() > 0; isPending != (index < largeFrameBurstBytes/blobBytes) {
+			t.Fatalf("index=%d: is_pending=%v, expected only the frames within the budget to be pending", index, isPending)
+		}
+		recovered := openDevice(t, buildFaultOptions(filesystem.cloneAfterPowerLoss(selectNone)))
+		expectContents(t, device, expected)
+		expectContents(t, recovered, expected)
+		testutil.RequireNoError(t, recovered.Close())
+	}
 }

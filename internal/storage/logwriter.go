@@ -3,9 +3,15 @@ package storage
 import (
 	"errors"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-const firstSegmentID = 1
+const (
+	firstSegmentID = 1
+	// largeFrameBurstBytes is the size of the largest frame that takes the write-ahead log while the filesystem has space.
+	largeFrameBurstBytes = 2 << 20
+)
 
 // The shares of the write-ahead log, in sixteenths. The segments normally catch up long before
 // ordinaryShare is used, so the rest is still free when the filesystem fills.
@@ -41,6 +47,8 @@ type logWriter struct {
 	lastRequestTime   time.Time
 	requestedHead     int64
 	writeBehindSignal chan struct{}
+	// largeFrameBudget limits the bytes of the frames above tuning.maxWALFrameBytes that are written twice.
+	largeFrameBudget *rate.Limiter
 }
 
 func (w *logWriter) getShareBytes(share int64) int64 { return w.wal.getRingBytes() * share / 16 }
@@ -63,19 +71,25 @@ func (w *logWriter) getWritableBytes(estimate spaceEstimate, share, uncommittedB
 	return max(walBytes, estimate.availableBytes+estimate.reserveFileBytes)
 }
 
-// appendFrame completes header and makes frame durable at the end of the log. A large frame goes straight to its
-// segment, because writing it twice would cost more than the sync, unless the filesystem may have no space for it.
+// prefersWAL sends a large frame straight to its segment only under a bulk load, whose bandwidth a second write would
+// halve, and only if the filesystem has space for it. That write blocks a thread, and later commits wait for its sync.
+func (w *logWriter) prefersWAL(frameBytes int) bool {
+	tuning := &w.options.tuning
+	return frameBytes <= tuning.maxWALFrameBytes || w.space.measure().getFreeBytes() <= 0 ||
+		tuning.largeFrameByteRate > 0 && w.largeFrameBudget.AllowN(time.Now(), frameBytes)
+}
+
+// appendFrame completes header and makes frame durable at the end of the log.
 func (w *logWriter) appendFrame(frame frameBuffer, header *frameHeader, class frameClass) error {
 	header.position, header.sequence = w.position, w.sequence
 	finishFrame(frame.data, header, w.salt)
 	next := header.getNextPosition()
-	prefersWAL := len(frame.data) <= w.options.tuning.maxWALFrameBytes || w.space.measure().getFreeBytes() <= 0
 	needsWriteBehind := header.kind == frameKindSegmentEnd
-	if prefersWAL && w.fitsWAL(len(frame.data), class) {
+	if w.fitsWAL(len(frame.data), class) && w.prefersWAL(len(frame.data)) {
 		if err := w.wal.appendRecord(frame, w.position); err != nil {
 			return err
 		}
-		w.files.addPending(w.position, frame.data, logMark{position: next, walHead: w.wal.head.Load()})
+		w.files.addPending(w.position, frame.data, frame.memory, logMark{position: next, walHead: w.wal.head.Load()})
 	} else {
 		if _, err := w.files.writePending(pendingChunk{position: w.position, data: frame.data}); err != nil {
 			return err

@@ -45,6 +45,7 @@ type Options struct {
 type tuning struct {
 	walBytes            int64
 	maxWALFrameBytes    int
+	largeFrameByteRate  int
 	reserveStepBytes    int64
 	minSegmentBytes     int64
 	minUnflushedBytes   int64
@@ -59,6 +60,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	walBytes:            8 << 20,
 	maxWALFrameBytes:    128 << 10,
+	largeFrameByteRate:  32 << 20,
 	reserveStepBytes:    1 << 20,
 	minSegmentBytes:     4 << 20,
 	minUnflushedBytes:   64 << 20,

@@ -91,7 +91,7 @@ func (r *logRecovery) loadWAL() (isIntact bool, err error) {
 		if !isWholeFrame(frame, r.salt, record.position) {
 			continue
 		}
-		r.files.addPending(record.position, frame, logMark{})
+		r.files.addPending(record.position, frame, nil, logMark{})
 		end := record.position.offset + int64(len(frame))
 		r.segments.setFileBytes(segmentID, max(end, r.diskBytes[segmentID]))
 		if presentBytes := r.presentBytes[segmentID]; record.position.offset <= presentBytes {
@@ -163,7 +163,7 @@ func (r *logRecovery) recoverFrame(position logPosition) (*recoveredFrame, error
 	header, err := r.files.readFrameHeader(position)
 	if err == nil {
 		encoded = make([]byte, header.getSize())
-		err = r.files.readAt(position, encoded)
+		err = r.files.readAt(position, encoded, PriorityUrgent)
 	}
 	isMissing := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !isMissing && !errors.Is(err, errInvalidFrame) {
@@ -213,7 +213,7 @@ func (r *logRecovery) hasFrameAfter(position logPosition) (bool, error) {
 	diskBytes := r.diskBytes[position.segmentID]
 	for start := position.add(1); start.offset < diskBytes; start = start.add(scanChunkBytes) {
 		chunk := make([]byte, min(scanChunkBytes+frameHeaderBytes, diskBytes-start.offset))
-		if err := r.files.readFile(start, chunk); err != nil {
+		if err := r.files.readFile(start, chunk, PriorityUrgent); err != nil {
 			return false, err
 		}
 		for offset := 0; ; offset++ {

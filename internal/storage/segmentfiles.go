@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/base/buffer"
 )
@@ -24,7 +23,7 @@ type logMark struct {
 // pendingChunk holds consecutive whole frames of one segment.
 type pendingChunk struct {
 	position logPosition
-	// data is a prefix of memory.
+	// data is a part of memory.
 	data   []byte
 	memory *buffer.Buffer
 }
@@ -37,8 +36,6 @@ type segmentFiles struct {
 	*environment
 	space   *spaceAccount
 	handles *handleCache
-	// readPriority belongs to the one reader: recovery, and then compaction.
-	readPriority Priority
 
 	mutex sync.RWMutex
 	// chunks is in log order. The first frozenCount of them take no more frames.
@@ -52,19 +49,24 @@ type segmentFiles struct {
 	fileID     uint64
 }
 
-// addPending copies the frame at position, which follows all pending ones.
-func (s *segmentFiles) addPending(position logPosition, frame []byte, end logMark) {
+// addPending adds the frame at position, which follows all pending ones. It copies a small frame, and one without memory.
+func (s *segmentFiles) addPending(position logPosition, frame []byte, memory *buffer.Buffer, end logMark) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.end = end
+	s.space.pendingBytes.Add(int64(len(frame)))
+	if memory != nil && len(frame) >= pendingChunkBytes/2 {
+		memory.Retain()
+		s.chunks = append(s.chunks, pendingChunk{position: position, data: slices.Clip(frame), memory: memory})
+		return
+	}
 	last := len(s.chunks) - 1
 	if last < s.frozenCount || s.chunks[last].getEnd() != position || len(frame) > cap(s.chunks[last].data)-len(s.chunks[last].data) {
-		memory := buffer.Get(max(len(frame), pendingChunkBytes))
+		memory = buffer.Get(max(len(frame), pendingChunkBytes))
 		s.chunks = append(s.chunks, pendingChunk{position: position, data: memory.Data[:0], memory: memory})
 		last++
 	}
 	s.chunks[last].data = append(s.chunks[last].data, frame...)
-	s.end = end
-	s.space.pendingBytes.Add(int64(len(frame)))
 }
 
 func (s *segmentFiles) setEnd(end logMark) {
@@ -201,11 +203,11 @@ func (s *segmentFiles) truncateSegment(end logPosition) error {
 	return wrapSyncError(s.file.Sync(), s.paths.getFilePath(fileName{id: end.segmentID}))
 }
 
-// readAt fills data, which lies within one frame. It returns errInvalidFrame if the segment is too short.
-func (s *segmentFiles) readAt(position logPosition, data []byte) error {
+// readAt returns errInvalidFrame if data extends past the segment's file or past one pending chunk.
+func (s *segmentFiles) readAt(position logPosition, data []byte, priority Priority) error {
 	pending, memory := s.acquirePending(position)
 	if memory == nil {
-		return s.readFile(position, data)
+		return s.readFile(position, data, priority)
 	}
 	defer memory.Release()
 	if copy(data, pending) < len(data) {
@@ -215,13 +217,13 @@ func (s *segmentFiles) readAt(position logPosition, data []byte) error {
 }
 
 // readFile is readAt without the pending frames.
-func (s *segmentFiles) readFile(position logPosition, data []byte) error {
+func (s *segmentFiles) readFile(position logPosition, data []byte, priority Priority) error {
 	handle, err := s.handles.acquire(fileName{id: position.segmentID})
 	if err != nil {
 		return err
 	}
 	defer handle.release()
-	if err = handle.readAt(data, position.offset, s.readPriority); errors.Is(err, io.EOF) {
+	if err = handle.readAt(data, position.offset, priority); errors.Is(err, io.EOF) {
 		return errInvalidFrame
 	}
 	return err
@@ -229,20 +231,8 @@ func (s *segmentFiles) readFile(position logPosition, data []byte) error {
 
 func (s *segmentFiles) readFrameHeader(position logPosition) (frameHeader, error) {
 	encoded := make([]byte, frameHeaderBytes)
-	if err := s.readAt(position, encoded); err != nil {
+	if err := s.readAt(position, encoded, PriorityUrgent); err != nil {
 		return frameHeader{}, err
 	}
 	return decodeFrameHeader(encoded, s.salt, position)
-}
-
-// readOperations returns the verified, encoded operations of a frame.
-func (s *segmentFiles) readOperations(header *frameHeader) ([]byte, error) {
-	operations := make([]byte, header.operationBytes)
-	if err := s.readAt(header.position.add(frameHeaderBytes+int64(header.dataBytes)), operations); err != nil {
-		return nil, err
-	}
-	if xxh3.Hash(operations) != header.operationChecksum {
-		return nil, errInvalidFrame
-	}
-	return operations, nil
 }
