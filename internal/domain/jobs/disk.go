@@ -110,7 +110,7 @@ func (d *Disk) LoadProgress(job Name) (stored Progress) {
 func (d *Disk) SaveProgress(job Name, current Progress) {
 	batch := &storage.Batch{UsesReserve: true}
 	batch.Set(MakeKey(progressTag, []byte(job)...), EncodeValue(&current))
-	_ = d.Store.Commit(batch, func(error) {})
+	_ = storage.WithPriority(d.Store, storage.PriorityMaintenance).Commit(batch, func(error) {})
 }
 
 // RotatePartitions returns ascending partitions in cyclic order from first. A pass that starts where an

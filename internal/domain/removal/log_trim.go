@@ -97,7 +97,7 @@ func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 		return 0, err
 	}
 	batch.Set(jobs.MakeKey(jobs.LogDroppedTag, byte(log)), msgp.AppendInt64([]byte{jobs.FormatVersion}, droppedTime))
-	if err := storage.CommitAndWait(t.Runtime, t.Store, batch); err != nil {
+	if err := storage.CommitAndWait(t.Runtime, storage.WithPriority(t.Store, storage.PriorityMaintenance), batch); err != nil {
 		return 0, err
 	}
 	t.log.setTrimmedOffset(log, lastOffset)

@@ -151,7 +151,7 @@ func (p *trashPlanner) FillPlan(m *catalog.Map, plan *PendingPlan) (err error) {
 				batch.Delete(entry.key)
 			}
 		}
-		return storage.CommitAndWait(p.Runtime, p.Store, batch)
+		return storage.CommitAndWait(p.Runtime, storage.WithPriority(p.Store, storage.PriorityMaintenance), batch)
 	}
 	return err
 }

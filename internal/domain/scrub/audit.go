@@ -61,7 +61,7 @@ func (a *auditor) RunStep(m *catalog.Map) (cost int, firstErr error) {
 			cost += jobs.RecordCost
 			if info.Header.TrashedAt == 0 {
 				// The device passes a corrupt copy to the quarantine. Any other failure takes it offline.
-				_ = a.Blobs.VerifyCopy(blob.Address{Partition: partition, Owner: info.Owner, CopyID: info.Header.CopyID()})
+				_ = a.Blobs.AuditCopy(blob.Address{Partition: partition, Owner: info.Owner, CopyID: info.Header.CopyID()})
 				cost += auditCopyCost + int(info.StoredSize)
 			}
 		}

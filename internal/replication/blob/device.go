@@ -154,7 +154,7 @@ func (d *Device) CommitRemoval(build func(batch *storage.Batch) error, done func
 		return err
 	}
 	d.addPendingRemovals(1)
-	err := d.Store.Commit(batch, func(err error) {
+	err := storage.WithPriority(d.Store, storage.PriorityMaintenance).Commit(batch, func(err error) {
 		d.addPendingRemovals(-1)
 		done(err)
 	})
@@ -279,10 +279,19 @@ func (d *Device) ReadHeader(address Address) (Header, error) {
 
 // VerifyCopy reads a whole local copy and checks it against the digest from its upload.
 func (d *Device) VerifyCopy(address Address) error {
+	return d.verifyStoredCopy(storage.PriorityClient, address)
+}
+
+// AuditCopy is VerifyCopy, but waits until the disk has spare capacity.
+func (d *Device) AuditCopy(address Address) error {
+	return d.verifyStoredCopy(storage.PriorityMaintenance, address)
+}
+
+func (d *Device) verifyStoredCopy(priority storage.Priority, address Address) error {
 	var data *buffer.Buffer
 	defer func() { data.Release() }()
 	key := address.StorageKey()
-	header, err := d.readBlocks(storage.PriorityClient, address.Partition.Policy(), key, 0, func(size int) []byte {
+	header, err := d.readBlocks(priority, address.Partition.Policy(), key, 0, func(size int) []byte {
 		data = buffer.Get(size)
 		return data.Data
 	})

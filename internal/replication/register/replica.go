@@ -85,6 +85,7 @@ type visibleState struct {
 // replicaBatch is one atomic change of a replica. It is built and committed under replica.mutex.
 type replicaBatch struct {
 	storage.Batch
+	priority storage.Priority
 	// remainder is the Install that continues once this batch is queued.
 	remainder *stagedInstall
 	// state is the next replicaState, or nil if it does not change.
@@ -183,7 +184,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 		next.isSwitching = next.isSwitching || batch.isSwitch
 		r.visible.Store(&next)
 	}
-	err := r.device.Store.Commit(&batch.Batch, func(err error) {
+	err := storage.WithPriority(r.device.Store, batch.priority).Commit(&batch.Batch, func(err error) {
 		if err == nil {
 			r.finishCommit(batch)
 		}

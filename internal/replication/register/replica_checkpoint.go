@@ -23,6 +23,7 @@ const (
 // seal stops accepts at or below request.Through, and returns once the earlier ones are visible.
 func (r *replica) seal(request *checkpointRequest) error {
 	return r.update(func(batch *replicaBatch) error {
+		batch.priority = storage.PriorityMaintenance
 		r.editStateLocked(batch).SealedThrough = version.Max(r.state.SealedThrough, request.Through)
 		return r.voteLocked(batch, request.Header)
 	})
@@ -32,6 +33,7 @@ func (r *replica) seal(request *checkpointRequest) error {
 // promise and the incarnation of the seal. The store commits in order, so a disk with the mark holds the repair.
 func (r *replica) markRepaired(request *checkpointRequest) error {
 	return r.update(func(batch *replicaBatch) error {
+		batch.priority = storage.PriorityMaintenance
 		r.editStateLocked(batch).RepairedThrough = request.Through
 		return r.voteLocked(batch, request.Header)
 	})
@@ -60,6 +62,7 @@ func (r *replica) completeCheckpoint(request *checkpointRequest, check func() er
 		if err := check(); err != nil {
 			return err
 		}
+		batch.priority = storage.PriorityMaintenance
 		next := &r.editStateLocked(batch).Markers
 		next.CompleteThrough, next.Floor = version.Max(next.CompleteThrough, request.Through), version.Max(next.Floor, request.Through)
 		return nil
@@ -87,7 +90,7 @@ func (r *replica) pruneChanges(through version.Version) error {
 			return len(batch.Operations) < maxChangeCount
 		})
 		if err == nil && len(batch.Operations) > 0 {
-			err = storage.CommitAndWait(r.device.runtime, r.device.Store, batch)
+			err = storage.CommitAndWait(r.device.runtime, storage.WithPriority(r.device.Store, storage.PriorityMaintenance), batch)
 		}
 		if err != nil {
 			return err
