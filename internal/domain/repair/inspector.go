@@ -113,10 +113,7 @@ func (i *Inspector) InspectRange(
 ) (next catalog.Key, err error) {
 	entries, next, err := i.records.Scan(placement.Partition, cursor, upper, PageLength, register.ReadOptions{})
 	if err == nil {
-		entries = slices.DeleteFunc(entries, func(entry register.Entry) bool {
-			return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive()
-		})
-		err = i.inspectEntries(placement, entries, depth, visit)
+		err = i.inspectEntries(placement, selectLiveObjects(entries), depth, visit)
 	}
 	if err != nil {
 		return cursor, err
@@ -124,9 +121,16 @@ func (i *Inspector) InspectRange(
 	return next, nil
 }
 
+func selectLiveObjects(entries []register.Entry) []register.Entry {
+	return slices.DeleteFunc(entries, func(entry register.Entry) bool {
+		return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive()
+	})
+}
+
 func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.Entry, depth Depth, visit func([]Object)) error {
 	for len(entries) > 0 {
-		objects := i.surveyPrefix(placement, entries, depth)
+		objects, references := i.listPrefix(entries)
+		distributeStatuses(objects, i.surveyBlobs(placement, references, blob.SurveyOptions(depth)))
 		if err := i.dropRetiredBlobs(placement.Partition, objects); err != nil {
 			return err
 		}
@@ -148,9 +152,8 @@ func (i *Inspector) listReferences(entry register.Entry) (object.References, err
 	return i.objects.ListReferences(entry.Key, entry.Record)
 }
 
-// surveyPrefix returns the objects of the first entries, at least one.
-func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.Entry, depth Depth) (objects []Object) {
-	var references []blob.Reference
+// listPrefix returns the objects of the first entries, at least one, and the references for their Blobs.
+func (i *Inspector) listPrefix(entries []register.Entry) (objects []Object, references []blob.Reference) {
 	var size uint64
 	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount && (i.throttle == nil || size < maxPacedBatchSize); index++ {
 		entry := entries[index]
@@ -162,11 +165,7 @@ func (i *Inspector) surveyPrefix(placement ring.Placement, entries []register.En
 			references, size = append(references, blob.Reference{Owner: entry.Key, Ref: ref}), size+ref.Size
 		}
 	}
-	statuses := i.surveyBlobs(placement, references, blob.SurveyOptions(depth))
-	for _, surveyed := range objects {
-		statuses = statuses[copy(surveyed.Blobs, statuses):]
-	}
-	return objects
+	return objects, references
 }
 
 // surveyBlobs paces also within one key, which may have thousands of versions or parts.

@@ -32,23 +32,8 @@ type SurveyOptions struct {
 // the devices of the upload. For unreadable blobs it then asks the draining devices. One request to a
 // device covers MaxQueryLength blobs.
 func (c *Client) Survey(placement ring.Placement, references []Reference, options SurveyOptions) []*Status {
-	policy := placement.Partition.Policy()
-	statuses, byName := make([]*Status, len(references)), make(map[Name]*Status, len(references))
-	var names []Name
-	for index, reference := range references {
-		name := Name{reference.Owner, reference.Ref.ID}
-		if byName[name] == nil {
-			byName[name] = &Status{
-				Reference: reference, Placement: placement, Extents: make([]ExtentStatus, countExtents(policy, reference.Ref.Size)),
-			}
-			if reference.Ref.Size > 0 {
-				names = append(names, name)
-			}
-		}
-		statuses[index] = byName[name]
-	}
-	slices.SortFunc(names, CompareNames)
-	primaries := placement.Target()[:policy.CopyCount()]
+	statuses, names, byName := makeStatuses(placement, references)
+	primaries := placement.Target()[:placement.Partition.Policy().CopyCount()]
 	for batch := range slices.Chunk(names, MaxQueryLength) {
 		c.surveyDevices(placement, primaries, batch, byName, options)
 		if !options.IsExhaustive {
@@ -75,6 +60,70 @@ func (c *Client) Survey(placement ring.Placement, references []Reference, option
 		byName[name].checkBlobDigest()
 	}
 	return statuses
+}
+
+// makeStatuses also returns the ordered names of the blobs that have copies. References to one blob share their Status.
+func makeStatuses(placement ring.Placement, references []Reference) (statuses []*Status, names []Name, byName map[Name]*Status) {
+	statuses, byName = make([]*Status, len(references)), make(map[Name]*Status, len(references))
+	for index, reference := range references {
+		name := Name{Owner: reference.Owner, ID: reference.Ref.ID}
+		if byName[name] == nil {
+			extents := make([]ExtentStatus, countExtents(placement.Partition.Policy(), reference.Ref.Size))
+			byName[name] = &Status{Reference: reference, Placement: placement, Extents: extents}
+			if reference.Ref.Size > 0 {
+				names = append(names, name)
+			}
+		}
+		statuses[index] = byName[name]
+	}
+	slices.SortFunc(names, CompareNames)
+	return statuses, names, byName
+}
+
+// EstimateMove returns statuses that are only fit for Repair, and are no evidence. It asks the new primaries of the joint placement,
+// one other for the headers, and during an outage the handoffs. It assumes that the other reachable primaries hold their copies.
+// It returns false if a device is silent, or the answers contradict that assumption.
+func (c *Client) EstimateMove(placement ring.Placement, references []Reference, pageTimeout time.Duration) ([]*Status, bool) {
+	m, policy := c.environment.Maps.Current(), placement.Partition.Policy()
+	var asked ring.List
+	for position, device := range placement.Next[:policy.CopyCount()] {
+		if device != placement.Current[position] {
+			asked = append(asked, device)
+		}
+	}
+	isUnreachable := func(device ring.DeviceID) bool { return !c.environment.IsReachable(m, device) }
+	var assumed []Location
+	for position, device := range placement.Current[:policy.CopyCount()] {
+		if !isUnreachable(device) && !slices.Contains(asked, device) {
+			assumed = append(assumed, Location{Receipt: Receipt{Device: device, Fragment: GetPositionFragment(policy, position)}})
+		}
+	}
+	if len(assumed) == 0 {
+		return nil, false
+	}
+	// A copy that an outage has left on a handoff needs no reconstruction.
+	if slices.ContainsFunc(placement.Current[:policy.CopyCount()], isUnreachable) {
+		asked = append(asked, slices.DeleteFunc(slices.Clone(placement.Current[policy.CopyCount():]), func(device ring.DeviceID) bool {
+			return isUnreachable(device) || slices.Contains(asked, device)
+		})...)
+	}
+	witness := assumed[0].Device
+	statuses, names, byName := makeStatuses(placement, references)
+	for batch := range slices.Chunk(names, MaxQueryLength) {
+		c.surveyDevices(placement, append(ring.List{witness}, asked...), batch, byName, SurveyOptions{PageTimeout: pageTimeout})
+	}
+	for _, name := range names {
+		status := byName[name]
+		status.checkBlobDigest()
+		for index := range status.Extents {
+			extent := &status.Extents[index]
+			if status.SilentDevices != nil || len(extent.Locations) == 0 || extent.Locations[0].Device != witness || !extent.Locations[0].IsLive() {
+				return nil, false
+			}
+			extent.Locations = append(extent.Locations, assumed[1:]...)
+		}
+	}
+	return statuses, true
 }
 
 // listDrainingDevices returns the reachable ones, except for excluded. A move does not wait for a removed

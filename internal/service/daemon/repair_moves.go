@@ -113,7 +113,7 @@ func (j *movesJob) copyPages(m *catalog.Map, placements []ring.Placement) (succe
 	defer passEnded.Set()
 	return j.advancePartitions(m, placements, func(placement ring.Placement) (err error) {
 		cursor := j.cursors[makeMoveID(placement)]
-		*cursor, err = j.inspector.InspectPage(placement, *cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer))
+		*cursor, err = j.copyPage(placement, *cursor)
 		if *cursor == "" {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -121,4 +121,14 @@ func (j *movesJob) copyPages(m *catalog.Map, placements []ring.Placement) (succe
 		}
 		return err
 	})
+}
+
+// copyPage surveys all primaries only if the current list lacks copies, or a transfer fails.
+func (j *movesJob) copyPage(placement ring.Placement, cursor catalog.Key) (next catalog.Key, err error) {
+	next, copyCount, isCopied := j.inspector.CopyPage(placement, cursor, j.pacer)
+	repairedCopyCounter.WithLabelValues(j.policy.String()).Add(float64(copyCount))
+	if isCopied {
+		return next, nil
+	}
+	return j.inspector.InspectPage(placement, cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer))
 }

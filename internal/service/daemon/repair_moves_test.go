@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -222,6 +224,28 @@ func TestDrainReadsOnlyTheReplacements(t *testing.T) {
 			t.Errorf("devices=%v have read their copies, expected %d with the new primary", readers, expected)
 		}
 	})
+}
+
+// The daemon assumes that the primaries which it does not ask hold their copies, and the node must not.
+func TestMoveRestoresCopiesThatAnyPrimaryLacks(t *testing.T) {
+	for _, damagedPosition := range []int{0, 2} {
+		runForPolicies(t, func(t *testing.T, c *testCluster) {
+			c.putObjects(3)
+			c.waitForCheckpoint()
+			node := c.Node(c.getNodeID(damagedPosition))
+			var batch storage.Batch
+			err := node.Disk.Blobs.ScanCopies(c.partition, "", "", func(info blob.CopyInfo) bool {
+				batch.DeleteBlob(blob.Address{Partition: c.partition, Owner: info.Owner, CopyID: info.Header.CopyID()}.StorageKey())
+				return true
+			})
+			c.requireSuccess(func() error { return cmp.Or(err, storage.CommitAndWait(c.gateway.Process, node.Store, &batch)) })
+			c.requireHealth(repair.Degraded)
+			c.removeDevice(1)
+			c.waitUntil("move", c.isMoveReported)
+			c.killDaemons()
+			c.requireHealth(repair.Complete)
+		})
+	}
 }
 
 func TestMoveOfHandoffIsInspectedOnlyByTheNode(t *testing.T) {

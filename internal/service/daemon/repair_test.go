@@ -156,12 +156,25 @@ func TestRetriesDoNotRepeatTheWorkOfMove(t *testing.T) {
 		c.removeDevice(c.policy.CopyCount() - 1)
 		c.waitUntil("move", c.isMoveReported)
 		c.World.RunFor(5 * time.Second)
-		if counts[putCopyCount] != 4 || counts["blob.inventory"] > len(c.getPlacement().Next) {
-			t.Errorf("request_counts=%v, expected one survey and 4 copies", counts)
+		if counts[putCopyCount] != 4 || counts["blob.inventory"] != 2+len(c.getPlacement().Current)-c.policy.CopyCount() {
+			t.Errorf("request_counts=%v, expected inventories of the new primary, one other and the handoffs, and 4 copies", counts)
 		}
 		c.commitMove()
 		c.waitForStatistics(controlapi.Statistics{})
 	})
+}
+
+func TestMoveCopiesFragmentsFromHandoffs(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold)
+	c.stopNode(c.getNodeID(11))
+	c.putObjects(4)
+	c.waitForHealth(repair.Misplaced)
+	counts := c.countDaemonRequests()
+	c.removeDevice(11)
+	c.waitUntil("move", c.isMoveReported)
+	if counts["blob.read_copies"] != 1 || counts[putCopyCount] != 4 {
+		t.Errorf("request_counts=%v, expected one read and 4 copies", counts)
+	}
 }
 
 func TestEmptyDiskIsRefilledAcrossDaemonRestart(t *testing.T) {
