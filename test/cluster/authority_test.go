@@ -14,6 +14,7 @@ import (
 )
 
 func TestAuthorityIsReplacedWithoutClientError(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, func(options *bench.Options) {
 		options.Endpoints, options.ConnectionCount = []string{startLoadBalancer(t, options.Endpoints)}, 2
 	})

@@ -132,6 +132,7 @@ func readPeakMemory(t *testing.T, pid int) int64 {
 }
 
 func TestBadInputsLeaveOtherTenantWithoutErrors(t *testing.T) {
+	t.Parallel()
 	const maxResidentBytes = 1 << 30
 	settings := []string{"tenant-catalog-bytes=2621440", "tenant-bucket-limit=5"}
 	h := startHarness(t, devcluster.Options{NodeCount: 5, Settings: settings}, func(options *bench.Options) {

@@ -13,6 +13,7 @@ import (
 
 // The nodes stop in order and their logs are whole, so only the devices can tell that something is missing.
 func TestDevicesWithMissingFilesAreRepaired(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, devcluster.Options{NodeCount: 5}, func(options *bench.Options) {
 		options.Sizes, options.ColdShare, options.KeyCount = "600KiB", 0, 40
 	})

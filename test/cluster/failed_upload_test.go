@@ -17,6 +17,7 @@ import (
 )
 
 func TestOversizedPutLeavesNoDeviceFull(t *testing.T) {
+	t.Parallel()
 	const capacityBytes = 128 << 20
 	limitCapacity := func(_ string, file config.File) {
 		if node, isNode := file.(*config.Node); isNode {

@@ -26,6 +26,7 @@ func (h *harness) selectTwoNodes() []*devcluster.Process {
 }
 
 func TestHealthyClusterServesContendedKeysWithoutErrors(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, devcluster.Options{}, func(options *bench.Options) {
 		options.Workload, options.KeyCount = "get=4,put=4,delete=1,list=1", 4
 	})
@@ -35,12 +36,14 @@ func TestHealthyClusterServesContendedKeysWithoutErrors(t *testing.T) {
 
 // The workload has no GET, which may return a write before it is acknowledged and listed.
 func TestHealthyClusterListsEveryAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
 	startHarness(t, devcluster.Options{}, func(options *bench.Options) {
 		options.Workload, options.KeyCount, options.StrictList = "put=4,delete=1,list=3", 16, true
 	}).runLoad(nil)
 }
 
 func TestServiceContinuesWithoutTwoNodes(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, devcluster.Options{}, nil)
 	for _, fault := range []struct {
 		begin, end func(*devcluster.Process) error
@@ -59,6 +62,7 @@ func TestServiceContinuesWithoutTwoNodes(t *testing.T) {
 }
 
 func TestAcknowledgedObjectsSurviveCrashOfAllAndLossOfTwo(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, devcluster.Options{}, nil)
 	h.runLoad(nil)
 	h.requireNoError(applyToAll(h.Processes(), (*devcluster.Process).Kill))
@@ -72,6 +76,7 @@ func TestAcknowledgedObjectsSurviveCrashOfAllAndLossOfTwo(t *testing.T) {
 }
 
 func TestNodesWithOldOrEmptyDisksReturnNoStaleData(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, devcluster.Options{Settings: []string{"checkpoint-interval=200ms"}}, nil)
 	nodes, images := h.selectTwoNodes(), map[*devcluster.Process]string{}
 	for _, node := range nodes {

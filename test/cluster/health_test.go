@@ -8,6 +8,7 @@ import (
 )
 
 func TestDisksAreReplacedByTheRunbookWhileMostDaemonsArePaused(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, nil)
 	h.waitUntilHealthy()
 	h.runCommand("node can-stop node-0 node-1", 0, "can stop")

@@ -24,6 +24,7 @@ func listenSilently(t *testing.T) string {
 }
 
 func TestNodeThatNoPeerReachesIsNotHealthy(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, nil)
 	address := testutil.MustSucceed(h.Admin.GetStatus()).Nodes[1].Address
 	h.runCommand("node set-address node-1 "+listenSilently(t), 0, "The address")
@@ -37,6 +38,7 @@ func TestNodeThatNoPeerReachesIsNotHealthy(t *testing.T) {
 }
 
 func TestDisproportionateJoinAwaitsApproval(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, nil)
 	var change controlapi.MembershipChange
 	for index, node := range h.Nodes() {

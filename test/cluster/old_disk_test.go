@@ -138,6 +138,7 @@ func (f *keyFixture) rollBackDuringOutage(write func(), others ...*devcluster.Pr
 }
 
 func TestDiskRolledBackDuringControllerOutageIsRepaired(t *testing.T) {
+	t.Parallel()
 	f := startKeyFixture(t, false)
 	f.rollBackDuringOutage(func() { f.writeKeys("key", "saved") })
 	f.waitUntilHealthy()
@@ -145,6 +146,7 @@ func TestDiskRolledBackDuringControllerOutageIsRepaired(t *testing.T) {
 }
 
 func TestDiskRolledBackDuringControllerOutageRevivesNothing(t *testing.T) {
+	t.Parallel()
 	f := startKeyFixture(t, true)
 	f.writeKeys("key", "deleted")
 	omitted := f.Nodes()[2:4]
@@ -161,6 +163,7 @@ func TestDiskRolledBackDuringControllerOutageRevivesNothing(t *testing.T) {
 }
 
 func TestOnlyCleanStopSparesSurvey(t *testing.T) {
+	t.Parallel()
 	f := startKeyFixture(t, false)
 	f.writeKeys("key", "saved")
 	stopped, killed := f.Nodes()[1], f.Nodes()[2]
@@ -201,6 +204,7 @@ func findFreeAddress(t *testing.T) string {
 }
 
 func TestCloneSupersedesOriginalAndIsRefilled(t *testing.T) {
+	t.Parallel()
 	f := startKeyFixture(t, false)
 	original := f.Nodes()[1]
 	image := f.copyRunningNode(original)
@@ -229,6 +233,7 @@ func TestCloneSupersedesOriginalAndIsRefilled(t *testing.T) {
 }
 
 func TestVotersThatMissedRebuildChangeNothing(t *testing.T) {
+	t.Parallel()
 	f := startKeyFixture(t, false)
 	erased, omitted := f.Nodes()[:3], f.Nodes()[3:]
 	// Restarts raise the ballots.

@@ -36,6 +36,7 @@ func (h *harness) waitForLogEntry(action removal.Action, reason removal.Reason) 
 }
 
 func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
+	t.Parallel()
 	settings := []string{"checkpoint-interval=500ms", "trash-retention=1s", "tombstone-retention=1s"}
 	h := startHarness(t, devcluster.Options{Settings: settings}, func(options *bench.Options) { options.Workload = "get=4,put=4,delete=2" })
 	node := h.Nodes()[0]
@@ -60,6 +61,7 @@ func TestRemovalsWithShortRetentionsLoseNothingUnderLoad(t *testing.T) {
 }
 
 func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
+	t.Parallel()
 	const breakerMinimum = 300
 	settings := []string{"checkpoint-interval=500ms", "purge-grace=0s", "cluster-breaker-minimum=300"}
 	h := startHarness(t, devcluster.Options{Settings: settings}, nil)
@@ -112,6 +114,7 @@ func TestBreakerStopsPurgeAndRestoreReturnsEveryObject(t *testing.T) {
 }
 
 func TestOverwritesContinueOnFullDisksWithDefaultSettings(t *testing.T) {
+	t.Parallel()
 	const capacityBytes, objectSize, nodeCount = 128 << 20, 64 << 10, 5
 	limitCapacity := func(_ string, file config.File) {
 		if node, isNode := file.(*config.Node); isNode {

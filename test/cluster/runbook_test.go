@@ -71,6 +71,7 @@ func (h *harness) runUnderLoad(procedure func()) {
 }
 
 func TestRollingRestartBehindLoadBalancerCausesNoClientError(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, func(options *bench.Options) { options.Endpoints = []string{startLoadBalancer(t, options.Endpoints)} })
 	h.runUnderLoad(func() {
 		for range devcluster.ControllerCount {
@@ -97,6 +98,7 @@ func TestRollingRestartBehindLoadBalancerCausesNoClientError(t *testing.T) {
 }
 
 func TestReplacedDiskAndControllerAreRefilled(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, func(options *bench.Options) { options.Endpoints = options.Endpoints[1:] })
 	h.runUnderLoad(func() {
 		for _, process := range []*devcluster.Process{h.Nodes()[0], h.Controllers()[0]} {
@@ -112,6 +114,7 @@ func TestReplacedDiskAndControllerAreRefilled(t *testing.T) {
 }
 
 func TestAddedNodeReplacesRemovedNode(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, func(options *bench.Options) { options.Endpoints = options.Endpoints[2:] })
 	h.runUnderLoad(func() {
 		_, err := h.AddNodes(t.Context(), 1)
@@ -130,6 +133,7 @@ func TestAddedNodeReplacesRemovedNode(t *testing.T) {
 }
 
 func TestLostQuorumIsNamedAndRebuilt(t *testing.T) {
+	t.Parallel()
 	h := startRunbookHarness(t, nil)
 	h.runCommand("partition rebuild hot/0 --dry-run", 1, "needs no rebuild")
 	for _, action := range []func(*devcluster.Process) error{

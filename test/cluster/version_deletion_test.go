@@ -16,6 +16,7 @@ import (
 )
 
 func TestVersionsAreDeletedOnFullDisks(t *testing.T) {
+	t.Parallel()
 	const capacityBytes, versionCount, singleDeleteCount = 128 << 20, 200, 50
 	limitCapacity := func(_ string, file config.File) {
 		if node, isNode := file.(*config.Node); isNode {

@@ -33,6 +33,7 @@ type sdkFixture struct {
 
 // The daemons are stopped, so every copy that locate finds was written by the request itself.
 func TestSDKWritesMeetWriteRule(t *testing.T) {
+	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{PartitionCount: 64, AreDaemonsStopped: true})
 	for _, testCase := range []struct {
 		bucket string

@@ -112,6 +112,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	err := c.watchPeers(lifetime)
 	stop()
 	tasks.Wait()
+	defer c.transport.waitForHeartbeats()
 	return cmp.Or(err, c.raft.Shutdown().Error())
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,8 @@ type gatedTransport struct {
 	gate     atomic.Pointer[gate]
 	owner    atomic.Pointer[raft.Raft]
 	admitted chan raft.RPC
+	// heartbeatMutex is held for reading while Raft handles a heartbeat, which its Shutdown does not wait for.
+	heartbeatMutex sync.RWMutex
 }
 
 func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64,
@@ -118,10 +121,19 @@ func (t *gatedTransport) Consumer() <-chan raft.RPC { return t.admitted }
 // SetHeartbeatHandler implements raft.Transport.
 func (t *gatedTransport) SetHeartbeatHandler(handle func(raft.RPC)) {
 	t.NetworkTransport.SetHeartbeatHandler(func(call raft.RPC) {
+		t.heartbeatMutex.RLock()
+		defer t.heartbeatMutex.RUnlock()
 		if t.admitCall(call) {
 			handle(call)
 		}
 	})
+}
+
+// waitForHeartbeats follows Raft's Shutdown, after which Raft ignores new heartbeats. An earlier one may still
+// store a term, and Raft panics if the store is closed by then.
+func (t *gatedTransport) waitForHeartbeats() {
+	t.heartbeatMutex.Lock()
+	defer t.heartbeatMutex.Unlock()
 }
 
 // RequestPreVote implements raft.WithPreVote.
