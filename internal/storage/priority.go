@@ -39,7 +39,7 @@ type deviceView struct {
 }
 
 func (v *deviceView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
-	return v.readBlob(key, offset, allocate, v.priority)
+	return v.readBlob(key, nil, offset, allocate, v.priority)
 }
 
 func (v *deviceView) PrepareBlob(data []byte) (PreparedBlob, error) {

@@ -82,7 +82,10 @@ func (d *Device) ScanBlobs(ranges []KeyRange, visit func(key, header []byte, siz
 	if err != nil {
 		return err
 	}
-	visitBlobs(iterator.indexIterator, ranges, visit)
+	visitBlobEntries(iterator.indexIterator, ranges, func(key, entry []byte) bool {
+		address, _, header := splitBlobEntry(entry)
+		return visit(key, header, int(address.size))
+	})
 	return iterator.Close()
 }
 
@@ -93,7 +96,7 @@ func makeBlobLimit(ranges []KeyRange) []byte {
 	return appendBlobKey(nil, ranges[len(ranges)-1].Upper)
 }
 
-func visitBlobs(iterator *indexIterator, ranges []KeyRange, visit func(key, header []byte, size int) bool) {
+func visitBlobEntries(iterator *indexIterator, ranges []KeyRange, visit func(key, entry []byte) bool) {
 	var lower []byte
 	isValid := true
 	for index := 0; index < len(ranges) && isValid; index++ {
@@ -107,7 +110,7 @@ func visitBlobs(iterator *indexIterator, ranges []KeyRange, visit func(key, head
 			if keys.Upper != nil && string(key) >= string(keys.Upper) {
 				break
 			}
-			if address, _, header := splitBlobEntry(iterator.Value()); !visit(key, header, int(address.size)) {
+			if !visit(key, iterator.Value()) {
 				return
 			}
 		}
@@ -116,15 +119,16 @@ func visitBlobs(iterator *indexIterator, ranges []KeyRange, visit func(key, head
 
 // ReadBlob implements Store. It calls allocate at most once.
 func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
-	return d.readBlob(key, offset, allocate, PriorityClient)
+	return d.readBlob(key, nil, offset, allocate, PriorityClient)
 }
 
-func (d *Device) readBlob(key []byte, offset int, allocate func(size int) []byte, priority Priority) ([]byte, int, error) {
+// readBlob first tries knownEntry, unless it is nil.
+func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size int) []byte, priority Priority) ([]byte, int, error) {
 	if !d.life.beginUse() {
 		return nil, 0, ErrOffline
 	}
 	defer d.life.endUse()
-	source, err := d.openBlob(key, allocate != nil, priority)
+	source, err := d.openBlob(key, knownEntry, allocate != nil, priority)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -165,10 +169,12 @@ func (s *blobSource) release() {
 	}
 }
 
-func (d *Device) openBlob(key []byte, needsBytes bool, priority Priority) (source blobSource, _ error) {
+func (d *Device) openBlob(key, entry []byte, needsBytes bool, priority Priority) (source blobSource, err error) {
 	indexKey := appendBlobKey(make([]byte, 0, stackKeyBytes), key)
-	for missing := (location{}); ; missing = source.address {
-		entry, err := d.index.lookUp(indexKey, priority)
+	for missing := (location{}); ; missing, entry = source.address, nil {
+		if entry == nil {
+			entry, err = d.index.lookUp(indexKey, priority)
+		}
 		if err != nil {
 			return source, d.index.handleError(err)
 		}

@@ -216,7 +216,7 @@ func (d *Device) readSmallFragment(partition ring.PartitionID, owner catalog.Key
 func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error) {
 	found := &Copy{}
 	var err error
-	found.Header, err = d.readBlocks(storage.PriorityClient, policy, key, 0, func(size int) []byte {
+	found.Header, err = d.readBlocks(d.Store, policy, key, 0, func(size int) []byte {
 		if size <= storedBlockSize {
 			found.Buffer = buffer.Get(size)
 			found.Data = found.Buffer.Data
@@ -245,15 +245,15 @@ func (d *Device) findFragment(key []byte, candidates fragmentSet) (found bool, e
 	return found && err == nil, err
 }
 
-// readBlocks reads and verifies whole blocks from firstBlock. allocate receives the number of
+// readBlocks reads and verifies whole blocks from firstBlock, through a view of d.Store. allocate receives the number of
 // stored bytes from there to the end of the copy.
 func (d *Device) readBlocks(
-	priority storage.Priority, policy ring.Policy, key []byte, firstBlock int, allocate func(remainingSize int) []byte,
+	view storage.Store, policy ring.Policy, key []byte, firstBlock int, allocate func(remainingSize int) []byte,
 ) (Header, error) {
 	var header Header
 	var data []byte
 	offset := firstBlock * storedBlockSize
-	encoded, size, err := storage.WithPriority(d.Store, priority).ReadBlob(key, offset, func(size int) []byte {
+	encoded, size, err := view.ReadBlob(key, offset, func(size int) []byte {
 		data = allocate(max(size-offset, 0))
 		return data
 	})
@@ -274,7 +274,7 @@ func (d *Device) readBlocks(
 
 // ReadHeader returns the header of a local copy, or an error with rpc.CodeNotFound.
 func (d *Device) ReadHeader(address Address) (Header, error) {
-	return d.readBlocks(storage.PriorityClient, address.Partition.Policy(), address.StorageKey(), 0, func(int) []byte { return nil })
+	return d.readBlocks(d.Store, address.Partition.Policy(), address.StorageKey(), 0, func(int) []byte { return nil })
 }
 
 // VerifyCopy reads a whole local copy and checks it against the digest from its upload.
@@ -291,7 +291,7 @@ func (d *Device) verifyStoredCopy(priority storage.Priority, address Address) er
 	var data *buffer.Buffer
 	defer func() { data.Release() }()
 	key := address.StorageKey()
-	header, err := d.readBlocks(priority, address.Partition.Policy(), key, 0, func(size int) []byte {
+	header, err := d.readBlocks(storage.WithPriority(d.Store, priority), address.Partition.Policy(), key, 0, func(size int) []byte {
 		data = buffer.Get(size)
 		return data.Data
 	})

@@ -125,7 +125,7 @@ func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *Inv
 			break
 		}
 		address := Address{Partition: request.Route.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
-		switch err := device.VerifyCopy(address); {
+		switch err := device.verifyStoredCopy(storage.PriorityRepair, address); {
 		case err == nil || rpc.GetCode(err) == rpc.CodeCorrupt:
 			info.IsCorrupt = err != nil
 			page.Copies = append(page.Copies, info)

@@ -129,7 +129,7 @@ func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, 
 
 func readCopy(device *Device, key []byte, request *readRequest) (*readReply, error) {
 	reply := &readReply{Fragment: parseCopyID(key).Fragment}
-	header, err := device.readBlocks(storage.PriorityClient, request.Route.Partition.Policy(), key, int(request.FirstBlock),
+	header, err := device.readBlocks(device.Store, request.Route.Partition.Policy(), key, int(request.FirstBlock),
 		func(remainingSize int) []byte {
 			reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*storedBlockSize))
 			reply.Data = reply.Owner.Data

@@ -25,23 +25,24 @@ func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (
 	if err != nil {
 		return nil, err
 	}
-	totalSize := 0
-	for _, name := range request.Copies {
+	totalSize, keys := 0, make([][]byte, len(request.Copies))
+	for index, name := range request.Copies {
 		if err := checkOwner(m, request.Route, name.Owner); err != nil {
 			return nil, err
 		}
 		totalSize += int(name.StoredSize)
+		keys[index] = Address{Partition: partition, Owner: name.Owner, CopyID: name.getCopyID()}.StorageKey()
 	}
 	if totalSize > maxTransferSize {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read of total_size=%d exceeds the limit of %d bytes", totalSize, maxTransferSize)
 	}
 	reply := &readCopiesReply{IsRead: make([]bool, 0, len(request.Copies)), Payload: rpc.Payload{Owner: buffer.Get(totalSize)}}
+	view := storage.LocateBlobs(device.Store, selectPriority(request.IsUrgent), keys)
 	offset, deadline := 0, s.environment.Runtime.Now().Add(maxReadCopiesDuration)
 	for index := 0; index < len(request.Copies) && (index == 0 || s.environment.Runtime.Now().Before(deadline)); index++ {
 		name := &request.Copies[index]
-		key := Address{Partition: partition, Owner: name.Owner, CopyID: name.getCopyID()}.StorageKey()
 		var data []byte
-		_, err := device.readBlocks(selectPriority(request.IsUrgent), partition.Policy(), key, 0, func(size int) []byte {
+		_, err := device.readBlocks(view, partition.Policy(), keys[index], 0, func(size int) []byte {
 			if size == int(name.StoredSize) {
 				data = reply.Owner.Data[offset : offset+size]
 			}

@@ -1,0 +1,44 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+)
+
+// LocateBlobs is WithPriority for a task that is about to read the blobs under keys. It finds them with one scan of the index,
+// which costs a fraction of their lookups if they are adjacent. ReadBlob of the view may return the state at this call.
+func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
+	store = WithPriority(store, priority)
+	view, isDevice := store.(*deviceView)
+	if !isDevice || len(keys) < 2 {
+		return store
+	}
+	ranges := make([]KeyRange, 0, len(keys))
+	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal) {
+		ranges = append(ranges, KeyRange{Lower: key, Upper: append(slices.Clip(key), 0)})
+	}
+	// After an error, each ReadBlob meets it again or succeeds.
+	iterator, err := view.openIterator([]byte(blobKeyPrefix), makeBlobLimit(ranges))
+	if err != nil {
+		return store
+	}
+	located := &locatedView{deviceView: view, entries: make(map[string][]byte, len(ranges))}
+	visitBlobEntries(iterator.indexIterator, ranges, func(key, entry []byte) bool {
+		located.entries[string(key)] = bytes.Clone(entry)
+		return true
+	})
+	if iterator.Close() != nil {
+		return store
+	}
+	return located
+}
+
+// locatedView holds the index entries of some blobs.
+type locatedView struct {
+	*deviceView
+	entries map[string][]byte
+}
+
+func (v *locatedView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
+	return v.readBlob(key, v.entries[string(key)], offset, allocate, v.priority)
+}
