@@ -41,13 +41,14 @@ func (r *replica) markRepaired(request *checkpointRequest) error {
 
 // commitCheckpoint requires the promise and the incarnation of the seal.
 func (r *replica) commitCheckpoint(request *checkpointRequest) error {
-	return r.completeCheckpoint(request, func() error { return r.checkVoteLocked(request.Header) })
+	return r.completeCheckpoint(request, storage.PriorityMaintenance, func() error { return r.checkVoteLocked(request.Header) })
 }
 
 // adoptCheckpoint replaces a commit that the replica has missed, under any promise and incarnation. Since
 // markRepaired, the seal has kept its records at or below the checkpoint as that commit would have.
 func (r *replica) adoptCheckpoint(request *checkpointRequest) error {
-	return r.completeCheckpoint(request, func() error {
+	// Clients wait for the election that calls it.
+	return r.completeCheckpoint(request, storage.PriorityClient, func() error {
 		if r.state.RepairedThrough != request.Through && r.state.Markers.CompleteThrough != request.Through {
 			return rpc.Errorf(rpc.CodeConflict, "partition=%v has repaired_through=%v, not checkpoint=%v", r.partition,
 				r.state.RepairedThrough, request.Through)
@@ -57,12 +58,12 @@ func (r *replica) adoptCheckpoint(request *checkpointRequest) error {
 }
 
 // completeCheckpoint sets the markers unless check, which runs under the mutex, fails.
-func (r *replica) completeCheckpoint(request *checkpointRequest, check func() error) error {
+func (r *replica) completeCheckpoint(request *checkpointRequest, priority storage.Priority, check func() error) error {
 	err := r.update(func(batch *replicaBatch) error {
 		if err := check(); err != nil {
 			return err
 		}
-		batch.priority = storage.PriorityMaintenance
+		batch.priority = priority
 		next := &r.editStateLocked(batch).Markers
 		next.CompleteThrough, next.Floor = version.Max(next.CompleteThrough, request.Through), version.Max(next.Floor, request.Through)
 		return nil
@@ -70,11 +71,11 @@ func (r *replica) completeCheckpoint(request *checkpointRequest, check func() er
 	if err != nil {
 		return err
 	}
-	return r.pruneChanges(request.Through)
+	return r.pruneChanges(request.Through, priority)
 }
 
 // pruneChanges removes the index entries of live records that the checkpoint through covers.
-func (r *replica) pruneChanges(through version.Version) error {
+func (r *replica) pruneChanges(through version.Version, priority storage.Priority) error {
 	r.mutex.Lock()
 	cursor := r.prunedThrough
 	r.mutex.Unlock()
@@ -90,7 +91,7 @@ func (r *replica) pruneChanges(through version.Version) error {
 			return len(batch.Operations) < maxChangeCount
 		})
 		if err == nil && len(batch.Operations) > 0 {
-			err = storage.CommitAndWait(r.device.runtime, storage.WithPriority(r.device.Store, storage.PriorityMaintenance), batch)
+			err = storage.CommitAndWait(r.device.runtime, storage.WithPriority(r.device.Store, priority), batch)
 		}
 		if err != nil {
 			return err
