@@ -17,6 +17,7 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/service/s3"
 	"ringstore/internal/service/s3/accesslog"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -66,7 +67,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		IsReady: func() bool {
 			return ctx.Err() == nil && !c.connection.Follower.Current().IsRevoked(c.connection.Credentials.Peer()) && isReady()
 		},
-		Domains: settings.Domains, AccessLog: accessLog, Limits: s3.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
+		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()
 	defer telemetry.RegisterSource(c.collectCacheMetrics)()

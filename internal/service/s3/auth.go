@@ -4,6 +4,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -73,10 +74,11 @@ func (r *requester) checkCredential(m *catalog.Map) error {
 
 // runAnonymously subjects work that precedes authentication to admission control.
 func (r *requester) runAnonymously(work func() error) error {
-	if !r.handler.requests.acquire(access.Anonymous, 1) {
+	var permit admission.Permit
+	if !r.handler.admission.Admit(&permit, access.Anonymous, r.request.exchange, r.request.startedAt) {
 		return errSlowDown
 	}
-	defer r.handler.requests.release(access.Anonymous, 1)
+	defer permit.Release()
 	return work()
 }
 

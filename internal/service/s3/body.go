@@ -16,7 +16,9 @@ import (
 	"strings"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/cluster/activity"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -36,22 +38,26 @@ type bodyReader struct {
 	trailerAlgorithm checksum.Algorithm
 	trailerDigest    []byte
 	err              error
-	// permit, if not nil, acquires its slot at the end of the body.
-	permit *permit
+	request          *request
+	// permit acquires the slots of an operation that streams its body, at the end of that body.
+	permit *admission.Permit
 }
 
 func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 	if r.err != nil {
 		return 0, r.err
 	}
+	r.permit.BeginClientCall()
 	byteCount, err = r.source.Read(destination)
+	r.permit.EndClientCall()
 	if r.payloadHash != nil {
 		r.payloadHash.Write(destination[:byteCount])
 	}
 	if err != nil {
 		r.err = r.finish(err)
-		if r.permit != nil && errors.Is(r.err, io.EOF) && r.permit.request.exchange.ReceivedBytes <= maxScheduledSize {
-			r.permit.acquireSlot()
+		size := r.request.exchange.ReceivedBytes
+		if r.request.operation.streamsBody && errors.Is(r.err, io.EOF) && size <= admission.MaxSlotBytes {
+			r.permit.AcquireSlots(activity.ClassWrite, size)
 		}
 	}
 	return byteCount, r.err
@@ -122,12 +128,9 @@ func (r *plainBodyReader) Read(destination []byte) (int, error) {
 }
 
 // openPayload describes the body and the digests that it must have. It reads nothing.
-func (r *request) openPayload(p *permit) (payload object.Payload, err error) {
-	reader := &bodyReader{source: r.exchange}
+func (r *request) openPayload(permit *admission.Permit) (payload object.Payload, err error) {
+	reader := &bodyReader{source: r.exchange, request: r, permit: permit}
 	payload = object.Payload{Reader: reader, Size: r.exchange.ContentLength}
-	if r.operation.streamsBody {
-		reader.permit = p
-	}
 	if r.form != nil {
 		reader.source, payload.Size = r.form, object.UnknownSize
 	}
@@ -179,12 +182,12 @@ func (r *request) openPayload(p *permit) (payload object.Payload, err error) {
 }
 
 // readDocument sets r.document to the verified body.
-func (r *request) readDocument(p *permit) error {
+func (r *request) readDocument(permit *admission.Permit) error {
 	limit := r.operation.maxDocumentSize
 	if limit == 0 && r.exchange.ContentLength == 0 {
 		return nil
 	}
-	payload, err := r.openPayload(p)
+	payload, err := r.openPayload(permit)
 	if err != nil {
 		return err
 	}
@@ -192,7 +195,7 @@ func (r *request) readDocument(p *permit) error {
 		if payload.Size != object.UnknownSize {
 			limit = payload.Size
 		}
-		if err := p.reserveBuffers(documentMemoryFactor * limit); err != nil {
+		if err := reserveMemory(permit, documentMemoryFactor*limit); err != nil {
 			return err
 		}
 		if r.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {

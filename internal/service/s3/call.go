@@ -2,10 +2,10 @@ package s3
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/service/s3/sigv4"
 )
@@ -16,7 +16,7 @@ type call struct {
 	request   request
 	requester requester
 	target    target
-	permit    permit
+	permit    admission.Permit
 	response  response
 }
 
@@ -26,7 +26,6 @@ func (h *Handler) newCall(exchange *http1.Exchange) *call {
 	c.request.exchange, c.request.id, c.request.startedAt = exchange, makeRequestID(), time.Now()
 	c.requester.handler, c.requester.request = h, &c.request
 	c.target.request, c.target.requester = &c.request, &c.requester
-	c.permit.handler, c.permit.request, c.permit.requester = h, &c.request, &c.requester
 	c.response.exchange, c.response.request, c.response.permit, c.response.failures = exchange, &c.request, &c.permit, &h.failures
 	c.response.headers = append(c.response.headerStorage[:0], sigv4.Field{Name: "x-amz-request-id", Value: c.request.id})
 	c.response.commonHeaderCount = 1
@@ -47,14 +46,10 @@ func (h *Handler) serve(exchange *http1.Exchange) {
 	}
 	switch err := c.run(); {
 	case err == nil:
-		h.refusals.recordCompletion()
 		c.recordResult(resultOK)
 	case c.response.hasResponded:
 		c.recordResult(resultAborted)
 	default:
-		if errors.Is(err, errSlowDown) {
-			h.refusals.waitBeforeRefusal()
-		}
 		_ = c.response.sendError(err)
 		c.recordResult(string(convertError(err).Code))
 	}
@@ -82,10 +77,10 @@ func (c *call) run() error {
 		}
 		return err
 	}
-	if !c.handler.scheduler.admitRequest(c.requester.tenant(), c.request.startedAt) || !c.handler.requests.acquire(c.requester.tenant(), 1) {
+	if !c.handler.admission.Admit(&c.permit, c.requester.tenant(), c.request.exchange, c.request.startedAt) {
 		return errSlowDown
 	}
-	defer c.permit.releaseCapacity()
+	defer c.permit.Release()
 	if err := c.target.authorize(); err != nil {
 		return err
 	}
@@ -93,9 +88,17 @@ func (c *call) run() error {
 		if err := c.request.readDocument(&c.permit); err != nil {
 			return err
 		}
-		c.permit.acquireSlot()
+		c.permit.AcquireSlots(classifyOperation(c.request.operation.name), int64(len(c.request.document)))
 	}
 	err := c.request.operation.handle(c)
-	c.permit.releaseSlot(object.GetCode(err) == object.CodeNoSuchKey)
+	c.permit.ReleaseSlots(object.GetCode(err) == object.CodeNoSuchKey)
 	return c.requester.explainImplicitCondition(err)
+}
+
+// reserveMemory admits a request that buffers size bytes.
+func reserveMemory(permit *admission.Permit, size int64) error {
+	if !permit.ReserveMemory(size) {
+		return errSlowDown
+	}
+	return nil
 }

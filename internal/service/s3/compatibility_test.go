@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -214,7 +215,7 @@ func testRanges(f *fixture) {
 func testCopyKeepAlive(f *fixture) {
 	f.send("PUT", "?versioning", enabledVersioning).expect("200")
 	etag := f.send("PUT", "/source", strings.Repeat("a", 4<<20)).expect("200").header.Get("etag")
-	f.dependencies.Limits.MaxSilence = time.Nanosecond
+	f.dependencies.MaxSilence = time.Nanosecond
 	f.startServer(ServerOptions{})
 	source := f.bucket + "/source"
 	copied := f.send("PUT", "/copy", "", copySourceHeader+": "+source).expect("200", xmlDeclaration+" ", " <CopyObjectResult")
@@ -233,7 +234,7 @@ func testCopyKeepAlive(f *fixture) {
 // testDownloadReservation leaves its responses unread. A reservation of 24 MiB for each would admit three.
 func testDownloadReservation(f *fixture) {
 	f.send("PUT", "/key", strings.Repeat("a", 24<<20)).expect("200")
-	f.dependencies.Limits = Limits{MaxBufferedBytes: 96 << 20, MaxWait: time.Millisecond}
+	f.dependencies.Limits = admission.Limits{MaxBufferedBytes: 96 << 20, MaxWait: time.Millisecond}
 	f.startServer(ServerOptions{})
 	for index := range 25 {
 		expected := "HTTP/1.1 200"

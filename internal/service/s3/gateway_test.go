@@ -66,7 +66,7 @@ func TestGateway(t *testing.T) {
 		"undeclared-checksum": testUndeclaredChecksum, "many-uploads": testManyOpenUploads, "creation-tags": testCreationTags,
 		"absent-targets": testAbsentTargets, "ranges": testRanges, "copy-keep-alive": testCopyKeepAlive,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions,
-		"part-quotas": testQuotaCountsParts,
+		"part-quotas": testQuotaCountsParts, "stalled-downloads": testStalledDownloads,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -31,7 +32,7 @@ type Controller interface {
 	ChangeBucket(change controlapi.BucketChange) (*controlapi.ChangeReply, error)
 }
 
-// Dependencies holds what a Handler needs. Only Domains, Logger, AccessLog and Limits are optional.
+// Dependencies holds what a Handler needs. Only Domains, Logger, AccessLog, Limits and MaxSilence are optional.
 type Dependencies struct {
 	Catalog    Catalog
 	Controller Controller
@@ -43,19 +44,7 @@ type Dependencies struct {
 	Domains   []string
 	Logger    *slog.Logger
 	AccessLog *accesslog.Log
-	Limits    Limits
-}
-
-// Limits holds the fixed bounds of admission control, within which the scheduler adapts to the load. One
-// tenant can use three quarters of each. A zero field selects the default.
-type Limits struct {
-	// MaxRequests bounds the requests in progress. The default is 4,096.
-	MaxRequests int64
-	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is 2 GiB.
-	// A transfer that needs more runs alone.
-	MaxBufferedBytes int64
-	// MaxWait is how long a request waits for capacity before it gets SlowDown. The default is 20 s.
-	MaxWait time.Duration
+	Limits    admission.Limits
 	// MaxSilence is how long the client of a copy receives nothing. The default is 20 s, below the read timeouts of the SDKs.
 	MaxSilence time.Duration
 }
@@ -69,23 +58,18 @@ type Handler struct {
 	isReady    func() bool
 	accessLog  *accesslog.Log
 	// domains is lowercase, longest first.
-	domains          []string
-	maxBufferedBytes int64
-	maxSilence       time.Duration
+	domains    []string
+	maxSilence time.Duration
 
-	verifier         sigv4.Verifier
-	requests, memory *limiter
-	scheduler        scheduler
-	refusals         refusalBudget
-	sharings         *lru.Cache[catalog.BucketID, *sharing]
-	usages           usageCache
-	failures         failureLog
+	verifier  sigv4.Verifier
+	admission *admission.Controller
+	sharings  *lru.Cache[catalog.BucketID, *sharing]
+	usages    usageCache
+	failures  failureLog
 }
 
 // NewHandler returns a Handler. It needs no shutdown.
 func NewHandler(dependencies Dependencies) *Handler {
-	limits := dependencies.Limits
-	maxWait, maxBufferedBytes := cmp.Or(limits.MaxWait, 20*time.Second), cmp.Or(limits.MaxBufferedBytes, 2<<30)
 	var domains []string
 	for _, domain := range dependencies.Domains {
 		domains = append(domains, strings.ToLower(domain))
@@ -94,9 +78,8 @@ func NewHandler(dependencies Dependencies) *Handler {
 	return &Handler{
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady,
-		requests: newLimiter(cmp.Or(limits.MaxRequests, 4096), maxWait),
-		memory:   newLimiter(maxBufferedBytes, maxWait), maxBufferedBytes: maxBufferedBytes,
-		maxSilence: cmp.Or(limits.MaxSilence, 20*time.Second),
+		admission:  admission.NewController(dependencies.Limits),
+		maxSilence: cmp.Or(dependencies.MaxSilence, 20*time.Second),
 		domains:    domains,
 		accessLog:  dependencies.AccessLog,
 		sharings:   lru.New[catalog.BucketID, *sharing](maxCachedSharings, nil),

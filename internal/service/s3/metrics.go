@@ -99,35 +99,7 @@ func (c *call) recordResult(result string) {
 }
 
 // CollectMetrics adds the state of admission control to samples.
-func (h *Handler) CollectMetrics(samples telemetry.Samples) {
-	h.requests.collectMetrics(samples.WithLabel("resource", "requests"))
-	h.memory.collectMetrics(samples.WithLabel("resource", "bytes"))
-	h.scheduler.collectMetrics(samples)
-}
-
-func (s *scheduler) collectMetrics(samples telemetry.Samples) {
-	s.mutex.Lock()
-	limit, sharedCount, waitingCount, refusalCount := max(s.limit.estimate, minConcurrency), s.sharedCount, s.waitingCount, s.refusalCount
-	s.mutex.Unlock()
-	samples.AddGauge("s3_admission_slots", "Adaptive limit of the requests that wait for nodes.", limit)
-	addAdmissionMetrics(samples.WithLabel("resource", "slots"), min(float64(sharedCount)/limit, 1), waitingCount, refusalCount)
-}
-
-func (l *limiter) collectMetrics(samples telemetry.Samples) {
-	l.mutex.Lock()
-	free, used, waiterCount := l.free, int64(0), l.waiterCount
-	for _, amount := range l.used {
-		used += amount
-	}
-	l.mutex.Unlock()
-	addAdmissionMetrics(samples, float64(used)/float64(used+free), waiterCount, l.refusalCount.Load())
-}
-
-func addAdmissionMetrics(samples telemetry.Samples, utilization float64, waiterCount int, refusalCount uint64) {
-	samples.AddGauge("s3_admission_utilization_ratio", "Fraction of the gateway's capacity that requests in progress hold.", utilization)
-	samples.AddGauge("s3_admission_waiting_requests", "Requests that wait for capacity.", float64(waiterCount))
-	samples.AddCounter("s3_admission_refusals_total", "Requests that got SlowDown from this gateway's own limit.", refusalCount)
-}
+func (h *Handler) CollectMetrics(samples telemetry.Samples) { h.admission.CollectMetrics(samples) }
 
 // SumTraffic returns the requests that all Handlers of the process have finished.
 func SumTraffic() activity.Traffic {

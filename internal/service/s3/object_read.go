@@ -31,7 +31,7 @@ func bindRead(method func(readHandler) error) func(*call) error {
 
 // ReserveMemory admits a download of size bytes.
 func (c *call) ReserveMemory(size int64) error {
-	return c.permit.reserveBuffers(object.EstimateGetMemory(c.target.bucket.Policy, size))
+	return reserveMemory(&c.permit, object.EstimateGetMemory(c.target.bucket.Policy, size))
 }
 
 func (h readHandler) parseGetInput() (input object.GetInput, err error) {

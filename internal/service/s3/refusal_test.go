@@ -9,12 +9,15 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"testing"
 	"time"
 
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/sigv4"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // rawExchange is a request whose body the test sends by hand.
@@ -174,7 +177,7 @@ func testSlowClients(f *fixture) {
 func testAdmission(f *fixture) {
 	other := f.withNewTenant("other").withBucket("admission-other")
 	other.send("PUT", "", "").expect("200")
-	for _, limits := range []Limits{{MaxRequests: 4}, {MaxBufferedBytes: 4 * object.EstimatePutMemory(ring.Hot, 1<<30)}} {
+	for _, limits := range []admission.Limits{{MaxRequests: 4}, {MaxBufferedBytes: 4 * object.EstimatePutMemory(ring.Hot, 1<<30)}} {
 		limits.MaxWait = 500 * time.Millisecond
 		f.dependencies.Limits = limits
 		f.startServer(ServerOptions{})
@@ -191,4 +194,27 @@ func testAdmission(f *fixture) {
 		f.startUpload("/key", 1<<30)
 		f.checkBucketEmpty()
 	}
+}
+
+func TestUnknownOutcomeIsNotSlowDown(t *testing.T) {
+	for cause, expected := range map[rpc.Code]object.Code{
+		rpc.CodeUnavailable: object.CodeServiceUnavailable, rpc.CodeNoReply: object.CodeServiceUnavailable,
+		rpc.CodeOverloaded: object.CodeSlowDown, rpc.CodeNoSpace: object.CodeSlowDown,
+	} {
+		checkEqual(t, "code", convertError(rpc.Errorf(cause, "failure")).Code, expected)
+	}
+}
+
+// testStalledDownloads fills the memory with one tenant's downloads, whose client reads nothing.
+func testStalledDownloads(f *fixture) {
+	const size = 24 << 20
+	other := f.withNewTenant("other").withBucket("stalled-downloads-other")
+	other.send("PUT", "", "").expect("200")
+	f.send("PUT", "/key", strings.Repeat("a", size)).expect("200")
+	f.dependencies.Limits = admission.Limits{MaxBufferedBytes: 4 * object.EstimateGetMemory(ring.Hot, size), MaxWait: 8 * time.Second}
+	f.startServer(ServerOptions{})
+	for range 3 {
+		testutil.MustSucceed(f.sendHeaders("GET", "/key", "Connection: close").reader.Peek(1))
+	}
+	f.withKey(other.key).withBucket(other.bucket).send("PUT", "/key", strings.Repeat("b", 5<<20)).expect("200")
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/service/s3/sigv4"
 )
@@ -16,7 +17,7 @@ import (
 type response struct {
 	exchange *http1.Exchange
 	request  *request
-	permit   *permit
+	permit   *admission.Permit
 	failures *failureLog
 
 	headers sigv4.Fields
@@ -40,15 +41,21 @@ func (r *response) setHeader(name, value string) {
 }
 
 func (r *response) send(status int, body []byte) error {
-	r.permit.releaseSlot(true)
+	r.permit.ReleaseSlots(true)
 	r.hasResponded, r.status, r.sentBytes = true, status, int64(len(body))
 	if r.isKeptAlive {
 		body = body[len(xmlDeclaration):]
 	} else {
 		r.exchange.StartResponse(status, r.headers)
 	}
-	_, err := r.exchange.Write(body)
+	_, err := r.writeBody(body)
 	return err
+}
+
+func (r *response) writeBody(data []byte) (int, error) {
+	r.permit.BeginClientCall()
+	defer r.permit.EndClientCall()
+	return r.exchange.Write(data)
 }
 
 func (r *response) sendEmpty(status int) error {
@@ -80,7 +87,7 @@ func (s *responseStream) Write(data []byte) (int, error) {
 		s.response.hasResponded, s.response.status = true, s.status
 		s.response.exchange.StartResponse(s.status, s.response.headers)
 	}
-	byteCount, err := s.response.exchange.Write(data)
+	byteCount, err := s.response.writeBody(data)
 	s.hasSendFailed = err != nil
 	s.response.sentBytes += int64(byteCount)
 	return byteCount, err

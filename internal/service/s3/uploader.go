@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/admission"
 )
 
 // uploader has the steps that single and multipart uploads share.
@@ -15,7 +16,7 @@ type uploader struct {
 	request    *request
 	requester  *requester
 	target     *target
-	permit     *permit
+	permit     *admission.Permit
 	response   *response
 	objects    *object.Service
 	maxSilence time.Duration
@@ -69,7 +70,7 @@ func (u uploader) admitPayload() (object.Payload, error) {
 	if payload.Size == object.UnknownSize {
 		payload.Reader = &quotaReader{quotas: u.quotas, source: payload.Reader}
 	}
-	return payload, u.permit.reserveBuffers(object.EstimatePutMemory(u.target.bucket.Policy, payload.Size))
+	return payload, reserveMemory(u.permit, object.EstimatePutMemory(u.target.bucket.Policy, payload.Size))
 }
 
 // parseCopySource decodes "[/]BUCKET/KEY[?versionId=ID]", in which the key is percent-encoded.
@@ -121,7 +122,7 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 	if err := u.quotas.checkQuotas(size); err != nil {
 		return source, err
 	}
-	return source, u.permit.reserveBuffers(object.EstimateCopyMemory(bucket.Policy, u.target.bucket.Policy, size))
+	return source, reserveMemory(u.permit, object.EstimateCopyMemory(bucket.Policy, u.target.bucket.Policy, size))
 }
 
 // reportVersion counts a new version toward the quotas and sets its response headers.

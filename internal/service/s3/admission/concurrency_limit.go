@@ -1,6 +1,7 @@
-package s3
+package admission
 
 import (
+	"math/bits"
 	"time"
 
 	"ringstore/internal/cluster/activity"
@@ -16,6 +17,7 @@ const (
 	minTargetLatency = 15 * time.Millisecond
 	// maxSampleCount is the length of the moving average of an unloaded latency.
 	maxSampleCount     = 64
+	sizeClassCount     = 6
 	decayIntervalCount = 512
 	updateInterval     = 100 * time.Millisecond
 	// The limit is minConcurrency for the first probeDuration of each probePeriod of Unix time. All gateways
@@ -28,15 +30,18 @@ const (
 // that is the throughput times the target latency. While nothing queues, this is at least latencyFactor
 // times the actual concurrency, so the limit grows until the throughput stops following it.
 type concurrencyLimit struct {
-	// observed averages the latencies of an unloaded gateway. unloaded follows a rise of it one round trip
-	// later, and so ignores the requests that waited behind a burst of another gateway.
-	observed, unloaded [activity.ClassCount]movingAverage
-	estimate           float64
-	updatedAt          time.Time
-	// finishedCount and targetSum cover the requests that have finished since updatedAt.
-	finishedCount int
+	// histories is indexed by class, and by the binary logarithm of the number of slots.
+	histories [activity.ClassCount][sizeClassCount]latencyHistory
+	estimate  float64
+	updatedAt time.Time
+	// finishedCount and targetSum cover the slots whose claims have finished since updatedAt.
+	finishedCount int64
 	targetSum     time.Duration
 }
+
+// latencyHistory covers one kind of work. observed averages the latencies of an unloaded gateway. unloaded follows a rise of it
+// one round trip later, and so ignores the requests that waited behind a burst of another gateway.
+type latencyHistory struct{ observed, unloaded movingAverage }
 
 type movingAverage struct {
 	latency     time.Duration
@@ -48,36 +53,41 @@ func (a *movingAverage) addSample(latency time.Duration) {
 	a.latency += (latency - a.latency) / time.Duration(a.sampleCount)
 }
 
-func (l *concurrencyLimit) getLimit(now time.Time) int {
+func (l *concurrencyLimit) getLimit(now time.Time) int64 {
 	if l.estimate < minEstimate || now.UnixNano()%int64(probePeriod) < int64(probeDuration) {
 		return minConcurrency
 	}
-	return int(l.estimate)
+	return int64(l.estimate)
+}
+
+func (l *concurrencyLimit) findHistory(entry *claim) *latencyHistory {
+	return &l.histories[entry.sample.class][min(bits.Len64(uint64(entry.amount)), sizeClassCount)-1]
 }
 
 // getSampleBound returns the bound of the unloaded latency of a request that starts now, or 0 before the first.
-func (l *concurrencyLimit) getSampleBound(class int) time.Duration {
-	return latencyFactor * l.observed[class].latency
-}
+func (h *latencyHistory) getSampleBound() time.Duration { return latencyFactor * h.observed.latency }
 
-func (l *concurrencyLimit) recordUnloadedLatency(class int, latency, sampleBound time.Duration) {
-	l.observed[class].addSample(latency)
+func (h *latencyHistory) recordUnloadedLatency(latency, sampleBound time.Duration) {
+	h.observed.addSample(latency)
 	if sampleBound > 0 {
-		l.unloaded[class].addSample(min(latency, sampleBound))
+		h.unloaded.addSample(min(latency, sampleBound))
 	}
 }
 
-// decayUnloadedLatencies runs every updateInterval while requests wait. It corrects latencies that are so
+// decayUnloadedLatencies runs every timerInterval while requests wait. It corrects latencies that are so
 // high that a probe cannot drain the queues that they permit.
 func (l *concurrencyLimit) decayUnloadedLatencies() {
-	for class := range l.unloaded {
-		l.unloaded[class].latency -= l.unloaded[class].latency / decayIntervalCount
+	for class := range l.histories {
+		for sizeClass := range sizeClassCount {
+			unloaded := &l.histories[class][sizeClass].unloaded
+			unloaded.latency -= unloaded.latency / decayIntervalCount
+		}
 	}
 }
 
-func (l *concurrencyLimit) recordCompletion(class int, now time.Time) {
-	l.finishedCount++
-	l.targetSum += max(latencyFactor*l.unloaded[class].latency, minTargetLatency)
+func (l *concurrencyLimit) recordCompletion(history *latencyHistory, slotCount int64, now time.Time) {
+	l.finishedCount += slotCount
+	l.targetSum += time.Duration(slotCount) * max(latencyFactor*history.unloaded.latency, minTargetLatency)
 	if elapsed := now.Sub(l.updatedAt); elapsed >= updateInterval && l.finishedCount >= minConcurrency {
 		sample := float64(l.targetSum) / float64(elapsed)
 		// The estimate falls gradually, so that it outlasts a short stall of the nodes.

@@ -1,0 +1,186 @@
+// Package admission shares the capacity of a gateway, and of the nodes behind it, between tenants.
+//
+// A request draws on three pools: it counts as a request in progress, it reserves the memory that it buffers, and it
+// holds slots while it waits for nodes. A tenant that finds a pool exhausted waits in its own queue, and the tenant that uses
+// least is served first. A request that would join a long and delayed queue is refused at once. Only Admit and ReserveMemory
+// refuse, and callers use both before a request has any effect.
+package admission
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/telemetry"
+	"ringstore/internal/cluster/catalog"
+)
+
+const (
+	// shareFactor limits a tenant to this multiple of the free requests or memory. One busy tenant therefore
+	// leaves a quarter of the capacity free, and n of them leave 1/(3n+1).
+	shareFactor = 3
+	// timerInterval is the period of the checks for timeouts while requests wait.
+	timerInterval = 100 * time.Millisecond
+
+	// A refusal costs CPU, so it is charged to its tenant. Each finished request pays for refusalsPerRequest of them. Above
+	// maxRefusalDebt the tenant's clients evidently retry without a backoff, and each refusal takes refusalDelay.
+	refusalsPerRequest = 8
+	maxRefusalDebt     = 4096
+	refusalDelay       = 500 * time.Millisecond
+)
+
+// Limits holds the fixed bounds, within which the number of slots adapts to the load. A zero field selects the default.
+type Limits struct {
+	// MaxRequests bounds the requests in progress. The default is 4,096.
+	MaxRequests int64
+	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is 2 GiB.
+	// A transfer that needs more runs alone.
+	MaxBufferedBytes int64
+	// MaxWait is how long a request waits for memory before it is refused. The default is 20 s.
+	MaxWait time.Duration
+}
+
+// Controller admits the requests of one gateway. It is safe for concurrent use, and needs no shutdown.
+type Controller struct {
+	maxWait time.Duration
+
+	mutex sync.Mutex
+	// tenants keeps each tenant that has sent an authenticated request.
+	tenants map[catalog.TenantID]*Tenant
+	// requests has no queues: it bounds the length of the others.
+	requests, memory pool
+	slots            slotPool
+	abortedCount     uint64
+	// isTimerPending means that runTimer will be called.
+	isTimerPending bool
+}
+
+// Tenant holds the accounts of one tenant.
+type Tenant struct {
+	controller              *Controller
+	requests, memory, slots account
+	refusalDebt             int
+}
+
+// NewController returns a Controller without requests.
+func NewController(limits Limits) *Controller {
+	return &Controller{
+		maxWait:  cmp.Or(limits.MaxWait, 20*time.Second),
+		tenants:  map[catalog.TenantID]*Tenant{},
+		requests: pool{capacity: cmp.Or(limits.MaxRequests, 4096)},
+		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, 2<<30), canGrant: canGrantMemory},
+		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}},
+	}
+}
+
+// fitsShare reports whether a pool of fixed capacity has amount for the tenant of a.
+func (p *pool) fitsShare(a *account, amount int64) bool {
+	free := p.capacity - p.used
+	return amount <= free && a.used < shareFactor*free
+}
+
+// Permit is the capacity that one request holds. Only the goroutine of the request calls its methods.
+type Permit struct {
+	tenant *Tenant
+	client clientState
+	// hasMemory and hasSlots mean that a release is due, although the controller may have revoked the claim.
+	hasMemory, hasSlots bool
+	memory, slots       claim
+}
+
+// Admit reports whether a request that arrived at now may proceed. If so, the caller must release permit, which must be zero.
+// The request joins no queue. connection is aborted if it stalls while it holds memory that another tenant needs.
+func (c *Controller) Admit(permit *Permit, id catalog.TenantID, connection Connection, now time.Time) bool {
+	c.mutex.Lock()
+	t := c.tenants[id]
+	if t == nil {
+		t = &Tenant{controller: c}
+		c.tenants[id] = t
+	}
+	switch {
+	case !c.requests.fitsShare(&t.requests, 1):
+		return t.refuseAndUnlock(&c.requests)
+	case c.slots.isOverloadedBy(&t.slots, now):
+		return t.refuseAndUnlock(&c.slots.pool)
+	}
+	c.requests.addUsage(&t.requests, 1, now)
+	c.mutex.Unlock()
+	permit.tenant, permit.client.connection = t, connection
+	return true
+}
+
+// refuseAndUnlock charges a refusal by the pool exhausted to t, and returns false.
+func (t *Tenant) refuseAndUnlock(exhausted *pool) bool {
+	exhausted.refusalCount++
+	isDelayed := t.refusalDebt == maxRefusalDebt
+	t.refusalDebt = min(t.refusalDebt+1, maxRefusalDebt)
+	t.controller.mutex.Unlock()
+	if isDelayed {
+		time.Sleep(refusalDelay)
+	}
+	return false
+}
+
+// Tenant returns the tenant of an admitted request.
+func (p *Permit) Tenant() *Tenant { return p.tenant }
+
+// Release ends an admitted request.
+func (p *Permit) Release() {
+	p.ReleaseSlots(false)
+	t, c := p.tenant, p.tenant.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requests.addUsage(&t.requests, -1, time.Time{})
+	if !p.client.wasRefused {
+		t.refusalDebt = max(t.refusalDebt-refusalsPerRequest, 0)
+	}
+	if p.hasMemory {
+		p.releaseMemoryLocked(time.Now())
+	}
+}
+
+// waitAndUnlock queues entry, and reports whether it was granted.
+func (c *Controller) waitAndUnlock(exhausted *pool, entry *claim, now time.Time) bool {
+	exhausted.enqueue(entry, now)
+	c.startTimerLocked()
+	c.mutex.Unlock()
+	return <-entry.decided
+}
+
+func (c *Controller) startTimerLocked() {
+	if !c.isTimerPending && c.slots.waiterCount+c.memory.waiterCount > 0 {
+		c.isTimerPending = true
+		time.AfterFunc(timerInterval, c.runTimer)
+	}
+}
+
+// runTimer lets the queues advance although no request finishes.
+func (c *Controller) runTimer() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.slots.applyTimeouts(now)
+	c.applyMemoryTimeoutsLocked(now)
+	c.isTimerPending = false
+	c.startTimerLocked()
+}
+
+// CollectMetrics adds the state of the pools to samples.
+func (c *Controller) CollectMetrics(samples telemetry.Samples) {
+	c.mutex.Lock()
+	requests, memory, slots, abortedCount := c.requests, c.memory, c.slots.pool, c.abortedCount
+	slots.capacity = max(int64(c.slots.limit.estimate), minConcurrency)
+	c.mutex.Unlock()
+	requests.collectMetrics(samples.WithLabel("resource", "requests"))
+	memory.collectMetrics(samples.WithLabel("resource", "bytes"))
+	slots.collectMetrics(samples.WithLabel("resource", "slots"))
+	samples.AddGauge("s3_admission_slots", "Adaptive limit of the work that waits for nodes.", float64(slots.capacity))
+	samples.AddCounter("s3_admission_aborted_transfers_total", "Stalled transfers whose memory another tenant needed.", abortedCount)
+}
+
+func (p *pool) collectMetrics(samples telemetry.Samples) {
+	utilization := min(float64(p.used)/float64(p.capacity), 1)
+	samples.AddGauge("s3_admission_utilization_ratio", "Fraction of the gateway's capacity that requests in progress hold.", utilization)
+	samples.AddGauge("s3_admission_waiting_requests", "Requests that wait for capacity.", float64(p.waiterCount))
+	samples.AddCounter("s3_admission_refusals_total", "Requests that got SlowDown from this gateway's own limit.", p.refusalCount)
+}

@@ -1,0 +1,140 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxUnreservedSize is the size up to which the limit on requests also bounds their memory.
+	maxUnreservedSize = 16 << 10
+	// Limits.MaxWait is divided by these. A request is refused at once if its queue has a delay of MaxWait/refusalDivisor.
+	// A transfer is stalled once one read from its client, or one write to it, has taken MaxWait/stallDivisor.
+	refusalDivisor = 2
+	stallDivisor   = 4
+)
+
+// Connection is the connection of a request to its client.
+type Connection interface {
+	// Abort makes the read or write in progress fail. It is called from another goroutine.
+	Abort()
+}
+
+type clientState struct {
+	connection Connection
+	// blockedAfter is the time from the grant of the memory to the start of the read or write in progress, plus 1. It is 0 between them.
+	blockedAfter atomic.Int64
+	wasRefused   bool
+}
+
+func canGrantMemory(p *pool, entry *claim) bool { return p.fitsShare(entry.account, entry.amount) }
+
+// ReserveMemory reports whether the request may buffer size bytes. It replaces an earlier reservation. A request that
+// holds slots is charged for the bytes. It gives its slots up if it must wait, or if size exceeds MaxSlotBytes.
+func (p *Permit) ReserveMemory(size int64) bool {
+	if size <= maxUnreservedSize && !p.hasMemory {
+		return true
+	}
+	t, c, now := p.tenant, p.tenant.controller, time.Now()
+	c.mutex.Lock()
+	p.releaseMemoryLocked(now)
+	if size <= maxUnreservedSize {
+		c.mutex.Unlock()
+		return true
+	}
+	p.memory = claim{account: &t.memory, amount: min(size, c.memory.capacity), permit: p}
+	isAvailable := c.memory.mayBypassQueue(&p.memory)
+	switch {
+	case !p.hasSlots:
+	case isAvailable && size <= MaxSlotBytes:
+		c.slots.chargeBytes(&p.slots, size, now)
+	default:
+		p.hasSlots = false
+		c.slots.finishClaim(&p.slots, false, now)
+	}
+	switch {
+	case isAvailable:
+		c.memory.grant(&p.memory, now)
+		c.mutex.Unlock()
+		p.hasMemory = true
+	case c.isMemoryDelayedLocked(&t.memory, now):
+		t.refuseAndUnlock(&c.memory)
+	default:
+		p.hasMemory = c.waitAndUnlock(&c.memory, &p.memory, now)
+	}
+	p.client.wasRefused = !p.hasMemory
+	return p.hasMemory
+}
+
+// isMemoryDelayedLocked reports whether a new claim of a is unlikely to be granted soon.
+func (c *Controller) isMemoryDelayedLocked(a *account, now time.Time) bool {
+	maxDelay := c.maxWait / refusalDivisor
+	isBlockedByItself := a.used >= c.memory.getFairShare() && now.Sub(a.changedAt) > maxDelay
+	return isBlockedByItself || a.getQueueDelay(now) > maxDelay || c.memory.isOverloadedBy(a, now)
+}
+
+func (p *Permit) releaseMemoryLocked(now time.Time) {
+	p.hasMemory = false
+	if p.memory.isHeld {
+		c := p.tenant.controller
+		c.memory.release(&p.memory, now)
+		c.grantMemoryLocked(now)
+	}
+}
+
+func (c *Controller) grantMemoryLocked(now time.Time) {
+	for entry := c.memory.dequeueNext(); entry != nil; entry = c.memory.dequeueNext() {
+		c.memory.grant(entry, now)
+		entry.decided <- true
+	}
+}
+
+// BeginClientCall precedes a read from the client or a write to it.
+func (p *Permit) BeginClientCall() {
+	if p.hasMemory {
+		p.client.blockedAfter.Store(int64(time.Since(p.memory.since)) + 1)
+	}
+}
+
+// EndClientCall follows that read or write.
+func (p *Permit) EndClientCall() {
+	if p.hasMemory {
+		p.client.blockedAfter.Store(0)
+	}
+}
+
+func (c *Controller) applyMemoryTimeoutsLocked(now time.Time) {
+	for victim := c.findVictimLocked(now); victim != nil; victim = c.findVictimLocked(now) {
+		victim.permit.client.connection.Abort()
+		c.abortedCount++
+		c.memory.release(victim, now)
+		c.grantMemoryLocked(now)
+	}
+	for entry := c.memory.dequeueExpired(c.maxWait, now); entry != nil; entry = c.memory.dequeueExpired(c.maxWait, now) {
+		c.memory.refusalCount++
+		entry.decided <- false
+	}
+	c.grantMemoryLocked(now)
+}
+
+// findVictimLocked returns a stalled transfer of the tenant that uses most, or nil. Without that
+// transfer, its tenant must still use as much as some tenant that waits.
+func (c *Controller) findVictimLocked(now time.Time) (victim *claim) {
+	var neediest *account
+	for _, a := range c.memory.backlogged {
+		if neediest == nil || a.used < neediest.used {
+			neediest = a
+		}
+	}
+	if neediest == nil {
+		return nil
+	}
+	for _, entry := range c.memory.holders {
+		blockedAfter := time.Duration(entry.permit.client.blockedAfter.Load())
+		isStalled := blockedAfter > 0 && now.Sub(entry.since)-blockedAfter >= c.maxWait/stallDivisor
+		if isStalled && entry.account.used-entry.amount >= neediest.used && (victim == nil || entry.account.used > victim.account.used) {
+			victim = entry
+		}
+	}
+	return victim
+}

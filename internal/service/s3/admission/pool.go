@@ -1,0 +1,150 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A pool is overloaded once overloadWaiterCount requests wait for it. A closed loop with fewer connections is never refused.
+	overloadWaiterCount = 512
+	// maxQueueDelay is the delay of a tenant's queue from which an overloaded pool refuses that tenant.
+	maxQueueDelay = 100 * time.Millisecond
+)
+
+// pool shares one resource between tenants, with a first-in first-out queue for each. Controller.mutex guards it.
+type pool struct {
+	capacity int64
+	// privateAmount is the usage of each tenant that does not count toward used.
+	privateAmount int64
+	// canGrant reports whether the tenant of entry may have its amount now.
+	canGrant func(p *pool, entry *claim) bool
+
+	used int64
+	// activeCount counts the accounts whose usage is not zero.
+	activeCount int64
+	holders     []*claim
+	// backlogged holds the accounts whose queues are not empty.
+	backlogged    []*account
+	waiterCount   int
+	waitingAmount int64
+	refusalCount  uint64
+}
+
+// account is the state of one tenant in one pool.
+type account struct {
+	used  int64
+	queue []*claim
+	// changedAt is the time of the last grant or release.
+	changedAt time.Time
+}
+
+// claim is an amount that a request holds or waits for.
+type claim struct {
+	account *account
+	amount  int64
+	// since is the start of the wait, and then the time of the grant.
+	since time.Time
+	// decided receives whether a claim that waited was granted.
+	decided chan bool
+	// index is the position in pool.holders while isHeld.
+	index  int
+	isHeld bool
+
+	// permit is set in a claim of memory, and sample in a claim of slots.
+	permit *Permit
+	sample latencySample
+}
+
+func (p *pool) addUsage(a *account, amount int64, now time.Time) {
+	p.used += max(a.used+amount-p.privateAmount, 0) - max(a.used-p.privateAmount, 0)
+	if a.used == 0 {
+		p.activeCount++
+	}
+	a.used, a.changedAt = a.used+amount, now
+	if a.used == 0 {
+		p.activeCount--
+	}
+}
+
+// getFairShare returns the capacity divided by the number of tenants that use it.
+func (p *pool) getFairShare() int64 { return p.capacity / max(p.activeCount, 1) }
+
+func (p *pool) mayBypassQueue(entry *claim) bool {
+	return len(entry.account.queue) == 0 && p.canGrant(p, entry)
+}
+
+func (p *pool) grant(entry *claim, now time.Time) {
+	p.addUsage(entry.account, entry.amount, now)
+	entry.since, entry.index, entry.isHeld = now, len(p.holders), true
+	p.holders = append(p.holders, entry)
+}
+
+func (p *pool) release(entry *claim, now time.Time) {
+	lastIndex := len(p.holders) - 1
+	last := p.holders[lastIndex]
+	p.holders[entry.index], last.index = last, entry.index
+	p.holders[lastIndex], p.holders, entry.isHeld = nil, p.holders[:lastIndex], false
+	p.addUsage(entry.account, -entry.amount, now)
+}
+
+func (p *pool) enqueue(entry *claim, now time.Time) {
+	a := entry.account
+	if len(a.queue) == 0 {
+		p.backlogged = append(p.backlogged, a)
+	}
+	entry.since, entry.decided = now, make(chan bool, 1)
+	a.queue = append(a.queue, entry)
+	p.waiterCount++
+	p.waitingAmount += entry.amount
+}
+
+// dequeue removes the first claim of a. The caller must send to its channel.
+func (p *pool) dequeue(a *account) *claim {
+	entry := a.queue[0]
+	a.queue[0], a.queue = nil, a.queue[1:]
+	if len(a.queue) == 0 {
+		index := slices.Index(p.backlogged, a)
+		p.backlogged = slices.Delete(p.backlogged, index, index+1)
+	}
+	p.waiterCount--
+	p.waitingAmount -= entry.amount
+	return entry
+}
+
+// dequeueNext returns the next claim that can be granted, or nil. The tenant that uses least is first, and then the oldest claim.
+func (p *pool) dequeueNext() *claim {
+	var next *account
+	for _, a := range p.backlogged {
+		isBetter := next == nil || a.used < next.used || a.used == next.used && a.queue[0].since.Before(next.queue[0].since)
+		if isBetter && p.canGrant(p, a.queue[0]) {
+			next = a
+		}
+	}
+	if next == nil {
+		return nil
+	}
+	return p.dequeue(next)
+}
+
+// dequeueExpired returns a claim that has waited for timeout, or nil.
+func (p *pool) dequeueExpired(timeout time.Duration, now time.Time) *claim {
+	for _, a := range p.backlogged {
+		if a.getQueueDelay(now) >= timeout {
+			return p.dequeue(a)
+		}
+	}
+	return nil
+}
+
+func (a *account) getQueueDelay(now time.Time) time.Duration {
+	if len(a.queue) == 0 {
+		return 0
+	}
+	return now.Sub(a.queue[0].since)
+}
+
+// isOverloadedBy reports whether the pool is overloaded, and the queue of a is delayed and has at least the mean length.
+func (p *pool) isOverloadedBy(a *account, now time.Time) bool {
+	return p.waiterCount >= overloadWaiterCount && len(a.queue) >= p.waiterCount/len(p.backlogged) && a.getQueueDelay(now) >= maxQueueDelay
+}

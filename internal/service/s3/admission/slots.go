@@ -1,0 +1,191 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// MaxSlotBytes is the largest body that a request covers with its own slots. A larger transfer
+	// calls Tenant.AcquireTransfer for each of its pieces.
+	MaxSlotBytes = 1 << 20
+	// bytesPerSlot is the number of bytes that cost the nodes about as much as one small request.
+	bytesPerSlot = 256 << 10
+	// privateSlotCount slots of each tenant do not count toward the limit.
+	privateSlotCount = 2
+
+	// burstDuration is how long the demand must exceed the limit before any request waits.
+	burstDuration = 300 * time.Millisecond
+	// contentionTimeout is how long the limit outlasts its conditions, so that a dip in the demand does not lift it.
+	contentionTimeout = 10 * time.Second
+	// maxSlotWait is the wait after which a request starts in excess of the limit, so no write is applied much later than it was sent.
+	maxSlotWait = 5 * time.Second
+	// slotTimeout frees the slots of a request that is still running, such as one that waits for a failed node.
+	slotTimeout = time.Second
+	// maxUnloadedExpiredCount is the number of such requests up to which the gateway counts as unloaded.
+	maxUnloadedExpiredCount = 64
+)
+
+// slotPool moves the queue of an overload from the nodes, where it delays every tenant, to the gateway,
+// where each tenant has its own. Work holds slots only while it waits for nodes, never for its client.
+// The limit trades throughput for latency, so it does not apply to a sole tenant that causes no overload.
+type slotPool struct {
+	pool
+	limit concurrencyLimit
+	// expiredCount counts the unfinished claims that have lost their slots.
+	expiredCount int
+	// isDrained means that the capacity is minConcurrency, and the usage has fallen to it.
+	isDrained bool
+	// loadedStartCount counts the starts at which the gateway was not unloaded.
+	loadedStartCount uint64
+
+	lastAccount *account
+	// contendedAt is the time of the last change of tenant or overload.
+	contendedAt time.Time
+	// exceededSince is zero while the demand is within the limit. congestedAt is the last time at which it was burstDuration old.
+	exceededSince, congestedAt time.Time
+}
+
+// latencySample is what decides whether the latency of a claim was that of an unloaded gateway.
+type latencySample struct {
+	// class is one of the classes of package activity.
+	class int
+	// isOverdue means that the claim has waited for maxSlotWait. It counts as unloaded, which raises the limit.
+	isOverdue bool
+	// loadedStartCount is that of the pool before the start of this claim.
+	loadedStartCount uint64
+	bound            time.Duration
+}
+
+func countSlots(byteCount int64) int64 { return 1 + byteCount/bytesPerSlot }
+
+// canGrantSlots lets a tenant below its fair share exceed the capacity, so that it never waits for the work of a larger one.
+func canGrantSlots(p *pool, entry *claim) bool {
+	return p.used < p.capacity || entry.account.used < max(privateSlotCount, p.getFairShare())
+}
+
+// AcquireSlots waits until the nodes may get the request, with its body of byteCount bytes. class is one of package activity.
+func (p *Permit) AcquireSlots(class int, byteCount int64) {
+	p.hasSlots = true
+	p.tenant.acquireSlots(&p.slots, class, byteCount)
+}
+
+// ReleaseSlots precedes the first write to the client. isSample means that the nodes have executed the request, so
+// that its latency is typical of its class.
+func (p *Permit) ReleaseSlots(isSample bool) {
+	if p.hasSlots {
+		p.hasSlots = false
+		p.tenant.releaseSlots(&p.slots, isSample)
+	}
+}
+
+// AcquireTransfer waits until the nodes may read or store byteCount bytes of a large transfer. Any goroutine may then call release, once.
+func (t *Tenant) AcquireTransfer(class int, byteCount int64) (release func(isSample bool)) {
+	entry := new(claim)
+	t.acquireSlots(entry, class, byteCount)
+	return func(isSample bool) { t.releaseSlots(entry, isSample) }
+}
+
+func (t *Tenant) acquireSlots(entry *claim, class int, byteCount int64) {
+	*entry = claim{account: &t.slots, amount: countSlots(byteCount), sample: latencySample{class: class}}
+	c, now := t.controller, time.Now()
+	c.mutex.Lock()
+	c.slots.recordDemand(entry.account, now)
+	c.slots.startWaiters(now)
+	if !c.slots.mayBypassQueue(entry) {
+		c.waitAndUnlock(&c.slots.pool, entry, now)
+		return
+	}
+	c.slots.startClaim(entry, now)
+	c.mutex.Unlock()
+}
+
+func (t *Tenant) releaseSlots(entry *claim, isSample bool) {
+	c, now := t.controller, time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.slots.finishClaim(entry, isSample, now)
+}
+
+func (s *slotPool) recordDemand(a *account, now time.Time) {
+	requestCount := len(s.holders) + s.waiterCount
+	if s.lastAccount != nil && a != s.lastAccount || requestCount >= overloadWaiterCount {
+		s.contendedAt = now
+	}
+	s.lastAccount = a
+	// The bound on requestCount lets a probe correct an unloaded latency that is too high.
+	switch {
+	case s.used+s.waitingAmount < s.limit.getLimit(now) && requestCount < overloadWaiterCount/2:
+		s.exceededSince = time.Time{}
+	case s.exceededSince.IsZero():
+		s.exceededSince = now
+	case now.Sub(s.exceededSince) >= burstDuration:
+		s.congestedAt = now
+	}
+}
+
+// startWaiters also updates the capacity.
+func (s *slotPool) startWaiters(now time.Time) {
+	s.capacity = math.MaxInt64
+	if now.Sub(s.congestedAt) <= contentionTimeout && now.Sub(s.contendedAt) <= contentionTimeout {
+		s.capacity = s.limit.getLimit(now)
+	}
+	s.isDrained = s.capacity == minConcurrency && (s.isDrained || s.used <= minConcurrency)
+	for entry := s.dequeueNext(); entry != nil; entry = s.dequeueNext() {
+		s.startClaim(entry, now)
+		entry.decided <- true
+	}
+}
+
+func (s *slotPool) startClaim(entry *claim, now time.Time) {
+	entry.sample.loadedStartCount, entry.sample.bound = s.loadedStartCount, s.limit.findHistory(entry).getSampleBound()
+	if s.used >= minConcurrency && !s.isDrained || s.expiredCount > maxUnloadedExpiredCount {
+		s.loadedStartCount++
+	}
+	s.grant(entry, now)
+}
+
+// chargeBytes adds the slots for byteCount bytes to a claim that was granted before its size was known. It never waits.
+func (s *slotPool) chargeBytes(entry *claim, byteCount int64, now time.Time) {
+	amount := countSlots(byteCount)
+	if entry.isHeld && amount > entry.amount {
+		s.addUsage(entry.account, amount-entry.amount, now)
+		entry.amount = amount
+		entry.sample.bound = s.limit.findHistory(entry).getSampleBound()
+	}
+}
+
+func (s *slotPool) finishClaim(entry *claim, isSample bool, now time.Time) {
+	history := s.limit.findHistory(entry)
+	if isSample && (entry.sample.isOverdue || entry.sample.loadedStartCount == s.loadedStartCount) {
+		history.recordUnloadedLatency(now.Sub(entry.since), entry.sample.bound)
+	}
+	s.limit.recordCompletion(history, entry.amount, now)
+	if entry.isHeld {
+		s.release(entry, now)
+	} else {
+		s.expiredCount--
+	}
+	if s.waiterCount > 0 {
+		s.startWaiters(now)
+	}
+}
+
+func (s *slotPool) applyTimeouts(now time.Time) {
+	if s.waiterCount == 0 {
+		return
+	}
+	for index := len(s.holders) - 1; index >= 0; index-- {
+		if entry := s.holders[index]; now.Sub(entry.since) >= slotTimeout {
+			s.release(entry, now)
+			s.expiredCount++
+		}
+	}
+	for entry := s.dequeueExpired(maxSlotWait, now); entry != nil; entry = s.dequeueExpired(maxSlotWait, now) {
+		entry.sample.isOverdue, s.isDrained = true, false
+		s.startClaim(entry, now)
+		entry.decided <- true
+	}
+	s.limit.decayUnloadedLatencies()
+	s.startWaiters(now)
+}
