@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
 
@@ -31,6 +32,8 @@ type Target struct {
 	Name   string
 	// Authorizer is nil for internal work.
 	Authorizer register.Authorizer
+	// Throttle, if not nil, paces the bodies and copies above 1 MiB.
+	Throttle blob.Throttle
 }
 
 // VersionID is S3's version ID. In an input, "" selects the current version. In an output, "" means

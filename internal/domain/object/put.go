@@ -102,7 +102,7 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 	}
 	hasher := startStreamHasher(h.runtime, payload.Checksum.Algorithm)
 	upload, uploadErr := h.blobs.UploadStream(h.key, write.ID, write.Origin,
-		io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), size)
+		io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), size, h.throttle)
 	computed := hasher.finishDigests(h.runtime)
 	err = cmp.Or(reader.getFailure(), convertError(uploadErr, CodeSlowDown))
 	if err == nil {

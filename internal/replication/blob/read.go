@@ -24,6 +24,15 @@ const (
 // unverified ones that arrived with the probes. If too few copies are readable, the error has
 // rpc.CodeUnavailable.
 func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, refs []Ref, offset, length uint64, copies []Copy) error {
+	return c.readSpans(writer, owner, refs, offset, length, copies, nil)
+}
+
+// ReadStream is ReadRange for a large transfer, whose spans wait for throttle unless it is nil.
+func (c *Client) ReadStream(writer io.Writer, owner catalog.Key, refs []Ref, offset, length uint64, throttle Throttle) error {
+	return c.readSpans(writer, owner, refs, offset, length, nil, throttle)
+}
+
+func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offset, length uint64, copies []Copy, throttle Throttle) error {
 	var size uint64
 	for _, ref := range refs {
 		size += ref.Size
@@ -48,10 +57,10 @@ func (c *Client) ReadRange(writer io.Writer, owner catalog.Key, refs []Ref, offs
 		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, owner: owner, ref: refs[0]}}
 		start += reader.selectSpan(start, end)
 		reader.addProbedFragments(copies)
-		if start == end && len(transfers.pending) == 0 {
+		if start == end && len(transfers.pending) == 0 && throttle == nil {
 			return writeRange(reader.fetchRange())
 		}
-		transfers.startTask(reader.fetchRange)
+		transfers.startTask(reader.throttleFetch(throttle))
 		if err := transfers.drainTo(readWindow, writeRange); err != nil {
 			return err
 		}

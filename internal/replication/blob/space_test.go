@@ -13,7 +13,7 @@ func TestOversizedUploadIsRefusedAtFirstExtent(t *testing.T) {
 		id, contents := c.generateContents((uploadWindow + 2) * getMaxExtentSize(c.policy))
 		reader := bytes.NewReader(contents)
 		err := c.runTask(func() error {
-			_, err := c.client.UploadStream(c.owner, id, Origin{}, reader, declaredSize)
+			_, err := c.client.UploadStream(c.owner, id, Origin{}, reader, declaredSize, nil)
 			return err
 		})
 		if rpc.GetCode(err) != rpc.CodeUnavailable || reader.Len() == 0 {

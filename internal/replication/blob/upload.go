@@ -14,24 +14,24 @@ const uploadWindow = 2
 
 // UploadBytes stores data as blob id of the object key owner. It does not retain data.
 func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
-	return c.UploadStream(owner, id, origin, bytes.NewReader(data), uint64(len(data)))
+	return c.UploadStream(owner, id, origin, bytes.NewReader(data), uint64(len(data)), nil)
 }
 
 // UploadStream stores the size bytes of reader, which must end there, and returns reader's errors
 // wrapped. size may be UnknownSize. On success every extent meets the write rule, or the result is
-// inline. If too few devices store their copies, the error has rpc.CodeUnavailable.
-func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64) (*Upload, error) {
+// inline. If too few devices store their copies, the error has rpc.CodeUnavailable. throttle may be nil.
+func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, throttle Throttle) (*Upload, error) {
 	// A re-proposal needs the inline blobs of its record, and a part is collected before its record.
-	return c.uploadBlob(owner, id, origin, reader, size, origin.Upload == nil)
+	return c.uploadBlob(owner, id, origin, reader, size, origin.Upload == nil, throttle)
 }
 
 // StoreBytes is UploadBytes whose result is never inline, for a write that introduces several blobs.
 func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
-	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), false)
+	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), false, nil)
 }
 
 func (c *Client) uploadBlob(
-	owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, mayTravelWithRecord bool,
+	owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, mayTravelWithRecord bool, throttle Throttle,
 ) (*Upload, error) {
 	placement, err := c.locateOwner(owner)
 	if err != nil {
@@ -50,7 +50,7 @@ func (c *Client) uploadBlob(
 	case policy == ring.Hot && input.extentSize <= MaxInlineSize && mayTravelWithRecord:
 		err = upload.readInline(&input)
 	default:
-		err = c.uploadExtents(upload, placement.Partition, owner, &input, mayTravelWithRecord)
+		err = c.uploadExtents(upload, placement.Partition, owner, &input, mayTravelWithRecord, throttle)
 	}
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ type storedExtent struct {
 }
 
 func (c *Client) uploadExtents(
-	upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter, mayTravelWithRecord bool,
+	upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter, mayTravelWithRecord bool, throttle Throttle,
 ) error {
 	transfers := pipeline[storedExtent]{runtime: c.environment.Runtime}
 	for extent := 0; ; extent++ {
@@ -102,13 +102,13 @@ func (c *Client) uploadExtents(
 			return err
 		}
 		if !input.isLast {
-			transfers.startTask(writer.encodeAndStore)
+			transfers.startTask(writer.throttleStore(throttle))
 			if err := input.advanceExtent(); err != nil {
 				return err
 			}
 			continue
 		}
-		last := writer.encodeAndStore()
+		last := writer.throttleStore(throttle)()
 		if err := transfers.drainTo(0, upload.addExtent); err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ func TestUploadOfUnknownSize(t *testing.T) {
 			id, contents := c.generateContents(size)
 			var upload *Upload
 			c.requireSuccess(func() (err error) {
-				upload, err = c.client.UploadStream(c.owner, id, Origin{}, iotest.DataErrReader(bytes.NewReader(contents)), UnknownSize)
+				upload, err = c.client.UploadStream(c.owner, id, Origin{}, iotest.DataErrReader(bytes.NewReader(contents)), UnknownSize, nil)
 				return err
 			})
 			if upload.Ref.Size != uint64(size) {
@@ -64,7 +64,7 @@ func TestUploadReturnsReaderErrors(t *testing.T) {
 			id, contents := c.generateContents(size + 1)
 			upload := func(reader io.Reader) error {
 				return c.runTask(func() error {
-					_, err := c.client.UploadStream(c.owner, id, Origin{}, reader, uint64(size))
+					_, err := c.client.UploadStream(c.owner, id, Origin{}, reader, uint64(size), nil)
 					return err
 				})
 			}

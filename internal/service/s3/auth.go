@@ -3,6 +3,7 @@ package s3
 import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/sigv4"
@@ -22,6 +23,8 @@ type requester struct {
 	credential *catalog.AccessKey
 	// catalog is the Map under which the request was authorized.
 	catalog *catalog.Map
+	// throttle paces the large transfers of the tenant. It is set when the request is admitted.
+	throttle blob.Throttle
 }
 
 func (r *requester) tenant() catalog.TenantID { return r.credential.Tenant }

@@ -58,7 +58,7 @@ func (a *authorizer) requireAction(action access.Action) error {
 }
 
 func (a *authorizer) makeTarget() object.Target {
-	return object.Target{Bucket: a.bucket.ID, Name: a.key, Authorizer: a}
+	return object.Target{Bucket: a.bucket.ID, Name: a.key, Authorizer: a, Throttle: a.requester.throttle}
 }
 
 func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {

@@ -81,6 +81,7 @@ func (c *call) run() error {
 		return errSlowDown
 	}
 	defer c.permit.Release()
+	c.requester.throttle = c.permit.Tenant()
 	if err := c.target.authorize(); err != nil {
 		return err
 	}

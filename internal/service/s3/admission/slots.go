@@ -3,11 +3,13 @@ package admission
 import (
 	"math"
 	"time"
+
+	"ringstore/internal/cluster/activity"
 )
 
 const (
 	// MaxSlotBytes is the largest body that a request covers with its own slots. A larger transfer
-	// calls Tenant.AcquireTransfer for each of its pieces.
+	// calls Tenant.AcquirePiece for each of its pieces.
 	MaxSlotBytes = 1 << 20
 	// bytesPerSlot is the number of bytes that cost the nodes about as much as one small request.
 	bytesPerSlot = 256 << 10
@@ -21,7 +23,9 @@ const (
 	// maxSlotWait is the wait after which a request starts in excess of the limit, so no write is applied much later than it was sent.
 	maxSlotWait = 5 * time.Second
 	// slotTimeout frees the slots of a request that is still running, such as one that waits for a failed node.
-	slotTimeout = time.Second
+	// Slower work keeps them for timeoutFactor times its unloaded latency.
+	slotTimeout   = time.Second
+	timeoutFactor = 4 * latencyFactor
 	// maxUnloadedExpiredCount is the number of such requests up to which the gateway counts as unloaded.
 	maxUnloadedExpiredCount = 64
 )
@@ -79,10 +83,13 @@ func (p *Permit) ReleaseSlots(isSample bool) {
 	}
 }
 
-// AcquireTransfer waits until the nodes may read or store byteCount bytes of a large transfer. Any goroutine may then call release, once.
-func (t *Tenant) AcquireTransfer(class int, byteCount int64) (release func(isSample bool)) {
-	entry := new(claim)
-	t.acquireSlots(entry, class, byteCount)
+// AcquirePiece implements blob.Throttle. The caller must not hold the slots of a Permit.
+func (t *Tenant) AcquirePiece(isWrite bool, byteCount int) (release func(isSample bool)) {
+	entry, class := new(claim), activity.ClassRead
+	if isWrite {
+		class = activity.ClassWrite
+	}
+	t.acquireSlots(entry, class, int64(byteCount))
 	return func(isSample bool) { t.releaseSlots(entry, isSample) }
 }
 
@@ -171,12 +178,16 @@ func (s *slotPool) finishClaim(entry *claim, isSample bool, now time.Time) {
 	}
 }
 
+func (s *slotPool) getTimeout(entry *claim) time.Duration {
+	return max(slotTimeout, timeoutFactor*s.limit.findHistory(entry).unloaded.latency)
+}
+
 func (s *slotPool) applyTimeouts(now time.Time) {
 	if s.waiterCount == 0 {
 		return
 	}
 	for index := len(s.holders) - 1; index >= 0; index-- {
-		if entry := s.holders[index]; now.Sub(entry.since) >= slotTimeout {
+		if entry := s.holders[index]; now.Sub(entry.since) >= s.getTimeout(entry) {
 			s.release(entry, now)
 			s.expiredCount++
 		}
