@@ -19,6 +19,7 @@ type section struct {
 	owner          catalog.Key
 	refs           []blob.Ref
 	offset, length int64
+	throttle       blob.Throttle
 }
 
 // makeSection reads the manifest, if version has one.
@@ -35,11 +36,15 @@ func (h *objectRequest) selectBytes(parts []part, offset, length int64) section 
 	for size := int64(0); len(parts) > 0 && size < offset+length; parts = parts[1:] {
 		refs, size = append(refs, parts[0].Blob), size+int64(parts[0].Blob.Size)
 	}
-	return section{h.blobs, h.key, refs, offset, length}
+	selected := section{blobs: h.blobs, owner: h.key, refs: refs, offset: offset, length: length}
+	if length > maxBufferedSize {
+		selected.throttle = h.throttle
+	}
+	return selected
 }
 
 func (s *section) writeBytes(writer io.Writer) error {
-	return convertError(s.blobs.ReadRange(writer, s.owner, s.refs, uint64(s.offset), uint64(s.length), nil), CodeServiceUnavailable)
+	return convertError(s.blobs.ReadStream(writer, s.owner, s.refs, uint64(s.offset), uint64(s.length), s.throttle), CodeServiceUnavailable)
 }
 
 // readBytes returns all bytes in a buffer that the caller releases.

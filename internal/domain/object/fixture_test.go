@@ -69,7 +69,7 @@ func runInCluster(t testing.TB, bucket catalog.BucketID, test func(f *fixture)) 
 		t: t, cluster: cluster, runtime: client.Process, isGarbage: map[blob.ID]bool{},
 		gateway:     NewService(client.Environment, client.Records, client.Blobs),
 		nodeRecords: register.NewClient(nodeEnvironment, nodeBlobs),
-		target:      Target{bucket, "a//b", registertest.Authorizer{}},
+		target:      Target{Bucket: bucket, Name: "a//b", Authorizer: registertest.Authorizer{}},
 		otherBucket: catalogtest.HotBucket + catalogtest.ColdBucket - bucket,
 	}
 	f.node, f.key = NewService(nodeEnvironment, f.nodeRecords, nodeBlobs), catalog.MakeObjectKey(bucket, f.target.Name)

@@ -94,6 +94,8 @@ type objectRequest struct {
 	knownBlob blob.ID
 	// probedBuffers own the copies that the last probe has returned.
 	probedBuffers buffer.List
+	// throttle may be nil.
+	throttle blob.Throttle
 }
 
 func (s *Service) openTarget(target Target) (objectRequest, error) {
@@ -103,7 +105,9 @@ func (s *Service) openTarget(target Target) (objectRequest, error) {
 	case target.Name == "" || !utf8.ValidString(target.Name):
 		return objectRequest{}, newError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
 	}
-	return s.makeObjectRequest(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
+	h, err := s.makeObjectRequest(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
+	h.throttle = target.Throttle
+	return h, err
 }
 
 // openKey is openTarget for internal work.

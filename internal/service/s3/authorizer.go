@@ -29,6 +29,8 @@ type authorizer struct {
 	// extraActions holds the permissions that headers of the request require besides action.
 	extraActions []access.Action
 	needsVersion bool
+	// sharing holds the documents under which start ran.
+	sharing *sharing
 }
 
 // start makes the first decision.
@@ -37,10 +39,19 @@ func (a *authorizer) start() error {
 	if err != nil {
 		return err
 	}
+	a.sharing = sharing
 	tenant := a.requester.tenant()
 	a.needsVersion = tenant != a.bucket.Tenant && a.action.UsesVersion() || sharing.DependsOnVersion(tenant, a.action)
 	_, err = a.Authorize(a.requester.catalog)
 	return err
+}
+
+// getSharing avoids the lock of the Handler's cache unless the bucket has changed since start.
+func (a *authorizer) getSharing(bucket *catalog.Bucket) (*sharing, error) {
+	if a.sharing != nil && a.sharing.revision == bucket.Revision {
+		return a.sharing, nil
+	}
+	return a.requester.handler.getSharing(bucket)
 }
 
 // finishProvisional makes the decision that waited for the request's document.
@@ -80,7 +91,7 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	if err := a.checkKeyScope(bucket); err != nil {
 		return err
 	}
-	sharing, err := a.requester.handler.getSharing(bucket)
+	sharing, err := a.getSharing(bucket)
 	switch {
 	case err != nil, a.isProvisional && sharing.Policy != nil:
 	case !sharing.DependsOnVersion(a.requester.tenant(), a.action):
@@ -131,7 +142,7 @@ func (a *authorizer) checkKeyScope(bucket *catalog.Bucket) error {
 func (a *authorizer) NeedsVersion() bool { return a.needsVersion }
 
 func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
-	sharing, err := a.requester.handler.getSharing(a.bucket)
+	sharing, err := a.getSharing(a.bucket)
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (r *response) sendError(err error) error {
 		r.setHeader(versionIDHeader, string(failure.DeleteMarker))
 	}
 	if failure.DeleteMarkerCreatedAt != 0 {
-		r.setHeader("Last-Modified", formatHTTPTime(time.Unix(failure.DeleteMarkerCreatedAt, 0)))
+		r.setTimeHeader("Last-Modified", time.Unix(failure.DeleteMarkerCreatedAt, 0))
 		r.setHeader("Allow", "DELETE")
 	}
 	if failure.Code == object.CodeInvalidRange {

@@ -64,7 +64,7 @@ func (h multipartHandler) uploadPart() (err error) {
 		return err
 	}
 	h.quotas.recordUsage(part.Size)
-	h.response.setHeader("ETag", quoteETag(part.ETag))
+	h.response.setETagHeader(part.ETag)
 	h.response.setChecksumHeader(part.Checksum)
 	return h.response.sendEmpty(200)
 }
@@ -168,7 +168,7 @@ func (h multipartHandler) listParts() error {
 		return err
 	}
 	if output.Abort != nil {
-		h.response.setHeader("x-amz-abort-date", formatHTTPTime(output.Abort.DueAt))
+		h.response.setTimeHeader("x-amz-abort-date", output.Abort.DueAt)
 		h.response.setHeader("x-amz-abort-rule-id", escapeRuleID(output.Abort.RuleID))
 	}
 	writer := h.request.newUploadWriter("ListPartsResult")

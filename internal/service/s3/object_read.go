@@ -67,8 +67,8 @@ func (h readHandler) getObject() error {
 	if output.Body != nil {
 		defer output.Body.Close()
 	}
-	h.response.setHeader("ETag", quoteETag(output.ETag))
-	h.response.setHeader("Last-Modified", formatHTTPTime(output.LastModified))
+	h.response.setETagHeader(output.ETag)
+	h.response.setTimeHeader("Last-Modified", output.LastModified)
 	h.response.setHeader(versionIDHeader, string(output.VersionID))
 	if err := h.setStoredHeaders(output.Headers); err != nil {
 		return err
@@ -109,7 +109,7 @@ func isRangeCurrent(validator string, output *object.GetOutput, err error) bool 
 }
 
 func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) {
-	h.response.setHeader("Content-Length", strconv.FormatInt(output.Length, 10))
+	h.response.setIntegerHeader("Content-Length", output.Length)
 	h.response.setHeader("Accept-Ranges", "bytes")
 	if output.BodyChecksum.Algorithm != checksum.None && strings.EqualFold(h.request.header("x-amz-checksum-mode"), "ENABLED") {
 		h.response.setChecksumHeader(output.BodyChecksum)
@@ -161,7 +161,7 @@ func (h readHandler) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	h.response.setHeader("Last-Modified", formatHTTPTime(output.LastModified))
+	h.response.setTimeHeader("Last-Modified", output.LastModified)
 	h.response.setHeader(versionIDHeader, string(output.VersionID))
 	if output.IsNotModified {
 		return h.response.sendEmpty(304)

@@ -41,7 +41,7 @@ func (h writeHandler) storeObject() (output object.PutOutput, err error) {
 		return output, err
 	}
 	h.reportVersion(&output)
-	h.response.setHeader("ETag", quoteETag(output.ETag))
+	h.response.setETagHeader(output.ETag)
 	h.response.setChecksumHeader(output.Checksum)
 	h.response.setHeader("x-amz-checksum-type", output.Checksum.Type().String())
 	return output, nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
@@ -88,5 +89,12 @@ func TestMalformedDocuments(t *testing.T) {
 		if _, _, err := parseDeletions([]byte(document)); object.GetCode(err) != object.CodeMalformedXML {
 			t.Errorf("%s: err=%v, expected MalformedXML", name, err)
 		}
+	}
+}
+
+func TestHTTPTimeMatchesItsFormat(t *testing.T) {
+	const step = 1000*time.Hour + 61*time.Second
+	for moment := time.Unix(0, 0).In(time.FixedZone("", 3600)); moment.Year() < 2200; moment = moment.Add(step) {
+		checkEqual(t, "formatted time", formatHTTPTime(moment), moment.UTC().Format(httpTimeFormat))
 	}
 }

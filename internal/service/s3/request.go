@@ -1,9 +1,6 @@
 package s3
 
 import (
-	"encoding/binary"
-	"encoding/hex"
-	"math/rand/v2"
 	"net/url"
 	"strings"
 	"time"
@@ -32,12 +29,6 @@ type request struct {
 	// tags and lock are what the request sets, in its headers or in its document.
 	tags []object.Tag
 	lock object.Lock
-}
-
-func makeRequestID() string {
-	var raw [8]byte
-	binary.BigEndian.PutUint64(raw[:], rand.Uint64())
-	return string(hex.AppendEncode(make([]byte, 0, 2*len(raw)), raw[:]))
 }
 
 func (r *request) header(name string) string { return r.Headers.Get(name) }

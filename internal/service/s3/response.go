@@ -1,9 +1,14 @@
 package s3
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"strconv"
+	"strings"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -12,6 +17,9 @@ import (
 	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/service/s3/sigv4"
 )
+
+// expectedValuesSize has room for the formatted headers of a GET or a PUT.
+const expectedValuesSize = 96
 
 // response collects the headers of the answer to request, and sends it.
 type response struct {
@@ -31,6 +39,8 @@ type response struct {
 	sentBytes int64
 
 	headerStorage [10]sigv4.Field
+	// values holds the text of the formatted headers, so that they share one allocation.
+	values strings.Builder
 }
 
 // setHeader adds a response header, unless value is empty.
@@ -38,6 +48,33 @@ func (r *response) setHeader(name, value string) {
 	if value != "" {
 		r.headers = append(r.headers, sigv4.Field{Name: name, Value: value})
 	}
+}
+
+func (r *response) storeValue(text []byte) string {
+	start := r.values.Len()
+	if start == 0 {
+		r.values.Grow(expectedValuesSize)
+	}
+	r.values.Write(text)
+	return r.values.String()[start:]
+}
+
+func (r *response) makeRequestID() string {
+	var raw [8]byte
+	binary.BigEndian.PutUint64(raw[:], rand.Uint64())
+	return r.storeValue(hex.AppendEncode(make([]byte, 0, 2*len(raw)), raw[:]))
+}
+
+func (r *response) setIntegerHeader(name string, value int64) {
+	r.setHeader(name, r.storeValue(strconv.AppendInt(make([]byte, 0, 20), value, 10)))
+}
+
+func (r *response) setTimeHeader(name string, moment time.Time) {
+	r.setHeader(name, r.storeValue(appendHTTPTime(make([]byte, 0, len(httpTimeFormat)), moment)))
+}
+
+func (r *response) setETagHeader(etag string) {
+	r.setHeader("ETag", r.storeValue(append(append(append(make([]byte, 0, 48), '"'), etag...), '"')))
 }
 
 func (r *response) send(status int, body []byte) error {
@@ -68,7 +105,7 @@ func (r *response) sendEmpty(status int) error {
 func (r *response) sendXML(status int, writer *xmlWriter) error {
 	body := writer.finish()
 	r.setHeader("Content-Type", "application/xml")
-	r.setHeader("Content-Length", strconv.Itoa(len(body)))
+	r.setIntegerHeader("Content-Length", int64(len(body)))
 	if r.request.Method == "HEAD" {
 		body = nil
 	}

@@ -292,6 +292,27 @@ var operations = []operation{
 		parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
 
+type routeKey struct {
+	resource resourceKind
+	hasQuery bool
+	method   string
+}
+
+// candidatesByRoute holds the operations that a request can select, in their order.
+var candidatesByRoute = func() map[routeKey][]*operation {
+	candidates := map[routeKey][]*operation{}
+	for index := range operations {
+		o := &operations[index]
+		for _, hasQuery := range []bool{true, false} {
+			if hasQuery || o.subresource == "" {
+				key := routeKey{resource: o.resource, method: o.method, hasQuery: hasQuery}
+				candidates[key] = append(candidates[key], o)
+			}
+		}
+	}
+	return candidates
+}()
+
 // route sets r.operation.
 func (r *request) route() error {
 	resource := objectResource
@@ -303,10 +324,8 @@ func (r *request) route() error {
 	case r.key == "":
 		resource = bucketResource
 	}
-	for index := range operations {
-		candidate := &operations[index]
-		if candidate.resource == resource && candidate.method == r.Method &&
-			(candidate.subresource == "" || r.Query.Has(candidate.subresource)) &&
+	for _, candidate := range candidatesByRoute[routeKey{resource: resource, method: r.Method, hasQuery: len(r.Query) > 0}] {
+		if (candidate.subresource == "" || r.Query.Has(candidate.subresource)) &&
 			(!candidate.isCopy || r.Headers.Has(copySourceHeader)) {
 			r.operation = candidate
 			return candidate.filterRequest(&r.Request)

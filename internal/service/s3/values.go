@@ -16,7 +16,20 @@ const (
 	xmlTimeFormat  = "2006-01-02T15:04:05.000Z"
 )
 
-func formatHTTPTime(moment time.Time) string { return moment.UTC().Format(httpTimeFormat) }
+func formatHTTPTime(moment time.Time) string { return string(appendHTTPTime(nil, moment)) }
+
+// appendHTTPTime appends moment in httpTimeFormat, which Time.AppendFormat would parse on every call.
+func appendHTTPTime(text []byte, moment time.Time) []byte {
+	appendPair := func(text []byte, value int, suffix string) []byte {
+		return append(append(text, byte('0'+value/10), byte('0'+value%10)), suffix...)
+	}
+	moment = moment.UTC()
+	year, month, day := moment.Date()
+	hour, minute, second := moment.Clock()
+	text = appendPair(append(append(text, moment.Weekday().String()[:3]...), ", "...), day, " ")
+	text = strconv.AppendInt(append(append(text, month.String()[:3]...), ' '), int64(year), 10)
+	return appendPair(appendPair(appendPair(append(text, ' '), hour, ":"), minute, ":"), second, " GMT")
+}
 
 func formatXMLTime(moment time.Time) string { return moment.UTC().Format(xmlTimeFormat) }
 

@@ -92,6 +92,9 @@ func (s *scope) signRequest(request *Request, canonicalPath []byte, signedHeader
 }
 
 func appendCanonicalQuery(text []byte, query Fields) []byte {
+	if len(query) == 0 {
+		return text
+	}
 	sorted := append(make(Fields, 0, 16), query...)
 	slices.SortFunc(sorted, func(a, b Field) int {
 		return cmp.Or(compareEscaped(a.Name, b.Name), compareEscaped(a.Value, b.Value))

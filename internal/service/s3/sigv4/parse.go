@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -299,11 +300,25 @@ func (s *Signature) parsePayloadMode(headers Fields) error {
 	return nil
 }
 
+type timestamp struct {
+	text   string
+	parsed time.Time
+}
+
+// latestTimestamp caches one result of parseTimestamp, because most requests of one second carry the same.
+var latestTimestamp atomic.Pointer[timestamp]
+
 func parseTimestamp(text string) (time.Time, bool) {
 	if len(text) != len(TimeFormat) {
 		return time.Time{}, false
 	}
+	if latest := latestTimestamp.Load(); latest != nil && latest.text == text {
+		return latest.parsed, true
+	}
 	parsed, err := time.Parse(TimeFormat, text)
+	if err == nil {
+		latestTimestamp.Store(&timestamp{text: strings.Clone(text), parsed: parsed})
+	}
 	return parsed, err == nil
 }
 
