@@ -183,21 +183,38 @@ case_rebalance() {
 	echo "moved in $(get_elapsed_seconds "$start") s, $(format_impairment)"
 }
 
-case_overload() {
-	local quiet=(--tenants-file "$case_directory/tenant" --bucket quiet --workload mix --keys 1000 --pids 0 --state "$case_directory/quiet-state") quiet_pid
-	measure_peak
+# measure_beside_quiet_tenant BENCH_FLAG... writes the report "impaired" of that load, and those of a quiet tenant alone and beside it.
+measure_beside_quiet_tenant() {
+	local quiet=(--tenants-file "$case_directory/tenant" --bucket quiet --workload mix --keys 1000 --pids 0 --rate 200
+		--state "$case_directory/quiet-state") quiet_pid
 	run_admin tenant create quiet >"$case_directory/tenant"
-	run_load quiet "${quiet[@]}" --warmup 0 --operations 1
-	start_load quiet "${quiet[@]}" --rate 200
+	run_load alone "${quiet[@]}"
+	start_load quiet "${quiet[@]}"
 	quiet_pid=$load_pid
-	# The generator's default thread count cannot send this rate.
-	run_load impaired "${resumed[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --threads $(($(nproc) * 3 / 8 + 1)) \
-		--rate "$(query_report peak '.total.ops_per_s * 3')"
+	run_load impaired "$@"
 	wait_for_load "$quiet_pid"
-	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x of $(query_report peak '.total.ops_per_s | round') ops/s," \
-		"$(query_report impaired '"\(.total.live_errors) refusals with p99 \(.total.live_error_latency.p99_ms // 0 | tenths) ms, \(.unsent // 0) unsent"'), largest peak RSS" \
+}
+
+format_isolation() {
+	echo "$(query_report impaired '"\(.total.live_errors) refusals with p99 \(.total.live_error_latency.p99_ms // 0 | tenths) ms, \(.unsent // 0) unsent"'), largest peak RSS" \
 		"$(query_cluster '.processes[] | "/proc/\(.pid)/status"' | xargs cat | awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }') MiB;" \
-		"quiet tenant $(format_report quiet)"
+		"quiet tenant p99 $(compute_ratio quiet alone '.operations | map(.p99_ms) | max')x: $(format_report quiet); alone $(format_report alone)"
+}
+
+case_overload() {
+	measure_peak
+	# The generator's default thread count cannot send this rate.
+	measure_beside_quiet_tenant "${resumed[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --threads $(($(nproc) * 3 / 8 + 1)) \
+		--rate "$(query_report peak '.total.ops_per_s * 3')"
+	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x of $(query_report peak '.total.ops_per_s | round') ops/s, $(format_isolation)"
+}
+
+case_overload-large() {
+	local transfers=("${large[@]}" --cold-share 0.3 --distribution uniform --state "$case_directory/large-state")
+	start_cluster 14
+	run_load large "${transfers[@]}" --warmup 0 --operations 1
+	measure_beside_quiet_tenant "${transfers[@]}" --connections "${OVERLOAD_CONNECTIONS:-448}"
+	echo "$(format_report impaired); $(format_isolation)"
 }
 
 case_repair-large-hot() { measure_repair --connections 32 --size 8MiB --keys "${KEYS:-2048}" --operations "${KEYS:-2048}"; }

@@ -5,6 +5,12 @@ var accessGroups = []mutationGroup{
 		{"bucket-change-checks-keys", "service/controller/state/buckets.go", "change.Access.Revision < tenant.Revision", "false"},
 		{"key-scope-is-consistent", "service/controller/state/tenants.go", "accessKey.CheckScope()", "error(nil)"},
 	}},
+	{[]string{"internal/service/s3/admission"}, []mutation{
+		{"tenant-leaves-capacity-free", "service/s3/admission/controller.go", "a.used < shareFactor*free", "true"},
+		{"overload-is-refused", "service/s3/admission/controller.go", "c.slots.isOverloadedBy(&t.slots, now)", "false"},
+		{"only-stalled-transfer-is-aborted", "service/s3/admission/memory.go", "if isStalled &&", "if (isStalled || true) &&"},
+		{"only-larger-tenant-is-aborted", "service/s3/admission/memory.go", "entry.account.used-entry.amount >= neediest.used", "true"},
+	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"bucket-change-is-reauthorized", "service/s3/target.go", "err := t.authorizeChange()", "err := error(nil)"},
 		{"bucket-change-names-tenant", "service/s3/target.go", "catalog.Access{Tenant: t.requester.tenant(), ", "catalog.Access{"},
@@ -24,6 +30,7 @@ var accessGroups = []mutationGroup{
 		{"copied-tags-are-authorized", "service/s3/authorizer.go", "case len(a.requester.request.tags) == 0:", "case true:"},
 		{"only-root-key-is-exempt", "service/s3/access/access.go", "isOwner && request.IsRootKey &&", "isOwner &&"},
 		{"denied-key-keeps-policy", "service/s3/access/access.go", "r.Policy.restrictsRequester(request)", "false"},
+		{"stalled-write-is-reported", "service/s3/response.go", "r.permit.BeginClientCall()", ""},
 		{"old-policy-fails-closed", "service/s3/sharing.go", "policy.MakeFailClosed()", "policy"},
 	}},
 }
