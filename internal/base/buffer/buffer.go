@@ -35,7 +35,9 @@ func Get(size int) *Buffer {
 	var b *Buffer
 	if class >= classCount {
 		b = &Buffer{Data: make([]byte, size), class: class}
-	} else if b, _ = pools[class].Get().(*Buffer); b == nil {
+	} else if pooled, isPooled := pools[class].Get().(*Buffer); isPooled {
+		b = pooled
+	} else {
 		b = &Buffer{Data: make([]byte, getClassSize(class)), class: class}
 	}
 	b.Data = b.Data[:size]

@@ -219,7 +219,10 @@ func (s *shard) updateHeader(change func(next *header), applyLocked func()) erro
 	defer s.mutex.Unlock()
 	if err != nil {
 		s.closeLocked(err)
-	} else if s.header = next; applyLocked != nil && s.failure == nil {
+	} else {
+		s.header = next
+	}
+	if err == nil && applyLocked != nil && s.failure == nil {
 		applyLocked()
 	}
 	s.scheduleTasksLocked()

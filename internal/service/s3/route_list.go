@@ -10,7 +10,10 @@ type Route struct {
 func ListRoutes() (routes []Route) {
 	for _, o := range operations {
 		if o.resource != serviceResource {
-			routes = append(routes, Route{o.name, o.method, o.subresource, o.resource == objectResource, o.isCopy, o.resource == formResource})
+			routes = append(routes, Route{
+				Name: o.name, Method: o.method, Subresource: o.subresource, HasKey: o.resource == objectResource, IsCopy: o.isCopy,
+				IsForm: o.resource == formResource,
+			})
 		}
 	}
 	return routes
