@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "{{ $value }} partitions lack a current survey, and the count is not falling."
           action: Check the daemons with `ringstore daemon list`.
+      - alert: RingstoreAuditOverdue
+        expr: max by (job) (ringstore_cluster_overdue_audits) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} devices were not completely verified within audit-period."
+          action: Run `ringstore status` to name them, and check the job `audit` with `ringstore daemon list NODE`.
       - alert: RingstoreDeviceCorrupt
         expr: max by (job) (ringstore_cluster_max_corrupt_copies) > 16
         labels: { severity: warning }

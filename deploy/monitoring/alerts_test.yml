@@ -40,6 +40,15 @@ tests:
       - { expr: *firing, eval_time: 75m, exp_samples: [{ labels: '{alertname="RingstoreRepairStalled"}', value: 1 }] }
       - { expr: *firing, eval_time: 120m }
 
+  - name: an audit becomes overdue and then ends
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_cluster_overdue_audits{job="ringstore"}', values: 1x70 0x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 30m }
+      - { expr: *firing, eval_time: 65m, exp_samples: [{ labels: '{alertname="RingstoreAuditOverdue"}', value: 1 }] }
+      - { expr: *firing, eval_time: 85m }
+
   - name: the first corrupt copy
     interval: 1m
     input_series:

@@ -71,6 +71,8 @@ interface DeviceStatus {
   used_bytes: number;
   capacity_bytes: number;
   corrupt_copies: number;
+  audited_at_ms: number;
+  audit_overdue: boolean;
 }
 
 interface Rebalance {

@@ -43,6 +43,8 @@ type Settings struct {
 
 	RemovalLogRetention time.Duration
 	RemovalLogMiB       int64
+
+	AuditPeriod time.Duration
 }
 
 // SettingDescription is one setting in the form that Settings.Set accepts.
@@ -88,6 +90,8 @@ func DefaultSettings() Settings {
 
 		RemovalLogRetention: 30 * day,
 		RemovalLogMiB:       1024,
+
+		AuditPeriod: 30 * day,
 	}
 }
 
@@ -159,7 +163,9 @@ func (s *Settings) bindFields() []settingField {
 		bindDuration("revoke-after", &s.RevokeAfter, 0,
 			"time for which a removed node keeps its credentials once it is drained, or down without partitions"),
 		bindDuration("repair-after", &s.RepairAfter, 0, "time that a device stays down before its older objects are copied to handoffs"),
-		bindDuration("checkpoint-interval", &s.CheckpointInterval, time.Millisecond, "time between the checkpoints of a partition that changes"),
+		bindDuration("checkpoint-interval", &s.CheckpointInterval, time.Millisecond,
+			"time after which the unconfirmed writes of a partition are surveyed; its checkpoint may wait 20 times as long"),
+		bindDuration("audit-period", &s.AuditPeriod, time.Minute, "time in which every stored copy is read and verified"),
 		bindDuration("tombstone-retention", &s.TombstoneRetention, 0, "minimum age of a tombstone that is reclaimed"),
 		bindDuration("trash-retention", &s.TrashRetention, 0, "time that a removed blob stays in the trash"),
 		bindDuration("purge-grace", &s.PurgeGrace, 0, "time between a purge order and the first removal"),

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 24
+	// map header, size 25
 	// string "NodeDownAfter"
-	o = append(o, 0xde, 0x0, 0x18, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x19, 0xad, 0x4e, 0x6f, 0x64, 0x65, 0x44, 0x6f, 0x77, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.NodeDownAfter)
 	// string "NodeOutAfter"
 	o = append(o, 0xac, 0x4e, 0x6f, 0x64, 0x65, 0x4f, 0x75, 0x74, 0x41, 0x66, 0x74, 0x65, 0x72)
@@ -82,6 +82,9 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RemovalLogMiB"
 	o = append(o, 0xad, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x4c, 0x6f, 0x67, 0x4d, 0x69, 0x42)
 	o = msgp.AppendInt64(o, z.RemovalLogMiB)
+	// string "AuditPeriod"
+	o = append(o, 0xab, 0x41, 0x75, 0x64, 0x69, 0x74, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
+	o = msgp.AppendDuration(o, z.AuditPeriod)
 	return
 }
 
@@ -247,6 +250,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RemovalLogMiB")
 				return
 			}
+		case "AuditPeriod":
+			z.AuditPeriod, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AuditPeriod")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -261,6 +270,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size
+	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size + 12 + msgp.DurationSize
 	return
 }

@@ -76,6 +76,9 @@ type DeviceHeartbeat struct {
 	IsOffline     bool
 	// CorruptCopyCount counts the copies that reads have found corrupt since the device started.
 	CorruptCopyCount int64
+	// AuditedAt and IsAuditOverdue are those of DeviceStatus.
+	AuditedAt      int64
+	IsAuditOverdue bool
 }
 
 // Statistics holds a node's gauges. Status sums them over the nodes that are up.

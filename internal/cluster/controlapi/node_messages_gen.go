@@ -229,8 +229,8 @@ func (z *ConfirmRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Device.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Device")
@@ -248,6 +248,8 @@ func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CapacityBytes)
 	o = msgp.AppendBool(o, z.IsOffline)
 	o = msgp.AppendInt64(o, z.CorruptCopyCount)
+	o = msgp.AppendInt64(o, z.AuditedAt)
+	o = msgp.AppendBool(o, z.IsAuditOverdue)
 	return
 }
 
@@ -334,6 +336,22 @@ func (z *DeviceHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AuditedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsAuditOverdue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAuditOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -348,7 +366,7 @@ func (z *DeviceHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceHeartbeat) Msgsize() (s int) {
-	s = 1 + z.Device.Msgsize() + 1 + z.Position.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+	s = 1 + z.Device.Msgsize() + 1 + z.Position.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -108,7 +108,14 @@ type DeviceStatus struct {
 	CapacityBytes  int64 `json:"capacity_bytes"`
 	// CorruptCopyCount counts the copies that reads have found corrupt since the device started.
 	CorruptCopyCount int64 `json:"corrupt_copies"`
+	// AuditedAt is the cluster time, in Unix milliseconds, at which the last audit of all copies ended, or 0.
+	AuditedAt int64 `json:"audited_at_ms"`
+	// IsAuditOverdue means that no audit has ended for audit-period.
+	IsAuditOverdue bool `json:"audit_overdue"`
 }
+
+// NeedsAudit reports whether the audit is overdue on a device that the cluster relies on and can read.
+func (d DeviceStatus) NeedsAudit() bool { return d.IsAuditOverdue && !d.IsOffline && !d.IsEmptied() }
 
 // IsEmptied reports whether the device takes no new data, so that its space is not the cluster's capacity.
 func (d DeviceStatus) IsEmptied() bool { return d.IsDrained || d.IsRemoved && d.PartitionCount == 0 }

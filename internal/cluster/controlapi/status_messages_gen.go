@@ -118,9 +118,9 @@ func (z *ControllerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 14
 	// string "ID"
-	o = append(o, 0x8c, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8e, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -163,6 +163,12 @@ func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CorruptCopyCount"
 	o = append(o, 0xb0, 0x43, 0x6f, 0x72, 0x72, 0x75, 0x70, 0x74, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.CorruptCopyCount)
+	// string "AuditedAt"
+	o = append(o, 0xa9, 0x41, 0x75, 0x64, 0x69, 0x74, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.AuditedAt)
+	// string "IsAuditOverdue"
+	o = append(o, 0xae, 0x49, 0x73, 0x41, 0x75, 0x64, 0x69, 0x74, 0x4f, 0x76, 0x65, 0x72, 0x64, 0x75, 0x65)
+	o = msgp.AppendBool(o, z.IsAuditOverdue)
 	return
 }
 
@@ -260,6 +266,18 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CorruptCopyCount")
 				return
 			}
+		case "AuditedAt":
+			z.AuditedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AuditedAt")
+				return
+			}
+		case "IsAuditOverdue":
+			z.IsAuditOverdue, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAuditOverdue")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -274,7 +292,7 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceStatus) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 17 + msgp.Int64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 17 + msgp.Int64Size + 10 + msgp.Int64Size + 15 + msgp.BoolSize
 	return
 }
 

@@ -64,6 +64,15 @@ type NodeStatus struct {
 // Progress is where a job continues on a device after a restart. No removal relies on it.
 type Progress struct {
 	Partition ring.PartitionID
-	// DueAt is a cluster time in Unix milliseconds.
-	DueAt int64
+
+	// The other fields belong to the audit. Its times are cluster times in Unix milliseconds.
+
+	// DueAt ends the pause before a pass, and StartedAt is 0 until that pass has begun.
+	DueAt, StartedAt int64
+	// ReadSize is the stored size of the copies that the pass has visited, and Cost also counts their seeks.
+	ReadSize, Cost int64
+	// HasSkipped means that the pass has failed to list a partition.
+	HasSkipped bool
+	// FinishedAt is the end of the last complete pass, or 0. UnauditedSince is that time, or else the first start of the auditor.
+	FinishedAt, UnauditedSince int64
 }

@@ -338,14 +338,20 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
 		return
 	}
 	o = msgp.AppendInt64(o, z.DueAt)
+	o = msgp.AppendInt64(o, z.StartedAt)
+	o = msgp.AppendInt64(o, z.ReadSize)
+	o = msgp.AppendInt64(o, z.Cost)
+	o = msgp.AppendBool(o, z.HasSkipped)
+	o = msgp.AppendInt64(o, z.FinishedAt)
+	o = msgp.AppendInt64(o, z.UnauditedSince)
 	return
 }
 
@@ -374,6 +380,54 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadSize, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cost, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasSkipped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasSkipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FinishedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FinishedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnauditedSince, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnauditedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -388,7 +442,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Int64Size
+	s = 1 + z.Partition.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -18,6 +18,7 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/domain/scrub"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
@@ -27,6 +28,7 @@ import (
 	nodeservice "ringstore/internal/service/node"
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -44,6 +46,7 @@ type testCluster struct {
 	gateway, administrator *registertest.Client
 	objects                *object.Service
 	daemons                map[ring.NodeID]*sim.Process
+	audits                 map[ring.NodeID]*scrub.Audit
 	removalDelay           time.Duration
 	contents               map[string][]byte
 	writeCount             int
@@ -59,6 +62,7 @@ type testCluster struct {
 func newTestCluster(t *testing.T, seed uint64, policy ring.Policy) *testCluster {
 	c := &testCluster{
 		t: t, policy: policy, partition: ring.MakePartitionID(policy, 0), daemons: map[ring.NodeID]*sim.Process{}, contents: map[string][]byte{},
+		audits:     map[ring.NodeID]*scrub.Audit{},
 		controller: statetest.NewDriver(t, nodeCount, 1, "checkpoint-interval=4s", "purge-grace=20s", "lifecycle-day=20s"),
 	}
 	c.Cluster = registertest.NewCluster(registertest.Options{
@@ -91,7 +95,7 @@ func (c *testCluster) startServers(node *registertest.Node) {
 	c.requireNoError(err)
 	repairs.Register(node.Mux)
 	node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
-	c.requireNoError(nodeservice.RegisterJobs(nodeservice.Dependencies{
+	c.audits[node.ID] = testutil.MustSucceed(nodeservice.RegisterJobs(nodeservice.Dependencies{
 		Environment: node.Environment, Controller: controller, Blobs: node.Blobs, Records: node.Records, Objects: objects, Disks: disks,
 		GetUsage: func(catalog.BucketID) (listing.Usage, error) {
 			return listing.Usage{ObjectCount: int64(len(c.contents))}, nil

@@ -3,10 +3,12 @@ package scrub
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 )
@@ -14,22 +16,33 @@ import (
 const (
 	// auditCopyCost is the number of bytes that stands for the seek to one copy.
 	auditCopyCost = 16 << 10
-	// auditStepCost ends a step of the audit.
-	auditStepCost = 8 << 20
-	// The time between two audits is a second for each auditBytesPerIdleSecond, within these bounds.
-	auditBytesPerIdleSecond = 1 << 20
-	minAuditRetryDelayCount = 120
-	maxAuditInterval        = 7 * 24 * time.Hour
-	indexBytesPerSecond     = 16 << 20
+	// A step of one device ends after auditStepCost or auditStepDuration.
+	auditStepCost     = 32 << 20
+	auditStepDuration = time.Second
+	// pacedPeriodShare is the part of audit-period in which a pass plans to read its device. The rest absorbs outages.
+	pacedPeriodShare = 0.75
+	// A device that the period would read more slowly has its first unpacedCost read at once, and then minCostPerSecond.
+	unpacedCost      = 64 << 20
+	minCostPerSecond = 256 << 10
+	// The time between two passes is idleRetryDelayCount retry delays, and at most 1/idlePeriodDivisor of audit-period.
+	idleRetryDelayCount = 120
+	idlePeriodDivisor   = 16
+	indexBytesPerSecond = 16 << 20
 )
 
-// auditor reads every copy of a device, and then its index.
+// auditor reads every copy of a device in ascending order of partitions, and then its index.
 type auditor struct {
 	*device
-	progress         jobs.Progress
-	iterator         jobs.CopyIterator
-	passCost         int
+	progress jobs.Progress
+	iterator jobs.CopyIterator
+	// page holds the unread copies of the last page, which is of progress.Partition.
+	page []blob.CopyInfo
+	// isListed means that iterator holds the rest of the pass. saveAt limits the rate of the saves.
+	isListed         bool
+	saveAt           time.Time
 	isVerifyingIndex atomic.Bool
+	// finishedAt and unauditedSince publish the progress to Status. Both are cluster times in Unix milliseconds.
+	finishedAt, unauditedSince atomic.Int64
 }
 
 // indexVerifier is implemented by *storage.Device.
@@ -37,44 +50,104 @@ type indexVerifier interface {
 	VerifyIndex(throttle func(byteCount int) bool) error
 }
 
-func newAuditor(d *device) jobs.Worker {
-	a := &auditor{device: d, progress: d.LoadProgress(Job)}
-	a.progress.DueAt = max(a.progress.DueAt, d.Maps.ClusterTime().Add(4*jobs.GetRetryDelay(d.Maps.Current())).UnixMilli())
+func newAuditor(d *device) *auditor {
+	a, now := &auditor{device: d, progress: d.LoadProgress(Job)}, d.Maps.ClusterTime()
+	if a.progress.UnauditedSince == 0 {
+		a.progress = jobs.Progress{UnauditedSince: now.UnixMilli()}
+		a.SaveProgress(Job, a.progress)
+	}
+	a.progress.DueAt = max(a.progress.DueAt, now.Add(4*jobs.GetRetryDelay(d.Maps.Current())).UnixMilli())
+	a.publishProgress()
 	return a
 }
 
-func (a *auditor) IsDue(*catalog.Map) bool {
-	return a.Maps.ClusterTime().UnixMilli() >= a.progress.DueAt
+func (a *auditor) publishProgress() {
+	a.finishedAt.Store(a.progress.FinishedAt)
+	a.unauditedSince.Store(a.progress.UnauditedSince)
 }
 
-func (a *auditor) RunStep(m *catalog.Map) (cost int, firstErr error) {
-	if len(a.iterator.Partitions) == 0 {
-		partitions, err := a.Blobs.ListPartitions()
-		if err != nil {
+// isDue reports whether the pass is behind its schedule. After an outage it therefore catches up as fast as the disk allows.
+func (a *auditor) isDue(m *catalog.Map) bool {
+	now, status := a.Maps.ClusterTime(), a.Store.Status()
+	if now.UnixMilli() < a.progress.DueAt || status.IsOffline {
+		return false
+	}
+	elapsed := now.Sub(time.UnixMilli(a.progress.StartedAt)).Seconds()
+	share := elapsed / (pacedPeriodShare * m.Settings.AuditPeriod.Seconds())
+	return a.progress.StartedAt == 0 || share >= 1 || float64(a.progress.ReadSize) < share*float64(status.UsedBytes) ||
+		float64(a.progress.Cost) < unpacedCost+elapsed*minCostPerSecond
+}
+
+func (a *auditor) runStep(m *catalog.Map) (cost int, firstErr error) {
+	if !a.isListed {
+		if err := a.listRemainingPartitions(m); err != nil {
 			return 0, err
 		}
-		a.iterator.Partitions, a.passCost = jobs.RotatePartitions(partitions, a.progress.Partition), 0
 	}
-	for len(a.iterator.Partitions) > 0 && cost < auditStepCost {
-		partition, copies, err := a.iterator.ReadPage(a.Disk)
-		for _, info := range copies {
-			cost += jobs.RecordCost
-			if info.Header.TrashedAt == 0 {
-				// The device passes a corrupt copy to the quarantine. Any other failure takes it offline.
-				_ = a.Blobs.AuditCopy(blob.Address{Partition: partition, Owner: info.Owner, CopyID: info.Header.CopyID()})
-				cost += auditCopyCost + int(info.StoredSize)
-			}
+	for deadline := a.Runtime.Now().Add(auditStepDuration); cost < auditStepCost && a.Runtime.Now().Before(deadline) && a.isDue(m); {
+		switch {
+		case len(a.page) > 0:
+			cost, a.page = cost+a.auditCopy(&a.page[0]), a.page[1:]
+		case len(a.iterator.Partitions) > 0:
+			cost, firstErr = cost+jobs.RecordCost, cmp.Or(firstErr, a.readPage())
+		default:
+			a.finishPass(m)
+			return cost, firstErr
 		}
-		a.progress.Partition, firstErr = partition, cmp.Or(firstErr, err)
 	}
-	a.passCost += cost
-	if len(a.iterator.Partitions) == 0 {
-		interval := max(minAuditRetryDelayCount*jobs.GetRetryDelay(m), time.Duration(a.passCost/auditBytesPerIdleSecond)*time.Second)
-		a.progress = jobs.Progress{DueAt: a.Maps.ClusterTime().Add(min(interval, maxAuditInterval)).UnixMilli()}
-		a.startIndexVerification()
-	}
-	a.SaveProgress(Job, a.progress)
 	return cost, firstErr
+}
+
+// listRemainingPartitions starts a pass, or continues the stored one.
+func (a *auditor) listRemainingPartitions(m *catalog.Map) error {
+	partitions, err := a.Blobs.ListPartitions()
+	if err != nil {
+		return err
+	}
+	// A pass that begins late has the schedule of one that began on time.
+	latestStart := a.progress.UnauditedSince + (m.Settings.AuditPeriod / idlePeriodDivisor).Milliseconds()
+	a.progress.StartedAt = cmp.Or(a.progress.StartedAt, min(a.Maps.ClusterTime().UnixMilli(), latestStart))
+	a.iterator.Partitions = slices.DeleteFunc(partitions, func(partition ring.PartitionID) bool { return partition < a.progress.Partition })
+	a.isListed = true
+	return nil
+}
+
+func (a *auditor) readPage() error {
+	partition, page, err := a.iterator.ReadPage(a.Disk)
+	hasAdvanced := partition != a.progress.Partition
+	a.page, a.progress.Partition, a.progress.HasSkipped = page, partition, a.progress.HasSkipped || err != nil
+	if hasAdvanced && a.Runtime.Now().After(a.saveAt) {
+		a.saveAt = a.Runtime.Now().Add(auditStepDuration)
+		a.SaveProgress(Job, a.progress)
+	}
+	return err
+}
+
+// auditCopy returns the cost of info.
+func (a *auditor) auditCopy(info *blob.CopyInfo) int {
+	cost := jobs.RecordCost
+	if info.Header.TrashedAt == 0 {
+		// The device passes a corrupt copy to the quarantine. Any other failure takes it offline.
+		address := blob.Address{Partition: a.progress.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
+		_ = a.Blobs.AuditCopy(address)
+		cost += auditCopyCost + int(info.StoredSize)
+	}
+	a.progress.ReadSize, a.progress.Cost = a.progress.ReadSize+int64(info.StoredSize), a.progress.Cost+int64(cost)
+	return cost
+}
+
+// finishPass counts only a pass that has listed every partition as an audit.
+func (a *auditor) finishPass(m *catalog.Map) {
+	now, finished := a.Maps.ClusterTime(), a.progress
+	if !finished.HasSkipped {
+		finished.FinishedAt, finished.UnauditedSince = now.UnixMilli(), now.UnixMilli()
+	}
+	idleTime := min(idleRetryDelayCount*jobs.GetRetryDelay(m), m.Settings.AuditPeriod/idlePeriodDivisor)
+	a.progress = jobs.Progress{DueAt: now.Add(idleTime).UnixMilli(), FinishedAt: finished.FinishedAt, UnauditedSince: finished.UnauditedSince}
+	a.page, a.isListed = nil, false
+	a.SaveProgress(Job, a.progress)
+	a.publishProgress()
+	a.startIndexVerification()
 }
 
 func (a *auditor) startIndexVerification() {

@@ -82,7 +82,7 @@ func (r *Report) assessSurveys() {
 }
 
 func (r *Report) assessDaemons() {
-	var substituted, unserved, uninspected, corrupt []string
+	var substituted, unserved, uninspected, corrupt, unaudited []string
 	for _, node := range r.Nodes {
 		if node.IsDown || !node.HasHeartbeat || isRetired(node) {
 			continue
@@ -97,6 +97,9 @@ func (r *Report) assessDaemons() {
 			uninspected = append(uninspected, node.Name)
 		}
 		for _, device := range node.Devices {
+			if device.NeedsAudit() {
+				unaudited = append(unaudited, node.Name+"/"+device.Name)
+			}
 			if device.CorruptCopyCount > maxCorruptCopyCount && !device.IsRemoved && !device.IsOffline {
 				corrupt = append(corrupt, fmt.Sprintf("%s/%s (%d)", node.Name, device.Name, device.CorruptCopyCount))
 			}
@@ -110,6 +113,8 @@ func (r *Report) assessDaemons() {
 		"resume or restart each daemon")
 	r.addNames(HealthOK, "daemons_silent", "nodes whose daemon is silent, and for which another daemon works", substituted,
 		"resume or restart each daemon")
+	r.addNames(HealthAttention, "audit_overdue", "devices whose copies were not all verified within audit-period", unaudited,
+		"check the job `audit` with `ringstore daemon list NODE`; if it runs, lower the load on the disk or raise audit-period")
 	r.addNames(HealthAttention, "devices_corrupt", "devices on which many corrupt copies were found", corrupt,
 		"repair rebuilds the copies; run `ringstore device remove NODE DEVICE` and replace the disk")
 }

@@ -55,6 +55,7 @@ func TestAssess(t *testing.T) {
 			s.Nodes[0].Repair = controlapi.RepairState{SilentRoles: []string{"replicator"}, UnservedRoles: []string{"replicator"}}
 		}, "attention daemon_work_unserved"},
 		{"substituted daemon", 0, func(s *controlapi.Status) { s.Nodes[0].Repair.SilentRoles = []string{"replicator"} }, "ok daemons_silent"},
+		{"overdue audit", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].IsAuditOverdue = true }, "attention audit_overdue"},
 		{"corrupt device", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].CorruptCopyCount = 272 }, "attention devices_corrupt"},
 		{"one corrupt copy", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].CorruptCopyCount = 1 }, "ok"},
 		{"heartbeat from before the command", 0, func(s *controlapi.Status) {

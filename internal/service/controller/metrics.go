@@ -56,7 +56,7 @@ func collectStatusMetrics(samples telemetry.Samples, status *controlapi.Status) 
 }
 
 func collectRepairMetrics(samples telemetry.Samples, status *controlapi.Status) {
-	var silentCount, unservedCount float64
+	var silentCount, unservedCount, overdueAuditCount float64
 	var corruptCount int64
 	for _, node := range status.Nodes {
 		if node.IsDown || node.IsSafeToSwitchOff {
@@ -68,12 +68,16 @@ func collectRepairMetrics(samples telemetry.Samples, status *controlapi.Status) 
 			if !device.IsRemoved {
 				corruptCount = max(corruptCount, device.CorruptCopyCount)
 			}
+			if device.NeedsAudit() {
+				overdueAuditCount++
+			}
 		}
 	}
 	samples.AddGauge("cluster_silent_daemons", "Nodes whose own daemon has stopped polling.", silentCount)
 	samples.AddGauge("cluster_unserved_nodes", "Nodes whose daemon is silent, and for which no other daemon works.", unservedCount)
 	samples.AddGauge("cluster_overdue_surveys", "Partitions whose weekly survey is over a week late.",
 		float64(status.Redundancy.OverduePartitionCount))
+	samples.AddGauge("cluster_overdue_audits", "Devices in use on which no audit has ended for audit-period.", overdueAuditCount)
 	samples.AddGauge("cluster_max_corrupt_copies", "Most corrupt copies found on one device since its start.", float64(corruptCount))
 }
 

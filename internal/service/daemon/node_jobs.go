@@ -21,7 +21,7 @@ const (
 	// busyPollInterval applies for busyDuration after a job was due.
 	busyPollInterval = time.Second
 	busyDuration     = 10 * time.Second
-	// slowRateDivisor gives the jobs that read all stored data their share of Options.BytesPerSecond.
+	// slowRateDivisor gives the jobs that read all records their share of Options.BytesPerSecond.
 	slowRateDivisor = 4
 )
 
@@ -104,7 +104,11 @@ func (r *jobRunner) runUntilIdle(j *nodeJob) {
 		if err != nil {
 			return
 		}
-		if j.name == scrub.Job || j.name == removal.JobSweep || j.name == removal.JobCleanup {
+		if j.name == scrub.Job && r.options.BytesPerSecond == 0 {
+			// The node paces the audit by its period, and yields to the clients of each disk.
+			continue
+		}
+		if j.name == removal.JobSweep || j.name == removal.JobCleanup {
 			r.slowThrottle.WaitForBudget(step.Cost)
 		}
 		r.throttle.WaitForBudget(step.Cost)

@@ -23,6 +23,7 @@ type Services struct {
 	Feeder  *listing.Feeder
 	Repairs *repair.Server
 	shards  *listing.Server
+	audit   *scrub.Audit
 }
 
 // Dependencies holds the clients and disks from which a node builds its Services.
@@ -53,7 +54,7 @@ func NewServices(
 		d.Disks, d.Controller); err != nil {
 		return nil, err
 	}
-	if err := RegisterJobs(d, s.Records, s.Repairs, mux); err != nil {
+	if s.audit, err = RegisterJobs(d, s.Records, s.Repairs, mux); err != nil {
 		return nil, err
 	}
 	var blobDevices []*blob.Device
@@ -69,26 +70,29 @@ func NewServices(
 }
 
 // RegisterJobs adds the handlers of the removals, the audit and the usage counts to mux.
-func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Server, mux *rpc.Mux) error {
+func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Server, mux *rpc.Mux) (*scrub.Audit, error) {
 	server := jobs.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, repairs.IsSubstitute)
 	removals, err := removal.NewServer(removal.Dependencies{
 		Environment: d.Environment, Controller: d.Controller, Blobs: d.Blobs, Records: d.Records, Objects: d.Objects,
 		Replicas: replicas, Jobs: server, Disks: d.Disks,
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	candidates.NewServer(removals).Register(mux)
-	scrub.AddJob(removals)
+	audit := scrub.AddJob(removals)
 	usage.AddJob(server, usage.Dependencies{Environment: d.Environment, Controller: d.Controller, Disks: d.Disks, GetUsage: d.GetUsage})
 	removals.Register(mux)
 	server.Register(mux)
-	return nil
+	return audit, nil
 }
 
 // MakeHeartbeat returns the node's heartbeat. The caller repeats it every controlapi.HeartbeatInterval.
 func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat := disks.makeHeartbeat()
+	for index := range heartbeat.Devices {
+		heartbeat.Devices[index].AuditedAt, heartbeat.Devices[index].IsAuditOverdue = s.audit.DescribeDisk(index)
+	}
 	// The counts are read last, so that they include those of every checkpoint that Repair reports.
 	heartbeat.Repair = s.Repairs.DescribeRepair()
 	heartbeat.Statistics = s.Repairs.Statistics()

@@ -153,6 +153,7 @@ func (m *Monitor) Describe(s *state.State, now time.Time) *controlapi.Status {
 			entry := findDevice(observed.heartbeat, device.ID)
 			node.Devices[index].UsedBytes, node.Devices[index].CapacityBytes = entry.UsedBytes, entry.CapacityBytes
 			node.Devices[index].CorruptCopyCount = entry.CorruptCopyCount
+			node.Devices[index].AuditedAt, node.Devices[index].IsAuditOverdue = entry.AuditedAt, entry.IsAuditOverdue
 			// The next Tick records the failure.
 			node.Devices[index].IsOffline = device.IsOffline || entry.IsOffline && !node.IsDown
 		}
