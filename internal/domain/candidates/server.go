@@ -74,7 +74,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 func (d *device) markMisplacedCopy(partition ring.PartitionID, fragment uint8) {
 	placement, found := d.Maps.Current().FindPlacement(partition)
 	if found && removal.FindOwnFragment(placement, d.ID) != int(fragment) {
-		d.markPartition(partition)
+		d.markCopies(partition, misplacedCopies)
 	}
 }
 

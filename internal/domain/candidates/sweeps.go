@@ -32,13 +32,27 @@ func appendUntrashedName(names []blob.Name, info *blob.CopyInfo) []blob.Name {
 	return append(names, blob.Name{Owner: info.Owner, ID: info.Header.ID})
 }
 
-// planPages adds the blobs of the next pages that are outside the trash.
-func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, plan *removal.PendingPlan) error {
+// markScope selects the copies of a partition that a pass plans.
+type markScope uint8
+
+const (
+	allCopies markScope = iota
+	// misplacedCopies spares a primary that holds a few fragments of other positions the evidence for all of its own.
+	misplacedCopies
+)
+
+// passScopes holds the scope of each partition in a pass. The default is allCopies.
+type passScopes map[ring.PartitionID]markScope
+
+// planPages adds the blobs of the next pages that are outside the trash and within scopes.
+func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, scopes passScopes, plan *removal.PendingPlan) error {
+	plan.Finish = func(served *removal.Outcome) error { return d.markUnsettledScopes(served, scopes) }
 	for copyCount, byteCount := 0, 0; len(c.Partitions) > 0 && copyCount < removal.PlanSize/2 && byteCount < planByteCount &&
 		len(plan.Targets) < removal.PlanTargetCount; {
-		if placement, _ := m.FindPlacement(c.Partitions[0]); placement.IsJoint() {
+		placement, _ := m.FindPlacement(c.Partitions[0])
+		if placement.IsJoint() {
 			c.SkipPartition()
-			d.markPartition(placement.Partition)
+			d.markCopies(placement.Partition, scopes[placement.Partition])
 			continue
 		}
 		partition, copies, err := c.ReadPage(d.Disk)
@@ -46,8 +60,11 @@ func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, plan *removal.P
 			return err
 		}
 		var names []blob.Name
+		ownFragment := removal.FindOwnFragment(placement, d.ID)
 		for index := range copies {
-			names, byteCount = appendUntrashedName(names, &copies[index]), byteCount+int(copies[index].StoredSize)
+			if scopes[partition] == allCopies || int(copies[index].Header.Fragment) != ownFragment {
+				names, byteCount = appendUntrashedName(names, &copies[index]), byteCount+int(copies[index].StoredSize)
+			}
 		}
 		if last := len(plan.Targets) - 1; last >= 0 && plan.Targets[last].Partition == partition {
 			plan.Targets[last].Blobs = append(plan.Targets[last].Blobs, names...)
@@ -59,7 +76,13 @@ func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, plan *removal.P
 	return nil
 }
 
-// markedPartitions plans all blobs of the partitions of one policy in which a device has stored a
+// mark is a request for a pass over one partition.
+type mark struct {
+	markedAt time.Time
+	scope    markScope
+}
+
+// markedPartitions plans the blobs of the partitions of one policy in which a device has stored a
 // misplaced copy, changed its position, missed retirements or left candidates unsettled.
 type markedPartitions struct {
 	*device
@@ -68,35 +91,45 @@ type markedPartitions struct {
 	knownRing  *ring.Ring
 	placements ring.PlacementCache
 	iterator   jobs.CopyIterator
+	scopes     passScopes
 	// attemptCounts holds the number of passes over each partition since it was last settled.
 	attemptCounts map[ring.PartitionID]int
 
-	mutex    sync.Mutex
-	markedAt map[ring.PartitionID]time.Time
+	mutex   sync.Mutex
+	pending map[ring.PartitionID]mark
 }
 
 func newMarkedPartitions(d *device, policy ring.Policy) *markedPartitions {
 	return &markedPartitions{
 		device: d, policy: policy, knownRing: d.Maps.Current().Rings[policy],
-		attemptCounts: map[ring.PartitionID]int{}, markedAt: map[ring.PartitionID]time.Time{},
+		attemptCounts: map[ring.PartitionID]int{}, pending: map[ring.PartitionID]mark{},
 	}
 }
 
 // markPartition never blocks.
-func (d *device) markPartition(partition ring.PartitionID) {
+func (d *device) markPartition(partition ring.PartitionID) { d.markCopies(partition, allCopies) }
+
+// markCopies never blocks. It only widens the scope of an earlier mark.
+func (d *device) markCopies(partition ring.PartitionID, scope markScope) {
 	marks := d.marks[partition.Policy()]
 	marks.mutex.Lock()
 	defer marks.mutex.Unlock()
-	if _, isMarked := marks.markedAt[partition]; !isMarked {
-		marks.markedAt[partition] = d.Runtime.Now()
+	earlier, isMarked := marks.pending[partition]
+	if !isMarked {
+		earlier = mark{markedAt: d.Runtime.Now(), scope: scope}
 	}
+	marks.pending[partition] = mark{markedAt: earlier.markedAt, scope: min(earlier.scope, scope)}
 }
 
 // markUnsettledPartitions is a removal.PendingPlan.finish.
 func (d *device) markUnsettledPartitions(served *removal.Outcome) error {
+	return d.markUnsettledScopes(served, nil)
+}
+
+func (d *device) markUnsettledScopes(served *removal.Outcome, scopes passScopes) error {
 	for partition := range served.Unsettled {
 		if _, found := d.Maps.Current().FindPlacement(partition); found {
-			d.markPartition(partition)
+			d.markCopies(partition, scopes[partition])
 		}
 	}
 	return nil
@@ -126,17 +159,21 @@ func (p *markedPartitions) IsDue(m *catalog.Map) bool {
 		return true
 	}
 	p.mutex.Lock()
-	markedAt := maps.Clone(p.markedAt)
+	pending := maps.Clone(p.pending)
 	p.mutex.Unlock()
-	maps.DeleteFunc(p.attemptCounts, func(partition ring.PartitionID, _ int) bool { return markedAt[partition].IsZero() })
+	maps.DeleteFunc(p.attemptCounts, func(partition ring.PartitionID, _ int) bool { return pending[partition].markedAt.IsZero() })
 	now := p.Runtime.Now()
-	for _, partition := range slices.Sorted(maps.Keys(markedAt)) {
+	// The Finish of the last plan may still read the previous scopes.
+	p.scopes = passScopes{}
+	for _, partition := range slices.Sorted(maps.Keys(pending)) {
 		backoff := sched.Backoff{Initial: jobs.GetRetryDelay(m), Max: maxRetryDelayFactor * jobs.GetRetryDelay(m)}
-		if now.Sub(markedAt[partition]) >= backoff.Delay(p.attemptCounts[partition]) && p.canSettle(m, partition) {
+		if now.Sub(pending[partition].markedAt) >= backoff.Delay(p.attemptCounts[partition]) &&
+			p.canSettle(m, partition, pending[partition].scope) {
 			p.iterator.Partitions = append(p.iterator.Partitions, partition)
 			p.attemptCounts[partition]++
 			p.mutex.Lock()
-			delete(p.markedAt, partition)
+			p.scopes[partition] = p.pending[partition].scope
+			delete(p.pending, partition)
 			p.mutex.Unlock()
 		}
 	}
@@ -145,16 +182,16 @@ func (p *markedPartitions) IsDue(m *catalog.Map) bool {
 
 // canSettle keeps a handoff from asking for confirmations that a missing primary cannot give. A device that leaves keeps its
 // surplus copies, because its drain reads their replacements.
-func (p *markedPartitions) canSettle(m *catalog.Map, partition ring.PartitionID) bool {
+func (p *markedPartitions) canSettle(m *catalog.Map, partition ring.PartitionID, scope markScope) bool {
 	placement, _ := m.FindPlacement(partition)
 	device := m.FindDevice(p.ID)
 	isLeaving := device.IsDraining() || device.IsRemoved
-	return !placement.IsJoint() && (removal.FindOwnFragment(placement, p.ID) >= 0 || !isLeaving && p.areBlobPrimariesReachable(m, placement))
+	coversOwnCopies := scope == allCopies && removal.FindOwnFragment(placement, p.ID) >= 0
+	return !placement.IsJoint() && (coversOwnCopies || !isLeaving && p.areBlobPrimariesReachable(m, placement))
 }
 
 func (p *markedPartitions) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
-	plan.Finish = p.markUnsettledPartitions
-	return p.planPages(m, &p.iterator, plan)
+	return p.planPages(m, &p.iterator, p.scopes, plan)
 }
 
 // sweepPlanner plans every blob of a device: after a restart, which loses the queues and marks, and then
@@ -197,8 +234,8 @@ func (p *sweepPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error
 		}
 		p.iterator.Partitions, p.blobCount, p.needsPass = jobs.RotatePartitions(partitions, p.LoadProgress(removal.JobSweep).Partition), 0, false
 	}
-	err := p.planPages(m, &p.iterator, plan)
-	plan.Cost, plan.Finish = plan.CountCandidates()*sweepCost, p.markUnsettledPartitions
+	err := p.planPages(m, &p.iterator, nil, plan)
+	plan.Cost = plan.CountCandidates() * sweepCost
 	p.finishedAt, p.blobCount = p.Maps.ClusterTime(), p.blobCount+plan.CountCandidates()
 	return err
 }

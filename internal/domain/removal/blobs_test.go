@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -116,6 +117,35 @@ func TestFormerHoldersDropCopiesAndRecordsOnlyAfterTheMove(t *testing.T) {
 		requireEqual(c, "surplus_record_count", len(c.queryLog(removal.ActionRemoved, removal.Reason(register.ReasonSurplus))), 8)
 		c.checkContents(8)
 	})
+}
+
+// Without a handoff, a data fragment takes the position of a parity fragment.
+func TestPrimaryRemovesForeignFragmentWithoutInspectingItsOwn(t *testing.T) {
+	const ownCount = 20
+	c := newTestCluster(t, 1, ring.Cold)
+	c.startDaemons()
+	c.putObjects(ownCount)
+	c.World.RunFor(time.Minute)
+	paused := []ring.NodeID{c.getNodeID(6), c.getNodeID(ring.Cold.CopyCount())}
+	for _, id := range paused {
+		c.pauseNode(id)
+	}
+	c.putObject("written-during-outage")
+	maxKeyCount := 0
+	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+		if from == rpc.NodePeer(c.getNodeID(ring.Cold.CopyCount()-1)) && method.Name == "register.probe" {
+			maxKeyCount = max(maxKeyCount, reflect.ValueOf(request).Elem().FieldByName("Keys").Len())
+		}
+		return 0, false
+	}
+	c.World.RunFor(time.Minute)
+	for _, id := range paused {
+		c.resumeNode(id)
+	}
+	expected := c.makeInventory(ownCount+1, 0, ownCount+1)
+	expected.trashedCount = 1
+	c.waitForInventory(expected)
+	requireEqual(c, "max_key_count", maxKeyCount, 1)
 }
 
 // The drain reads the replacements, so a removal would only read them again.

@@ -163,6 +163,21 @@ func (p *Pacer) RunTransfer(size int, transfer func()) {
 	}, transfer)
 }
 
+// SelectLimiter returns p or, if isUrgent, a Limiter with only the Throttle of p.
+func (p *Pacer) SelectLimiter(isUrgent bool) Limiter {
+	if isUrgent {
+		return urgentLimiter{Pacer: p}
+	}
+	return p
+}
+
+type urgentLimiter struct{ *Pacer }
+
+func (l urgentLimiter) RunTransfer(size int, transfer func()) {
+	l.WaitForBudget(size)
+	transfer()
+}
+
 // WaitForBudget implements Limiter.
 func (p *Pacer) WaitForBudget(size int) {
 	if p.options.Throttle != nil {

@@ -66,11 +66,13 @@ func TestTransfersFollowTheirMeasuredDuration(t *testing.T) {
 		clientRate                        float64
 		size, deviceCount, bytesPerSecond int
 		duration, expected                time.Duration
+		isUrgent                          bool
 	}{
 		{name: "idle", size: 4 << 20, duration: 10 * time.Millisecond, expected: 10 * time.Second},
 		{name: "configured limit", size: 4 << 20, bytesPerSecond: 100 << 20, duration: 10 * time.Millisecond, expected: 40 * time.Second},
 		{name: "light load", clientRate: halvingRate, size: 4 << 20, duration: 10 * time.Millisecond, expected: 10 * time.Second},
 		{name: "heavy load", clientRate: heavyRate, size: 4 << 20, duration: 10 * time.Millisecond, expected: 20 * time.Second},
+		{name: "urgent", isUrgent: true, clientRate: heavyRate, size: 4 << 20, duration: 10 * time.Millisecond, expected: 10 * time.Second},
 		{name: "congestion", clientRate: heavyRate, size: 4 << 20, duration: time.Second, expected: 2000 * time.Second},
 		{name: "two devices", clientRate: heavyRate, size: 4 << 20, deviceCount: 2, duration: time.Second, expected: 1000 * time.Second},
 		{name: "small copies", clientRate: heavyRate, size: maxGroupCopySize, duration: 10 * time.Millisecond, expected: 10 * time.Second},
@@ -81,7 +83,7 @@ func TestTransfersFollowTheirMeasuredDuration(t *testing.T) {
 			pacer.options.Throttle = NewThrottle(runtime, c.bytesPerSecond)
 		}
 		for range 1000 {
-			pacer.RunTransfer(c.size, func() { runtime.Sleep(c.duration) })
+			pacer.SelectLimiter(c.isUrgent).RunTransfer(c.size, func() { runtime.Sleep(c.duration) })
 		}
 		expectDuration(t, c.name, runtime.elapsed, c.expected)
 	}

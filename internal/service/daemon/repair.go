@@ -92,13 +92,17 @@ func (r *repairRole) makeFilteringRepairer(
 	}
 }
 
-// advancePartitions runs one step for each of placements. Steps wait for the pacer, except in a partition
-// that one more failure could cost data.
+// isUrgent reports whether one more failure could cost data.
+func isUrgent(m *catalog.Map, placement ring.Placement) bool {
+	return countImpairedPrimaries(m, placement, false) >= placement.Partition.Policy().FaultTolerance()
+}
+
+// advancePartitions runs one step for each of placements. Steps wait for the pacer, except in an urgent partition.
 func (r *repairRole) advancePartitions(
 	m *catalog.Map, placements []ring.Placement, step func(ring.Placement) error,
 ) (successCount int, err error) {
 	return processEach(r.Daemon, placements, repair.StepConcurrency, func(placement ring.Placement) (err error) {
-		if countImpairedPrimaries(m, placement, false) >= r.policy.FaultTolerance() {
+		if isUrgent(m, placement) {
 			err = step(placement)
 		} else {
 			err = r.pacer.RunPartitionStep(m, placement, func() error { return step(placement) })

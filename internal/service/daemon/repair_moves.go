@@ -125,10 +125,11 @@ func (j *movesJob) copyPages(m *catalog.Map, placements []ring.Placement) (succe
 
 // copyPage surveys all primaries only if the current list lacks copies, or a transfer fails.
 func (j *movesJob) copyPage(placement ring.Placement, cursor catalog.Key) (next catalog.Key, err error) {
-	next, copyCount, isCopied := j.inspector.CopyPage(placement, cursor, j.pacer)
+	limiter := j.pacer.SelectLimiter(isUrgent(j.environment.Maps.Current(), placement))
+	next, copyCount, isCopied := j.inspector.CopyPage(placement, cursor, limiter)
 	repairedCopyCounter.WithLabelValues(j.policy.String()).Add(float64(copyCount))
 	if isCopied {
 		return next, nil
 	}
-	return j.inspector.InspectPage(placement, cursor, repair.ReadIndexes, j.makeRepairer(placement, true, j.pacer))
+	return j.inspector.InspectPage(placement, cursor, repair.ReadIndexes, j.makeRepairer(placement, true, limiter))
 }

@@ -151,7 +151,7 @@ func (j *scansJob) collectCorruption() error {
 
 // repairPage scans one page, or retries the incomplete objects.
 func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) error {
-	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer)
+	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.SelectLimiter(isUrgent(m, placement)))
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
 	if cursor == "" {
 		return j.inspector.InspectKeys(placement, keys, repair.ReadIndexes, repairObjects)
