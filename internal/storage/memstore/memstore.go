@@ -40,6 +40,7 @@ type Store struct {
 	isFull       bool
 	isOffline    bool
 	isCrashed    bool
+	commitDelay  time.Duration
 }
 
 // New returns an empty Store.
@@ -87,6 +88,13 @@ func (s *Store) SetOffline(isOffline bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isOffline = isOffline
+}
+
+// SetCommitDelay adds delay to the latency of each group commit that starts from now on.
+func (s *Store) SetCommitDelay(delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.commitDelay = delay
 }
 
 // CorruptBlob flips a bit of the byte at offset, modulo the size, in the blob under key. It returns
@@ -151,14 +159,13 @@ func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
 func (s *Store) commitQueue() {
 	for {
 		s.mutex.Lock()
-		groupSize := len(s.queue)
+		groupSize, latency := len(s.queue), s.options.MinCommitLatency+s.commitDelay
 		s.isCommitting = groupSize > 0
 		s.mutex.Unlock()
 		if groupSize == 0 {
 			return
 		}
-		latency := s.options.MinCommitLatency
-		if spread := s.options.MaxCommitLatency - latency; spread > 0 {
+		if spread := s.options.MaxCommitLatency - s.options.MinCommitLatency; spread > 0 {
 			latency += time.Duration(s.runtime.Uint64() % uint64(spread+1))
 		}
 		if latency > 0 {

@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
+)
+
+// The tests of this file measure protocol waits on the virtual clock, on which computation takes no time.
+
+const (
+	latencyGatewayCount = 2
+	latencyKeyCount     = 200
+	// arrivalInterval is the mean time between two requests of one gateway.
+	arrivalInterval = 4 * time.Millisecond
+)
+
+// latencyProfile holds the results of the operations that started within one phase.
+type latencyProfile struct {
+	latencies  map[string][]time.Duration
+	errorCount int
+	// requestCounts holds the number of requests of each method, and faultyRequestCounts those to the faulty node.
+	requestCounts, faultyRequestCounts map[string]int
+}
+
+func (p *latencyProfile) getPercentile(name string, percent float64) time.Duration {
+	sorted := slices.Sorted(slices.Values(p.latencies[name]))
+	return sorted[int(float64(len(sorted)-1)*percent/100)]
+}
+
+func (p *latencyProfile) String() string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(p.latencies)) {
+		fmt.Fprintf(&text, "%s", name)
+		for _, percent := range []float64{50, 99, 100} {
+			fmt.Fprintf(&text, " %.1f", p.getPercentile(name, percent).Seconds()*1000)
+		}
+		text.WriteString(", ")
+	}
+	return fmt.Sprintf("p50, p99 and maximum in ms: %serror_count=%d\nrequests=%v\nfaulty=%v", text.String(), p.errorCount, p.requestCounts, p.faultyRequestCounts)
+}
+
+// latencyRun is an open loop of GET, PUT and LIST on 14 nodes with default settings.
+type latencyRun struct {
+	*cluster
+	bucket catalog.BucketID
+	// faulty is the coordinator of the bucket's listing shard.
+	faulty   *host
+	gateways []*gateway
+	profile  *latencyProfile
+}
+
+func startLatencyRun(t *testing.T, policy ring.Policy) *latencyRun {
+	simtest.RedirectLog()
+	world := sim.NewWorld(1)
+	t.Cleanup(world.Close)
+	r := &latencyRun{cluster: newCluster(world, clusterOptions{
+		policy: policy, spareNodeCount: 14 - policy.MinListLength(), partitionCount: 16, timeScale: time.Second, splitThreshold: 10_000,
+	})}
+	r.bucket, r.profile = r.createBucket(plainBucket, nil), newLatencyProfile()
+	r.network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name == "listing.scan" && r.faulty == nil {
+			r.faulty = r.hosts[to.ID-1]
+		}
+		r.profile.requestCounts[method.Name]++
+		if r.faulty != nil && to == rpc.NodePeer(r.faulty.id) {
+			r.profile.faultyRequestCounts[method.Name]++
+		}
+		return 0, false
+	}
+	r.startGateway(func(*gateway) {}).runTask(func() {})
+	for range latencyGatewayCount {
+		r.gateways = append(r.gateways, r.startGateway(func(g *gateway) {
+			for {
+				g.Sleep(world.DrawDuration(2 * arrivalInterval))
+				g.Go(func() { r.runOperation(g) })
+			}
+		}))
+	}
+	r.measurePhase(2 * time.Second)
+	return r
+}
+
+func newLatencyProfile() *latencyProfile {
+	return &latencyProfile{latencies: map[string][]time.Duration{}, requestCounts: map[string]int{}, faultyRequestCounts: map[string]int{}}
+}
+
+func (r *latencyRun) runOperation(g *gateway) {
+	profile, startedAt := r.profile, r.world.Now()
+	key := catalog.MakeObjectKey(r.bucket, fmt.Sprint(r.world.Random.IntN(latencyKeyCount)))
+	name := sim.DrawElement(r.world, "get", "get", "get", "get", "put", "put", "put", "list")
+	// An operation that never returns keeps this value.
+	index := len(profile.latencies[name])
+	profile.latencies[name] = append(profile.latencies[name], time.Hour)
+	var hasFailed bool
+	switch name {
+	case "get":
+		code := g.getObject(key, "", 0).code
+		hasFailed = code != "" && code != object.CodeNoSuchKey
+	case "put":
+		hasFailed = g.putObject(key, 200, object.PutInput{}).code != ""
+	default:
+		_, err := g.listObjects(r.bucket, 1000)
+		hasFailed = err != nil
+	}
+	profile.latencies[name][index] = r.world.Now().Sub(startedAt)
+	if hasFailed {
+		profile.errorCount++
+	}
+}
+
+func (r *latencyRun) measurePhase(duration time.Duration) *latencyProfile {
+	profile := newLatencyProfile()
+	r.profile = profile
+	r.world.RunFor(duration)
+	return profile
+}
+
+// cutLinks loses the messages to the faulty node, or those from it.
+func (r *latencyRun) cutLinks(isInbound bool) {
+	var peers []rpc.Peer
+	for _, h := range r.hosts {
+		peers = append(peers, rpc.NodePeer(h.id), rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(h.id)})
+	}
+	for id := range r.gatewayCount {
+		peers = append(peers, rpc.Peer{Role: rpc.RoleGateway, ID: id + 1})
+	}
+	for _, from := range peers {
+		to := rpc.NodePeer(r.faulty.id)
+		if !isInbound {
+			from, to = to, from
+		}
+		r.network.SetLinkCut(from, to, true)
+	}
+}
+
+func TestFaultOfOneNodeKeepsLatency(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		injectFault func(*latencyRun)
+	}{
+		{name: "kill", injectFault: func(r *latencyRun) { r.faulty.cutPower(); r.network.ResetConnections(rpc.NodePeer(r.faulty.id)) }},
+		{name: "pause", injectFault: func(r *latencyRun) { r.faulty.node.Pause() }},
+		{name: "slow_disk", injectFault: func(r *latencyRun) { r.faulty.store.SetCommitDelay(100 * time.Millisecond) }},
+		{name: "hung_disk", injectFault: func(r *latencyRun) { r.faulty.store.SetCommitDelay(time.Hour) }},
+		{name: "inbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(true) }},
+		{name: "outbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(false) }},
+	} {
+		for _, policy := range []ring.Policy{ring.Hot, ring.Cold} {
+			t.Run(fmt.Sprint(test.name, "_", policy), func(t *testing.T) {
+				t.Parallel()
+				r := startLatencyRun(t, policy)
+				healthy := r.measurePhase(3 * time.Second)
+				test.injectFault(r)
+				onset, impaired := r.measurePhase(time.Second), r.measurePhase(20*time.Second)
+				r.measurePhase(time.Second)
+				t.Logf("healthy: %v\nonset: %v\nimpaired: %v", healthy, onset, impaired)
+				testutil.MustSucceed(0, r.violation)
+			})
+		}
+	}
+}
