@@ -181,6 +181,7 @@ func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, n
 	if f.Hedge != nil && f.Hedge.IsSlow(device) {
 		*f.getSlotLocked(index) = pendingRequest[Reply]{state: Late, isSlow: true}
 		f.needsAlternative = true
+		hedgeCounter.WithLabelValues(f.Method.Name, "slow_device").Inc()
 		return Late
 	}
 	*f.getSlotLocked(index) = pendingRequest[Reply]{state: Pending}
@@ -278,8 +279,9 @@ func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
 		}
 	}
 	for index := range f.requests {
-		if f.requests[index].state == Pending {
-			f.requests[index].state = Late
+		if request := &f.requests[index]; request.state == Pending && !request.isAnswered {
+			request.state = Late
+			hedgeCounter.WithLabelValues(f.Method.Name, "late").Inc()
 		}
 	}
 	f.pendingCount, f.needsAlternative = 0, true

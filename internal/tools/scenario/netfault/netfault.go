@@ -22,6 +22,8 @@ const (
 	peerMinTTL  = 2
 	defaultTTL  = 64
 	blockingTTL = 255
+	// A peer of a process with packet loss drops a share of the packets that are sent with lossyTTL.
+	lossyTTL = 33
 )
 
 // Direction selects the packets that a cut drops.
@@ -35,9 +37,15 @@ const (
 )
 
 // socketOptions holds 0 for a value that stays unchanged.
-type socketOptions struct{ ttl, minTTL int }
+type socketOptions struct {
+	ttl, minTTL int
+	loss        *lossFilter
+}
 
-var healedOptions = socketOptions{defaultTTL, peerMinTTL}
+// lossFilter drops percent of the inbound packets, or only of those with ttl unless that is 0.
+type lossFilter struct{ percent, ttl uint32 }
+
+var healedOptions = socketOptions{ttl: defaultTTL, minTTL: peerMinTTL}
 
 func (d Direction) makeOptions() (options socketOptions) {
 	if d&Inbound != 0 {
@@ -52,6 +60,22 @@ func (d Direction) makeOptions() (options socketOptions) {
 // PreparePeer makes the current sockets of the child pid drop the packets of a process with an Outbound
 // cut. It must not overlap with a cut of pid. It fails if the system does not permit cuts.
 func PreparePeer(pid int) error { return setSocketOptions(pid, 0, socketOptions{minTTL: peerMinTTL}) }
+
+// LosePackets drops percent of the packets between pid and peerPIDs in each direction until ctx ends, except on
+// the local port exemptPort of pid. It attaches socket filters, which recent kernels permit only with CAP_NET_ADMIN.
+func LosePackets(ctx context.Context, pid int, peerPIDs []int, percent uint32, exemptPort int) (err error) {
+	setLoss := func(ttl int, percent uint32) error {
+		err := setSocketOptions(pid, exemptPort, socketOptions{ttl: ttl, loss: &lossFilter{percent: percent}})
+		for _, peer := range peerPIDs {
+			err = errors.Join(err, setSocketOptions(peer, 0, socketOptions{loss: &lossFilter{percent: percent, ttl: lossyTTL}}))
+		}
+		return err
+	}
+	for isLossy := true; isLossy; isLossy = err == nil && sched.SleepContext(ctx, time.Second) {
+		err = setLoss(lossyTTL, percent)
+	}
+	return errors.Join(err, setLoss(defaultTTL, 0))
+}
 
 // CutProcess drops packets of the child pid until ctx ends, except on its local port exemptPort.
 func CutProcess(ctx context.Context, pid int, direction Direction, exemptPort int) (err error) {

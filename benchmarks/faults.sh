@@ -1,0 +1,92 @@
+# shellcheck shell=bash
+# Slows the disk or the network of node-3 under an open loop. The disk cases and packet-loss need root.
+# shellcheck disable=SC2154,SC2317,SC2329
+
+# mount_loop_device COMMAND... moves the data of the stopped node-3 to a filesystem of its own, and executes COMMAND.
+# A throttled process could otherwise block the journal of the filesystem that the other nodes use.
+mount_loop_device() {
+	local data_directory
+	data_directory=$(get_process_field node-3 data_dir)
+	truncate --size 64G "$case_directory/disk.img"
+	mkfs.ext4 -q -m 0 -d "$data_directory" -E lazy_journal_init=1 "$case_directory/disk.img"
+	mount -o loop,noinit_itable "$case_directory/disk.img" "$data_directory"
+	losetup --direct-io=on "$(findmnt --noheadings --output SOURCE "$data_directory")"
+	exec "$@"
+}
+
+# prepare_disk sets disk_cgroup and disk_number.
+prepare_disk() {
+	[[ -z ${disk_cgroup:-} ]] || return 0
+	if [[ -d /sys/fs/cgroup/blkio ]]; then
+		disk_cgroup=/sys/fs/cgroup/blkio/ringstore-bench-$$
+	else
+		disk_cgroup=/sys/fs/cgroup/ringstore-bench-$$
+		grep --quiet --word-regexp io /sys/fs/cgroup/cgroup.subtree_control || fail "the root cgroup lacks the controller io"
+	fi
+	mkdir "$disk_cgroup" || fail "cannot create cgroup=$disk_cgroup; the disk cases need root"
+	disk_directory=$(get_process_field node-3 data_dir)
+	trap 'release_disk; clean_up; rmdir "$disk_cgroup"' EXIT
+	restart_node 3 mount_loop_device
+	disk_number=$(findmnt --noheadings --raw --output MAJ:MIN "$disk_directory")
+	get_process_field node-3 pid >"$disk_cgroup/cgroup.procs"
+}
+
+release_disk() {
+	[[ -z ${disk_number:-} ]] || limit_disk 0 0
+	umount --lazy "$disk_directory" || true
+}
+
+# limit_disk WRITES_PER_SECOND BYTES_PER_SECOND takes 0 for no limit. The second limit also applies to reads.
+limit_disk() {
+	if [[ -f $disk_cgroup/io.max ]]; then
+		echo "$disk_number wiops=${1/#0/max} wbps=${2/#0/max} rbps=${2/#0/max}" >"$disk_cgroup/io.max"
+	else
+		echo "$disk_number $1" >"$disk_cgroup/blkio.throttle.write_iops_device"
+		echo "$disk_number $2" >"$disk_cgroup/blkio.throttle.write_bps_device"
+		echo "$disk_number $2" >"$disk_cgroup/blkio.throttle.read_bps_device"
+	fi
+}
+
+# start_impaired_load returns when the fault is due, so that the report includes its detection.
+start_impaired_load() {
+	start_load impaired "${open_loop[@]}" --duration "${FAULT_DURATION:-20}s" "$@"
+	sleep 4
+}
+
+# measure_disk_fault WRITES_PER_SECOND BYTES_PER_SECOND
+measure_disk_fault() {
+	measure_open_loop
+	prepare_disk
+	start_impaired_load
+	limit_disk "$@"
+	wait_for_load "$load_pid"
+	limit_disk 0 0
+	format_impairment
+}
+
+# measure_network_fault KIND BENCH_FLAG... spares the S3 port of node-3.
+measure_network_fault() {
+	local peer_pids fault_pid
+	measure_open_loop
+	[[ -f $work_directory/netfault ]] || go build -o "$work_directory/netfault" ./benchmarks/netfault
+	mapfile -t peer_pids < <(query_cluster '.processes[] | select(.name != "node-3") | .pid')
+	start_impaired_load "${@:2}"
+	"$work_directory/netfault" "$1" "$(query_cluster '.endpoints[3] | split(":") | last')" "$(get_process_field node-3 pid)" "${peer_pids[@]}" &
+	fault_pid=$!
+	wait_for_load "$load_pid"
+	kill "$fault_pid"
+	wait "$fault_pid"
+	format_impairment
+}
+
+# measure_cut DIRECTION sends no request to the gateway of node-3, which cannot reach a quorum.
+measure_cut() {
+	measure_open_loop
+	measure_network_fault "$1" --endpoint "$(query_cluster '.endpoints | del(.[3]) | join(",")')"
+}
+
+case_slow-disk() { measure_disk_fault 10 0; }
+case_hung-disk() { measure_disk_fault 0 2; }
+case_packet-loss() { measure_network_fault loss; }
+case_inbound-cut() { measure_cut inbound; }
+case_outbound-cut() { measure_cut outbound; }

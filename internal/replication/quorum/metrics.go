@@ -1,0 +1,10 @@
+package quorum
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var hedgeCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "ringstore_hedged_requests_total", Help: "Requests of this process for which it sought another device.",
+}, []string{"method", "reason"})
