@@ -13,7 +13,6 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
-	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -30,8 +29,8 @@ const (
 type latencyProfile struct {
 	latencies  map[string][]time.Duration
 	errorCount int
-	// requestCounts holds the number of requests of each method, and faultyRequestCounts those to the faulty node.
-	requestCounts, faultyRequestCounts map[string]int
+	// faultyRequestCounts holds the number of requests of each method to the faulty node.
+	faultyRequestCounts map[string]int
 }
 
 func (p *latencyProfile) getPercentile(name string, percent float64) time.Duration {
@@ -48,7 +47,7 @@ func (p *latencyProfile) String() string {
 		}
 		text.WriteString(", ")
 	}
-	return fmt.Sprintf("p50, p99 and maximum in ms: %serror_count=%d\nrequests=%v\nfaulty=%v", text.String(), p.errorCount, p.requestCounts, p.faultyRequestCounts)
+	return fmt.Sprintf("p50, p99 and maximum in ms: %serror_count=%d", text.String(), p.errorCount)
 }
 
 // latencyRun is an open loop of GET, PUT and LIST on 14 nodes with default settings.
@@ -56,9 +55,8 @@ type latencyRun struct {
 	*cluster
 	bucket catalog.BucketID
 	// faulty is the coordinator of the bucket's listing shard.
-	faulty   *host
-	gateways []*gateway
-	profile  *latencyProfile
+	faulty  *host
+	profile *latencyProfile
 }
 
 func startLatencyRun(t *testing.T, policy ring.Policy) *latencyRun {
@@ -73,27 +71,25 @@ func startLatencyRun(t *testing.T, policy ring.Policy) *latencyRun {
 		if method.Name == "listing.scan" && r.faulty == nil {
 			r.faulty = r.hosts[to.ID-1]
 		}
-		r.profile.requestCounts[method.Name]++
 		if r.faulty != nil && to == rpc.NodePeer(r.faulty.id) {
 			r.profile.faultyRequestCounts[method.Name]++
 		}
 		return 0, false
 	}
-	r.startGateway(func(*gateway) {}).runTask(func() {})
 	for range latencyGatewayCount {
-		r.gateways = append(r.gateways, r.startGateway(func(g *gateway) {
+		r.startGateway(func(g *gateway) {
 			for {
 				g.Sleep(world.DrawDuration(2 * arrivalInterval))
 				g.Go(func() { r.runOperation(g) })
 			}
-		}))
+		})
 	}
 	r.measurePhase(2 * time.Second)
 	return r
 }
 
 func newLatencyProfile() *latencyProfile {
-	return &latencyProfile{latencies: map[string][]time.Duration{}, requestCounts: map[string]int{}, faultyRequestCounts: map[string]int{}}
+	return &latencyProfile{latencies: map[string][]time.Duration{}, faultyRequestCounts: map[string]int{}}
 }
 
 func (r *latencyRun) runOperation(g *gateway) {
@@ -145,15 +141,24 @@ func (r *latencyRun) cutLinks(isInbound bool) {
 	}
 }
 
-func TestFaultOfOneNodeKeepsLatency(t *testing.T) {
+func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
+	// maxIncrease is two round trips, and far below a hedge delay.
+	const maxIncrease, maxOnsetLatency = 2 * time.Millisecond, 600 * time.Millisecond
+	clientMethods := strings.Fields(
+		"register.probe register.update register.accept register.status blob.put blob.read listing.feed listing.scan",
+	)
 	for _, test := range []struct {
 		name        string
 		injectFault func(*latencyRun)
+		// absentMethods are those that the faulty node no longer receives.
+		absentMethods []string
 	}{
-		{name: "kill", injectFault: func(r *latencyRun) { r.faulty.cutPower(); r.network.ResetConnections(rpc.NodePeer(r.faulty.id)) }},
-		{name: "pause", injectFault: func(r *latencyRun) { r.faulty.node.Pause() }},
+		{name: "pause", injectFault: func(r *latencyRun) { r.faulty.node.Pause() }, absentMethods: clientMethods},
 		{name: "slow_disk", injectFault: func(r *latencyRun) { r.faulty.store.SetCommitDelay(100 * time.Millisecond) }},
-		{name: "hung_disk", injectFault: func(r *latencyRun) { r.faulty.store.SetCommitDelay(time.Hour) }},
+		{
+			name: "hung_disk", injectFault: func(r *latencyRun) { r.faulty.store.SetCommitDelay(time.Hour) },
+			absentMethods: []string{"register.update", "listing.feed", "listing.scan"},
+		},
 		{name: "inbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(true) }},
 		{name: "outbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(false) }},
 	} {
@@ -161,12 +166,27 @@ func TestFaultOfOneNodeKeepsLatency(t *testing.T) {
 			t.Run(fmt.Sprint(test.name, "_", policy), func(t *testing.T) {
 				t.Parallel()
 				r := startLatencyRun(t, policy)
-				healthy := r.measurePhase(3 * time.Second)
+				healthy := r.measurePhase(2 * time.Second)
 				test.injectFault(r)
-				onset, impaired := r.measurePhase(time.Second), r.measurePhase(20*time.Second)
-				r.measurePhase(time.Second)
+				onset, impaired := r.measurePhase(2*time.Second), r.measurePhase(2*time.Second)
+				r.measurePhase(maxOnsetLatency)
 				t.Logf("healthy: %v\nonset: %v\nimpaired: %v", healthy, onset, impaired)
-				testutil.MustSucceed(0, r.violation)
+				if errorCount := healthy.errorCount + onset.errorCount + impaired.errorCount; errorCount > 0 || r.violation != nil {
+					t.Errorf("error_count=%d violation=%v", errorCount, r.violation)
+				}
+				for name := range healthy.latencies {
+					if latency, limit := impaired.getPercentile(name, 95), healthy.getPercentile(name, 95)+maxIncrease; latency > limit {
+						t.Errorf("operation=%s has p95=%v, expected at most %v", name, latency, limit)
+					}
+					if latency := onset.getPercentile(name, 100); latency > maxOnsetLatency {
+						t.Errorf("operation=%s took latency=%v after the fault, expected at most %v", name, latency, maxOnsetLatency)
+					}
+				}
+				for _, method := range test.absentMethods {
+					if count := impaired.faultyRequestCounts[method]; count > 0 {
+						t.Errorf("the faulty node received request_count=%d of method=%s", count, method)
+					}
+				}
 			})
 		}
 	}

@@ -52,6 +52,7 @@ func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 	policy, environment, size := w.partition.Policy(), w.client.environment, len(w.copies[0].Data)
 	w.puts.Environment, w.puts.Method, w.puts.Deadline = environment, putMethod, deadline
 	w.puts.Hedge, w.puts.TransferSize, w.puts.FaultTolerance = w.client.putHedges.selectHedge(size), size, policy.FaultTolerance()
+	w.puts.SlowRequests = &w.client.slowPuts
 	w.puts.Reserve(policy.CopyCount())
 	w.attempts = slices.Grow(w.attempts, policy.CopyCount())
 	for {

@@ -16,7 +16,7 @@ const (
 	// before their Hedge has enough samples.
 	transferTimePerByte = 50 * time.Nanosecond
 	// The mean latency of transfers from MinLargeSize has too few samples to follow the load, and a needless
-	// duplicate is expensive. So they mark no device as slow, and are compared with the rest of their Fanout.
+	// duplicate is expensive. So their latency marks no device as slow, and they are compared with the rest of their Fanout.
 	MinLargeSize = 256 << 10
 	// A large transfer is not late before peerLatencyFactor times the latency of the others in its Fanout.
 	peerLatencyFactor = 4
@@ -40,7 +40,8 @@ const (
 
 // pendingRequest is the slot of one request. Only the task changes state, so it reads that without the mutex.
 type pendingRequest[Reply any] struct {
-	state State
+	device ring.DeviceID
+	state  State
 	// isSlow means that the request was late from the start.
 	isSlow bool
 	// isAnswered means that reply and err are set, but state does not show it yet.
@@ -179,12 +180,12 @@ func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, n
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.Hedge != nil && f.Hedge.IsSlow(device) {
-		*f.getSlotLocked(index) = pendingRequest[Reply]{state: Late, isSlow: true}
+		*f.getSlotLocked(index) = pendingRequest[Reply]{device: device, state: Late, isSlow: true}
 		f.needsAlternative = true
 		hedgeCounter.WithLabelValues(f.Method.Name, "slow_device").Inc()
 		return Late
 	}
-	*f.getSlotLocked(index) = pendingRequest[Reply]{state: Pending}
+	*f.getSlotLocked(index) = pendingRequest[Reply]{device: device, state: Pending}
 	f.pendingCount++
 	if f.Hedge != nil {
 		f.lastSentAt, f.hedgeDeadline = now, now.Add(f.Hedge.Delay()+f.getTransferTime())
@@ -199,6 +200,7 @@ func (f *Fanout[Request, Reply]) finishRequest(index int, device ring.DeviceID, 
 	var latency time.Duration
 	if isUsable && f.Hedge != nil {
 		latency = f.Environment.Runtime.Now().Sub(sentAt)
+		f.Hedge.endSilence(device)
 		if f.TransferSize < MinLargeSize {
 			f.Hedge.RecordReply(device, latency-f.getTransferTime())
 		}
@@ -299,11 +301,16 @@ func (f *Fanout[Request, Reply]) countSilentLocked() (count int) {
 
 // RecordSuccess gives Hedge the latency of the reply that has completed the work of the task. So one slow device does
 // not raise the hedge delay, and a slowdown of most devices does. The duration of the whole work would include the
-// hedge delay, and so raise it without bound.
+// hedge delay, and so raise it without bound. Hedge also learns of the late requests that are still unanswered.
 func (f *Fanout[Request, Reply]) RecordSuccess() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.lastLatency > 0 {
 		f.Hedge.AddSample(f.lastLatency)
+	}
+	for index := range f.requests {
+		if request := &f.requests[index]; request.state == Late && !request.isAnswered && !request.isSlow {
+			f.Hedge.recordSilence(request.device)
+		}
 	}
 }

@@ -16,8 +16,10 @@ const (
 	lateFactor = 4
 	// A device is slow from slowScore, so one that recovers needs several prompt replies.
 	slowScore, maxScore = 6, 12
-	scoreBitCount       = 8
-	scoreSlotCount      = 256
+	// A device is also slow after this many requests were abandoned since its last reply.
+	maxSilenceCount = 6
+	scoreBitCount   = 8
+	scoreSlotCount  = 256
 )
 
 // Hedge derives the delay after which a request is also sent to an alternative device from the
@@ -27,8 +29,22 @@ type Hedge struct {
 	mean, deviation atomic.Int64
 	// replyMean covers single replies, whereas mean covers the last reply of each round.
 	replyMean atomic.Int64
-	// scores holds the ID of the latest late device of each slot, and then its late minus its prompt replies.
-	scores [scoreSlotCount]atomic.Uint64
+	// scores holds the late minus the prompt replies of each device, and silences its abandoned requests since its last reply.
+	scores, silences deviceCounts
+}
+
+// deviceCounts holds, in each slot, the ID of the device that was last stored there, and then its count.
+type deviceCounts [scoreSlotCount]atomic.Uint64
+
+func (c *deviceCounts) loadCount(device ring.DeviceID) uint64 {
+	if slot := c[device%scoreSlotCount].Load(); slot>>scoreBitCount == uint64(device) {
+		return slot % (1 << scoreBitCount)
+	}
+	return 0
+}
+
+func (c *deviceCounts) storeCount(device ring.DeviceID, count uint64) {
+	c[device%scoreSlotCount].Store(uint64(device)<<scoreBitCount | count)
 }
 
 // AddSample records the latency of a successful request.
@@ -44,16 +60,20 @@ func (h *Hedge) Delay() time.Duration {
 	return min(max(time.Duration(2*h.mean.Load()+6*h.deviation.Load()), minHedgeDelay), maxHedgeDelay)
 }
 
-func (h *Hedge) getScore(device ring.DeviceID) uint64 {
-	if slot := h.scores[device%scoreSlotCount].Load(); slot>>scoreBitCount == uint64(device) {
-		return slot % (1 << scoreBitCount)
+// recordSilence notes that other devices have done the work of a late request. A hung disk gives no reply to compare.
+func (h *Hedge) recordSilence(device ring.DeviceID) {
+	h.silences.storeCount(device, min(h.silences.loadCount(device)+1, maxSilenceCount))
+}
+
+func (h *Hedge) endSilence(device ring.DeviceID) {
+	if h.silences.loadCount(device) > 0 {
+		h.silences.storeCount(device, 0)
 	}
-	return 0
 }
 
 // RecordReply compares a successful reply with those of all devices, also if nobody waits for it anymore.
 func (h *Hedge) RecordReply(device ring.DeviceID, latency time.Duration) {
-	score, mean := h.getScore(device), time.Duration(h.replyMean.Load())
+	score, mean := h.scores.loadCount(device), time.Duration(h.replyMean.Load())
 	// The bound keeps a slow device from raising its own threshold, even if a third of the replies are its own.
 	bound := max(mean, minHedgeDelay) / 4
 	h.replyMean.Add(int64(min(max(latency-mean, -bound), bound)) / 16)
@@ -69,9 +89,11 @@ func (h *Hedge) RecordReply(device ring.DeviceID, latency time.Duration) {
 	default:
 		return
 	}
-	h.scores[device%scoreSlotCount].Store(uint64(device)<<scoreBitCount | score)
+	h.scores.storeCount(device, score)
 }
 
-// IsSlow reports whether the recent replies of device were late. A caller still sends it the request, which
+// IsSlow reports whether the recent replies of device were late or absent. A caller still sends it the request, which
 // shows when it has recovered, but sends the alternative request at once.
-func (h *Hedge) IsSlow(device ring.DeviceID) bool { return h.getScore(device) >= slowScore }
+func (h *Hedge) IsSlow(device ring.DeviceID) bool {
+	return h.scores.loadCount(device) >= slowScore || h.silences.loadCount(device) >= maxSilenceCount
+}

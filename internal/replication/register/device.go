@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -39,6 +40,9 @@ type device struct {
 	// copyPermits limits the batches of copied records in the commit queue, which client writes share.
 	// mergePermits does so for merges, which must not queue behind the copies of checkpoints.
 	copyPermits, mergePermits *sched.Semaphore
+
+	// isWatched means that Server.watchCommits runs, and isStalled that it sees no commit finish.
+	isWatched, isStalled atomic.Bool
 
 	mutex    sync.RWMutex
 	replicas map[ring.PartitionID]*replica

@@ -69,6 +69,8 @@ func (s *Server) checkCandidate(d destination, needsSpace bool) error {
 	switch status := d.device.Store.Status(); {
 	case s.isResigned.Load():
 		return rpc.Errorf(rpc.CodeNotLeader, "device=%d is shutting down", d.device.ID)
+	case d.device.isStalled.Load():
+		return rpc.Errorf(rpc.CodeNotLeader, "device=%d has finished no commit for timeout=%v", d.device.ID, stallTimeout)
 	case status.IsOffline:
 		return storage.ErrOffline
 	case status.IsFull && needsSpace:
@@ -112,7 +114,7 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 }
 
 func (d *device) listBallots() (ballots []partitionBallot) {
-	for _, r := range d.listReplicas(func(r *replica) bool { return r.coordinator.Load() != nil }) {
+	for _, r := range d.listReplicas(holdsBallot) {
 		if c := r.coordinator.Load(); c != nil && !c.isClosed.Load() {
 			ballots = append(ballots, partitionBallot{r.partition, c.ballot})
 		}

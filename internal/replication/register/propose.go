@@ -39,6 +39,9 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	accepts.Check = func(m *catalog.Map) error { return checkAccesses(m, m.MakeRoute(c.placement, self), &request) }
 	request.Header = c.makeHeader(m, self)
 	if err := s.queueAccept(m.DevicePeer(self), &request, accepts.BeginLocalRequest(self)); err != nil {
+		if rpc.GetCode(err) == rpc.CodeOverloaded {
+			s.startStallCheck(c.replica.device)
+		}
 		return toRefusal(err)
 	}
 	votes, err := accepts.Run(func(m *catalog.Map, device ring.DeviceID) *acceptRequest {
@@ -52,6 +55,9 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		c.failedRounds = append(c.failedRounds, r)
 		c.mutex.Unlock()
 		return rpc.Errorf(rpc.CodeUnavailable, "proposal under ballot=%v has an unknown outcome: %v", c.ballot, err)
+	}
+	if !votes.Contains(self) {
+		s.startStallCheck(c.replica.device)
 	}
 	if !evidence.isComplete(m, c.placement, &request.Proposals[0], votes.Contains) {
 		evidence = nil

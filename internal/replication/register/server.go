@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
@@ -83,8 +82,7 @@ func (s *Server) Start() {
 // Resign finishes the proposals in progress and stops coordinating permanently. The node still votes.
 func (s *Server) Resign() {
 	s.isResigned.Store(true)
-	replicas := s.listReplicas(func(r *replica) bool { return r.coordinator.Load() != nil })
-	sched.ForEach(s.environment.Runtime, len(replicas), backgroundConcurrency, func(index int) { replicas[index].coordinator.Load().retire() })
+	s.retireCoordinators(s.listReplicas(holdsBallot))
 }
 
 // Statistics returns the current counters.
