@@ -100,6 +100,7 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 	if err != nil {
 		return nil, err
 	}
+	lowerRetransmissionTimeout(conn)
 	s := &socket{Conn: conn}
 	s.secure = tls.Client(s, e.credentials.ClientConfig(peer))
 	return s, runHandshake(ctx, s, func() error {
@@ -137,6 +138,7 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		_ = conn.Close()
 		return
 	}
+	lowerRetransmissionTimeout(conn)
 	s := &socket{Conn: conn}
 	s.secure = tls.Server(s, e.credentials.ServerConfig())
 	var (
