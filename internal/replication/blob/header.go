@@ -16,16 +16,27 @@ import (
 //
 //	partition(4) owner blob_id(16) extent(4) fragment(1)
 //
-// A stored header omits what the key holds. Its checksum is seeded with the hash of the key:
+// A stored header omits what the key holds. Its checksum is seeded with the hash of the key. Fields without a size
+// are unsigned varints:
 //
-//	format_version(1) class(1) digest_count(1) has_upload(1) extent_size(4) upload_start_version(20) created_at(8)
-//	trashed_at(8) digests(8 each) [upload(16)] checksum(8)
+//	format_version(1) class(1) digest_count(1) has_upload(1) extent_size epoch counter device sequence created_at
+//	trashed_at digests(8 each) [upload(16)] checksum(8)
+//
+// Epoch, counter, device and sequence are the upload start version. In format version 1, which is still read, the
+// seven varints are big-endian integers of fixedFieldSizes.
 const (
 	partitionPrefixSize = 4
 	copyIDSize          = len(ID{}) + 5
-	headerFormatVersion = 1
-	fixedHeaderSize     = 8 + version.EncodedSize + 16
+
+	fixedHeaderFormatVersion = 1
+	headerFormatVersion      = 2
+	headerPrefixSize         = 4
+	headerFieldCount         = 7
+	// expectedHeaderFieldsSize is a capacity hint for the varints.
+	expectedHeaderFieldsSize = 28
 )
+
+var fixedFieldSizes = [headerFieldCount]int{4, 4, 4, 4, 8, 8, 8}
 
 // Address names a copy on a device.
 type Address struct {
@@ -65,19 +76,48 @@ func parseCopyID(key []byte) CopyID {
 
 // EncodeHeader returns the stored form of header for the copy under storageKey.
 func EncodeHeader(storageKey []byte, header *Header) []byte {
-	order := binary.BigEndian
-	encoded := make([]byte, 0, fixedHeaderSize+8*len(header.Digests)+len(catalog.UploadID{})+checksumSize)
-	encoded = append(encoded, headerFormatVersion, byte(header.Origin.Class), byte(len(header.Digests)), 0)
-	encoded = header.Origin.UploadStartVersion.AppendOrdered(order.AppendUint32(encoded, header.ExtentSize))
-	encoded = order.AppendUint64(order.AppendUint64(encoded, uint64(header.Origin.CreatedAt)), uint64(header.TrashedAt))
+	origin, ballot := &header.Origin, header.Origin.UploadStartVersion.Ballot
+	encoded := make([]byte, 0, headerPrefixSize+expectedHeaderFieldsSize+8*len(header.Digests)+len(catalog.UploadID{})+checksumSize)
+	encoded = append(encoded, headerFormatVersion, byte(origin.Class), byte(len(header.Digests)), 0)
+	for _, field := range [headerFieldCount]uint64{
+		uint64(header.ExtentSize), uint64(ballot.Epoch), uint64(ballot.Counter), uint64(ballot.Device), origin.UploadStartVersion.Sequence,
+		uint64(origin.CreatedAt), uint64(header.TrashedAt),
+	} {
+		encoded = binary.AppendUvarint(encoded, field)
+	}
 	for _, digest := range header.Digests {
-		encoded = order.AppendUint64(encoded, digest)
+		encoded = binary.BigEndian.AppendUint64(encoded, digest)
 	}
-	if header.Origin.Upload != nil {
+	if origin.Upload != nil {
 		encoded[3] = 1
-		encoded = append(encoded, header.Origin.Upload[:]...)
+		encoded = append(encoded, origin.Upload[:]...)
 	}
-	return order.AppendUint64(encoded, xxh3.HashSeed(encoded, xxh3.Hash(storageKey)))
+	return binary.BigEndian.AppendUint64(encoded, xxh3.HashSeed(encoded, xxh3.Hash(storageKey)))
+}
+
+// cutHeaderFields decodes the integers that follow the prefix of a header, and returns the bytes after them.
+func cutHeaderFields(body []byte) (fields [headerFieldCount]uint64, rest []byte, isValid bool) {
+	if len(body) < headerPrefixSize {
+		return fields, nil, false
+	}
+	rest = body[headerPrefixSize:]
+	for index, size := range fixedFieldSizes {
+		switch {
+		case body[0] != fixedHeaderFormatVersion:
+			fields[index], size = binary.Uvarint(rest)
+		case size > len(rest):
+			size = 0
+		case size == 4:
+			fields[index] = uint64(binary.BigEndian.Uint32(rest))
+		default:
+			fields[index] = binary.BigEndian.Uint64(rest)
+		}
+		if size <= 0 {
+			return fields, nil, false
+		}
+		rest = rest[size:]
+	}
+	return fields, rest, true
 }
 
 // decodeHeader sets the ID, Extent and Fragment of its result even if it fails.
@@ -88,24 +128,24 @@ func decodeHeader(storageKey, encoded []byte) (Header, error) {
 	if bodySize < 1 || order.Uint64(encoded[bodySize:]) != xxh3.HashSeed(encoded[:bodySize], xxh3.Hash(storageKey)) {
 		return header, rpc.Errorf(rpc.CodeCorrupt, "%v: header checksum mismatch", parseStorageKey(storageKey))
 	}
-	if encoded[0] != headerFormatVersion {
+	if encoded[0] != headerFormatVersion && encoded[0] != fixedHeaderFormatVersion {
 		return header, rpc.Errorf(rpc.CodeInternal, "%v: unknown header format_version=%d", parseStorageKey(storageKey), encoded[0])
 	}
-	if bodySize < fixedHeaderSize || bodySize != fixedHeaderSize+8*int(encoded[2])+len(catalog.UploadID{})*int(encoded[3]) {
+	fields, rest, isValid := cutHeaderFields(encoded[:bodySize])
+	if !isValid || len(rest) != 8*int(encoded[2])+len(catalog.UploadID{})*int(encoded[3]) {
 		return header, rpc.Errorf(rpc.CodeCorrupt, "%v: invalid header size=%d", parseStorageKey(storageKey), len(encoded))
 	}
-	header.ExtentSize = order.Uint32(encoded[4:])
+	ballot := version.Ballot{Epoch: ring.Epoch(fields[1]), Counter: uint32(fields[2]), Device: ring.DeviceID(fields[3])}
+	header.ExtentSize, header.TrashedAt = uint32(fields[0]), int64(fields[6])
 	header.Origin = Origin{
-		UploadStartVersion: version.ParseOrdered(encoded[8:]), Class: Class(encoded[1]),
-		CreatedAt: int64(order.Uint64(encoded[fixedHeaderSize-16:])),
+		UploadStartVersion: version.Version{Ballot: ballot, Sequence: fields[4]}, Class: Class(encoded[1]), CreatedAt: int64(fields[5]),
 	}
-	header.TrashedAt = int64(order.Uint64(encoded[fixedHeaderSize-8:]))
 	header.Digests = make([]uint64, encoded[2])
 	for index := range header.Digests {
-		header.Digests[index] = order.Uint64(encoded[fixedHeaderSize+8*index:])
+		header.Digests[index] = order.Uint64(rest[8*index:])
 	}
 	if encoded[3] != 0 {
-		header.Origin.Upload = new(catalog.UploadID(encoded[fixedHeaderSize+8*len(header.Digests):]))
+		header.Origin.Upload = new(catalog.UploadID(rest[8*len(header.Digests):]))
 	}
 	return header, nil
 }
