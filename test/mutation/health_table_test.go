@@ -24,6 +24,7 @@ var healthGroups = []mutationGroup{
 		{"seal-checks-generation", "replication/register/confirmations.go", " || generation < ComputeGeneration(d.m, d.placement)", ""},
 		{"seal-knows-revision-of-survey", "replication/register/confirmations.go", "d.m.Revision < d.scanRevision || ", ""},
 		{"skip-stops-at-unconfirmed", "service/daemon/repair_changes.go", " && !state.cursor.Less(confirmed.After)", ""},
+		{"deferral-needs-every-record", "replication/register/checkpoint.go", "!c.hasMissedProposal(checkpoint)", "true"},
 		{"counts-precede-checkpoint", "service/daemon/repair_changes.go", "saveBeforeCheckpoint(partition)", "save()"},
 		{"stop-awaits-misplaced-objects", "domain/repair/backlog.go", "entry.Incomplete.Misplaced > 0 &&", "false &&"},
 		{"move-evidence-is-complete", "domain/repair/moves.go", "if !state.hasIncompleteObjects {", "if true {"},

@@ -35,6 +35,8 @@ type confirmations struct {
 	highestSequence uint64
 	// unconfirmedSequence is at or above every chosen proposal of the ballot that needs a survey.
 	unconfirmedSequence uint64
+	// missedSequence is at or above every chosen proposal of the ballot that a record primary has not acknowledged.
+	missedSequence uint64
 	// isFirst means that no earlier ballot has left a change above the checkpoint.
 	isFirst bool
 }
@@ -141,6 +143,14 @@ func (c *coordinator) describeConfirmed(checkpoint version.Version) ConfirmedRan
 		return ConfirmedRange{}
 	}
 	return described
+}
+
+// hasMissedProposal reports whether a primary may lack a record above checkpoint, which only the next one would copy.
+func (c *coordinator) hasMissedProposal(checkpoint version.Version) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	missed := version.Version{Ballot: c.ballot, Sequence: c.confirmations.missedSequence}
+	return missed.Sequence != 0 && checkpoint.Less(missed)
 }
 
 // recordScan notes the revision of a reader that may be surveying the partition after a loss of data.

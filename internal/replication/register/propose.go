@@ -63,6 +63,9 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		evidence = nil
 	}
 	c.mutex.Lock()
+	if slices.ContainsFunc(c.placement.Primaries(), func(device ring.DeviceID) bool { return !votes.Contains(device) }) {
+		c.confirmations.missedSequence = max(c.confirmations.missedSequence, r.last)
+	}
 	if slices.ContainsFunc(request.Proposals, func(p proposal) bool { return p.Key.Kind() != catalog.KindIndex }) {
 		c.recordChosenLocked(r, ComputeGeneration(m, c.placement), evidence)
 	}

@@ -138,3 +138,17 @@ type fixedMap struct {
 }
 
 func (f fixedMap) Current() *catalog.Map { return f.m }
+
+func TestCheckpointIsNotDeferredWhilePrimaryLacksRecord(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.skipDeviceEvents()
+		c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			return 0, to == rpc.NodePeer(c.getNodeID(1)) && method.Name == "register.accept"
+		}
+		c.putObjects(1)
+		c.World.RunFor(2 * c.Map().Settings.CheckpointInterval)
+		if keys := c.listUnconfirmed(0).Keys; len(keys) > 0 {
+			t.Errorf("keys=%v have no checkpoint", keys)
+		}
+	})
+}
