@@ -70,30 +70,13 @@ func newReadRound[Request rpc.Message](
 	return r
 }
 
-// selectBlobSource returns the primary whose probe returns the blob, or 0 for all. A hot one is local, or else random.
-func (c *Client) selectBlobSource(placement ring.Placement) ring.DeviceID {
-	if placement.Partition.Policy() == ring.Cold {
-		return c.blobs.SelectPlainCopySource(placement)
-	}
-	m, primaries := c.environment.Maps.Current(), placement.Current[:ring.Hot.QuorumSize()]
-	start := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return m.FindDevice(device).Node == c.blobs.LocalNode })
-	if start < 0 {
-		start = int(c.environment.Runtime.Uint64() % uint64(len(primaries)))
-	}
-	if source := findFirstReachable(c.environment, m, primaries[start:]); source != 0 {
-		return source
-	}
-	return findFirstReachable(c.environment, m, primaries[:start])
-}
-
 // probeKeys returns a view of the latest chosen record of each key, and the replies of the quorum.
 func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view, quorum.Votes[*readReply], error) {
 	r := newReadRound(a, probeMethod, hedge)
-	if a.options.WithBlob {
-		r.First = a.client.selectBlobSource(a.placement)
-	}
+	var blobSource ring.DeviceID
+	r.First, blobSource = a.planProbes()
 	// The requests share one allocation. If hedging enlarges it, those that were sent stay where they are.
-	blobSource, requests := r.First, make([]readRequest, 0, a.placement.Partition.Policy().QuorumSize())
+	requests := make([]readRequest, 0, a.placement.Partition.Policy().QuorumSize())
 	replies, err := runProbes(a, r, func(m *catalog.Map, device ring.DeviceID) *readRequest {
 		requests = append(requests, readRequest{
 			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
