@@ -214,7 +214,7 @@ func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
 	}
 }
 
-// sendCommand returns the arguments of decodeResult.
+// sendCommand returns the arguments of decodeResult. It releases the inline blob of upload.
 func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *blob.Upload) ([]byte, error) {
 	if upload != nil {
 		*m.blobRef = upload.Ref
@@ -222,6 +222,9 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
 	encoded, err := h.records.Commit(write, change)
+	if upload != nil && upload.Inline != nil {
+		upload.Inline.Buffer.Release()
+	}
 	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) {
 		h.records.Abandon(write)
 	}

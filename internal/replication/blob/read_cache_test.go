@@ -32,7 +32,8 @@ func TestCachedRangesMatchContents(t *testing.T) {
 func TestReadCacheFollowsPopularity(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		const size = 9 * blockSize
-		c.client.EnableReadCache(maxHotSpanSize)
+		// The cache holds one chunk, whose pooled buffer also has room for the checksums.
+		c.client.EnableReadCache(maxHotSpanSize + maxHotSpanSize/32)
 		reads := c.recordReads()
 		countRequests := func(upload *Upload, contents []byte, readCount int) int {
 			for range readCount {

@@ -169,7 +169,7 @@ func TestFetchInline(t *testing.T) {
 	}
 	c.requireSuccess(fetch)
 	encoded, _ := fetched.MarshalMsg(nil)
-	decoded := new(Copy)
+	decoded := &Copy{Buffer: upload.Inline.Buffer}
 	if _, err := decoded.UnmarshalMsg(encoded); err != nil || !reflect.DeepEqual(decoded, upload.Inline) {
 		t.Errorf("fetched copy differs from the uploaded one: error=%v", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 )
@@ -60,12 +61,14 @@ func (c *Client) uploadBlob(
 
 func (u *Upload) readInline(input *extentSplitter) error {
 	u.Ref.Size = uint64(input.extentSize)
-	stored := make([]byte, u.Ref.Size+checksumSize)
+	pooled := buffer.Get(input.extentSize + checksumSize)
+	stored := pooled.Data
 	if err := fillCopy(CopyID{Blob: u.Ref.ID}, stored, input.contents, input.extentSize); err != nil {
 		return err
 	}
 	digests := []uint64{computeCopyDigest(stored)}
-	u.Inline = &Copy{Header: Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests}, Data: stored}
+	header := Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests}
+	u.Inline = &Copy{Header: header, Data: stored, Buffer: pooled}
 	u.Ref.Digest = extendBlobDigest(0, digests)
 	return input.checkEndOfStream()
 }

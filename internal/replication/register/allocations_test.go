@@ -13,6 +13,9 @@ import (
 
 // The race detector makes a sync.Pool drop elements, so this file is built without it.
 
+// lastReplacement keeps a result on the heap.
+var lastReplacement encodedReplacement
+
 func makeObjectRecord() *Record {
 	id := blob.ID{1}
 	return &Record{
@@ -31,6 +34,9 @@ func TestAllocationCounts(t *testing.T) {
 	RequireCode(t, err, 0)
 	encodedReply, err := reply.MarshalMsg(nil)
 	RequireCode(t, err, 0)
+	accept := &acceptRequest{Proposals: []proposal{{Key: key, Record: record}}, Accesses: []catalog.Access{{}}}
+	encodedAccept, err := accept.MarshalMsg(nil)
+	RequireCode(t, err, 0)
 	storageKey := makeRecordKey(r.partition, key)
 	lookupCount := testing.AllocsPerRun(100, func() { _, _ = r.device.Store.Get(storageKey) })
 
@@ -42,6 +48,14 @@ func TestAllocationCounts(t *testing.T) {
 		{name: "locate a key", maxCount: 0, run: func() error { _, err := m.Locate(key); return err }},
 		{name: "answer a probe", maxCount: lookupCount + 1, run: func() error { _, err := r.readKeys(request); return err }},
 		{name: "decode a reply", maxCount: 1, run: func() error { _, err := probeMethod.NewReply().UnmarshalMsg(encodedReply); return err }},
+		{name: "encode a replacement", maxCount: 1, run: func() error {
+			lastReplacement = encodeReplacement(r.partition, key, record.Version, record)
+			return nil
+		}},
+		// The others are the key, the history and its writes.
+		{
+			name: "decode an accept", maxCount: 4, run: func() error { _, err := acceptMethod.NewRequest().UnmarshalMsg(encodedAccept); return err },
+		},
 		{name: "decode the winner", maxCount: 1, run: func() error { _, err := reply.Records[0].decode(); return err }},
 	} {
 		if count := testing.AllocsPerRun(100, func() { err = testCase.run() }); err != nil || count > testCase.maxCount {

@@ -78,7 +78,8 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 	// unverified holds the blobs whose receipts are missing or were not accepted.
 	unverified := change.Referenced
 	if upload := change.Upload; upload != nil {
-		w.template.Origin, w.template.Inline, w.template.Receipts = &upload.Origin, upload.Inline, upload.Receipts
+		w.template.Origin, w.template.Receipts = &upload.Origin, upload.Receipts
+		w.template.Inline, w.template.Payload = detachPayload(upload.Inline)
 	}
 	for {
 		if len(unverified) > 0 {

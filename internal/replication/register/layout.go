@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -30,6 +31,7 @@ const (
 	formatVersion       = 1
 	partitionPrefixSize = 5
 	changeHeaderSize    = 9
+	changeKeySize       = partitionPrefixSize + version.EncodedSize
 )
 
 // replicaState is the durable state of a replica apart from its records.
@@ -82,15 +84,37 @@ func makeRecordBounds(partition ring.PartitionID, lower, upper catalog.Key) (low
 }
 
 func makeChangeKey(partition ring.PartitionID, v version.Version) []byte {
-	return v.AppendOrdered(makePartitionPrefix(storage.PrefixChange, partition, version.EncodedSize))
+	return appendChangeKey(make([]byte, 0, changeKeySize), partition, v)
 }
 
-func encodeChange(key catalog.Key, record *Record) []byte {
+func appendChangeKey(destination []byte, partition ring.PartitionID, v version.Version) []byte {
+	return v.AppendOrdered(appendPartitionPrefix(destination, storage.PrefixChange, partition))
+}
+
+// encodedReplacement holds the keys and values with which a record replaces that of version held.
+type encodedReplacement struct{ heldChangeKey, recordKey, record, changeKey, change []byte }
+
+// encodeReplacement makes one allocation.
+func encodeReplacement(partition ring.PartitionID, key catalog.Key, held version.Version, record *Record) (e encodedReplacement) {
+	free := make([]byte, 0, 2*changeKeySize+partitionPrefixSize+changeHeaderSize+2*len(key)+1+record.Msgsize())
+	take := func(filled []byte) []byte {
+		free = filled[len(filled):]
+		return slices.Clip(filled)
+	}
+	e.heldChangeKey = take(appendChangeKey(free, partition, held))
+	e.recordKey = take(appendRecordKey(free, partition, key))
+	e.changeKey = take(appendChangeKey(free, partition, record.Version))
+	e.change = take(appendChange(free, key, record))
+	e.record = appendRecord(free, record)
+	return e
+}
+
+func appendChange(destination []byte, key catalog.Key, record *Record) []byte {
 	var tombstoneTime uint64
 	if record.State.IsTombstone {
 		tombstoneTime = uint64(max(record.WrittenAt, 1))
 	}
-	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, changeHeaderSize+len(key)), formatVersion), tombstoneTime), key...)
+	return append(binary.BigEndian.AppendUint64(append(destination, formatVersion), tombstoneTime), key...)
 }
 
 func decodeChange(value []byte) (key catalog.Key, tombstoneTime int64, err error) {
@@ -100,12 +124,12 @@ func decodeChange(value []byte) (key catalog.Key, tombstoneTime int64, err error
 	return catalog.Key(value[changeHeaderSize:]), int64(binary.BigEndian.Uint64(value[1:])), nil
 }
 
-// encodeRecord stores the history last, so that a probe need not decode it.
-func encodeRecord(record *Record) []byte {
+// appendRecord stores the history last, so that a probe need not decode it.
+func appendRecord(destination []byte, record *Record) []byte {
 	head := *record
 	head.History = nil
 	// Marshalling into memory cannot fail.
-	encoded, _ := head.MarshalMsg(append(make([]byte, 0, 1+record.Msgsize()), formatVersion))
+	encoded, _ := head.MarshalMsg(append(destination, formatVersion))
 	encoded, _ = record.History.MarshalMsg(encoded)
 	return encoded
 }

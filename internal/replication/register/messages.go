@@ -29,7 +29,7 @@ const (
 var (
 	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.RoleAdmin)
 	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode)
-	acceptMethod   = rpc.NewMethod[acceptRequest, rpc.Empty](rpc.RegisterMethods+2, "register.accept", rpc.RoleNode)
+	acceptMethod   = newAcceptMethod(rpc.RegisterMethods+2, "register.accept")
 	probeMethod    = newProbeMethod(rpc.RegisterMethods+3, "register.probe")
 	fetchMethod    = newProbeMethod(rpc.RegisterMethods+4, "register.fetch")
 	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles)
@@ -144,6 +144,8 @@ type acceptRequest struct {
 	UsesReserve bool
 	// ChosenSequence and FedSequence are the progress under Header.Ballot, or 0.
 	ChosenSequence, FedSequence uint64
+	// Payload, unless it is empty, is the Data of the only blob of the only proposal.
+	rpc.Payload `msg:"-"`
 }
 
 func (r *acceptRequest) IsBulk() bool { return len(r.Proposals) >= bulkEntryCount }
@@ -272,7 +274,8 @@ type updateRequest struct {
 	Deadline int64
 	Command  []byte `msg:",zerocopy"`
 	// Origin is that of the blob that the command introduces, or nil.
-	Origin   *blob.Origin
+	Origin *blob.Origin
+	// Inline has no Data. That is the Payload.
 	Inline   *blob.Copy
 	Receipts []blob.Receipts
 	// Acknowledged holds applied writes, to any key, that the caller will never send again.
@@ -280,6 +283,7 @@ type updateRequest struct {
 	// BucketRevision is the latest change of the bucket that the caller knows. Voters check only the
 	// caller's revision, so the coordinator must not apply Command under an older configuration.
 	BucketRevision catalog.Revision
+	rpc.Payload    `msg:"-"`
 }
 
 // updateStatus is a definite outcome: it also settles all earlier attempts of the write.

@@ -42,6 +42,16 @@ type probedCopy struct {
 	rpc.Payload `msg:"-"`
 }
 
+// detachPayload returns whole, which may be nil, without its Data, and that Data as a payload.
+func detachPayload(whole *blob.Copy) (*blob.Copy, rpc.Payload) {
+	if whole == nil {
+		return nil, rpc.Payload{}
+	}
+	stripped := *whole
+	stripped.Data, stripped.Buffer = nil, nil
+	return &stripped, rpc.Payload{Data: whole.Data, Owner: whole.Buffer}
+}
+
 // readReply is one snapshot of the durable state of a replica.
 type readReply struct {
 	Markers      markers

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -94,6 +95,8 @@ type replicaBatch struct {
 	isSwitch bool
 	// isStaging means that the current Install compares the entries once they are durable.
 	isStaging bool
+	// blobBuffer, if not nil, owns the data of a blob of the batch. The batch retains it while it is queued.
+	blobBuffer *buffer.Buffer
 }
 
 func (r *replica) editStateLocked(batch *replicaBatch) *replicaState {
@@ -141,22 +144,23 @@ func (r *replica) readVersionLocked(key catalog.Key) (version.Version, error) {
 	if entry := r.pending[key]; entry != nil {
 		return entry.Record.GetVersion(), nil
 	}
-	record, err := r.readDurable(key, false)
-	return record.GetVersion(), err
+	held, _, err := r.readHeld(key, false)
+	return held.Version, err
 }
 
 // putRecordLocked adds to batch the replacement of the record of key, whose version is held.
 func (r *replica) putRecordLocked(batch *replicaBatch, key catalog.Key, held version.Version, record *Record) {
+	encoded := encodeReplacement(r.partition, key, held, record)
 	if !held.IsZero() {
-		batch.Delete(makeChangeKey(r.partition, held))
+		batch.Delete(encoded.heldChangeKey)
 	}
-	batch.Set(makeRecordKey(r.partition, key), encodeRecord(record))
+	batch.Set(encoded.recordKey, encoded.record)
 	completeThrough := r.state.Markers.CompleteThrough
 	if batch.state != nil {
 		completeThrough = batch.state.Markers.CompleteThrough
 	}
 	if completeThrough.Less(record.Version) || record.State.IsTombstone {
-		batch.Set(makeChangeKey(r.partition, record.Version), encodeChange(key, record))
+		batch.Set(encoded.changeKey, encoded.change)
 	}
 	batch.entries = append(batch.entries, &Entry{key, record})
 }
@@ -184,13 +188,16 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 		next.isSwitching = next.isSwitching || batch.isSwitch
 		r.visible.Store(&next)
 	}
+	batch.blobBuffer.Retain()
 	err := storage.WithPriority(r.device.Store, batch.priority).Commit(&batch.Batch, func(err error) {
+		batch.blobBuffer.Release()
 		if err == nil {
 			r.finishCommit(batch)
 		}
 		done(err)
 	})
 	if err != nil {
+		batch.blobBuffer.Release()
 		if batch.state != nil {
 			restored := previous
 			r.visible.Store(&restored)
@@ -288,12 +295,15 @@ func (r *replica) prepare(request *prepareRequest, placement ring.Placement) err
 // accept stores all proposals of request with their blobs, or none. check runs under the mutex, so
 // that a scan which drains the replica after a catalog change misses no accept that passed it.
 func (r *replica) accept(request *acceptRequest, check func() error, done func(error)) error {
-	batch := &replicaBatch{
-		Batch: storage.Batch{UsesReserve: request.UsesReserve, Operations: make([]storage.Operation, 0, 4*len(request.Proposals))},
-	}
+	batch := newAcceptBatch(request)
 	for _, p := range request.Proposals {
 		for _, inline := range p.Blobs {
-			if err := r.device.Blobs.AddCopy(&batch.Batch, r.partition, p.Key.Owner(), inline); err != nil {
+			// Each copy is verified against its header, so a Payload that belongs to another blob is refused.
+			whole := *inline
+			if len(request.Data) > 0 {
+				whole.Data = request.Data
+			}
+			if err := r.device.Blobs.AddCopy(&batch.Batch, r.partition, p.Key.Owner(), &whole); err != nil {
 				return err
 			}
 		}

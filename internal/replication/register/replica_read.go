@@ -104,12 +104,8 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy {
 	// A reader that gets no copy fetches the blob by itself, and meets the error there.
 	found, _ := r.device.Blobs.ReadSmallCopy(r.partition, key.Owner(), id)
-	if found == nil {
-		return probedCopy{}
-	}
-	stripped := *found
-	stripped.Data, stripped.Buffer = nil, nil
-	return probedCopy{Copy: &stripped, Payload: rpc.Payload{Data: found.Data, Owner: found.Buffer}}
+	stripped, payload := detachPayload(found)
+	return probedCopy{Copy: stripped, Payload: payload}
 }
 
 func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers) {

@@ -246,7 +246,7 @@ func TestPromiseOfSupersededIncarnationIsNotCounted(t *testing.T) {
 
 func TestReadRules(t *testing.T) {
 	evaluateReplies := func(first markers, held version.Version) ([]view, error) {
-		record, _, err := inspectRecord(encodeRecord(makeEntries(held)[0].Record), false)
+		record, _, err := inspectRecord(appendRecord(nil, makeEntries(held)[0].Record), false)
 		RequireCode(t, err, 0)
 		return evaluateKeys(testPlacement, quorum.Votes[*readReply]{
 			{Device: 1, Reply: &readReply{Markers: first, Records: []heldRecord{{}}}},

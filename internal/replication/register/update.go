@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -113,10 +114,11 @@ func (c *coordinator) serveUpdates(key catalog.Key, state *keyState) {
 type draft struct {
 	record Record
 	// version is above the Observed of every update, and below the version of the proposal.
-	version  version.Version
-	blobs    []*blob.Copy
-	accesses []catalog.Access
-	receipts []blob.Receipts
+	version version.Version
+	// inlineUpdates holds the updates whose inline blobs the record references.
+	inlineUpdates []*queuedUpdate
+	accesses      []catalog.Access
+	receipts      []blob.Receipts
 	// isRequired means that the answers are valid only once the proposal is chosen.
 	isRequired bool
 
@@ -157,12 +159,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	case !d.isRequired:
 		c.answerWithoutChange(Entry{key, views[0].record}, evaluated)
 	default:
-		for _, inline := range d.blobs {
-			d.record.Attached = append(d.record.Attached, inline.Header.ID)
-		}
-		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth)
-		since := s.environment.Runtime.Now()
-		request := acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}
+		request, since := d.makeAcceptRequest(key, previousSize), s.environment.Runtime.Now()
 		err := c.propose(request, &writeEvidence{previous: views[0].record.GetVersion(), receipts: d.receipts}, func() {
 			c.replica.device.Blobs.EvictPlainCopies(d.retired)
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
@@ -174,6 +171,25 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 			c.answerUpdates(evaluated, err)
 		}
 	}
+}
+
+// makeAcceptRequest attaches the inline blobs to the record. previousSize is the size of the value that d replaces.
+func (d *draft) makeAcceptRequest(key catalog.Key, previousSize int) acceptRequest {
+	isNoLarger := d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth
+	request := acceptRequest{Accesses: d.accesses, UsesReserve: len(d.inlineUpdates) == 0 && isNoLarger}
+	var blobs []*blob.Copy
+	for _, update := range d.inlineUpdates {
+		inline := update.Inline
+		if len(d.inlineUpdates) == 1 {
+			request.Payload = update.Payload
+		} else {
+			// A slow voter's request can outlast the payload of update, which is valid until its answer.
+			inline = &blob.Copy{Header: inline.Header, Data: bytes.Clone(update.Data)}
+		}
+		blobs, d.record.Attached = append(blobs, inline), append(d.record.Attached, inline.Header.ID)
+	}
+	request.Proposals = []proposal{{Key: key, Record: &d.record, Blobs: blobs}}
+	return request
 }
 
 // answerWithoutChange answers updates that leave current as it is. The Feed may not have delivered a recent
@@ -269,11 +285,11 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	}
 	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, max(input.ReferenceTime.UnixMilli(), input.ClusterTime.UnixMilli()), true
 	if update.Inline != nil {
-		d.blobs = append(d.blobs, update.Inline)
+		d.inlineUpdates = append(d.inlineUpdates, update)
 	}
 	d.receipts = append(d.receipts, update.Receipts...)
-	d.blobs = slices.DeleteFunc(d.blobs, func(inline *blob.Copy) bool {
-		return outcome.Next.IsTombstone || slices.Contains(outcome.Retired, inline.Header.ID)
+	d.inlineUpdates = slices.DeleteFunc(d.inlineUpdates, func(earlier *queuedUpdate) bool {
+		return outcome.Next.IsTombstone || slices.Contains(outcome.Retired, earlier.Inline.Header.ID)
 	})
 	d.retired, d.retiresUnlisted = append(d.retired, outcome.Retired...), d.retiresUnlisted || outcome.RetiresUnlisted
 	write := AppliedWrite{ID: update.ID, Version: d.version, AppliedAt: uint32(input.ReferenceTime.Unix()), Result: outcome.Result}

@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -183,9 +183,7 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 		if err == nil {
 			original := reply
 			reply = cloneMessage(original, method.NewReply())
-			if carrier, hasPayload := original.(rpc.PayloadCarrier); hasPayload {
-				carrier.PayloadField().Owner.Release()
-			}
+			releasePayload(original)
 		}
 		n.transmit(c, target, e, 0, func() {
 			// The silence of the calls that stay outstanding starts again.
@@ -212,7 +210,12 @@ func (e *Endpoint) serve(caller rpc.Peer, method *rpc.Descriptor, request rpc.Me
 		respond(nil, err)
 		return
 	}
-	e.process.Go(func() { handler.Serve(caller, request, respond) })
+	e.process.Go(func() {
+		handler.Serve(caller, request, func(reply rpc.Message, err error) {
+			releasePayload(request)
+			respond(reply, err)
+		})
+	})
 }
 
 func (n *Network) transmit(c *call, from, to *Endpoint, delay time.Duration, deliver func()) {
@@ -243,8 +246,17 @@ func cloneMessage(source, destination rpc.Message) rpc.Message {
 	if err != nil {
 		panic(fmt.Sprintf("sim: message of type %T does not round-trip: %v", source, err))
 	}
-	if carrier, hasPayload := source.(rpc.PayloadCarrier); hasPayload {
-		destination.(rpc.PayloadCarrier).PayloadField().Data = bytes.Clone(carrier.PayloadField().Data)
+	// As in production the payload is pooled, so that a use after its release reads the bytes of another message.
+	if carrier, hasPayload := source.(rpc.PayloadCarrier); hasPayload && len(carrier.PayloadField().Data) > 0 {
+		owner := buffer.Get(len(carrier.PayloadField().Data))
+		copy(owner.Data, carrier.PayloadField().Data)
+		*destination.(rpc.PayloadCarrier).PayloadField() = rpc.Payload{Data: owner.Data, Owner: owner}
 	}
 	return destination
+}
+
+func releasePayload(message rpc.Message) {
+	if carrier, hasPayload := message.(rpc.PayloadCarrier); hasPayload {
+		carrier.PayloadField().Owner.Release()
+	}
 }
