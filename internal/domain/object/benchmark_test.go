@@ -51,7 +51,6 @@ func BenchmarkSmallObject(b *testing.B) {
 		service.records = &replayedRecords{read: read, result: encode(&result{})}
 	})
 	reader := bytes.NewReader(nil)
-	slot, _ := service.smallBlobs.selectSlot(catalog.MakeObjectKey(target.Bucket, target.Name))
 	runBenchmark := func(name string, operation func() error) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
@@ -75,7 +74,7 @@ func BenchmarkSmallObject(b *testing.B) {
 		return err
 	})
 	runBenchmark("get", func() error {
-		slot.candidate.Store(0)
+		clear(service.smallBlobs.recentMisses)
 		return getObject()
 	})
 	runBenchmark("get-cached", getObject)

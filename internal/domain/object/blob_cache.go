@@ -2,7 +2,7 @@ package object
 
 import (
 	"bytes"
-	"sync/atomic"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,68 +13,38 @@ import (
 
 const (
 	// maxSmallBlobSize is the limit of a blob that is always read whole, and may be cached.
-	maxSmallBlobSize   = 256 << 10
-	blobCacheCapacity  = 16 << 20
-	blobCacheSlotCount = 8192
+	maxSmallBlobSize  = 256 << 10
+	blobCacheCapacity = 16 << 20
+	// recentMissCount is about the number of entries that fit.
+	recentMissCount = 1024
 )
 
-// blobCache holds small blobs. It is direct-mapped by object key, so that a GET can tell the
-// replicas which blob it already has. An entry is used only if the record names its blob ID, and so
-// is never invalidated.
-//
-// A key is admitted at its second consecutive miss in a slot, so a scan allocates nothing and evicts
-// nothing. Its later versions are admitted at their first read.
+// blobCache holds small blobs by object key, so that a GET can tell the replicas which blob it already has. An entry
+// is used only if the record names its blob ID, and so is never invalidated.
 type blobCache struct {
-	slots         [blobCacheSlotCount]blobCacheSlot
-	size          atomic.Int64
-	evictionIndex atomic.Uint32
-}
-
-type blobCacheSlot struct {
-	entry atomic.Pointer[cachedBlob]
-	// candidate is the hash of the last key that missed.
-	candidate atomic.Uint64
+	initialization sync.Once
+	entries        *lru.Cache[catalog.Key, *cachedBlob]
+	recentMisses   lru.MissFilter
 }
 
 type cachedBlob struct {
-	key  catalog.Key
 	id   blob.ID
 	data []byte
 }
 
-func (b *cachedBlob) getSize() int64 {
-	if b == nil {
-		return 0
-	}
-	return int64(len(b.key) + len(b.data) + lru.EntryOverhead)
-}
-
-func (c *blobCache) selectSlot(key catalog.Key) (slot *blobCacheSlot, hash uint64) {
-	hash = xxh3.HashString(string(key))
-	return &c.slots[hash%blobCacheSlotCount], hash
-}
-
 // findBlob returns the cached blob of some version of key, or nil.
 func (c *blobCache) findBlob(key catalog.Key) *cachedBlob {
-	slot, _ := c.selectSlot(key)
-	if entry := slot.entry.Load(); entry != nil && entry.key == key {
-		return entry
-	}
-	return nil
+	c.initialization.Do(func() {
+		c.entries, c.recentMisses = lru.New[catalog.Key, *cachedBlob](blobCacheCapacity, nil), make(lru.MissFilter, recentMissCount)
+	})
+	entry, _ := c.entries.Find(key)
+	return entry
 }
 
-// recordMiss reports a verified blob that the cache lacked. It does not retain data.
+// recordMiss follows findBlob, and reports a verified blob that the cache lacked. It does not retain data. A blob is
+// admitted at its second recent miss, so a key that is overwritten between the reads of this gateway costs no copy.
 func (c *blobCache) recordMiss(key catalog.Key, id blob.ID, data []byte) {
-	slot, hash := c.selectSlot(key)
-	if slot.candidate.Swap(hash) != hash && c.findBlob(key) == nil {
-		return
+	if c.recentMisses.RecordMiss(xxh3.Hash(id[:])) {
+		c.entries.Add(key, &cachedBlob{id: id, data: bytes.Clone(data)}, len(key)+len(data)+lru.EntryOverhead)
 	}
-	c.replaceEntry(slot, &cachedBlob{key, id, bytes.Clone(data)})
-	for count := 0; count < blobCacheSlotCount && c.size.Load() > blobCacheCapacity; count++ {
-		c.replaceEntry(&c.slots[c.evictionIndex.Add(1)%blobCacheSlotCount], nil)
-	}
-}
-
-func (c *blobCache) replaceEntry(slot *blobCacheSlot, entry *cachedBlob) {
-	c.size.Add(entry.getSize() - slot.entry.Swap(entry).getSize())
 }

@@ -26,8 +26,7 @@ func BenchmarkRequestPath(b *testing.B) {
 			})
 		}
 		runBenchmark("get", func(f *fixture, _ []byte) error {
-			slot, _ := f.gateway.smallBlobs.selectSlot(f.key)
-			slot.candidate.Store(0)
+			clear(f.gateway.smallBlobs.recentMisses)
 			output, err := f.gateway.Get(GetInput{Target: f.target})
 			if err == nil {
 				output.Body.Close()

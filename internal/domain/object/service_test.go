@@ -120,13 +120,14 @@ func TestRangesAndReadConditions(t *testing.T) {
 
 func TestCachedBlobIsNeverStale(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		for writeIndex := range 3 {
+		for range 3 {
 			data := f.makeData(4096)
 			_, err := f.node.Put(PutInput{Target: f.target, Payload: makePayload(data)})
 			checkCode(t, err, "")
 			for readIndex := range 3 {
 				f.checkContents(GetInput{}, data)
-				checkEqual(t, "is_cached", f.gateway.smallBlobs.findBlob(f.key) != nil, writeIndex+readIndex > 0)
+				cached := f.gateway.smallBlobs.findBlob(f.key)
+				checkEqual(t, "is_cached", cached != nil && bytes.Equal(cached.data, data), readIndex > 0)
 			}
 		}
 		_, err := f.node.Delete(DeleteInput{Target: f.target})
@@ -140,14 +141,12 @@ func TestBlobCacheIsBounded(t *testing.T) {
 	var blobs blobCache
 	data := make([]byte, maxSmallBlobSize)
 	for index := range 400 {
-		blobs.recordMiss(catalog.MakeObjectKey(1, strconv.Itoa(index/2)), [16]byte{1, byte(index / 2)}, data)
+		key := catalog.MakeObjectKey(1, strconv.Itoa(index/2))
+		checkEqual(t, "is_cached", blobs.findBlob(key) != nil, false)
+		blobs.recordMiss(key, [16]byte{1, byte(index / 2)}, data)
 	}
-	var size int64
-	for index := range blobs.slots {
-		size += blobs.slots[index].entry.Load().getSize()
-	}
-	if size != blobs.size.Load() || size > blobCacheCapacity || size < blobCacheCapacity/2 {
-		t.Errorf("size=%d accounted_size=%d capacity=%d", size, blobs.size.Load(), blobCacheCapacity)
+	if size := blobs.entries.Size(); size > blobCacheCapacity || size < blobCacheCapacity/2 {
+		t.Errorf("size=%d capacity=%d", size, blobCacheCapacity)
 	}
 }
 

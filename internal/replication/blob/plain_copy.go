@@ -68,9 +68,8 @@ func verifyPlainCopy(policy ring.Policy, header *Header, contents []byte) error 
 
 // plainCopyCache holds the plain copies of one device. It is safe for concurrent use.
 type plainCopyCache struct {
-	entries *lru.Cache[ID, *Copy]
-	// recentMisses holds a part of the hash of the last blob that missed in each slot.
-	recentMisses []atomic.Uint32
+	entries      *lru.Cache[ID, *Copy]
+	recentMisses lru.MissFilter
 	hitCount     atomic.Int64
 }
 
@@ -79,7 +78,7 @@ type plainCopyCache struct {
 func (d *Device) EnablePlainCopies(capacity int) {
 	if capacity > 0 {
 		d.plainCopies = &plainCopyCache{
-			entries: lru.New[ID, *Copy](capacity, nil), recentMisses: make([]atomic.Uint32, divideRoundingUp(capacity, bytesPerMissSlot)),
+			entries: lru.New[ID, *Copy](capacity, nil), recentMisses: make(lru.MissFilter, divideRoundingUp(capacity, bytesPerMissSlot)),
 		}
 	}
 }
@@ -123,15 +122,9 @@ func (d *Device) readSmallColdCopy(partition ring.PartitionID, owner catalog.Key
 	}
 	fragment, err := d.readSmallFragment(partition, owner, id)
 	if fragment != nil && getPlainCopySize(ring.Cold, &fragment.Header) > 0 {
-		fragment.RequestsPlainCopy = c.recordMiss(id)
+		fragment.RequestsPlainCopy = c.recentMisses.RecordMiss(xxh3.Hash(id[:]))
 	}
 	return fragment, err
-}
-
-// recordMiss reports whether id is also the last miss of its slot. So a scan causes no transfer and no eviction.
-func (c *plainCopyCache) recordMiss(id ID) bool {
-	hash := xxh3.Hash(id[:])
-	return c.recentMisses[hash%uint64(len(c.recentMisses))].Swap(uint32(hash>>32)) == uint32(hash>>32)
 }
 
 func (s *Server) handleOffer(caller rpc.Peer, request *putRequest, respond func(*rpc.Empty, error)) {
@@ -156,11 +149,11 @@ func (r *putRequest) splitPlainCopy() (stored, plain []byte) {
 func (s *stripe) joinPlainCopy(fragment uint8) rpc.Payload {
 	payloadSize := len(s[fragment].Data) - checksumSize
 	joined := buffer.Get(len(s[fragment].Data) + ring.DataFragmentCount*payloadSize)
-	data := append(joined.Data[:0], s[fragment].Data...)
+	offset := copy(joined.Data, s[fragment].Data)
 	for index := range ring.DataFragmentCount {
-		data = append(data, s[index].Data[:payloadSize]...)
+		offset += copy(joined.Data[offset:], s[index].Data[:payloadSize])
 	}
-	return rpc.Payload{Data: data, Owner: joined}
+	return rpc.Payload{Data: joined.Data, Owner: joined}
 }
 
 // findPlainCopyHolder returns the first reachable record primary, which is usually the coordinator, or 0.

@@ -30,6 +30,7 @@ func (c *testCluster) checkProbedRead(ref Ref, contents []byte, position, expect
 	probed, err := c.getDevice(position).ReadSmallCopy(c.placement.Partition, c.owner, ref.ID)
 	if probed == nil {
 		c.t.Fatalf("position=%d returned no copy: %v", position, err)
+		return
 	}
 	c.checkReadAll(ref, contents, *probed, expectedReadCount)
 }
