@@ -2,6 +2,9 @@
 # Slows the disk or the network of node-3 under an open loop. The disk cases and packet-loss need root.
 # shellcheck disable=SC2154,SC2317,SC2329
 
+# Go listens with Multipath TCP by default, which lacks the socket options of netfault.
+export GODEBUG=multipathtcp=0${GODEBUG:+,$GODEBUG}
+
 # mount_loop_device COMMAND... moves the data of the stopped node-3 to a filesystem of its own, and executes COMMAND.
 # A throttled process could otherwise block the journal of the filesystem that the other nodes use.
 mount_loop_device() {

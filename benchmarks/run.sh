@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Runs each named case on a new local cluster with default settings, and prints one line for each.
-# Needs Linux, jq and curl; strace for slow-disk, and openssl for https. docs/benchmarks.md lists the cases.
+# Needs Linux, jq and curl; root for the faults of disks and packet-loss, and openssl for https. docs/benchmarks.md lists the cases.
 # shellcheck disable=SC2317,SC2329 # The functions case_* are called by name.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source benchmarks/cluster.sh
+source benchmarks/faults.sh
 source benchmarks/listing.sh
 
 small=(--connections "${CONNECTIONS:-1024}" --keys "${KEYS:-100000}")
@@ -150,22 +151,11 @@ case_dead-node() {
 
 case_kill-and-pause() {
 	measure_open_loop
-	start_load impaired "${open_loop[@]}" --duration "${FAULT_DURATION:-20}s"
-	sleep 4
+	start_impaired_load
 	signal_node KILL 3
 	signal_node STOP 8
 	wait_for_load "$load_pid"
 	signal_node CONT 8
-	format_impairment
-}
-
-# Each sync of one node takes 100 ms longer.
-case_slow-disk() {
-	measure_open_loop
-	restart_node 3 strace --daemonize --follow-forks --seccomp-bpf --output /dev/null --signal none \
-		--trace fsync,fdatasync --inject fsync,fdatasync:delay_exit=100000
-	run_load impaired "${open_loop[@]}"
-	restart_node 3 env
 	format_impairment
 }
 

@@ -77,6 +77,8 @@ type Fanout[Request, Reply rpc.Message] struct {
 
 	signal                               sched.Signal
 	startedAt, lastSentAt, hedgeDeadline time.Time
+	// unreplacedCount counts the late requests that no further request has followed.
+	unreplacedCount int
 
 	mutex          sync.Mutex
 	requests       []pendingRequest[Reply]
@@ -142,6 +144,10 @@ func (f *Fanout[Request, Reply]) getSlotLocked(index int) *pendingRequest[Reply]
 
 // Send sends request to device, as the request at the Idle index. now is the current time.
 func (f *Fanout[Request, Reply]) Send(index int, m *catalog.Map, device ring.DeviceID, request Request, now time.Time) {
+	if f.unreplacedCount > 0 {
+		f.unreplacedCount--
+		hedgeCounter.WithLabelValues(f.Method.Name).Inc()
+	}
 	isCounted := f.beginRequest(index, device, now) == Late && f.SlowRequests != nil
 	if isCounted {
 		// A task that has outlasted the hedge delay may need that device, and is exempt from the bound.
@@ -182,7 +188,7 @@ func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, n
 	if f.Hedge != nil && f.Hedge.IsSlow(device) {
 		*f.getSlotLocked(index) = pendingRequest[Reply]{device: device, state: Late, isSlow: true}
 		f.needsAlternative = true
-		hedgeCounter.WithLabelValues(f.Method.Name, "slow_device").Inc()
+		f.unreplacedCount++
 		return Late
 	}
 	*f.getSlotLocked(index) = pendingRequest[Reply]{device: device, state: Pending}
@@ -283,7 +289,7 @@ func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
 	for index := range f.requests {
 		if request := &f.requests[index]; request.state == Pending && !request.isAnswered {
 			request.state = Late
-			hedgeCounter.WithLabelValues(f.Method.Name, "late").Inc()
+			f.unreplacedCount++
 		}
 	}
 	f.pendingCount, f.needsAlternative = 0, true

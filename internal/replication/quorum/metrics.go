@@ -6,5 +6,5 @@ import (
 )
 
 var hedgeCounter = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "ringstore_hedged_requests_total", Help: "Requests of this process for which it sought another device.",
-}, []string{"method", "reason"})
+	Name: "ringstore_hedged_requests_total", Help: "Requests of this process that replaced one to a late or slow device.",
+}, []string{"method"})
