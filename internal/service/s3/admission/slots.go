@@ -16,6 +16,8 @@ const (
 	// privateSlotCount slots of each tenant do not count toward the limit.
 	privateSlotCount = 2
 
+	// minCongestedCount is the number of claims below which the demand never exceeds the limit.
+	minCongestedCount = 16
 	// burstDuration is how long the demand must exceed the limit before any request waits.
 	burstDuration = 300 * time.Millisecond
 	// contentionTimeout is how long the limit outlasts its conditions, so that a dip in the demand does not lift it.
@@ -120,9 +122,9 @@ func (s *slotPool) recordDemand(a *account, now time.Time) {
 		s.contendedAt = now
 	}
 	s.lastAccount = a
-	// The bound on requestCount lets a probe correct an unloaded latency that is too high.
+	// A few large pieces are no congestion. The upper bound lets a probe correct an unloaded latency that is too high.
 	switch {
-	case s.used+s.waitingAmount < s.limit.getLimit(now) && requestCount < overloadWaiterCount/2:
+	case requestCount < minCongestedCount, s.used+s.waitingAmount < s.limit.getLimit(now) && requestCount < overloadWaiterCount/2:
 		s.exceededSince = time.Time{}
 	case s.exceededSince.IsZero():
 		s.exceededSince = now

@@ -237,6 +237,16 @@ func TestLargeTransfersDoNotDelayQuietTenant(t *testing.T) {
 	}
 }
 
+func TestFewLargePiecesDelayNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newModelCluster(1, 1000, 400*time.Millisecond, 0)
+		c.startTransfers(busyTenant, 2, 8<<20)
+		report := c.startClosedLoop(quietTenant, minCongestedCount-3)
+		c.clients.Wait()
+		checkEqual(t, "max latency", report.maxLatency, c.serviceTime)
+	})
+}
+
 func BenchmarkSmallRequest(b *testing.B) {
 	c, now := NewController(Limits{}), time.Now()
 	var permit Permit
