@@ -19,8 +19,9 @@ import (
 const (
 	copyIDSize      = len(blob.ID{}) + 5
 	hasUploadOffset = 3
-	trashedAtOffset = 36
 	checksumSize    = 8
+	// The varints of a header start at varintsOffset, and trashed_at is the one at trashedAtIndex.
+	varintsOffset, trashedAtIndex = 4, 6
 )
 
 type storedBlob struct {
@@ -55,9 +56,17 @@ func (f *storedFragment) removeCopy(device ring.DeviceID, isCredited bool) {
 	f.live, f.trashed, f.corrupt = f.live&^removed, f.trashed&^removed, f.corrupt&^removed
 }
 
+func parseTrashedAt(header []byte) (trashedAt uint64) {
+	varints := bytes.NewReader(header[varintsOffset:])
+	for range trashedAtIndex + 1 {
+		trashedAt = testutil.MustSucceed(binary.ReadUvarint(varints))
+	}
+	return trashedAt
+}
+
 func (f *storedFragment) addCopy(device ring.DeviceID, header []byte) {
 	f.removeCopy(device, false)
-	if binary.BigEndian.Uint64(header[trashedAtOffset:]) != 0 {
+	if parseTrashedAt(header) != 0 {
 		f.trashed |= makeDeviceSet(device)
 	} else {
 		f.live |= makeDeviceSet(device)
