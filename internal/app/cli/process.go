@@ -70,6 +70,10 @@ func configureRuntime(process *config.Process) error {
 		runtime.GOMAXPROCS(process.MaxThreads)
 	}
 	cpuload.SetTimerSlack()
+	if !process.HasProfiling {
+		// Sampling allocations takes 1% of a node's CPU.
+		runtime.MemProfileRate = 0
+	}
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(process.LogLevel)); err != nil {
 		return err

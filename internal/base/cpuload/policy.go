@@ -18,6 +18,8 @@ const (
 
 	// A request rate below this share of the rate before batching shows clients that are limited by latency.
 	minRateShare = 0.75
+	// A load that has grown by this factor has other clients, so the comparison is repeated.
+	maxRateGrowth = 1.6
 	// Batching begins once a sample and the average agree this well, so that the rate before it is known.
 	steadyRateShare = 0.85
 	// The backoff separates the attempts to batch for such clients.
@@ -33,8 +35,8 @@ type policy struct {
 	maxPollerCount int
 
 	pollerCount int
-	// meanRate is a moving average of the request rate, and unbatchedRate the rate when batching began.
-	meanRate, unbatchedRate float64
+	// meanRate is a moving average of the request rate. The others are its values when batching began, and once it had lasted.
+	meanRate, unbatchedRate, batchedRate float64
 	// These fields count samples.
 	batchingCount, surplusCount, backoffCount, remainingBackoffCount int
 }
@@ -59,8 +61,14 @@ func (p *policy) choosePollerCount(s sample) int {
 		}
 		p.backoffCount = min(max(2*p.backoffCount, minBackoffSampleCount), maxBackoffSampleCount)
 		p.pollerCount, p.remainingBackoffCount = 0, p.backoffCount
+	case p.batchingCount >= stableSampleCount && p.meanRate > maxRateGrowth*p.batchedRate:
+		p.pollerCount, p.backoffCount = 0, 0
+		p.remainingBackoffCount = minBackoffSampleCount
 	default:
 		p.batchingCount++
+		if p.batchingCount == stableSampleCount {
+			p.batchedRate = p.meanRate
+		}
 		p.resizePollers(neededCount, s.suspendedShare)
 	}
 	return p.pollerCount

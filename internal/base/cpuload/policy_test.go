@@ -16,12 +16,15 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 		"few requests": {{idleLoad, 100, 0}},
 		"archive":      {{archiveLoad, 1, 0}, {archiveLoad, 2, 1}, {archiveLoad, 100, 1}, {idleLoad, 1, 0}, {idleLoad, 100, 0}},
 		"CPU demand": {
-			{archiveLoad, 4, 1}, {sample{requestRate: 9000, coreCount: 1.8}, 1, 3}, {sample{requestRate: 9000, coreCount: 30}, 1, 7},
+			{archiveLoad, 4, 1}, {sample{requestRate: 3000, coreCount: 1.8}, 1, 3}, {sample{requestRate: 3000, coreCount: 30}, 1, 7},
 			{archiveLoad, stableSampleCount - 1, 7}, {archiveLoad, 1, 1},
 		},
 		"blocking system calls": {
 			{archiveLoad, 4, 1}, {sample{requestRate: 3000, coreCount: 0.5, suspendedShare: 0.9}, 2, 4},
 			{sample{requestRate: 3000, coreCount: 0.5, suspendedShare: 0.5}, 100, 4}, {archiveLoad, stableSampleCount, 1},
+		},
+		"new clients": {
+			{archiveLoad, 100, 1}, {sample{requestRate: 9000, coreCount: 0.5}, 1, 0}, {sample{requestRate: 9000, coreCount: 0.5}, 5, 1},
 		},
 		"large transfers": {
 			{archiveLoad, 4, 1}, {sample{requestRate: 3000, coreCount: 1, bulkByteRate: 100 << 20}, 1, 0},

@@ -10,6 +10,7 @@ package sched
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 )
 
@@ -27,7 +28,7 @@ type Runtime interface {
 	Uint64() uint64
 }
 
-// Signal wakes one waiting task. It stores at most one pending notification.
+// Signal wakes a task. At most one task waits at a time. It stores at most one pending notification.
 type Signal interface {
 	// Notify never blocks, and may be called from any task or callback.
 	Notify()
@@ -49,33 +50,60 @@ func (System) Go(task func()) { go task() }
 func (System) Sleep(duration time.Duration) { time.Sleep(duration) }
 
 // NewSignal implements Runtime.
-func (System) NewSignal() Signal { return make(channelSignal, 1) }
+func (System) NewSignal() Signal {
+	s := new(systemSignal)
+	s.changed.L = &s.mutex
+	return s
+}
 
 // Uint64 implements Runtime. The generator is ChaCha8 with a seed from the operating system.
 func (System) Uint64() uint64 { return rand.Uint64() }
 
-type channelSignal chan struct{}
-
-func (s channelSignal) Notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+// systemSignal is cheaper than a channel, which needs a select and a timer with its own channel for each Wait.
+type systemSignal struct {
+	mutex     sync.Mutex
+	changed   sync.Cond
+	isPending bool
+	// timer is created by the first Wait that needs it. It wakes the waiter, which then reads the clock.
+	timer *time.Timer
 }
 
-func (s channelSignal) Wait(deadline time.Time) bool {
-	if deadline.IsZero() || len(s) > 0 {
-		<-s
-		return true
+func (s *systemSignal) Notify() {
+	s.mutex.Lock()
+	s.isPending = true
+	s.mutex.Unlock()
+	s.changed.Signal()
+}
+
+// wakeWaiter takes the mutex, so that it cannot run between the start of the timer and the wait.
+func (s *systemSignal) wakeWaiter() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.changed.Signal()
+}
+
+func (s *systemSignal) Wait(deadline time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for !s.isPending {
+		if deadline.IsZero() {
+			s.changed.Wait()
+			continue
+		}
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return false
+		}
+		if s.timer == nil {
+			s.timer = time.AfterFunc(remaining, s.wakeWaiter)
+		} else {
+			s.timer.Reset(remaining)
+		}
+		s.changed.Wait()
+		s.timer.Stop()
 	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-s:
-		return true
-	case <-timer.C:
-		return false
-	}
+	s.isPending = false
+	return true
 }
 
 // SleepContext blocks for duration or until ctx ends, and reports whether ctx is still live. It uses the
