@@ -8,27 +8,10 @@ package cpuload
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 )
 
-const (
-	sampleInterval = 250 * time.Millisecond
-	// minBulkBytes is the size from which a message is part of a large transfer.
-	minBulkBytes = 128 << 10
-)
-
-var requestCount, bulkBytes atomic.Int64
-
-// RecordRequest counts one request that has arrived from the network.
-func RecordRequest() { requestCount.Add(1) }
-
-// RecordTransfer counts one message of size bytes, in either direction.
-func RecordTransfer(size int) {
-	if size >= minBulkBytes {
-		bulkBytes.Add(int64(size))
-	}
-}
+const sampleInterval = 250 * time.Millisecond
 
 // RunGovernor owns GOMAXPROCS until ctx ends, and never raises it above its value at the start.
 func RunGovernor(ctx context.Context) {
@@ -58,10 +41,9 @@ func RunGovernor(ctx context.Context) {
 		}
 		now, cpuTime := time.Now(), readCPUTime()
 		seconds := now.Sub(previousAt).Seconds()
-		setPollerCount(p.choosePollerCount(sample{
-			requestRate: float64(requestCount.Swap(0)) / seconds, bulkByteRate: float64(bulkBytes.Swap(0)) / seconds,
-			coreCount: (cpuTime - previousCPUTime).Seconds() / seconds, suspendedShare: pollers.takeSuspendedTime().Seconds() / seconds,
-		}))
+		s := takeTraffic(seconds)
+		s.coreCount, s.suspendedShare = (cpuTime-previousCPUTime).Seconds()/seconds, pollers.takeSuspendedTime().Seconds()/seconds
+		setPollerCount(p.choosePollerCount(s))
 		previousAt, previousCPUTime = now, cpuTime
 	}
 }

@@ -36,6 +36,13 @@ func TestGovernorLowersAndRestoresGOMAXPROCS(t *testing.T) {
 		return !isBatching()
 	})
 	waitUntil(t, "small requests lower it again", isBatching)
+	for _, thinkTime := range []time.Duration{0, maxThinkTime} {
+		waitUntil(t, "the think time decides on the closed-loop flag", func() bool {
+			RecordClientRequest(thinkTime)
+			return HasClosedLoopClients() == (thinkTime == 0)
+		})
+	}
+	waitUntil(t, "small requests lower it once more", isBatching)
 	cancel()
 	<-stopped
 	if count := runtime.GOMAXPROCS(0); count != maxProcessorCount {

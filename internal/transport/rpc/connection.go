@@ -11,7 +11,7 @@ import (
 var errIdle = errors.New("connection was idle")
 
 // connection multiplexes calls in both directions over one socket. It queues frames while it dials.
-// Its only permanent goroutine is the reader; writes are jobs of the executor.
+// Its only permanent goroutine is the reader; writes are jobs of Endpoint.writers.
 type connection struct {
 	endpoint *Endpoint
 	remote   *remotePeer

@@ -68,6 +68,8 @@ type Endpoint struct {
 	getActiveVersion func() ClusterVersion
 
 	executor executor
+	// writers runs the writes. It yields first, so a busy process makes fewer and larger ones.
+	writers  executor
 	monitor  monitor
 	loopback loopback
 	mux      atomic.Pointer[Mux]
@@ -105,7 +107,7 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 	}
 	e.supportedVersion = SupportedClusterVersion
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
-	e.loopback.endpoint = e
+	e.loopback.endpoint, e.writers.yieldsFirst = e, true
 	e.startGoroutine(e.closeIdleConnections)
 	return e
 }
@@ -181,6 +183,7 @@ func (e *Endpoint) Close() {
 	e.loopback.close()
 	e.goroutines.Wait()
 	e.executor.close()
+	e.writers.close()
 }
 
 // startGoroutine runs task on a goroutine that Close waits for. It returns false after Close.

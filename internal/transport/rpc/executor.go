@@ -1,6 +1,9 @@
 package rpc
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // maxIdleWorkerCount bounds the goroutines, and thereby the grown stacks, that are kept for reuse.
 const maxIdleWorkerCount = 128
@@ -16,8 +19,11 @@ func (f jobFunc) run() { f() }
 // Invariant: while a job is queued, one worker has been woken and has not yet looked at the queue.
 // That standby takes over as soon as a running job blocks or a processor is idle. On a busy process
 // it is not scheduled until the running worker has drained the queue, so a batch of jobs costs one
-// wake-up, and a flush runs after the handlers that were queued before it.
+// wake-up.
 type executor struct {
+	// yieldsFirst makes a woken worker let the runnable goroutines go first. It is constant.
+	yieldsFirst bool
+
 	mutex      sync.Mutex
 	queue      fifo[job]
 	hasStandby bool
@@ -53,6 +59,9 @@ func (x *executor) wakeStandbyAndUnlock() {
 func (x *executor) runWorker() {
 	wake := make(chan struct{}, 1)
 	for isOpen := true; isOpen; _, isOpen = <-wake {
+		if x.yieldsFirst {
+			runtime.Gosched()
+		}
 		x.mutex.Lock()
 		x.hasStandby = false
 		for x.queue.length > 0 {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"ringstore/internal/base/cpuload"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -26,15 +28,22 @@ const (
 	frameRetire
 )
 
+// closedLoopFlag is a bit of the encoded kind. It carries cpuload.HasClosedLoopClients of the sender.
+const closedLoopFlag = 1 << 15
+
 // frameHeader precedes the encoded message and the payload of a frame.
 type frameHeader struct {
 	kind                     frameKind
+	isClosedLoop             bool
 	method                   MethodID
 	callID                   uint32
 	messageSize, payloadSize int
 }
 
 func (h frameHeader) encode(destination []byte) {
+	if h.isClosedLoop {
+		h.kind |= closedLoopFlag
+	}
 	binary.LittleEndian.PutUint16(destination, uint16(h.kind))
 	binary.LittleEndian.PutUint16(destination[2:], uint16(h.method))
 	binary.LittleEndian.PutUint32(destination[4:], h.callID)
@@ -50,6 +59,7 @@ func decodeFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		messageSize: int(binary.LittleEndian.Uint32(encoded[8:])),
 		payloadSize: int(binary.LittleEndian.Uint32(encoded[12:])),
 	}
+	h.kind, h.isClosedLoop = h.kind&^closedLoopFlag, h.kind&closedLoopFlag != 0
 	if h.kind < frameRequest || h.kind > frameRetire {
 		return h, fmt.Errorf("unknown frame_kind=%d", h.kind)
 	}
@@ -90,7 +100,7 @@ func (f *outboundFrame) appendHeaderAndMessage(destination []byte) (_ []byte, er
 		}
 	}
 	frameHeader{
-		kind: f.kind, method: f.method, callID: f.callID,
+		kind: f.kind, isClosedLoop: cpuload.HasClosedLoopClients(), method: f.method, callID: f.callID,
 		messageSize: len(destination) - start - frameHeaderSize, payloadSize: len(f.payload.Data),
 	}.encode(destination[start:])
 	return destination, nil

@@ -85,3 +85,14 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestFrameHeaderCarriesTheClosedLoopFlag(t *testing.T) {
+	for _, isClosedLoop := range []bool{false, true} {
+		var encoded [frameHeaderSize]byte
+		expected := frameHeader{kind: frameRequest, isClosedLoop: isClosedLoop, method: 7, callID: 8, messageSize: 9}
+		expected.encode(encoded[:])
+		if decoded, err := decodeFrameHeader(&encoded); decoded != expected || err != nil {
+			t.Errorf("decoded=%+v error=%v, expected %+v", decoded, err, expected)
+		}
+	}
+}

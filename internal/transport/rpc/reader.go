@@ -135,7 +135,7 @@ func (r *frameReader) dispatchFrame(now instant) {
 	cpuload.RecordTransfer(r.header.messageSize + r.header.payloadSize)
 	switch r.header.kind {
 	case frameRequest:
-		cpuload.RecordRequest()
+		cpuload.RecordRequest(r.header.isClosedLoop)
 		if r.isAccepted {
 			c.endpoint.executor.submit(&inboundRequest{
 				connection: c, handler: r.handler, callID: r.header.callID, message: r.message, payload: r.payload,

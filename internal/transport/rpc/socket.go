@@ -93,8 +93,8 @@ func (s *socket) runReadLoop(consume func(io.Reader) error) error {
 	return consumeErr
 }
 
-// Read never crosses the end of a TLS record's header or body. Otherwise crypto/tls grows its input
-// buffer, which it never shrinks, to several records.
+// Read never crosses the end of a TLS record. Otherwise crypto/tls grows its input buffer, which it
+// never shrinks, to several records.
 func (s *socket) Read(destination []byte) (int, error) {
 	if s.recordRemaining > 0 {
 		count, err := s.readBytes(destination[:min(len(destination), s.recordRemaining)])
@@ -105,6 +105,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 	s.recordHeaderEnd += copy(s.recordHeader[s.recordHeaderEnd:], destination[:count])
 	if s.recordHeaderEnd == tlsHeaderSize {
 		s.recordHeaderEnd, s.recordRemaining = 0, int(binary.BigEndian.Uint16(s.recordHeader[3:]))
+		// Adding the buffered part of the body saves crypto/tls a second read, which allocates.
+		bodyCount := copy(destination[count:], s.unread[:min(len(s.unread), s.recordRemaining)])
+		s.unread, s.recordRemaining, count = s.unread[bodyCount:], s.recordRemaining-bodyCount, count+bodyCount
 	}
 	return count, err
 }

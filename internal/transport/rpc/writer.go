@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"fmt"
-	"runtime"
 	"sync"
 
 	"ringstore/internal/base/cpuload"
@@ -117,7 +116,7 @@ func (c *connection) popFrameLocked() outboundFrame {
 func (c *connection) scheduleFlushLocked() {
 	if !c.isFlushing && c.socket != nil && c.queue.length > 0 {
 		c.isFlushing = true
-		c.endpoint.executor.submit(c)
+		c.endpoint.writers.submit(c)
 	}
 }
 
@@ -135,8 +134,6 @@ func (c *connection) dropExpiredFramesLocked() {
 
 // run writes one batch, and queues the connection again if frames remain.
 func (c *connection) run() {
-	// Runnable goroutines add their frames first, so a busy process makes fewer and larger writes.
-	runtime.Gosched()
 	batch := writeBatchPool.Get().(*writeBatch)
 	c.fillBatch(batch)
 	err := batch.writeTo(c.socket)

@@ -155,7 +155,9 @@ func (c *connection) run() {
 		delete(s.connections, c)
 	}()
 	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
-	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout = idleTimeout {
+	var idleSince time.Time
+	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout, idleSince = idleTimeout, time.Now() {
+		cpuload.RecordClientRequest(time.Since(idleSince))
 		if !c.serveRequest() {
 			c.drainInput()
 			return
@@ -191,7 +193,6 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	c.socket.limitReads(c.server.StallTimeout, true)
-	cpuload.RecordRequest()
 	c.server.Handle(e)
 	return e.finishResponse() && !e.isLast && e.discardBody()
 }
