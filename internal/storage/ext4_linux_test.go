@@ -71,15 +71,22 @@ func (f *loopFilesystem) losePower(stop func()) {
 	testutil.RequireNoError(f.t, f.mount())
 }
 
+// readDiskCounters returns the fields of the block device's file stat.
+func (f *loopFilesystem) readDiskCounters(t testing.TB) (counters []int) {
+	var status unix.Stat_t
+	testutil.RequireNoError(t, unix.Stat(f.directory, &status))
+	path := fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(status.Dev), unix.Minor(status.Dev))
+	for field := range strings.FieldsSeq(string(testutil.MustSucceed(os.ReadFile(path)))) {
+		counters = append(counters, testutil.MustSucceed(strconv.Atoi(field)))
+	}
+	return counters
+}
+
 // countRequests returns the writes with data and the cache flushes that the block device has completed.
 func (f *loopFilesystem) countRequests() (writeCount, flushCount int) {
-	var status unix.Stat_t
-	testutil.RequireNoError(f.t, unix.Stat(f.directory, &status))
-	path := fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(status.Dev), unix.Minor(status.Dev))
-	fields := strings.Fields(string(testutil.MustSucceed(os.ReadFile(path))))
-	writeCount, flushCount = testutil.MustSucceed(strconv.Atoi(fields[4])), testutil.MustSucceed(strconv.Atoi(fields[15]))
+	counters := f.readDiskCounters(f.t)
 	// The kernel also counts a flush as a write.
-	return writeCount - flushCount, flushCount
+	return counters[4] - counters[15], counters[15]
 }
 
 // fillSpace takes every free block, as another program would.
