@@ -140,8 +140,7 @@ func (c *compactor) readFrame(position logPosition, spare []byte) (header frameH
 
 // relocateLoggedBlobs finds blobs through the frames of the segment, up to the first damaged one.
 func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
-	entry := c.segments.getSegment(segmentID)
-	deadOffsets := slices.Sorted(slices.Values(entry.deadOffsets))
+	deadOffsets := slices.Sorted(slices.Values(c.segments.getSegment(segmentID).deadOffsets))
 	var spare []byte
 	for position := (logPosition{segmentID: segmentID}); position.segmentID == segmentID; {
 		header, operations, err := c.readFrame(position, spare)
@@ -157,11 +156,10 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 			if _, isDead := slices.BinarySearch(deadOffsets, operation.location.offset); isDead {
 				return nil
 			}
-			if !entry.isTracked {
-				indexed, err := c.index.lookUp(appendBlobKey(nil, operation.key), c.priority)
-				if indexed == nil || decodeLocation(indexed) != operation.location {
-					return c.index.handleError(err)
-				}
+			// The applier then finds the entry in the cache, so no commit of a client waits for this lookup.
+			indexed, err := c.index.lookUp(appendBlobKey(make([]byte, 0, stackKeyBytes), operation.key), true)
+			if indexed == nil || decodeLocation(indexed) != operation.location {
+				return c.index.handleError(err)
 			}
 			return c.relocateBlob(operation.key, operation.location)
 		})

@@ -2,18 +2,18 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 const (
 	// maxUnflushedBytes, plus the active segment, bounds the log that recovery replays.
 	maxUnflushedBytes = 256 << 20
 	// Commits wait while the active buffer has maxBufferFactor times the size at which it is flushed.
-	maxBufferFactor = 3
+	maxBufferFactor = 2
 	// On a full device the flush may be waiting for the space that commits free, so they wait only from maxFullBufferBytes.
 	maxFullBufferBytes = 512 << 20
 )
@@ -99,40 +99,45 @@ func (f *flusher) replaceActiveBuffer() (buffer *writeBuffer, appliedID uint64, 
 }
 
 // writeTables gives buffer to Pebble as one sorted batch, which it flushes without copying it to a memtable.
-func (f *flusher) writeTables(buffer *writeBuffer) error {
+func (f *flusher) writeTables(buffer *writeBuffer) (err error) {
 	batch := f.index.database.NewBatchWithSize(int(buffer.byteCount.Load()))
-	err := visitNewestEntries(buffer, func(entry bufferEntry) error {
-		if entry.isDeleted {
-			return batch.Delete(entry.key, nil)
-		}
-		return batch.Set(entry.key, entry.value, nil)
-	})
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	if err := errors.Join(err, batch.Close()); err != nil {
-		return err
-	}
-	f.index.cache.flushCount.Add(1)
-	return visitNewestEntries(buffer, func(entry bufferEntry) error {
-		isLookedUp := isRecordKey(entry.key) || bytes.HasPrefix(entry.key, []byte(blobKeyPrefix))
-		f.index.cache.updateValue(entry.key, entry.value, isLookedUp && !entry.isDeleted)
-		return nil
-	})
-}
-
-// visitNewestEntries visits the keys of buffer in ascending order, in time slices.
-func visitNewestEntries(buffer *writeBuffer, visit func(bufferEntry) error) error {
+	defer batch.Close()
 	var slicer timeSlicer
 	cursor := bufferCursor{view: buffer.getView()}
-	for cursor.loadKeys(nil, nil, false, cursorKeyCount); cursor.getKey() != nil; cursor.advance(nil) {
+	for cursor.loadKeys(nil, nil, false, cursorKeyCount); cursor.getKey() != nil && err == nil; cursor.advance(nil) {
 		entry, _ := cursor.view.findEntry(cursor.getKey(), hashKey(cursor.getKey()))
-		if err := visit(entry); err != nil {
-			return err
+		if entry.isDeleted {
+			err = batch.Delete(entry.key, nil)
+		} else {
+			err = batch.Set(entry.key, entry.value, nil)
 		}
 		if cursor.position == 0 {
 			slicer.yieldIfDue()
 		}
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	// Pebble takes the bytes of a large batch, and does not change them.
+	changes := batch.Reader()
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return f.updateCache(changes)
+}
+
+func (f *flusher) updateCache(changes batchrepr.Reader) error {
+	var slicer timeSlicer
+	f.index.cache.flushCount.Add(1)
+	for count := 0; ; count++ {
+		_, key, value, hasChange, err := changes.Next()
+		if !hasChange {
+			return err
+		}
+		isLookedUp := isRecordKey(key) || bytes.HasPrefix(key, []byte(blobKeyPrefix))
+		f.index.cache.updateValue(key, value, isLookedUp && len(value) > 0)
+		if count%cursorKeyCount == 0 {
+			slicer.yieldIfDue()
+		}
+	}
 }

@@ -177,11 +177,10 @@ func (i *indexIterator) findKeyBefore(bound []byte) (highest []byte) {
 	}
 	for _, view := range i.views {
 		view.visitKeys(bound, true, func(key []byte) bool {
-			isBound := bytes.Equal(key, bound)
-			if !isBound && bytes.Compare(key, highest) > 0 && bytes.Compare(key, i.lower) >= 0 {
+			if bytes.Compare(key, highest) > 0 && bytes.Compare(key, i.lower) >= 0 {
 				highest = key
 			}
-			return isBound
+			return false
 		})
 	}
 	return highest

@@ -32,15 +32,14 @@ func (i *index) findInMemory(views *bufferViews, key []byte, hash uint32) (value
 }
 
 // lookUp returns the value of a non-empty index key, which must not be changed, or nil if there is none.
-// Only a lookup of PriorityClient adds to the cache.
-func (i *index) lookUp(key []byte, priority Priority) ([]byte, error) {
+func (i *index) lookUp(key []byte, fillsCache bool) ([]byte, error) {
 	hash, views := hashKey(key), i.buffers.Load().getViews()
 	if value, isFound := i.findInMemory(&views, key, hash); isFound || isRecordKey(key) && !i.records.mayContain(key) {
 		return value, nil
 	}
 	flushCount := i.cache.flushCount.Load()
 	value, err := i.readTables(key)
-	if err == nil && priority == PriorityClient {
+	if err == nil && fillsCache {
 		i.cache.addValue(key, hash, value, flushCount)
 	}
 	return value, err

@@ -65,7 +65,9 @@ func BenchmarkOpenWithBlobFiles(b *testing.B) {
 		testutil.RequireNoError(b, errors.Join(file.Truncate(4<<20), file.Close()))
 		device.blobFiles.setExpiry(fileID, 4<<20, time.Now().Add(time.Hour))
 		device.space.reservedBytes.Add(4 << 20)
-		operations[index] = Operation{Kind: OperationPutBlob, Key: makeObjectKey('b', index), Blob: PreparedBlob{FileID: fileID, FileSize: 4 << 20}}
+		operations[index] = Operation{
+			Kind: OperationPutBlob, Key: makeObjectKey('b', index), Blob: PreparedBlob{FileID: fileID, FileSize: 4 << 20},
+		}
 		if index%256 == 255 || index == b.N-1 {
 			testutil.RequireNoError(b, CommitAndWait(sched.System{}, device, &Batch{Operations: slices.Clip(operations[index&^255 : index+1])}))
 		}
@@ -80,4 +82,6 @@ func BenchmarkOpenWithBlobFiles(b *testing.B) {
 // unboundedFS reports space for the sparse files.
 type unboundedFS struct{ vfs.FS }
 
-func (unboundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: 1 << 50}, nil }
+func (unboundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 50}, nil
+}

@@ -20,7 +20,7 @@ func (d *Device) Get(key []byte) ([]byte, error) {
 	if !isClientKey(key) {
 		return nil, nil
 	}
-	value, err := d.index.lookUp(key, PriorityClient)
+	value, err := d.index.lookUp(key, true)
 	if value == nil && isRecordKey(key) {
 		d.index.countAbsentRecord()
 	}
@@ -173,7 +173,7 @@ func (d *Device) openBlob(key, entry []byte, needsBytes bool, priority Priority)
 	indexKey := appendBlobKey(make([]byte, 0, stackKeyBytes), key)
 	for missing := (location{}); ; missing, entry = source.address, nil {
 		if entry == nil {
-			entry, err = d.index.lookUp(indexKey, priority)
+			entry, err = d.index.lookUp(indexKey, priority == PriorityClient)
 		}
 		if err != nil {
 			return source, d.index.handleError(err)

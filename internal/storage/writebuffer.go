@@ -3,10 +3,8 @@ package storage
 import (
 	"bytes"
 	"math"
-	"sync"
 	"sync/atomic"
 
-	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 )
 
@@ -18,8 +16,6 @@ const (
 	deletedLength    = math.MaxUint32
 
 	minBufferSlotCount = 256
-	// maxUnorderedCount keys are added to the tree together, which finds its upper nodes in the processor's cache.
-	maxUnorderedCount = 128
 )
 
 // entryAddress is the number of a chunk, from 1, and an offset in it. Later entries have higher addresses.
@@ -32,12 +28,6 @@ type bufferEntry struct {
 	previous   entryAddress
 	key, value []byte
 	isDeleted  bool
-}
-
-// orderedKey has the first version of a key. Address zero stands for writeBuffer.pivotKey.
-type orderedKey struct {
-	prefix  uint64
-	address entryAddress
 }
 
 // writeBuffer holds the changes of the index since its last flush, in place of Pebble's memtable. A write or a lookup
@@ -55,20 +45,16 @@ type writeBuffer struct {
 	lastAddress entryAddress
 	chunkOffset int
 	keyCount    int
-	newKeys     []orderedKey
+	newKeys     []newKey
 
-	// orderMutex guards the remaining fields. Each published key is in tree or in unordered.
-	orderMutex sync.Mutex
-	tree       *btree.BTreeG[orderedKey]
-	unordered  []orderedKey
-	pivotKey   []byte
+	order keyOrder
 }
 
 func newWriteBuffer() *writeBuffer {
 	b := &writeBuffer{chunkOffset: arenaChunkBytes}
 	b.chunks.Store(new([][]byte{nil}))
 	b.slots.Store(new(make([]atomic.Uint64, minBufferSlotCount)))
-	b.tree = btree.NewBTreeGOptions(b.isOrderedBefore, btree.Options{NoLocks: true})
+	b.order.buffer = b
 	return b
 }
 
@@ -118,7 +104,7 @@ func (b *writeBuffer) addEntry(key, value []byte, isDeleted bool) {
 	b.chunkOffset += size
 	slot.Store(uint64(hash)<<32 | uint64(b.lastAddress))
 	if previous == 0 {
-		b.newKeys = append(b.newKeys, orderedKey{prefix: computeKeyPrefix(key), address: b.lastAddress})
+		b.newKeys = append(b.newKeys, newKey{prefix: computeKeyPrefix(key), address: b.lastAddress})
 		b.keyCount++
 		b.growSlots()
 	}
@@ -146,42 +132,10 @@ func (b *writeBuffer) growSlots() {
 // publishEntries makes all added entries visible at once.
 func (b *writeBuffer) publishEntries() {
 	if len(b.newKeys) > 0 {
-		b.orderMutex.Lock()
-		b.unordered, b.newKeys = append(b.unordered, b.newKeys...), b.newKeys[:0]
-		if len(b.unordered) >= maxUnorderedCount {
-			b.orderKeysLocked()
-		}
-		b.orderMutex.Unlock()
+		b.order.addKeys(b.newKeys)
+		b.newKeys = b.newKeys[:0]
 	}
 	b.publishedEnd.Store(uint32(b.lastAddress) + 1)
-}
-
-func (b *writeBuffer) orderKeysLocked() {
-	for _, key := range b.unordered {
-		b.tree.Set(key)
-	}
-	b.unordered = b.unordered[:0]
-}
-
-// computeKeyPrefix returns the first 8 bytes of key, padded with zeros.
-func computeKeyPrefix(key []byte) uint64 {
-	var prefix [8]byte
-	copy(prefix[:], key)
-	return byteOrder.Uint64(prefix[:])
-}
-
-func (b *writeBuffer) readKeyLocked(key orderedKey) []byte {
-	if key.address == 0 {
-		return b.pivotKey
-	}
-	return b.readEntry(key.address).key
-}
-
-func (b *writeBuffer) isOrderedBefore(first, second orderedKey) bool {
-	if first.prefix != second.prefix {
-		return first.prefix < second.prefix
-	}
-	return bytes.Compare(b.readKeyLocked(first), b.readKeyLocked(second)) < 0
 }
 
 // bufferView is the entries of a writeBuffer below end. The zero value is empty.
@@ -212,24 +166,12 @@ func (v bufferView) findEntry(key []byte, hash uint32) (entry bufferEntry, isFou
 	return bufferEntry{}, false
 }
 
-// visitKeys visits the keys of v from pivot upwards, or downwards, until visit returns false. A nil pivot is unbounded.
+// visitKeys visits the keys of v from pivot as keyOrder.visitKeys does.
 // visit delays the writer, so it must be short. The keys stay valid.
 func (v bufferView) visitKeys(pivot []byte, isDescending bool, visit func(key []byte) bool) {
-	if v.end == 0 {
-		return
-	}
-	b := v.buffer
-	b.orderMutex.Lock()
-	defer b.orderMutex.Unlock()
-	b.orderKeysLocked()
-	b.pivotKey = append(b.pivotKey[:0], pivot...)
-	visitVisible := func(key orderedKey) bool { return key.address >= v.end || visit(b.readKeyLocked(key)) }
-	switch {
-	case !isDescending:
-		b.tree.Ascend(orderedKey{prefix: computeKeyPrefix(pivot)}, visitVisible)
-	case pivot != nil:
-		b.tree.Descend(orderedKey{prefix: computeKeyPrefix(pivot)}, visitVisible)
-	default:
-		b.tree.Reverse(visitVisible)
+	if v.end != 0 {
+		v.buffer.order.visitKeys(pivot, isDescending, func(address entryAddress) bool {
+			return address >= v.end || visit(v.buffer.readEntry(address).key)
+		})
 	}
 }

@@ -61,6 +61,6 @@ var storageGroups = []mutationGroup{
 			"_ = isLookedUp",
 		},
 		{"buffer-hides-unpublished-entries", "storage/writebuffer.go", "if address < v.end {", "if true {"},
-		{"buffer-hides-later-keys", "storage/writebuffer.go", "key.address >= v.end || ", ""},
+		{"buffer-hides-later-keys", "storage/writebuffer.go", "address >= v.end || ", ""},
 	}},
 }
