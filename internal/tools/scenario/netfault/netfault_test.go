@@ -57,3 +57,23 @@ func TestCutDropsOneDirectionUntilItHeals(t *testing.T) {
 		}
 	}
 }
+
+func TestLossFilterDropsOnlyPacketsWithItsTTL(t *testing.T) {
+	sender, receiver := connectSockets(t)
+	if err := setSocketOptions(os.Getpid(), 0, socketOptions{ttl: defaultTTL, loss: &lossFilter{percent: 100, ttl: lossyTTL}}); err != nil {
+		t.Skipf("the system refuses socket filters: %v", err)
+	}
+	_, sentErr := sender.Write([]byte{1})
+	sentErr = errors.Join(sentErr, receiveByte(receiver, time.Minute), setSocketOptions(os.Getpid(), 0, socketOptions{ttl: lossyTTL}))
+	_, droppedErr := sender.Write([]byte{2})
+	if err := errors.Join(sentErr, droppedErr); err != nil {
+		t.Fatal(err)
+	}
+	if err := receiveByte(receiver, 300*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("read error=%v, expected a timeout", err)
+	}
+	healErr := setSocketOptions(os.Getpid(), 0, socketOptions{loss: &lossFilter{percent: 0}})
+	if err := errors.Join(healErr, receiveByte(receiver, time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+}
