@@ -57,7 +57,7 @@ var storageGroups = []mutationGroup{
 		{"frame-operation-checksum", "storage/recovery.go", "xxh3.Hash(operations) == header.operationChecksum", "len(operations) >= 0"},
 		{"cache-refuses-value-from-before-flush", "storage/valuecache.go", "c.flushCount.Load() == flushCount && ", ""},
 		{
-			"flush-updates-cache", "storage/flush.go", "f.index.cache.updateValue(entry.key, entry.value, isLookedUp && !entry.isDeleted)",
+			"flush-updates-cache", "storage/flush.go", "f.index.cache.updateValue(key, value, isLookedUp && len(value) > 0)",
 			"_ = isLookedUp",
 		},
 		{"buffer-hides-unpublished-entries", "storage/writebuffer.go", "if address < v.end {", "if true {"},
