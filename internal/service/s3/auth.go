@@ -29,16 +29,21 @@ type requester struct {
 
 func (r *requester) tenant() catalog.TenantID { return r.credential.Tenant }
 
-// authenticate sets r.credential.
-func (r *requester) authenticate() error {
+// identify sets r.credential to the key that the request names. verifySignature must follow.
+func (r *requester) identify() error {
 	if r.request.isFormUpload() {
 		return r.authenticateForm()
 	}
 	if err := r.request.signature.Parse(&r.request.Request, r.request.startedAt); err != nil {
 		return err
 	}
-	if err := r.findCredential(); err != nil || r.request.signature.Scheme == sigv4.Anonymous {
-		return err
+	return r.findCredential()
+}
+
+func (r *requester) verifySignature() error {
+	// The signature of a form covers its fields, and authenticateForm has verified it.
+	if r.request.form != nil || r.request.signature.Scheme == sigv4.Anonymous {
+		return nil
 	}
 	return r.handler.verifier.Verify(&r.request.signature, &r.request.Request, r.credential.Secret)
 }

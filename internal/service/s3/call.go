@@ -68,7 +68,17 @@ func (c *call) run() error {
 		return err
 	}
 	c.response.commonHeaderCount = len(c.response.headers)
-	if err := c.requester.authenticate(); err != nil {
+	if err := c.requester.identify(); err != nil {
+		return err
+	}
+	// A refusal must be cheap, so it precedes the verification. A forged request holds its permit only until that fails.
+	if !c.handler.admission.Admit(&c.permit, c.requester.tenant(), c.request.exchange, c.request.startedAt) {
+		_ = c.request.route() // It only names the operation for the metrics and the access log.
+		return errSlowDown
+	}
+	defer c.permit.Release()
+	c.requester.throttle = c.permit.Tenant()
+	if err := c.requester.verifySignature(); err != nil {
 		return err
 	}
 	if err := cmp.Or(c.request.route(), c.request.parseTagsAndLock()); err != nil {
@@ -77,11 +87,6 @@ func (c *call) run() error {
 		}
 		return err
 	}
-	if !c.handler.admission.Admit(&c.permit, c.requester.tenant(), c.request.exchange, c.request.startedAt) {
-		return errSlowDown
-	}
-	defer c.permit.Release()
-	c.requester.throttle = c.permit.Tenant()
 	if err := c.target.authorize(); err != nil {
 		return err
 	}

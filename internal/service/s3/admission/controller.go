@@ -45,7 +45,7 @@ type Controller struct {
 	maxWait time.Duration
 
 	mutex sync.Mutex
-	// tenants keeps each tenant that has sent an authenticated request.
+	// tenants keeps each tenant of the catalog that a request has named.
 	tenants map[catalog.TenantID]*Tenant
 	// requests has no queues: it bounds the length of the others.
 	requests, memory pool
