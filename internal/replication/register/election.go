@@ -90,6 +90,9 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 	if err == nil && request.Above.Epoch > d.placement.Epoch {
 		err = rpc.Errorf(rpc.CodeInvalid, "ballot=%v is newer than placement_epoch=%d", request.Above, d.placement.Epoch)
 	}
+	if err == nil && request.Above.Device == d.device.ID {
+		s.startStallCheck(d.device)
+	}
 	for attempt := 0; reply == nil && err == nil; attempt++ {
 		if c := d.findCoordinator(d.placement); c != nil && request.Above.Less(c.ballot) {
 			if request.NeedsCheckpoint {

@@ -12,7 +12,8 @@ import (
 // slow device, but the commit queue of a hung one fills up, and its coordinators would then refuse every write.
 const stallTimeout = 500 * time.Millisecond
 
-// startStallCheck follows a proposal for which d, the device of its coordinator, has given no vote.
+// startStallCheck follows a sign that d is behind the other devices: it has given no vote for its own proposal, or a caller
+// has given up on its coordinator. A stall of all devices thus causes no takeover, which could not help.
 func (s *Server) startStallCheck(d *device) {
 	if d.isWatched.CompareAndSwap(false, true) {
 		s.environment.Runtime.Go(func() {
@@ -50,5 +51,11 @@ func (s *Server) watchCommits(d *device) {
 func holdsBallot(r *replica) bool { return r.coordinator.Load() != nil }
 
 func (s *Server) retireCoordinators(replicas []*replica) {
+	// A round that waits for a hung disk must not keep the other ballots open.
+	for _, r := range replicas {
+		if c := r.coordinator.Load(); c != nil {
+			c.isClosed.Store(true)
+		}
+	}
 	sched.ForEach(s.environment.Runtime, len(replicas), backgroundConcurrency, func(index int) { replicas[index].coordinator.Load().retire() })
 }

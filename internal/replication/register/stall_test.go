@@ -1,0 +1,47 @@
+package register_test
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+func (c *scriptedCluster) requireCoordinator(expected ring.DeviceID) {
+	c.t.Helper()
+	c.writeValue(firstKey, 9)
+	if actual := c.beginWrite(firstKey).Origin.UploadStartVersion.Ballot.Device; actual != expected {
+		c.t.Fatalf("device=%d coordinates, expected %d", actual, expected)
+	}
+}
+
+func TestCoordinatorYieldsOnlyWhileItsDiskIsHung(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	store := c.Node(1).Store
+	store.SetCommitDelay(400 * time.Millisecond)
+	for range 20 {
+		c.requireCoordinator(1)
+		c.World.RunFor(100 * time.Millisecond)
+	}
+	store.SetCommitDelay(20 * time.Second)
+	c.World.RunFor(time.Second)
+	c.writeValue(firstKey, 1)
+	c.World.RunFor(2 * time.Second)
+	c.requireCoordinator(2)
+
+	store.SetCommitDelay(0)
+	c.World.RunFor(time.Minute)
+	c.requireNoError(c.takeCheckpoint())
+	c.requireCoordinator(1)
+}
+
+// The dropped requests stand for handlers that wait for a read from the hung disk, and so never propose.
+func TestCoordinatorWithHungReadsYields(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.requireCoordinator(1)
+	c.Node(1).Store.SetCommitDelay(time.Hour)
+	c.dropRequests("register.update", 1)
+	c.requireCode(c.commitWrite(c.beginWrite(firstKey), 1, nil), rpc.CodeUnavailable)
+	c.requireCoordinator(2)
+}
