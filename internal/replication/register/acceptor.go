@@ -156,7 +156,11 @@ func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply,
 		}
 	}
 	s.recordAccess(request.Access)
-	return d.readKeys(request)
+	reply, err := d.readKeys(request)
+	if err == nil {
+		reply.Sequence = s.sequence.Load()
+	}
+	return reply, err
 }
 
 func (s *Server) handleScan(caller rpc.Peer, request *scanRequest) (*readReply, error) {

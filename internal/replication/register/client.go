@@ -33,8 +33,8 @@ type Client struct {
 	ballots map[ring.PartitionID]version.Ballot
 	// ballotsListedAt holds the time of the last request for all ballots of each device.
 	ballotsListedAt map[ring.DeviceID]time.Time
-	// sequences holds the last sequence number from each coordinator, for all of its partitions.
-	sequences map[ring.DeviceID]sequenceSample
+	// sequences holds the last sequence number from each node. It serves for the ballots of all of its devices.
+	sequences map[rpc.Peer]sequenceSample
 	// acknowledgments holds the finished writes that each coordinator has yet to learn of.
 	acknowledgments map[ring.DeviceID][]blob.ID
 }
@@ -47,7 +47,7 @@ type sequenceSample struct {
 // NewClient returns a Client. Reads prefer the blob copies on blobs.LocalNode.
 func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
 	return &Client{
-		environment: environment, blobs: blobs, ballots: map[ring.PartitionID]version.Ballot{}, sequences: map[ring.DeviceID]sequenceSample{},
+		environment: environment, blobs: blobs, ballots: map[ring.PartitionID]version.Ballot{}, sequences: map[rpc.Peer]sequenceSample{},
 		ballotsListedAt: map[ring.DeviceID]time.Time{},
 		acknowledgments: map[ring.DeviceID][]blob.ID{}, reads: readSharer{nextGroups: map[readIdentity]*readGroup{}},
 	}
@@ -63,10 +63,11 @@ func (c *Client) findPlacement(partition ring.PartitionID) (*catalog.Map, ring.P
 }
 
 func (c *Client) recordSequence(device ring.DeviceID, sequence uint64) {
-	sample := sequenceSample{sequence, c.environment.Runtime.Now().Add(sequenceLifetime)}
+	node := c.environment.Maps.Current().DevicePeer(device)
+	sample := sequenceSample{sequence: sequence, expiresAt: c.environment.Runtime.Now().Add(sequenceLifetime)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sequences[device] = sample
+	c.sequences[node] = sample
 }
 
 // ForgetCoordinator implements Router.
@@ -82,7 +83,7 @@ func (c *Client) ForgetCoordinator(partition ring.PartitionID, device ring.Devic
 func (c *Client) observe(m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time) (version.Version, error) {
 	c.mutex.Lock()
 	ballot := c.ballots[placement.Partition]
-	sample := c.sequences[ballot.Device]
+	sample := c.sequences[m.DevicePeer(ballot.Device)]
 	c.mutex.Unlock()
 	isUsable := ballot.Epoch == placement.Epoch && request.Above.Less(ballot) && !request.NeedsSpace
 	if isUsable && c.environment.Runtime.Now().Before(sample.expiresAt) && c.environment.IsReachable(m, ballot.Device) {

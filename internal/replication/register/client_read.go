@@ -155,6 +155,8 @@ func (a *readAttempt) probeSingleKey() (ReadResult, error) {
 	if err != nil {
 		return ReadResult{}, err
 	}
+	// A gateway reads more often than it writes. This saves its next write to that node the request for a recent version.
+	a.client.recordSequence(replies[0].Device, replies[0].Reply.Sequence)
 	result := ReadResult{Record: views[0].record, Buffers: a.singleBuffer[:0]}
 	if a.options.WithBlob && a.placement.Partition.Policy() == ring.Cold {
 		result.Copies, result.Buffers = make([]blob.Copy, 0, len(replies)), make(buffer.List, 0, len(replies))

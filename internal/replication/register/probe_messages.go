@@ -62,6 +62,8 @@ type readReply struct {
 	HasMore bool
 	// Recovery is nil unless the replica may lack records that an earlier incarnation accepted.
 	Recovery *recoveryMark
+	// Sequence is the last sequence number that the node has assigned. Only the reply to a readRequest has it.
+	Sequence uint64
 }
 
 // PayloadField implements rpc.PayloadCarrier.

@@ -194,8 +194,8 @@ func (z *probedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Markers")
@@ -238,6 +238,7 @@ func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Sequence)
 	return
 }
 
@@ -381,6 +382,14 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -411,6 +420,7 @@ func (z *readReply) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Recovery.Incarnation.Msgsize() + z.Recovery.Through.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

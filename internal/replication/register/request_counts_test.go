@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/transport/rpc"
 )
@@ -67,4 +68,24 @@ func TestGatewayLearnsAllBallotsOfCoordinatorAtOnce(t *testing.T) {
 	if observeCount != nodeCount {
 		t.Errorf("observe_count=%d for key_count=%d, expected %d", observeCount, keyCount, nodeCount)
 	}
+}
+
+func TestReadRenewsRecentVersionForWrites(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.World.RunFor(time.Minute)
+	writer := c.gateway
+	c.gateway = c.NewClient(rpc.RoleGateway)
+	c.writeValue(firstKey, 2)
+	c.gateway = writer
+	var written register.ReadResult
+	c.requireNoError(c.runTask(c.gateway, func() (err error) {
+		written, err = c.gateway.Records.Read(firstKey, register.ReadOptions{})
+		return err
+	}))
+	c.dropRequests("register.observe", 1, 2, 3)
+	if write := c.beginWrite(secondKey); write.Origin.UploadStartVersion != written.Record.Version {
+		t.Errorf("upload_start_version=%v, expected the last version=%v", write.Origin.UploadStartVersion, written.Record.Version)
+	}
+	c.writeValue(secondKey, 1)
 }
