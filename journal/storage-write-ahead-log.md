@@ -13,7 +13,7 @@ All figures are from a 32-vCPU virtual machine at a load average of 40 to 190 fr
 | Write the segments directly, and recycle them | Not built. A growing store has none to recycle, so it must write zeros first. A new blob would not be in the page cache for its first read. Padding makes half of a segment of single 4 KiB blobs garbage. |
 | A ring, and a buffered write to the segment in each commit | Not built. That write can block on the filesystem's journal, and needs free space. |
 | A ring, with the segments written behind it from memory | Chosen. The segment format stays, so the upgrade only adds a file. |
-| One ring for all devices of a node | Not built or measured. A disk would no longer hold all that it has acknowledged. |
+| One ring for all devices of a node | Not built. A disk would no longer hold all that it has acknowledged ([storage-io-scheduler.md](storage-io-scheduler.md)). |
 
 ## How they are submitted
 
