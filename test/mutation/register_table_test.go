@@ -4,7 +4,7 @@ var registerGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"read-rule-1", "replication/register/readrule.go", "if highest.CompleteThrough.Less(highest.Floor) {", "if false {"},
 		{"read-rule-2", "replication/register/readrule.go", "&& isVoid {", "&& isVoid && false {"},
-		{"read-rule-3", "replication/register/client_read.go", "!v.isChosen {", "false {"},
+		{"read-rule-3", "replication/register/client_read.go", "!v.isChosen {", "!v.isChosen && false {"},
 		{"read-rule-4", "replication/register/recovered_voters.go", "if v.Reply.Recovery == nil {", "if true {"},
 		{"version-needs-record", "replication/register/layout.go", "if h.Version.IsZero() {", "if len(h.Encoded) == 0 {"},
 		{"shared-read-retains-buffers", "replication/register/shared_read.go", "group.followerCount++", ""},
