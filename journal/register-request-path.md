@@ -9,10 +9,10 @@ Each sample below is charged to the nearest function of ours, so it includes all
 | `register`, `quorum`, `catalog`, `ring` | 11.7 | 17.7 |
 | `object`, of which MD5 is a quarter and a ninth | 4.1 | 6.2 |
 | `listing`: the feed and LIST together | 0.5 | 1.4 |
-| `rpc` and its system calls, `storage` | 55.6 | 45.6 |
+| `rpc`, `storage`, and the system calls of all sockets | 55.6 | 45.6 |
 
 The profile is flat: no function of the first three rows has more than 1.1%, and none of the checks on the path, the incarnation
-checks included, has more than 0.3%. An operation made about 200 allocations, 43% of them in `register`. More than half of the allocated
+checks included, has more than 0.7%. An operation of the archive made about 200 allocations, and `register` made 43% of those of the hot mix. About half of the archive's allocated
 *bytes* were blobs inside messages: the buffer of the disk read, and the frame at each receiver. So we cut bytes, allocations and remote calls.
 
 ## Each change by itself
