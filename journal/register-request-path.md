@@ -37,6 +37,9 @@ and the first reply of each read renews it. A sample that is too low costs a rep
 **Pooled memory can be used after its release**, which in a write would corrupt a replica. A queued batch therefore holds its own reference, because
 other voters can choose a proposal before the coordinator's disk has it. A proposal with several blobs copies them. The simulated network now pools payloads too.
 
+Afterwards, with the changes to the transport and the storage of the same hours, an operation of the archive allocated 32 KB in 142 objects, down from 83 KB in 201.
+In the hot mix, `register`, `quorum`, `catalog` and `ring` went from 45 to 36 µs and `object` from 16 to 10 µs (one run each, under different machine loads). That is a fifth to a third, not a half.
+
 ## Not built
 
 | Option | Why not |
