@@ -118,11 +118,7 @@ func (c *Client) recordObservation(partition ring.PartitionID, reply *observeRep
 	}
 }
 
-// observePrimaries asks the primaries in order, the reachable ones first, until one names a coordinator.
-func (c *Client) observePrimaries(
-	m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time,
-) (_ version.Version, err error) {
-	var reachable, suspected ring.List
+func (c *Client) splitPrimaries(m *catalog.Map, placement ring.Placement) (reachable, suspected ring.List) {
 	for _, primary := range placement.Primaries() {
 		if c.environment.IsReachable(m, primary) {
 			reachable = append(reachable, primary)
@@ -130,14 +126,25 @@ func (c *Client) observePrimaries(
 			suspected = append(suspected, primary)
 		}
 	}
-	for _, primary := range append(reachable, suspected...) {
-		request.Route = m.MakeRoute(placement, primary)
-		reply, callErr := quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
-		if callErr == nil && reply.Observed.Ballot.Device != primary && slices.Contains(suspected, reply.Observed.Ballot.Device) {
-			// Only this process has lost the coordinator, so a primary that it can reach takes over.
-			request.Above = reply.Observed.Ballot
-			reply, callErr = quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+	return reachable, suspected
+}
+
+// observePrimaries asks the primaries in order, the reachable ones first, until one names a coordinator.
+func (c *Client) observePrimaries(
+	m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time,
+) (_ version.Version, err error) {
+	reachable, suspected := c.splitPrimaries(m, placement)
+	for index, primary := range append(reachable, suspected...) {
+		if index > 0 {
+			_, suspected = c.splitPrimaries(m, placement)
 		}
+		request.Route = m.MakeRoute(placement, primary)
+		// A process that receives nothing suspects all primaries, and must not depose their coordinator.
+		request.Suspected = nil
+		if !slices.Contains(suspected, primary) {
+			request.Suspected = suspected
+		}
+		reply, callErr := quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		if callErr == nil {
 			c.recordObservation(placement.Partition, reply)
 			return reply.Observed, nil

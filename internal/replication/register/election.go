@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -133,7 +134,7 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 	}
 	highest := d.findHighestBallot()
 	if highest.Epoch == d.placement.Epoch && request.Above.Less(highest) && highest.Device != d.device.ID &&
-		s.environment.IsReachable(d.m, highest.Device) {
+		s.environment.IsReachable(d.m, highest.Device) && !slices.Contains(request.Suspected, highest.Device) {
 		relayed := *request
 		relayed.Route, relayed.IsRelayed = d.m.MakeRoute(d.placement, highest.Device), true
 		if reply, err := quorum.CallDevice(s.environment, observeMethod, relayed.Route, &relayed,

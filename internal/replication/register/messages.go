@@ -239,6 +239,8 @@ type observeRequest struct {
 	Route catalog.Route
 	// Above is a ballot that the answer must exceed.
 	Above version.Ballot
+	// Suspected holds the primaries that the caller cannot reach. If one of them coordinates, the receiver takes over.
+	Suspected ring.List
 	// IsRelayed means that a primary asks the presumed coordinator, which must not take over.
 	IsRelayed bool
 	// NeedsSpace asks for a coordinator that can store new data on its own device and on a quorum.

@@ -1880,8 +1880,8 @@ func (z *observeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *observeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -1890,6 +1890,11 @@ func (z *observeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Above.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Above")
+		return
+	}
+	o, err = z.Suspected.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Suspected")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsRelayed)
@@ -1919,6 +1924,14 @@ func (z *observeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Above.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Above")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Suspected.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspected")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1970,7 +1983,7 @@ func (z *observeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *observeRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Above.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Above.Msgsize() + z.Suspected.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -45,3 +45,19 @@ func TestCoordinatorWithHungReadsYields(t *testing.T) {
 	c.requireCode(c.commitWrite(c.beginWrite(firstKey), 1, nil), rpc.CodeUnavailable)
 	c.requireCoordinator(2)
 }
+
+// Node 2 has sent nothing to the paused coordinator, so it would need a suspicion delay of its own.
+func TestTakeoverNeedsOnlyTheSuspicionOfTheCaller(t *testing.T) {
+	const maxLatency = 250 * time.Millisecond
+	c := newScriptedCluster(t, swapMachine{})
+	c.requireCoordinator(1)
+	c.Node(1).Process.Pause()
+	startedAt := c.World.Now()
+	c.requireNoError(c.runTask(c.daemon, func() error {
+		_, err := c.daemon.Records.FindCoordinator(hotPartition, startedAt.Add(time.Minute))
+		return err
+	}))
+	if latency := c.World.Now().Sub(startedAt); latency > maxLatency {
+		t.Errorf("simulated_latency=%v, expected at most %v", latency, maxLatency)
+	}
+}
