@@ -29,7 +29,7 @@ These key sets fit into memory. A lookup that reaches the tables still costs abo
 
 ## What it costs
 
-Under writes at full rate the process peaked at 708 MiB instead of 322, in a build whose memtables were outside the Go heap. The limit of the active buffer then went from 48 to 32 MiB, which was not measured.
+Under writes at full rate the process peaked at 708 MiB instead of 322, in a build whose memtables were outside the Go heap. With the active buffer limited to 32 MiB instead of 48, a build without cgo peaked at 511 MiB, where `518130e` had 278.
 From 4.5 to 6 million replicas both designs peaked at 560 to 590 MiB.
 
 ## Back-to-back commits are still dear

@@ -71,6 +71,8 @@ func TestIndexMatchesModelAcrossFlushes(t *testing.T) {
 		}
 		lower, upper, target, snapshot := generateKey(random), generateKey(random), generateKey(random), maps.Clone(expected)
 		iterator := testutil.MustSucceed(device.NewIterator([]byte(lower), []byte(upper)))
+		// After a failure the device's Close would wait for the iterator.
+		defer iterator.Close()
 		verifyOldIterator = func() error { return compareIterator(iterator, snapshot, lower, upper, target) }
 	}
 	testutil.RequireNoError(t, verifyOldIterator())
