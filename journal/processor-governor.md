@@ -43,7 +43,8 @@ Raising GOMAXPROCS on demand was rejected: the call waits for a running collecti
 | **Chosen** | 500, 1,000, 1,000 | 1,160, 1,170 | 51, 47 |
 
 The length of the tick matters less than having one processor, and the standby's reaction time sets the p99. A suspension of 2 ms
-instead of 5 ms, a second standby and a 250 µs tick changed nothing beyond the noise. Forced on an idle node, the two goroutines cost 0.12 cores.
+instead of 5 ms, a second standby and a 250 µs tick changed nothing beyond the noise. A later series gave 5 to 10% less CPU
+with a 1 ms tick at an equal p99, but such a tick would hide the think time (below). Forced on an idle node, the two goroutines cost 0.12 cores.
 
 ## When to batch
 
@@ -69,6 +70,7 @@ After these changes the profile at the archive's rate is flat: socket writes 12%
 | One yield for each batch of writes, not for each connection | Waking workers fell from 1.2 to 0.6% of the profile. Nothing in `BenchmarkEcho` |
 | A TLS record's header and body in one read | Nothing measurable |
 | No allocation sampling without `--profiling` | 0.8% of a profile |
+| **Failed:** `GOGC=300` | `hot-mix` on 14 separate machines of 4 cores, 28 pairs of 7 s: about 6% more CPU and 55 MiB more memory |
 | Not built: pooled calls, inline handlers, skipping the read that returns EAGAIN | At most 2% each, by the profile. The last one loses the end of a stream ([transport-system-calls.md](transport-system-calls.md)) |
 
 ## Result
