@@ -18,14 +18,18 @@ server CPU for each operation. Two runs of one binary differed by up to 28%, so 
 | A plain copy on disk, behind that primary's fragment (`bb39f5a`, branch `plain-copy-on-disk`) | 2,707 | 677 | 1,168 | 1,169 |
 
 Those keys fit in memory, and an archive does not. So a later commit was built three times, with 10,000 keys (225 MiB).
+Each cell is the median (worst) of three alternating runs.
 
 | Cache of each node | PUT | Uniform GET | Archive mix, Zipf |
 |---|---|---|---|
-| No plain copies | 2,005 | 573 | 847 |
-| 128 MiB, all hits | 1,970 | 306 | 730 |
-| 1 MiB, which holds 6% of the data | 2,037 | 583 | 855 |
+| No plain copies | 2,005 (2,201) | 573 (665) | 847 (992) |
+| 128 MiB, which holds all data | 2,134 (2,218) | 342 (371) | 780 (831) |
+| 1 MiB, which holds 6% | 2,103 (2,236) | 614 (659) | 855 (935) |
 
-A hit halves the cost of a GET, and a cache that is far too small costs about 2%. The copy on disk would also serve objects that
+Within each round, the large cache changed the cost of a GET by -38% to -47%, of the mix by -3% to -16% and of a PUT by -2% to +8%.
+The rate of GETs rose by 74% to 78%, and that of the mix by 14% to 25%. The small cache changed the cost of a GET by -1% to +10%.
+
+The copy on disk would also serve objects that
 nobody has read lately with one seek instead of 8, which this machine cannot show. But it adds 57% to the space and the written
 bytes of small cold objects, which removes most of the reason to make them cold. It would suit a policy of its own.
 
