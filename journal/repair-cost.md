@@ -46,6 +46,9 @@ A drain read all copies of each blob and the device's own, and the removal of su
 13 times the cold ones. Switching a device off can only lose what its copy adds. A fragment adds nothing once the same fragment has been read elsewhere, so
 the other 11 need no read. For a replica, all 3 are still read, as before a surplus removal. A leaving device now keeps its surplus copies.
 
+Between the last move and the report, all nodes then read 1,297 MiB for 388 MiB of fragments, and 2,029 MiB for 376 MiB of replicas. By arithmetic, 896 MiB
+of each are the first reads of the audit, which leaves 1.0 and 3.0 times. The code before read 5,903 and 4,090 MiB, with an unpaced audit.
+
 Twice the hot bytes would need one replica to go unread, or an earlier read to count. Both are weaker checks, and were rejected.
 
 ## Pace
@@ -59,6 +62,23 @@ have lost the protection of its scheduler. A device now answers after 1 s with w
 
 **A mistake.** The daemon's cheap pass first ignored the handoffs. After `repair-after` they hold the missing fragments, so the usual removal of a
 dead node would have rebuilt each from 8 reads instead of copying it.
+
+## Large objects on an idle cluster
+
+6 nodes on one shared virtual disk lose about 1,400 MiB of 8 MiB replicas. The reference is 16 threads that copy as many of the same files with `O_DIRECT` and `fsync`.
+
+| Code | Partitions | Whole repair | From 10% to 90% of the copies | Reference |
+|---|---|---|---|---|
+| Before | 1,024 | 439 MiB/s | 753 | 643 |
+| Repair always behind the device's scheduler | 1,024 | 364 | 492 | 892 |
+| Before | 64 | 397 | 729 | 570 |
+| No scheduler on an idle node | 64 | 535, 515 | 828, 796 | 569, 563 |
+
+The second row looked like a regression. The scheduler counts the commits of a move's elections and of the node's own bookkeeping as clients, so
+a repair would throttle itself once it slowed the disk; that cause was found by reading, and not isolated. A node without clients now bypasses the scheduler.
+
+The reference varied too much to be a roofline. Against its best value, the repair reaches 59%, and 91% in its middle. The runs last 3 s, of which
+about 1.2 s are the first and the last epoch.
 
 ## Not done
 

@@ -69,6 +69,9 @@ func (s *Server) Register(mux *rpc.Mux) {
 	s.environment.Runtime.Go(func() { s.substitutes.searchUntil(&s.stopped) })
 }
 
+// IsIdle reports whether the node serves no client. It may block.
+func (s *Server) IsIdle() bool { return s.pacer.IsIdle() }
+
 // Close ends the search for substitutes.
 func (s *Server) Close() { s.stopped.Set() }
 

@@ -115,6 +115,7 @@ func makeCursor(info *CopyInfo) []byte {
 func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *InventoryPage) error {
 	copies, deadline := page.Copies, s.environment.Runtime.Now().Add(maxVerifyDuration)
 	page.Copies = copies[:0]
+	priority := s.selectPriority(false)
 	for index, info := range copies {
 		if fragmentSet(request.Query.UnverifiedFragments).contains(int(info.Header.Fragment)) {
 			page.Copies = append(page.Copies, info)
@@ -125,7 +126,7 @@ func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *Inv
 			break
 		}
 		address := Address{Partition: request.Route.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
-		switch err := device.verifyStoredCopy(storage.PriorityRepair, address); {
+		switch err := device.verifyStoredCopy(priority, address); {
 		case err == nil || rpc.GetCode(err) == rpc.CodeCorrupt:
 			info.IsCorrupt = err != nil
 			page.Copies = append(page.Copies, info)

@@ -11,13 +11,16 @@ import (
 
 // Server serves the blobs of the local devices.
 type Server struct {
+	// IsNodeIdle reports whether the node serves no client. It may block, and may be replaced before Register.
+	IsNodeIdle func() bool
+
 	environment catalog.Environment
 	devices     []*Device
 }
 
 // NewServer returns a Server that starts no task while it is idle.
 func NewServer(environment catalog.Environment, devices []*Device) *Server {
-	return &Server{environment, devices}
+	return &Server{IsNodeIdle: func() bool { return false }, environment: environment, devices: devices}
 }
 
 // Register adds the handlers to mux.

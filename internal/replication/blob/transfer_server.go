@@ -11,8 +11,12 @@ import (
 // maxReadCopiesDuration ends the reads of one request early, so that a slow disk answers within readCopiesTimeout.
 const maxReadCopiesDuration = time.Second
 
-func selectPriority(isUrgent bool) storage.Priority {
-	if isUrgent {
+// selectPriority bypasses the scheduler of an idle node, which would take the commits of the moves for those of clients.
+func (s *Server) selectPriority(isUrgent bool) storage.Priority {
+	switch {
+	case s.IsNodeIdle():
+		return storage.PriorityClient
+	case isUrgent:
 		return storage.PriorityUrgent
 	}
 	return storage.PriorityRepair
@@ -37,7 +41,7 @@ func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read of total_size=%d exceeds the limit of %d bytes", totalSize, maxTransferSize)
 	}
 	reply := &readCopiesReply{IsRead: make([]bool, 0, len(request.Copies)), Payload: rpc.Payload{Owner: buffer.Get(totalSize)}}
-	view := storage.LocateBlobs(device.Store, selectPriority(request.IsUrgent), keys)
+	view := storage.LocateBlobs(device.Store, s.selectPriority(request.IsUrgent), keys)
 	offset, deadline := 0, s.environment.Runtime.Now().Add(maxReadCopiesDuration)
 	for index := 0; index < len(request.Copies) && (index == 0 || s.environment.Runtime.Now().Before(deadline)); index++ {
 		name := &request.Copies[index]
@@ -67,7 +71,7 @@ func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	copies, remaining, priority := make([]preparedCopy, len(request.Copies)), request.Data, selectPriority(request.IsUrgent)
+	copies, remaining, priority := make([]preparedCopy, len(request.Copies)), request.Data, s.selectPriority(request.IsUrgent)
 	for index := range request.Copies {
 		owned := &request.Copies[index]
 		if err := checkOwner(m, request.Route, owned.Owner); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -82,6 +83,22 @@ func TestRepairAvoidsSourceThatHasHung(t *testing.T) {
 		}
 		c.requireComplete(statuses)
 	})
+}
+
+func TestRepairYieldsOnlyToActiveClients(t *testing.T) {
+	for _, c := range []struct {
+		isIdle, isUrgent bool
+		expected         storage.Priority
+	}{
+		{expected: storage.PriorityRepair},
+		{isUrgent: true, expected: storage.PriorityUrgent},
+		{isIdle: true, expected: storage.PriorityClient},
+	} {
+		server := &Server{IsNodeIdle: func() bool { return c.isIdle }}
+		if priority := server.selectPriority(c.isUrgent); priority != c.expected {
+			t.Errorf("%+v: priority=%d", c, priority)
+		}
+	}
 }
 
 func TestWrongDigestStopsOnlyItsOwnBlob(t *testing.T) {

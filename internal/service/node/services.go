@@ -62,7 +62,9 @@ func NewServices(
 		disk.Blobs.EnablePlainCopies(d.PlainCopyBytes / len(d.Disks))
 		blobDevices = append(blobDevices, disk.Blobs)
 	}
-	blob.NewServer(d.Environment, blobDevices).Register(mux)
+	blobs := blob.NewServer(d.Environment, blobDevices)
+	blobs.IsNodeIdle = s.Repairs.IsIdle
+	blobs.Register(mux)
 	s.Records.Register(mux)
 	s.Repairs.Register(mux)
 	s.shards = listing.NewServer(d.Environment, s.Records, d.Records, mux, shardOptions)
