@@ -143,7 +143,9 @@ func TestLargeFramesTakeWALUntilLoadIsBulk(t *testing.T) {
 		if isPending := device.space.pendingBytes.Load() > 0; isPending != (index < largeFrameBurstBytes/blobBytes) {
 			t.Fatalf("index=%d: is_pending=%v, expected only the frames within the budget to be pending", index, isPending)
 		}
-		recovered := openDevice(t, buildFaultOptions(filesystem.cloneAfterPowerLoss(selectNone)))
+		var image *faultFS
+		filesystem.runLocked(func() { image = filesystem.cloneAfterPowerLoss(selectNone) })
+		recovered := openDevice(t, buildFaultOptions(image))
 		expectContents(t, device, expected)
 		expectContents(t, recovered, expected)
 		testutil.RequireNoError(t, recovered.Close())
