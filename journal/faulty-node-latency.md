@@ -40,14 +40,15 @@ request now names the primaries that its caller suspects, which also saves the s
 
 | Real, p99 in ms | Hot GET | Hot PUT | Cold PUT |
 |---|---|---|---|
-| Healthy, two runs | 5.4, 6.1 | 12.9, 12.3 | 22.4, 19.3 |
+| Healthy, three runs | 5.4, 6.1, 5.1 | 12.9, 12.3, 11 | 22.4, 19.3, 16.1 |
 | 10% packet loss, before | 199 | 492 | 459 |
 | 10% packet loss, after | 22 | 33 | 72 |
 | Hung disk, before | 12.8 | 21.4 | 42 (p50 22.5) |
-| Hung disk, after | 11.6 | 15.2 | 29 (p50 8.4) |
+| Hung disk, after, two runs | 11.6, 13.8 | 15.2, 21.1 | 29, 37 (p50 8.4, 10) |
 | Slow disk, after | 7.9 | 18.9 | 44 |
-| Inbound cut of the cold bucket's shard, after | 7.6 | 17.4 | 219 |
-| Kill and pause, after | 9.8 | 21.6 | 38 |
+| Inbound cut, probably of the cold bucket's shard, after | 7.6 | 17.4 | 219 |
+| Outbound cut, after | 5.8 | 15 | 28 |
+| Kill and pause, after, two runs | 9.8, 9.7 | 21.6, 21.5 | 38, 61 |
 
 The healthy cluster hedged 45 of 17,925 accepts, and none of 21,313 puts and 83,385 probes. A hedge budget was therefore not built.
 The first counter of hedges counted late requests, and showed 9% of the puts. It also counted those for which no duplicate is sent.
@@ -59,4 +60,6 @@ The first counter of hedges counted late requests, and showed 9% of the puts. It
   suspicion delay needs measurements on a large, overloaded cluster, where false suspicions cause takeovers.
 - **The lossy node's own gateway** serves 7% of the requests, and all of its messages can be lost. One retransmission takes longer
   than a healthy GET at its p99, so no choice of devices reaches 1.5 times that.
+- A hung disk still answers most probes from memory, so it is not marked slow, and the others pay the hedge delay. Refusing all probes there would
+  cost a vote that reads may need.
 - A write whose coordinator waits for a read from a hung disk waits for its timeout of 10 s. A disk with slow reads keeps its coordinators.
