@@ -24,6 +24,9 @@ type repairRole struct {
 }
 
 func newRepairJobs(d *Daemon, policy ring.Policy) []job {
+	// A healthy cluster may survey no object for a week, and exports the counters all the same.
+	inspectedObjectCounter.WithLabelValues(policy.String())
+	repairedCopyCounter.WithLabelValues(policy.String())
 	node := repair.Client{Environment: d.environment, Node: d.options.Node}
 	role := &repairRole{Daemon: d, policy: policy, node: node, backlog: newBacklog(node, policy)}
 	return []job{
