@@ -186,7 +186,7 @@ measure_beside_quiet_tenant() {
 }
 
 format_isolation() {
-	echo "$(query_report impaired '"\(.total.live_errors) refusals with p99 \(.total.live_error_latency.p99_ms // 0 | tenths) ms, \(.unsent // 0) unsent"'), largest peak RSS" \
+	echo "$(query_report impaired '"\(.total.live_errors) refusals with p99 \(.total.live_error_latency.p99_ms // 0 | tenths) ms, start delay p99 \(.start_delay.p99_ms // 0 | tenths) ms, \(.unsent // 0) unsent"'), largest peak RSS" \
 		"$(query_cluster '.processes[] | "/proc/\(.pid)/status"' | xargs cat | awk '/^VmHWM/ && $2 > max { max = $2 } END { print int(max / 1024) }') MiB;" \
 		"quiet tenant p99 $(compute_ratio quiet alone '.operations | map(.p99_ms) | max')x: $(format_report quiet); alone $(format_report alone)"
 }
