@@ -62,12 +62,16 @@ func (c *Client) findPlacement(partition ring.PartitionID) (*catalog.Map, ring.P
 	return m, placement, nil
 }
 
-func (c *Client) recordSequence(device ring.DeviceID, sequence uint64) {
+// recordSequence keeps a sample that is later than sampledAt. The node may have restarted between the two, and the
+// sequence of its previous process would lie in the future of its new ballots.
+func (c *Client) recordSequence(device ring.DeviceID, sequence uint64, sampledAt time.Time) {
 	node := c.environment.Maps.Current().DevicePeer(device)
-	sample := sequenceSample{sequence: sequence, expiresAt: c.environment.Runtime.Now().Add(sequenceLifetime)}
+	sample := sequenceSample{sequence: sequence, expiresAt: sampledAt.Add(sequenceLifetime)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sequences[node] = sample
+	if !sample.expiresAt.Before(c.sequences[node].expiresAt) {
+		c.sequences[node] = sample
+	}
 }
 
 // ForgetCoordinator implements Router.
@@ -107,7 +111,7 @@ func (c *Client) claimBallotList(device ring.DeviceID) bool {
 }
 
 func (c *Client) recordObservation(partition ring.PartitionID, reply *observeReply) {
-	c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence)
+	c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence, c.environment.Runtime.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.ballots[partition] = reply.Observed.Ballot

@@ -151,12 +151,13 @@ func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) 
 
 // probeSingleKey leaves the buffers of late replies and failed attempts to the garbage collector.
 func (a *readAttempt) probeSingleKey() (ReadResult, error) {
+	startedAt := a.client.environment.Runtime.Now()
 	views, replies, err := a.probeKeys(a.singleKey[:], &a.client.probeHedge)
 	if err != nil {
 		return ReadResult{}, err
 	}
 	// A gateway reads more often than it writes. This saves its next write to that node the request for a recent version.
-	a.client.recordSequence(replies[0].Device, replies[0].Reply.Sequence)
+	a.client.recordSequence(replies[0].Device, replies[0].Reply.Sequence, startedAt)
 	result := ReadResult{Record: views[0].record, Buffers: a.singleBuffer[:0]}
 	if a.options.WithBlob && a.placement.Partition.Policy() == ring.Cold {
 		result.Copies, result.Buffers = make([]blob.Copy, 0, len(replies)), make(buffer.List, 0, len(replies))

@@ -19,8 +19,8 @@ func TestSequenceOfOneDeviceServesAllOfItsNode(t *testing.T) {
 	environment, _ := sim.NewEnvironment(process, network, publisher, rpc.NodePeer(1), rpc.NewMux())
 	client, expected := NewClient(environment, blob.NewClient(environment)), makeVersion(1, 7)
 	client.ballots[testPlacement.Partition] = expected.Ballot
-	client.recordSequence(2, expected.Sequence)
-	client.recordSequence(3, expected.Sequence+1)
+	client.recordSequence(2, expected.Sequence, process.Now())
+	client.recordSequence(3, expected.Sequence+1, process.Now())
 	// No node has a handler, so only the cache can answer.
 	isFinished := process.Run(time.Minute, func() {
 		if observed, err := client.observe(m, testPlacement, observeRequest{}, process.Now().Add(time.Second)); observed != expected {

@@ -137,7 +137,7 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 		if reply.NeedsAcknowledgment {
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
 		}
-		c.recordSequence(observed.Ballot.Device, reply.Sequence)
+		c.recordSequence(observed.Ballot.Device, reply.Sequence, c.environment.Runtime.Now())
 		if reply.Status != statusForgotten {
 			w.template.RetryBound = version.Version{}
 		}
