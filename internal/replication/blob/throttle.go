@@ -15,7 +15,7 @@ func (r *rangeReader) throttleFetch(throttle Throttle) func() *rangeReader {
 	release := throttle.AcquirePiece(false, r.end-r.start)
 	return func() *rangeReader {
 		// A span that came from the cache says nothing about the latency of the nodes.
-		defer func() { release(r.err == nil && r.header != nil) }()
+		defer func() { release(r.err == nil && r.reads != nil) }()
 		return r.fetchRange()
 	}
 }

@@ -8,11 +8,18 @@ import (
 // countingThrottle sums the bytes of the pieces, by whether they were written.
 type countingThrottle struct {
 	acquiredBytes, releasedBytes map[bool]int
+	// unsampledCount counts the pieces that were released without a latency sample.
+	unsampledCount int
 }
 
 func (c *countingThrottle) AcquirePiece(isWrite bool, byteCount int) func(bool) {
 	c.acquiredBytes[isWrite] += byteCount
-	return func(bool) { c.releasedBytes[isWrite] += byteCount }
+	return func(isSample bool) {
+		c.releasedBytes[isWrite] += byteCount
+		if !isSample {
+			c.unsampledCount++
+		}
+	}
 }
 
 // writerFunc adapts a function to io.Writer.
@@ -40,6 +47,9 @@ func TestThrottleCoversEveryByteAndNoWriter(t *testing.T) {
 			}
 			return c.client.ReadStream(writer, c.owner, []Ref{upload.Ref}, 0, uint64(size), throttle)
 		})
+		if throttle.unsampledCount != 0 {
+			t.Errorf("unsampled_count=%d, expected 0 because the nodes have executed every piece", throttle.unsampledCount)
+		}
 		for _, isWrite := range []bool{false, true} {
 			if acquired, released := throttle.acquiredBytes[isWrite], throttle.releasedBytes[isWrite]; acquired != size || released != size {
 				t.Errorf("is_write=%v acquired_bytes=%d released_bytes=%d, expected %d", isWrite, acquired, released, size)
