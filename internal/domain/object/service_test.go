@@ -145,8 +145,14 @@ func TestBlobCacheIsBounded(t *testing.T) {
 		checkEqual(t, "is_cached", blobs.findBlob(key) != nil, false)
 		blobs.recordMiss(key, [16]byte{1, byte(index / 2)}, data)
 	}
-	if size := blobs.entries.Size(); size > blobCacheCapacity || size < blobCacheCapacity/2 {
-		t.Errorf("size=%d capacity=%d", size, blobCacheCapacity)
+	size := 0
+	for index := range 200 {
+		if cached := blobs.findBlob(catalog.MakeObjectKey(1, strconv.Itoa(index))); cached != nil {
+			size += len(cached.data)
+		}
+	}
+	if size > blobs.entries.Size() || blobs.entries.Size() > blobCacheCapacity || size < blobCacheCapacity/2 {
+		t.Errorf("size=%d accounted_size=%d capacity=%d", size, blobs.entries.Size(), blobCacheCapacity)
 	}
 }
 
