@@ -63,7 +63,10 @@ func drawOptions(world *sim.World) clusterOptions {
 func runSimulation(seed uint64) (map[string]int, error) {
 	world := sim.NewWorld(seed)
 	defer world.Close()
-	c := newCluster(world, drawOptions(world))
+	return runFaults(newCluster(world, drawOptions(world)), seed)
+}
+
+func runFaults(c *cluster, seed uint64) (map[string]int, error) {
 	c.Tracef("options=%+v", c.options)
 	w := startWorkload(c, seed%32 == 0)
 	c.StartMessageFaults()
