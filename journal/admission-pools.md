@@ -72,7 +72,9 @@ about 3% of the CPU by the profile; it was not measured by itself.
 | Before | 517; 1,086; 822 | 232; 0; 127 | 13.9; 1.3; 12.6 | 1,067 to 1,113 |
 | After | 1,602; 2,227; 1,446 | 0 | 4.0; 2.9; 5.6 | 589 to 650 |
 
-The quiet tenant still waits for seconds. The cause was not profiled. All nodes share one disk there, so pieces probably outlast the probe, and the timeouts of 1 s and 5 s
+With 5 hot nodes on 4 cores and 160 connections (busy machine, single runs), the quiet p99 fell from 3,424 to 412 ms, and the transfers rose from 91 to 148 per second.
+
+On 14 nodes the quiet tenant still waits for seconds. The cause was not profiled. All nodes share one disk there, so pieces probably outlast the probe, and the timeouts of 1 s and 5 s
 then start work above the limit. Next: extend a probe until the slots have drained, exempt pieces from both timeouts, and let a tenant below its share pass the queues of the nodes.
 
 ## The gateway's own cost
