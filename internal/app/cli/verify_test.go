@@ -89,7 +89,7 @@ func checkResultsByVersion(s *shell, cluster *devcluster.Cluster, client *s3.Cli
 	upload := testutil.MustSucceed(client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key}))
 	var completed types.CompletedMultipartUpload
 	// A node reads a smaller part from its index, or from memory until its write-ahead log has been copied to a segment.
-	for index, body := range [][]byte{make([]byte, 5<<20), slices.Concat(marker, make([]byte, 256<<10))} {
+	for index, body := range [][]byte{make([]byte, 5<<20), slices.Concat(marker, make([]byte, 600<<10))} {
 		number := new(int32(index + 1))
 		part := testutil.MustSucceed(client.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(body),
