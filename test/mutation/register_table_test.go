@@ -74,6 +74,7 @@ var registerGroups = []mutationGroup{
 		{"progress-excludes-open-rounds", "replication/register/propose.go", "c.rounds[0].first - 1", "r.first - 1"},
 		{"merge-copies-missing", "replication/register/merge.go", "missing = append(missing, changed)", ""},
 		{"merge-resolves-overflow", "replication/register/merge.go", "forEachBatch(c, pending,", "forEachBatch(c, pending[:0],"},
+		{"drop-ends-deferral", "replication/register/checkpoint.go", "!c.hasDroppedChange(checkpoint)", "true"},
 		{"feed-repeats-dropped", "replication/register/feed.go", "version.Min(through, r.droppedThrough)", "cursor"},
 		{"feed-page-not-dropped", "replication/register/feed.go", "!isFed || hasDropped {", "!isFed && hasDropped {"},
 		{"adopt-needs-repair", "replication/register/replica_checkpoint.go", "batch).SealedThrough", "batch).RepairedThrough = request.Through\n\t\tbatch.state.SealedThrough"},

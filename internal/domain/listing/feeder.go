@@ -253,6 +253,14 @@ func (f *Feeder) WaitUntilFed(partition ring.PartitionID, deadline time.Time) (i
 	return isFed, hasDropped
 }
 
+// HasDropped implements register.Feed.
+func (f *Feeder) HasDropped(partition ring.PartitionID) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	origin := f.sources[partition]
+	return origin != nil && origin.hasDropped
+}
+
 func (f *Feeder) getSourceLocked(partition ring.PartitionID) *source {
 	origin := f.sources[partition]
 	if origin == nil {

@@ -190,10 +190,13 @@ func TestBacklogThrottlesAndIsBounded(t *testing.T) {
 		if node.feeder.IsBacklogged() != (count >= backlogLimit) {
 			t.Fatalf("IsBacklogged() = %t at backlog=%d", node.feeder.IsBacklogged(), count)
 		}
+		if node.feeder.HasDropped(id) {
+			t.Fatalf("HasDropped() = true at backlog=%d", count)
+		}
 		node.feeder.PublishRecord(id, published, node.process.Now(), func() {})
 	}
-	if node.feeder.Backlog() != maxChangeCount {
-		t.Fatalf("backlog=%d, expected %d", node.feeder.Backlog(), maxChangeCount)
+	if node.feeder.Backlog() != maxChangeCount || !node.feeder.HasDropped(id) {
+		t.Fatalf("backlog=%d has_dropped=%t, expected %d and true", node.feeder.Backlog(), node.feeder.HasDropped(id), maxChangeCount)
 	}
 	c.deleteBucket()
 	isFed := true

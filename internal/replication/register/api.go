@@ -63,6 +63,8 @@ type Feed interface {
 	// durable in the index, or was dropped, before deadline. A checkpoint requires it. hasDropped
 	// means that the coordinator must publish all changes again.
 	WaitUntilFed(partition ring.PartitionID, deadline time.Time) (isFed, hasDropped bool)
+	// HasDropped reports whether the next WaitUntilFed for partition would return hasDropped.
+	HasDropped(partition ring.PartitionID) bool
 	// IsBacklogged reports whether client writes must be refused until the Feed catches up.
 	IsBacklogged() bool
 }

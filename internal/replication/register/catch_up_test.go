@@ -202,6 +202,8 @@ func (f *boundedFeed) WaitUntilFed(ring.PartitionID, time.Time) (isFed, hasDropp
 	return true, hasDropped
 }
 
+func (f *boundedFeed) HasDropped(ring.PartitionID) bool { return f.hasDropped }
+
 func (*boundedFeed) IsBacklogged() bool { return false }
 
 type fedCluster struct {
@@ -250,4 +252,29 @@ func TestCheckpointFeedsMoreDroppedChangesThanTheFeedHolds(t *testing.T) {
 	c.writeKeys(0, keyCount)
 	c.capacity = register.MaxBatchSize
 	c.requireIndexLength(keyCount)
+}
+
+// Only the checkpoint feeds the dropped changes of a quiet partition again, so its deferral would delay the listings.
+func TestCheckpointIsNotDeferredAfterDroppedChange(t *testing.T) {
+	for _, testCase := range []struct {
+		name               string
+		capacity, keyCount int
+		expected           bool
+	}{
+		{name: "nothing dropped", capacity: 1000, keyCount: 100, expected: true},
+		{name: "dropped", keyCount: 1},
+		{name: "dropped again in the background", keyCount: 64},
+	} {
+		c := newFedCluster(t, testCase.capacity)
+		c.writeKeys(0, testCase.keyCount)
+		c.World.RunFor(time.Second)
+		var work []register.Work
+		c.requireNoError(c.runTask(c.daemon, func() (err error) {
+			work, err = c.daemon.Records.ListWork(1)
+			return err
+		}))
+		if len(work) != 1 || work[0].CanDefer != testCase.expected {
+			t.Errorf("%s: work=%+v, expected can_defer=%v", testCase.name, work, testCase.expected)
+		}
+	}
 }

@@ -54,7 +54,7 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 			}
 			// The checkpoint also settles earlier ballots, hands the partition back, and lets tombstones be reclaimed.
 			work.CanDefer = work.IsSparse && !isRequested && !work.Confirmed.Through.IsZero() && !c.hasMissedProposal(checkpoint) &&
-				r.device.ID == placement.Primaries()[0] && !r.device.Store.Status().IsUnderDiskPressure
+				!c.hasDroppedChange(checkpoint) && r.device.ID == placement.Primaries()[0] && !r.device.Store.Status().IsUnderDiskPressure
 			reply.Work = append(reply.Work, work)
 		}
 	}

@@ -80,9 +80,23 @@ func (c *coordinator) waitForPublished() (isFed, hasDropped bool) {
 	s, r := c.server, c.replica
 	isFed, hasDropped = s.feed.WaitUntilFed(r.partition, s.environment.Runtime.Now().Add(callTimeout))
 	if hasDropped {
-		r.droppedThrough = version.Version{Ballot: r.findHighestBallot(), Sequence: s.sequence.Load()}
+		through := version.Version{Ballot: r.findHighestBallot(), Sequence: s.sequence.Load()}
+		r.mutex.Lock()
+		r.droppedThrough = through
+		r.mutex.Unlock()
 	}
 	return isFed, hasDropped
+}
+
+// hasDroppedChange reports whether the listing index may lack a change above checkpoint until the next checkpoint feeds it again.
+func (c *coordinator) hasDroppedChange(checkpoint version.Version) bool {
+	r := c.replica
+	if c.server.feed.HasDropped(r.partition) {
+		return true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return checkpoint.Less(r.droppedThrough)
 }
 
 func (c *coordinator) raiseFedThrough(through version.Version) {

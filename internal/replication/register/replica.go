@@ -38,6 +38,7 @@ type replica struct {
 	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
 	isMaintaining atomic.Bool
 	// feedLock guards droppedThrough, which is at or above every change that the Feed has reported dropped.
+	// Its writer also holds mutex.
 	feedLock       *sched.Semaphore
 	droppedThrough version.Version
 	// recovery is set before an activation lets the replica answer probes.

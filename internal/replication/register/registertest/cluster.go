@@ -215,4 +215,5 @@ func (discardingFeed) PublishRecord(_ ring.PartitionID, _ register.Entry, _ time
 }
 func (discardingFeed) PublishKeys(ring.PartitionID, []catalog.Key)           {}
 func (discardingFeed) WaitUntilFed(ring.PartitionID, time.Time) (bool, bool) { return true, false }
+func (discardingFeed) HasDropped(ring.PartitionID) bool                      { return false }
 func (discardingFeed) IsBacklogged() bool                                    { return false }
