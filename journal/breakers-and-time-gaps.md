@@ -40,7 +40,16 @@ A steady N-day rule removes 1/N of a bucket at midnight: 3.3% for 30 days, again
 | A daily limit for what fell due in the last two days, which also follows the previous week | Chosen. It needs no state outside the breaker. |
 
 On its first day, a short steady rule cannot be told from a mistake. It trips once if it exceeds 10% of a tenant and the minimum.
-A mistake can take the daily and the hourly limit together.
+
+**A mistake took both limits.** `misrouted-purge` at 240 nodes, on a machine with a load average of 700, expired 10,101 objects under a
+limit of 10,000. The expiry took 137 s, about the pace at which the objects had been written. So cluster time had probably fallen behind
+during the overload, and some objects fell due while the rule ran and counted as scheduled. That cause is inferred: the run kept no logs.
+
+| Option | Verdict |
+|---|---|
+| All expiry of a rule that is under an hour old counts hourly | Trips every steady rule in a test with short days, and after each edit near midnight. |
+| Any overdue expiry makes the whole hour's scheduled expiry count | Five overdue objects of one tenant would trip the cluster's breaker at midnight. |
+| Scheduled expiry counts hourly up to the volume of the overdue one | Chosen. A rule that mostly finds a backlog gets one limit. One that mostly does not gets the daily limit and half of the hourly one. |
 
 ## Freeze
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,6 +36,10 @@ func (v volume) raise(other volume) volume {
 	return volume{ObjectCount: max(v.ObjectCount, other.ObjectCount), ByteCount: max(v.ByteCount, other.ByteCount)}
 }
 
+func (v volume) lower(other volume) volume {
+	return volume{ObjectCount: min(v.ObjectCount, other.ObjectCount), ByteCount: min(v.ByteCount, other.ByteCount)}
+}
+
 // breaker counts destructive removals in windows of cluster time. The catalog holds whether it is tripped.
 type breaker struct {
 	// IsTripped is set only in a state of format 1, and its migration moves it to the catalog.
@@ -43,6 +48,8 @@ type breaker struct {
 	// Counts and ByteCounts are circular buffers whose newest entry belongs to interval number Interval.
 	Counts, ByteCounts [breakerIntervalCount]int64
 	Interval           int64
+	// Overdue is the expiry in Counts, and Scheduled the expiry that is not. Both are indexed like Counts.
+	Overdue, Scheduled [breakerIntervalCount]volume
 
 	// Days holds all scheduled expiry by age in lifecycle days. Days[0] began at the cluster time DayStart.
 	Days     [breakerDayCount]volume
@@ -51,20 +58,31 @@ type breaker struct {
 	Today volume
 }
 
-// addHourly counts added at clusterTime and returns the total of the window.
-func (b *breaker) addHourly(clusterTime int64, added volume) (total volume) {
+// addHourly counts added at clusterTime and returns the total of the window. A wrong rule expires both overdue and
+// scheduled versions, and must not get two limits. So scheduled expiry counts too, up to the volume of the overdue one.
+func (b *breaker) addHourly(clusterTime int64, class controlapi.RemovalClass, added volume) (total volume) {
 	interval := max(clusterTime/breakerInterval.Milliseconds(), b.Interval)
 	for age := range min(interval-b.Interval, breakerIntervalCount) {
 		index := (interval - age) % breakerIntervalCount
-		b.Counts[index], b.ByteCounts[index] = 0, 0
+		b.Counts[index], b.ByteCounts[index], b.Overdue[index], b.Scheduled[index] = 0, 0, volume{}, volume{}
 	}
 	b.Interval = interval
-	b.Counts[interval%breakerIntervalCount] += added.ObjectCount
-	b.ByteCounts[interval%breakerIntervalCount] += added.ByteCount
+	newest := interval % breakerIntervalCount
+	if class == controlapi.RemovalScheduledExpiry {
+		b.Scheduled[newest] = b.Scheduled[newest].add(added, 1)
+	} else {
+		b.Counts[newest] += added.ObjectCount
+		b.ByteCounts[newest] += added.ByteCount
+	}
+	if class == controlapi.RemovalExpiry {
+		b.Overdue[newest] = b.Overdue[newest].add(added, 1)
+	}
+	var overdue, scheduled volume
 	for index := range b.Counts {
 		total = total.add(volume{ObjectCount: b.Counts[index], ByteCount: b.ByteCounts[index]}, 1)
+		overdue, scheduled = overdue.add(b.Overdue[index], 1), scheduled.add(b.Scheduled[index], 1)
 	}
-	return total
+	return total.add(scheduled.lower(overdue), 1)
 }
 
 // advanceDay moves to the day of clusterTime, and returns the largest volume of the days before it.
@@ -95,15 +113,19 @@ func (s *State) getBreakerLimit(tenant catalog.TenantID, minPercent int64) volum
 // chargeBreaker adds charged, the part of removal that no allowance covers, to b. It returns the limit that b
 // then exceeds, or "".
 func (s *State) chargeBreaker(b *breaker, tenant catalog.TenantID, removal controlapi.BucketRemoval, charged volume) string {
-	var total, limit volume
-	period, settings := "hourly", &s.current.Settings
-	if removal.Class == controlapi.RemovalScheduledExpiry {
-		peak := b.advanceDay(s.persistent.ClusterTime, settings.LifecycleDay)
-		b.Days[0], b.Today = b.Days[0].add(measureRemoval(removal), 1), b.Today.add(charged, 1)
-		period, total, limit = "daily", b.Today, s.getBreakerLimit(tenant, settings.DailyExpiryPercent).raise(volume{}.add(peak, peakFactor))
-	} else {
-		total, limit = b.addHourly(s.persistent.ClusterTime, charged), s.getBreakerLimit(tenant, 0)
+	hourlyTotal := b.addHourly(s.persistent.ClusterTime, removal.Class, charged)
+	exceeded := describeExceededLimit("hourly", charged, hourlyTotal, s.getBreakerLimit(tenant, 0))
+	if removal.Class != controlapi.RemovalScheduledExpiry {
+		return exceeded
 	}
+	settings := &s.current.Settings
+	peak := b.advanceDay(s.persistent.ClusterTime, settings.LifecycleDay)
+	b.Days[0], b.Today = b.Days[0].add(measureRemoval(removal), 1), b.Today.add(charged, 1)
+	dailyLimit := s.getBreakerLimit(tenant, settings.DailyExpiryPercent).raise(volume{}.add(peak, peakFactor))
+	return cmp.Or(describeExceededLimit("daily", charged, b.Today, dailyLimit), exceeded)
+}
+
+func describeExceededLimit(period string, charged, total, limit volume) string {
 	switch {
 	case charged.ObjectCount > 0 && total.ObjectCount > limit.ObjectCount:
 		return fmt.Sprintf("%s_limit=%d", period, limit.ObjectCount)

@@ -162,3 +162,21 @@ func TestNodeWithStaleClusterTimeTrashesNoVersion(t *testing.T) {
 	f.AdvanceTime(time.Minute)
 	f.Execute(state.Command{Permit: request}, rpc.CodeStaleMap)
 }
+
+func TestWrongRuleGetsOneLimitInEitherOrder(t *testing.T) {
+	overdue, scheduled := controlapi.RemovalExpiry, controlapi.RemovalScheduledExpiry
+	for _, classes := range [][2]controlapi.RemovalClass{{overdue, scheduled}, {scheduled, overdue}} {
+		f := newBreakerFixture(t, 0, 0)
+		f.requestPermit(classes[0], 5000, 0, 0)
+		f.requestPermit(classes[1], 5000, 0, 0)
+		f.requestPermit(overdue, 1, 0, rpc.CodeConflict)
+	}
+}
+
+func TestFewOverdueVersionsDoNotStopSteadyExpiry(t *testing.T) {
+	const objectCount = 30_000_000
+	f := newBreakerFixture(t, objectCount, 1<<20)
+	f.requestPermit(controlapi.RemovalExpiry, 5, 1<<20, 0)
+	f.requestPermit(controlapi.RemovalScheduledExpiry, objectCount/30, 1<<20, 0)
+	f.requestPermit(controlapi.RemovalExpiry, 5, 1<<20, 0)
+}
