@@ -87,3 +87,9 @@ After these changes the profile at the archive's rate is flat: socket writes 12%
 | 8 MiB cold GET; PUT, 8 cores, MiB/s | 3,350, 3,590, 3,310; 960, 760, 770 | 4,370, 3,080, 2,790; 820, 820, 680 |
 
 The large transfers vary too much to show a difference of 5%.
+
+Three later runs of `8b92d0a` with one node per machine gave 1,040, 1,000 and 1,070 µs, with a p99 of 66, 46 and 80. The generator failed
+in the runs of `20e8039` between them, so they have no baseline of their own.
+
+On 32 cores with 2 threads per node, `archive` is the same with and without the governor, and so is `hot-mix`. More generator threads
+do not raise `hot-mix` either. Its nodes use about 4 of their 6 threads; the reason was not found.
