@@ -89,6 +89,94 @@ func (z *deviceLoss) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *encodedReplacement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "heldChangeKey"
+	o = append(o, 0x85, 0xad, 0x68, 0x65, 0x6c, 0x64, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, z.heldChangeKey)
+	// string "recordKey"
+	o = append(o, 0xa9, 0x72, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, z.recordKey)
+	// string "record"
+	o = append(o, 0xa6, 0x72, 0x65, 0x63, 0x6f, 0x72, 0x64)
+	o = msgp.AppendBytes(o, z.record)
+	// string "changeKey"
+	o = append(o, 0xa9, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, z.changeKey)
+	// string "change"
+	o = append(o, 0xa6, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65)
+	o = msgp.AppendBytes(o, z.change)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *encodedReplacement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "heldChangeKey":
+			z.heldChangeKey, bts, err = msgp.ReadBytesBytes(bts, z.heldChangeKey)
+			if err != nil {
+				err = msgp.WrapError(err, "heldChangeKey")
+				return
+			}
+		case "recordKey":
+			z.recordKey, bts, err = msgp.ReadBytesBytes(bts, z.recordKey)
+			if err != nil {
+				err = msgp.WrapError(err, "recordKey")
+				return
+			}
+		case "record":
+			z.record, bts, err = msgp.ReadBytesBytes(bts, z.record)
+			if err != nil {
+				err = msgp.WrapError(err, "record")
+				return
+			}
+		case "changeKey":
+			z.changeKey, bts, err = msgp.ReadBytesBytes(bts, z.changeKey)
+			if err != nil {
+				err = msgp.WrapError(err, "changeKey")
+				return
+			}
+		case "change":
+			z.change, bts, err = msgp.ReadBytesBytes(bts, z.change)
+			if err != nil {
+				err = msgp.WrapError(err, "change")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *encodedReplacement) Msgsize() (s int) {
+	s = 1 + 14 + msgp.BytesPrefixSize + len(z.heldChangeKey) + 10 + msgp.BytesPrefixSize + len(z.recordKey) + 7 + msgp.BytesPrefixSize + len(z.record) + 10 + msgp.BytesPrefixSize + len(z.changeKey) + 7 + msgp.BytesPrefixSize + len(z.change)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
