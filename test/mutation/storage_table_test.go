@@ -58,7 +58,7 @@ var storageGroups = []mutationGroup{
 		{"cache-refuses-value-from-before-flush", "storage/valuecache.go", "c.flushCount.Load() == flushCount && ", ""},
 		{
 			"flush-updates-cache", "storage/flush.go", "f.index.cache.updateValue(key, value, isLookedUp && len(value) > 0)",
-			"_ = isLookedUp",
+			"_, _ = isLookedUp, value",
 		},
 		{"buffer-hides-unpublished-entries", "storage/writebuffer.go", "if address < v.end {", "if true {"},
 		{"buffer-hides-later-keys", "storage/writebuffer.go", "address >= v.end || ", ""},

@@ -168,12 +168,18 @@ func TestWaitForStalledNodesIsBounded(t *testing.T) {
 			}
 			time.Sleep(time.Millisecond)
 		}
+		countWaiting := func() (waiterCount, tenantCount int) {
+			synctest.Wait()
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return c.slots.waiterCount, len(c.slots.backlogged)
+		}
 		time.Sleep(maxSlotWait / 2)
-		synctest.Wait()
-		checkEqual(t, "has waiters", c.slots.waiterCount > 0, true)
+		waiterCount, _ := countWaiting()
+		checkEqual(t, "has waiters", waiterCount > 0, true)
 		time.Sleep(maxSlotWait/2 + timerInterval)
-		synctest.Wait()
-		checkEqual(t, "remaining waiters", c.slots.waiterCount+len(c.slots.backlogged), 0)
+		waiterCount, tenantCount := countWaiting()
+		checkEqual(t, "remaining waiters", waiterCount+tenantCount, 0)
 	})
 }
 
