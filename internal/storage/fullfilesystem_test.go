@@ -280,9 +280,9 @@ func TestOrdinaryWritesLeaveHalfOfWALWhileSegmentsLag(t *testing.T) {
 	defer device.segmentFiles.writeMutex.Unlock()
 	for key := 0; device.log.fitsWAL(blockBytes/2, frameClass{ordinaryBytes: blockBytes / 2, share: reserveShare}); key++ {
 		testutil.RequireNoError(t, putBlob(device, fmt.Sprint(key), []byte{1}))
-	}
-	if usedBytes := device.wal.getUsedBytes(); usedBytes > options.tuning.walBytes/2 {
-		t.Fatalf("ordinary writes have taken used_bytes=%d of the write-ahead log", usedBytes)
+		if usedBytes := device.wal.getUsedBytes(); usedBytes > options.tuning.walBytes/2 {
+			t.Fatalf("ordinary writes have taken used_bytes=%d of the write-ahead log", usedBytes)
+		}
 	}
 	testutil.RequireNoError(t, deleteBlobWithReserve(device, "0"))
 }
