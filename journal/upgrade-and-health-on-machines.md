@@ -6,8 +6,8 @@ with 3 controllers and one generator on machines of their own. The load is `arch
 | Run | Build | Load | Result |
 |---|---|---|---|
 | 7 of 14 daemons paused for good; three disks replaced by the runbook, each after `status --wait` | `34c4ce8` | 3,000 ops/s; 411,489 operations | `ok` 33 s after each replacement. No wrong answer, and no error through a live endpoint. |
-| All nodes and controllers of `20e8039` lose power under load, and start as the new build | `2f2076d` | 4,000 ops/s | `ok` about 5 s after the processes started |
-| All nodes and controllers of the new build lose power under load | `2f2076d` | 6,000 ops/s | `ok` within 5 s of the start. No device reported lost data. |
+| All nodes and controllers of `20e8039` lose power under load, and start as the new build | `2f2076d` | 4,000 ops/s | `ok` within 15 s of the start |
+| All nodes and controllers of the new build lose power under load | `2f2076d` | 6,000 ops/s | `ok` within 15 s of the start. No device reported lost data. |
 
 After each run the generator read all 50,000 keys back and found the expected write, and `verify` found no degraded or lost object.
 
