@@ -3,7 +3,7 @@
 **Problem.** The published figures mixed four series, mostly of 3 to 5 s on 10,000 keys. Such runs end before checkpoints and garbage collection begin.
 
 **Choice.** Three rounds, each load of a mix measured for 10 s after 35 s, at connection counts fixed beforehand. No run was repeated or dropped.
-[performance.md](../docs/performance.md) has the commands and the medians.
+[first-release-figures.md](first-release-figures.md) has the commands and the medians.
 
 ## Calibration
 
