@@ -215,6 +215,20 @@ func (d *Device) readSmallFragment(partition ring.PartitionID, owner catalog.Key
 
 func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error) {
 	var data []byte
+	if policy == ring.Cold {
+		encoded, _, err := d.Store.ReadBlob(key, 0, func(size int) []byte {
+			data = make([]byte, size)
+			return data
+		})
+		if err != nil {
+			return nil, nil
+		}
+		header, err := decodeHeader(key, encoded)
+		if storedSize := (layout{policy, int(header.ExtentSize)}).storedSize(); len(data) > storedSize {
+			return &Copy{Header: header, Data: data[storedSize:], IsPlain: true}, err
+		}
+		return &Copy{Header: header, Data: data}, err
+	}
 	header, err := d.readBlocks(storage.PriorityClient, policy, key, 0, func(size int) []byte {
 		if size <= storedBlockSize {
 			data = make([]byte, size)
@@ -251,14 +265,21 @@ func (d *Device) readBlocks(
 	var header Header
 	var data []byte
 	offset := firstBlock * storedBlockSize
+	plainSize := 0
+	if policy == ring.Cold {
+		encoded, size, _ := d.Store.ReadBlob(key, 0, nil)
+		if h, err := decodeHeader(key, encoded); err == nil {
+			plainSize = size - layout{policy, int(h.ExtentSize)}.storedSize()
+		}
+	}
 	encoded, size, err := storage.WithPriority(d.Store, priority).ReadBlob(key, offset, func(size int) []byte {
-		data = allocate(max(size-offset, 0))
+		data = allocate(max(size-plainSize-offset, 0))
 		return data
 	})
 	if err == nil {
 		header, err = decodeHeader(key, encoded)
 	}
-	if expectedSize := (layout{policy, int(header.ExtentSize)}).storedSize(); err == nil && size != expectedSize {
+	if expectedSize := (layout{policy, int(header.ExtentSize)}).storedSize(); err == nil && size-plainSize != expectedSize {
 		err = rpc.Errorf(rpc.CodeCorrupt, "%v: size=%d expected_size=%d", parseStorageKey(key), size, expectedSize)
 	}
 	if err == nil {

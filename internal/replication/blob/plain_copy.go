@@ -114,7 +114,7 @@ func (d *Device) addPlainCopy(policy ring.Policy, header *Header, contents []byt
 // readSmallColdCopy prefers the plain copy to the local fragment. The caller must not modify the result.
 func (d *Device) readSmallColdCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
 	c := d.plainCopies
-	if c == nil {
+	if c == nil || true {
 		return d.readSmallFragment(partition, owner, id)
 	}
 	if plain, found := c.entries.Find(id); found {

@@ -94,7 +94,8 @@ func storeCopy(device *Device, request *putRequest, respond func(*putReply, erro
 	stored, plain := request.splitPlainCopy()
 	prepared, err := device.prepareCopy(storage.PriorityClient, request.Route.Partition, request.Owner, &request.Header, stored)
 	if err == nil && len(plain) > 0 {
-		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, plain)
+		// Prototype: the plain copy follows the fragment in one stored blob.
+		prepared.blob, err = device.Store.PrepareBlob(request.Data)
 	}
 	if err != nil {
 		respond(nil, err)

@@ -65,8 +65,11 @@ func newReadRound[Request rpc.Message](
 	return r
 }
 
-// selectBlobSource returns the hot primary whose probe returns the blob: a local one, or else a random one.
+// selectBlobSource returns the primary whose probe returns the blob, or 0 for all. A hot one is local, or else random.
 func (c *Client) selectBlobSource(placement ring.Placement) ring.DeviceID {
+	if placement.Partition.Policy() == ring.Cold {
+		return c.blobs.SelectPlainCopySource(placement)
+	}
 	m, primaries := c.environment.Maps.Current(), placement.Current[:ring.Hot.QuorumSize()]
 	start := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return m.FindDevice(device).Node == c.blobs.LocalNode })
 	if start < 0 {
@@ -80,15 +83,15 @@ func (c *Client) selectBlobSource(placement ring.Placement) ring.DeviceID {
 
 // probeKeys returns the latest chosen record of each key, and the replies of the quorum.
 func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]Entry, quorum.Votes[*readReply], error) {
-	r, isHot := newReadRound(a, probeMethod, hedge), a.placement.Partition.Policy() == ring.Hot
-	if a.options.WithBlob && isHot {
+	r := newReadRound(a, probeMethod, hedge)
+	if a.options.WithBlob {
 		r.First = a.client.selectBlobSource(a.placement)
 	}
 	blobSource := r.First
 	replies, err := runProbes(a, r, func(m *catalog.Map, device ring.DeviceID) *readRequest {
 		return &readRequest{
 			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
-			WithBlob: a.options.WithBlob && (!isHot || device == blobSource), WithHistory: a.options.WithHistory,
+			WithBlob: a.options.WithBlob && (blobSource == 0 || device == blobSource), WithHistory: a.options.WithHistory,
 		}
 	})
 	if err != nil {
@@ -120,7 +123,7 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) ([]Entry, e
 		reply, err := callPlacement(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
 			return &resolveRequest{
 				Route: route, Access: a.access, Changes: changes, WithHistory: a.options.WithHistory,
-				WithBlob: a.options.WithBlob && a.placement.Partition.Policy() == ring.Hot,
+				WithBlob: a.options.WithBlob,
 			}
 		})
 		if err != nil {

@@ -162,6 +162,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		usesReserve := len(d.blobs) == 0 && (d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth)
 		since := s.environment.Runtime.Now()
 		err := c.propose(acceptRequest{Proposals: []proposal{{key, &d.record, d.blobs}}, Accesses: d.accesses, UsesReserve: usesReserve}, func() {
+			c.replica.device.Blobs.EvictPlainCopies(d.retired)
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
 				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
 			}
