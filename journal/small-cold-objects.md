@@ -15,7 +15,7 @@ server CPU for each operation. Two runs of one binary differed by up to 28%, so 
 |---|---|---|---|---|
 | Fragments only | 2,412 | 991 | 1,286 | 746 |
 | **A plain copy in the memory of the first primary** (two runs) | 2,108; 2,691 | 492; 576 | 843; 1,053 | 747 |
-| A plain copy on disk, behind that primary's fragment (`bb39f5a`, branch `plain-copy-on-disk`) | 2,707 | 677 | 1,168 | 1,169 |
+| A plain copy on disk, behind that primary's fragment (`bb39f5a`) | 2,707 | 677 | 1,168 | 1,169 |
 
 Those keys fit in memory, and an archive does not. So a later commit was built three times, with 10,000 keys (225 MiB).
 Each cell is the median (worst) of three alternating runs.
