@@ -28,6 +28,13 @@ Each cell is ops/s; p50/p99/p99.9 in ms; server CPU in µs per operation.
 The guest's CPUs waited 76 s for the host in the first round of `20e8039`, and 2 to 8 s in each other round.
 
 **Wrong guess: that 128 connections would keep the p99 of `dead-node` within 50 ms.** It did so in one round of three.
+Three more runs of `2e339fb` followed at 104 connections, on another guest and without a baseline between them:
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| Healthy | 32,561; 10.4/28.2/41.0; 623 | 28,371; 10.7/63.2/127.5; 612 | 32,852; 10.4/35.1/53.0; 602 |
+| During repair | 26,009; 12.7/54.8/80.9; 737 | 29,022; 11.9/34.0/48.4; 697 | 29,079; 11.6/37.1/55.6; 691 |
+| Seconds to redundancy | 14.2 | 10.8 | 10.0 |
 
 `archive` is bimodal on both builds. The measurements with a p99 above 60 ms used 15 to 20 server cores, and the others 20 to 22.
 The shared virtual disk is the suspect; no disk statistics were recorded.
