@@ -109,3 +109,11 @@ Tests that had been changed after a failure, or that passed by chance:
 |---|---|---|---|---|
 | A request such as `GET /../hot/?location` got 501 instead of 400 `InvalidBucketName`. It reached no storage. | Routing failed before the bucket name was validated. | An invalid name takes precedence over a routing error. | `misrouted-purge`, 135 of 3,326 requests | `TestScenarios` |
 | Two local clusters that started together took the same ports. | A range looked free until its processes listened. | The search reserves its range. | Two concurrent scenarios | `TestFindFreePortsReservesItsRange` |
+
+## A small, full device stopped compacting for good
+
+`TestChurnKeepsSpaceBounded/nearly_full_disk` failed once in CI. Alone and in a loop it failed in 12 of 42 runs. The segment target was 1/16 of the log,
+and a relocation of 512 KiB could follow it, so segments reached 700 KB on a filesystem with a reserve of 524 KB. Compaction then could not begin with the
+sparsest segment, or used up the reserve in the middle of it. By arithmetic, the default sizes allowed this on filesystems below about 512 MiB.
+Only `capacity` bounded the target. Now the filesystem's size bounds it too, along with the groups and relocations that overshoot it. 330 runs then passed,
+and the test also checks the size of every segment.

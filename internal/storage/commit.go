@@ -218,8 +218,8 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 	c.mutex.Unlock()
 	runtime.Gosched()
 	c.mutex.Lock()
-	count, groupBytes := 0, 0
-	for count < len(c.batches) && groupBytes < maxGroupBytes {
+	count, groupBytes, limitBytes := 0, 0, int(c.segments.limitToDevice(maxGroupBytes))
+	for count < len(c.batches) && groupBytes < limitBytes {
 		groupBytes += c.batches[count].size
 		count++
 		// A seal starts a new frame, because it vouches only for earlier frames.

@@ -198,7 +198,7 @@ func (c *compactor) relocateBlob(key []byte, address location) error {
 		})
 		c.relocationBytes += int(getLiveBytes(key, address))
 	}
-	if c.relocationBytes < relocationBatchBytes {
+	if int64(c.relocationBytes) < c.segments.limitToDevice(relocationBatchBytes) {
 		return nil
 	}
 	return c.commitRelocations()

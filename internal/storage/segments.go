@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,7 @@ import (
 const (
 	minSegmentBytes = 16 << 10
 	maxSegmentBytes = 64 << 20
-	// minSegmentCount is the number of segments into which a limited capacity is divided at least.
+	// minSegmentCount is the number of segments into which the space of a device is divided at least.
 	minSegmentCount = 64
 	// trackedSegmentCount is the number of recent segments that list their dead blobs.
 	trackedSegmentCount = 64
@@ -53,6 +54,8 @@ type segmentTable struct {
 	fileBytes atomic.Int64
 	// flushedID is a segment that the durable applied state has reached. No replay needs an earlier one.
 	flushedID atomic.Uint64
+	// deviceBytes is the lower of the filesystem's size and Options.CapacityBytes, or zero before the first sample.
+	deviceBytes atomic.Int64
 	// syncedID is a segment before which no frame is pending.
 	syncedID                      atomic.Uint64
 	compactionSignal, flushSignal chan struct{}
@@ -65,11 +68,16 @@ func (t *segmentTable) notifyChange() {
 
 // getTargetBytes grows with the log, because the active segment's garbage cannot be reclaimed.
 func (t *segmentTable) getTargetBytes() int64 {
-	target := min(max(t.fileBytes.Load()/16, t.options.tuning.minSegmentBytes), maxSegmentBytes)
-	if capacity := int64(t.options.CapacityBytes); capacity > 0 {
-		return min(target, max(capacity/minSegmentCount, minSegmentBytes))
+	return t.limitToDevice(min(max(t.fileBytes.Load()/16, t.options.tuning.minSegmentBytes), maxSegmentBytes))
+}
+
+// limitToDevice bounds the segment target, and the frames that may overshoot it, on a small device. Any segment then fits
+// the half of the reserve that ordinary writes leave. A larger one could stop compaction for good once the device is full.
+func (t *segmentTable) limitToDevice(byteCount int64) int64 {
+	if deviceBytes := cmp.Or(t.deviceBytes.Load(), int64(t.options.CapacityBytes)); deviceBytes > 0 {
+		return min(byteCount, max(deviceBytes/minSegmentCount, minSegmentBytes))
 	}
-	return target
+	return byteCount
 }
 
 func (t *segmentTable) getSegment(segmentID uint64) segment {

@@ -79,6 +79,9 @@ func (s *spaceAccount) measure() spaceEstimate {
 	if capacity := int64(s.options.CapacityBytes); capacity > 0 {
 		estimate.totalBytes, estimate.quotaBytes = min(s.totalBytes, capacity), capacity-usedBytes
 	}
+	if isNewSample {
+		s.segments.deviceBytes.Store(estimate.totalBytes)
+	}
 	if isNewSample && (estimate.isUnderPressure() || s.reserve.getNextSize(estimate) != estimate.reserveFileBytes) {
 		s.segments.notifyChange()
 	}

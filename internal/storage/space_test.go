@@ -43,6 +43,17 @@ func countDataBytes(filesystem *faultFS) (dataBytes int) {
 	return dataBytes
 }
 
+// expectRelocatableSegments requires every segment to fit the half of the reserve that ordinary writes leave.
+func expectRelocatableSegments(t *testing.T, device *Device) {
+	t.Helper()
+	limitBytes := getReserveBytes(device.space.measure().totalBytes) / 2
+	for _, id := range device.segments.listSegmentsAfter(0) {
+		if fileBytes := device.segments.getSegment(id).fileBytes; fileBytes > limitBytes {
+			t.Fatalf("segment %d has %d bytes, expected at most %d", id, fileBytes, limitBytes)
+		}
+	}
+}
+
 func TestChurnKeepsSpaceBounded(t *testing.T) {
 	const keyCount, blobBytes, liveBytes, walBytes = 200, 16 << 10, 200 * 16 << 10, 64 << 10
 	for name, limits := range map[string]struct{ filesystemBytes, capacityBytes, fileThresholdBytes int }{
@@ -83,6 +94,7 @@ func TestChurnKeepsSpaceBounded(t *testing.T) {
 				var err error
 				testutil.RequireNoError(t, waitUntil("compaction frees space", func() bool { err = commit(); return !errors.Is(err, ErrNoSpace) }))
 				testutil.RequireNoError(t, err)
+				expectRelocatableSegments(t, device)
 			}
 			testutil.RequireNoError(t, waitUntil("used bytes are below twice the live bytes", func() bool {
 				return countDataBytes(filesystem) < 2*liveBytes
