@@ -31,10 +31,17 @@ func (i *index) findInMemory(views *bufferViews, key []byte, hash uint32) (value
 	return i.cache.findValue(key, hash)
 }
 
+// lookUpCached is lookUp without the tables.
+func (i *index) lookUpCached(key []byte, hash uint32) (value []byte, isCached bool) {
+	views := i.buffers.Load().getViews()
+	value, isCached = i.findInMemory(&views, key, hash)
+	return value, isCached || isRecordKey(key) && !i.records.mayContain(key)
+}
+
 // lookUp returns the value of a non-empty index key, which must not be changed, or nil if there is none.
 func (i *index) lookUp(key []byte, fillsCache bool) ([]byte, error) {
-	hash, views := hashKey(key), i.buffers.Load().getViews()
-	if value, isFound := i.findInMemory(&views, key, hash); isFound || isRecordKey(key) && !i.records.mayContain(key) {
+	hash := hashKey(key)
+	if value, isCached := i.lookUpCached(key, hash); isCached {
 		return value, nil
 	}
 	flushCount := i.cache.flushCount.Load()

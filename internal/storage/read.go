@@ -13,6 +13,12 @@ const stackKeyBytes = 256
 
 // Get implements Store.
 func (d *Device) Get(key []byte) ([]byte, error) {
+	value, err := d.Peek(key)
+	return append([]byte(nil), value...), err
+}
+
+// Peek implements Store.
+func (d *Device) Peek(key []byte) ([]byte, error) {
 	if !d.life.beginUse() {
 		return nil, ErrOffline
 	}
@@ -24,8 +30,19 @@ func (d *Device) Get(key []byte) ([]byte, error) {
 	if value == nil && isRecordKey(key) {
 		d.index.countAbsentRecord()
 	}
-	// A caller that kept the value itself would keep a whole chunk of a write buffer.
-	return append([]byte(nil), value...), d.index.handleError(err)
+	return value, d.index.handleError(err)
+}
+
+// PeekCached implements Store.
+func (d *Device) PeekCached(key []byte) (value []byte, isCached bool) {
+	if d.life.isStopped() || !isClientKey(key) {
+		return nil, false
+	}
+	value, isCached = d.index.lookUpCached(key, hashKey(key))
+	if isCached && value == nil && isRecordKey(key) {
+		d.index.countAbsentRecord()
+	}
+	return value, isCached
 }
 
 type deviceIterator struct {

@@ -29,6 +29,10 @@ const (
 type Store interface {
 	// Get returns a copy of the value of key, or nil if there is none.
 	Get(key []byte) ([]byte, error)
+	// Peek is Get without the copy. The caller must not change the value, and should not keep it, because it pins a larger allocation.
+	Peek(key []byte) ([]byte, error)
+	// PeekCached is Peek if that needs no disk read. Otherwise, and on an offline device, isCached is false.
+	PeekCached(key []byte) (value []byte, isCached bool)
 	// NewIterator returns an unpositioned iterator over a snapshot of the keys in [lower, upper).
 	NewIterator(lower, upper []byte) (Iterator, error)
 

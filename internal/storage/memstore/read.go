@@ -3,21 +3,38 @@ package memstore
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/tidwall/btree"
+	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/storage"
 )
 
 // Get implements storage.Store.
 func (s *Store) Get(key []byte) ([]byte, error) {
+	value, err := s.Peek(key)
+	return bytes.Clone(value), err
+}
+
+// PeekCached implements storage.Store. It treats three of four values as uncached, so that callers take both paths.
+func (s *Store) PeekCached(key []byte) (value []byte, isCached bool) {
+	value, err := s.Peek(key)
+	if err != nil || (xxh3.Hash(key)^xxh3.Hash(value))%4 != 0 {
+		return nil, false
+	}
+	return value, true
+}
+
+// Peek implements storage.Store.
+func (s *Store) Peek(key []byte) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.checkOnlineLocked(); err != nil {
 		return nil, err
 	}
 	value, _ := s.state.values.Get(string(key))
-	return bytes.Clone(value), nil
+	return slices.Clip(value), nil
 }
 
 // ScanBlobs implements storage.Store.
