@@ -3,12 +3,17 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	droppedBlobsPerBatch = 1024
 	// progressEntryCount is the number of index entries between two reports of progress.
 	progressEntryCount = 4096
+	// statWorkerCount is the number of directories whose files are measured concurrently.
+	statWorkerCount = 8
 )
 
 // blobCheck finds the blobs whose files are missing or too short while a device opens. It reports the loss
@@ -78,17 +83,42 @@ func (c *blobCheck) run() error {
 }
 
 func (c *blobCheck) hasExpectedSizes() (bool, error) {
-	var paddedFileBytes int64
-	var statErr error
-	err := c.index.scan([]byte(blobFileKeyPrefix), []byte(blobFileKeyLimit), func(key, _ []byte) bool {
-		var size int64
-		size, statErr = c.measureBlobFile(byteOrder.Uint64(key[len(blobFileKeyPrefix):]))
-		paddedFileBytes += size
-		return statErr == nil
-	})
+	paddedFileBytes, err := c.sumBlobFileSizes()
 	isExpected := paddedFileBytes == c.applier.appliedState.paddedFileBytes && c.segments.hasRequiredBytes(c.segmentBytes)
 	// An index of format 3 has no paddedFileBytes, which also the loss of all files would match.
-	return isExpected && paddedFileBytes >= c.applier.appliedState.blobFileBytes, errors.Join(err, statErr)
+	return isExpected && paddedFileBytes >= c.applier.appliedState.blobFileBytes, err
+}
+
+// sumBlobFileSizes gives each worker a whole directory, so that they share no lock of the filesystem.
+func (c *blobCheck) sumBlobFileSizes() (int64, error) {
+	var totalBytes atomic.Int64
+	var workers errgroup.Group
+	workers.SetLimit(statWorkerCount)
+	measureFiles := func(fileIDs []uint64) {
+		workers.Go(func() error {
+			for _, fileID := range fileIDs {
+				size, err := c.measureBlobFile(fileID)
+				if err != nil {
+					return err
+				}
+				totalBytes.Add(size)
+			}
+			return nil
+		})
+	}
+	var fileIDs []uint64
+	err := c.index.scan([]byte(blobFileKeyPrefix), []byte(blobFileKeyLimit), func(key, _ []byte) bool {
+		fileID := byteOrder.Uint64(key[len(blobFileKeyPrefix):])
+		if len(fileIDs) > 0 && fileIDs[0]/filesPerDirectory != fileID/filesPerDirectory {
+			measureFiles(fileIDs)
+			fileIDs = nil
+		}
+		fileIDs = append(fileIDs, fileID)
+		return true
+	})
+	measureFiles(fileIDs)
+	err = errors.Join(err, workers.Wait())
+	return totalBytes.Load(), err
 }
 
 // measureBlobFile returns 0 for a missing file.

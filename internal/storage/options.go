@@ -36,6 +36,7 @@ type Options struct {
 	// ObserveCommit, if set, receives the time to write and sync each group of batches, and its size.
 	ObserveCommit func(duration time.Duration, byteCount int)
 	// ObserveProgress, if set, is called as Open completes disk operations, which tells a slow disk from a hung one.
+	// Calls may be concurrent.
 	ObserveProgress func()
 
 	tuning tuning
