@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringstore/internal/base/storageerr"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -86,7 +88,7 @@ func (f *blobFiles) prepareBlob(data []byte, priority Priority) (PreparedBlob, e
 	}
 	f.setExpiry(fileID, len(data), time.Now())
 	switch {
-	case isOutOfSpace(err):
+	case storageerr.IsOutOfSpace(err):
 		f.space.recordOutOfSpace()
 		return PreparedBlob{}, ErrNoSpace
 	case isResourceExhausted(err):

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/base/storageerr"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -30,7 +31,7 @@ func setValueWithReserve(device *Device, key string, value []byte) error {
 // closeFullDevice accepts the error of an index flush that was still waiting for space.
 func closeFullDevice(t *testing.T, device *Device) {
 	t.Helper()
-	if err := device.Close(); !isOutOfSpace(err) {
+	if err := device.Close(); !storageerr.IsOutOfSpace(err) {
 		testutil.RequireNoError(t, err)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"ringstore/internal/base/atomicfile"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -122,16 +124,15 @@ func (l layout) replaceFile(name string, data []byte) error {
 		// Cached pages would slow later direct writes. data comes from allocateBlocks.
 		enableDirectIO(file)
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
-		err = wrapSyncError(file.Sync(), temporaryPath)
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, l.fs.Remove(temporaryPath))
-	}
-	if err := l.fs.Rename(temporaryPath, l.getPath(name)); err != nil {
+	sync := func(file vfs.File) error { return wrapSyncError(file.Sync(), temporaryPath) }
+	err = atomicfile.Commit(l.fs, file, temporaryPath, l.getPath(name), sync, func(file vfs.File) error {
+		_, err := file.WriteAt(data, 0)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	return l.syncDirectory(l.directory)
+	return errors.Join(file.Close(), l.syncDirectory(l.directory))
 }
 
 func truncateFile(file vfs.File, size int64) error {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"ringstore/internal/base/storageerr"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -134,13 +136,9 @@ func (s *spaceAccount) getReserveQuota(estimate spaceEstimate) int64 {
 	return max(estimate.quotaBytes, s.openedBytes+getReserveBytes(estimate.totalBytes)-estimate.usedBytes)
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // isResourceExhausted reports whether err is a lack of space or file descriptors, which damages nothing.
 func isResourceExhausted(err error) bool {
-	return err != nil && (isOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE))
+	return err != nil && (storageerr.IsOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE))
 }
 
 // recordOutOfSpace marks the filesystem as full for at least one maintenanceInterval.
@@ -158,7 +156,7 @@ func (s *spaceAccount) retryWhileExhausted(write func() error) error {
 		if !isResourceExhausted(err) {
 			return err
 		}
-		if isOutOfSpace(err) {
+		if storageerr.IsOutOfSpace(err) {
 			s.recordOutOfSpace()
 		}
 		// Nothing can stop a device that is still opening, so Open reports the error instead.
@@ -179,7 +177,7 @@ func (s *spaceAccount) retryWhileExhausted(write func() error) error {
 func (s *spaceAccount) retryWithReserve(write func() error) error {
 	return s.retryWhileExhausted(func() error {
 		err := write()
-		for isOutOfSpace(err) && s.reserve.releaseStep() {
+		for storageerr.IsOutOfSpace(err) && s.reserve.releaseStep() {
 			s.recordOutOfSpace()
 			err = write()
 		}

@@ -61,7 +61,7 @@ var controllerGroups = []mutationGroup{
 		{"restriction-awaits-catalog-leases", "service/controller/handlers_admin.go", "l.monitor.HaveCatalogLeasesLapsed(", "true || l.monitor.HaveCatalogLeasesLapsed("},
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
-		{"sync-catalog-file", "cluster/controlapi/catalog_file.go", "syncFile(f.file)", "nil"},
+		{"sync-catalog-file", "cluster/controlapi/catalog_file.go", "syncFile(f.file)", "error(nil)"},
 		{"sync-catalog-directory", "cluster/controlapi/catalog_file.go", "atomicfile.SyncDirectory(f.directory, syncFile); err != nil {\n\t\treturn err\n\t}\n\tf.setIntactSize(size)", "error(nil); err != nil {\nreturn err\n}\nf.setIntactSize(size)"},
 		{"catalog-persists-before-use", "cluster/controlapi/follower.go", "f.file.save(m, deltas); err != nil", "f.file.save(m, deltas); false"},
 		{"catalog-lease-revision", "cluster/controlapi/catalog_lease.go", "grant.revision <= known && ", ""},

@@ -27,7 +27,7 @@ var storageGroups = []mutationGroup{
 		{"blob-file-size-is-checked", "storage/blobcheck.go", "paddedFileBytes == c.applier.appliedState.paddedFileBytes && ", ""},
 		{"upgrade-changes-version", "storage/recovery.go", "stored.FormatVersion = formatVersion\n", "\n"},
 		{"sync-replaced-file", "storage/layout.go", "wrapSyncError(file.Sync(), temporaryPath)", "nil"},
-		{"reserve-file-pays-for-writes", "storage/space.go", "isOutOfSpace(err) && s.reserve.releaseStep()", "false"},
+		{"reserve-file-pays-for-writes", "storage/space.go", "storageerr.IsOutOfSpace(err) && s.reserve.releaseStep()", "false"},
 		{"sync-blob-parent-directory", "storage/blobfile.go", "f.syncSharedDirectory(f.paths.getPath(blobDirectoryName))", "error(nil)"},
 		{"sync-blob-directory", "storage/blobfile.go", "f.syncSharedDirectory(f.paths.getBlobDirectoryPath(directory.id))", "error(nil)"},
 		{

@@ -3,6 +3,7 @@ package atomicfile
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -35,17 +36,32 @@ func Replace(path string, sync SyncFunc, write func(*os.File) error) (*os.File, 
 	return file, nil
 }
 
-// commitFile closes and removes file if it fails.
 func commitFile(file *os.File, path string, sync SyncFunc, write func(*os.File) error) error {
+	return Commit(systemFilesystem{}, file, file.Name(), path, sync, write)
+}
+
+// Filesystem has the operations of Commit on names.
+type Filesystem interface {
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+}
+
+type systemFilesystem struct{}
+
+func (systemFilesystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (systemFilesystem) Remove(path string) error             { return os.Remove(path) }
+
+// Commit is Replace on any filesystem, for a file that the caller has created at temporaryPath. It closes and removes file if it fails.
+func Commit[File io.Closer](filesystem Filesystem, file File, temporaryPath, path string, sync, write func(File) error) error {
 	err := write(file)
 	if err == nil {
 		err = sync(file)
 	}
 	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = filesystem.Rename(temporaryPath, path)
 	}
 	if err != nil {
-		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+		return errors.Join(err, file.Close(), filesystem.Remove(temporaryPath))
 	}
 	return nil
 }

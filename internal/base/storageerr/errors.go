@@ -2,7 +2,10 @@
 // importing the storage engine.
 package storageerr
 
-import "errors"
+import (
+	"errors"
+	"syscall"
+)
 
 // Errors of a Store.
 var (
@@ -23,3 +26,8 @@ var (
 	// ErrReadOnly refuses a write to a device that is open read-only.
 	ErrReadOnly = errors.New("device is open read-only")
 )
+
+// IsOutOfSpace reports whether err is that of a system call on a full filesystem or above a quota.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -9,11 +9,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ringstore/internal/base/atomicfile"
+	"ringstore/internal/base/storageerr"
 	"ringstore/internal/cluster/catalog"
 )
 
@@ -103,7 +103,7 @@ func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
 	f.appendBudget -= len(frames)
 	if f.file == nil || len(frames) == 0 || f.appendBudget < 0 {
 		err = f.rewrite(m)
-		if isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); isFull && len(frames) > 0 && f.intactSize > 0 {
+		if storageerr.IsOutOfSpace(err) && len(frames) > 0 && f.intactSize > 0 {
 			err = f.resumeFile(frames)
 		}
 	} else {
@@ -117,7 +117,10 @@ func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
 }
 
 func (f *catalogFile) appendFrames(frames []byte) error {
-	if err := f.writeDurably(frames); err != nil {
+	if _, err := f.file.Write(frames); err != nil {
+		return err
+	}
+	if err := syncFile(f.file); err != nil {
 		return err
 	}
 	f.setIntactSize(f.intactSize + len(frames))
@@ -154,15 +157,6 @@ func (f *catalogFile) resumeFile(frames []byte) (err error) {
 	}
 	f.appendBudget = headroomSize
 	return f.appendFrames(frames)
-}
-
-func (f *catalogFile) writeDurably(parts ...[]byte) error {
-	for _, part := range parts {
-		if _, err := f.file.Write(part); err != nil {
-			return err
-		}
-	}
-	return syncFile(f.file)
 }
 
 // rewrite replaces the file with a snapshot of m.
