@@ -38,7 +38,7 @@ const (
 	Succeeded
 )
 
-// pendingRequest is the slot of one request. Only the task changes state, so it reads that without the mutex.
+// pendingRequest is the progress of one request. Only the task changes state, so it reads that without the mutex.
 type pendingRequest[Reply any] struct {
 	device ring.DeviceID
 	state  State
@@ -46,8 +46,19 @@ type pendingRequest[Reply any] struct {
 	isSlow bool
 	// isAnswered means that reply and err are set, but state does not show it yet.
 	isAnswered bool
-	reply      Reply
-	err        error
+	// isCounted means that the request counts in Fanout.SlowRequests.
+	isCounted bool
+	peer      rpc.Peer
+	sentAt    time.Time
+	reply     Reply
+	err       error
+}
+
+// requestSlot holds the successive requests at one index.
+type requestSlot[Reply any] struct {
+	pendingRequest[Reply]
+	// finish is the callback of each of them. The first creates it.
+	finish func(rpc.Message, error)
 }
 
 // Fanout is the hedging engine. It tracks the parallel requests of one task, and tells the task when they are late.
@@ -81,8 +92,10 @@ type Fanout[Request, Reply rpc.Message] struct {
 	unreplacedCount int
 
 	mutex          sync.Mutex
-	requests       []pendingRequest[Reply]
-	inlineRequests [inlineRequestCount]pendingRequest[Reply]
+	requests       []requestSlot[Reply]
+	inlineRequests [inlineRequestCount]requestSlot[Reply]
+	// unconfirmedCount counts the requests without a reply. After an error, the transport or a handler may still read one.
+	unconfirmedCount int
 	// pendingCount counts the Pending requests that are not answered.
 	pendingCount int
 	// successCount counts the usable replies since the last Wait, which asks for requiredCount.
@@ -101,6 +114,23 @@ func (f *Fanout[Request, Reply]) Reserve(requestCount int) {
 		f.requests = f.inlineRequests[:0]
 	}
 	f.requests = slices.Grow(f.requests, requestCount)
+}
+
+// clearRequests makes all requests Idle and drops their results. It fails unless every request that was sent has a reply.
+func (f *Fanout[Request, Reply]) clearRequests() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.unconfirmedCount > 0 {
+		return false
+	}
+	for index := range f.requests {
+		f.requests[index].pendingRequest = pendingRequest[Reply]{}
+	}
+	// getSlotLocked finds the callbacks again.
+	f.requests = f.requests[:0]
+	f.startedAt, f.lastLatency = time.Time{}, 0
+	f.unreplacedCount, f.pendingCount, f.successCount, f.needsAlternative = 0, 0, 0, false
+	return true
 }
 
 // State returns the state of the request at index.
@@ -132,12 +162,12 @@ func (f *Fanout[Request, Reply]) Reset(index int) { f.requests[index].state = Id
 func (f *Fanout[Request, Reply]) AddSuccess(index int, reply Reply) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	*f.getSlotLocked(index) = pendingRequest[Reply]{state: Succeeded, reply: reply}
+	f.getSlotLocked(index).pendingRequest = pendingRequest[Reply]{state: Succeeded, reply: reply}
 }
 
-func (f *Fanout[Request, Reply]) getSlotLocked(index int) *pendingRequest[Reply] {
-	for index >= len(f.requests) {
-		f.requests = append(f.requests, pendingRequest[Reply]{})
+func (f *Fanout[Request, Reply]) getSlotLocked(index int) *requestSlot[Reply] {
+	if missingCount := index + 1 - len(f.requests); missingCount > 0 {
+		f.requests = slices.Grow(f.requests, missingCount)[:index+1]
 	}
 	return &f.requests[index]
 }
@@ -148,71 +178,89 @@ func (f *Fanout[Request, Reply]) Send(index int, m *catalog.Map, device ring.Dev
 		f.unreplacedCount--
 		hedgeCounter.WithLabelValues(f.Method.Name).Inc()
 	}
-	isCounted := f.beginRequest(index, device, now) == Late && f.SlowRequests != nil
-	if isCounted {
+	slot := f.beginRequest(index, device, now)
+	if slot.isSlow && f.SlowRequests != nil {
 		// A task that has outlasted the hedge delay may need that device, and is exempt from the bound.
 		if f.SlowRequests.isAtLimit(device) && now.Sub(f.startedAt) < f.Hedge.Delay() {
-			f.finishRequest(index, device, now, nil, errSlowDevice)
+			f.finishRequest(index, nil, errSlowDevice)
 			return
 		}
+		slot.isCounted = true
 		f.SlowRequests.add(device, 1)
 	}
-	peer := m.DevicePeer(device)
-	// Method.Send would allocate a second closure.
-	f.Environment.Transport.Send(peer, &f.Method.Descriptor, request, f.Deadline, func(reply rpc.Message, err error) {
-		if isCounted {
-			f.SlowRequests.add(device, -1)
-		}
-		if err != nil {
-			f.Environment.LearnFromError(peer, err)
-			if f.OnError != nil {
-				f.OnError(device, err)
+	slot.peer = m.DevicePeer(device)
+	if slot.finish == nil {
+		// Method.Send would allocate a second closure.
+		slot.finish = func(reply rpc.Message, err error) {
+			if err != nil {
+				f.reportError(index, err)
 			}
+			f.finishRequest(index, reply, err)
 		}
-		f.finishRequest(index, device, now, reply, err)
-	})
+	}
+	f.Environment.Transport.Send(slot.peer, &f.Method.Descriptor, request, f.Deadline, slot.finish)
+}
+
+func (f *Fanout[Request, Reply]) reportError(index int, err error) {
+	f.mutex.Lock()
+	peer, device := f.requests[index].peer, f.requests[index].device
+	f.mutex.Unlock()
+	f.Environment.LearnFromError(peer, err)
+	if f.OnError != nil {
+		f.OnError(device, err)
+	}
 }
 
 func (f *Fanout[Request, Reply]) getTransferTime() time.Duration {
 	return time.Duration(f.TransferSize) * transferTimePerByte
 }
 
-// beginRequest returns Pending, or Late for a slow device. The latter still receives the request, which shows when
-// it has recovered.
-func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, now time.Time) State {
+// beginRequest makes the request Pending, or Late for a slow device. The latter still receives the request, which shows
+// when it has recovered. The task may change the slot until it sends the request.
+func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, now time.Time) *requestSlot[Reply] {
 	if f.signal == nil {
-		f.signal, f.startedAt = f.Environment.Runtime.NewSignal(), now
+		f.signal = f.Environment.Runtime.NewSignal()
+	}
+	if f.startedAt.IsZero() {
+		f.startedAt = now
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	slot := f.getSlotLocked(index)
+	slot.pendingRequest = pendingRequest[Reply]{device: device, state: Pending, sentAt: now}
+	f.unconfirmedCount++
 	if f.Hedge != nil && f.Hedge.IsSlow(device) {
-		*f.getSlotLocked(index) = pendingRequest[Reply]{device: device, state: Late, isSlow: true}
-		f.needsAlternative = true
+		slot.state, slot.isSlow, f.needsAlternative = Late, true, true
 		f.unreplacedCount++
-		return Late
+		return slot
 	}
-	*f.getSlotLocked(index) = pendingRequest[Reply]{device: device, state: Pending}
 	f.pendingCount++
 	if f.Hedge != nil {
 		f.lastSentAt, f.hedgeDeadline = now, now.Add(f.Hedge.Delay()+f.getTransferTime())
 	}
-	return Pending
+	return slot
 }
 
 // finishRequest is called once for each request, from any task. It wakes the task only if that has something to do.
-func (f *Fanout[Request, Reply]) finishRequest(index int, device ring.DeviceID, sentAt time.Time, message rpc.Message, err error) {
+func (f *Fanout[Request, Reply]) finishRequest(index int, message rpc.Message, err error) {
 	reply, _ := message.(Reply)
 	isUsable := err == nil && (f.IsUnusable == nil || !f.IsUnusable(reply))
-	var latency time.Duration
-	if isUsable && f.Hedge != nil {
-		latency = f.Environment.Runtime.Now().Sub(sentAt)
-		f.Hedge.endSilence(device)
-		if f.TransferSize < MinLargeSize {
-			f.Hedge.RecordReply(device, latency-f.getTransferTime())
-		}
-	}
 	f.mutex.Lock()
 	request := &f.requests[index]
+	if request.isCounted {
+		f.SlowRequests.add(request.device, -1)
+	}
+	if err == nil {
+		f.unconfirmedCount--
+	}
+	var latency time.Duration
+	if isUsable && f.Hedge != nil {
+		latency = f.Environment.Runtime.Now().Sub(request.sentAt)
+		f.Hedge.endSilence(request.device)
+		if f.TransferSize < MinLargeSize {
+			f.Hedge.RecordReply(request.device, latency-f.getTransferTime())
+		}
+	}
 	request.isAnswered, request.reply, request.err = true, reply, err
 	if request.state == Pending {
 		f.pendingCount--
@@ -226,6 +274,7 @@ func (f *Fanout[Request, Reply]) finishRequest(index int, device ring.DeviceID, 
 	f.isWaiting = f.isWaiting && !mustWake
 	f.mutex.Unlock()
 	if mustWake {
+		// After clearRequests this wakes the next task needlessly, which Wait tolerates.
 		f.signal.Notify()
 	}
 }
@@ -297,8 +346,8 @@ func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
 
 // countSilentLocked omits the devices that are known to be slow.
 func (f *Fanout[Request, Reply]) countSilentLocked() (count int) {
-	for index, request := range f.requests {
-		if f.IsUnanswered(index) && !request.isAnswered && !request.isSlow {
+	for index := range f.requests {
+		if request := &f.requests[index]; f.IsUnanswered(index) && !request.isAnswered && !request.isSlow {
 			count++
 		}
 	}

@@ -60,11 +60,31 @@ func NewRound[Request, Reply rpc.Message](
 	}
 }
 
+// Clear lets r and the memory of its requests serve another round, and invalidates its votes. It fails, and changes
+// nothing, unless every request has a reply.
+func (r *Round[Request, Reply]) Clear() bool {
+	if !r.clearRequests() {
+		return false
+	}
+	clear(r.votes)
+	r.placement, r.devices, r.votes, r.recovering = ring.Placement{}, nil, r.votes[:0], nil
+	r.lastErr, r.retryAt, r.retryCount = nil, time.Time{}, 0
+	return true
+}
+
+// Restart follows Clear, in place of NewRound. The other exported fields keep their values.
+func (r *Round[Request, Reply]) Restart(placement ring.Placement, deadline time.Time) {
+	r.placement, r.Deadline = placement, deadline
+}
+
 func (r *Round[Request, Reply]) initializeOnce() {
 	if r.devices != nil {
 		return
 	}
-	r.devices, r.votes = r.Targets, r.inlineVotes[:0]
+	if r.votes == nil {
+		r.votes = r.inlineVotes[:0]
+	}
+	r.devices = r.Targets
 	if r.Targets == nil {
 		r.devices = r.placement.Voters()
 	}
@@ -76,9 +96,9 @@ func (r *Round[Request, Reply]) initializeOnce() {
 func (r *Round[Request, Reply]) BeginLocalRequest(device ring.DeviceID) func(error) {
 	r.initializeOnce()
 	r.First = 0
-	index, now := slices.Index(r.devices, device), r.Environment.Runtime.Now()
-	r.beginRequest(index, device, now)
-	return func(err error) { r.finishRequest(index, device, now, nil, err) }
+	index := slices.Index(r.devices, device)
+	r.beginRequest(index, device, r.Environment.Runtime.Now())
+	return func(err error) { r.finishRequest(index, nil, err) }
 }
 
 // Votes returns the votes so far, for Check.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
@@ -25,6 +26,7 @@ type Client struct {
 	blobs                 *blob.Client
 	probeHedge, scanHedge quorum.Hedge
 	reads                 readSharer
+	freeAttempts          sched.FreeList[readAttempt]
 	abandoned             abandonQueue
 	recovered             recoveredVoters
 

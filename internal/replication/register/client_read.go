@@ -25,15 +25,30 @@ type readAttempt struct {
 	retry     retryState
 	// resolvedCopy is the blob copy that came with the coordinator's answer.
 	resolvedCopy probedCopy
-	// singleKey, singleView and singleBuffer save Read their allocations.
-	singleKey    [1]catalog.Key
-	singleView   [1]view
-	singleBuffer [1]*buffer.Buffer
+	// singleKey and singleView save Read their allocations.
+	singleKey  [1]catalog.Key
+	singleView [1]view
+	// probeCount counts the calls of probeKeys. probes and requests are those of the last, or the memory for the first.
+	probeCount int
+	probes     *quorum.Round[*readRequest, *readReply]
+	requests   []readRequest
 }
 
 func (c *Client) newReadAttempt(options ReadOptions) *readAttempt {
-	return &readAttempt{
-		authorization: authorization{authorizer: options.Authorizer}, client: c, options: options, retry: c.makeRetryState(readTimeout),
+	a := c.freeAttempts.Get()
+	if a == nil {
+		a = &readAttempt{}
+	}
+	a.authorizer, a.client, a.options, a.retry = options.Authorizer, c, options, c.makeRetryState(readTimeout)
+	return a
+}
+
+// recycle ends the use of a. It leaves a to the garbage collector unless every request, which points into a, has a reply.
+func (a *readAttempt) recycle() {
+	if a.probeCount == 0 || a.probeCount == 1 && a.probes.Clear() {
+		free := &a.client.freeAttempts
+		*a = readAttempt{probes: a.probes, requests: a.requests[:0]}
+		free.Put(a)
 	}
 }
 
@@ -72,17 +87,22 @@ func newReadRound[Request rpc.Message](
 
 // probeKeys returns a view of the latest chosen record of each key, and the replies of the quorum.
 func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view, quorum.Votes[*readReply], error) {
-	r := newReadRound(a, probeMethod, hedge)
+	a.probeCount++
+	if a.probeCount > 1 || a.probes == nil {
+		// The requests share one allocation. If hedging enlarges it, those that were sent stay where they are.
+		a.probes, a.requests = newReadRound(a, probeMethod, hedge), make([]readRequest, 0, a.placement.Partition.Policy().QuorumSize())
+	} else {
+		a.probes.Restart(a.placement, a.deadline)
+		a.probes.Hedge = hedge
+	}
 	var blobSource ring.DeviceID
-	r.First, blobSource = a.planProbes()
-	// The requests share one allocation. If hedging enlarges it, those that were sent stay where they are.
-	requests := make([]readRequest, 0, a.placement.Partition.Policy().QuorumSize())
-	replies, err := runProbes(a, r, func(m *catalog.Map, device ring.DeviceID) *readRequest {
-		requests = append(requests, readRequest{
+	a.probes.First, blobSource = a.planProbes()
+	replies, err := runProbes(a, a.probes, func(m *catalog.Map, device ring.DeviceID) *readRequest {
+		a.requests = append(a.requests, readRequest{
 			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
 			WithBlob: a.options.WithBlob && (blobSource == 0 || device == blobSource), WithHistory: a.options.WithHistory,
 		})
-		return &requests[len(requests)-1]
+		return &a.requests[len(a.requests)-1]
 	})
 	if err != nil {
 		return nil, nil, err
@@ -146,6 +166,7 @@ func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) 
 		// Under a newer Map, each of the other readers needs its own authorization.
 		return result, err == nil && a.access == identity.access
 	})
+	a.recycle()
 	return result, err
 }
 
@@ -158,10 +179,7 @@ func (a *readAttempt) probeSingleKey() (ReadResult, error) {
 	}
 	// A gateway reads more often than it writes. This saves its next write to that node the request for a recent version.
 	a.client.recordSequence(replies[0].Device, replies[0].Reply.Sequence, startedAt)
-	result := ReadResult{Record: views[0].record, Buffers: a.singleBuffer[:0]}
-	if a.options.WithBlob && a.placement.Partition.Policy() == ring.Cold {
-		result.Copies, result.Buffers = make([]blob.Copy, 0, len(replies)), make(buffer.List, 0, len(replies))
-	}
+	result := ReadResult{Record: views[0].record}
 	result.takeCopy(a.resolvedCopy)
 	for _, v := range replies {
 		result.takeCopy(v.Reply.Copy)
@@ -174,6 +192,15 @@ func (r *ReadResult) takeCopy(probed probedCopy) {
 	if probed.Copy == nil || r.Record == nil || r.Record.State.ProbeBlob == nil || probed.Copy.Header.ID != *r.Record.State.ProbeBlob {
 		probed.Owner.Release()
 		return
+	}
+	if r.Copies == nil && (probed.Copy.IsPlain || len(probed.Copy.Header.Digests) == 1) {
+		allocated := &struct {
+			copies  [1]blob.Copy
+			buffers [1]*buffer.Buffer
+		}{}
+		r.Copies, r.Buffers = allocated.copies[:0], allocated.buffers[:0]
+	} else if r.Copies == nil {
+		r.Copies, r.Buffers = make([]blob.Copy, 0, ring.Cold.QuorumSize()), make(buffer.List, 0, ring.Cold.QuorumSize())
 	}
 	found := *probed.Copy
 	found.Data = probed.Data
