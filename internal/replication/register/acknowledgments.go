@@ -11,14 +11,14 @@ import (
 
 // A record remembers a write so that a retry does not apply it again. Once Commit has returned, no retry
 // can follow, and every earlier attempt names a lower ballot. The gateway therefore acknowledges the write
-// in its next update to the same coordinator, which drops it from the history of a popular key. A lost
+// in its next update to the coordinator's node, which drops it from the history of a popular key. A lost
 // acknowledgment only keeps the entry until it expires.
 
 const (
 	// shortHistoryLength is the length up to which a coordinator asks for no acknowledgment. A write that
 	// stays in the history lets its blob be collected without an update of the fence.
 	shortHistoryLength = 4
-	// maxUnsentAcknowledgments applies to each coordinator of a gateway.
+	// maxUnsentAcknowledgments applies to each node at a gateway.
 	maxUnsentAcknowledgments = 1024
 	// acknowledgmentGenerationSize is the least number of recent acknowledgments that a node remembers.
 	acknowledgmentGenerationSize = 24 << 10
@@ -31,6 +31,9 @@ type acknowledgmentSet struct {
 }
 
 func (s *acknowledgmentSet) addWrites(ids []blob.ID) {
+	if len(ids) == 0 {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range ids {
@@ -58,17 +61,19 @@ func (s *acknowledgmentSet) trimHistory(history *History) {
 }
 
 func (c *Client) queueAcknowledgment(coordinator ring.DeviceID, id blob.ID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if unsent := c.acknowledgments[coordinator]; len(unsent) < maxUnsentAcknowledgments {
-		c.acknowledgments[coordinator] = append(unsent, id)
+	node := c.getKnownNode(coordinator)
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	if len(node.acknowledgments) < maxUnsentAcknowledgments {
+		node.acknowledgments = append(node.acknowledgments, id)
 	}
 }
 
 func (c *Client) takeAcknowledgments(coordinator ring.DeviceID) []blob.ID {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	unsent := c.acknowledgments[coordinator]
-	delete(c.acknowledgments, coordinator)
+	node := c.getKnownNode(coordinator)
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	unsent := node.acknowledgments
+	node.acknowledgments = nil
 	return unsent
 }

@@ -20,25 +20,41 @@ const sequenceLifetime = 5 * time.Second
 // ballotListInterval is the least time between two requests for all ballots of a device.
 const ballotListInterval = 15 * time.Second
 
+// sharerCount is the number of locks for the reads in progress.
+const sharerCount = 16
+
 // Client implements Records and Router. It is safe for concurrent use.
 type Client struct {
 	environment           catalog.Environment
 	blobs                 *blob.Client
 	probeHedge, scanHedge quorum.Hedge
-	reads                 readSharer
+	reads                 [sharerCount]readSharer
 	freeAttempts          sched.FreeList[readAttempt]
 	abandoned             abandonQueue
 	recovered             recoveredVoters
 
+	// ballots is indexed by policy and partition, and nodes by ID.
+	ballots [ring.PolicyCount]denseTable[knownBallot]
+	nodes   denseTable[knownNode]
+
 	mutex sync.Mutex
-	// ballots holds the last known ballot of each partition.
-	ballots map[ring.PartitionID]version.Ballot
 	// ballotsListedAt holds the time of the last request for all ballots of each device.
 	ballotsListedAt map[ring.DeviceID]time.Time
-	// sequences holds the last sequence number from each node. It serves for the ballots of all of its devices.
-	sequences map[rpc.Peer]sequenceSample
-	// acknowledgments holds the finished writes that each coordinator has yet to learn of.
-	acknowledgments map[ring.DeviceID][]blob.ID
+}
+
+// knownBallot is the last known ballot of a partition, or zero.
+type knownBallot struct {
+	mutex  sync.Mutex
+	ballot version.Ballot
+}
+
+// knownNode is what a Client keeps for the coordinators on all devices of one node.
+type knownNode struct {
+	mutex sync.Mutex
+	// sample is the last sequence number from the node.
+	sample sequenceSample
+	// acknowledgments holds the finished writes that the node has yet to learn of.
+	acknowledgments []blob.ID
 }
 
 type sequenceSample struct {
@@ -48,10 +64,30 @@ type sequenceSample struct {
 
 // NewClient returns a Client. Reads prefer the blob copies on blobs.LocalNode.
 func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
-	return &Client{
-		environment: environment, blobs: blobs, ballots: map[ring.PartitionID]version.Ballot{}, sequences: map[rpc.Peer]sequenceSample{},
-		ballotsListedAt: map[ring.DeviceID]time.Time{},
-		acknowledgments: map[ring.DeviceID][]blob.ID{}, reads: readSharer{nextGroups: map[readIdentity]*readGroup{}},
+	c := &Client{environment: environment, blobs: blobs, ballotsListedAt: map[ring.DeviceID]time.Time{}}
+	for index := range c.reads {
+		c.reads[index].nextGroups = map[readIdentity]*readGroup{}
+	}
+	return c
+}
+
+// getKnownBallot requires a partition that exists.
+func (c *Client) getKnownBallot(partition ring.PartitionID) *knownBallot {
+	return c.ballots[partition.Policy()].getElement(partition.Index())
+}
+
+// getKnownNode returns the node of device. All unknown devices share one.
+func (c *Client) getKnownNode(device ring.DeviceID) *knownNode {
+	return c.nodes.getElement(int(c.environment.Maps.Current().DevicePeer(device).ID))
+}
+
+// updateBallot replaces the known ballot of partition with the result of update, unless the partition does not exist.
+func (c *Client) updateBallot(partition ring.PartitionID, update func(known version.Ballot) version.Ballot) {
+	if _, exists := c.environment.Maps.Current().FindPlacement(partition); exists {
+		known := c.getKnownBallot(partition)
+		known.mutex.Lock()
+		defer known.mutex.Unlock()
+		known.ballot = update(known.ballot)
 	}
 }
 
@@ -67,30 +103,35 @@ func (c *Client) findPlacement(partition ring.PartitionID) (*catalog.Map, ring.P
 // recordSequence keeps a sample that is later than sampledAt. The node may have restarted between the two, and the
 // sequence of its previous process would lie in the future of its new ballots.
 func (c *Client) recordSequence(device ring.DeviceID, sequence uint64, sampledAt time.Time) {
-	node := c.environment.Maps.Current().DevicePeer(device)
-	sample := sequenceSample{sequence: sequence, expiresAt: sampledAt.Add(sequenceLifetime)}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !sample.expiresAt.Before(c.sequences[node].expiresAt) {
-		c.sequences[node] = sample
+	node, sample := c.getKnownNode(device), sequenceSample{sequence: sequence, expiresAt: sampledAt.Add(sequenceLifetime)}
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	if !sample.expiresAt.Before(node.sample.expiresAt) {
+		node.sample = sample
 	}
 }
 
 // ForgetCoordinator implements Router.
 func (c *Client) ForgetCoordinator(partition ring.PartitionID, device ring.DeviceID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.ballots[partition].Device == device {
-		delete(c.ballots, partition)
-	}
+	c.updateBallot(partition, func(known version.Ballot) version.Ballot {
+		if known.Device == device {
+			return version.Ballot{}
+		}
+		return known
+	})
 }
 
 // observe returns a recent version of a ballot that satisfies request, from the cache if possible.
 func (c *Client) observe(m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time) (version.Version, error) {
-	c.mutex.Lock()
-	ballot := c.ballots[placement.Partition]
-	sample := c.sequences[m.DevicePeer(ballot.Device)]
-	c.mutex.Unlock()
+	known := c.getKnownBallot(placement.Partition)
+	known.mutex.Lock()
+	ballot := known.ballot
+	known.mutex.Unlock()
+	// recordObservation stores the sample first, so this one is no older than the ballot.
+	node := c.getKnownNode(ballot.Device)
+	node.mutex.Lock()
+	sample := node.sample
+	node.mutex.Unlock()
 	isUsable := ballot.Epoch == placement.Epoch && request.Above.Less(ballot) && !request.NeedsSpace
 	if isUsable && c.environment.Runtime.Now().Before(sample.expiresAt) && c.environment.IsReachable(m, ballot.Device) {
 		return version.Version{Ballot: ballot, Sequence: sample.sequence}, nil
@@ -114,13 +155,14 @@ func (c *Client) claimBallotList(device ring.DeviceID) bool {
 
 func (c *Client) recordObservation(partition ring.PartitionID, reply *observeReply) {
 	c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence, c.environment.Runtime.Now())
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.ballots[partition] = reply.Observed.Ballot
+	c.updateBallot(partition, func(version.Ballot) version.Ballot { return reply.Observed.Ballot })
 	for _, listed := range reply.Ballots {
-		if c.ballots[listed.Partition].Less(listed.Ballot) {
-			c.ballots[listed.Partition] = listed.Ballot
-		}
+		c.updateBallot(listed.Partition, func(known version.Ballot) version.Ballot {
+			if known.Less(listed.Ballot) {
+				return listed.Ballot
+			}
+			return known
+		})
 	}
 }
 

@@ -158,7 +158,8 @@ func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) 
 	}
 	a.singleKey[0] = key
 	identity := readIdentity{key: key, access: a.access, withBlob: options.WithBlob, withHistory: options.WithHistory}
-	result := c.reads.shareRead(c.environment.Runtime, identity, c.probeHedge.Delay(), func() (result ReadResult, isShared bool) {
+	sharer := &c.reads[placement.Partition%sharerCount]
+	result := sharer.shareRead(c.environment.Runtime, identity, c.probeHedge.Delay(), func() (result ReadResult, isShared bool) {
 		err = a.repeatRead(placement.Partition, func(a *readAttempt) (err error) {
 			result, err = a.probeSingleKey()
 			return err

@@ -18,7 +18,7 @@ func TestSequenceOfOneDeviceServesAllOfItsNode(t *testing.T) {
 	process, network, publisher := world.NewProcess(), sim.NewNetwork(world), sim.NewPublisher(world, m)
 	environment, _ := sim.NewEnvironment(process, network, publisher, rpc.NodePeer(1), rpc.NewMux())
 	client, expected := NewClient(environment, blob.NewClient(environment)), makeVersion(1, 7)
-	client.ballots[testPlacement.Partition] = expected.Ballot
+	client.getKnownBallot(testPlacement.Partition).ballot = expected.Ballot
 	client.recordSequence(2, expected.Sequence, process.Now())
 	client.recordSequence(3, expected.Sequence+1, process.Now())
 	// No node has a handler, so only the cache can answer.
