@@ -18,11 +18,16 @@ func encode(message msgp.MarshalSizer) []byte {
 
 // decode leaves no alias of encoded in message.
 func decode(encoded []byte, message msgp.Unmarshaler) error {
+	return decodeWith(encoded, message, message.UnmarshalMsg)
+}
+
+// decodeWith is decode for the request path, where the message should stay on the stack. kind only names its type in an error.
+func decodeWith(encoded []byte, kind any, unmarshal func([]byte) ([]byte, error)) error {
 	if len(encoded) == 0 || encoded[0] < 1 || encoded[0] > formatVersion {
-		return newError(CodeInternalError, "decode %T: unknown format_version=%.1x", message, encoded)
+		return newError(CodeInternalError, "decode %T: unknown format_version=%.1x", kind, encoded)
 	}
-	if _, err := message.UnmarshalMsg(encoded[1:]); err != nil {
-		return newError(CodeInternalError, "decode %T: %v", message, err)
+	if _, err := unmarshal(encoded[1:]); err != nil {
+		return newError(CodeInternalError, "decode %T: %v", kind, err)
 	}
 	return nil
 }

@@ -90,11 +90,11 @@ func (d *descriptor) formatETag() string {
 	if d.IsDeleteMarker {
 		return ""
 	}
-	etag := hex.EncodeToString(d.MD5[:])
+	etag := hex.AppendEncode(make([]byte, 0, 48), d.MD5[:])
 	if d.PartCount > 0 {
-		etag += "-" + strconv.Itoa(d.PartCount)
+		etag = strconv.AppendInt(append(etag, '-'), int64(d.PartCount), 10)
 	}
-	return etag
+	return string(etag)
 }
 
 func (d *descriptor) makeInfo() Info {

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"sort"
+	"sync"
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/replication/blob"
 )
+
+// versionPool holds the zero values of objectRequest.versionMemory. A GetOutput does not point into one.
+var versionPool = sync.Pool{New: func() any { return new([1]descriptor) }}
 
 // Get returns a version with its Body.
 func (s *Service) Get(input GetInput) (GetOutput, error) {
@@ -19,7 +23,12 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 	if cached != nil {
 		h.knownBlob = cached.id
 	}
-	defer func() { h.probedBuffers.Release() }()
+	h.versionMemory = versionPool.Get().(*[1]descriptor)
+	defer func() {
+		h.probedBuffers.Release()
+		h.versionMemory[0] = descriptor{}
+		versionPool.Put(h.versionMemory)
+	}()
 	version, copies, err := h.readVersion(input.VersionID, input.VersionID == "")
 	if err != nil {
 		return GetOutput{}, err
@@ -46,11 +55,12 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 }
 
 func (h *objectRequest) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies []blob.Copy) ([]byte, error) {
-	// A concurrent reader may have cached the blob during the probe.
-	for _, entry := range [...]*cachedBlob{cached, h.smallBlobs.findBlob(h.key)} {
-		if entry != nil && entry.id == ref.ID {
-			return entry.data, nil
-		}
+	if len(copies) == 0 && (cached == nil || cached.id != ref.ID) {
+		// The probe may be that of a concurrent reader, which has found the blob in the cache.
+		cached = h.smallBlobs.findBlob(h.key)
+	}
+	if cached != nil && cached.id == ref.ID {
+		return cached.data, nil
 	}
 	data, err := h.blobs.ReadAll(h.key, ref, copies)
 	if err != nil {

@@ -94,6 +94,8 @@ type objectRequest struct {
 	knownBlob blob.ID
 	// probedBuffers own the copies that the last probe has returned.
 	probedBuffers buffer.List
+	// versionMemory, unless it is nil, is where probeValue decodes a value that has one version.
+	versionMemory *[1]descriptor
 	// throttle may be nil.
 	throttle blob.Throttle
 }
@@ -140,6 +142,9 @@ func (h *objectRequest) probeValue(withBlob bool) (value objectValue, copies []b
 		return value, nil, convertError(err, CodeServiceUnavailable)
 	}
 	h.probedBuffers = read.Buffers
+	if h.versionMemory != nil {
+		value.Versions = h.versionMemory[:0]
+	}
 	if err = value.decodeRecord(read.Record); err == nil && h.authorizer != nil && len(value.Versions) > 0 {
 		// A write without a reply may be chosen after DeleteBucket has found the bucket empty.
 		err = checkBucketActive(h.maps.Current().FindBucket(h.bucket.ID))
@@ -237,7 +242,7 @@ func hasNoEffect(encoded []byte, commitErr error) bool {
 		return rpc.GetCode(commitErr) != rpc.CodeUnavailable
 	}
 	var decoded result
-	return decode(encoded, &decoded) == nil && decoded.Refusal != nil
+	return decodeWith(encoded, (*result)(nil), decoded.UnmarshalMsg) == nil && decoded.Refusal != nil
 }
 
 // decodeResult returns a refusal as an error.
@@ -246,7 +251,7 @@ func decodeResult(encoded []byte, commitErr error) (result, error) {
 		return result{}, convertCommitError(commitErr)
 	}
 	var decoded result
-	if err := decode(encoded, &decoded); err != nil {
+	if err := decodeWith(encoded, (*result)(nil), decoded.UnmarshalMsg); err != nil {
 		return result{}, err
 	}
 	if decoded.Refusal != nil {

@@ -42,7 +42,7 @@ func (v *objectValue) decodeState(state *register.State) error {
 	if len(state.Value) == 0 && state.IsTombstone {
 		return nil
 	}
-	return decode(state.Value, v)
+	return decodeWith(state.Value, (*objectValue)(nil), v.UnmarshalMsg)
 }
 
 // decodeRecord leaves v empty for an absent key.

@@ -46,7 +46,7 @@ func (a *authorizer) start() error {
 	return err
 }
 
-// getSharing avoids the lock of the Handler's cache unless the bucket has changed since start.
+// getSharing avoids the Handler's cache unless the bucket has changed since start.
 func (a *authorizer) getSharing(bucket *catalog.Bucket) (*sharing, error) {
 	if a.sharing != nil && a.sharing.revision == bucket.Revision {
 		return a.sharing, nil

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"ringstore/internal/domain/object"
@@ -20,8 +21,12 @@ type call struct {
 	response  response
 }
 
+// callPool holds zero calls. Nothing refers to a call once serve has returned.
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
 func (h *Handler) newCall(exchange *http1.Exchange) *call {
-	c := &call{handler: h}
+	c := callPool.Get().(*call)
+	c.handler = h
 	c.request.Method, c.request.RawPath, c.request.Headers = exchange.Method, exchange.RawPath, exchange.Headers
 	c.request.exchange, c.request.id, c.request.startedAt = exchange, c.response.makeRequestID(), time.Now()
 	c.requester.handler, c.requester.request = h, &c.request
@@ -35,6 +40,14 @@ func (h *Handler) newCall(exchange *http1.Exchange) *call {
 // serve answers one request. It ignores a failure to send, after which the server closes the connection.
 func (h *Handler) serve(exchange *http1.Exchange) {
 	c := h.newCall(exchange)
+	c.answer()
+	// The Exchange refers to the headers until they are written, and every response includes a write.
+	*c = call{}
+	callPool.Put(c)
+}
+
+func (c *call) answer() {
+	h := c.handler
 	if path := c.request.RawPath; (path == "/-/live" || path == "/-/ready") && (c.request.Method == "GET" || c.request.Method == "HEAD") &&
 		findHostBucket(c.request.header("host"), h.domains) == "" {
 		status := 200

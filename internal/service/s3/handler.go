@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -66,6 +67,8 @@ type Handler struct {
 	sharings  *lru.Cache[catalog.BucketID, *sharing]
 	usages    usageCache
 	failures  failureLog
+
+	recentSharings [recentSharingCount]atomic.Pointer[sharing]
 }
 
 // NewHandler returns a Handler. It needs no shutdown.

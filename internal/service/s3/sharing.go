@@ -24,8 +24,9 @@ const (
 )
 
 const (
-	maxCachedSharings = 16384
-	enforcedOwnership = "BucketOwnerEnforced"
+	maxCachedSharings  = 16384
+	recentSharingCount = 1024
+	enforcedOwnership  = "BucketOwnerEnforced"
 	// validatedPolicyPrefix is format 2 of policyDocument: the text that follows has passed
 	// access.Policy.Validate. Format 1 is the bare text.
 	validatedPolicyPrefix = "\x02"
@@ -35,15 +36,27 @@ const (
 type sharing struct {
 	access.Rules
 	corsRules []corsRule
+	bucket    catalog.BucketID
 	revision  catalog.Revision
 }
 
+// getSharing takes no lock unless another bucket has used the same slot of h.recentSharings.
 func (h *Handler) getSharing(bucket *catalog.Bucket) (*sharing, error) {
+	slot := &h.recentSharings[bucket.ID%recentSharingCount]
+	if recent := slot.Load(); recent != nil && recent.bucket == bucket.ID && recent.revision == bucket.Revision {
+		return recent, nil
+	}
+	loaded, err := h.loadSharing(bucket)
+	slot.Store(loaded)
+	return loaded, err
+}
+
+func (h *Handler) loadSharing(bucket *catalog.Bucket) (*sharing, error) {
 	if cached, found := h.sharings.Find(bucket.ID); found && cached.revision == bucket.Revision {
 		return cached, nil
 	}
 	documents := bucket.Configurations
-	decoded := &sharing{revision: bucket.Revision, Rules: access.Rules{
+	decoded := &sharing{bucket: bucket.ID, revision: bucket.Revision, Rules: access.Rules{
 		Owner: bucket.Tenant, AreACLsDisabled: documents[ownershipDocument] != nil, HasSharedVersions: documents[sharedVersionsDocument] != nil,
 	}}
 	var errs [4]error
