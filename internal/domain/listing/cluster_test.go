@@ -121,6 +121,8 @@ type testCluster struct {
 	readCount, visitCount, indexWriteCount, indexByteCount int
 	// isFull refuses the writes that may not use the reserve.
 	isFull bool
+	// readErr fails every read of object records.
+	readErr error
 	// writeDelay is added to each Modify that has keys.
 	writeDelay time.Duration
 }
@@ -152,6 +154,7 @@ func (c *testCluster) startNode(device ring.DeviceID) {
 	c.nodes[device] = testNode{
 		access.process, newTestFeeder(environment, access, access), NewServer(environment, access, access, mux, c.options),
 	}
+	c.nodes[device].server.summarize = summarizeTestState
 }
 
 // electDevice publishes all keys, as a new coordinator does with those above the checkpoint.

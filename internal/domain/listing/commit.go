@@ -28,8 +28,9 @@ type logState struct {
 	isGenerationUsed, isCommitting  bool
 	// committedSequence is at or above the sequences of the committed items, and below those of all others.
 	committedSequence uint64
-	// waiters run after the next commit.
-	waiters []func(error)
+	// waiters run after the next commit. All but passiveWaiterCount of them make it due.
+	waiters            []func(error)
+	passiveWaiterCount int
 	// maxEntryCount is the size above which the log may not use the reserve of full devices, or 0 while they have space.
 	maxEntryCount int
 }
@@ -53,7 +54,7 @@ func (s *shard) checkCommitLocked() (hasWork, isDue bool) {
 		isDue = s.failure != nil && len(s.log.waiters) > 0
 		return isDue, isDue
 	}
-	isDue = len(s.log.waiters) > 0 || len(s.log.uncommitted) >= commitThreshold || s.isCompactionDueLocked()
+	isDue = len(s.log.waiters) > s.log.passiveWaiterCount || len(s.log.uncommitted) >= commitThreshold || s.isCompactionDueLocked()
 	return isDue || s.log.isGenerationUsed || len(s.log.uncommitted) > 0, isDue
 }
 
@@ -89,7 +90,7 @@ func (s *shard) waitForBatch() bool {
 func (s *shard) commitGeneration() {
 	s.mutex.Lock()
 	updates, waiters, generation, records, err := slices.Clone(s.log.uncommitted), s.log.waiters, s.log.generation, s.log.records, s.failure
-	s.log.waiters, s.log.isGenerationUsed = nil, false
+	s.log.waiters, s.log.passiveWaiterCount, s.log.isGenerationUsed = nil, 0, false
 	s.log.generation++
 	sequence := s.memtable.sequence
 	var compacted *snapshot

@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,9 +37,6 @@ type change struct {
 	isRecovered bool
 }
 
-// summarizer decodes the state of an object key.
-type summarizer func(state register.State) (object.Summary, error)
-
 // fedWaiter is a call of WaitUntilFed.
 type fedWaiter struct {
 	sequence       uint64
@@ -65,8 +61,7 @@ type source struct {
 type Feeder struct {
 	caller
 	shardMapCache
-	records   register.Records
-	summarize summarizer
+	recordReader
 	// changeCount is written under mutex.
 	changeCount atomic.Int64
 
@@ -78,6 +73,8 @@ type Feeder struct {
 	streams        map[shardKey]*stream
 	// activeStreams holds the streams that the timer task visits.
 	activeStreams []*stream
+	// announcements holds the hints whose proposals are in progress.
+	announcements map[catalog.Key]*announcement
 	// waitingClients holds the changes whose clients may still wait, oldest first.
 	waitingClients []waitingClient
 	// unreadKeys holds the keys from PublishKeys whose read has not started.
@@ -95,8 +92,9 @@ var _ register.Feed = (*Feeder)(nil)
 // NewFeeder returns a Feeder that reads the records of published keys through records.
 func NewFeeder(environment catalog.Environment, router register.Router, records register.Records) *Feeder {
 	return &Feeder{
-		caller: caller{environment, router}, records: records, summarize: object.Summarize,
-		sources: map[ring.PartitionID]*source{}, streams: map[shardKey]*stream{}, unreadKeys: map[catalog.Key]struct{}{},
+		caller: caller{environment, router}, recordReader: recordReader{records: records, summarize: object.Summarize},
+		announcements: map[catalog.Key]*announcement{},
+		sources:       map[ring.PartitionID]*source{}, streams: map[shardKey]*stream{}, unreadKeys: map[catalog.Key]struct{}{},
 	}
 }
 
@@ -142,16 +140,6 @@ func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.En
 	}
 }
 
-// encodeRecord returns nil for a record that cannot be decoded, which no retry would change.
-func (f *Feeder) encodeRecord(published register.Entry) entry {
-	summary, err := f.summarize(published.Record.State)
-	if err != nil {
-		slog.Error("record cannot be indexed", "key", published.Key, "version", published.Record.Version, "error", err)
-		return nil
-	}
-	return makeEntry(published.Record.Version, summary)
-}
-
 func (f *Feeder) publishChange(published *change) {
 	now := f.Runtime.Now()
 	f.mutex.Lock()
@@ -160,11 +148,14 @@ func (f *Feeder) publishChange(published *change) {
 		f.releaseClientLocked(published)
 		return
 	}
-	target := f.routeChangeLocked(published)
+	if announced := f.takeAnnouncementLocked(published.key, published.value.source()); announced != nil {
+		f.routeAnnouncedLocked(announced, published, now)
+	} else {
+		f.advanceStreamLocked(f.routeChangeLocked(published), now)
+	}
 	if published.done != nil {
 		f.waitingClients = append(f.waitingClients, waitingClient{published, now.Add(maxClientDelay)})
 	}
-	f.advanceStreamLocked(target, now)
 }
 
 // PublishKeys implements register.Feed.
@@ -197,10 +188,6 @@ func (f *Feeder) admitChangeLocked(published *change) bool {
 	f.sequence++
 	published.sequence, published.name = f.sequence, published.key.Name()
 	f.countChangeLocked(origin, published, 1)
-	if !f.isTimerRunning {
-		f.isTimerRunning = true
-		f.Runtime.Go(f.runTimer)
-	}
 	return true
 }
 

@@ -1,16 +1,35 @@
 package listing
 
 import (
+	"log/slog"
 	"slices"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 )
 
 // maxReaderCount is the limit of partitions whose records a Feeder reads at a time.
 const maxReaderCount = 64
+
+// recordReader turns the records of objects into entries.
+type recordReader struct {
+	records register.Records
+	// summarize decodes the state of an object key.
+	summarize func(state register.State) (object.Summary, error)
+}
+
+// encodeRecord returns nil for a record that cannot be decoded, which no retry would change.
+func (r recordReader) encodeRecord(published register.Entry) entry {
+	summary, err := r.summarize(published.Record.State)
+	if err != nil {
+		slog.Error("record cannot be indexed", "key", published.Key, "version", published.Record.Version, "error", err)
+		return nil
+	}
+	return makeEntry(published.Record.Version, summary)
+}
 
 // scheduleReadLocked arranges for unread to receive the latest record of its key.
 func (f *Feeder) scheduleReadLocked(unread *change) {
@@ -33,7 +52,7 @@ func (f *Feeder) runReader() {
 		if batch == nil {
 			return
 		}
-		err := f.readValues(partition, batch)
+		err := f.readValues(f.Runtime, partition, batch)
 		if err != nil {
 			f.Runtime.Sleep(sched.Jitter(f.Runtime, retryBackoff.Max/4))
 		}
@@ -60,21 +79,21 @@ func (f *Feeder) takeUnread() (ring.PartitionID, []*change) {
 }
 
 // readValues replaces the value of each change. It is nil afterwards if the key needs no entry.
-func (f *Feeder) readValues(partition ring.PartitionID, batch []*change) error {
+func (r recordReader) readValues(runtime sched.Runtime, partition ring.PartitionID, batch []*change) error {
 	keys := make([]catalog.Key, len(batch))
 	for index, unread := range batch {
 		keys[index] = unread.key
 	}
 	slices.Sort(keys)
-	since := f.Runtime.Now()
-	results, err := f.records.ReadBatch(partition, slices.Compact(keys), register.ReadOptions{})
+	since := runtime.Now()
+	results, err := r.records.ReadBatch(partition, slices.Compact(keys), register.ReadOptions{})
 	if err != nil {
 		return err
 	}
 	values := make(map[catalog.Key]entry, len(results))
 	for _, result := range results {
 		if result.Record != nil {
-			values[result.Key] = f.encodeRecord(result)
+			values[result.Key] = r.encodeRecord(result)
 		}
 	}
 	for _, unread := range batch {

@@ -47,9 +47,13 @@ type observation struct {
 
 // feedAttempt is a request in flight.
 type feedAttempt struct {
-	peer   rpc.Peer
-	batch  []*change
-	sentAt time.Time
+	peer          rpc.Peer
+	batch         []*change
+	announcements []*announcement
+	observed      version.Version
+	sentAt        time.Time
+	// awaitsCommit is that of the request. The next request replaces such an attempt.
+	awaitsCommit bool
 }
 
 // stream carries the changes of one Feeder to one shard. It has at most one request in flight, and
@@ -68,6 +72,11 @@ type stream struct {
 	acknowledged []acknowledgedBatch
 	// recovered holds the recovered changes that have been read. They follow those of clients.
 	recovered []*change
+	// announcements holds the hints for the next request.
+	announcements []*announcement
+	// deferred holds the changes whose hints the shard has acknowledged. They join the next request, or form one at flushAt.
+	deferred []*change
+	flushAt  time.Time
 	// attempt is nil unless a request is in flight.
 	attempt *feedAttempt
 	// isCongested is that of the last reply.
@@ -107,23 +116,23 @@ func (s *stream) queueRecovered() {
 
 // takeChanges removes all changes from s, which has no request in flight.
 func (s *stream) takeChanges() []*change {
-	changes := slices.Concat(s.queue, s.recovered)
+	changes := slices.Concat(s.queue, s.recovered, s.deferred)
 	for _, batch := range s.acknowledged {
 		changes = append(changes, batch.changes...)
 	}
-	s.queue, s.recovered, s.acknowledged = nil, nil, nil
+	s.queue, s.recovered, s.deferred, s.acknowledged, s.announcements = nil, nil, nil, nil, nil
 	return changes
 }
 
-func (f *Feeder) findShardKey(routed *change) shardKey {
-	bucket := routed.key.Bucket()
+// findShardKey returns the last known shard that starts at or below the name of key.
+func (f *Feeder) findShardKey(key catalog.Key) shardKey {
+	bucket := key.Bucket()
 	known := f.getShardMap(bucket)
-	return shardKey{bucket, known[known.findIndex(routed.name)].Shard}
+	return shardKey{bucket, known[known.findIndex(key.Name())].Shard}
 }
 
-// routeChangeLocked queues routed for the last known shard that starts at or below its name.
-func (f *Feeder) routeChangeLocked(routed *change) *stream {
-	key := f.findShardKey(routed)
+// activateStreamLocked returns the stream to a shard, and has the timer task visit it.
+func (f *Feeder) activateStreamLocked(key shardKey) *stream {
 	target := f.streams[key]
 	if target == nil {
 		if len(f.streams)-len(f.activeStreams) >= maxIdleStreamCount {
@@ -135,6 +144,15 @@ func (f *Feeder) routeChangeLocked(routed *change) *stream {
 	if !target.isActive {
 		target.isActive, f.activeStreams = true, append(f.activeStreams, target)
 	}
+	if !f.isTimerRunning {
+		f.isTimerRunning = true
+		f.Runtime.Go(f.runTimer)
+	}
+	return target
+}
+
+func (f *Feeder) routeChangeLocked(routed *change) *stream {
+	target := f.activateStreamLocked(f.findShardKey(routed.key))
 	if target.hasFailed {
 		f.releaseClientLocked(routed)
 	}
@@ -158,12 +176,15 @@ func (f *Feeder) dispatchChangesLocked(changes []*change) {
 
 // advanceStreamLocked starts the next request of s if one is due.
 func (f *Feeder) advanceStreamLocked(s *stream, now time.Time) {
+	if s.attempt != nil && s.attempt.awaitsCommit && len(s.queue)+len(s.announcements) > 0 {
+		s.deferred, s.attempt, s.isBusy = append(s.deferred, s.attempt.batch...), nil, false
+	}
 	if s.isBusy || f.isClosed || now.Before(s.retryAt) {
 		return
 	}
 	s.queueRecovered()
-	isPollDue := len(s.acknowledged) > 0 && !now.Before(s.pollAt)
-	if len(s.queue) == 0 && !isPollDue {
+	isFlushDue := len(s.deferred) > 0 && !now.Before(s.flushAt)
+	if len(s.queue)+len(s.announcements) == 0 && !isFlushDue && !s.isPollDue(now) {
 		return
 	}
 	m := f.Maps.Current()
@@ -177,6 +198,10 @@ func (f *Feeder) advanceStreamLocked(s *stream, now time.Time) {
 		failed := s.route
 		f.Runtime.Go(func() { f.resolveRoute(s, failed) })
 	}
+}
+
+func (s *stream) isPollDue(now time.Time) bool {
+	return len(s.acknowledged) > 0 && !now.Before(s.pollAt)
 }
 
 func (f *Feeder) discardChangesLocked(s *stream) {
@@ -208,6 +233,7 @@ func (f *Feeder) resolveRoute(s *stream, failed catalog.Route) {
 
 func (f *Feeder) delayRetryLocked(s *stream) {
 	s.failureCount++
+	s.announcements = nil
 	if s.failureCount > immediateRetryCount {
 		s.retryAt = f.makeDeadline(retryBackoff.DrawDelay(f.Runtime, s.failureCount))
 	}
@@ -233,20 +259,20 @@ func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
 
 // sendBatchLocked sends an empty request while s lacks an observation or its shard fails.
 func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
-	var batch []*change
-	if !s.observed.version.IsZero() && s.failureCount <= immediateRetryCount {
-		batch = f.takeBatchLocked(s)
-		if len(batch) == 0 && (len(s.acknowledged) == 0 || now.Before(s.pollAt)) {
+	m := f.Maps.Current()
+	attempt := &feedAttempt{peer: m.DevicePeer(s.route.Device), observed: s.observed.version, sentAt: now}
+	if !attempt.observed.IsZero() && s.failureCount <= immediateRetryCount {
+		attempt.announcements = s.takeAnnouncements()
+		attempt.awaitsCommit = len(s.queue)+len(attempt.announcements)+s.failureCount == 0 && len(s.deferred) > 0
+		s.queue, s.deferred = append(s.queue, s.deferred...), s.deferred[:0]
+		attempt.batch = f.takeBatchLocked(s)
+		if len(attempt.batch)+len(attempt.announcements) == 0 && !s.isPollDue(now) {
 			return
 		}
 	}
-	m := f.Maps.Current()
-	request := &feedRequest{Address: shardAddress{s.route, s.key.bucket, s.key.id}, Updates: make([]update, len(batch))}
+	request := attempt.makeRequest(shardAddress{s.route, s.key.bucket, s.key.id})
 	request.Address.Route.Revision = m.Revision
-	for index, sent := range batch {
-		request.Updates[index] = update{sent.name, sent.value, s.observed.version}
-	}
-	attempt, deadline := &feedAttempt{m.DevicePeer(s.route.Device), batch, now}, now.Add(feedTimeout<<min(s.failureCount, 1))
+	deadline := now.Add(feedTimeout << min(s.failureCount, 1))
 	s.isBusy, s.attempt, s.pollAt = true, attempt, now.Add(pollInterval)
 	f.callbacks = append(f.callbacks, func() {
 		feedMethod.Send(f.Transport, attempt.peer, request, deadline, func(reply *feedReply, err error) {
@@ -262,18 +288,31 @@ func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 	})
 }
 
+func (a *feedAttempt) makeRequest(address shardAddress) *feedRequest {
+	updates := make([]update, 0, len(a.batch)+len(a.announcements))
+	for _, sent := range a.batch {
+		updates = append(updates, update{Name: sent.name, Value: sent.value, Observed: a.observed})
+	}
+	for _, announced := range a.announcements {
+		updates = append(updates, update{Name: announced.key.Name(), Observed: a.observed, Proposed: announced.version})
+	}
+	return &feedRequest{Address: address, Updates: updates, AwaitsCommit: a.awaitsCommit}
+}
+
 func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
 	now, attempt := f.Runtime.Now(), s.attempt
 	s.isBusy, s.attempt = false, nil
 	if err != nil {
 		s.queue = append(s.queue, attempt.batch...)
 		f.applyErrorLocked(s, err)
+		reply = nil
 	} else {
 		if next := f.streams[shardKey{s.key.bucket, reply.Next.Shard}]; next != nil && !next.missingAt.IsZero() {
 			next.isCorrupt = next.isCorrupt || !attempt.sentAt.Before(next.missingAt)
 		}
 		f.applyReplyLocked(s, attempt.batch, reply, now)
 	}
+	f.settleAnnouncementsLocked(attempt, reply, now)
 	f.advanceStreamLocked(s, now)
 }
 
@@ -321,7 +360,9 @@ func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, 
 			unsent = append(unsent, sent)
 		}
 	}
-	if len(accepted) > 0 {
+	if reply.Generation <= reply.CommittedGeneration {
+		f.finishChangesLocked(accepted...)
+	} else if len(accepted) > 0 {
 		s.acknowledged = append(s.acknowledged, acknowledgedBatch{reply.Session, reply.Generation, accepted})
 	}
 	if f.getShardMap(s.key.bucket).lacks(reply.Next) {

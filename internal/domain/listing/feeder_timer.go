@@ -7,27 +7,28 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// runTimer enforces maxClientDelay, abandons requests to suspected devices, and starts retries and polls,
-// while the Feeder holds changes.
+// runTimer enforces maxClientDelay, abandons requests to suspected devices, and starts retries, flushes and polls,
+// while the Feeder holds changes or hints.
 func (f *Feeder) runTimer() {
 	for isRunning := true; isRunning; {
 		f.Runtime.Sleep(timerInterval)
 		now := f.Runtime.Now()
 		f.mutex.Lock()
 		f.expireClientsLocked(now)
+		f.expireAnnouncementsLocked(now)
 		m := f.Maps.Current()
 		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
 			if s.attempt != nil && !f.IsReachable(m, s.route.Device) {
 				f.finishAttemptLocked(s, nil, rpc.Errorf(rpc.CodeNoReply, "device=%d has stopped answering", s.route.Device))
 			}
 			f.advanceStreamLocked(s, now)
-			s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered) > 0
+			s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered)+len(s.deferred) > 0
 			if !s.isActive {
-				s.queue, s.acknowledged, s.recovered = nil, nil, nil
+				s.queue, s.acknowledged, s.recovered, s.deferred, s.announcements = nil, nil, nil, nil, nil
 			}
 			return !s.isActive
 		})
-		isRunning = !f.isClosed && (f.Backlog() > 0 || len(f.activeStreams) > 0)
+		isRunning = !f.isClosed && (f.Backlog() > 0 || len(f.activeStreams)+len(f.announcements) > 0)
 		f.isTimerRunning = isRunning
 		f.unlockAndNotify()
 	}
@@ -40,7 +41,7 @@ func (f *Feeder) expireClientsLocked(now time.Time) {
 		}
 		if client.change.done != nil {
 			f.releaseClientLocked(client.change)
-			if s := f.streams[f.findShardKey(client.change)]; s != nil && (s.isBusy || s.failureCount > 0) {
+			if s := f.streams[f.findShardKey(client.change.key)]; s != nil && (s.isBusy || s.failureCount > 0) {
 				f.markFailedLocked(s)
 			}
 		}
@@ -55,7 +56,7 @@ func (f *Feeder) markFailedLocked(s *stream) {
 	}
 	s.hasFailed = true
 	for _, client := range f.waitingClients {
-		if client.change.done != nil && f.findShardKey(client.change) == s.key {
+		if client.change.done != nil && f.findShardKey(client.change.key) == s.key {
 			f.releaseClientLocked(client.change)
 		}
 	}

@@ -7,9 +7,9 @@ import (
 
 // A shard that deletes have emptied retires, and its predecessor then absorbs its range and drops it.
 
-// isEmptiedLocked reports whether the shard is published and has no live entry.
+// isEmptiedLocked reports whether the shard is published and has no live entry and no hint.
 func (s *shard) isEmptiedLocked() bool {
-	return s.failure == nil && s.key.id != rootShard && s.split.isPublished &&
+	return s.failure == nil && s.key.id != rootShard && s.split.isPublished && len(s.hints.byName) == 0 &&
 		s.directory.entryCount == 0 && s.memtable.tombstoneCount == s.memtable.items.Len()
 }
 
@@ -100,7 +100,7 @@ func (s *Server) handleAbsorb(peer rpc.Peer, request *absorbRequest) (*absorbRep
 	}
 	target, err := s.openShard(peer, request.Address, catalog.Access{})
 	if err == nil {
-		_, err = target.takeConfirmedSnapshot()
+		err = target.readConfirmed("", "", func(*snapshot) (string, error) { return "", nil })
 	}
 	if err == nil && request.IsRetired {
 		err = target.absorbRange(request.Successor, request.Next)

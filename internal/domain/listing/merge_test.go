@@ -89,7 +89,7 @@ func TestDelayedUpdateDoesNotReviveKeyOfMergedShard(t *testing.T) {
 		t.Fatal("the root has not split")
 	}
 	root, _ := c.locateRoot()
-	delayed := update{moved, encodeTestState(makeObjectSummary(1)).Value, root.latest}
+	delayed := update{Name: moved, Value: encodeTestState(makeObjectSummary(1)).Value, Observed: root.latest}
 	// The last name delays the merge until no Feeder would resend the tombstone of moved.
 	c.writeSequence(objectCount + 1)
 	c.deleteSequence(moved, objectCount)

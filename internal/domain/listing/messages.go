@@ -104,6 +104,8 @@ type update struct {
 	Value []byte `msg:",zerocopy,limit=1048576"`
 	// Observed is a version that the receiving shard reported before the source was read, or zero.
 	Observed version.Version
+	// Proposed, unless it is zero, makes the update a hint of that source version. A hint has no Value.
+	Proposed version.Version
 }
 
 // feedRequest without Updates asks only for the commit progress.
@@ -112,6 +114,8 @@ type feedRequest struct {
 	Updates []update
 	// IsSplitCopy marks a request to the target of a split. Its reply waits until the updates are durable.
 	IsSplitCopy bool
+	// AwaitsCommit delays the reply until the next regular commit, which saves the request for its progress.
+	AwaitsCommit bool
 }
 
 // feedReply acknowledges the updates that are below Next.Name and have Observed >= MinObserved,
@@ -124,6 +128,8 @@ type feedReply struct {
 	Session, Generation, CommittedGeneration uint64
 	// IsCongested asks the Feeder to withhold the updates for which no client waits.
 	IsCongested bool
+	// HoldsHints is false if the shard has ignored the hints of the request.
+	HoldsHints bool
 }
 
 // scanRequest asks for at most Limit items of one view from the name From on.

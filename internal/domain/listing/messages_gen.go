@@ -1037,8 +1037,8 @@ func (z *createRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *feedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Next.Name)
@@ -1057,6 +1057,7 @@ func (z *feedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.CommittedGeneration)
 	o = msgp.AppendBool(o, z.IsCongested)
+	o = msgp.AppendBool(o, z.HoldsHints)
 	return
 }
 
@@ -1151,6 +1152,14 @@ func (z *feedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HoldsHints, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HoldsHints")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1165,15 +1174,15 @@ func (z *feedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *feedReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + z.MinObserved.Msgsize() + z.Observed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + z.MinObserved.Msgsize() + z.Observed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *feedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Address.Route.MarshalMsg(o)
@@ -1189,17 +1198,14 @@ func (z *feedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Address.Shard)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
 	for za0001 := range z.Updates {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Updates[za0001].Name)
-		o = msgp.AppendBytes(o, z.Updates[za0001].Value)
-		o, err = z.Updates[za0001].Observed.MarshalMsg(o)
+		o, err = z.Updates[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001, "Observed")
+			err = msgp.WrapError(err, "Updates", za0001)
 			return
 		}
 	}
 	o = msgp.AppendBool(o, z.IsSplitCopy)
+	o = msgp.AppendBool(o, z.AwaitsCommit)
 	return
 }
 
@@ -1270,55 +1276,10 @@ func (z *feedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Updates = make([]update, zb0003)
 		}
 		for za0001 := range z.Updates {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Updates[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Updates", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				z.Updates[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0001, "Name")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadBytesHeader(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0001, "Value")
-					return
-				}
-				if zb0005 > 1048576 {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if uint32(len(bts)) < zb0005 {
-					err = msgp.ErrShortBytes
-					return
-				}
-				z.Updates[za0001].Value = bts[:zb0005]
-				bts = bts[zb0005:]
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Updates[za0001].Observed.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0001, "Observed")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1327,6 +1288,14 @@ func (z *feedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.IsSplitCopy, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsSplitCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AwaitsCommit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsCommit")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1348,9 +1317,9 @@ func (z *feedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *feedRequest) Msgsize() (s int) {
 	s = 1 + 1 + z.Address.Route.Msgsize() + z.Address.Bucket.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Updates {
-		s += 1 + msgp.StringPrefixSize + len(z.Updates[za0001].Name) + msgp.BytesPrefixSize + len(z.Updates[za0001].Value) + z.Updates[za0001].Observed.Msgsize()
+		s += z.Updates[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1361,13 +1330,9 @@ func (z *handoverReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
 	for za0001 := range z.Updates {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Updates[za0001].Name)
-		o = msgp.AppendBytes(o, z.Updates[za0001].Value)
-		o, err = z.Updates[za0001].Observed.MarshalMsg(o)
+		o, err = z.Updates[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001, "Observed")
+			err = msgp.WrapError(err, "Updates", za0001)
 			return
 		}
 	}
@@ -1399,55 +1364,10 @@ func (z *handoverReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Updates = make([]update, zb0002)
 		}
 		for za0001 := range z.Updates {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Updates[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Updates", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Updates[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0001, "Name")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadBytesHeader(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0001, "Value")
-					return
-				}
-				if zb0004 > 1048576 {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if uint32(len(bts)) < zb0004 {
-					err = msgp.ErrShortBytes
-					return
-				}
-				z.Updates[za0001].Value = bts[:zb0004]
-				bts = bts[zb0004:]
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Updates[za0001].Observed.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0001, "Observed")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1469,7 +1389,7 @@ func (z *handoverReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *handoverReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Updates {
-		s += 1 + msgp.StringPrefixSize + len(z.Updates[za0001].Name) + msgp.BytesPrefixSize + len(z.Updates[za0001].Value) + z.Updates[za0001].Observed.Msgsize()
+		s += z.Updates[za0001].Msgsize()
 	}
 	return
 }
@@ -2569,13 +2489,18 @@ func (z *shardRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Value)
 	o, err = z.Observed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Observed")
+		return
+	}
+	o, err = z.Proposed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proposed")
 		return
 	}
 	return
@@ -2625,6 +2550,14 @@ func (z *update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Proposed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Proposed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2639,7 +2572,7 @@ func (z *update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *update) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Value) + z.Observed.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Value) + z.Observed.Msgsize() + z.Proposed.Msgsize()
 	return
 }
 

@@ -72,6 +72,9 @@ func (a modelAccess) FindLocalCoordinator(_ rpc.Peer, route catalog.Route) (regi
 
 func (a modelAccess) ReadBatch(partition ring.PartitionID, keys []catalog.Key, _ register.ReadOptions) (entries []register.Entry, _ error) {
 	defer a.waitForQuorum()
+	if a.cluster.readErr != nil {
+		return nil, a.cluster.readErr
+	}
 	for _, key := range keys {
 		record, _ := a.cluster.partitions[partition.Index()].records.Get(key)
 		entries = append(entries, register.Entry{Key: key, Record: record})

@@ -15,43 +15,49 @@ type scanner struct {
 	byteCount int
 }
 
-// takeConfirmedSnapshot returns a snapshot with every update that was acknowledged before the call.
-// Once the session is ready, it waits for no disk.
-func (s *shard) takeConfirmedSnapshot() (*snapshot, error) {
+func (s *shard) waitUntilReady() error {
 	if !s.ready.Wait(s.runtime, s.server.makeDeadline(attemptTimeout/2)) {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "%v is loading", s.key)
+		return rpc.Errorf(rpc.CodeOverloaded, "%v is loading", s.key)
 	}
+	return nil
+}
+
+// confirmPublished confirms the ballot for a reader, whose request shows that the shard is published.
+func (s *shard) confirmPublished() error {
 	if err := s.confirmBallot(); err != nil {
-		return nil, err
+		return err
 	}
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.markPublishedLocked()
-	s.mutex.Unlock()
-	return s.takeSnapshot()
+	return s.failure
 }
 
 func (s *shard) scanView(request *scanRequest) (*scanReply, error) {
-	contents, err := s.takeConfirmedSnapshot()
+	var scan scanner
+	var scanned *snapshot
+	from := max(request.From, request.Prefix)
+	err := s.readConfirmed(from, request.Prefix+endOfNames, func(contents *snapshot) (string, error) {
+		owned := contents.header
+		if from < owned.Lower {
+			return "", rpc.Errorf(rpc.CodeInvalid, "from=%q is below lower=%q of %v", from, owned.Lower, s.key)
+		}
+		end := min(request.Prefix+endOfNames, owned.Next.Name)
+		scan, scanned = scanner{request: request, reply: scanReply{Resume: end, Next: owned.Next}}, contents
+		err := contents.iterateEntries(from, end, 1<<request.View, scan.visitEntry, scan.visitPrefixes)
+		return scan.reply.Resume, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	owned := contents.header
-	from, end := max(request.From, request.Prefix), min(request.Prefix+endOfNames, owned.Next.Name)
-	if from < owned.Lower {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "from=%q is below lower=%q of %v", from, owned.Lower, s.key)
-	}
-	scan := scanner{request: request, reply: scanReply{Resume: end, Next: owned.Next}}
-	if err := contents.iterateEntries(from, end, 1<<request.View, scan.visitEntry, scan.visitPrefixes); err != nil {
-		return nil, err
-	}
-	if contents.skippedCount >= minTombstoneCount {
+	if scanned.skippedCount >= minTombstoneCount {
 		s.mutex.Lock()
-		s.compaction.skippedCount += contents.skippedCount
+		s.compaction.skippedCount += scanned.skippedCount
 		s.scheduleTasksLocked()
 		s.mutex.Unlock()
 	}
 	// No failure may hide a change that a page has shown.
-	return &scan.reply, s.waitForCommit(contents.visitedSequence)
+	return &scan.reply, s.waitForCommit(scanned.visitedSequence)
 }
 
 func (c *scanner) visitEntry(nameBytes []byte, value entry) (skipTo string) {

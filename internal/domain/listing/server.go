@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
@@ -34,6 +35,7 @@ type ServerOptions struct {
 // Lock order: Server.mutex, then shard.mutex.
 type Server struct {
 	caller
+	recordReader
 	coordinators register.LocalCoordinators
 	// client finds the predecessors of shards.
 	client         *Client
@@ -50,12 +52,19 @@ type Server struct {
 	isClosed     bool
 }
 
+// Records finds the coordinators of shards and reads the records of objects. register.Client implements it.
+type Records interface {
+	register.Router
+	register.Records
+}
+
 // NewServer returns a Server and registers its handlers with mux.
 func NewServer(
-	environment catalog.Environment, coordinators register.LocalCoordinators, router register.Router, mux *rpc.Mux, options ServerOptions,
+	environment catalog.Environment, coordinators register.LocalCoordinators, records Records, mux *rpc.Mux, options ServerOptions,
 ) *Server {
 	s := &Server{
-		caller: caller{environment, router}, coordinators: coordinators, client: NewClient(environment, router, nil),
+		caller: caller{environment, records}, recordReader: recordReader{records: records, summarize: object.Summarize},
+		coordinators: coordinators, client: NewClient(environment, records, nil),
 		splitThreshold: defaultSplitThreshold,
 		shards:         map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
 	}

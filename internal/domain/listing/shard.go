@@ -2,6 +2,7 @@ package listing
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ type shard struct {
 	// memoryBytes is the share of the session in Server.memoryBytes.
 	memoryBytes int
 	feed        feedState
+	hints       hintState
 	log         logState
 	compaction  compactionState
 	split       splitState
@@ -77,7 +79,7 @@ func (s *shard) startTaskLocked(task func()) {
 func (s *shard) scheduleTasksLocked() {
 	s.scheduleCommitLocked()
 	s.scheduleSplitLocked()
-	memoryBytes := s.memtable.byteCount + 2*itemOverhead*len(s.feed.unapplied)
+	memoryBytes := s.memtable.byteCount + 2*itemOverhead*(len(s.feed.unapplied)+len(s.hints.byName))
 	for _, dropped := range s.feed.dropped {
 		memoryBytes += 2 * itemOverhead * len(dropped.entries)
 	}
@@ -116,9 +118,11 @@ func (s *shard) closeLocked(err error) {
 	}
 	// These updates have been compared with every tombstone that the ballot has dropped so far.
 	observed := s.observeVersion()
-	for _, change := range s.log.uncommitted {
-		s.feed.unapplied = append(s.feed.unapplied, update{change.Name, change.Value, observed})
+	for _, change := range slices.Concat(s.log.uncommitted, s.listHintsLocked("", endOfNames)) {
+		change.Observed = observed
+		s.feed.unapplied = append(s.feed.unapplied, change)
 	}
+	s.hints.byName = nil
 	s.failure, s.directory, s.memtable, s.feed.dropped, s.log.uncommitted = err, nil, makeMemtable(0), nil, nil
 	s.feed.unappliedExpiresAt = s.server.makeDeadline(handoverRetention)
 	s.ready.Set()

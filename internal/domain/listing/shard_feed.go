@@ -46,6 +46,9 @@ func validateUpdates(updates []update) error {
 		if err := validateName(change.Name); err != nil {
 			return err
 		}
+		if change.isHint() && len(change.Value) == 0 {
+			continue
+		}
 		if _, err := parseEntry(change.Value); err != nil {
 			return rpc.Errorf(rpc.CodeInvalid, "name=%q: %v", change.Name, err)
 		}
@@ -83,17 +86,31 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 	if !call.request.IsSplitCopy {
 		s.markPublishedLocked()
 	}
-	s.log.isGenerationUsed = s.log.isGenerationUsed || len(updates) > 0
+	hasEntry := slices.ContainsFunc(updates, func(change update) bool { return !change.isHint() })
+	s.log.isGenerationUsed = s.log.isGenerationUsed || hasEntry
 	reply := &feedReply{
 		Next: s.header.Next, MinObserved: s.feed.minObserved, Observed: s.observeVersion(),
 		Session: s.feed.sessionID, Generation: s.log.generation, CommittedGeneration: s.log.committedGeneration,
-		IsCongested: s.exceedsLimitsLocked(congestionDivisor),
+		IsCongested: s.exceedsLimitsLocked(congestionDivisor), HoldsHints: call.request.IsSplitCopy || s.acceptsHintsLocked(),
 	}
-	if !call.request.IsSplitCopy {
+	if !reply.HoldsHints {
+		updates = slices.DeleteFunc(slices.Clone(updates), func(change update) bool { return change.isHint() })
+	}
+	switch {
+	case call.request.IsSplitCopy:
+		s.log.waiters = append(s.log.waiters, func(err error) { call.respond(reply, err) })
+	case call.request.AwaitsCommit && hasEntry && s.directory != nil:
+		s.log.passiveWaiterCount++
+		s.log.waiters = append(s.log.waiters, func(err error) {
+			if err == nil {
+				reply.CommittedGeneration = reply.Generation
+			}
+			call.respond(reply, nil)
+		})
+	default:
 		s.applyUpdatesLocked(updates)
 		return reply, nil
 	}
-	s.log.waiters = append(s.log.waiters, func(err error) { call.respond(reply, err) })
 	s.applyUpdatesLocked(updates)
 	return nil, nil
 }
@@ -111,7 +128,10 @@ func (s *shard) applyUpdatesLocked(updates []update) {
 		case !bounds.acknowledges(change.Name, change.Observed):
 		case s.directory == nil:
 			s.feed.unapplied = append(s.feed.unapplied, change)
+		case change.isHint():
+			s.addHintLocked(change.Name, change.Proposed)
 		case !s.isDeletedLocked(change):
+			s.endHintLocked(change.Name, change.Value)
 			change.Value = s.memtable.insertEntry(change.Name, change.Value)
 			if change.Value != nil {
 				s.log.uncommitted = append(s.log.uncommitted, change)

@@ -38,7 +38,7 @@ func newRegisterCluster(t *testing.T, seed uint64) registerCluster {
 			return newTestFeeder(node.Environment, node.Records, node.Records)
 		},
 		OnStart: func(node *registertest.Node) {
-			NewServer(node.Environment, node.Server, node.Records, node.Mux, ServerOptions{SplitThreshold: 16})
+			NewServer(node.Environment, node.Server, node.Records, node.Mux, ServerOptions{SplitThreshold: 16}).summarize = summarizeTestState
 		},
 	})
 	t.Cleanup(cluster.Close)

@@ -136,6 +136,7 @@ func (s *shard) splitRange() error {
 	}
 	s.mutex.Lock()
 	s.feed.isAccepting = false
+	s.split.captured = append(s.split.captured, s.listHintsLocked(name, endOfNames)...)
 	s.mutex.Unlock()
 	defer s.resumeAccepting()
 	if _, err := copier.sendCaptured(freezeTimeout); err != nil {

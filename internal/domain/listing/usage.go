@@ -7,15 +7,19 @@ type cachedUsage struct {
 	usage    Usage
 }
 
-func (s *shard) readUsage() (*usageReply, error) {
-	contents, err := s.takeConfirmedSnapshot()
-	if err != nil {
-		return nil, err
-	}
-	reply := &usageReply{Next: contents.header.Next}
+func (s *shard) readUsage() (reply *usageReply, _ error) {
+	err := s.readConfirmed("", endOfNames, func(contents *snapshot) (_ string, err error) {
+		reply, err = contents.sumUsage()
+		return endOfNames, err
+	})
+	return reply, err
+}
+
+func (v *snapshot) sumUsage() (*usageReply, error) {
+	reply := &usageReply{Next: v.header.Next}
 	for index, from := 0, ""; from < reply.Next.Name; index++ {
-		upper := min(contents.directory.getUpper(index), reply.Next.Name)
-		usage, err := contents.computeBlockUsage(index, from, upper)
+		upper := min(v.directory.getUpper(index), reply.Next.Name)
+		usage, err := v.computeBlockUsage(index, from, upper)
 		if err != nil {
 			return nil, err
 		}

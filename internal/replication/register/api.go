@@ -53,6 +53,8 @@ type Outcome struct {
 
 // Feed receives the changes of the partitions that a node coordinates. No method but WaitUntilFed blocks.
 type Feed interface {
+	// AnnounceProposal reports a proposal of client writes that has just begun. If it is chosen, PublishRecord follows.
+	AnnounceProposal(key catalog.Key, proposed version.Version)
 	// PublishRecord reports a chosen record that was the latest of its key at some time after the
 	// local time since. Clients are answered when the Feed calls done, which it does within a bound.
 	// done is nil if no client waits.

@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -203,6 +204,8 @@ func (f *boundedFeed) WaitUntilFed(ring.PartitionID, time.Time) (isFed, hasDropp
 }
 
 func (f *boundedFeed) HasDropped(ring.PartitionID) bool { return f.hasDropped }
+
+func (*boundedFeed) AnnounceProposal(catalog.Key, version.Version) {}
 
 func (*boundedFeed) IsBacklogged() bool { return false }
 

@@ -18,7 +18,7 @@ func toRefusal(err error) error {
 }
 
 // propose assigns a version to each proposal of request and has a quorum accept them. The caller
-// holds the locks of their keys. onChosen runs before any checkpoint can cover them. evidence may be nil.
+// holds the locks of their keys. onChosen runs before any checkpoint can cover them. evidence is nil but for client writes.
 //
 // An error with rpc.CodeUnavailable is an unknown outcome. After any other, no device has stored a proposal.
 func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, onChosen func()) error {
@@ -43,6 +43,9 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 			s.startStallCheck(c.replica.device)
 		}
 		return toRefusal(err)
+	}
+	if evidence != nil {
+		s.feed.AnnounceProposal(request.Proposals[0].Key, request.Proposals[0].Record.Version)
 	}
 	votes, err := accepts.Run(func(m *catalog.Map, device ring.DeviceID) *acceptRequest {
 		addressed := request

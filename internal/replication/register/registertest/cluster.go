@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/transport/rpc"
@@ -213,6 +214,7 @@ func (discardingFeed) PublishRecord(_ ring.PartitionID, _ register.Entry, _ time
 		done()
 	}
 }
+func (discardingFeed) AnnounceProposal(catalog.Key, version.Version)         {}
 func (discardingFeed) PublishKeys(ring.PartitionID, []catalog.Key)           {}
 func (discardingFeed) WaitUntilFed(ring.PartitionID, time.Time) (bool, bool) { return true, false }
 func (discardingFeed) HasDropped(ring.PartitionID) bool                      { return false }
