@@ -129,6 +129,12 @@ func (d *device) listBallots() (ballots []partitionBallot) {
 // relayOrTakeOver returns the answer of another coordinator, or nil after it has won a ballot.
 func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*observeReply, error) {
 	d.recordBallot(request.Above)
+	if s.isFirstCandidate(d) && !request.NeedsSpace {
+		// A refusal means that the epoch already has a coordinator, which the pre-vote finds.
+		if _, _, err := s.takeOver(d, nil); rpc.GetCode(err) != rpc.CodeNotLeader {
+			return nil, err
+		}
+	}
 	if err := s.runPreVote(d); err != nil {
 		return nil, err
 	}
@@ -147,6 +153,14 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 	}
 	_, _, err := s.takeOver(d, nil)
 	return nil, err
+}
+
+// isFirstCandidate reports whether a new placement epoch has ended the last ballot that d knows, and callers ask d before any
+// other primary. A pre-vote would then almost never find a coordinator. It holds at most once in each epoch.
+func (s *Server) isFirstCandidate(d destination) bool {
+	highest := d.findHighestBallot()
+	return !highest.IsZero() && highest.Epoch < d.placement.Epoch &&
+		findFirstReachable(s.environment, d.m, d.placement.Primaries()) == d.device.ID
 }
 
 // runPreVote learns the promises of a quorum of active voters, and changes none of them.

@@ -126,36 +126,57 @@ func combineChanges(replies quorum.Votes[*changesReply], through version.Version
 	return changes
 }
 
-// startMerge enables local reads: at once if promises show no changes, or else in the background.
+// startMerge enables local reads: at once if promises suffice, or else in the background.
 func (c *coordinator) startMerge(promises quorum.Votes[*statusReply]) {
-	local := promises.Find(c.ballot.Device)
-	if surveyed, err := makeSurvey(promises); err == nil && !surveyed.hasChanges && local != nil &&
-		local.Reply.Markers.CompleteThrough == surveyed.checkpoint {
-		c.mutex.Lock()
-		c.confirmations.isFirst = true
-		c.mutex.Unlock()
-		c.finishMerge(nil)
+	if c.mergeWithoutScan(promises) {
 		c.mergeFinished.Set()
 		return
 	}
 	runtime := c.server.environment.Runtime
 	runtime.Go(func() {
 		defer c.mergeFinished.Set()
-		for retryCount := 0; c.IsCurrent() && c.mergeChanges() != nil; retryCount++ {
+		for retryCount := 0; c.IsCurrent() && c.mergeChanges(promises) != nil; retryCount++ {
+			promises = nil
 			mergeBackoff.Sleep(runtime, retryCount)
 		}
 	})
 }
 
+// mergeWithoutScan succeeds if promises show no change that an earlier ballot of the local replica has not settled.
+func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply]) bool {
+	local := promises.Find(c.ballot.Device)
+	surveyed, err := makeSurvey(promises)
+	if err != nil || local == nil || local.Reply.Markers.CompleteThrough != surveyed.checkpoint {
+		return false
+	}
+	if !surveyed.hasChanges {
+		c.mutex.Lock()
+		c.confirmations.isFirst = true
+		c.mutex.Unlock()
+		c.finishMerge(nil)
+		return true
+	}
+	settledThrough, uncertain := c.replica.lastMerged.Load().exportMerge()
+	if settledThrough.Less(surveyed.highest) {
+		return false
+	}
+	c.replica.learnProgress(promises)
+	c.finishMerge(uncertain)
+	return true
+}
+
 // mergeChanges finds the keys for which a quorum may hold another record of an earlier ballot than
 // the local replica does. It also feeds the changes that their coordinator may not have fed.
-func (c *coordinator) mergeChanges() error {
+// statuses come from a quorum that has promised the ballot. It fetches new ones if they lack the local replica.
+func (c *coordinator) mergeChanges(statuses quorum.Votes[*statusReply]) (err error) {
 	self := c.ballot.Device
-	r := newBallotRound(c, statusMethod, nil)
-	r.IsSufficient = func(statuses quorum.Votes[*statusReply]) bool { return statuses.Contains(self) }
-	statuses, err := runBallotRound(c, r, makeStatusRequest)
-	if err != nil {
-		return err
+	if !statuses.Contains(self) {
+		r := newBallotRound(c, statusMethod, nil)
+		r.IsSufficient = func(statuses quorum.Votes[*statusReply]) bool { return statuses.Contains(self) }
+		statuses, err = runBallotRound(c, r, makeStatusRequest)
+		if err != nil {
+			return err
+		}
 	}
 	surveyed, err := makeSurvey(statuses)
 	if err == nil {

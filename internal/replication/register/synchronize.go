@@ -193,7 +193,12 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		if err != nil {
 			return err
 		}
-		promises, err := callDevices(c, statusMethod, nil, makeStatusRequest)
+		r := newBallotRound(c, statusMethod, nil)
+		promises, err := targets, error(nil)
+		if !c.placement.HasQuorum(targets.Contains) {
+			r.AddVotes(targets)
+			promises, err = runBallotRound(c, r, makeStatusRequest)
+		}
 		if err != nil {
 			return err
 		}
