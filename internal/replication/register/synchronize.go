@@ -193,9 +193,9 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		if err != nil {
 			return err
 		}
-		r := newBallotRound(c, statusMethod, nil)
-		promises, err := targets, error(nil)
+		promises := targets
 		if !c.placement.HasQuorum(targets.Contains) {
+			r := newBallotRound(c, statusMethod, nil)
 			r.AddVotes(targets)
 			promises, err = runBallotRound(c, r, makeStatusRequest)
 		}
