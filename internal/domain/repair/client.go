@@ -59,13 +59,16 @@ func (c Client) CountClientRequests() (uint64, error) {
 }
 
 // FinishMoves asks the node to verify joint placements of one policy and to report the complete ones to the
-// controller. The caller repeats it for as long as they stay joint.
-func (c Client) FinishMoves(moves []controlapi.PartitionEpoch) (firstErr error) {
+// controller. The caller repeats it for as long as they stay joint. copyCount copies were added by the node.
+func (c Client) FinishMoves(moves []controlapi.PartitionEpoch) (copyCount int, firstErr error) {
 	for batch := range slices.Chunk(moves, maxListLength) {
-		_, err := callNode(c, finishMovesMethod, &movesRequest{batch})
+		reply, err := callNode(c, finishMovesMethod, &movesRequest{Moves: batch})
+		if err == nil {
+			copyCount += reply.CopyCount
+		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return firstErr
+	return copyCount, firstErr
 }
 
 // FinishDrains asks the node to report those of its devices that hold nothing that the cluster needs.

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple Counts Progress progressList loadRequest movesRequest requestCountReply
+//msgp:vartuple Counts Progress progressList loadRequest movesRequest movesReply requestCountReply
 //msgp:vartuple surveyRequest assignmentPoll Assignments substituteRequest substituteOffer partitionList
 //msgp:limit arrays:1024 maps:16
 
@@ -28,7 +28,7 @@ const (
 var (
 	loadProgressMethod  = rpc.NewMethod[loadRequest, progressList](firstMethod, "redundancy.load_progress", rpc.RoleDaemon)
 	saveProgressMethod  = rpc.NewMethod[progressList, rpc.Empty](firstMethod+1, "redundancy.save_progress", rpc.RoleDaemon)
-	finishMovesMethod   = rpc.NewMethod[movesRequest, rpc.Empty](firstMethod+2, "redundancy.finish_moves", rpc.RoleDaemon)
+	finishMovesMethod   = rpc.NewMethod[movesRequest, movesReply](firstMethod+2, "redundancy.finish_moves", rpc.RoleDaemon)
 	countRequestsMethod = rpc.NewMethod[rpc.Empty, requestCountReply](firstMethod+4, "redundancy.count_client_requests", rpc.RoleDaemon)
 	finishDrainsMethod  = rpc.NewMethod[rpc.Empty, rpc.Empty](firstMethod+3, "redundancy.finish_drains", rpc.RoleDaemon)
 	surveysMethod       = rpc.NewMethod[surveyRequest, controlapi.SurveyList](firstMethod+5, "redundancy.exchange_surveys", rpc.RoleDaemon)
@@ -84,6 +84,9 @@ type requestCountReply struct{ Count uint64 }
 
 // movesRequest names partitions of one policy.
 type movesRequest struct{ Moves []controlapi.PartitionEpoch }
+
+// movesReply counts the copies that the node has added since its last reply.
+type movesReply struct{ CopyCount int }
 
 type surveyRequest struct {
 	Policy ring.Policy

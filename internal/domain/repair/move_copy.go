@@ -4,21 +4,29 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
 )
+
+// maxSmallPartitionSize is the number of object bytes up to which the node copies a partition of one page during its verification.
+// The requests of a separate pass would cost more than these copies do.
+const maxSmallPartitionSize = 4 << 20
 
 // CopyPage gives the new primaries of a joint placement their copies of the next page of objects, without a survey of the
 // other primaries. It proves nothing: the node's verification surveys all of them. Unless isCopied, the caller
-// repairs the page after InspectPage, and next is not valid.
+// repairs the page after InspectPage, and next is not valid. With skipsSmall, it leaves a small partition to the node.
 func (i *Inspector) CopyPage(
-	placement ring.Placement, cursor catalog.Key, limiter Limiter,
+	placement ring.Placement, cursor catalog.Key, limiter Limiter, skipsSmall bool,
 ) (next catalog.Key, copyCount int, isCopied bool) {
-	entries, next, err := i.records.Scan(placement.Partition, cursor, "", PageLength, register.ReadOptions{})
+	entries, next, err := i.records.EstimateScan(placement, cursor, PageLength)
 	if err != nil {
 		return "", 0, false
 	}
+	skipsSmall = skipsSmall && cursor == FirstCursor && next == ""
 	for entries = selectLiveObjects(entries); len(entries) > 0; {
 		objects, references := i.listPrefix(entries)
+		if skipsSmall && len(objects) == len(entries) && sumSizes(references) <= maxSmallPartitionSize {
+			break
+		}
+		skipsSmall = false
 		statuses, isEstimated := i.blobs.EstimateMove(placement, references, surveyTimeout)
 		if !isEstimated {
 			return "", copyCount, false
@@ -31,6 +39,13 @@ func (i *Inspector) CopyPage(
 		}
 	}
 	return next, copyCount, true
+}
+
+func sumSizes(references []blob.Reference) (size uint64) {
+	for _, reference := range references {
+		size += reference.Ref.Size
+	}
+	return size
 }
 
 func distributeStatuses(objects []Object, statuses []*blob.Status) {

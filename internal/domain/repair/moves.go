@@ -31,17 +31,21 @@ type moveState struct {
 }
 
 // makeMovesHandler returns a handler that serves one request of each policy at a time.
-func (s *Server) makeMovesHandler() func(*movesRequest) (*rpc.Empty, error) {
+func (s *Server) makeMovesHandler() func(*movesRequest) (*movesReply, error) {
 	var handlers [ring.PolicyCount]func(*movesRequest) (*rpc.Empty, error)
 	for policy := range handlers {
 		states := map[ring.PartitionID]*moveState{}
 		handlers[policy] = makeExclusive(func(request *movesRequest) error { return s.finishMoves(states, request) })
 	}
-	return func(request *movesRequest) (*rpc.Empty, error) {
+	return func(request *movesRequest) (*movesReply, error) {
+		policy := ring.Hot
 		if len(request.Moves) > 0 && request.Moves[0].Partition.Policy() == ring.Cold {
-			return handlers[ring.Cold](request)
+			policy = ring.Cold
 		}
-		return handlers[ring.Hot](request)
+		if _, err := handlers[policy](request); err != nil {
+			return nil, err
+		}
+		return &movesReply{CopyCount: int(s.addedCopyCounts[policy].Swap(0))}, nil
 	}
 }
 
@@ -147,8 +151,12 @@ func omitLostBlobs(m *catalog.Map, objects []Object) []Object {
 // requireRedundancy fails unless objects are fully redundant on the target list. It first adds the
 // copies that are missing, so that a stream of writes with 10 fragments cannot starve a verification.
 func (s *Server) requireRedundancy(objects []Object) error {
-	_, repairErr := s.inspector.RepairObjects(objects, true, s.pacer)
+	copyCount, repairErr := s.inspector.RepairObjects(objects, true, s.pacer)
 	m := s.environment.Maps.Current()
+	if copyCount > 0 {
+		placement, _ := m.Locate(objects[0].Key)
+		s.addedCopyCounts[placement.Partition.Policy()].Add(int64(copyCount))
+	}
 	for _, inspected := range objects {
 		if health := inspected.ComputeHealth(m); health > Misplaced {
 			return rpc.Errorf(rpc.CodeUnavailable, "key=%v is %v on the target list: repair_error=%v", inspected.Key, health, repairErr)

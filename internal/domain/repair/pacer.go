@@ -69,6 +69,8 @@ type PacerOptions struct {
 	CountClientRequests func() (uint64, error)
 	// CountDevices returns the number of the node's devices.
 	CountDevices func() int
+	// IsReachable is catalog.Environment.IsReachable.
+	IsReachable func(m *catalog.Map, device ring.DeviceID) bool
 	// Throttle is an additional byte limit, or nil.
 	Throttle *Throttle
 }
@@ -140,7 +142,8 @@ func (p *Pacer) RunStep(step func() error) error { return p.runStep(1, step) }
 
 // RunPartitionStep is RunStep, but yields more to clients in a move that restores no redundancy.
 func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step func() error) error {
-	if placement.IsJoint() && !slices.ContainsFunc(placement.Current[:placement.Partition.Policy().CopyCount()], m.IsDeviceDown) {
+	isUnreachable := func(device ring.DeviceID) bool { return !p.options.IsReachable(m, device) }
+	if placement.IsJoint() && !slices.ContainsFunc(placement.BlobPrimaries(), isUnreachable) {
 		return p.runStep(rebalanceRateFactor, step)
 	}
 	return p.RunStep(step)

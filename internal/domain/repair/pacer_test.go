@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 )
@@ -96,6 +97,7 @@ func TestRebalanceYieldsMoreThanRepair(t *testing.T) {
 	for isDown, expected := range map[bool]time.Duration{false: 40 * time.Second, true: 20 * time.Second} {
 		m := catalogtest.SetNodeDown(m, m.FindDevice(placement.Current[0]).Node, isDown)
 		pacer, runtime := newTestPacer((2*StepConcurrency-1)*halvingRate, nil)
+		pacer.options.IsReachable = func(m *catalog.Map, device ring.DeviceID) bool { return !m.IsDeviceDown(device) }
 		for range 100 {
 			if err := pacer.RunPartitionStep(m, placement, func() error { runtime.Sleep(100 * time.Millisecond); return nil }); err != nil {
 				t.Fatal(err)

@@ -30,6 +30,8 @@ type Server struct {
 	substitutes  *substitutes
 	stopped      sched.Event
 	recentWrites recentWrites
+	// addedCopyCounts holds, by policy, the copies that verifications have added since the last movesReply.
+	addedCopyCounts [ring.PolicyCount]atomic.Int64
 
 	// drains belongs to an exclusive handler.
 	drains map[replicaKey]*drainState
@@ -47,6 +49,7 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 		pacer: NewPacer(environment.Runtime, PacerOptions{
 			CountClientRequests: func() (uint64, error) { return replicas.CountClientRequests(), nil },
 			CountDevices:        func() int { return len(disks) },
+			IsReachable:         environment.IsReachable,
 		}),
 		progress: progress, drains: map[replicaKey]*drainState{},
 		substitutes: newSubstitutes(environment, environment.Maps.Current().FindDevice(disks[0].ID).Node),

@@ -155,12 +155,10 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 	return nil, err
 }
 
-// isFirstCandidate reports whether a new placement epoch has ended the last ballot that d knows, and callers ask d before any
-// other primary. A pre-vote would then almost never find a coordinator. It holds at most once in each epoch.
+// isFirstCandidate reports whether d knows no ballot of the placement epoch, and callers ask d before any other primary. A pre-vote
+// would then almost never find a coordinator. It holds at most once in each epoch.
 func (s *Server) isFirstCandidate(d destination) bool {
-	highest := d.findHighestBallot()
-	return !highest.IsZero() && highest.Epoch < d.placement.Epoch &&
-		findFirstReachable(s.environment, d.m, d.placement.Primaries()) == d.device.ID
+	return d.findHighestBallot().Epoch < d.placement.Epoch && findFirstReachable(s.environment, d.m, d.placement.Primaries()) == d.device.ID
 }
 
 // runPreVote learns the promises of a quorum of active voters, and changes none of them.

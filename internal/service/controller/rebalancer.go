@@ -55,6 +55,7 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 	return accessState(l, func(s *state.State) scheduler.Input {
 		return scheduler.Input{
 			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
+			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()),
 		}
 	})
 }

@@ -47,6 +47,8 @@ type testCluster struct {
 	objects   *object.Service
 	inspector *repair.Inspector
 	contents  map[string][]byte
+	// bytesPerSecond is that of the daemons that start next.
+	bytesPerSecond int
 }
 
 func newTestCluster(t *testing.T, seed uint64, policy ring.Policy) *testCluster {
@@ -128,9 +130,16 @@ func (c *testCluster) restartDaemons() {
 		peer := c.NewPeer(makeDaemonPeer(node.ID), nil)
 		Start(peer.Environment, Options{
 			Node: node.ID, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler),
+			BytesPerSecond: c.bytesPerSecond,
 		})
 		c.daemons[node.ID] = peer.Process
 	}
+}
+
+// limitDaemons restarts the daemons with a byte limit, under which they leave no partition to their nodes.
+func (c *testCluster) limitDaemons() {
+	c.bytesPerSecond = repair.DefaultBytesPerSecond
+	c.restartDaemons()
 }
 
 func (c *testCluster) getPlacement() ring.Placement {

@@ -95,6 +95,7 @@ func startJobs(c clients, options Options) *Daemon {
 	pacerOptions := repair.PacerOptions{
 		CountClientRequests: repair.Client{Environment: environment, Node: options.Node}.CountClientRequests,
 		CountDevices:        func() int { return len(environment.Maps.Current().ListNodeDevices(options.Node)) },
+		IsReachable:         environment.IsReachable,
 	}
 	if options.BytesPerSecond != 0 {
 		pacerOptions.Throttle = d.throttle

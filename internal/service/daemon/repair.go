@@ -33,7 +33,7 @@ func newRepairJobs(d *Daemon, policy ring.Policy) []job {
 		{"changes", time.Second, (&changesJob{repairRole: role}).runPass},
 		{"scans", time.Second, (&scansJob{repairRole: role}).runPass},
 		{"surveys", time.Second, (&surveysJob{repairRole: role}).runPass},
-		{"moves", time.Second, (&movesJob{repairRole: role}).runPass},
+		{"moves", movesInterval, (&movesJob{repairRole: role}).runPass},
 		{"comparison", time.Minute, (&comparisonJob{repairRole: role}).runPass},
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/register"
@@ -37,7 +38,9 @@ type changedPartition struct {
 	dueAt, sparseDueAt time.Time
 	// deferredAt ends the deferral of the checkpoint. Until then, dueAt and sparseDueAt schedule only surveys.
 	deferredAt time.Time
-	cursor     version.Version
+	// moveExpectedBy, unless it is zero, ends the wait for a move of the partition.
+	moveExpectedBy time.Time
+	cursor         version.Version
 	// generation is that of the confirmed changes that cursor has passed without a survey, or 0.
 	generation register.Generation
 	// hasFailed means that the last checkpoint has failed, perhaps because receipts were void.
@@ -55,6 +58,18 @@ func (p *changedPartition) isDue(now time.Time) bool {
 		return !now.Before(p.sparseDueAt)
 	}
 	return p.work.IsUrgent || !now.Before(p.dueAt)
+}
+
+// awaitsMove holds for up to one checkpoint interval before a move, which inspects all objects and needs a checkpoint afterwards.
+func (p *changedPartition) awaitsMove(m *catalog.Map, now time.Time) bool {
+	placement, _ := m.FindPlacement(p.work.Partition)
+	if !isMoveExpected(m, placement) {
+		return false
+	}
+	if p.moveExpectedBy.IsZero() {
+		p.moveExpectedBy = now.Add(m.Settings.CheckpointInterval)
+	}
+	return now.Before(p.moveExpectedBy) && !p.work.IsUrgent
 }
 
 // canDefer reports whether the checkpoint may wait for more changes, among which it shares its requests.
@@ -136,6 +151,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			state.deferredAt = now
 		}
 		switch {
+		case state.awaitsMove(m, now):
 		case isAffected || j.hasStaleSkips(state):
 			due = append(due, state)
 		case !state.isDue(now):

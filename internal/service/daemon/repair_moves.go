@@ -14,6 +14,9 @@ import (
 )
 
 const (
+	// movesInterval is short, because a pass sends no request unless the ring moves or a local device drains.
+	movesInterval     = 250 * time.Millisecond
+	drainInterval     = time.Second
 	epochPollInterval = 25 * time.Millisecond
 	epochPollCount    = 30
 	// earlyReportInterval separates the reports of moves during a pass.
@@ -27,6 +30,7 @@ type movesJob struct {
 	// cursors holds an empty cursor for a move whose blobs are copied. After a restart the job
 	// surveys the partition again, and copies only what is missing.
 	cursors map[controlapi.PartitionEpoch]*catalog.Key
+	drainAt time.Time
 }
 
 func makeMoveID(placement ring.Placement) controlapi.PartitionEpoch {
@@ -47,8 +51,10 @@ func (j *movesJob) runPass() (hasMore bool, err error) {
 	if isMoving {
 		hasMore, err = j.advanceMoves(m)
 	}
-	if !hasMore && slices.ContainsFunc(m.ListNodeDevices(j.options.Node), (*catalog.Device).IsDraining) {
+	runtime := j.environment.Runtime
+	if !hasMore && runtime.Now().After(j.drainAt) && slices.ContainsFunc(m.ListNodeDevices(j.options.Node), (*catalog.Device).IsDraining) {
 		err = cmp.Or(err, j.node.FinishDrains())
+		j.drainAt = runtime.Now().Add(drainInterval)
 	}
 	return hasMore || isMoving && j.waitForNextEpoch(m.Epoch), err
 }
@@ -87,7 +93,13 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 			copied = append(copied, makeMoveID(placement))
 		}
 	}
-	return successCount > 0 && len(copied) < len(joint), cmp.Or(err, j.backlog.save(), j.node.FinishMoves(copied))
+	return successCount > 0 && len(copied) < len(joint), cmp.Or(err, j.backlog.save(), j.finishMoves(copied))
+}
+
+func (j *movesJob) finishMoves(moves []controlapi.PartitionEpoch) error {
+	copyCount, err := j.node.FinishMoves(moves)
+	repairedCopyCounter.WithLabelValues(j.policy.String()).Add(float64(copyCount))
+	return err
 }
 
 // copyPages copies one page of each of placements. While no client is active, the node meanwhile finishes the moves whose last
@@ -105,7 +117,7 @@ func (j *movesJob) copyPages(m *catalog.Map, placements []ring.Placement) (succe
 			copied = nil
 			mutex.Unlock()
 			if len(batch) > 0 && j.pacer.IsIdle() && j.backlog.save() == nil {
-				_ = j.node.FinishMoves(batch)
+				_ = j.finishMoves(batch)
 			}
 		}
 	})
@@ -125,8 +137,10 @@ func (j *movesJob) copyPages(m *catalog.Map, placements []ring.Placement) (succe
 
 // copyPage surveys all primaries only if the current list lacks copies, or a transfer fails.
 func (j *movesJob) copyPage(placement ring.Placement, cursor catalog.Key) (next catalog.Key, err error) {
-	limiter := j.pacer.SelectLimiter(isUrgent(j.environment.Maps.Current(), placement))
-	next, copyCount, isCopied := j.inspector.CopyPage(placement, cursor, limiter)
+	lacksMargin := isUrgent(j.environment.Maps.Current(), placement)
+	limiter := j.pacer.SelectLimiter(lacksMargin)
+	// The node paces all of its steps, and knows no byte limit.
+	next, copyCount, isCopied := j.inspector.CopyPage(placement, cursor, limiter, !lacksMargin && j.options.BytesPerSecond == 0)
 	repairedCopyCounter.WithLabelValues(j.policy.String()).Add(float64(copyCount))
 	if isCopied {
 		return next, nil

@@ -126,9 +126,9 @@ func (j *scansJob) samplePartitions() {
 	})
 }
 
-// isMoveExpected reports whether a primary of placement is to be replaced, and the ring is moving.
+// isMoveExpected reports whether a device of placement is to be replaced, and the ring is moving.
 func isMoveExpected(m *catalog.Map, placement ring.Placement) bool {
-	return m.Rings[placement.Partition.Policy()].JointCount() > 0 && slices.ContainsFunc(placement.BlobPrimaries(),
+	return m.Rings[placement.Partition.Policy()].JointCount() > 0 && slices.ContainsFunc(placement.Devices(),
 		func(device ring.DeviceID) bool {
 			return !m.FindDevice(device).IsAssignable()
 		})

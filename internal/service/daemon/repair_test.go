@@ -148,6 +148,7 @@ func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
 
 func TestRetriesDoNotRepeatTheWorkOfMove(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.limitDaemons()
 		c.putObjects(4)
 		c.waitForCheckpoint()
 		c.stopNode(c.getNodeID(c.policy.CopyCount() - 1))
@@ -166,6 +167,7 @@ func TestRetriesDoNotRepeatTheWorkOfMove(t *testing.T) {
 
 func TestMoveCopiesFragmentsFromHandoffs(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Cold)
+	c.limitDaemons()
 	c.stopNode(c.getNodeID(11))
 	c.putObjects(4)
 	c.waitForHealth(repair.Misplaced)

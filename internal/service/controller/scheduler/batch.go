@@ -113,15 +113,16 @@ func (b *batch) startMoves(pendingMoves *[ring.PolicyCount][]ring.Move) {
 	if b.jointCount >= b.Map.Settings.MoveLimit {
 		return
 	}
-	isDeviceUp := make([]bool, len(b.Map.Devices))
+	isDeviceUp, isDeviceLive := make([]bool, len(b.Map.Devices)), make([]bool, len(b.Map.Devices))
 	for device := range b.Map.AllDevices() {
 		isDeviceUp[device.ID] = isUp(b.Map, device.ID)
+		isDeviceLive[device.ID] = isDeviceUp[device.ID] && (device.IsAssignable() || !slices.Contains(b.LateNodes, device.Node))
 	}
 	var candidates [maxMargin + 1][ring.PolicyCount][]*ring.Move
 	for policy, moves := range pendingMoves {
 		for index, move := range moves {
 			if placement := b.Map.Rings[policy].Placement(move.Index); b.canStart(placement, move.Target, isDeviceUp) {
-				margin := getMargin(placement, isDeviceUp)
+				margin := getMargin(placement, isDeviceLive)
 				candidates[margin][policy] = append(candidates[margin][policy], &moves[index])
 			}
 		}

@@ -19,6 +19,8 @@ type Input struct {
 	Holds          state.Holds
 	// FinishedMoves holds the placement epoch at which a primary reported each move as finished.
 	FinishedMoves map[ring.PartitionID]ring.Epoch
+	// LateNodes have missed a heartbeat. The moves off their devices have the priority that they will have once the nodes are down.
+	LateNodes []ring.NodeID
 }
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.

@@ -192,3 +192,28 @@ func TestOnlyHealthyPartitionsStartGradually(t *testing.T) {
 		t.Errorf("joint_count=%d, expected the partitions of the dead node to start at once", count)
 	}
 }
+
+func TestMovesOffLateRemovedNodeAreNotLimitedLikeHealthyOnes(t *testing.T) {
+	const partitionCount = 256
+	d := statetest.NewDriver(t, 8, partitionCount)
+	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}}}, 0)
+	countStarts := func(lateNodes ...ring.NodeID) (startCount, pendingCount int) {
+		var planner scheduler.Scheduler
+		input := scheduler.Input{Map: d.Map(), PartitionCount: partitionCount, LateNodes: lateNodes}
+		counts, err := planner.UpdatePlan(input)
+		if err != nil {
+			t.Fatal(err)
+		}
+		change, err := planner.SelectChanges(input)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(change.RingChanges[0].Changes), counts.MovingCount
+	}
+	if startCount, pendingCount := countStarts(2); startCount >= pendingCount/2 {
+		t.Errorf("start_count=%d of pending_count=%d while the removed node sends heartbeats", startCount, pendingCount)
+	}
+	if startCount, pendingCount := countStarts(1); startCount != pendingCount {
+		t.Errorf("start_count=%d, expected pending_count=%d", startCount, pendingCount)
+	}
+}
