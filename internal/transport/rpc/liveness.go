@@ -6,13 +6,16 @@ import (
 )
 
 const (
-	minPingDelay = 50 * time.Millisecond
+	// minPingDelay applies while the pingBudget is almost unused.
+	minPingDelay = 20 * time.Millisecond
 	// maxPingDelay is reached during a slow call.
 	maxPingDelay      = 10 * time.Second
 	pingBackoffFactor = 4
 
-	minSuspicionDelay = 100 * time.Millisecond
-	maxSuspicionDelay = 2 * time.Second
+	// The base of a suspicion delay is minSuspicionDelay while no process stalls, and rises to stalledSuspicionDelay.
+	minSuspicionDelay     = 30 * time.Millisecond
+	stalledSuspicionDelay = 100 * time.Millisecond
+	maxSuspicionDelay     = 2 * time.Second
 )
 
 // liveness decides when a silent connection is pinged, suspected and closed. It does no I/O.
@@ -89,8 +92,8 @@ func (l *liveness) decideUnanswered(o observation) (livenessAction, instant) {
 	}
 }
 
-func (r *remotePeer) getSuspicionDelay() time.Duration {
-	return min(minSuspicionDelay+3*time.Duration(r.roundTrip.Load()), maxSuspicionDelay)
+func (r *remotePeer) getSuspicionDelay(now instant) time.Duration {
+	return min(r.endpoint.roundTrip.getBaseDelay(now)+3*time.Duration(r.roundTrip.Load()), maxSuspicionDelay)
 }
 
 func (c *connection) recordPong(now instant) {
@@ -101,13 +104,16 @@ func (c *connection) recordPong(now instant) {
 	if sentAt != 0 {
 		c.endpoint.roundTrip.addSample(now-sentAt, now)
 		// The cap keeps one long pause of the peer from delaying the detection of the next.
-		sample := min(now-sentAt, c.remote.getSuspicionDelay())
+		sample := min(now-sentAt, c.remote.getSuspicionDelay(now))
 		c.remote.roundTrip.Store(max(int64(sample), c.remote.roundTrip.Load()*3/4))
 	}
 }
 
 func (c *connection) sweep(now instant, wasStalled bool) {
 	e, remote := c.endpoint, c.remote
+	if wasStalled {
+		e.roundTrip.recordStall(stallThreshold, now)
+	}
 	c.mutex.Lock()
 	if c.isClosed.Load() {
 		c.mutex.Unlock()
@@ -131,7 +137,7 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 	}
 	action, nextDecision := c.liveness.decide(observation{
 		now: now, lastInbound: instant(c.lastInbound.Load()), hasCalls: c.table.awaitsPromptReply(), wasStalled: wasStalled,
-		suspicionDelay: max(remote.getSuspicionDelay(), e.roundTrip.getSuspicionDelay(now)),
+		suspicionDelay: max(remote.getSuspicionDelay(now), e.roundTrip.getSuspicionDelay(now)),
 		silenceTimeout: e.limits.silenceTimeout, budgetDelay: max(e.pings.getDelay(now), 2*e.roundTrip.getMean(now)),
 	})
 	if action == actionPing {
@@ -153,7 +159,7 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 
 // suspectIfSilent does nothing if another connection of the peer has received bytes recently.
 func (r *remotePeer) suspectIfSilent(now instant) {
-	isSilent := func() bool { return now-instant(r.lastInbound.Load()) >= minSuspicionDelay }
+	isSilent := func() bool { return now-instant(r.lastInbound.Load()) >= r.endpoint.roundTrip.getBaseDelay(now) }
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// The second check closes the race with recordInbound, which reads isSuspected without the lock.

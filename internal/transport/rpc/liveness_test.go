@@ -21,13 +21,13 @@ func TestLivenessDecisions(t *testing.T) {
 		{"a pause of this process is not silence of the peer", 60_000, 900, true, actionNone},
 		{"after the suspicion delay", 60_100, 900, false, actionSuspect},
 		{"inbound bytes answer the ping", 60_200, 60_150, false, actionNone},
-		{"the next ping has a longer delay", 60_350, 60_150, false, actionPing},
+		{"the next ping has a longer delay", 60_230, 60_150, false, actionPing},
 		{"after the silence timeout", 75_350, 60_150, false, actionClose},
 	}
 	for _, step := range steps {
 		action, _ := l.decide(observation{
 			now: step.now * millisecond, lastInbound: step.lastInbound * millisecond, hasCalls: true, wasStalled: step.wasStalled,
-			suspicionDelay: minSuspicionDelay, silenceTimeout: defaultLimits.silenceTimeout,
+			suspicionDelay: stalledSuspicionDelay, silenceTimeout: defaultLimits.silenceTimeout,
 		})
 		if action != step.expected {
 			t.Fatalf("%s: action=%d, expected %d", step.name, action, step.expected)
@@ -40,13 +40,13 @@ func TestLivenessDecisions(t *testing.T) {
 
 func TestPingDelayGrowsOnlyAboveTheBudget(t *testing.T) {
 	for spacing, expected := range map[time.Duration]time.Duration{
-		pingSpacing: minPingDelay, pingSpacing / 2: minPingDelay << maxPingDoublingCount,
+		pingSpacing: minPingDelay, pingSpacing / 2: busyPingDelay << maxPingDoublingCount,
 	} {
 		var budget pingBudget
 		for now := instant(0); now < time.Minute; now += spacing {
 			budget.recordPing(now)
 		}
-		if delay, laterDelay := budget.getDelay(time.Minute), budget.getDelay(time.Minute+6*time.Second); delay != expected ||
+		if delay, laterDelay := budget.getDelay(time.Minute), budget.getDelay(time.Minute+7*time.Second+time.Millisecond); delay != expected ||
 			laterDelay != minPingDelay {
 			t.Errorf("spacing=%v: delay=%v later_delay=%v, expected %v and %v", spacing, delay, laterDelay, expected, minPingDelay)
 		}
@@ -68,10 +68,30 @@ func TestSharedSuspicionDelayFollowsOverloadAndIgnoresOnePause(t *testing.T) {
 		}
 	}
 	roundTrip.addSample(time.Hour, 0)
-	requireDelay(0, minSuspicionDelay, 2*minSuspicionDelay)
+	requireDelay(0, stalledSuspicionDelay, 2*stalledSuspicionDelay)
 	for range 16 {
 		roundTrip.addSample(sample, 0)
 	}
 	requireDelay(0, 2*sample, maxSharedSuspicionDelay)
 	requireDelay(time.Hour, minSuspicionDelay, minSuspicionDelay)
+}
+
+func TestBaseDelayIsShortOnlyWithoutRecentStalls(t *testing.T) {
+	var roundTrip sharedRoundTrip
+	for _, step := range []struct {
+		name             string
+		now              instant
+		sample, expected time.Duration
+	}{
+		{name: "first handshake", now: time.Hour, sample: time.Millisecond, expected: stalledSuspicionDelay},
+		{name: "no stall since", now: 2 * time.Hour, expected: minSuspicionDelay},
+		{name: "short stall", now: 3 * time.Hour, sample: 10 * time.Millisecond, expected: minSuspicionDelay + 20*time.Millisecond},
+		{name: "decay", now: 3*time.Hour + 3*time.Second, expected: minSuspicionDelay + 10*time.Millisecond},
+		{name: "long stall", now: 4 * time.Hour, sample: time.Minute, expected: stalledSuspicionDelay},
+	} {
+		roundTrip.addSample(step.sample, step.now)
+		if delay := roundTrip.getBaseDelay(step.now); delay != step.expected {
+			t.Errorf("%s: base_delay=%v, expected %v", step.name, delay, step.expected)
+		}
+	}
 }

@@ -10,6 +10,8 @@ const (
 	pingSpacing = time.Second / 8
 	// pingBurstTolerance is the level up to which a burst of pings causes no longer delay.
 	pingBurstTolerance = 2 * time.Second
+	// busyPingDelay replaces minPingDelay from half of that level.
+	busyPingDelay = 50 * time.Millisecond
 	// maxPingDoublingCount limits the first delay to 1.6 s.
 	maxPingDoublingCount = 5
 )
@@ -27,8 +29,11 @@ func (b *pingBudget) recordPing(now instant) {
 	b.emptyAt.Store(int64(now + min(level, pingBurstTolerance+(maxPingDoublingCount+1)*time.Second)))
 }
 
-// getDelay doubles minPingDelay for each second of the level above pingBurstTolerance.
+// getDelay doubles busyPingDelay for each second of the level above pingBurstTolerance.
 func (b *pingBudget) getDelay(now instant) time.Duration {
-	excess := max(instant(b.emptyAt.Load())-now-pingBurstTolerance, 0)
-	return minPingDelay << min(excess/time.Second, maxPingDoublingCount)
+	level := instant(b.emptyAt.Load()) - now
+	if level < pingBurstTolerance/2 {
+		return minPingDelay
+	}
+	return busyPingDelay << min(max(level-pingBurstTolerance, 0)/time.Second, maxPingDoublingCount)
 }
