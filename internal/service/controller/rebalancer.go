@@ -30,10 +30,11 @@ type rebalanceProgress struct {
 func (l *leader) runRebalancer() {
 	var planner scheduler.Scheduler
 	var idleRevision catalog.Revision
+	var nextEpochAt time.Time
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
-		if input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 {
+		if input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 || startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
 			continue
 		}
 		switch hasChanged, err := l.advanceRings(&planner, input); {
@@ -44,6 +45,9 @@ func (l *leader) runRebalancer() {
 			fallthrough
 		case hasChanged:
 			delay = max(minEpochInterval, time.Duration(len(input.Map.Nodes))*epochIntervalPerNode)
+			if err == nil {
+				delay, nextEpochAt = rebalancePollInterval, time.Now().Add(delay)
+			}
 		default:
 			// Unrelated revisions may keep the scheduler busy for at most half of the time.
 			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))

@@ -107,6 +107,21 @@ func (s *Scheduler) UpdatePlan(input Input) (counts MoveCounts, err error) {
 	return counts, nil
 }
 
+// AreAllFinished reports whether the next epoch would commit the last moves of the plan, so that waiting would batch nothing.
+func (s *Scheduler) AreAllFinished(input Input) bool {
+	jointCount := 0
+	for _, policyRing := range input.Map.Rings {
+		if policyRing != nil {
+			jointCount += policyRing.JointCount()
+		}
+	}
+	if jointCount == 0 || len(input.FinishedMoves) < jointCount {
+		return false
+	}
+	counts, err := s.UpdatePlan(input)
+	return err == nil && counts.MovingCount == jointCount
+}
+
 // SelectChanges returns the next epoch, or nil if nothing can change. It requires UpdatePlan with
 // the same input. The caller may fail to commit the result.
 func (s *Scheduler) SelectChanges(input Input) (*state.EpochChange, error) {
