@@ -11,6 +11,14 @@ import (
 func CallDevice[Request, Reply rpc.Message](
 	environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time,
 ) (Reply, error) {
+	return CallDeviceUnless(environment, method, route, request, deadline, func() bool { return false })
+}
+
+// CallDeviceUnless is CallDevice, but also gives up once isAbandoned holds. It calls that only while the reply is late.
+func CallDeviceUnless[Request, Reply rpc.Message](
+	environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time,
+	isAbandoned func() bool,
+) (Reply, error) {
 	var result struct {
 		reply Reply
 		err   error
@@ -21,7 +29,7 @@ func CallDevice[Request, Reply rpc.Message](
 		signal.Notify()
 	})
 	for !signal.Wait(environment.Runtime.Now().Add(checkInterval)) {
-		if !environment.IsReachable(environment.Maps.Current(), route.Device) {
+		if !environment.IsReachable(environment.Maps.Current(), route.Device) || isAbandoned() {
 			var none Reply
 			return none, rpc.Errorf(rpc.CodeNoReply, "%s: device=%d has stopped answering", method.Name, route.Device)
 		}

@@ -132,7 +132,8 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	request.Route, request.Access, request.Observed = m.MakeRoute(placement, observed.Ballot.Device), w.access, observed
 	request.BucketRevision = m.FindBucket(request.Key.Bucket()).Revision
 	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
-	reply, err := quorum.CallDevice(c.environment, updateMethod, request.Route, &request, deadline)
+	overdue := overdueWrite{client: c, placement: placement, ballot: observed.Ballot}
+	reply, err := quorum.CallDeviceUnless(c.environment, updateMethod, request.Route, &request, deadline, overdue.isSuperseded)
 	if err == nil {
 		if reply.NeedsAcknowledgment {
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)

@@ -91,7 +91,7 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 	if err == nil && request.Above.Epoch > d.placement.Epoch {
 		err = rpc.Errorf(rpc.CodeInvalid, "ballot=%v is newer than placement_epoch=%d", request.Above, d.placement.Epoch)
 	}
-	if err == nil && request.Above.Device == d.device.ID {
+	if err == nil && (request.Above.Device == d.device.ID || request.HasOverdueWrite) {
 		s.startStallCheck(d.device)
 	}
 	for attempt := 0; reply == nil && err == nil; attempt++ {

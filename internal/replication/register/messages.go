@@ -249,6 +249,8 @@ type observeRequest struct {
 	NeedsCheckpoint bool
 	// WithBallots asks for observeReply.Ballots.
 	WithBallots bool
+	// HasOverdueWrite makes the receiver check whether its disk has stalled.
+	HasOverdueWrite bool
 }
 
 type partitionBallot struct {

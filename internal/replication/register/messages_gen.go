@@ -1880,8 +1880,8 @@ func (z *observeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *observeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -1901,6 +1901,7 @@ func (z *observeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.NeedsSpace)
 	o = msgp.AppendBool(o, z.NeedsCheckpoint)
 	o = msgp.AppendBool(o, z.WithBallots)
+	o = msgp.AppendBool(o, z.HasOverdueWrite)
 	return
 }
 
@@ -1969,6 +1970,14 @@ func (z *observeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasOverdueWrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOverdueWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1983,7 +1992,7 @@ func (z *observeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *observeRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Above.Msgsize() + z.Suspected.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Above.Msgsize() + z.Suspected.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

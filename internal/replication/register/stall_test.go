@@ -42,8 +42,27 @@ func TestCoordinatorWithHungReadsYields(t *testing.T) {
 	c.requireCoordinator(1)
 	c.Node(1).Store.SetCommitDelay(time.Hour)
 	c.dropRequests("register.update", 1)
-	c.requireCode(c.commitWrite(c.beginWrite(firstKey), 1, nil), rpc.CodeUnavailable)
+	startedAt := c.World.Now()
+	c.writeValue(firstKey, 1)
+	if latency, maxLatency := c.World.Now().Sub(startedAt), 1500*time.Millisecond; latency > maxLatency {
+		t.Errorf("simulated_latency=%v, expected at most %v", latency, maxLatency)
+	}
 	c.requireCoordinator(2)
+}
+
+func TestOverdueWriteDeposesNoCoordinatorWithWorkingDisk(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.requireCoordinator(1)
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name == "register.update" {
+			return 5 * time.Second, false
+		}
+		return 0, false
+	}
+	c.writeValue(firstKey, 1)
+	if ballotCount := c.Node(1).Server.Statistics().BallotCount + c.Node(2).Server.Statistics().BallotCount; ballotCount != 1 {
+		t.Errorf("ballot_count=%d, expected 1", ballotCount)
+	}
 }
 
 // Node 2 has sent nothing to the paused coordinator, so it would need a suspicion delay of its own.
