@@ -128,9 +128,13 @@ func combineChanges(replies quorum.Votes[*changesReply], through version.Version
 
 // startMerge enables local reads: at once if promises suffice, or else in the background.
 func (c *coordinator) startMerge(promises quorum.Votes[*statusReply]) {
-	if c.mergeWithoutScan(promises) {
-		c.mergeFinished.Set()
-		return
+	local := promises.Find(c.ballot.Device)
+	if surveyed, err := makeSurvey(promises); err == nil && local != nil &&
+		local.Reply.Markers.CompleteThrough == surveyed.checkpoint {
+		if c.mergeWithoutScan(promises, surveyed) {
+			c.mergeFinished.Set()
+			return
+		}
 	}
 	runtime := c.server.environment.Runtime
 	runtime.Go(func() {
@@ -143,12 +147,8 @@ func (c *coordinator) startMerge(promises quorum.Votes[*statusReply]) {
 }
 
 // mergeWithoutScan succeeds if promises show no change that an earlier ballot of the local replica has not settled.
-func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply]) bool {
-	local := promises.Find(c.ballot.Device)
-	surveyed, err := makeSurvey(promises)
-	if err != nil || local == nil || local.Reply.Markers.CompleteThrough != surveyed.checkpoint {
-		return false
-	}
+// That replica is complete through surveyed.checkpoint.
+func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply], surveyed survey) bool {
 	if !surveyed.hasChanges {
 		c.mutex.Lock()
 		c.confirmations.isFirst = true

@@ -34,7 +34,8 @@ func (l *leader) runRebalancer() {
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
-		if input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 || startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
+		if input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 ||
+			startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
 			continue
 		}
 		switch hasChanged, err := l.advanceRings(&planner, input); {

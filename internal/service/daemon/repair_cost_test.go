@@ -21,7 +21,8 @@ func TestRequestCountsOfSmallMove(t *testing.T) {
 	c.putObjects(1)
 	// The daemon scans one primary. The node scans a quorum, and surveys the 12 new primaries and the handoff.
 	expected := map[string]int{
-		"register.prepare": 5, "register.status": 5, "register.changes": 5, "register.scan": 1 + 5, "blob.inventory": 12 + 1, "blob.put_copies": 1,
+		"register.prepare": 5, "register.status": 5, "register.changes": 5, "register.scan": 1 + 5, "blob.inventory": 12 + 1,
+		"blob.put_copies": 1,
 	}
 	counts := map[string]int{}
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -54,7 +55,8 @@ func TestCheckpointWaitsOneIntervalForExpectedMove(t *testing.T) {
 	m, partition := catalogtest.NewMap(catalogtest.Options{SpareNodeCount: 1, PartitionCount: 2}), ring.MakePartitionID(ring.Hot, 0)
 	state, now := &changedPartition{}, time.Unix(1, 0)
 	state.work.Partition = partition
-	m = catalogtest.UpdateDevice(m, catalogtest.GetPlacement(m, partition).Current[1], func(device *catalog.Device) { device.IsRemoved = true })
+	m = catalogtest.UpdateDevice(m, catalogtest.GetPlacement(m, partition).Current[1],
+		func(device *catalog.Device) { device.IsRemoved = true })
 	if state.awaitsMove(m, now) {
 		t.Error("the checkpoint waits although the ring does not move")
 	}
