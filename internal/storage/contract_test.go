@@ -76,6 +76,13 @@ func (f *storeFixture) prepare(data []byte) storage.PreparedBlob {
 
 func (f *storeFixture) expectValue(key, expected string) {
 	f.Helper()
+	peeked, err := f.Peek([]byte(key))
+	f.check(err)
+	cached, isCached, err := f.PeekCached([]byte(key))
+	f.check(err)
+	if string(peeked) != expected || isCached && string(cached) != expected {
+		f.Fatalf("key=%q: Peek() = %q and PeekCached() = %q, expected %q", key, peeked, cached, expected)
+	}
 	value, err := f.Get([]byte(key))
 	if err != nil || string(value) != expected || (value == nil) != (expected == "") {
 		f.Fatalf("Get(%q) = %q, %v, expected %q", key, value, err, expected)

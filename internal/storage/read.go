@@ -34,15 +34,18 @@ func (d *Device) Peek(key []byte) ([]byte, error) {
 }
 
 // PeekCached implements Store.
-func (d *Device) PeekCached(key []byte) (value []byte, isCached bool) {
-	if d.life.isStopped() || !isClientKey(key) {
-		return nil, false
+func (d *Device) PeekCached(key []byte) (value []byte, isCached bool, err error) {
+	if d.life.isStopped() {
+		return nil, false, ErrOffline
+	}
+	if !isClientKey(key) {
+		return nil, true, nil
 	}
 	value, isCached = d.index.lookUpCached(key, hashKey(key))
 	if isCached && value == nil && isRecordKey(key) {
 		d.index.countAbsentRecord()
 	}
-	return value, isCached
+	return value, isCached, nil
 }
 
 type deviceIterator struct {

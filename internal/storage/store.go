@@ -31,8 +31,8 @@ type Store interface {
 	Get(key []byte) ([]byte, error)
 	// Peek is Get without the copy. The caller must not change the value, and should not keep it, because it pins a larger allocation.
 	Peek(key []byte) ([]byte, error)
-	// PeekCached is Peek if that needs no disk read. Otherwise, and on an offline device, isCached is false.
-	PeekCached(key []byte) (value []byte, isCached bool)
+	// PeekCached is Peek if that needs no disk read. Otherwise isCached is false.
+	PeekCached(key []byte) (value []byte, isCached bool, err error)
 	// NewIterator returns an unpositioned iterator over a snapshot of the keys in [lower, upper).
 	NewIterator(lower, upper []byte) (Iterator, error)
 

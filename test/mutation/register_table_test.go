@@ -4,6 +4,10 @@ var registerGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"read-rule-1", "replication/register/readrule.go", "if highest.CompleteThrough.Less(highest.Floor) {", "if false {"},
 		{"read-rule-2", "replication/register/readrule.go", "&& isVoid {", "&& isVoid && false {"},
+		{"omitted-record-is-not-absent", "replication/register/readrule.go", "hasOmission && winner.Version.IsZero()", "hasOmission && false"},
+		{"omission-tracks-changes", "replication/register/replica.go", "r.trackChangeLocked(entry.Key)", "r.trackChangeLocked(\"\")"},
+		{"omission-needs-tracked-range", "replication/register/changed_keys.go", "!checkpoint.Less(c.untrackedThrough) && ", ""},
+		{"omission-after-restart", "replication/register/changed_keys.go", "!checkpoint.Less(r.computeRecordBoundLocked())", "true"},
 		{"read-rule-3", "replication/register/client_read.go", "!v.isChosen {", "!v.isChosen && false {"},
 		{"read-rule-4", "replication/register/recovered_voters.go", "if v.Reply.Recovery == nil {", "if true {"},
 		{"version-needs-record", "replication/register/layout.go", "if h.Version.IsZero() {", "if len(h.Encoded) == 0 {"},

@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -95,12 +96,14 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 		a.probes.Restart(a.placement, a.deadline)
 		a.probes.Hedge = hedge
 	}
-	var blobSource ring.DeviceID
-	a.probes.First, blobSource = a.planProbes()
+	var source ring.DeviceID
+	a.probes.First, source = a.planProbes()
+	mayOmit := a.probeCount == 1 && len(keys) == 1 && !a.options.WithHistory
 	replies, err := runProbes(a, a.probes, func(m *catalog.Map, device ring.DeviceID) *readRequest {
+		isSource := source == 0 || device == source
 		a.requests = append(a.requests, readRequest{
 			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
-			WithBlob: a.options.WithBlob && (blobSource == 0 || device == blobSource), WithHistory: a.options.WithHistory,
+			WithBlob: a.options.WithBlob && isSource, WithHistory: a.options.WithHistory, MayOmit: mayOmit && !isSource,
 		})
 		return &a.requests[len(a.requests)-1]
 	})
@@ -108,6 +111,9 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 		return nil, nil, err
 	}
 	views, err := appendViews(a.singleView[:0], a.placement, replies, len(keys))
+	if mayOmit && errors.Is(err, errRecordOmitted) {
+		return a.probeKeys(keys, hedge)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

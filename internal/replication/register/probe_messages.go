@@ -19,6 +19,8 @@ type readRequest struct {
 	WithBlob, WithHistory bool
 	// KnownBlob, if not zero, is exempt from WithBlob.
 	KnownBlob blob.ID
+	// MayOmit lets the replica skip the disk read of a record that is at or below its checkpoint.
+	MayOmit bool
 }
 
 func (r *readRequest) IsBulk() bool { return len(r.Keys) >= bulkEntryCount }
@@ -33,6 +35,8 @@ type heldRecord struct {
 	// Encoded ends before the history, unless HasHistory is set.
 	Encoded                           []byte `msg:",zerocopy"`
 	HasHistory, IsTombstone, IsChosen bool
+	// IsOmitted means only that the key has no record above CompleteThrough. The other fields are then empty.
+	IsOmitted bool
 }
 
 // probedCopy is a blob.Copy whose Data travels as the Payload, so that both sides can pool its memory.

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *heldRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -34,6 +34,7 @@ func (z *heldRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasHistory)
 	o = msgp.AppendBool(o, z.IsTombstone)
 	o = msgp.AppendBool(o, z.IsChosen)
+	o = msgp.AppendBool(o, z.IsOmitted)
 	return
 }
 
@@ -105,6 +106,14 @@ func (z *heldRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOmitted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOmitted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -119,7 +128,7 @@ func (z *heldRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *heldRecord) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Version.Msgsize() + msgp.BytesPrefixSize + len(z.Encoded) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + z.Version.Msgsize() + msgp.BytesPrefixSize + len(z.Encoded) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -427,8 +436,8 @@ func (z *readReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
@@ -454,6 +463,7 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "KnownBlob")
 		return
 	}
+	o = msgp.AppendBool(o, z.MayOmit)
 	return
 }
 
@@ -531,6 +541,14 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayOmit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayOmit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -549,7 +567,7 @@ func (z *readRequest) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += z.Access.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.KnownBlob.Msgsize()
+	s += z.Access.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.KnownBlob.Msgsize() + msgp.BoolSize
 	return
 }
 

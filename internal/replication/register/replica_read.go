@@ -20,25 +20,46 @@ const (
 // recordKeyPool holds the *[]byte in which lookups build their keys.
 var recordKeyPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// readEncoded returns the durable record of key in its stored form, or nil.
-func (r *replica) readEncoded(key catalog.Key) ([]byte, error) {
+// acquireRecordKey returns the storage key of key, which the caller puts back into recordKeyPool.
+func (r *replica) acquireRecordKey(key catalog.Key) *[]byte {
 	storageKey := recordKeyPool.Get().(*[]byte)
-	defer recordKeyPool.Put(storageKey)
 	*storageKey = appendRecordKey((*storageKey)[:0], r.partition, key)
-	return r.device.Store.Get(*storageKey)
+	return storageKey
 }
 
-// readHeld returns the results of inspectRecord for the durable record of key.
+// readHeld returns the results of inspectRecord for the durable record of key. They alias the memory of the store.
 func (r *replica) readHeld(key catalog.Key, withHistory bool) (heldRecord, blob.ID, error) {
-	encoded, err := r.readEncoded(key)
+	storageKey := r.acquireRecordKey(key)
+	defer recordKeyPool.Put(storageKey)
+	encoded, err := r.device.Store.Peek(*storageKey)
 	if err != nil {
 		return heldRecord{}, blob.ID{}, err
 	}
 	return inspectRecord(encoded, withHistory)
 }
 
+// probeHeld is readHeld for one key of request. It runs inside readSnapshot.
+func (r *replica) probeHeld(key catalog.Key, request *readRequest) (heldRecord, blob.ID, error) {
+	if !request.MayOmit {
+		return r.readHeld(key, request.WithHistory)
+	}
+	storageKey := r.acquireRecordKey(key)
+	defer recordKeyPool.Put(storageKey)
+	switch encoded, isCached, err := r.device.Store.PeekCached(*storageKey); {
+	case err != nil:
+		return heldRecord{}, blob.ID{}, err
+	case isCached:
+		return inspectRecord(encoded, request.WithHistory)
+	case r.isUnchangedSince(key, r.visible.Load().markers.CompleteThrough):
+		return heldRecord{IsOmitted: true}, blob.ID{}, nil
+	}
+	return r.readHeld(key, request.WithHistory)
+}
+
 func (r *replica) readDurable(key catalog.Key, withHistory bool) (*Record, error) {
-	encoded, err := r.readEncoded(key)
+	storageKey := r.acquireRecordKey(key)
+	defer recordKeyPool.Put(storageKey)
+	encoded, err := r.device.Store.Get(*storageKey)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +101,7 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	var probeBlob blob.ID
 	reply.Markers, err = r.readSnapshot(func() (err error) {
 		for index, key := range request.Keys {
-			reply.Records[index], probeBlob, err = r.readHeld(key, request.WithHistory)
+			reply.Records[index], probeBlob, err = r.probeHeld(key, request)
 			if err != nil {
 				break
 			}

@@ -18,12 +18,12 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 }
 
 // PeekCached implements storage.Store. It treats three of four values as uncached, so that callers take both paths.
-func (s *Store) PeekCached(key []byte) (value []byte, isCached bool) {
-	value, err := s.Peek(key)
+func (s *Store) PeekCached(key []byte) (value []byte, isCached bool, err error) {
+	value, err = s.Peek(key)
 	if err != nil || (xxh3.Hash(key)^xxh3.Hash(value))%4 != 0 {
-		return nil, false
+		return nil, false, err
 	}
-	return value, true
+	return value, true, nil
 }
 
 // Peek implements storage.Store.
