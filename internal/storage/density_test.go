@@ -60,12 +60,20 @@ func (r replicaID) makeBlobKey() []byte {
 	return append(r.appendRandom(r.appendName(r.makePartitionKey("")), 0, 2), 0, 0, 0, 0, 0)
 }
 
-func (r replicaID) buildBatch() *Batch {
+func (r replicaID) makeRecord() []byte {
 	record := r.appendRandom(make([]byte, 0, 264), 1, 4)
 	for range 4 {
 		record = append(r.appendVersion(r.appendRandom(record, 0, 2)), "fields that are common"...)
 	}
-	header := r.appendRandom(r.appendVersion(r.appendVersion(make([]byte, 4, 60))), 2, 2)
+	return record
+}
+
+func (r replicaID) makeHeader() []byte {
+	return r.appendRandom(r.appendVersion(r.appendVersion(make([]byte, 4, 60))), 2, 2)
+}
+
+func (r replicaID) buildBatch() *Batch {
+	record, header := r.makeRecord(), r.makeHeader()
 	batch := &Batch{Operations: make([]Operation, 0, 4)}
 	batch.Set(r.makeRecordKey(), record)
 	batch.Set(r.makeChangeKey(), r.appendName(make([]byte, 9, 64)))

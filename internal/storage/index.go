@@ -100,6 +100,8 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.FileCacheShards = 2
 	options.Experimental.ReadSamplingMultiplier = -1
+	// At the default of 0.1, the deletions of the change index make each flush rewrite the base level.
+	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	return options
 }
 
