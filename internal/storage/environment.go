@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/cpu"
 )
 
 // stoppedBit is set in lifecycle.useCount once the device refuses new calls.
@@ -27,9 +28,14 @@ type environment struct {
 type lifecycle struct {
 	logger *slog.Logger
 	// useCount counts the calls and iterators that use the index, plus stoppedBit.
+	// It has a cache line of its own, because every call reads the other fields.
+	_        cpu.CacheLinePad
 	useCount atomic.Int64
-	unused   chan struct{}
-	isOpen   atomic.Bool
+	_        cpu.CacheLinePad
+	// hasStopped is set just before stoppedBit.
+	hasStopped atomic.Bool
+	unused     chan struct{}
+	isOpen     atomic.Bool
 	// failure is the first error that took the device offline. Nothing is written after it is set.
 	failure  atomic.Pointer[error]
 	stopOnce sync.Once
@@ -58,10 +64,11 @@ func (l *lifecycle) waitUntilUnused() {
 	}
 }
 
-func (l *lifecycle) isStopped() bool { return l.useCount.Load()&stoppedBit != 0 }
+func (l *lifecycle) isStopped() bool { return l.hasStopped.Load() }
 
 func (l *lifecycle) stop() {
 	l.stopOnce.Do(func() {
+		l.hasStopped.Store(true)
 		l.useCount.Or(stoppedBit)
 		close(l.stopped)
 	})

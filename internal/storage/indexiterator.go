@@ -41,6 +41,14 @@ func (c *bufferCursor) getKey() []byte {
 	return c.keys[c.position]
 }
 
+// skipKeysBelow reports whether the loaded keys suffice to move forward to key.
+func (c *bufferCursor) skipKeysBelow(key []byte) bool {
+	for c.position < c.count && bytes.Compare(c.keys[c.position], key) < 0 {
+		c.position++
+	}
+	return c.position < c.count || !c.hasMore
+}
+
 func (c *bufferCursor) advance(upper []byte) {
 	c.position++
 	if c.position == c.count && c.hasMore {
@@ -91,12 +99,18 @@ func (i *indexIterator) SeekGE(key []byte) bool {
 	if bytes.Compare(key, i.lower) < 0 {
 		key = i.lower
 	}
+	// A source that is already at or after the target of a forward seek stays where it is.
+	isForward := i.key != nil && bytes.Compare(i.key, key) <= 0
 	i.isPositioned = true
 	for index := range i.cursors {
-		// Most seeks are followed by few steps.
-		i.cursors[index].loadKeys(key, i.upper, false, 2)
+		if cursor := &i.cursors[index]; !isForward || !cursor.skipKeysBelow(key) {
+			// Most seeks are followed by few steps.
+			cursor.loadKeys(key, i.upper, false, 2)
+		}
 	}
-	i.tables.SeekGE(key)
+	if !isForward || i.tables.Valid() && bytes.Compare(i.tables.Key(), key) < 0 {
+		i.tables.SeekGE(key)
+	}
 	return i.findNextEntry()
 }
 

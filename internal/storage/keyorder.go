@@ -14,6 +14,7 @@ const (
 	maxUngroupedCount = 128
 	// maxUnsortedCount bounds the time for which one group is sorted.
 	maxUnsortedCount = 1024
+	minGroupCapacity = 16
 )
 
 // newKey is the first version of a key in a writeBuffer.
@@ -40,11 +41,18 @@ type keyGroup struct {
 type keyOrder struct {
 	buffer *writeBuffer
 
-	mutex     sync.Mutex
-	groups    btree.Map[uint64, *keyGroup]
-	ungrouped []newKey
+	mutex sync.Mutex
+	// groupsByPrefix holds the same as groups, and misses the processor's cache less often.
+	groups         btree.Map[uint64, *keyGroup]
+	groupsByPrefix map[uint64]*keyGroup
+	ungrouped      []newKey
 	// unsorted is scratch space.
-	unsorted []entryAddress
+	unsorted []addressedKey
+}
+
+type addressedKey struct {
+	key     []byte
+	address entryAddress
 }
 
 func (o *keyOrder) addKeys(keys []newKey) {
@@ -58,9 +66,10 @@ func (o *keyOrder) addKeys(keys []newKey) {
 
 func (o *keyOrder) groupKeysLocked() {
 	for _, key := range o.ungrouped {
-		group, exists := o.groups.Get(key.prefix)
-		if !exists {
-			group = new(keyGroup)
+		group := o.groupsByPrefix[key.prefix]
+		if group == nil {
+			group = &keyGroup{addresses: make([]entryAddress, 0, minGroupCapacity)}
+			o.groupsByPrefix[key.prefix] = group
 			o.groups.Set(key.prefix, group)
 		}
 		group.addresses = append(group.addresses, key.address)
@@ -77,13 +86,17 @@ func (o *keyOrder) compareKey(address entryAddress, key []byte) int {
 
 // sortGroupLocked sorts the new keys, and merges them into the others from the end.
 func (o *keyOrder) sortGroupLocked(group *keyGroup) {
-	o.unsorted = append(o.unsorted[:0], group.addresses[group.sortedCount:]...)
-	slices.SortFunc(o.unsorted, func(first, second entryAddress) int { return o.compareKey(first, o.buffer.readEntry(second).key) })
+	// These reads are independent, so the processor overlaps their cache misses.
+	o.unsorted = o.unsorted[:0]
+	for _, address := range group.addresses[group.sortedCount:] {
+		o.unsorted = append(o.unsorted, addressedKey{key: o.buffer.readEntry(address).key, address: address})
+	}
+	slices.SortFunc(o.unsorted, func(first, second addressedKey) int { return bytes.Compare(first.key, second.key) })
 	end := group.sortedCount
-	for index, address := range slices.Backward(o.unsorted) {
-		start, _ := slices.BinarySearchFunc(group.addresses[:end], o.buffer.readEntry(address).key, o.compareKey)
+	for index, added := range slices.Backward(o.unsorted) {
+		start, _ := slices.BinarySearchFunc(group.addresses[:end], added.key, o.compareKey)
 		copy(group.addresses[start+index+1:], group.addresses[start:end])
-		group.addresses[start+index], end = address, start
+		group.addresses[start+index], end = added.address, start
 	}
 	group.sortedCount = len(group.addresses)
 }

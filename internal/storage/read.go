@@ -19,13 +19,13 @@ func (d *Device) Get(key []byte) ([]byte, error) {
 
 // Peek implements Store.
 func (d *Device) Peek(key []byte) ([]byte, error) {
+	if value, isCached, err := d.PeekCached(key); isCached || err != nil {
+		return value, err
+	}
 	if !d.life.beginUse() {
 		return nil, ErrOffline
 	}
 	defer d.life.endUse()
-	if !isClientKey(key) {
-		return nil, nil
-	}
 	value, err := d.index.lookUp(key, true)
 	if value == nil && isRecordKey(key) {
 		d.index.countAbsentRecord()

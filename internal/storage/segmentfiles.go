@@ -12,7 +12,12 @@ import (
 	"ringstore/internal/base/buffer"
 )
 
-const pendingChunkBytes = 256 << 10
+const (
+	// A chunk is one write. The kernel's cost for each byte falls with its size, because it allocates larger folios.
+	pendingChunkBytes = 1 << 20
+	// A frame from minRetainedFrameBytes is a chunk of its own, and is not copied.
+	minRetainedFrameBytes = 256 << 10
+)
 
 // logMark is an end of the log, with the ring offset after the last record before it.
 type logMark struct {
@@ -55,7 +60,7 @@ func (s *segmentFiles) addPending(position logPosition, frame []byte, memory *bu
 	defer s.mutex.Unlock()
 	s.end = end
 	s.space.pendingBytes.Add(int64(len(frame)))
-	if memory != nil && len(frame) >= pendingChunkBytes/2 {
+	if memory != nil && len(frame) >= minRetainedFrameBytes {
 		memory.Retain()
 		s.chunks = append(s.chunks, pendingChunk{position: position, data: slices.Clip(frame), memory: memory})
 		return

@@ -54,7 +54,7 @@ func newWriteBuffer() *writeBuffer {
 	b := &writeBuffer{chunkOffset: arenaChunkBytes}
 	b.chunks.Store(new([][]byte{nil}))
 	b.slots.Store(new(make([]atomic.Uint64, minBufferSlotCount)))
-	b.order.buffer = b
+	b.order.buffer, b.order.groupsByPrefix = b, map[uint64]*keyGroup{}
 	return b
 }
 

@@ -28,6 +28,18 @@ func compareIterator(iterator Iterator, expected contents, lower, upper, target 
 	if isValid := iterator.Last(); isValid != (len(keys) > 0) || isValid && (string(iterator.Key()) != keys[len(keys)-1] || iterator.Next()) {
 		return fmt.Errorf("Last() = %v in [%q, %q), expected the last of %q", isValid, lower, upper, keys)
 	}
+	// Most of these seeks move forward by a few keys, and some stay or move back.
+	random := rand.New(rand.NewPCG(uint64(len(keys)), 0))
+	for index := 0; index < len(keys); index += random.IntN(7) - 1 {
+		index = max(index, 0)
+		seekKey := keys[index] + strings.Repeat("\x00", random.IntN(2))
+		position, _ := slices.BinarySearch(keys, seekKey)
+		isValid := iterator.SeekGE([]byte(seekKey))
+		if isValid != (position < len(keys)) ||
+			isValid && (string(iterator.Key()) != keys[position] || string(iterator.Value()) != expected[keys[position]]) {
+			return fmt.Errorf("SeekGE(%q) = %v at key=%q, expected the first of %q", seekKey, isValid, iterator.Key(), keys[position:])
+		}
+	}
 	position, _ := slices.BinarySearch(keys, target)
 	for isValid := iterator.SeekGE([]byte(target)); isValid; isValid = iterator.Next() {
 		if position == len(keys) || string(iterator.Key()) != keys[position] || string(iterator.Value()) != expected[keys[position]] {
