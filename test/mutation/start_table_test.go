@@ -14,6 +14,6 @@ var startGroups = []mutationGroup{
 	}},
 	{packages: []string{"internal/service/node"}, mutations: []mutation{
 		{"stop-names-incarnation", "service/node/disk_set.go", " && stopped == incarnation", ""},
-		{"witness-stores-positions", "service/node/disk_set.go", "s.witness.storePositions(s.Disks)", ""},
+		{"witness-stores-positions", "service/node/disk_set.go", "s.witness.storePositions(disks)", ""},
 	}},
 }

@@ -41,12 +41,13 @@ type host struct {
 	// disk is the first of attached, and the only one in a run without an operator.
 	*disk
 	attached []*disk
-	// opened holds the disks that were attached at the latest start.
+	// opened holds the disks that the latest process uses.
 	opened       []*disk
 	id           ring.NodeID
 	node, daemon *follower
 	// services is nil unless the node serves.
 	services *node.Services
+	diskSet  *node.DiskSet
 	// isDestroyed means that the node never starts again.
 	isDestroyed bool
 }
@@ -72,11 +73,16 @@ func (h *host) startNode() {
 	h.opened = opened
 	h.node = h.startFollower(rpc.NodePeer(h.id), func(f *follower) { h.runNode(f, opened) })
 	for _, d := range opened {
-		d.store = memstore.Open(h.node, d.store.Snapshot(), memstore.Options{
-			MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond,
-			OnDurable: func(batch *storage.Batch) { h.disks.observeDisk(d, batch) },
-		})
+		d.openStore()
 	}
+}
+
+func (d *disk) openStore() {
+	h := d.owner
+	d.store = memstore.Open(h.node, d.store.Snapshot(), memstore.Options{
+		MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond,
+		OnDurable: func(batch *storage.Batch) { h.disks.observeDisk(d, batch) },
+	})
 }
 
 // startDaemon does nothing while the daemon runs.
@@ -117,7 +123,7 @@ func (h *host) stopNode() {
 	if !isServing {
 		return
 	}
-	for _, d := range h.attached {
+	for _, d := range h.opened {
 		d.store = memstore.Open(inlineRuntime{}, d.store.Snapshot(), memstore.Options{})
 		batch := new(storage.Batch)
 		if incarnation := testutil.MustSucceed(d.store.Get(incarnationKey)); incarnation != nil {
@@ -150,8 +156,13 @@ func (h *host) discardHost() {
 
 // replaceDisk kills the node and replaces d by image, or by an empty disk if image is nil.
 func (d *disk) replaceDisk(image *memstore.Snapshot) {
+	d.owner.killNode()
+	d.replaceContents(image)
+}
+
+// replaceContents requires that no process uses d.
+func (d *disk) replaceContents(image *memstore.Snapshot) {
 	h := d.owner
-	h.killNode()
 	h.Tracef("replace device=%d of node=%d has_image=%v", d.device, h.id, image != nil)
 	d.hasLostData, d.store = true, memstore.New(nil, memstore.Options{})
 	if image != nil {
@@ -210,10 +221,10 @@ func (h *host) runNode(f *follower, attached []*disk) {
 		f.Sleep(time.Second)
 	}
 	c, mux := h.newClients(f), rpc.NewMux()
-	c.blobs.LocalNode = h.id
+	c.blobs.LocalNode, h.diskSet = h.id, disks
 	h.services = testutil.MustSucceed(node.NewServices(node.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
-		Disks: disks.Disks, GetUsage: c.listings.GetUsage,
+		Disks: disks.ListDisks(), GetUsage: c.listings.GetUsage,
 		// The cache is small, and absent from every third node, so that most reads still need the fragments.
 		PlainCopyBytes: int(h.id%3) * 2048,
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))

@@ -54,8 +54,12 @@ func (o *operator) addSecondDisk() bool {
 	if len(o.devices)+1 >= maxDeviceCount || !o.editMembers(controlapi.MembershipChange{AddDevices: []controlapi.DeviceWeight{addition}}) {
 		return false
 	}
-	o.stopNode(h)
-	h.startNode()
+	if d := h.attached[len(h.attached)-1]; o.world.DrawBool(0.5) && h.services != nil && !slices.Contains(h.opened, d) {
+		d.startDevice(h.node)
+	} else {
+		o.stopNode(h)
+		h.startNode()
+	}
 	o.waitForProgress("")
 	return true
 }

@@ -36,6 +36,7 @@ const lastProcedure = "recover_lost_quorum"
 
 var procedures = []procedure{
 	{name: "replace_disks", run: (*operator).replaceDisks},
+	{name: "swap_disks", run: (*operator).swapDisks},
 	{name: "retire_disk", run: (*operator).retireDisk},
 	{name: "add_disk", run: (*operator).addSecondDisk},
 	{name: "add_node", run: (*operator).joinNode},

@@ -7,8 +7,10 @@ import (
 )
 
 func newDeviceCommand() *cobra.Command {
-	return newGroupCommand("device", "List, add, remove, replace and reweight the disks of nodes",
+	return newGroupCommand("device", "List, start, stop, add, remove, replace and reweight the disks of nodes",
 		newAdminCommand("list", "List the devices with their state and usage", listDevices),
+		newDeviceStartCommand(),
+		newDeviceStopCommand(),
 		newMembershipCommand("add NODE DEVICE[=WEIGHT]...", "Add devices to a node",
 			func(arguments []string, change *controlapi.MembershipChange) error {
 				return addDevices(change, arguments[0], arguments[1:])

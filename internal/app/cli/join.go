@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ func newJoinCommand() *cobra.Command {
 
 func newJoinNodeCommand() *cobra.Command {
 	var spec controlapi.NodeSpec
-	var devices []string
+	var devices, indexArguments []string
 	command := newJoinRoleCommand(rpc.RoleNode, "", "Join as a storage node with its daemon", func(host *admin.Host, _ []string) error {
 		// Without a host name, the controller asks for a name.
 		hostName, _ := os.Hostname()
@@ -50,6 +51,10 @@ func newJoinNodeCommand() *cobra.Command {
 		}
 		if err := config.CheckAddress(spec.Address); spec.Address != "" && err != nil {
 			return newUsageError("--address: %w", err)
+		}
+		indexDirectories, err := parseIndexDirectories(indexArguments)
+		if err != nil {
+			return err
 		}
 		for index, argument := range devices {
 			name, location, hasName := strings.Cut(argument, "=")
@@ -61,7 +66,16 @@ func newJoinNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			host.AddDevice(controlapi.DeviceSpec{Name: name, Weight: weight}, directory)
+			indexDirectory := indexDirectories[name]
+			if parent := indexDirectories[""]; indexDirectory == "" && parent != "" {
+				indexDirectory = filepath.Join(parent, name)
+			}
+			host.AddDevice(controlapi.DeviceSpec{Name: name, Weight: weight}, directory, indexDirectory)
+		}
+		for name := range indexDirectories {
+			if name != "" && !slices.ContainsFunc(host.Node.Devices, func(device controlapi.DeviceSpec) bool { return device.Name == name }) {
+				return newUsageError("--index-directory: no --device has the name %q", name)
+			}
 		}
 		return nil
 	})
@@ -73,7 +87,25 @@ func newJoinNodeCommand() *cobra.Command {
 		"`HOST:PORT` that other processes dial (default the IP address that reaches the controller, with the port of --rpc-address or 7001)")
 	flags.StringSliceVar(&devices, "device", nil,
 		"`[NAME=]DIRECTORY[:WEIGHT]` of each disk; names default to disk0, disk1 and so on, and weights to 100 (required)")
+	flags.StringSliceVar(&indexArguments, "index-directory", nil,
+		"`[NAME=]DIRECTORY` for the index of one device; without NAME, every other device uses DIRECTORY/NAME (default on each disk)")
 	return command
+}
+
+// parseIndexDirectories returns the directories by device name, with "" for the parent of all others.
+func parseIndexDirectories(arguments []string) (map[string]string, error) {
+	directories := map[string]string{}
+	for _, argument := range arguments {
+		name, directory, hasName := strings.Cut(argument, "=")
+		if !hasName {
+			name, directory = "", argument
+		}
+		if directory == "" || directories[name] != "" {
+			return nil, newUsageError("--index-directory: %q is empty, or applies to the same devices as an earlier value", argument)
+		}
+		directories[name] = directory
+	}
+	return directories, nil
 }
 
 // newJoinRoleCommand has a flag for each key of the role's file. describeHost may be nil.

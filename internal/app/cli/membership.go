@@ -53,7 +53,7 @@ func (in *invocation) changeMembership(change controlapi.MembershipChange) error
 			"Run `ringstore node set-zone` or `ringstore node approve`."
 	}
 	if len(change.AddDevices) > 0 {
-		message += "\nAdd a [[device]] table to the node's configuration file, create the file allow-empty on the new disk, and restart the node."
+		message += "\nAdd a [[device]] table to the node's configuration file, create the file allow-empty on the new disk, and reload the node."
 	}
 	return in.printOutcome(result, preview, func(writer io.Writer) { writePreview(writer, preview) }, message+describeNodeFiles(result.Files))
 }

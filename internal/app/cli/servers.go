@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -40,13 +43,24 @@ func newControllerCommand() *cobra.Command {
 func newNodeCommand() *cobra.Command {
 	var file config.Node
 	var allowEmpty bool
-	command := newProcessCommand("node", "Run a storage node, or list, add and remove nodes", &file, &file.Process,
+	var command *cobra.Command
+	signals := make(chan os.Signal, 1)
+	command = newProcessCommand("node", "Run a storage node, or list, add and remove nodes", &file, &file.Process,
 		func(ctx context.Context) error {
+			signal.Notify(signals, syscall.SIGHUP)
+			if err := resolveDeviceDirectories(file.Devices); err != nil {
+				return err
+			}
 			go cpuload.RunGovernor(ctx)
-			return node.Run(ctx, file, allowEmpty)
+			return node.Run(ctx, file, allowEmpty, node.Reloads{Signals: signals, LoadSettings: func() (config.Node, error) {
+				if err := checkConfigIsCurrent(getConfigPath(command)); err != nil {
+					return config.Node{}, err
+				}
+				return loadNodeConfig(command)
+			}})
 		})
 	addAllowEmptyFlag(command, &allowEmpty)
-	command.AddCommand(listNodeSubcommands()...)
+	command.AddCommand(append(listNodeSubcommands(), newNodeReloadCommand())...)
 	return command
 }
 

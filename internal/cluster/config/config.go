@@ -58,10 +58,11 @@ type Controller struct {
 type Node struct {
 	Process
 	S3
-	RPCAddress     string   `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
-	StateDirectory string   `toml:"state_directory" path:"" help:"directory of the cached catalog"`
-	HasGateway     bool     `toml:"gateway" help:"serve S3 on s3_address (default true)"`
-	Devices        []Device `toml:"device"`
+	RPCAddress       string   `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
+	StateDirectory   string   `toml:"state_directory" path:"" help:"directory of the cached catalog"`
+	ReloadSocketPath string   `toml:"reload_socket,omitempty" path:"" help:"Unix socket on which the node serves 'ringstore node reload' (default none)"`
+	HasGateway       bool     `toml:"gateway" help:"serve S3 on s3_address (default true)"`
+	Devices          []Device `toml:"device"`
 }
 
 // Device is one disk of a node.
@@ -74,6 +75,14 @@ type Device struct {
 	// CapacityBytes and CacheBytes are 0 for the defaults of the storage engine.
 	CapacityBytes int64 `toml:"capacity_bytes,omitempty"`
 	CacheBytes    int64 `toml:"cache_bytes,omitempty"`
+}
+
+// ListDirectories returns Directory, and IndexDirectory if it is set.
+func (d Device) ListDirectories() []string {
+	if d.IndexDirectory == "" {
+		return []string{d.Directory}
+	}
+	return []string{d.Directory, d.IndexDirectory}
 }
 
 // Gateway configures `ringstore gateway`.

@@ -19,6 +19,12 @@ func CreateEmptyMarker(directory string) error {
 	return pki.WriteSecretFile(filepath.Join(directory, EmptyMarkerName), nil)
 }
 
+// HasEmptyMarker reports whether directory holds the marker.
+func HasEmptyMarker(directory string) bool {
+	_, err := os.Lstat(filepath.Join(directory, EmptyMarkerName))
+	return err == nil
+}
+
 // ConsumeEmptyMarker removes the marker from directory, and reports whether it did.
 func ConsumeEmptyMarker(directory string) bool {
 	return os.Remove(filepath.Join(directory, EmptyMarkerName)) == nil

@@ -131,7 +131,7 @@ func (s *Server) recordAbandonment(partition ring.PartitionID, name blob.Name, c
 
 // makeBatchCutoff returns the start of the newest batch that has accumulated for long enough.
 func (s *Server) makeBatchCutoff(delay time.Duration) time.Time {
-	if slices.ContainsFunc(s.devices, (*device).IsUnderPressure) {
+	if slices.ContainsFunc(s.devices.ListValues(), (*device).IsUnderPressure) {
 		delay = min(delay, pressureBatchDelay)
 	}
 	return s.Runtime.Now().Add(-delay)
@@ -228,11 +228,12 @@ func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]re
 func (s *Server) handleRetirements(_ rpc.Peer, list *retirementList) (*rpc.Empty, error) {
 	m, now := s.Maps.Current(), s.Runtime.Now()
 	for _, target := range list.Targets {
-		index, _, err := s.removals.ResolveTarget(m, target)
-		if err != nil {
+		if err := s.removals.CheckRoute(m, target); err != nil {
 			return nil, err
 		}
-		switch d := s.devices[index]; {
+		switch d := s.devices.FindValue(target.Device); {
+		case d == nil:
+			return nil, m.RefuseUnservedDevice(s.Jobs.Node, target.Device)
 		case len(target.Blobs) == 0:
 			d.markPartition(target.Partition)
 		case list.IsUrgent:

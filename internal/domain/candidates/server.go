@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -19,8 +20,7 @@ const JobRetirements jobs.Name = "retirements"
 type Server struct {
 	removal.Dependencies
 	removals *removal.Server
-	// devices is ordered like removal.Dependencies.Disks.
-	devices []*device
+	devices  ring.DeviceTable[*device]
 	// These queues hold what the local coordinators have retired.
 	retirements, abandonments, closedUploads nameQueue
 }
@@ -41,19 +41,28 @@ func NewServer(removals *removal.Server) *Server {
 	s.Jobs.AddWorker(JobRetirements, nil, newForwarder(s))
 	removals.AddPlanner(removal.JobParts, nil, &partsPlanner{Server: s})
 	for _, disk := range s.Disks {
-		s.addDevice(&jobs.Disk{Disk: disk})
+		s.AddDisk(disk)
 	}
-	removals.OnRestoredCopy = func(diskIndex int, partition ring.PartitionID) { s.devices[diskIndex].markPartition(partition) }
+	removals.OnRestoredCopy = func(id ring.DeviceID, partition ring.PartitionID) {
+		if d := s.devices.FindValue(id); d != nil {
+			d.markPartition(partition)
+		}
+	}
 	return s
 }
 
-func (s *Server) addDevice(disk *jobs.Disk) {
+// RemoveDisk forgets the candidates on a device. removal.Server.RemoveDisk removes its planners.
+func (s *Server) RemoveDisk(id ring.DeviceID) { s.devices.RemoveValue(id) }
+
+// AddDisk adds the planners of started. It must be called before that disk serves requests.
+func (s *Server) AddDisk(started register.Disk) {
+	disk := &jobs.Disk{Disk: started}
 	d := &device{Server: s, Disk: disk}
-	s.devices = append(s.devices, d)
 	for policy := range d.marks {
 		d.marks[policy] = newMarkedPartitions(d, ring.Policy(policy))
 	}
 	disk.Blobs.OnPut = d.markMisplacedCopy
+	s.devices.SetValue(d.ID, d)
 	s.removals.AddPlanner(removal.JobGarbage, disk, newGarbagePlanner(d))
 	s.removals.AddPlanner(removal.JobSurplusReplicas, disk, d.marks[ring.Hot])
 	s.removals.AddPlanner(removal.JobSurplusFragments, disk, d.marks[ring.Cold])

@@ -1,8 +1,12 @@
 package jobs
 
 import (
+	"slices"
+	"sync"
+
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -18,10 +22,17 @@ type Rotation[Member Schedule] struct {
 	runtime sched.Runtime
 	name    Name
 	lock    *sched.Semaphore
-	members []Member
-	disks   []*Disk
 	// lastIndex is that of the member that was selected last.
 	lastIndex int
+
+	// entriesMutex guards entries, whose elements never change. lock is held for too long to guard them.
+	entriesMutex sync.Mutex
+	entries      []rotationEntry[Member]
+}
+
+type rotationEntry[Member Schedule] struct {
+	member Member
+	disk   *Disk
 }
 
 // NewRotation returns a Rotation without members.
@@ -31,7 +42,16 @@ func NewRotation[Member Schedule](runtime sched.Runtime, name Name) *Rotation[Me
 
 // AddMember adds a member that is never due while disk is offline. disk may be nil.
 func (r *Rotation[Member]) AddMember(disk *Disk, member Member) {
-	r.members, r.disks = append(r.members, member), append(r.disks, disk)
+	r.entriesMutex.Lock()
+	defer r.entriesMutex.Unlock()
+	r.entries = append(r.entries, rotationEntry[Member]{member: member, disk: disk})
+}
+
+// RemoveMembers removes the members of a device.
+func (r *Rotation[Member]) RemoveMembers(id ring.DeviceID) {
+	r.entriesMutex.Lock()
+	defer r.entriesMutex.Unlock()
+	r.entries = slices.DeleteFunc(slices.Clone(r.entries), func(e rotationEntry[Member]) bool { return e.disk != nil && e.disk.ID == id })
 }
 
 // Lock waits for up to QueryTimeout.
@@ -51,25 +71,29 @@ func (r *Rotation[Member]) IsDue(m *catalog.Map) bool {
 		return false
 	}
 	defer r.Unlock()
-	return r.findDueIndex(m) >= 0
+	_, index := r.findDueMember(m)
+	return index >= 0
 }
 
 // SelectDueMember returns the next member that is due. The caller holds the lock.
 func (r *Rotation[Member]) SelectDueMember(m *catalog.Map) (member Member, isDue bool) {
-	index := r.findDueIndex(m)
-	if index < 0 {
-		return member, false
+	member, index := r.findDueMember(m)
+	if index >= 0 {
+		r.lastIndex = index
 	}
-	r.lastIndex = index
-	return r.members[index], true
+	return member, index >= 0
 }
 
-func (r *Rotation[Member]) findDueIndex(m *catalog.Map) int {
-	for offset := range r.members {
-		index := (r.lastIndex + 1 + offset) % len(r.members)
-		if disk := r.disks[index]; r.members[index].IsDue(m) && (disk == nil || !disk.Store.Status().IsOffline) {
-			return index
+// findDueMember returns index -1 if no member is due.
+func (r *Rotation[Member]) findDueMember(m *catalog.Map) (member Member, index int) {
+	r.entriesMutex.Lock()
+	entries := r.entries
+	r.entriesMutex.Unlock()
+	for offset := range entries {
+		index = (r.lastIndex + 1 + offset) % len(entries)
+		if entry := entries[index]; entry.member.IsDue(m) && (entry.disk == nil || !entry.disk.Store.Status().IsOffline) {
+			return entry.member, index
 		}
 	}
-	return -1
+	return member, -1
 }

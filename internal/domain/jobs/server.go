@@ -25,7 +25,8 @@ type Worker interface {
 	RunStep(m *catalog.Map) (cost int, err error)
 }
 
-// Server answers the polls of a node's daemon. It starts no task. Jobs are added before it serves requests.
+// Server answers the polls of a node's daemon. It starts no task. Each job gets its first schedule or worker before
+// the Server answers requests. The workers of a device may be added and removed later.
 type Server struct {
 	catalog.Environment
 	// Node is the node that runs the Server.
@@ -65,6 +66,13 @@ func (s *Server) AddWorker(name Name, disk *Disk, worker Worker) {
 		s.AddSchedule(name, s.workers[name])
 	}
 	s.workers[name].AddMember(disk, worker)
+}
+
+// RemoveWorkers removes the workers of a device. It does not wait for a step in progress.
+func (s *Server) RemoveWorkers(id ring.DeviceID) {
+	for _, workers := range s.workers {
+		workers.RemoveMembers(id)
+	}
 }
 
 // Register adds the handlers of s to mux.

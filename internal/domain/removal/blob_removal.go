@@ -144,7 +144,7 @@ func (i *inspection) restoreCandidates() {
 	if len(entries) == 0 {
 		return
 	}
-	i.OnRestoredCopy(slices.Index(i.devices, i.device), i.placement.Partition)
+	i.OnRestoredCopy(i.device.ID, i.placement.Partition)
 	if i.device.commitWithLog(batch, entries) != nil {
 		i.markUnsettled(i.placement.Partition)
 	}

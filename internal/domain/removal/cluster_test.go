@@ -100,7 +100,7 @@ func (c *testCluster) startServers(node *registertest.Node) {
 		GetUsage: func(catalog.BucketID) (listing.Usage, error) {
 			return listing.Usage{ObjectCount: int64(len(c.contents))}, nil
 		},
-	}, node.Server, repairs, node.Mux))
+	}, node.Server, repairs, node.Mux)).Audit
 }
 
 // replaceDaemon kills the daemon of a node, and returns a process with its identity.

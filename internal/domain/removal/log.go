@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
@@ -166,16 +165,19 @@ func (d *device) commitWithLog(batch *storage.Batch, entries []Entry) error {
 	return err
 }
 
-// CommitWithLog commits batch on the local device id, atomically with entries.
-func (s *Server) CommitWithLog(id ring.DeviceID, batch *storage.Batch, entries []Entry) error {
-	return s.devices[slices.IndexFunc(s.devices, func(d *device) bool { return d.ID == id })].commitWithLog(batch, entries)
+// CommitWithLog commits batch on disk, atomically with entries. It never commits on a later incarnation.
+func (s *Server) CommitWithLog(disk *jobs.Disk, batch *storage.Batch, entries []Entry) error {
+	if d := s.findDevice(disk); d != nil {
+		return d.commitWithLog(batch, entries)
+	}
+	return storage.ErrOffline
 }
 
 // writeLog stores entries on the first device that accepts them.
 func (s *Server) writeLog(entries []Entry) {
 	for chunk := range slices.Chunk(entries, PlanSize) {
-		var err error
-		for _, d := range s.devices {
+		err := errNoDevice
+		for _, d := range s.devices.ListValues() {
 			if err = d.commitWithLog(&storage.Batch{UsesReserve: true}, chunk); err == nil {
 				break
 			}

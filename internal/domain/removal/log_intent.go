@@ -16,7 +16,8 @@ type logIntent struct {
 
 // writeIntent stores entries on the first device that accepts them.
 func (s *Server) writeIntent(entries []Entry) (intent *logIntent, err error) {
-	for _, d := range s.devices {
+	err = errNoDevice
+	for _, d := range s.devices.ListValues() {
 		batch := &storage.Batch{UsesReserve: true}
 		intent = &logIntent{device: d}
 		d.encodeSlots(entries, func(log int, contents []byte) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/transport/rpc"
 )
@@ -96,16 +97,23 @@ func (s *Server) handleQueryLog(_ rpc.Peer, query *LogQuery) (*LogPage, error) {
 	if err := query.Validate(); err != nil {
 		return nil, err
 	}
-	pages, errs := make([]LogPage, len(s.devices)), make([]error, len(s.devices))
-	sched.ForEach(s.Runtime, len(pages), len(pages), func(index int) { pages[index], errs[index] = s.devices[index].queryLogs(query) })
+	devices := s.devices.ListValues()
+	if len(devices) == 0 {
+		return nil, errNoDevice
+	}
+	pages, errs := make([]LogPage, len(devices)), make([]error, len(devices))
+	sched.ForEach(s.Runtime, len(pages), len(pages), func(index int) { pages[index], errs[index] = devices[index].queryLogs(query) })
 	if !slices.Contains(errs, nil) {
 		return nil, errs[0]
 	}
 	merged := &LogPage{}
+	hasStoppedDevice := slices.ContainsFunc(s.Maps.Current().ListNodeDevices(s.Jobs.Node), func(entry *catalog.Device) bool {
+		return entry.Incarnation > 0 && !entry.IsRemoved && !slices.ContainsFunc(devices, func(d *device) bool { return d.ID == entry.ID })
+	})
 	for index, page := range pages {
 		merged.Entries = selectNewest(append(merged.Entries, page.Entries...), query.Limit)
 		for log, since := range page.CompleteSince {
-			if errs[index] != nil {
+			if errs[index] != nil || hasStoppedDevice {
 				since = s.Maps.ReferenceTime().UnixMilli()
 			}
 			merged.CompleteSince[log] = max(merged.CompleteSince[log], since)

@@ -64,7 +64,7 @@ func (f *logFixture) trimLogs() {
 	m := *f.Map()
 	m.Settings.RemovalLogMiB = 4
 	f.runTask(func() {
-		for trimmer := (&logTrimmer{device: f.server.devices[0]}); trimmer.IsDue(&m); {
+		for trimmer := (&logTrimmer{device: f.server.devices.ListValues()[0]}); trimmer.IsDue(&m); {
 			testutil.MustSucceed(trimmer.RunStep(&m))
 		}
 	})

@@ -50,6 +50,8 @@ type PendingPlan struct {
 	Finish func(served *Outcome) error
 	// abandoned holds trashed blobs that a chosen record has shown as abandoned.
 	abandoned map[blob.ID]bool
+	// disk is that of the Planner, or nil.
+	disk *jobs.Disk
 }
 
 // Outcome tells a Planner what remains of its Plan.
@@ -61,8 +63,13 @@ type Outcome struct {
 	FailedBuckets map[catalog.BucketID]bool
 }
 
+type diskPlanner struct {
+	Planner
+	disk *jobs.Disk
+}
+
 type job struct {
-	planners *jobs.Rotation[Planner]
+	planners *jobs.Rotation[diskPlanner]
 	// pending changes only under the lock of planners.
 	pending atomic.Pointer[PendingPlan]
 }
@@ -71,13 +78,13 @@ func (j *job) IsDue(m *catalog.Map) bool {
 	return !m.AreRemovalsPaused && (j.pending.Load() != nil || j.planners.IsDue(m))
 }
 
-// AddPlanner must be called before s serves requests. disk is nil for a planner of the whole node.
+// AddPlanner must add the first planner of a job before s serves requests. disk is nil for a planner of the whole node.
 func (s *Server) AddPlanner(name jobs.Name, disk *jobs.Disk, planner Planner) {
 	if s.jobsByName[name] == nil {
-		s.jobsByName[name] = &job{planners: jobs.NewRotation[Planner](s.Runtime, name)}
+		s.jobsByName[name] = &job{planners: jobs.NewRotation[diskPlanner](s.Runtime, name)}
 		s.Jobs.AddSchedule(name, s.jobsByName[name])
 	}
-	s.jobsByName[name].planners.AddMember(disk, planner)
+	s.jobsByName[name].planners.AddMember(disk, diskPlanner{Planner: planner, disk: disk})
 }
 
 // lockJob acquires the lock of the job's planners, which the caller must release.
@@ -102,14 +109,15 @@ func (s *Server) handlePlan(caller rpc.Peer, request *planRequest) (*Plan, error
 	if m.AreRemovalsPaused {
 		return idle, nil
 	}
-	if pending := j.pending.Load(); pending != nil {
+	if pending := j.pending.Load(); pending != nil && (pending.disk == nil || s.findDevice(pending.disk) != nil) {
 		return new(pending.Plan), nil
 	}
+	j.pending.Store(nil)
 	planner, isDue := j.planners.SelectDueMember(m)
 	if !isDue {
 		return idle, nil
 	}
-	plan := &PendingPlan{Plan: Plan{Job: request.Job, ID: s.Runtime.Uint64()}}
+	plan := &PendingPlan{Plan: Plan{Job: request.Job, ID: s.Runtime.Uint64()}, disk: planner.disk}
 	err = planner.FillPlan(m, plan)
 	if plan.CountCandidates() == 0 {
 		return new(plan.Plan), err

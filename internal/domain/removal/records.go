@@ -27,8 +27,9 @@ func (r *removal) removeRecords() error {
 		if err != nil || recordCount >= maxCandidateCount {
 			continue
 		}
-		// The planner selects a replica that fails here again.
-		if plan, err := r.PlanRecords(r.request.Plan.Job, d.ID, target.Partition); err == nil && plan != nil {
+		// The planner selects a replica that fails here again. The log of d fits only the disk of its own incarnation.
+		plan, err := r.PlanRecords(r.request.Plan.Job, d.ID, target.Partition)
+		if err == nil && plan != nil && plan.Incarnation() == d.Incarnation {
 			plans, devices = append(plans, plan), append(devices, d)
 			for _, key := range plan.Keys() {
 				volumes.addObject(key.Bucket(), 0)

@@ -95,28 +95,33 @@ func makeEpochError(kind string, m *catalog.Map, epoch ring.Epoch) error {
 
 // checkTarget refuses a target that is misrouted or moving.
 func (r *removal) checkTarget(target Target) (*device, ring.Placement, error) {
-	index, placement, err := r.ResolveTarget(r.m, target)
+	d, placement, err := r.resolveTarget(r.m, target)
 	if err = cmp.Or(err, checkNotJoint(placement)); err != nil {
 		r.markUnsettled(target.Partition)
 		return nil, placement, r.refuse(Entry{Device: target.Device, Partition: target.Partition}, err)
 	}
-	return r.devices[index], placement, nil
+	return d, placement, nil
 }
 
-// ResolveTarget returns the index of the target's device in Disks, and its placement. It refuses a misrouted target.
-func (s *Server) ResolveTarget(m *catalog.Map, target Target) (int, ring.Placement, error) {
+// CheckRoute refuses a misrouted target.
+func (s *Server) CheckRoute(m *catalog.Map, target Target) error {
+	_, _, err := s.resolveTarget(m, target)
+	return err
+}
+
+func (s *Server) resolveTarget(m *catalog.Map, target Target) (*device, ring.Placement, error) {
 	placement, found := m.FindPlacement(target.Partition)
-	index := slices.IndexFunc(s.devices, func(d *device) bool { return d.ID == target.Device })
-	if !found || index < 0 {
-		return 0, placement, rpc.Errorf(rpc.CodeInvalid, "node_id=%d has no partition=%v on device=%d", s.Jobs.Node,
+	d := s.devices.FindValue(target.Device)
+	if !found || d == nil {
+		return nil, placement, rpc.Errorf(rpc.CodeInvalid, "node_id=%d has no partition=%v on device=%d", s.Jobs.Node,
 			target.Partition, target.Device)
 	}
 	for _, name := range target.Blobs {
 		if err := checkOwner(m, target.Partition, name.Owner); err != nil {
-			return 0, placement, err
+			return nil, placement, err
 		}
 	}
-	return index, placement, nil
+	return d, placement, nil
 }
 
 // bucketVolumes holds the ObjectCount and ByteCount of what a batch removes from each bucket.

@@ -42,17 +42,17 @@ type Dependencies struct {
 	Objects    *object.Service
 	Replicas   *register.Server
 	Jobs       *jobs.Server
-	// Disks must not be empty.
+	// Disks holds those at the start of the node, and must not be empty.
 	Disks []register.Disk
 }
 
 // Server checks and executes the removals of one node. It starts no task while it is idle.
 type Server struct {
 	Dependencies
-	// OnRestoredCopy is called when a copy on Disks[diskIndex] leaves the trash. It must not block.
-	OnRestoredCopy func(diskIndex int, partition ring.PartitionID)
+	// OnRestoredCopy is called when a copy leaves the trash. It must not block.
+	OnRestoredCopy func(id ring.DeviceID, partition ring.PartitionID)
 
-	devices    []*device
+	devices    ring.DeviceTable[*device]
 	jobsByName map[jobs.Name]*job
 	refusals   refusalCounter
 
@@ -74,18 +74,45 @@ func NewServer(dependencies Dependencies) (*Server, error) {
 	s := &Server{Dependencies: dependencies, jobsByName: map[jobs.Name]*job{}, actionCounts: map[string]uint64{}}
 	s.Jobs.CountActions, s.Jobs.OnPoll = s.copyActionCounts, func() { s.reportRefusals(0) }
 	for _, disk := range s.Disks {
-		d := &device{Server: s, Disk: &jobs.Disk{Disk: disk}}
-		if err := d.loadLog(); err != nil {
-			return nil, fmt.Errorf("load the removal log: device=%d: %w", disk.ID, err)
-		}
-		s.devices = append(s.devices, d)
-		s.Jobs.AddWorker(JobLog, d.Disk, &logTrimmer{device: d})
-		for _, queue := range []trashQueue{abandonedQueue, retiredQueue, retainedQueue} {
-			s.AddPlanner(JobTrash, d.Disk, &trashPlanner{device: d, queue: queue})
+		if err := s.AddDisk(disk); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil
 }
+
+// AddDisk loads the removal log of disk, and begins to execute removals on it.
+func (s *Server) AddDisk(disk register.Disk) error {
+	d := &device{Server: s, Disk: &jobs.Disk{Disk: disk}}
+	if err := d.loadLog(); err != nil {
+		return fmt.Errorf("load the removal log: device=%d: %w", disk.ID, err)
+	}
+	s.devices.SetValue(d.ID, d)
+	s.Jobs.AddWorker(JobLog, d.Disk, &logTrimmer{device: d})
+	for _, queue := range []trashQueue{abandonedQueue, retiredQueue, retainedQueue} {
+		s.AddPlanner(JobTrash, d.Disk, &trashPlanner{device: d, queue: queue})
+	}
+	return nil
+}
+
+// RemoveDisk removes a device with its planners. A removal in progress fails once the caller has closed its Store.
+func (s *Server) RemoveDisk(id ring.DeviceID) {
+	for _, j := range s.jobsByName {
+		j.planners.RemoveMembers(id)
+	}
+	s.devices.RemoveValue(id)
+}
+
+// findDevice returns nil unless s serves disk in its incarnation.
+func (s *Server) findDevice(disk *jobs.Disk) *device {
+	if d := s.devices.FindValue(disk.ID); d != nil && d.Incarnation == disk.Incarnation {
+		return d
+	}
+	return nil
+}
+
+// errNoDevice is the result of an attempt on each device while all of them are stopped.
+var errNoDevice = rpc.Errorf(rpc.CodeUnreachable, "all devices of the node are stopped")
 
 // Register adds the handlers of s to mux.
 func (s *Server) Register(mux *rpc.Mux) {

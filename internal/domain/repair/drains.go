@@ -19,8 +19,10 @@ const maxDrainPageSize = 32 << 20
 
 // drainState is the verification that one partition no longer needs one device.
 type drainState struct {
-	placement       ring.Placement
-	scope           evidenceScope
+	placement ring.Placement
+	scope     evidenceScope
+	// incarnation is that of the drained device, whose next one may hold other copies.
+	incarnation     catalog.Incarnation
 	needsCheckpoint bool
 	// cursor is empty once every local copy is verified.
 	cursor catalog.Key
@@ -28,7 +30,7 @@ type drainState struct {
 
 func (s *Server) finishDrains(*rpc.Empty) (firstErr error) {
 	m := s.environment.Maps.Current()
-	for _, disk := range s.disks {
+	for _, disk := range s.progress.disks.ListValues() {
 		if m.FindDevice(disk.ID).IsDraining() && !isOnAnyList(m, disk.ID) {
 			firstErr = cmp.Or(firstErr, s.finishDrain(m, disk))
 		}
@@ -56,9 +58,11 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 	var states []*drainState
 	for _, partition := range slices.Compact(partitions) {
 		key, scope := replicaKey{disk.ID, partition}, makeEvidenceScope(m, partition)
-		if state := s.drains[key]; state == nil || state.scope != scope {
+		if state := s.drains[key]; state == nil || state.scope != scope || state.incarnation != disk.Incarnation {
 			placement, _ := m.FindPlacement(partition)
-			s.drains[key] = &drainState{placement: placement, scope: scope, needsCheckpoint: true, cursor: FirstCursor}
+			s.drains[key] = &drainState{
+				placement: placement, scope: scope, incarnation: disk.Incarnation, needsCheckpoint: true, cursor: FirstCursor,
+			}
 		}
 		states = append(states, s.drains[key])
 	}

@@ -28,7 +28,7 @@ const (
 // progressStore keeps every Progress that is not empty on all disks of the node.
 type progressStore struct {
 	runtime sched.Runtime
-	disks   []register.Disk
+	disks   ring.DeviceTable[register.Disk]
 
 	// With requestLock, a save ends before a load or is refused, so no load misses a delayed save.
 	requestLock *sched.Semaphore
@@ -43,14 +43,22 @@ type progressStore struct {
 }
 
 func loadProgressStore(runtime sched.Runtime, disks []register.Disk) (*progressStore, error) {
-	p := &progressStore{runtime: runtime, disks: disks, entries: map[ring.PartitionID]Progress{}}
+	p := &progressStore{runtime: runtime, entries: map[ring.PartitionID]Progress{}}
 	p.requestLock, p.tokens, p.sequences = sched.NewSemaphore(runtime, 1), map[ring.Policy]uint64{}, map[ring.Policy]uint64{}
 	for _, disk := range disks {
-		if err := p.loadEntries(disk.Store); err != nil {
-			return nil, fmt.Errorf("load repair progress: device=%d: %w", disk.ID, err)
+		if err := p.addDisk(disk); err != nil {
+			return nil, err
 		}
 	}
 	return p, nil
+}
+
+func (p *progressStore) addDisk(disk register.Disk) error {
+	if err := p.loadEntries(disk.Store); err != nil {
+		return fmt.Errorf("load repair progress: device=%d: %w", disk.ID, err)
+	}
+	p.disks.SetValue(disk.ID, disk)
+	return nil
 }
 
 func (p *progressStore) loadEntries(store storage.Store) (err error) {
@@ -68,12 +76,20 @@ func (p *progressStore) loadEntries(store storage.Store) (err error) {
 		if _, err := entry.UnmarshalMsg(value[1:]); err != nil {
 			return err
 		}
-		// If the disks disagree, an entry with incomplete objects wins, and causes a scan.
-		if p.entries[entry.Partition].Incomplete == (Counts{}) {
-			p.setEntry(entry)
-		}
+		p.mergeEntry(entry)
 	}
 	return nil
+}
+
+// mergeEntry makes the daemon load the progress again if entry changes it.
+func (p *progressStore) mergeEntry(entry Progress) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// If the disks disagree, an entry with incomplete objects wins, and causes a scan.
+	if held := p.entries[entry.Partition]; held.Incomplete == (Counts{}) && held != entry {
+		p.setEntryLocked(entry)
+		delete(p.tokens, entry.Partition.Policy())
+	}
 }
 
 func (p *Progress) isEmpty() bool { return *p == Progress{Partition: p.Partition, Writer: p.Writer} }
@@ -89,6 +105,10 @@ func (p *Progress) countScans() int64 {
 func (p *progressStore) setEntry(entry Progress) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.setEntryLocked(entry)
+}
+
+func (p *progressStore) setEntryLocked(entry Progress) {
 	previous := p.entries[entry.Partition]
 	p.statistics.Add(controlapi.Statistics{
 		DegradedObjectCount:    entry.Incomplete.Degraded - previous.Incomplete.Degraded,
@@ -125,12 +145,13 @@ func (p *progressStore) saveEntries(entries []Progress, token, sequence uint64) 
 		}
 		batch.Set(key, value)
 	}
-	errs := make([]error, len(p.disks))
-	sched.ForEach(p.runtime, len(p.disks), len(p.disks), func(index int) {
-		errs[index] = storage.CommitAndWait(p.runtime, p.disks[index].Store, new(batch))
+	disks := p.disks.ListValues()
+	errs := make([]error, len(disks))
+	sched.ForEach(p.runtime, len(disks), len(disks), func(index int) {
+		errs[index] = storage.CommitAndWait(p.runtime, disks[index].Store, new(batch))
 	})
 	if !slices.Contains(errs, nil) {
-		return fmt.Errorf("save repair progress: %w", cmp.Or(errs...))
+		return fmt.Errorf("save repair progress: %w", cmp.Or(cmp.Or(errs...), storage.ErrOffline))
 	}
 	for _, entry := range entries {
 		p.setEntry(entry)

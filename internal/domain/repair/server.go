@@ -23,7 +23,7 @@ type Server struct {
 	environment  catalog.Environment
 	inspector    *Inspector
 	replicas     *register.Server
-	disks        []register.Disk
+	node         ring.NodeID
 	reporter     Reporter
 	pacer        *Pacer
 	progress     *progressStore
@@ -44,17 +44,24 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 	if err != nil {
 		return nil, err
 	}
+	node := environment.Maps.Current().FindDevice(disks[0].ID).Node
 	return &Server{
-		environment: environment, inspector: inspector, replicas: replicas, disks: disks, reporter: reporter,
+		environment: environment, inspector: inspector, replicas: replicas, node: node, reporter: reporter,
 		pacer: NewPacer(environment.Runtime, PacerOptions{
 			CountClientRequests: func() (uint64, error) { return replicas.CountClientRequests(), nil },
-			CountDevices:        func() int { return len(disks) },
 			IsReachable:         environment.IsReachable,
+			CountDevices:        func() int { return max(len(progress.disks.ListIDs()), 1) },
 		}),
 		progress: progress, drains: map[replicaKey]*drainState{},
-		substitutes: newSubstitutes(environment, environment.Maps.Current().FindDevice(disks[0].ID).Node),
+		substitutes: newSubstitutes(environment, node),
 	}, nil
 }
+
+// AddDisk merges the repair progress on disk, as a start of the node does.
+func (s *Server) AddDisk(disk register.Disk) error { return s.progress.addDisk(disk) }
+
+// RemoveDisk stops the use of a device.
+func (s *Server) RemoveDisk(id ring.DeviceID) { s.progress.disks.RemoveValue(id) }
 
 // Register adds the handlers of s to mux, and starts to watch the node's daemon until Close.
 func (s *Server) Register(mux *rpc.Mux) {
@@ -88,7 +95,7 @@ func (s *Server) Statistics() controlapi.Statistics { return s.progress.getStati
 func handleDaemon[Request, Reply rpc.Message](
 	s *Server, mux *rpc.Mux, method *rpc.Method[Request, Reply], handle func(Request) (Reply, error),
 ) {
-	node := s.environment.Maps.Current().DevicePeer(s.disks[0].ID)
+	node := rpc.NodePeer(s.node)
 	method.Handle(mux, func(caller rpc.Peer, request Request) (reply Reply, err error) {
 		if caller.ID != node.ID && !s.IsSubstitute(caller) {
 			return reply, rpc.Errorf(rpc.CodeForbidden, "%v may not call %s on %v", caller, method.Name, node)

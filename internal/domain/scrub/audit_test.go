@@ -71,7 +71,8 @@ func (f *auditFixture) runFor(duration time.Duration) {
 
 func (f *auditFixture) requireStatus(expectedFinished, expectedOverdue bool) {
 	f.t.Helper()
-	if finishedAt, isOverdue := f.audit.DescribeDisk(0); (finishedAt != 0) != expectedFinished || isOverdue != expectedOverdue {
+	if finishedAt, isOverdue := f.audit.DescribeDisk(f.Node(1).Disk.ID); (finishedAt != 0) != expectedFinished ||
+		isOverdue != expectedOverdue {
 		f.t.Fatalf("finished_at=%d overdue=%v cost=%d, expected finished=%v overdue=%v", finishedAt, isOverdue, f.cost,
 			expectedFinished, expectedOverdue)
 	}

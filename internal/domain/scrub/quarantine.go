@@ -109,5 +109,5 @@ func (q *quarantine) RunStep(m *catalog.Map) (cost int, err error) {
 		}
 	}
 	q.isOccupied = len(isStored) > 0
-	return cost, q.removals.CommitWithLog(q.ID, batch, entries)
+	return cost, q.removals.CommitWithLog(q.Disk, batch, entries)
 }

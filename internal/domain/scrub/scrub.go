@@ -10,8 +10,10 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
+	"ringstore/internal/replication/register"
 )
 
 // Job runs the audit and the quarantine.
@@ -28,32 +30,42 @@ type device struct {
 // Audit runs the auditors of all disks of a node at the same time.
 type Audit struct {
 	catalog.Environment
-	auditors []*auditor
+	removals *removal.Server
+	auditors ring.DeviceTable[*auditor]
 }
 
 // AddJob adds Job, for each disk of removals, to its jobs.Server. It must be called before the disks serve requests.
 func AddJob(removals *removal.Server) *Audit {
-	audit := &Audit{Environment: removals.Environment}
+	audit := &Audit{Environment: removals.Environment, removals: removals}
 	for _, disk := range removals.Disks {
-		d := &device{Environment: removals.Environment, Disk: &jobs.Disk{Disk: disk}, removals: removals}
-		removals.Jobs.AddWorker(Job, d.Disk, newQuarantine(d))
-		audit.auditors = append(audit.auditors, newAuditor(d))
+		audit.AddDisk(disk)
 	}
 	removals.Jobs.AddWorker(Job, nil, audit)
 	return audit
 }
 
+// AddDisk adds the auditor and the quarantine of disk. It must be called before any other task reads its blobs.
+func (a *Audit) AddDisk(disk register.Disk) {
+	d := &device{Environment: a.Environment, Disk: &jobs.Disk{Disk: disk}, removals: a.removals}
+	a.removals.Jobs.AddWorker(Job, d.Disk, newQuarantine(d))
+	a.auditors.SetValue(d.ID, newAuditor(d))
+}
+
+// RemoveDisk removes the auditor of a device. jobs.Server.RemoveWorkers removes its quarantine.
+func (a *Audit) RemoveDisk(id ring.DeviceID) { a.auditors.RemoveValue(id) }
+
 // IsDue implements jobs.Worker.
 func (a *Audit) IsDue(m *catalog.Map) bool {
-	return slices.ContainsFunc(a.auditors, func(disk *auditor) bool { return disk.isDue(m) })
+	return slices.ContainsFunc(a.auditors.ListValues(), func(disk *auditor) bool { return disk.isDue(m) })
 }
 
 // RunStep implements jobs.Worker.
 func (a *Audit) RunStep(m *catalog.Map) (int, error) {
 	var totalCost atomic.Int64
-	errs := make([]error, len(a.auditors))
-	sched.ForEach(a.Runtime, len(a.auditors), len(a.auditors), func(index int) {
-		if disk := a.auditors[index]; disk.isDue(m) {
+	auditors := a.auditors.ListValues()
+	errs := make([]error, len(auditors))
+	sched.ForEach(a.Runtime, len(auditors), len(auditors), func(index int) {
+		if disk := auditors[index]; disk.isDue(m) {
 			cost, err := disk.runStep(m)
 			totalCost.Add(int64(cost))
 			errs[index] = err
@@ -62,10 +74,13 @@ func (a *Audit) RunStep(m *catalog.Map) (int, error) {
 	return int(totalCost.Load()), cmp.Or(errs...)
 }
 
-// DescribeDisk returns the cluster time, in Unix milliseconds, at which the last audit of the disk at index ended, or 0.
+// DescribeDisk returns the cluster time, in Unix milliseconds, at which the last audit of a device ended, or 0.
 // isOverdue means that none has ended for audit-period. It never blocks.
-func (a *Audit) DescribeDisk(index int) (finishedAt int64, isOverdue bool) {
-	disk := a.auditors[index]
+func (a *Audit) DescribeDisk(id ring.DeviceID) (finishedAt int64, isOverdue bool) {
+	disk := a.auditors.FindValue(id)
+	if disk == nil {
+		return 0, false
+	}
 	age := a.Maps.ClusterTime().Sub(time.UnixMilli(disk.unauditedSince.Load()))
 	return disk.finishedAt.Load(), age > a.Maps.Current().Settings.AuditPeriod
 }

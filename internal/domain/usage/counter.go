@@ -10,11 +10,11 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
-	"ringstore/internal/replication/register"
 )
 
 // Job counts the buckets.
@@ -27,20 +27,21 @@ const countRetryDelayCount = 20
 type Dependencies struct {
 	catalog.Environment
 	Controller repair.Reporter
-	// Disks must not be empty.
-	Disks []register.Disk
+	// IsNew means that the node has never run before.
+	IsNew bool
 	// GetUsage is listing.Client.GetUsage.
 	GetUsage func(bucket catalog.BucketID) (listing.Usage, error)
 }
 
 // AddJob adds Job to server.
 func AddJob(server *jobs.Server, dependencies Dependencies) {
-	server.AddWorker(Job, nil, &objectCounter{Dependencies: dependencies})
+	server.AddWorker(Job, nil, &objectCounter{Dependencies: dependencies, node: server.Node})
 }
 
 // objectCounter counts the buckets for which the node is at position 0 of the partition of the first listing shard.
 type objectCounter struct {
 	Dependencies
+	node ring.NodeID
 	// countedAt is when the latest pass began. No change through revision needs another.
 	countedAt time.Time
 	revision  catalog.Revision
@@ -72,7 +73,7 @@ func (c *objectCounter) startPass(m *catalog.Map) {
 	c.countedAt, c.revision, c.counts = c.Runtime.Now(), m.Revision, map[catalog.BucketID]listing.Usage{}
 	for bucket := range m.AllBucketsByName() {
 		placement, _ := m.Locate(catalog.MakeIndexKey(bucket.ID, 0, ""))
-		if slices.ContainsFunc(c.Disks, func(disk register.Disk) bool { return disk.ID == placement.Current[0] }) {
+		if m.FindDevice(placement.Current[0]).Node == c.node {
 			c.remaining, c.counts[bucket.ID] = append(c.remaining, bucket.ID), previous[bucket.ID]
 		}
 	}
@@ -81,7 +82,7 @@ func (c *objectCounter) startPass(m *catalog.Map) {
 			exportUsage(m, bucket, nil)
 		}
 	}
-	c.mayHaveReported = c.mayHaveReported || len(c.counts) > 0 || previous == nil && !c.Disks[0].IsNew
+	c.mayHaveReported = c.mayHaveReported || len(c.counts) > 0 || previous == nil && !c.IsNew
 }
 
 // RunStep keeps the previous count of a bucket that it cannot count.

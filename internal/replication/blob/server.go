@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
@@ -15,13 +16,25 @@ type Server struct {
 	IsNodeIdle func() bool
 
 	environment catalog.Environment
-	devices     []*Device
+	node        ring.NodeID
+	devices     ring.DeviceTable[*Device]
 }
 
-// NewServer returns a Server that starts no task while it is idle.
+// NewServer returns a Server that starts no task while it is idle. devices must not be empty.
 func NewServer(environment catalog.Environment, devices []*Device) *Server {
-	return &Server{IsNodeIdle: func() bool { return false }, environment: environment, devices: devices}
+	s := &Server{IsNodeIdle: func() bool { return false }, environment: environment}
+	s.node = environment.Maps.Current().FindDevice(devices[0].ID).Node
+	for _, device := range devices {
+		s.AddDevice(device)
+	}
+	return s
 }
+
+// AddDevice makes s answer for device.
+func (s *Server) AddDevice(device *Device) { s.devices.SetValue(device.ID, device) }
+
+// RemoveDevice refuses further requests to a device.
+func (s *Server) RemoveDevice(id ring.DeviceID) { s.devices.RemoveValue(id) }
 
 // Register adds the handlers to mux.
 func (s *Server) Register(mux *rpc.Mux) {
@@ -41,12 +54,10 @@ func (s *Server) findDevice(m *catalog.Map, route catalog.Route, isUnlisted bool
 	if placement, err := m.CheckRoute(route); err != nil && (!isUnlisted || placement.Current == nil || placement.Epoch != route.Epoch) {
 		return nil, err
 	}
-	for _, device := range s.devices {
-		if device.ID == route.Device {
-			return device, m.CheckIncarnation(route, device.Incarnation)
-		}
+	if device := s.devices.FindValue(route.Device); device != nil {
+		return device, m.CheckIncarnation(route, device.Incarnation)
 	}
-	return nil, rpc.Errorf(rpc.CodeInvalid, "device=%d is not served by this node", route.Device)
+	return nil, m.RefuseUnservedDevice(s.node, route.Device)
 }
 
 func checkOwner(m *catalog.Map, route catalog.Route, owner catalog.Key) error {
@@ -153,7 +164,7 @@ func readCopy(device *Device, key []byte, request *readRequest) (*readReply, err
 
 func (s *Server) handleListCorruption(rpc.Peer, *rpc.Empty) (*corruptionReply, error) {
 	var owners []CorruptOwner
-	for _, device := range s.devices {
+	for _, device := range s.devices.ListValues() {
 		for _, address := range device.listCorruptCopies() {
 			owners = append(owners, CorruptOwner{address.Partition, address.Owner})
 		}

@@ -107,7 +107,7 @@ func (s *Server) handleFindBucket(caller rpc.Peer, request *bucketRequest) (*buc
 		return nil, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", request.Bucket)
 	}
 	reply := &bucketReply{}
-	for _, d := range s.devices {
+	for _, d := range s.devices.ListValues() {
 		// A device that is superseded or fails gives no answer, and so counts for no quorum.
 		if m.CheckIncarnation(catalog.Route{Device: d.ID}, d.Incarnation) != nil {
 			continue

@@ -58,10 +58,7 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 			reply.Work = append(reply.Work, work)
 		}
 	}
-	local := make(ring.List, len(s.devices))
-	for index, d := range s.devices {
-		local[index] = d.ID
-	}
+	local := s.devices.ListIDs()
 	for policy, policyRing := range m.Rings {
 		for _, placement := range s.localPlacements[policy].ListPlacements(policyRing, local...) {
 			if placement.IsJoint() && slices.Contains(local, findFirstReachable(s.environment, m, placement.Primaries())) {

@@ -96,7 +96,9 @@ func (c *coordinator) makeEndedError() error {
 
 // IsCurrent implements Coordinator.
 func (c *coordinator) IsCurrent() bool {
-	return !c.isClosed.Load() && quorum.CheckPlacement(c.server.environment.Maps.Current(), c.placement) == nil
+	// An election that was in progress can end after the removal of its device.
+	return !c.isClosed.Load() && !c.replica.device.isRemoved.Load() &&
+		quorum.CheckPlacement(c.server.environment.Maps.Current(), c.placement) == nil
 }
 
 // observeVersion returns a version below all that the ballot has yet to assign.

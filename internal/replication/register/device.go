@@ -43,6 +43,9 @@ type device struct {
 
 	// isWatched means that Server.watchCommits runs, and isStalled that it sees no commit finish.
 	isWatched, isStalled atomic.Bool
+	// isAdded and isRemoved are set by Server.LoadDisk and Server.RemoveDisk.
+	isAdded   bool
+	isRemoved atomic.Bool
 
 	mutex    sync.RWMutex
 	replicas map[ring.PartitionID]*replica

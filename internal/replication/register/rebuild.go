@@ -29,11 +29,8 @@ func (s *Server) suspendForRebuild(m *catalog.Map, placement ring.Placement, r *
 	r.rebuildEpoch = max(r.rebuildEpoch, order.Epoch)
 	isSuspended := r.activeEpoch < r.rebuildEpoch && !r.isRecovering.Swap(true)
 	r.mutex.Unlock()
-	if !isSuspended {
-		return
-	}
-	if wasRecovered := s.isRecovered.Swap(false); wasRecovered {
-		s.environment.Runtime.Go(s.runRecovery)
+	if isSuspended {
+		s.resumeRecovery()
 	}
 }
 
@@ -41,7 +38,7 @@ func (s *Server) suspendForRebuild(m *catalog.Map, placement ring.Placement, r *
 func (s *Server) suspendOrderedReplicas(m *catalog.Map) {
 	for _, order := range m.RebuildOrders {
 		placement, found := m.FindPlacement(order.Partition)
-		for _, d := range s.devices {
+		for _, d := range s.devices.ListValues() {
 			if found && placement.Epoch == order.Epoch && slices.Contains(placement.Voters(), d.ID) {
 				s.suspendForRebuild(m, placement, d.getReplica(order.Partition))
 			}

@@ -39,6 +39,9 @@ type RecordRemoval struct {
 	records []change
 }
 
+// Incarnation returns that of the device on which the plan executes.
+func (p *RecordRemoval) Incarnation() catalog.Incarnation { return p.replica.device.Incarnation }
+
 // Keys returns the keys of the plan.
 func (p *RecordRemoval) Keys() []catalog.Key { return listKeys(p.records) }
 

@@ -22,7 +22,8 @@ type Server struct {
 	blobs       *blob.Client
 	machine     Machine
 	feed        Feed
-	devices     []*device
+	node        ring.NodeID
+	devices     ring.DeviceTable[*device]
 
 	// sequence is the last sequence number that any ballot of this node has assigned.
 	sequence                atomic.Uint64
@@ -44,15 +45,16 @@ type Statistics struct {
 	RecoveringCount int
 }
 
-// NewServer loads the replicas of disks. The Map of client must contain their incarnations.
+// NewServer loads the replicas of disks, which must not be empty. The Map of client must contain their incarnations.
 func NewServer(client *Client, disks []Disk, machine Machine, feed Feed) (*Server, error) {
 	s := &Server{environment: client.environment, client: client, blobs: client.blobs, machine: machine, feed: feed}
+	s.node = s.environment.Maps.Current().FindDevice(disks[0].ID).Node
 	for _, disk := range disks {
 		d, err := openDevice(s.environment.Runtime, disk, s.environment.Maps.Current())
 		if err != nil {
 			return nil, err
 		}
-		s.devices = append(s.devices, d)
+		s.devices.SetValue(d.ID, d)
 	}
 	return s, nil
 }
@@ -104,19 +106,17 @@ func (s *Server) recordAccess(access catalog.Access) {
 }
 
 func (s *Server) listReplicas(isSelected func(*replica) bool) (replicas []*replica) {
-	for _, d := range s.devices {
+	for _, d := range s.devices.ListValues() {
 		replicas = append(replicas, d.listReplicas(isSelected)...)
 	}
 	return replicas
 }
 
 func (s *Server) findDevice(id ring.DeviceID) (*device, error) {
-	for _, d := range s.devices {
-		if d.ID == id {
-			return d, nil
-		}
+	if d := s.devices.FindValue(id); d != nil {
+		return d, nil
 	}
-	return nil, rpc.Errorf(rpc.CodeInvalid, "device=%d is not served by this node", id)
+	return nil, s.environment.Maps.Current().RefuseUnservedDevice(s.node, id)
 }
 
 // destination is a replica that a validated Route names.

@@ -18,6 +18,8 @@ import (
 type StopSelector struct {
 	Names []string
 	Zone  string
+	// Devices, unless it is empty, names the only devices of those nodes that stop.
+	Devices []string
 }
 
 // StopVerdict says whether all objects stay readable and writable while some nodes are stopped.
@@ -53,6 +55,9 @@ func (s StopSelector) resolveNodes(m *catalog.Map) (nodes []*catalog.Node, err e
 		if nodes[len(nodes)-1] == nil {
 			return nil, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist", name)
 		}
+		if err := checkDeviceNames(m, nodes[len(nodes)-1], s.Devices); err != nil {
+			return nil, err
+		}
 	}
 	for node := range m.AllNodes() {
 		if s.Zone != "" && node.Zone == s.Zone && !node.IsRevoked && !slices.Contains(nodes, node) {
@@ -72,6 +77,7 @@ type stopJudge struct {
 	isStopping, isDoubtful map[ring.NodeID]bool
 	isIncomplete           map[ring.PartitionID]bool
 	hasMisplacedObjects    bool
+	deviceNames            []string
 }
 
 // JudgeStop judges each partition that lists a selected node. The Map of environment must be at least as new as status.
@@ -82,6 +88,7 @@ func JudgeStop(
 	j := stopJudge{
 		m: environment.Maps.Current(), isStopping: map[ring.NodeID]bool{}, isDoubtful: map[ring.NodeID]bool{},
 		isIncomplete: map[ring.PartitionID]bool{}, hasMisplacedObjects: status.Redundancy.MisplacedObjectCount > 0,
+		deviceNames: selector.Devices,
 	}
 	nodes, err := selector.resolveNodes(j.m)
 	if err != nil {
@@ -148,7 +155,8 @@ func (j *stopJudge) isFailureUnrecorded(device controlapi.DeviceStatus) bool {
 }
 
 func (j *stopJudge) isDeviceStopping(id ring.DeviceID) bool {
-	return j.isStopping[j.m.FindDevice(id).Node] && !j.m.IsDeviceDown(id)
+	device := j.m.FindDevice(id)
+	return j.isStopping[device.Node] && !j.m.IsDeviceDown(id) && (len(j.deviceNames) == 0 || slices.Contains(j.deviceNames, device.Name))
 }
 
 // staysAvailable also counts stopping handoffs against the copies, while they may stand in for primaries.

@@ -55,9 +55,10 @@ func NewHost(role rpc.Role) *Host {
 }
 
 // AddDevice adds a disk to a node.
-func (h *Host) AddDevice(spec controlapi.DeviceSpec, directory string) {
+func (h *Host) AddDevice(spec controlapi.DeviceSpec, directory, indexDirectory string) {
 	file := h.File.(*config.Node)
-	h.Node.Devices, file.Devices = append(h.Node.Devices, spec), append(file.Devices, config.Device{Name: spec.Name, Directory: directory})
+	h.Node.Devices = append(h.Node.Devices, spec)
+	file.Devices = append(file.Devices, config.Device{Name: spec.Name, Directory: directory, IndexDirectory: indexDirectory})
 }
 
 // Join obtains credentials and writes the host's files. It replaces credentials of the same cluster, and
@@ -105,7 +106,7 @@ func listDataDirectories(file config.File) (directories []string) {
 		directories = append(directories, file.DataDirectory)
 	case *config.Node:
 		for _, device := range file.Devices {
-			directories = append(directories, device.Directory)
+			directories = append(directories, device.ListDirectories()...)
 		}
 	}
 	return directories

@@ -66,10 +66,8 @@ func isLeaving(device controlapi.DeviceStatus) bool {
 // node or device, and the operator cannot tell which of them a message means unless it holds for all.
 type drain struct {
 	// leavingNames describes each leaving device. hasStayingDevice means that the name also has a device that is not leaving.
-	leavingNames     []string
-	hasStayingDevice bool
-	// isReused means that more than one node has had the name.
-	isReused                bool
+	leavingNames            []string
+	hasStayingDevice        bool
 	remainingPartitionCount int
 	// confirmingCount devices can still report that they are drained, and uncheckedCount devices cannot.
 	confirmingCount, uncheckedCount int
@@ -77,7 +75,7 @@ type drain struct {
 
 func collectDrain(nodes []controlapi.NodeStatus, name string) (d drain) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node controlapi.NodeStatus) bool { return node.Name != name })
-	d.isReused = len(nodes) > 1
+	isNameReused := len(nodes) > 1
 	for index, node := range nodes {
 		// A predecessor that is switched off and on no list does not concern the drain of its successor.
 		if newest := len(nodes) - 1; index < newest && node.IsDown && isRetired(node) && slices.ContainsFunc(nodes[newest].Devices, isLeaving) {
@@ -89,7 +87,7 @@ func collectDrain(nodes []controlapi.NodeStatus, name string) (d drain) {
 				continue
 			}
 			description := fmt.Sprintf("%s (device_id=%d)", device.Name, device.ID)
-			if d.isReused {
+			if isNameReused {
 				description = fmt.Sprintf("%s (device_id=%d of node_id=%d at %s)", device.Name, device.ID, node.ID, node.Address)
 			}
 			d.leavingNames = append(d.leavingNames, description)

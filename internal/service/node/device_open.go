@@ -9,7 +9,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
-	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
@@ -23,21 +22,16 @@ const stallIntervalCount = 15
 
 // deviceOpener opens the devices of one node.
 type deviceOpener struct {
-	catalogMap   *catalog.Map
+	getMap       func() *catalog.Map
 	node         ring.NodeID
 	allowEmpty   bool
 	stallTimeout time.Duration
-}
-
-func openDevices(connection *member.Connection, settings []config.Device, allowEmpty bool) (deviceSet, error) {
-	return deviceOpener{
-		catalogMap: connection.Follower.Current(), node: ring.NodeID(connection.Credentials.Peer().ID),
-		allowEmpty: allowEmpty, stallTimeout: diskStallTimeout,
-	}.openAll(settings)
+	// mountPoints maps each directory that has opened to its mount point at that time.
+	mountPoints *sync.Map
 }
 
 // openAll fails only if no device opens, so that one dead or hung disk does not keep the others down.
-func (o deviceOpener) openAll(settings []config.Device) (devices deviceSet, err error) {
+func (o deviceOpener) openAll(settings []config.Device) (devices []*device, err error) {
 	results := make([]openResult, len(settings))
 	var group sync.WaitGroup
 	for index, setting := range settings {
@@ -81,7 +75,7 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 			if err == nil {
 				err = d.store.Close()
 			}
-			slog.Warn("a hung disk answers again; restart the node to use it", "directory", setting.Directory, "error", err)
+			slog.Warn("a hung disk answers again; run `ringstore device start` to use it", "directory", setting.Directory, "error", err)
 		}
 	}()
 	for silentCount := 0; ; {
@@ -106,18 +100,23 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 }
 
 func (o deviceOpener) openDevice(setting config.Device, observeProgress func()) (*device, error) {
-	entry := o.catalogMap.FindDeviceByName(o.node, setting.Name)
+	m := o.getMap()
+	entry := m.FindDeviceByName(o.node, setting.Name)
 	if entry == nil {
-		return nil, fmt.Errorf("node_id=%d has no such device in the cluster", o.node)
+		return nil, fmt.Errorf("node_id=%d has no such device in the cluster; run `ringstore device add` first", o.node)
 	}
+	formatErr := o.checkMayFormat(setting)
 	store, err := storage.Open(storage.Options{
-		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, ClusterID: o.catalogMap.ClusterID, DeviceID: uint32(entry.ID),
-		AllowEmpty:    config.ConsumeEmptyMarker(setting.Directory) || o.allowEmpty,
+		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, ClusterID: m.ClusterID, DeviceID: uint32(entry.ID),
+		AllowEmpty:    formatErr == nil || o.allowEmpty,
 		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes,
 		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress,
 	})
-	if err != nil {
+	if errors.Is(err, storage.ErrEmptyDirectory) {
+		return nil, fmt.Errorf("%w; %w", err, formatErr)
+	} else if err != nil {
 		return nil, err
 	}
-	return &device{Disk: register.Disk{ID: entry.ID, Store: store}, store: store, directory: setting.Directory}, nil
+	o.recordOpening(setting)
+	return &device{Disk: register.Disk{ID: entry.ID, Store: store}, store: store, setting: setting}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +26,9 @@ func createHungDirectory(t *testing.T) string {
 func newTestOpener(stallTimeout time.Duration) deviceOpener {
 	m := catalog.NewMap()
 	m.Devices = []*catalog.Device{nil, {ID: 1, Node: 1, Name: "hung"}, {ID: 2, Node: 1, Name: "healthy"}}
-	return deviceOpener{catalogMap: m, node: 1, allowEmpty: true, stallTimeout: stallTimeout}
+	return deviceOpener{
+		getMap: func() *catalog.Map { return m }, node: 1, allowEmpty: true, stallTimeout: stallTimeout, mountPoints: new(sync.Map),
+	}
 }
 
 func TestHungDiskDoesNotBlockOtherDevices(t *testing.T) {
@@ -35,7 +38,7 @@ func TestHungDiskDoesNotBlockOtherDevices(t *testing.T) {
 	if err != nil || len(devices) != 1 || devices[0].ID != 2 {
 		t.Fatalf("openAll() = %v, %v, expected only the healthy device", devices, err)
 	}
-	testutil.RequireNoError(t, devices.close())
+	testutil.RequireNoError(t, devices[0].store.Close())
 }
 
 func TestHungDiskIsNamedByItsPath(t *testing.T) {

@@ -3,60 +3,262 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
+	"sync"
+	"time"
 
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/member"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
+const (
+	failureCheckInterval = 250 * time.Millisecond
+	// deviceLockTimeout bounds the wait for a device that is starting or closing.
+	deviceLockTimeout = time.Minute
+)
+
+// device is one incarnation of a device, from the opening of its directory to its closing.
 type device struct {
 	register.Disk
-	store     *storage.Device
-	directory string
+	store   *storage.Device
+	setting config.Device
 }
 
-type deviceSet []*device
+// deviceManager opens and closes the devices of a running node.
+type deviceManager struct {
+	connection *member.Connection
+	opener     deviceOpener
+	// disks and services are set before the first request.
+	disks    *DiskSet
+	services *Services
+	// reloadMutex orders the reloads.
+	reloadMutex sync.Mutex
 
-// start is StartDisks. It waits for the controllers until ctx ends, and removes from s the devices that do not start.
-func (s *deviceSet) start(ctx context.Context, connection *member.Connection) (*DiskSet, error) {
-	opened := mapDevices(*s, func(d *device) register.Disk { return d.Disk })
-	disks, err := StartDisks(connection.Environment, connection.Client, opened)
+	mutex sync.Mutex
+	// settings holds the [[device]] tables of the latest valid configuration.
+	settings []config.Device
+	running  map[string]*device
+	// locks holds a semaphore for each name. It is held throughout a start, and from a stop until the Store has closed.
+	// So no incarnation starts while an earlier one can still commit.
+	locks    map[string]*sched.Semaphore
+	isClosed bool
+}
+
+// openDevices fails only if no device opens. allowEmpty does not apply to later starts.
+func openDevices(connection *member.Connection, settings []config.Device, allowEmpty bool) (*deviceManager, error) {
+	m := &deviceManager{connection: connection, settings: settings, running: map[string]*device{}, locks: map[string]*sched.Semaphore{}}
+	m.opener = deviceOpener{
+		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
+		mountPoints: new(sync.Map),
+	}
+	initial := m.opener
+	initial.allowEmpty = allowEmpty
+	opened, err := initial.openAll(settings)
+	for _, d := range opened {
+		m.running[d.setting.Name] = d
+	}
+	return m, err
+}
+
+// listRunning returns the devices in the order of their IDs.
+func (m *deviceManager) listRunning() []*device {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(m.running), func(a, b *device) int { return int(a.ID) - int(b.ID) })
+}
+
+func (m *deviceManager) findRunning(name string) *device {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.running[name]
+}
+
+func (m *deviceManager) removeRunning(name string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.running, name)
+}
+
+func (m *deviceManager) listSettings() []config.Device {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.settings
+}
+
+// startInitialDisks is StartDisks. It waits for the controllers until ctx ends, and closes the devices that do not start.
+func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
+	var opened []register.Disk
+	for _, d := range m.listRunning() {
+		opened = append(opened, d.Disk)
+	}
+	m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
 	for rpc.GetCode(err) == rpc.CodeUnavailable && ctx.Err() == nil {
 		slog.Warn("waiting for the controllers")
-		disks, err = StartDisks(connection.Environment, connection.Client, opened)
+		m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	*s = slices.DeleteFunc(*s, func(d *device) bool {
-		isStarted := slices.ContainsFunc(disks.Disks, func(disk register.Disk) bool { return disk.ID == d.ID })
-		if !isStarted {
-			slog.Error("a device did not start", "device", d.ID, "directory", d.directory)
-			// Closing a hung disk blocks, and its error adds nothing.
-			go func() { _ = d.store.Close() }()
+	for _, d := range m.listRunning() {
+		if slices.ContainsFunc(m.disks.ListDisks(), func(disk register.Disk) bool { return disk.ID == d.ID }) {
+			d.acknowledgeLoss()
+			continue
 		}
-		return !isStarted
-	})
-	// The controllers have recorded each loss. A device that fails here is offline, and reports its loss again.
-	for _, d := range *s {
-		if err := d.store.AcknowledgeLoss(); err != nil {
-			slog.Error("cannot acknowledge the loss of data", "directory", d.directory, "error", err)
-		}
+		slog.Error("a device did not start", "device", d.ID, "directory", d.setting.Directory)
+		m.removeRunning(d.setting.Name)
+		// No other task takes a lock yet.
+		unlock, _ := m.lockDevice(d.setting.Name)
+		go d.closeStore(unlock)
 	}
-	return disks, nil
+	return nil
 }
 
-func mapDevices[T any](devices deviceSet, convert func(*device) T) []T {
-	values := make([]T, len(devices))
-	for index, d := range devices {
-		values[index] = convert(d)
+// acknowledgeLoss follows the controllers' record of the start. A device that fails here is offline, and reports its loss again.
+func (d *device) acknowledgeLoss() {
+	if err := d.store.AcknowledgeLoss(); err != nil {
+		slog.Error("cannot acknowledge the loss of data", "directory", d.setting.Directory, "error", err)
 	}
-	return values
 }
 
-func (s deviceSet) close() error {
-	return errors.Join(mapDevices(s, func(d *device) error { return d.store.Close() })...)
+// closeStore blocks while the disk hangs.
+func (d *device) closeStore(unlock func()) {
+	defer unlock()
+	err := d.store.Close()
+	slog.Info("device closed", "name", d.setting.Name, "directory", d.setting.Directory, "error", err)
+}
+
+func (m *deviceManager) lockDevice(name string) (unlock func(), _ error) {
+	m.mutex.Lock()
+	if m.locks[name] == nil {
+		m.locks[name] = sched.NewSemaphore(sched.System{}, 1)
+	}
+	lock := m.locks[name]
+	m.mutex.Unlock()
+	if !lock.Acquire(1, time.Now().Add(deviceLockTimeout)) {
+		return nil, fmt.Errorf("the device is still starting or closing after timeout=%v; if its disk hangs, detach the disk and repeat",
+			deviceLockTimeout)
+	}
+	return func() { lock.Release(1) }, nil
+}
+
+// stopDevice returns nil once the node holds no file of the device open. It stops only a running device for which isSelected holds.
+func (m *deviceManager) stopDevice(name string, isSelected func(*device) bool) error {
+	unlock, err := m.lockDevice(name)
+	if err != nil {
+		return err
+	}
+	d := m.findRunning(name)
+	if d == nil || !isSelected(d) {
+		unlock()
+		return nil
+	}
+	m.removeRunning(name)
+	go func() {
+		m.services.RemoveDisk(m.disks, d.ID)
+		d.closeStore(unlock)
+	}()
+	return m.waitUntilUnlocked(name)
+}
+
+func (m *deviceManager) waitUntilUnlocked(name string) error {
+	unlock, err := m.lockDevice(name)
+	if err == nil {
+		unlock()
+	}
+	return err
+}
+
+func (d *device) hasFailed() bool { return d.store.Status().IsOffline }
+
+// closeFailedDevices lets the operator unmount a disk that an I/O error has taken offline. It returns when ctx ends.
+func (m *deviceManager) closeFailedDevices(ctx context.Context) {
+	for sched.SleepContext(ctx, failureCheckInterval) {
+		for _, d := range m.listRunning() {
+			if !d.hasFailed() {
+				continue
+			}
+			go func() {
+				if err := m.stopDevice(d.setting.Name, (*device).hasFailed); err != nil {
+					slog.Error("a failed device has not closed", "name", d.setting.Name, "error", err)
+				}
+			}()
+		}
+	}
+}
+
+// startDevice gives the device a new incarnation, unless it is running.
+func (m *deviceManager) startDevice(name string) (outcome controlapi.DeviceOutcome, _ error) {
+	if err := m.stopDevice(name, (*device).hasFailed); err != nil {
+		return outcome, err
+	}
+	unlock, err := m.lockDevice(name)
+	if err != nil {
+		return outcome, err
+	}
+	if m.findRunning(name) != nil {
+		unlock()
+		return controlapi.DeviceOutcome{Result: controlapi.DeviceRunning}, nil
+	}
+	d, err := m.openConfiguredDevice(name)
+	if err != nil {
+		unlock()
+		return outcome, err
+	}
+	if err = m.services.AddDisk(m.disks, m.connection.Client, d.Disk); err == nil {
+		d.acknowledgeLoss()
+		err = m.addRunning(d)
+	}
+	if err != nil {
+		go d.closeStore(unlock)
+		return outcome, err
+	}
+	defer unlock()
+	entry := m.connection.Follower.Current().FindDevice(d.ID)
+	return controlapi.DeviceOutcome{Result: controlapi.DeviceStarted, HasLostData: entry.LostIncarnation == entry.Incarnation}, nil
+}
+
+func (m *deviceManager) openConfiguredDevice(name string) (*device, error) {
+	setting, isConfigured := findSetting(m.listSettings(), name)
+	if !isConfigured {
+		return nil, errors.New("the node has loaded no [[device]] table with this name; add one to its configuration file and reload the node")
+	}
+	result := m.opener.openUnlessStalled(setting)
+	return result.device, result.err
+}
+
+func findSetting(settings []config.Device, name string) (setting config.Device, found bool) {
+	if index := slices.IndexFunc(settings, func(other config.Device) bool { return other.Name == name }); index >= 0 {
+		return settings[index], true
+	}
+	return setting, false
+}
+
+func (m *deviceManager) addRunning(d *device) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isClosed {
+		return errors.New("the node is stopping")
+	}
+	m.running[d.setting.Name] = d
+	return nil
+}
+
+// close closes the running devices.
+func (m *deviceManager) close() (err error) {
+	m.mutex.Lock()
+	m.isClosed = true
+	m.mutex.Unlock()
+	for _, d := range m.listRunning() {
+		err = errors.Join(err, d.store.Close())
+	}
+	return err
 }

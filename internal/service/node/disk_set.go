@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
@@ -33,10 +33,33 @@ var ErrSuperseded = errors.New("another process has started with the identity of
 // DiskSet is the started devices of one process. It follows the rules of package sched, so Run and the seeded
 // simulation share it.
 type DiskSet struct {
-	Disks []register.Disk
-
 	environment catalog.Environment
 	witness     *witness
+	disks       ring.DeviceTable[register.Disk]
+	// owned holds the latest incarnation of each device that this process has started, also after the device has
+	// stopped. It lacks a device whose latest start has not succeeded.
+	owned ring.DeviceTable[controlapi.DevicePosition]
+}
+
+func newDiskSet(environment catalog.Environment, firstDevice ring.DeviceID) *DiskSet {
+	return &DiskSet{environment: environment, witness: newWitness(environment, environment.Maps.Current().FindDevice(firstDevice).Node)}
+}
+
+// ListDisks returns the disks that the process serves. The caller must not modify the result.
+func (s *DiskSet) ListDisks() []register.Disk { return s.disks.ListValues() }
+
+func (s *DiskSet) addDisk(disk register.Disk) {
+	s.disks.SetValue(disk.ID, disk)
+	s.owned.SetValue(disk.ID, getPosition(disk))
+	s.witness.forgetAnnouncements()
+}
+
+// removeDisk makes the node a witness of the last position of the disk.
+func (s *DiskSet) removeDisk(id ring.DeviceID) {
+	if disk := s.disks.RemoveValue(id); disk.Store != nil {
+		s.witness.addPositions([]controlapi.DevicePosition{getPosition(disk)})
+		s.witness.forgetAnnouncements()
+	}
 }
 
 // foundDisk is a disk with what its previous process has left on it.
@@ -52,14 +75,28 @@ type foundDisk struct {
 // The controller compares each log position with the last one that it or a peer has recorded. A device votes only after
 // the controller knows that its disk holds the new incarnation, so that any earlier image of the disk is recognized as old.
 func StartDisks(environment catalog.Environment, controller *controlapi.Client, opened []register.Disk) (*DiskSet, error) {
-	s := &DiskSet{environment: environment, witness: newWitness(environment)}
+	s := newDiskSet(environment, opened[0].ID)
+	started, err := s.startDisks(controller, opened)
+	if err != nil {
+		return nil, err
+	}
+	for _, disk := range started {
+		s.addDisk(disk)
+	}
+	return s, nil
+}
+
+// startDisks is StartDisks, but does not add its result to s.
+func (s *DiskSet) startDisks(controller *controlapi.Client, opened []register.Disk) (disks []register.Disk, _ error) {
+	environment := s.environment
 	found, err := mapDisks(environment.Runtime, opened, readDisk)
 	if err != nil {
 		return nil, err
 	}
 	var request controlapi.StartRequest
 	for _, disk := range found {
-		s.Disks = append(s.Disks, disk.Disk)
+		disks = append(disks, disk.Disk)
+		s.owned.RemoveValue(disk.ID)
 		s.witness.addPositions(disk.witnessed)
 		if disk.isStopped {
 			request.Stopped = append(request.Stopped, disk.ID)
@@ -68,7 +105,7 @@ func StartDisks(environment catalog.Environment, controller *controlapi.Client, 
 			request.Damaged = append(request.Damaged, disk.ID)
 		}
 	}
-	request.Devices, request.Witnessed = listPositions(s.Disks), s.witness.listPositions()
+	request.Devices, request.Witnessed = listPositions(disks), s.witness.listPositions()
 	reply, err := controller.StartDevices(environment.Maps.Current(), request)
 	if err == nil {
 		err = waitForRevision(environment, reply.Revision)
@@ -77,17 +114,17 @@ func StartDisks(environment catalog.Environment, controller *controlapi.Client, 
 		return nil, fmt.Errorf("start devices: %w", err)
 	}
 	for index, started := range reply.Devices {
-		disk := &s.Disks[index]
+		disk := &disks[index]
 		disk.Incarnation, disk.IsNew = started.Incarnation, started.IsFirst
 		disk.Blobs = blob.NewDevice(disk.ID, started.Incarnation, disk.Store)
 		if started.HasLostData {
 			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
 		}
 	}
-	if s.Disks, err = s.storeIncarnations(incarnationKey); err != nil {
+	if disks, err = s.storeIncarnations(disks, incarnationKey); err != nil {
 		return nil, err
 	}
-	return s, controller.ConfirmDevices(listPositions(s.Disks))
+	return disks, controller.ConfirmDevices(listPositions(disks))
 }
 
 func waitForRevision(environment catalog.Environment, revision catalog.Revision) error {
@@ -161,8 +198,8 @@ func readDisk(disk register.Disk) (foundDisk, error) {
 }
 
 // storeIncarnations returns the disks that durably hold their incarnation under key.
-func (s *DiskSet) storeIncarnations(key []byte) ([]register.Disk, error) {
-	return mapDisks(s.environment.Runtime, slices.Clone(s.Disks), func(disk register.Disk) (register.Disk, error) {
+func (s *DiskSet) storeIncarnations(disks []register.Disk, key []byte) ([]register.Disk, error) {
+	return mapDisks(s.environment.Runtime, disks, func(disk register.Disk) (register.Disk, error) {
 		batch := &storage.Batch{UsesReserve: true}
 		batch.Set(key, binary.BigEndian.AppendUint32(nil, uint32(disk.Incarnation)))
 		return disk, storage.CommitAndWait(s.environment.Runtime, disk.Store, batch)
@@ -171,14 +208,14 @@ func (s *DiskSet) storeIncarnations(key []byte) ([]register.Disk, error) {
 
 // MarkStopped spares the next start a survey of the blobs. No reply or heartbeat may leave the process after the call.
 func (s *DiskSet) MarkStopped() error {
-	_, err := s.storeIncarnations(stoppedKey)
+	_, err := s.storeIncarnations(s.ListDisks(), stoppedKey)
 	return err
 }
 
 // CheckNotSuperseded returns ErrSuperseded if m has a later incarnation of one of the disks. The process must then exit.
 func (s *DiskSet) CheckNotSuperseded(m *catalog.Map) error {
-	for _, disk := range s.Disks {
-		if err := m.CheckIncarnation(catalog.Route{Device: disk.ID}, disk.Incarnation); err != nil {
+	for _, entry := range s.owned.ListValues() {
+		if err := m.CheckIncarnation(catalog.Route{Device: entry.Device}, entry.Position.Incarnation); err != nil {
 			return fmt.Errorf("%w: %w", ErrSuperseded, err)
 		}
 	}
@@ -193,10 +230,11 @@ func (s *DiskSet) Register(mux *rpc.Mux) {
 // makeHeartbeat returns a heartbeat with the state of the disks. It also passes their positions to other nodes and
 // stores the positions of those, without waiting for either.
 func (s *DiskSet) makeHeartbeat() controlapi.Heartbeat {
-	s.witness.announcePositions(s.Disks)
-	s.witness.storePositions(s.Disks)
+	disks := s.ListDisks()
+	s.witness.announcePositions(disks)
+	s.witness.storePositions(disks)
 	heartbeat := controlapi.Heartbeat{Witnessed: s.witness.listPositions()}
-	for _, disk := range s.Disks {
+	for _, disk := range disks {
 		status := disk.Store.Status()
 		heartbeat.Devices = append(heartbeat.Devices, controlapi.DeviceHeartbeat{
 			Device: disk.ID, Position: controlapi.Position{Incarnation: disk.Incarnation, Sequence: status.Sequence},
@@ -210,8 +248,12 @@ func (s *DiskSet) makeHeartbeat() controlapi.Heartbeat {
 func listPositions(disks []register.Disk) []controlapi.DevicePosition {
 	positions := make([]controlapi.DevicePosition, len(disks))
 	for index, disk := range disks {
-		position := controlapi.Position{Incarnation: disk.Incarnation, Sequence: disk.Store.Status().Sequence}
-		positions[index] = controlapi.DevicePosition{Device: disk.ID, Position: position}
+		positions[index] = getPosition(disk)
 	}
 	return positions
+}
+
+func getPosition(disk register.Disk) controlapi.DevicePosition {
+	position := controlapi.Position{Incarnation: disk.Incarnation, Sequence: disk.Store.Status().Sequence}
+	return controlapi.DevicePosition{Device: disk.ID, Position: position}
 }

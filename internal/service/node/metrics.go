@@ -39,8 +39,7 @@ func newCommitObserver(deviceName string) func(time.Duration, int) {
 // monitor reads the state of a node's components for probes, scrapes and the web console.
 type monitor struct {
 	connection *member.Connection
-	devices    deviceSet
-	disks      []register.Disk
+	devices    *deviceManager
 	records    *register.Server
 	repairs    *repair.Server
 	feeder     *listing.Feeder
@@ -53,7 +52,7 @@ func (m monitor) start(ctx context.Context, mux *rpc.Mux) (stop func()) {
 }
 
 func (m monitor) checkReadiness() error {
-	if count := m.records.Statistics().RecoveringCount; count > 0 {
+	if count := m.records.CountInitialRecoveries(); count > 0 {
 		return fmt.Errorf("recovering_partitions=%d", count)
 	}
 	return nil
@@ -78,15 +77,18 @@ func (m monitor) collectMetrics(samples telemetry.Samples) {
 	samples.AddGauge("listing_backlog_changes", "Changes that are not yet durable in the listing index.", float64(m.feeder.Backlog()))
 	samples.AddFlag("listing_backlogged", "Whether the listing backlog is large enough to refuse writes.", m.feeder.IsBacklogged())
 	m.collectPlainCopyMetrics(samples)
-	catalogMap := m.connection.Follower.Current()
-	for _, d := range m.devices {
-		d.collectMetrics(samples.WithLabel("device", catalogMap.FindDevice(d.ID).Name))
+	for _, setting := range m.devices.listSettings() {
+		d, deviceSamples := m.devices.findRunning(setting.Name), samples.WithLabel("device", setting.Name)
+		deviceSamples.AddFlag("storage_offline", "Whether the device has failed, is stopped or did not open.", d == nil || d.hasFailed())
+		if d != nil {
+			d.collectMetrics(deviceSamples)
+		}
 	}
 }
 
 func (m monitor) collectPlainCopyMetrics(samples telemetry.Samples) {
 	var hitCount, size int
-	for _, disk := range m.disks {
+	for _, disk := range m.devices.disks.ListDisks() {
 		statistics := disk.Blobs.PlainCopyStatistics()
 		hitCount, size = hitCount+statistics.HitCount, size+statistics.Size
 	}
@@ -100,5 +102,4 @@ func (d *device) collectMetrics(samples telemetry.Samples) {
 	samples.AddGauge("storage_used_bytes", "Disk space that the device uses.", float64(status.UsedBytes))
 	samples.AddGauge("storage_free_bytes", "Disk space that the device can still use.", float64(status.FreeBytes))
 	samples.AddFlag("storage_full", "Whether the device refuses writes for lack of space.", status.IsFull)
-	samples.AddFlag("storage_offline", "Whether an I/O error or corruption has taken the device offline.", status.IsOffline)
 }

@@ -25,8 +25,8 @@ import (
 const replyFlushDelay = 50 * time.Millisecond
 
 // Run serves the devices of settings, and S3 if settings.HasGateway, until ctx ends. allowEmpty
-// permits formatting an empty device directory.
-func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error) {
+// permits formatting an empty device directory at the start, but not at a reload.
+func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Reloads) (err error) {
 	if err := checkNeverSuperseded(settings.StateDirectory); err != nil {
 		return err
 	}
@@ -35,6 +35,13 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 		return fmt.Errorf("listen on rpc_address: %w", err)
 	}
 	defer listener.Close()
+	var reloadListener net.Listener
+	if settings.ReloadSocketPath != "" {
+		if reloadListener, err = listenForReloads(ctx, settings.ReloadSocketPath); err != nil {
+			return err
+		}
+		defer reloadListener.Close()
+	}
 	connection, err := member.Connect(ctx, settings.Cluster, rpc.RoleNode, settings.StateDirectory)
 	if err != nil {
 		return err
@@ -46,10 +53,10 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 		return err
 	}
 	defer func() { err = errors.Join(err, devices.close()) }()
-	disks, err := devices.start(ctx, connection)
-	if err != nil {
+	if err := devices.startInitialDisks(ctx); err != nil {
 		return err
 	}
+	disks := devices.disks
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go stopWhenSuperseded(ctx, connection.Follower, disks, settings.StateDirectory, stop)
@@ -66,18 +73,21 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	c.Blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
 	services, err := NewServices(Dependencies{
 		Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
-		Disks: disks.Disks, GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
+		Disks: disks.ListDisks(), GetUsage: c.Listings.GetUsage,
+		PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
 	}, &object.Machine{}, listing.ServerOptions{}, mux)
 	if err != nil {
 		return err
 	}
 	defer services.Close()
 	records := services.Records
+	devices.services = services
+	controlapi.ControlDevicesMethod.Handle(mux, devices.handleControl)
 	connection.Follower.RegisterHandlers(mux)
 	disks.Register(mux)
 	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)
 	defer monitor{
-		connection: connection, devices: devices, disks: disks.Disks, records: records, repairs: services.Repairs, feeder: services.Feeder,
+		connection: connection, devices: devices, records: records, repairs: services.Repairs, feeder: services.Feeder,
 	}.start(ctx, mux)()
 
 	connection.Endpoint.Serve(listener, mux)
@@ -91,15 +101,20 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool) (err error)
 	defer context.AfterFunc(ctx, resign)()
 	go reportFinishedRebuilds(ctx, connection)
 	go limitHeapGrowth(ctx)
+	go devices.closeFailedDevices(ctx)
+	go devices.reloadOnSignals(ctx, reloads)
+	if reloadListener != nil {
+		go devices.serveReloads(reloadListener)
+	}
 	go connection.Follower.RunHeartbeat(func() controlapi.Heartbeat {
 		heartbeat := services.MakeHeartbeat(disks)
 		heartbeat.Probes = prober.Probe(ctx)
 		return heartbeat
 	})
-	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(disks.Disks))
+	slog.Info("node started", "rpc_address", settings.RPCAddress, "device_count", len(disks.ListDisks()))
 	if !settings.HasGateway {
 		<-ctx.Done()
 		return nil
 	}
-	return c.serveS3(ctx, settings.S3, func() bool { return records.Statistics().RecoveringCount == 0 })
+	return c.serveS3(ctx, settings.S3, func() bool { return records.CountInitialRecoveries() == 0 })
 }

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"errors"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/candidates"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/listing"
@@ -23,7 +26,18 @@ type Services struct {
 	Feeder  *listing.Feeder
 	Repairs *repair.Server
 	shards  *listing.Server
-	audit   *scrub.Audit
+	blobs   *blob.Server
+	jobs    *Jobs
+
+	// plainCopyBytes is that of each disk.
+	plainCopyBytes int
+}
+
+// Jobs holds the servers of the jobs that a daemon drives.
+type Jobs struct {
+	Audit      *scrub.Audit
+	removals   *removal.Server
+	candidates *candidates.Server
 }
 
 // Dependencies holds the clients and disks from which a node builds its Services.
@@ -33,7 +47,7 @@ type Dependencies struct {
 	Blobs      *blob.Client
 	Records    *register.Client
 	Objects    *object.Service
-	// Disks must not be empty.
+	// Disks holds those at the start of the node, and must not be empty.
 	Disks []register.Disk
 	// PlainCopyBytes is the memory of all Disks for the contents of small cold blobs.
 	PlainCopyBytes int
@@ -46,7 +60,7 @@ type Dependencies struct {
 func NewServices(
 	d Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux,
 ) (_ *Services, err error) {
-	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records)}
+	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records), plainCopyBytes: d.PlainCopyBytes / len(d.Disks)}
 	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, s.Feeder); err != nil {
 		return nil, err
 	}
@@ -54,17 +68,17 @@ func NewServices(
 		d.Disks, d.Controller); err != nil {
 		return nil, err
 	}
-	if s.audit, err = RegisterJobs(d, s.Records, s.Repairs, mux); err != nil {
+	if s.jobs, err = RegisterJobs(d, s.Records, s.Repairs, mux); err != nil {
 		return nil, err
 	}
 	var blobDevices []*blob.Device
 	for _, disk := range d.Disks {
-		disk.Blobs.EnablePlainCopies(d.PlainCopyBytes / len(d.Disks))
+		disk.Blobs.EnablePlainCopies(s.plainCopyBytes)
 		blobDevices = append(blobDevices, disk.Blobs)
 	}
-	blobs := blob.NewServer(d.Environment, blobDevices)
-	blobs.IsNodeIdle = s.Repairs.IsIdle
-	blobs.Register(mux)
+	s.blobs = blob.NewServer(d.Environment, blobDevices)
+	s.blobs.IsNodeIdle = s.Repairs.IsIdle
+	s.blobs.Register(mux)
 	s.Records.Register(mux)
 	s.Repairs.Register(mux)
 	s.shards = listing.NewServer(d.Environment, s.Records, d.Records, mux, shardOptions)
@@ -72,7 +86,7 @@ func NewServices(
 }
 
 // RegisterJobs adds the handlers of the removals, the audit and the usage counts to mux.
-func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Server, mux *rpc.Mux) (*scrub.Audit, error) {
+func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Server, mux *rpc.Mux) (*Jobs, error) {
 	server := jobs.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, repairs.IsSubstitute)
 	removals, err := removal.NewServer(removal.Dependencies{
 		Environment: d.Environment, Controller: d.Controller, Blobs: d.Blobs, Records: d.Records, Objects: d.Objects,
@@ -81,19 +95,66 @@ func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Ser
 	if err != nil {
 		return nil, err
 	}
-	candidates.NewServer(removals).Register(mux)
-	audit := scrub.AddJob(removals)
-	usage.AddJob(server, usage.Dependencies{Environment: d.Environment, Controller: d.Controller, Disks: d.Disks, GetUsage: d.GetUsage})
+	j := &Jobs{removals: removals, candidates: candidates.NewServer(removals), Audit: scrub.AddJob(removals)}
+	j.candidates.Register(mux)
+	usage.AddJob(server, usage.Dependencies{
+		Environment: d.Environment, Controller: d.Controller, IsNew: d.Disks[0].IsNew, GetUsage: d.GetUsage,
+	})
 	removals.Register(mux)
 	server.Register(mux)
-	return audit, nil
+	return j, nil
+}
+
+// AddDisk starts opened as StartDisks does, serves it, and adds it to disks. s must not serve the device, and no Store
+// of an earlier incarnation may accept a commit.
+func (s *Services) AddDisk(disks *DiskSet, controller *controlapi.Client, opened register.Disk) error {
+	started, err := disks.startDisks(controller, []register.Disk{opened})
+	if err != nil {
+		return err
+	}
+	if err := s.serveDisk(started[0]); err != nil {
+		s.RemoveDisk(disks, opened.ID)
+		return err
+	}
+	disks.addDisk(started[0])
+	return nil
+}
+
+// serveDisk admits requests last, when every job observes them.
+func (s *Services) serveDisk(disk register.Disk) error {
+	disk.Blobs.EnablePlainCopies(s.plainCopyBytes)
+	serveRecords, err := s.Records.LoadDisk(disk)
+	if err != nil {
+		return err
+	}
+	s.jobs.Audit.AddDisk(disk)
+	if err := errors.Join(s.jobs.removals.AddDisk(disk), s.Repairs.AddDisk(disk)); err != nil {
+		return err
+	}
+	s.jobs.candidates.AddDisk(disk)
+	s.blobs.AddDevice(disk.Blobs)
+	serveRecords()
+	return nil
+}
+
+// RemoveDisk stops serving a device, and removes it from disks. The caller then closes its Store, which ends the
+// tasks that still use it.
+func (s *Services) RemoveDisk(disks *DiskSet, id ring.DeviceID) {
+	disks.removeDisk(id)
+	s.jobs.removals.Jobs.RemoveWorkers(id)
+	s.jobs.removals.RemoveDisk(id)
+	s.jobs.candidates.RemoveDisk(id)
+	s.jobs.Audit.RemoveDisk(id)
+	s.Repairs.RemoveDisk(id)
+	s.blobs.RemoveDevice(id)
+	s.Records.RemoveDisk(id)
 }
 
 // MakeHeartbeat returns the node's heartbeat. The caller repeats it every controlapi.HeartbeatInterval.
 func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat := disks.makeHeartbeat()
-	for index := range heartbeat.Devices {
-		heartbeat.Devices[index].AuditedAt, heartbeat.Devices[index].IsAuditOverdue = s.audit.DescribeDisk(index)
+	for index, entry := range heartbeat.Devices {
+		heartbeat.Devices[index].AuditedAt, heartbeat.Devices[index].IsAuditOverdue = s.jobs.Audit.DescribeDisk(entry.Device)
 	}
 	// The counts are read last, so that they include those of every checkpoint that Repair reports.
 	heartbeat.Repair = s.Repairs.DescribeRepair()

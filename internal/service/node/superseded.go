@@ -30,11 +30,14 @@ func checkNeverSuperseded(stateDirectory string) error {
 
 // stopWhenSuperseded calls stop once the catalog shows a later incarnation of a disk, unless ctx ends first.
 func stopWhenSuperseded(ctx context.Context, follower *controlapi.Follower, disks *DiskSet, stateDirectory string, stop func(error)) {
-	m, err := follower.WaitUntil(ctx, func(m *catalog.Map) bool { return disks.CheckNotSuperseded(m) != nil })
+	var cause error
+	_, err := follower.WaitUntil(ctx, func(m *catalog.Map) bool {
+		cause = disks.CheckNotSuperseded(m)
+		return cause != nil
+	})
 	if err != nil {
 		return
 	}
-	cause := disks.CheckNotSuperseded(m)
 	slog.Error("stopping", "error", cause)
 	stop(errors.Join(cause, os.WriteFile(filepath.Join(stateDirectory, supersededFileName), []byte(cause.Error()+"\n"), 0o600)))
 }

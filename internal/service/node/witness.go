@@ -31,6 +31,7 @@ var announceMethod = rpc.NewMethod[controlapi.PositionAnnouncement, rpc.Empty](r
 // as old also if the controllers were down when it was copied. An idle node sends and stores nothing.
 type witness struct {
 	environment catalog.Environment
+	node        ring.NodeID
 
 	mutex sync.Mutex
 	// positions holds the highest position of each device, the latest announcement last.
@@ -43,8 +44,15 @@ type witness struct {
 	announcedCounts map[ring.NodeID]uint64
 }
 
-func newWitness(environment catalog.Environment) *witness {
-	return &witness{environment: environment, announcedCounts: map[ring.NodeID]uint64{}}
+func newWitness(environment catalog.Environment, node ring.NodeID) *witness {
+	return &witness{environment: environment, node: node, announcedCounts: map[ring.NodeID]uint64{}}
+}
+
+// forgetAnnouncements follows a change of the local disks, after which equal counts can stand for other positions.
+func (w *witness) forgetAnnouncements() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	clear(w.announcedCounts)
 }
 
 func readWitnessed(store storage.Store) ([]controlapi.DevicePosition, error) {
@@ -140,7 +148,7 @@ func (w *witness) listRecipients(m *catalog.Map, self ring.NodeID) (recipients [
 // announcePositions sends the positions of disks to each recipient that has not confirmed them.
 func (w *witness) announcePositions(disks []register.Disk) {
 	m, deadline := w.environment.Maps.Current(), w.environment.Runtime.Now().Add(controlapi.HeartbeatInterval)
-	recipients := w.listRecipients(m, m.FindDevice(disks[0].ID).Node)
+	recipients := w.listRecipients(m, w.node)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	request := &controlapi.PositionAnnouncement{Devices: listPositions(disks)}

@@ -36,7 +36,8 @@ func newWitnessCluster(t *testing.T) *witnessCluster {
 		environment, _ := sim.NewEnvironment(process, c.network, c.publisher, rpc.NodePeer(device.Node), mux)
 		store := memstore.New(process, memstore.Options{MinCommitLatency: time.Millisecond})
 		disk := register.Disk{ID: device.ID, Incarnation: 1, Store: store, Blobs: blob.NewDevice(device.ID, 1, store)}
-		disks := &DiskSet{Disks: []register.Disk{disk}, environment: environment, witness: newWitness(environment)}
+		disks := newDiskSet(environment, disk.ID)
+		disks.addDisk(disk)
 		disks.Register(mux)
 		process.Go(func() {
 			for ; ; process.Sleep(controlapi.HeartbeatInterval) {
@@ -53,11 +54,11 @@ func (c *witnessCluster) writeToFirstNode(t *testing.T) (witnesses []ring.NodeID
 	var written controlapi.DevicePosition
 	c.processes[0].Run(time.Minute, func() {
 		testutil.RequireNoError(t, c.nodes[0].MarkStopped())
-		written = listPositions(c.nodes[0].Disks)[0]
+		written = listPositions(c.nodes[0].ListDisks())[0]
 	})
 	c.world.RunFor(4 * controlapi.HeartbeatInterval)
 	for index, node := range c.nodes {
-		if slices.ContainsFunc(testutil.MustSucceed(readDisk(node.Disks[0])).witnessed, func(entry controlapi.DevicePosition) bool {
+		if slices.ContainsFunc(testutil.MustSucceed(readDisk(node.ListDisks()[0])).witnessed, func(entry controlapi.DevicePosition) bool {
 			return entry.Device == written.Device && entry.Position.Compare(written.Position) >= 0
 		}) {
 			witnesses = append(witnesses, ring.NodeID(index+1))
@@ -96,10 +97,12 @@ func TestStopCountsOnlyForItsIncarnation(t *testing.T) {
 			expectedStopped bool
 		}{{key: incarnationKey}, {key: stoppedKey, expectedStopped: true}, {key: incarnationKey}} {
 			if !step.expectedStopped {
-				disks.Disks[0].Incarnation++
+				disk := disks.ListDisks()[0]
+				disk.Incarnation++
+				disks.addDisk(disk)
 			}
-			testutil.MustSucceed(disks.storeIncarnations(step.key))
-			if found := testutil.MustSucceed(readDisk(disks.Disks[0])); found.isStopped != step.expectedStopped {
+			testutil.MustSucceed(disks.storeIncarnations(disks.ListDisks(), step.key))
+			if found := testutil.MustSucceed(readDisk(disks.ListDisks()[0])); found.isStopped != step.expectedStopped {
 				t.Errorf("after key=%q at incarnation=%d: is_stopped=%t", step.key, found.Incarnation, found.isStopped)
 			}
 		}

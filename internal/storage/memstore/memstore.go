@@ -40,6 +40,7 @@ type Store struct {
 	isFull       bool
 	isOffline    bool
 	isCrashed    bool
+	isClosed     bool
 	commitDelay  time.Duration
 }
 
@@ -90,6 +91,13 @@ func (s *Store) SetOffline(isOffline bool) {
 	s.isOffline = isOffline
 }
 
+// Close is a SetOffline that cannot be undone.
+func (s *Store) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+}
+
 // SetCommitDelay adds delay to the latency of each group commit that starts from now on.
 func (s *Store) SetCommitDelay(delay time.Duration) {
 	s.mutex.Lock()
@@ -113,7 +121,7 @@ func (s *Store) CorruptBlob(key []byte, offset int) bool {
 }
 
 func (s *Store) checkOnlineLocked() error {
-	if s.isOffline || s.isCrashed {
+	if s.isOffline || s.isCrashed || s.isClosed {
 		return storage.ErrOffline
 	}
 	return nil

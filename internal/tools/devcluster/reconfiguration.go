@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"ringstore/internal/cluster/config"
 )
@@ -22,7 +23,7 @@ func (p *Process) ListDevices() (names []string) {
 	return names
 }
 
-// SetDevices rewrites the configuration of a node, which applies from its next start until the cluster stops.
+// SetDevices rewrites the configuration of a node, which applies from its next start or reload until the cluster stops.
 // Each device has the directory with its name in DataDirectory, and otherwise the settings of the first.
 func (p *Process) SetDevices(names ...string) error {
 	file := p.file.(*config.Node)
@@ -32,6 +33,9 @@ func (p *Process) SetDevices(names ...string) error {
 	}
 	return config.Save(p.cluster.getPath("config", p.Name+".toml"), file)
 }
+
+// Reload sends a node SIGHUP, and does not wait for the result.
+func (p *Process) Reload() error { return p.sendSignal(syscall.SIGHUP) }
 
 // DefineClone returns a second node with the identity of p, its own ports and data directory, and no gateway.
 // It is no member of the Cluster, so the caller must end it.

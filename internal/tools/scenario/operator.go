@@ -26,6 +26,7 @@ var rebuildProcedure = procedure{name: "recover_lost_quorum", run: (*operator).r
 
 var procedures = []procedure{
 	{name: "replace_disks", run: (*operator).replaceDisks},
+	{name: "swap_disks", run: (*operator).swapDisks},
 	{name: "retire_disk", run: (*operator).retireDisk},
 	{name: "remove_node", run: (*operator).removeNode},
 	{name: "remove_dead_node", run: (*operator).removeDeadNode},

@@ -31,9 +31,12 @@ func (o *operator) planSleep(duration time.Duration) func() error {
 	}
 }
 
-// planReconfiguration returns a step that restarts the node of h with the devices in names.
+// planReconfiguration returns a step that reloads or restarts the node of h with the devices in names.
 func (o *operator) planReconfiguration(h host, names []string) func() error {
 	return func() error {
+		if o.random.IntN(2) == 0 {
+			return o.reloadDevices(h, names)
+		}
 		return o.runSteps(h.node.Stop, func() error { return h.node.SetDevices(names...) }, h.node.Start, o.waitUntilReady)
 	}
 }

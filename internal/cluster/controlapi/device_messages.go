@@ -1,0 +1,59 @@
+package controlapi
+
+import (
+	"errors"
+	"fmt"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/transport/rpc"
+)
+
+//go:generate go tool msgp -file device_messages.go -io=false -tests=false
+//msgp:limit arrays:65536 maps:64
+
+// ControlDevicesMethod is served by the nodes. It answers when the devices have started or closed.
+var ControlDevicesMethod = rpc.NewMethod[DeviceControl, DeviceOutcomes](rpc.NodeMethods+132, "node.control_devices", rpc.RoleAdmin).
+	AsLongPoll()
+
+// DeviceControl starts or stops devices of a running node.
+type DeviceControl struct {
+	Names  []string
+	IsStop bool
+	// Revision is one that contains the devices.
+	Revision catalog.Revision
+}
+
+// The values of DeviceOutcome.Result.
+const (
+	DeviceStarted = "started"
+	// DeviceRunning means that the device was running already.
+	DeviceRunning = "running"
+	// DeviceStopped means that the node holds no file of the device open.
+	DeviceStopped = "stopped"
+	DeviceFailed  = "failed"
+)
+
+// DeviceOutcome is the result of starting or stopping one device.
+type DeviceOutcome struct {
+	Name   string `json:"name"`
+	Result string `json:"result"`
+	// HasLostData means that the started disk is empty, old or damaged.
+	HasLostData bool `json:"lost_data"`
+	// Error is set with DeviceFailed.
+	Error string `json:"error,omitempty"`
+}
+
+// DeviceOutcomes answers a DeviceControl or a reload.
+type DeviceOutcomes struct {
+	Devices []DeviceOutcome `json:"devices"`
+}
+
+// JoinErrors returns nil unless a device has failed.
+func (o *DeviceOutcomes) JoinErrors() (err error) {
+	for _, outcome := range o.Devices {
+		if outcome.Result == DeviceFailed {
+			err = errors.Join(err, fmt.Errorf("device=%q: %s", outcome.Name, outcome.Error))
+		}
+	}
+	return err
+}
