@@ -70,6 +70,9 @@ func (d *disk) startDevice(process *follower) {
 	h.opened = append(slices.Clone(h.opened), d)
 	d.openStore()
 	process.Go(func() {
+		for process.Current().FindDevice(d.device) == nil {
+			process.Sleep(time.Second)
+		}
 		for ; ; d.openStore() {
 			err := services.AddDisk(disks, process.controller, register.Disk{ID: d.device, Store: d.store})
 			h.Tracef("start device=%d error=%v", d.device, err)
