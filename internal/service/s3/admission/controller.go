@@ -1,9 +1,9 @@
 // Package admission shares the capacity of a gateway, and of the nodes behind it, between tenants.
 //
-// A request draws on three pools: it counts as a request in progress, it reserves the memory that it buffers, and it
-// holds slots while it waits for nodes. A tenant that finds a pool exhausted waits in its own queue, and the tenant that uses
-// least is served first. A request that would join a long and delayed queue is refused at once. Only Admit and ReserveMemory
-// refuse, and callers use both before a request has any effect.
+// A request counts as a request in progress, and reserves the memory that it buffers. While it waits for nodes it holds slots or, if it
+// is a large transfer, the bytes of its pieces. Each of these is a pool. A tenant that finds one exhausted waits in its own queue, and
+// the tenant that uses least is served first. A request that would join a long and delayed queue is refused at once. Only Admit and
+// ReserveMemory refuse, and callers use both before a request has any effect.
 package admission
 
 import (
@@ -22,11 +22,14 @@ const (
 	// timerInterval is the period of the checks for timeouts while requests wait.
 	timerInterval = 100 * time.Millisecond
 
-	// A refusal costs CPU, so it is charged to its tenant. Each finished request pays for refusalsPerRequest of them. Above
-	// maxRefusalDebt the tenant's clients evidently retry without a backoff, and each refusal takes refusalDelay.
+	// A refusal costs CPU, so it is charged to its tenant. Each finished request pays for refusalsPerRequest of them. A debt
+	// above freeRefusalCount delays each refusal in proportion, up to maxRefusalDelay. Clients that retry without a
+	// backoff therefore settle at the rate that they pay for, and a short stall of the nodes delays refusals little.
 	refusalsPerRequest = 8
-	maxRefusalDebt     = 4096
-	refusalDelay       = 500 * time.Millisecond
+	freeRefusalCount   = 4096
+	delayPerRefusal    = 10 * time.Microsecond
+	maxRefusalDelay    = 500 * time.Millisecond
+	maxRefusalDebt     = freeRefusalCount + int(maxRefusalDelay/delayPerRefusal)
 )
 
 // Limits holds the fixed bounds, within which the number of slots adapts to the load. A zero field selects the default.
@@ -50,6 +53,7 @@ type Controller struct {
 	// requests has no queues: it bounds the length of the others.
 	requests, memory pool
 	slots            slotPool
+	pieces           piecePool
 	abortedCount     uint64
 	// isTimerPending means that runTimer will be called.
 	isTimerPending bool
@@ -57,9 +61,9 @@ type Controller struct {
 
 // Tenant holds the accounts of one tenant.
 type Tenant struct {
-	controller              *Controller
-	requests, memory, slots account
-	refusalDebt             int
+	controller                      *Controller
+	requests, memory, slots, pieces account
+	refusalDebt                     int
 }
 
 // NewController returns a Controller without requests.
@@ -70,6 +74,7 @@ func NewController(limits Limits) *Controller {
 		requests: pool{capacity: cmp.Or(limits.MaxRequests, 4096)},
 		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, 2<<30), canGrant: canGrantMemory},
 		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}},
+		pieces:   piecePool{pool: pool{canGrant: canGrantPiece}},
 	}
 }
 
@@ -112,12 +117,10 @@ func (c *Controller) Admit(permit *Permit, id catalog.TenantID, connection Conne
 // refuseAndUnlock charges a refusal by the pool exhausted to t, and returns false.
 func (t *Tenant) refuseAndUnlock(exhausted *pool) bool {
 	exhausted.refusalCount++
-	isDelayed := t.refusalDebt == maxRefusalDebt
+	delay := time.Duration(t.refusalDebt-freeRefusalCount) * delayPerRefusal
 	t.refusalDebt = min(t.refusalDebt+1, maxRefusalDebt)
 	t.controller.mutex.Unlock()
-	if isDelayed {
-		time.Sleep(refusalDelay)
-	}
+	time.Sleep(delay)
 	return false
 }
 
@@ -148,7 +151,7 @@ func (c *Controller) waitAndUnlock(exhausted *pool, entry *claim, now time.Time)
 }
 
 func (c *Controller) startTimerLocked() {
-	if !c.isTimerPending && c.slots.waiterCount+c.memory.waiterCount > 0 {
+	if !c.isTimerPending && c.slots.waiterCount+c.pieces.waiterCount+c.memory.waiterCount > 0 {
 		c.isTimerPending = true
 		time.AfterFunc(timerInterval, c.runTimer)
 	}
@@ -160,6 +163,7 @@ func (c *Controller) runTimer() {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.slots.applyTimeouts(now)
+	c.startPiecesLocked(now)
 	c.applyMemoryTimeoutsLocked(now)
 	c.isTimerPending = false
 	c.startTimerLocked()
@@ -168,12 +172,14 @@ func (c *Controller) runTimer() {
 // CollectMetrics adds the state of the pools to samples.
 func (c *Controller) CollectMetrics(samples telemetry.Samples) {
 	c.mutex.Lock()
-	requests, memory, slots, abortedCount := c.requests, c.memory, c.slots.pool, c.abortedCount
+	requests, memory, slots, pieces, abortedCount := c.requests, c.memory, c.slots.pool, c.pieces.pool, c.abortedCount
+	pieces.capacity = max(pieces.capacity, 1)
 	slots.capacity = max(int64(c.slots.limit.estimate), minConcurrency)
 	c.mutex.Unlock()
 	requests.collectMetrics(samples.WithLabel("resource", "requests"))
 	memory.collectMetrics(samples.WithLabel("resource", "bytes"))
 	slots.collectMetrics(samples.WithLabel("resource", "slots"))
+	pieces.collectMetrics(samples.WithLabel("resource", "pieces"))
 	samples.AddGauge("s3_admission_slots", "Adaptive limit of the work that waits for nodes.", float64(slots.capacity))
 	samples.AddCounter("s3_admission_aborted_transfers_total", "Stalled transfers whose memory another tenant needed.", abortedCount)
 }

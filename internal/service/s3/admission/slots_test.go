@@ -183,73 +183,18 @@ func TestWaitForStalledNodesIsBounded(t *testing.T) {
 	})
 }
 
-// startTransfers runs transferCount endless transfers through each gateway. A piece needs one service for each of its slots.
-func (c *modelCluster) startTransfers(tenant catalog.TenantID, transferCount int, pieceSize int64) *modelReport {
-	report := &modelReport{}
-	for index := range transferCount * len(c.gateways) {
-		c.clients.Go(func() {
-			var permit Permit
-			c.gateways[index%len(c.gateways)].Admit(&permit, tenant, nil, time.Now())
-			defer permit.Release()
-			for time.Now().Before(c.endAt) {
-				release := permit.Tenant().AcquirePiece(true, int(pieceSize))
-				var services sync.WaitGroup
-				for range countSlots(pieceSize) {
-					services.Go(func() { c.runService(report) })
-				}
-				services.Wait()
-				release(true)
-			}
-		})
-	}
-	return report
-}
-
-func (c *modelCluster) runService(report *modelReport) {
-	c.servers <- struct{}{}
-	time.Sleep(c.serviceTime)
-	<-c.servers
-	report.mutex.Lock()
-	defer report.mutex.Unlock()
-	if now := time.Now(); now.After(c.measureAt) && now.Before(c.endAt) {
-		report.successCount++
-	}
-}
-
-func TestLargeTransfersDoNotDelayQuietTenant(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		serverCount int
-		serviceTime time.Duration
-		pieceSize   int64
-	}{
-		"small pieces":               {serverCount: 80, serviceTime: 40 * time.Millisecond, pieceSize: 1 << 20},
-		"large pieces":               {serverCount: 200, serviceTime: 80 * time.Millisecond, pieceSize: 8 << 20},
-		"pieces longer than a probe": {serverCount: 400, serviceTime: 400 * time.Millisecond, pieceSize: 8 << 20},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := newModelCluster(2, testCase.serverCount, testCase.serviceTime, 6*probePeriod)
-				transferCount := 5 * testCase.serverCount / int(countSlots(testCase.pieceSize))
-				busy, quiet := c.startTransfers(busyTenant, transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
-				c.clients.Wait()
-				c.checkUtilization(t, busy, testCase.serverCount)
-				// Without a limit it is 10 times the service time. Work that outlasts a probe only has to keep its throughput.
-				if c.serviceTime < probeDuration && quiet.maxLatency > 4*c.serviceTime {
-					t.Errorf("the quiet tenant has max_latency=%v at service_time=%v", quiet.maxLatency, c.serviceTime)
-				}
-				checkIdle(t, c.gateways[0])
-			})
-		})
-	}
-}
-
-func TestFewLargePiecesDelayNoRequest(t *testing.T) {
+func TestSuddenOverloadIsLimitedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newModelCluster(1, 1000, 400*time.Millisecond, 0)
-		c.startTransfers(busyTenant, 2, 8<<20)
-		report := c.startClosedLoop(quietTenant, minCongestedCount-3)
-		c.clients.Wait()
-		checkEqual(t, "max latency", report.maxLatency, c.serviceTime)
+		c := NewController(Limits{})
+		for range 2 * overloadWaiterCount {
+			r, _ := startRequest(c, busyTenant, 0)
+			go r.AcquireSlots(activity.ClassRead, 0)
+			synctest.Wait()
+		}
+		c.mutex.Lock()
+		checkEqual(t, "started count", len(c.slots.holders), overloadWaiterCount)
+		c.mutex.Unlock()
+		time.Sleep(2 * maxSlotWait)
 	})
 }
 

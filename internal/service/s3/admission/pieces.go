@@ -1,0 +1,126 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"ringstore/internal/cluster/activity"
+)
+
+const (
+	// maxPieceWait is the wait after which a piece starts in excess of the limit.
+	maxPieceWait = 20 * time.Second
+	// minSharedLatency is the lowest target for the mean latency of small requests beside pieces.
+	minSharedLatency = 5 * time.Millisecond
+	// A probe also lasts until no piece has run for timerInterval, unless that takes maxPieceProbeDuration.
+	maxPieceProbeDuration = probePeriod / 4
+	// These are the lengths of the moving averages of an interference.
+	baselineSampleCount = 32
+	recentSampleCount   = 8
+)
+
+// piecePool bounds the bytes of large transfers that the nodes work on, so that they at most double the latency
+// of small requests. Nobody waits for a single piece, so its own latency does not matter.
+type piecePool struct {
+	pool
+	// interferences has the small reads and the small writes. They wait for different resources.
+	interferences [2]interference
+	// limitedAt is the last time at which a piece waited outside a probe.
+	limitedAt time.Time
+	// isPaused means that a probe admits no piece, to renew the baselines. releasedAt is the end of the last piece.
+	isPaused   bool
+	releasedAt time.Time
+}
+
+// interference relates the latency of one class of small requests to the pieces in progress.
+type interference struct {
+	// baseline is the latency without any piece.
+	baseline movingAverage[time.Duration]
+	// latency and pieceBytes cover the latest requests, of which the last finished at updatedAt.
+	latency    movingAverage[time.Duration]
+	pieceBytes movingAverage[int64]
+	updatedAt  time.Time
+}
+
+// canGrantPiece lets each tenant have one piece in progress, whatever the limit is.
+func canGrantPiece(p *pool, entry *claim) bool { return p.used < p.capacity || entry.account.used == 0 }
+
+// AcquirePiece implements blob.Throttle. The caller must not hold the slots of a Permit.
+func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
+	c, now := t.controller, time.Now()
+	entry := &claim{account: &t.pieces, amount: int64(byteCount)}
+	c.mutex.Lock()
+	c.slots.recordTenant(t, now)
+	c.startPiecesLocked(now)
+	if !c.pieces.isPaused && c.pieces.mayBypassQueue(entry) {
+		c.pieces.grant(entry, now)
+		c.mutex.Unlock()
+	} else {
+		if !c.pieces.isPaused {
+			c.pieces.limitedAt = now
+		}
+		c.waitAndUnlock(&c.pieces.pool, entry, now)
+	}
+	return func() {
+		now := time.Now()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.pieces.release(entry, now)
+		c.pieces.releasedAt = now
+		c.startPiecesLocked(now)
+	}
+}
+
+// startPiecesLocked also updates the capacity.
+func (c *Controller) startPiecesLocked(now time.Time) {
+	p := &c.pieces
+	p.capacity = math.MaxInt64
+	if c.slots.isContended(now) {
+		p.capacity = p.getLimit(now)
+	}
+	for entry := p.dequeueExpired(maxPieceWait, now); entry != nil; entry = p.dequeueExpired(maxPieceWait, now) {
+		p.grant(entry, now)
+		entry.decided <- true
+	}
+	isDraining := p.isPaused && (p.used > 0 || now.Sub(p.releasedAt) < timerInterval) && getProbeAge(now) < maxPieceProbeDuration
+	p.isPaused = now.Sub(p.limitedAt) <= probePeriod && (getProbeAge(now) < probeDuration || isDraining)
+	if !p.isPaused {
+		p.grantWaiters(now)
+	}
+}
+
+// getLimit assumes that the latency is proportional to the bytes of the pieces. Its constant part
+// only makes the limit approach the target in several steps.
+func (p *piecePool) getLimit(now time.Time) int64 {
+	limit := float64(math.MaxInt64 / 2)
+	for index := range p.interferences {
+		if i := &p.interferences[index]; now.Sub(i.updatedAt) <= contentionTimeout {
+			limit = min(limit, float64(i.pieceBytes.mean)*float64(i.getTarget())/float64(max(i.latency.mean, 1)))
+		}
+	}
+	return int64(limit)
+}
+
+func (i *interference) getTarget() time.Duration {
+	return max(latencyFactor*i.baseline.mean, minSharedLatency)
+}
+
+// recordRequest takes the latency of a request that the nodes have executed.
+func (p *piecePool) recordRequest(entry *claim, now time.Time) {
+	if entry.amount > 1 || entry.sample.class != activity.ClassRead && entry.sample.class != activity.ClassWrite {
+		return
+	}
+	i := &p.interferences[entry.sample.class]
+	latency := now.Sub(entry.since)
+	if i.baseline.sampleCount > 0 {
+		// The bound keeps one request that waited for a failed node from dominating the averages.
+		latency = min(latency, recentSampleCount*i.getTarget())
+	}
+	if entry.sample.pieceBytes == 0 {
+		i.baseline.addSample(latency, baselineSampleCount)
+	}
+	i.latency.addSample(latency, recentSampleCount)
+	// A request without pieces counts as one beside a minimal piece, so that an idle gateway has a limit above 0.
+	i.pieceBytes.addSample(max(entry.sample.pieceBytes, MaxSlotBytes), recentSampleCount)
+	i.updatedAt = now
+}

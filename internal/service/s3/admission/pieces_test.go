@@ -1,0 +1,106 @@
+package admission
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+// startTransfers runs transferCount endless transfers through each gateway. A piece needs one service for each bytesPerSlot, and one more.
+func (c *modelCluster) startTransfers(tenant catalog.TenantID, transferCount int, pieceSize int64) *modelReport {
+	report := &modelReport{}
+	for index := range transferCount * len(c.gateways) {
+		c.clients.Go(func() {
+			var permit Permit
+			c.gateways[index%len(c.gateways)].Admit(&permit, tenant, nil, time.Now())
+			defer permit.Release()
+			for time.Now().Before(c.endAt) {
+				release := permit.Tenant().AcquirePiece(int(pieceSize))
+				var services sync.WaitGroup
+				for range countSlots(pieceSize) {
+					services.Go(func() { c.runService(report) })
+				}
+				services.Wait()
+				release()
+			}
+		})
+	}
+	return report
+}
+
+func (c *modelCluster) runService(report *modelReport) {
+	c.servers <- struct{}{}
+	time.Sleep(c.serviceTime)
+	<-c.servers
+	report.mutex.Lock()
+	defer report.mutex.Unlock()
+	if now := time.Now(); now.After(c.measureAt) && now.Before(c.endAt) {
+		report.successCount++
+	}
+}
+
+func TestLargeTransfersDoNotDelayQuietTenant(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		serverCount int
+		serviceTime time.Duration
+		pieceSize   int64
+	}{
+		"small pieces":               {serverCount: 80, serviceTime: 40 * time.Millisecond, pieceSize: 1 << 20},
+		"large pieces":               {serverCount: 200, serviceTime: 80 * time.Millisecond, pieceSize: 8 << 20},
+		"pieces longer than a probe": {serverCount: 400, serviceTime: 400 * time.Millisecond, pieceSize: 8 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newModelCluster(2, testCase.serverCount, testCase.serviceTime, 6*probePeriod)
+				transferCount := 5 * testCase.serverCount / int(countSlots(testCase.pieceSize))
+				busy, quiet := c.startTransfers(busyTenant, transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
+				c.clients.Wait()
+				c.checkUtilization(t, busy, testCase.serverCount)
+				// Without a limit it is 10 times the service time.
+				if quiet.maxLatency > 4*c.serviceTime {
+					t.Errorf("the quiet tenant has max_latency=%v at service_time=%v", quiet.maxLatency, c.serviceTime)
+				}
+				checkIdle(t, c.gateways[0])
+			})
+		})
+	}
+}
+
+func TestLargeTransfersOnIdleNodesKeepTheirThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transferCount, pieceSize = 20, 4 << 20
+		c := newModelCluster(1, 1000, 40*time.Millisecond, 2*probePeriod)
+		busy, quiet := c.startTransfers(busyTenant, transferCount, pieceSize), c.startClosedLoop(quietTenant, 13)
+		c.clients.Wait()
+		c.checkUtilization(t, busy, transferCount*int(countSlots(pieceSize)))
+		checkEqual(t, "max latency", quiet.maxLatency, c.serviceTime)
+	})
+}
+
+func TestPiecesOfSoleTenantNeverWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newModelCluster(1, 20, 40*time.Millisecond, 0)
+		c.startTransfers(busyTenant, 20, 4<<20)
+		c.startClosedLoop(busyTenant, 1)
+		c.clients.Wait()
+		checkEqual(t, "has a piece waited", !c.gateways[0].pieces.limitedAt.IsZero(), false)
+	})
+}
+
+func TestWaitBehindStalledPieceIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newModelCluster(1, 1, time.Second, maxPieceWait)
+		busy, _ := startRequest(c.gateways[0], busyTenant, 0)
+		defer busy.Tenant().AcquirePiece(4 << 20)()
+		c.startClosedLoop(quietTenant, 1)
+		c.startClosedLoop(busyTenant, 1)
+		time.Sleep(2 * c.serviceTime)
+		startedAt := time.Now()
+		busy.Tenant().AcquirePiece(4 << 20)()
+		checkEqual(t, "wait time", time.Since(startedAt).Truncate(time.Second), maxPieceWait)
+		c.clients.Wait()
+	})
+}
