@@ -41,16 +41,16 @@ type concurrencyLimit struct {
 
 // latencyHistory covers one kind of work. observed averages the latencies of an unloaded gateway. unloaded follows a rise of it
 // one round trip later, and so ignores the requests that waited behind a burst of another gateway.
-type latencyHistory struct{ observed, unloaded movingAverage[time.Duration] }
+type latencyHistory struct{ observed, unloaded movingAverage }
 
-type movingAverage[Value ~int64] struct {
-	mean        Value
+type movingAverage struct {
+	mean        time.Duration
 	sampleCount int64
 }
 
-func (a *movingAverage[Value]) addSample(sample Value, maxCount int64) {
+func (a *movingAverage) addSample(sample time.Duration, maxCount int64) {
 	a.sampleCount = min(a.sampleCount+1, maxCount)
-	a.mean += (sample - a.mean) / Value(a.sampleCount)
+	a.mean += (sample - a.mean) / time.Duration(a.sampleCount)
 }
 
 // getProbeAge returns the time since the start of the last probe.

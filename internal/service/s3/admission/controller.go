@@ -74,7 +74,7 @@ func NewController(limits Limits) *Controller {
 		requests: pool{capacity: cmp.Or(limits.MaxRequests, 4096)},
 		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, 2<<30), canGrant: canGrantMemory},
 		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}},
-		pieces:   piecePool{pool: pool{canGrant: canGrantPiece}},
+		pieces:   newPiecePool(),
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	minSharedLatency = 5 * time.Millisecond
 	// A probe also lasts until no piece has run for timerInterval, unless that takes maxPieceProbeDuration.
 	maxPieceProbeDuration = probePeriod / 4
+	// initialPieceBytes lets a few transfers run at full speed before any small request has run beside them.
+	initialPieceBytes = 8 << 20
 	// These are the lengths of the moving averages of an interference.
 	baselineSampleCount = 32
 	recentSampleCount   = 8
@@ -23,9 +25,9 @@ const (
 // of small requests. Nobody waits for a single piece, so its own latency does not matter.
 type piecePool struct {
 	pool
-	// interferences has the small reads and the small writes. They wait for different resources.
+	// interferences has activity.ClassRead and activity.ClassWrite. They wait for different resources.
 	interferences [2]interference
-	// limitedAt is the last time at which a piece waited outside a probe.
+	// limitedAt is the last time at which pieces waited because small requests exceeded their target.
 	limitedAt time.Time
 	// isPaused means that a probe admits no piece, to renew the baselines. releasedAt is the end of the last piece.
 	isPaused   bool
@@ -35,11 +37,17 @@ type piecePool struct {
 // interference relates the latency of one class of small requests to the pieces in progress.
 type interference struct {
 	// baseline is the latency without any piece.
-	baseline movingAverage[time.Duration]
-	// latency and pieceBytes cover the latest requests, of which the last finished at updatedAt.
-	latency    movingAverage[time.Duration]
-	pieceBytes movingAverage[int64]
-	updatedAt  time.Time
+	baseline movingAverage
+	// latency covers the latest requests, of which the last finished at updatedAt.
+	latency   movingAverage
+	updatedAt time.Time
+	// pieceBytes is the usage at which they ran. A request within its target never lowers it, so it outlasts an idle period.
+	pieceBytes int64
+}
+
+func newPiecePool() piecePool {
+	initial := interference{pieceBytes: initialPieceBytes}
+	return piecePool{pool: pool{canGrant: canGrantPiece}, interferences: [...]interference{initial, initial}}
 }
 
 // canGrantPiece lets each tenant have one piece in progress, whatever the limit is.
@@ -56,9 +64,6 @@ func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
 		c.pieces.grant(entry, now)
 		c.mutex.Unlock()
 	} else {
-		if !c.pieces.isPaused {
-			c.pieces.limitedAt = now
-		}
 		c.waitAndUnlock(&c.pieces.pool, entry, now)
 	}
 	return func() {
@@ -95,7 +100,7 @@ func (p *piecePool) getLimit(now time.Time) int64 {
 	limit := float64(math.MaxInt64 / 2)
 	for index := range p.interferences {
 		if i := &p.interferences[index]; now.Sub(i.updatedAt) <= contentionTimeout {
-			limit = min(limit, float64(i.pieceBytes.mean)*float64(i.getTarget())/float64(max(i.latency.mean, 1)))
+			limit = min(limit, float64(i.pieceBytes)*float64(i.getTarget())/float64(max(i.latency.mean, 1)))
 		}
 	}
 	return int64(limit)
@@ -119,8 +124,18 @@ func (p *piecePool) recordRequest(entry *claim, now time.Time) {
 	if entry.sample.pieceBytes == 0 {
 		i.baseline.addSample(latency, baselineSampleCount)
 	}
+	if p.isPaused {
+		return
+	}
 	i.latency.addSample(latency, recentSampleCount)
-	// A request without pieces counts as one beside a minimal piece, so that an idle gateway has a limit above 0.
-	i.pieceBytes.addSample(max(entry.sample.pieceBytes, MaxSlotBytes), recentSampleCount)
 	i.updatedAt = now
+	switch pieceBytes := entry.sample.pieceBytes; {
+	case latency <= i.getTarget():
+		i.pieceBytes = max(i.pieceBytes, pieceBytes)
+	case pieceBytes > 0:
+		i.pieceBytes += (pieceBytes - i.pieceBytes) / recentSampleCount
+	}
+	if p.waiterCount > 0 && i.latency.mean > i.getTarget() {
+		p.limitedAt = now
+	}
 }

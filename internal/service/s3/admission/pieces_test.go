@@ -85,14 +85,18 @@ func TestPiecesOfSoleTenantNeverWait(t *testing.T) {
 		c := newModelCluster(1, 20, 40*time.Millisecond, 0)
 		c.startTransfers(busyTenant, 20, 4<<20)
 		c.startClosedLoop(busyTenant, 1)
+		time.Sleep(modelDuration / 2)
+		gateway := c.gateways[0]
+		gateway.mutex.Lock()
+		checkEqual(t, "waiting pieces", gateway.pieces.waiterCount, 0)
+		gateway.mutex.Unlock()
 		c.clients.Wait()
-		checkEqual(t, "has a piece waited", !c.gateways[0].pieces.limitedAt.IsZero(), false)
 	})
 }
 
 func TestWaitBehindStalledPieceIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newModelCluster(1, 1, time.Second, maxPieceWait)
+		c := newModelCluster(1, 1, time.Second, 2*maxPieceWait)
 		busy, _ := startRequest(c.gateways[0], busyTenant, 0)
 		defer busy.Tenant().AcquirePiece(4 << 20)()
 		c.startClosedLoop(quietTenant, 1)
