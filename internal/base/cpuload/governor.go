@@ -1,8 +1,9 @@
 // Package cpuload fits the Go scheduler to the load of a server process.
 //
-// Under many small requests a process spends more CPU on waking threads than on the requests. The governor then
-// lowers GOMAXPROCS to what the load needs, and lets each processor poll the network once per tick instead of waking
-// for every message. Under any other load the scheduler runs unchanged (journal/processor-governor.md).
+// Under many small requests, a quarter or more of the CPU time goes to waking threads and to moving data between their
+// caches. While one processor suffices, the governor therefore runs all requests on it, and lets it poll the network once
+// per tick instead of waking for every message. Under any other load the scheduler runs unchanged
+// (journal/processor-governor.md, journal/single-poller.md).
 package cpuload
 
 import (
@@ -16,23 +17,26 @@ const sampleInterval = 250 * time.Millisecond
 // RunGovernor owns GOMAXPROCS until ctx ends, and never raises it above its value at the start.
 func RunGovernor(ctx context.Context) {
 	maxProcessorCount := runtime.GOMAXPROCS(0)
-	if !isSupported || maxProcessorCount <= standbyCount {
+	if !isSupported || maxProcessorCount < heldProcessorCount {
 		return
 	}
-	p, pollers := policy{maxPollerCount: maxProcessorCount - standbyCount}, startPollers(0)
-	setPollerCount := func(count int) {
-		if count == pollers.pollerCount {
-			return
-		}
-		pollers.stop()
-		if count == 0 {
+	var p policy
+	// current is nil while the scheduler runs unchanged.
+	var current *poller
+	setTiming := func(chosen *timing) {
+		switch {
+		case chosen != nil && current != nil:
+			current.timing.Store(chosen)
+		case chosen != nil:
+			runtime.GOMAXPROCS(heldProcessorCount)
+			current = startPoller(chosen)
+		case current != nil:
+			current.stop()
+			current = nil
 			runtime.GOMAXPROCS(maxProcessorCount)
-		} else {
-			runtime.GOMAXPROCS(count + standbyCount)
 		}
-		pollers = startPollers(count)
 	}
-	defer setPollerCount(0)
+	defer setTiming(nil)
 	for previousAt, previousCPUTime, ticks := time.Now(), readCPUTime(), time.Tick(sampleInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -42,8 +46,11 @@ func RunGovernor(ctx context.Context) {
 		now, cpuTime := time.Now(), readCPUTime()
 		seconds := now.Sub(previousAt).Seconds()
 		s := takeTraffic(seconds)
-		s.coreCount, s.suspendedShare = (cpuTime-previousCPUTime).Seconds()/seconds, pollers.takeSuspendedTime().Seconds()/seconds
-		setPollerCount(p.choosePollerCount(s))
+		s.coreCount = (cpuTime - previousCPUTime).Seconds() / seconds
+		if current != nil {
+			s.suspendedShare = current.takeSuspendedTime().Seconds() / seconds
+		}
+		setTiming(p.chooseTiming(s))
 		previousAt, previousCPUTime = now, cpuTime
 	}
 }

@@ -38,7 +38,7 @@ func TestGovernorLowersAndRestoresGOMAXPROCS(t *testing.T) {
 	waitUntil(t, "small requests lower it again", isBatching)
 	for _, thinkTime := range []time.Duration{0, maxThinkTime} {
 		waitUntil(t, "the think time decides on the closed-loop flag", func() bool {
-			RecordClientRequest(thinkTime)
+			RecordClientRequest(thinkTime, time.Millisecond)
 			return HasClosedLoopClients() == (thinkTime == 0)
 		})
 	}
@@ -50,30 +50,46 @@ func TestGovernorLowersAndRestoresGOMAXPROCS(t *testing.T) {
 	}
 }
 
-func TestPollersServeDescriptorsAndYieldToLongTasks(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1 + standbyCount))
-	pollers := startPollers(1)
-	defer pollers.stop()
+func TestPollerServesDescriptorsAndYieldsToLongTasks(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(heldProcessorCount))
+	p := startPoller(lightTiming)
+	defer p.stop()
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer reader.Close()
 	defer writer.Close()
-	for index := range 50 {
-		time.AfterFunc(tickInterval, func() { _, _ = writer.Write([]byte{1}) })
+	// The caller continues on the processor that has polled.
+	waitForPoll := func() {
+		time.AfterFunc(lightTiming.tickInterval, func() { _, _ = writer.Write([]byte{1}) })
 		if _, err := reader.Read(make([]byte, 1)); err != nil {
-			t.Fatalf("read_index=%d: %v", index, err)
+			t.Fatal(err)
 		}
+	}
+	for index := range 50 {
+		waitForPoll()
 		if index%10 == 0 {
 			runtime.GC()
 		}
 	}
-	pollers.takeSuspendedTime()
-	waitUntil(t, "a long task suspends the pollers", func() bool {
-		for start := time.Now(); time.Since(start) < 5*maxBusyTime; {
-			continue
-		}
-		return pollers.takeSuspendedTime() > 0
-	})
+	for description, current := range map[string]struct {
+		maxBusyTime   time.Duration
+		makesProgress bool
+	}{
+		"a stalled task suspends the poller": {maxBusyTime: time.Hour},
+		"a long round suspends the poller":   {maxBusyTime: time.Millisecond, makesProgress: true},
+	} {
+		p.timing.Store(&timing{tickInterval: lightTiming.tickInterval, maxBusyTime: current.maxBusyTime})
+		p.takeSuspendedTime()
+		waitUntil(t, description, func() bool {
+			waitForPoll()
+			for start := time.Now(); time.Since(start) < 5*maxStallTime; {
+				if current.makesProgress {
+					RecordTransfer(1)
+				}
+			}
+			return p.takeSuspendedTime() > 0
+		})
+	}
 }

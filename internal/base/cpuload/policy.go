@@ -1,6 +1,6 @@
 package cpuload
 
-import "math"
+import "time"
 
 const (
 	// Below these rates a tick collects too few requests to save wake-ups.
@@ -8,68 +8,78 @@ const (
 	stopRequestRate  = 1100
 	// Large transfers use several processors each, and every tick would stall their pipelines.
 	maxBulkByteRate = 32 << 20
-	// Above maxClosedLoopShare, each delay lowers the throughput of the clients.
-	maxClosedLoopShare = 0.4
+	// maxCoreCount leaves the two processors some slack.
+	maxCoreCount = 1.7
+	// A poller that is suspended this often needs more processors, also if it waits in system calls and uses no CPU.
+	maxSuspendedShare = 0.7
+	// retrySampleCount is the number of samples that are skipped after that.
+	retrySampleCount = 8
+
+	// Above maxClosedLoopShare, each delay lowers the throughput of the clients. That costs little only if every node has
+	// enough of them to keep its processor busy.
+	maxClosedLoopShare   = 0.4
+	minClosedLoopClients = 5
+	maxClientShare       = 0.5
+	// With more than maxQueuedClients on a busy processor, its queue alone puts the p99 of a write near 50 ms.
+	maxQueuedClients = 15
+	busyCoreCount    = 0.6
+	// Above saturatedCoreCount one processor no longer suffices.
+	saturatedCoreCount = 1.0
+
 	// startSampleCount is the number of consecutive samples that must suit batching. It covers the delay of the closed-loop flag.
 	startSampleCount = 3
+)
 
-	// maxCoresPerPoller leaves little slack, because the standby takes the peaks.
-	maxCoresPerPoller = 0.85
-	// Pollers that are suspended this often are too few, also if they wait in system calls and use no CPU.
-	growSuspendedShare   = 0.7
-	shrinkSuspendedShare = 0.4
-	// shrinkSampleCount is the number of consecutive samples for which a poller must be surplus.
-	shrinkSampleCount = 8
+var (
+	lightTiming = &timing{tickInterval: 500 * time.Microsecond, maxBusyTime: 3 * time.Millisecond}
+	// The rounds of a busy processor are long enough to form batches, and a longer sleep would only lower its capacity.
+	busyTiming      = &timing{tickInterval: 200 * time.Microsecond, maxBusyTime: 3 * time.Millisecond}
+	saturatedTiming = &timing{tickInterval: 200 * time.Microsecond, maxBusyTime: time.Millisecond}
 )
 
 // sample describes one sampleInterval.
 type sample struct {
-	// The rates are per second.
-	requestRate, closedLoopRate, bulkByteRate float64
-	// These fields are times divided by the interval: on a CPU, and with suspended pollers.
-	coreCount, suspendedShare float64
+	// The rates are per second. requestRate includes closedLoopRate and clientRate.
+	requestRate, closedLoopRate, clientRate, bulkByteRate float64
+	// These fields are times divided by the interval: on a CPU, with a suspended poller, and in requests of clients.
+	coreCount, suspendedShare, activeClientCount float64
 }
 
-// policy decides how many processors poll once per tick. It does no I/O.
+// policy decides whether and how often one processor polls. It does no I/O.
 type policy struct {
-	maxPollerCount int
-
-	pollerCount int
-	// These fields count consecutive samples.
-	suitableCount, surplusCount int
+	// suitableCount counts consecutive samples. It is negative while samples are skipped.
+	suitableCount int
 }
 
-// choosePollerCount returns 0 to leave the scheduler unchanged.
-func (p *policy) choosePollerCount(s sample) int {
-	p.suitableCount++
-	if !p.suitsBatching(s) {
-		p.suitableCount, p.pollerCount = 0, 0
-	} else if p.suitableCount >= startSampleCount {
-		p.resizePollers(s)
+// chooseTiming returns nil to leave the scheduler unchanged.
+func (p *policy) chooseTiming(s sample) *timing {
+	switch {
+	case s.suspendedShare > maxSuspendedShare:
+		p.suitableCount = -retrySampleCount
+	case p.suitableCount < 0 || p.suitsBatching(s):
+		p.suitableCount++
+	default:
+		p.suitableCount = 0
 	}
-	return p.pollerCount
+	switch {
+	case p.suitableCount < startSampleCount:
+		return nil
+	case s.coreCount > saturatedCoreCount:
+		return saturatedTiming
+	case s.coreCount > busyCoreCount:
+		return busyTiming
+	default:
+		return lightTiming
+	}
 }
 
 func (p *policy) suitsBatching(s sample) bool {
 	minRequestRate := float64(startRequestRate)
-	if p.pollerCount > 0 {
+	if p.suitableCount >= startSampleCount {
 		minRequestRate = stopRequestRate
 	}
-	return s.requestRate >= minRequestRate && s.bulkByteRate <= maxBulkByteRate && s.closedLoopRate <= maxClosedLoopShare*s.requestRate
-}
-
-// resizePollers grows at once, and shrinks only after a lasting surplus, because each change stops the world.
-func (p *policy) resizePollers(s sample) {
-	neededCount := max(int(math.Ceil(s.coreCount/maxCoresPerPoller)), 1)
-	switch {
-	case s.suspendedShare > growSuspendedShare:
-		neededCount = max(neededCount, 2*p.pollerCount)
-	case s.suspendedShare > shrinkSuspendedShare:
-		neededCount = max(neededCount, p.pollerCount)
-	}
-	neededCount = min(neededCount, p.maxPollerCount)
-	p.surplusCount++
-	if neededCount >= p.pollerCount || p.surplusCount >= shrinkSampleCount {
-		p.pollerCount, p.surplusCount = neededCount, 0
-	}
+	isCongested := s.coreCount > maxCoreCount || s.coreCount > busyCoreCount && s.activeClientCount > maxQueuedClients
+	isSensitiveToDelay := s.closedLoopRate > maxClosedLoopShare*s.requestRate &&
+		(s.activeClientCount < minClosedLoopClients || s.clientRate > maxClientShare*s.requestRate)
+	return s.requestRate >= minRequestRate && s.bulkByteRate <= maxBulkByteRate && !isCongested && !isSensitiveToDelay
 }

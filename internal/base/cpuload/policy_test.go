@@ -4,36 +4,45 @@ import "testing"
 
 func TestPolicyFollowsTheLoad(t *testing.T) {
 	type phase struct {
-		load                             sample
-		sampleCount, expectedPollerCount int
+		load        sample
+		sampleCount int
+		expected    *timing
 	}
-	archive := sample{requestRate: 3000, coreCount: 0.5, suspendedShare: 0.1}
-	started := phase{archive, startSampleCount, 1}
+	archive := sample{requestRate: 3000, clientRate: 480, coreCount: 0.5, suspendedShare: 0.1, activeClientCount: 4}
+	started := phase{archive, startSampleCount, lightTiming}
+	makeClosedLoop := func(clientRate, clientCount float64) sample {
+		return sample{requestRate: 10000, closedLoopRate: 10000, clientRate: clientRate, coreCount: 0.8, activeClientCount: clientCount}
+	}
 	for name, phases := range map[string][]phase{
 		"request rate": {
-			{sample{requestRate: 1300}, 100, 0}, {archive, startSampleCount - 1, 0}, {archive, 1, 1},
-			{sample{requestRate: 1300}, 100, 1}, {sample{requestRate: 100}, 1, 0},
+			{sample{requestRate: 1300}, 100, nil}, {archive, startSampleCount - 1, nil}, {archive, 1, lightTiming},
+			{sample{requestRate: 1300}, 100, lightTiming}, {sample{requestRate: 100}, 1, nil},
 		},
 		"CPU demand": {
-			started, {sample{requestRate: 9000, coreCount: 1.8}, 1, 3}, {sample{requestRate: 9000, coreCount: 30}, 1, 7},
-			{archive, shrinkSampleCount - 1, 7}, {archive, 1, 1},
+			started, {sample{requestRate: 9000, coreCount: 0.8}, 1, busyTiming}, {sample{requestRate: 9000, coreCount: 1.3}, 1, saturatedTiming},
+			{sample{requestRate: 9000, coreCount: 1.8}, 1, nil}, started,
 		},
 		"blocking system calls": {
-			started, {sample{requestRate: 3000, coreCount: 0.5, suspendedShare: 0.9}, 2, 4},
-			{sample{requestRate: 3000, coreCount: 0.5, suspendedShare: 0.5}, 100, 4}, {archive, shrinkSampleCount, 1},
+			started, {sample{requestRate: 3000, coreCount: 0.5, suspendedShare: 0.9}, 1, nil}, {archive, retrySampleCount, nil}, started,
 		},
-		"large transfers": {started, {sample{requestRate: 3000, coreCount: 1, bulkByteRate: 100 << 20}, 1, 0}, started},
-		"closed loop": {
-			started, {sample{requestRate: 3000, closedLoopRate: 1000}, 100, 1}, {sample{requestRate: 3000, closedLoopRate: 2000}, 1, 0},
+		"slow disks":      {started, {sample{requestRate: 3000, coreCount: 0.5, activeClientCount: 40}, 100, lightTiming}},
+		"large transfers": {started, {sample{requestRate: 3000, coreCount: 1, bulkByteRate: 100 << 20}, 1, nil}, started},
+		"share of the closed loop": {
+			started, {sample{requestRate: 3000, closedLoopRate: 1000}, 100, lightTiming}, {sample{requestRate: 3000, closedLoopRate: 2000}, 1, nil},
 		},
+		"clients of the closed loop": {
+			{makeClosedLoop(2000, 2), 100, nil}, {makeClosedLoop(2000, 9), startSampleCount, busyTiming}, {makeClosedLoop(2000, 20), 1, nil},
+		},
+		"closed loop on one gateway": {{makeClosedLoop(8000, 9), 100, nil}},
 	} {
-		p := policy{maxPollerCount: 7}
+		var p policy
 		for index, current := range phases {
+			var chosen *timing
 			for range current.sampleCount {
-				p.choosePollerCount(current.load)
+				chosen = p.chooseTiming(current.load)
 			}
-			if p.pollerCount != current.expectedPollerCount {
-				t.Errorf("%s: phase_index=%d poller_count=%d, expected %d", name, index, p.pollerCount, current.expectedPollerCount)
+			if chosen != current.expected {
+				t.Errorf("%s: phase_index=%d timing=%+v, expected %+v", name, index, chosen, current.expected)
 			}
 		}
 	}

@@ -8,107 +8,132 @@ import (
 )
 
 const (
-	tickInterval = 500 * time.Microsecond
-	// A standby does not poll. It keeps a processor ready for the time in which a compaction, the garbage collector
-	// or a blocking system call holds that of a poller.
-	standbyCount    = 1
-	standbyInterval = time.Millisecond
-	// maxBusyTime is the time for which a processor may run other goroutines before the group is suspended.
-	maxBusyTime    = time.Millisecond
+	// The poller holds one processor. The standby holds the other, and keeps it ready for the time in which a compaction,
+	// the garbage collector or a blocking system call holds the first.
+	heldProcessorCount = 2
+	standbyInterval    = time.Millisecond
+	// maxStallTime replaces timing.maxBusyTime if the process has moved no message since the standby's previous check.
+	maxStallTime   = time.Millisecond
 	suspensionTime = 2 * time.Millisecond
+	// maxSkippedYieldCount bounds the delay of the timers of the standby's processor, in standbyIntervals.
+	maxSkippedYieldCount = 4
 
 	// maxEmptyYieldTime is the longest time of a runtime.Gosched during which no other goroutine has run.
 	maxEmptyYieldTime = 2 * time.Microsecond
 	maxYieldCount     = 16
 )
 
-// pollerGroup has one goroutine for each processor. Once a processor has no other work, that goroutine sleeps without
+// timing is immutable.
+type timing struct {
+	tickInterval time.Duration
+	// maxBusyTime is the time for which a processor may run other goroutines before the poller is suspended.
+	maxBusyTime time.Duration
+}
+
+// poller has one goroutine for each of two processors. Once a processor has no other work, that goroutine sleeps without
 // releasing it. The scheduler then has no idle processor to wake, and arrivals collect in the kernel until the next tick.
 //
-// While the group is suspended its goroutines release their processors, which then poll and steal work as usual.
-type pollerGroup struct {
-	pollerCount int
-	start       time.Time
-	isStopped   atomic.Bool
-	// busySince holds, for each goroutine, the time after start at which it last woke, or 0 while it sleeps.
-	busySince []atomic.Int64
+// While it is suspended both goroutines release their processors, which then poll and steal work as usual.
+type poller struct {
+	timing    atomic.Pointer[timing]
+	start     time.Time
+	isStopped atomic.Bool
+	// These fields hold the time after start at which each goroutine last woke, or 0 while it sleeps.
+	pollingSince, standbySince atomic.Int64
 	// suspendedUntil is a time after start.
 	suspendedUntil  atomic.Int64
 	suspensionCount atomic.Int64
 }
 
-// startPollers requires that GOMAXPROCS is pollerCount plus standbyCount. It starts nothing if pollerCount is 0.
-func startPollers(pollerCount int) *pollerGroup {
-	g := &pollerGroup{pollerCount: pollerCount, start: time.Now()}
-	if pollerCount > 0 {
-		g.busySince = make([]atomic.Int64, pollerCount+standbyCount)
-	}
-	for index := range g.busySince {
-		go func() {
-			if err := g.holdProcessor(index); err != nil {
-				g.stop()
-				slog.Warn("requests are not batched", "error", err)
-			}
-		}()
-	}
-	return g
+// startPoller requires that GOMAXPROCS is heldProcessorCount.
+func startPoller(initial *timing) *poller {
+	p := &poller{start: time.Now()}
+	p.timing.Store(initial)
+	go p.runStandby()
+	go func() {
+		if err := p.runPolls(); err != nil {
+			p.stop()
+			slog.Warn("requests are not batched", "error", err)
+		}
+	}()
+	return p
 }
 
 // stop does not wait for the goroutines.
-func (g *pollerGroup) stop() { g.isStopped.Store(true) }
+func (p *poller) stop() { p.isStopped.Store(true) }
 
 // takeSuspendedTime returns the time of the suspensions since its previous call.
-func (g *pollerGroup) takeSuspendedTime() time.Duration {
-	return time.Duration(g.suspensionCount.Swap(0)) * suspensionTime
+func (p *poller) takeSuspendedTime() time.Duration {
+	return time.Duration(p.suspensionCount.Swap(0)) * suspensionTime
 }
 
-func (g *pollerGroup) holdProcessor(index int) error {
+func (p *poller) runPolls() error {
 	trigger, err := newPollTrigger()
 	if err != nil {
 		return err
 	}
 	defer trigger.close()
-	// The phases spread the pollers of one process over the tick.
-	phase := tickInterval * time.Duration(index) / time.Duration(g.pollerCount)
-	for !g.isStopped.Load() {
-		now := time.Since(g.start)
-		if remaining := g.suspendIfBusy(now); remaining > 0 {
-			time.Sleep(remaining)
+	for !p.isStopped.Load() {
+		now, current := time.Since(p.start), p.timing.Load()
+		if p.suspendIfBusy(now, &p.standbySince, current.maxBusyTime) {
 			continue
 		}
-		g.busySince[index].Store(int64(now))
-		wakeAt := now + standbyInterval
-		if index < g.pollerCount {
-			wakeAt = (now + phase).Truncate(tickInterval) + tickInterval - phase
-			if err := trigger.pollNetwork(); err != nil {
-				return err
-			}
+		p.pollingSince.Store(int64(now))
+		if err := trigger.pollNetwork(); err != nil {
+			return err
 		}
 		yieldUntilIdle()
-		g.busySince[index].Store(0)
-		now = time.Since(g.start)
-		if now < wakeAt && int64(now) >= g.suspendedUntil.Load() {
-			sleepWithProcessor(wakeAt - now)
-		}
+		p.pollingSince.Store(0)
+		p.sleepUntil(now.Truncate(current.tickInterval) + current.tickInterval)
 	}
 	return nil
 }
 
-// suspendIfBusy returns the remaining time of the suspension, which is not positive if there is none.
-func (g *pollerGroup) suspendIfBusy(now time.Duration) time.Duration {
-	until := g.suspendedUntil.Load()
-	if int64(now) < until {
-		return time.Duration(until) - now
-	}
-	for index := range g.busySince {
-		if since := time.Duration(g.busySince[index].Load()); since != 0 && now-since > maxBusyTime {
-			if g.suspendedUntil.CompareAndSwap(until, int64(now+suspensionTime)) {
-				g.suspensionCount.Add(1)
-			}
-			return suspensionTime
+func (p *poller) runStandby() {
+	for previousTransferCount, skippedCount := int64(0), 0; !p.isStopped.Load(); {
+		now, maxBusyTime := time.Since(p.start), p.timing.Load().maxBusyTime
+		if transferCount.Load() == previousTransferCount {
+			maxBusyTime = maxStallTime
 		}
+		if p.suspendIfBusy(now, &p.pollingSince, maxBusyTime) {
+			continue
+		}
+		// A yield during a round would take that round's goroutines from the global run queue, and so move the requests to
+		// a thread whose caches do not hold their data.
+		skippedCount++
+		if p.pollingSince.Load() == 0 || skippedCount > maxSkippedYieldCount {
+			p.standbySince.Store(int64(now))
+			yieldUntilIdle()
+			p.standbySince.Store(0)
+			skippedCount = 0
+		}
+		previousTransferCount = transferCount.Load()
+		p.sleepUntil(now + standbyInterval)
 	}
-	return 0
+}
+
+func (p *poller) sleepUntil(wakeAt time.Duration) {
+	now := time.Since(p.start)
+	if now < wakeAt && int64(now) >= p.suspendedUntil.Load() {
+		sleepWithProcessor(wakeAt - now)
+	}
+}
+
+// suspendIfBusy starts a suspension if otherSince is more than maxBusyTime before now. It reports whether there was
+// a suspension, after its end.
+func (p *poller) suspendIfBusy(now time.Duration, otherSince *atomic.Int64, maxBusyTime time.Duration) bool {
+	until, since := time.Duration(p.suspendedUntil.Load()), time.Duration(otherSince.Load())
+	if now >= until {
+		if since == 0 || now-since <= maxBusyTime {
+			return false
+		}
+		if p.suspendedUntil.CompareAndSwap(int64(until), int64(now+suspensionTime)) {
+			p.suspensionCount.Add(1)
+		}
+		until = now + suspensionTime
+	}
+	time.Sleep(until - now)
+	return true
 }
 
 // yieldUntilIdle needs two empty yields in a row, because every 61st scheduling decision skips the local run queue.

@@ -19,15 +19,21 @@ const (
 var (
 	requestCount, closedLoopCount, bulkBytes atomic.Int64
 	clientRequestCount, immediateCount       atomic.Int64
+	clientNanoseconds                        atomic.Int64
 	hasClosedLoopClients                     atomic.Bool
 )
 
-// RecordClientRequest counts one request of a client, whose connection has been idle for thinkTime.
-func RecordClientRequest(thinkTime time.Duration) {
+// transferCount never restarts. It shows the standby that the poller makes progress.
+var transferCount atomic.Int64
+
+// RecordClientRequest counts one request of a client, whose connection was idle for thinkTime before it.
+func RecordClientRequest(thinkTime, duration time.Duration) {
 	clientRequestCount.Add(1)
 	if thinkTime < maxThinkTime {
 		immediateCount.Add(1)
+		duration += thinkTime
 	}
+	clientNanoseconds.Add(int64(min(duration, sampleInterval)))
 	RecordRequest(HasClosedLoopClients())
 }
 
@@ -44,6 +50,7 @@ func RecordRequest(isClosedLoop bool) {
 
 // RecordTransfer counts one message of size bytes, in either direction.
 func RecordTransfer(size int) {
+	transferCount.Add(1)
 	if size >= minBulkBytes {
 		bulkBytes.Add(int64(size))
 	}
@@ -51,7 +58,11 @@ func RecordTransfer(size int) {
 
 // takeTraffic returns the rates since its previous call, and updates HasClosedLoopClients.
 func takeTraffic(seconds float64) sample {
-	hasClosedLoopClients.Store(float64(immediateCount.Swap(0)) > minImmediateShare*float64(clientRequestCount.Swap(0)))
 	takeRate := func(counter *atomic.Int64) float64 { return float64(counter.Swap(0)) / seconds }
-	return sample{requestRate: takeRate(&requestCount), closedLoopRate: takeRate(&closedLoopCount), bulkByteRate: takeRate(&bulkBytes)}
+	s := sample{
+		requestRate: takeRate(&requestCount), closedLoopRate: takeRate(&closedLoopCount), clientRate: takeRate(&clientRequestCount),
+		bulkByteRate: takeRate(&bulkBytes), activeClientCount: takeRate(&clientNanoseconds) / float64(time.Second),
+	}
+	hasClosedLoopClients.Store(takeRate(&immediateCount) > minImmediateShare*s.clientRate)
+	return s
 }

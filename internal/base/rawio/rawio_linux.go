@@ -3,20 +3,23 @@ package rawio
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// Read makes one read system call on a non-blocking descriptor. Its error is a syscall.Errno.
+// Read makes one system call on a non-blocking socket. Unlike read, recvfrom skips the checks of the file layer.
+// Its error is a syscall.Errno.
 func Read(descriptor uintptr, destination []byte) (int, error) {
-	return transferBytes(syscall.SYS_READ, descriptor, destination)
+	return transferBytes(unix.SYS_RECVFROM, descriptor, destination)
 }
 
-// Write makes one write system call on a non-blocking descriptor. Its error is a syscall.Errno.
+// Write makes one system call on a non-blocking socket. Its error is a syscall.Errno.
 func Write(descriptor uintptr, data []byte) (int, error) {
-	return transferBytes(syscall.SYS_WRITE, descriptor, data)
+	return transferBytes(unix.SYS_SENDTO, descriptor, data)
 }
 
 func transferBytes(trap, descriptor uintptr, data []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	count, _, errno := syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

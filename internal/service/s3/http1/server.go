@@ -156,9 +156,13 @@ func (c *connection) run() {
 	}()
 	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
 	var idleSince time.Time
-	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout, idleSince = idleTimeout, time.Now() {
-		cpuload.RecordClientRequest(time.Since(idleSince))
-		if !c.serveRequest() {
+	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout = idleTimeout {
+		startedAt := time.Now()
+		isReusable := c.serveRequest()
+		endedAt := time.Now()
+		cpuload.RecordClientRequest(startedAt.Sub(idleSince), endedAt.Sub(startedAt))
+		idleSince = endedAt
+		if !isReusable {
 			c.drainInput()
 			return
 		}
