@@ -11,8 +11,9 @@ import (
 
 // The constants of <linux/aio_abi.h>.
 const (
-	aioCommandWrite = 1
-	aioFlagEventFD  = 1
+	aioCommandWrite    = 1
+	aioCommandSyncData = 3
+	aioFlagEventFD     = 1
 )
 
 // aioRequest is struct iocb.
@@ -37,12 +38,15 @@ type aioEvent struct {
 	_      int64
 }
 
-// asyncWriter writes a file that has O_DIRECT with Linux AIO, one request at a time. The goroutine waits
-// for an eventfd in the network poller, so no thread sleeps and no processor changes its thread.
+// asyncWriter writes and syncs files with Linux AIO, one request at a time. The goroutine waits for an eventfd in the
+// network poller. A blocking system call would keep its processor idle until Go's monitor thread wakes, for up to 20 ms.
+//
+// The methods of a nil asyncWriter return errNotWritten.
 type asyncWriter struct {
-	context    uintptr
-	eventFile  *os.File
-	connection syscall.RawConn
+	context         uintptr
+	eventFile       *os.File
+	eventDescriptor uint32
+	connection      syscall.RawConn
 	// pollRequest is advanceRequest, bound once to save an allocation for each write.
 	pollRequest func(uintptr) bool
 
@@ -56,29 +60,40 @@ type asyncWriter struct {
 }
 
 // newAsyncWriter returns nil if the kernel refuses AIO, as some sandboxes do.
-func newAsyncWriter(file vfs.File) *asyncWriter {
+func newAsyncWriter() *asyncWriter {
 	eventDescriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil
 	}
-	w := &asyncWriter{eventFile: os.NewFile(uintptr(eventDescriptor), "aio")}
+	w := &asyncWriter{eventFile: os.NewFile(uintptr(eventDescriptor), "aio"), eventDescriptor: uint32(eventDescriptor)}
 	w.connection, _ = w.eventFile.SyscallConn() // It fails only for a nil file.
 	if _, _, errno := syscall.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0); errno != 0 {
 		_ = w.eventFile.Close() // It was never used.
 		return nil
 	}
-	w.request = aioRequest{
-		keyAndFlags: unix.RWF_DSYNC << 32, command: aioCommandWrite, descriptor: uint32(file.Fd()),
-		flags: aioFlagEventFD, eventDescriptor: uint32(eventDescriptor),
-	}
 	w.requests[0], w.pollRequest = &w.request, w.advanceRequest
 	return w
 }
 
-// writeDurably returns once the disk has data durably. data and offset are aligned to blockBytes.
-func (w *asyncWriter) writeDurably(data []byte, offset int64) error {
-	w.data, w.isSubmitted = data, false
-	w.request.address, w.request.length, w.request.offset = uint64(uintptr(unsafe.Pointer(&data[0]))), uint64(len(data)), offset
+// writeDurably returns once the disk has data durably. file has O_DIRECT, and data and offset are aligned to blockBytes.
+func (w *asyncWriter) writeDurably(file vfs.File, data []byte, offset int64) error {
+	return w.runRequest(file, aioRequest{
+		keyAndFlags: unix.RWF_DSYNC << 32, command: aioCommandWrite,
+		address: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint64(len(data)), offset: offset,
+	}, data)
+}
+
+// syncData is fdatasync.
+func (w *asyncWriter) syncData(file vfs.File) error {
+	return w.runRequest(file, aioRequest{command: aioCommandSyncData}, nil)
+}
+
+func (w *asyncWriter) runRequest(file vfs.File, request aioRequest, data []byte) error {
+	if w == nil {
+		return errNotWritten
+	}
+	request.descriptor, request.flags, request.eventDescriptor = uint32(file.Fd()), aioFlagEventFD, w.eventDescriptor
+	w.request, w.data, w.isSubmitted = request, data, false
 	if err := w.connection.Read(w.pollRequest); err != nil {
 		return err
 	}
@@ -109,6 +124,9 @@ func (w *asyncWriter) advanceRequest(uintptr) bool {
 
 // close requires that no request is pending.
 func (w *asyncWriter) close() {
+	if w == nil {
+		return
+	}
 	_ = w.eventFile.Close() // It holds no data.
 	// io_destroy takes tens of milliseconds, and fails only for an unknown context.
 	go func() { _, _, _ = syscall.Syscall(unix.SYS_IO_DESTROY, w.context, 0, 0) }()

@@ -15,7 +15,7 @@ const (
 	stagingBufferCount = 3
 )
 
-// errNotWritten means that an asyncWriter has not written all bytes, and that a blocking write should follow.
+// errNotWritten means that an asyncWriter has not written all bytes or begun its sync, and that a blocking call should follow.
 var errNotWritten = errors.New("asynchronous write was refused or short")
 
 func roundUpToBlock(size int64) int64 { return (size + blockBytes - 1) &^ (blockBytes - 1) }

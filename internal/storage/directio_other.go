@@ -12,9 +12,11 @@ func (*stagingBuffer) mapHugePages() bool { return false }
 // asyncWriter exists only on Linux. Elsewhere a commit blocks its thread.
 type asyncWriter struct{}
 
-func newAsyncWriter(vfs.File) *asyncWriter { return nil }
+func newAsyncWriter() *asyncWriter { return nil }
 
-func (*asyncWriter) writeDurably([]byte, int64) error { return errNotWritten }
+func (*asyncWriter) writeDurably(vfs.File, []byte, int64) error { return errNotWritten }
+
+func (*asyncWriter) syncData(vfs.File) error { return errNotWritten }
 
 func (*asyncWriter) close() {}
 

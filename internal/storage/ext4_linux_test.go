@@ -161,7 +161,7 @@ func TestPowerLossOnExt4(t *testing.T) {
 	for round := range int64(6) {
 		device := filesystem.openDevice()
 		expectBlobs(t, device, writers.listAcknowledged())
-		if device.wal.asyncWriter == nil {
+		if device.wal.recordWriter == nil || device.wal.headerWriter == nil {
 			t.Error("the write-ahead log is not written asynchronously")
 		}
 		writers.start(device)

@@ -148,5 +148,5 @@ func (w *logWriter) close(isOpen bool) error {
 			err = w.recordEnd()
 		}
 	}
-	return errors.Join(err, w.files.closeSegment(), w.wal.close())
+	return errors.Join(err, w.files.close(), w.wal.close())
 }

@@ -52,6 +52,8 @@ type segmentFiles struct {
 	writeMutex sync.Mutex
 	file       vfs.File
 	fileID     uint64
+	// syncer is nil before the first segment is opened, and if the file or the kernel does not support an asyncWriter.
+	syncer *asyncWriter
 }
 
 // addPending adds the frame at position, which follows all pending ones. It copies a small frame, and one without memory.
@@ -160,13 +162,20 @@ func (s *segmentFiles) writeChunks(chunks []pendingChunk) error {
 			return err
 		})
 		if err == nil && (i+1 == len(chunks) || chunks[i+1].position.segmentID != segmentID) {
-			err = wrapSyncError(s.file.SyncData(), s.paths.getFilePath(fileName{id: segmentID}))
+			err = wrapSyncError(s.syncSegment(), s.paths.getFilePath(fileName{id: segmentID}))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *segmentFiles) syncSegment() error {
+	if err := s.syncer.syncData(s.file); !errors.Is(err, errNotWritten) {
+		return err
+	}
+	return s.file.SyncData()
 }
 
 // openSegment durably creates the segment if it is missing.
@@ -185,7 +194,16 @@ func (s *segmentFiles) openSegment(segmentID uint64) error {
 		return errors.Join(err, file.Close())
 	}
 	s.file, s.fileID = file, segmentID
+	if s.syncer == nil && file.Fd() != vfs.InvalidFd {
+		s.syncer = newAsyncWriter()
+	}
 	return nil
+}
+
+func (s *segmentFiles) close() error {
+	s.syncer.close()
+	s.syncer = nil
+	return s.closeSegment()
 }
 
 func (s *segmentFiles) closeSegment() error {

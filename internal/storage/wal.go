@@ -28,8 +28,8 @@ type writeAheadLog struct {
 	space     *spaceAccount
 	file      vfs.File
 	fileBytes int64
-	// asyncWriter is nil if the file or the kernel does not support one.
-	asyncWriter *asyncWriter
+	// recordWriter and headerWriter are nil if the file or the kernel does not support an asyncWriter.
+	recordWriter, headerWriter *asyncWriter
 	// head and tail are ring offsets, which never wrap. The records between them are live.
 	head, tail  atomic.Int64
 	hasLostData atomic.Bool
@@ -74,14 +74,7 @@ func (w *writeAheadLog) appendRecord(frame frameBuffer, position logPosition) er
 	record := frame.record[:end-start]
 	clear(record[walRecordHeaderBytes+len(frame.data):])
 	encodeWALRecordHeader(record, walRecord{ringOffset: start, position: position, frameBytes: len(frame.data)}, w.salt)
-	err := w.space.retryWithReserve(func() error {
-		if w.asyncWriter != nil {
-			if err := w.asyncWriter.writeDurably(record, w.getFileOffset(start)); !errors.Is(err, errNotWritten) {
-				return err
-			}
-		}
-		return w.writeAndSync(record, w.getFileOffset(start))
-	})
+	err := w.space.retryWithReserve(func() error { return w.writeAndSync(w.recordWriter, record, w.getFileOffset(start)) })
 	if err != nil {
 		return fmt.Errorf("write %q: %w", w.paths.getPath(walName), err)
 	}
@@ -89,19 +82,22 @@ func (w *writeAheadLog) appendRecord(frame frameBuffer, position logPosition) er
 	return nil
 }
 
-func (w *writeAheadLog) writeAndSync(blocks []byte, offset int64) error {
+func (w *writeAheadLog) writeAndSync(writer *asyncWriter, blocks []byte, offset int64) error {
+	if err := writer.writeDurably(w.file, blocks, offset); !errors.Is(err, errNotWritten) {
+		return err
+	}
 	if _, err := w.file.WriteAt(blocks, offset); err != nil {
 		return err
 	}
 	return wrapSyncError(w.file.SyncData(), w.paths.getPath(walName))
 }
 
-// writeBlocks takes the device offline if it fails.
+// writeBlocks takes the device offline if it fails. The caller holds headerMutex, or is the recovery.
 func (w *writeAheadLog) writeBlocks(blocks []byte, offset int64) error {
 	if w.life.getFailure() != nil {
 		return ErrOffline
 	}
-	if err := w.space.retryWithReserve(func() error { return w.writeAndSync(blocks, offset) }); err != nil {
+	if err := w.space.retryWithReserve(func() error { return w.writeAndSync(w.headerWriter, blocks, offset) }); err != nil {
 		return w.life.fail(fmt.Errorf("write %q: %w", w.paths.getPath(walName), err))
 	}
 	return nil
@@ -155,7 +151,7 @@ func (w *writeAheadLog) openFile() (err error) {
 		return err
 	}
 	if w.file, err = w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil && enableDirectIO(w.file) {
-		w.asyncWriter = newAsyncWriter(w.file)
+		w.recordWriter, w.headerWriter = newAsyncWriter(), newAsyncWriter()
 	}
 	return err
 }
@@ -252,11 +248,10 @@ func (w *writeAheadLog) resumeAt(liveRecords []walRecord, end logPosition) error
 }
 
 func (w *writeAheadLog) close() error {
-	if w.asyncWriter != nil {
-		w.asyncWriter.close()
-	}
+	w.recordWriter.close()
+	w.headerWriter.close()
 	file := w.file
-	w.file, w.asyncWriter = nil, nil
+	w.file, w.recordWriter, w.headerWriter = nil, nil, nil
 	if file == nil {
 		return nil
 	}

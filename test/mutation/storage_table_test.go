@@ -3,7 +3,11 @@ package mutation_test
 var storageGroups = []mutationGroup{
 	{[]string{"internal/storage"}, []mutation{
 		{"sync-wal", "storage/wal.go", "wrapSyncError(w.file.SyncData(), w.paths.getPath(walName))", "nil"},
-		{"sync-segment", "storage/segmentfiles.go", "wrapSyncError(s.file.SyncData(), s.paths.getFilePath(fileName{id: segmentID}))", "nil"},
+		{"sync-segment", "storage/segmentfiles.go", "return s.file.SyncData()", "return nil"},
+		{
+			"sync-segment-asynchronously", "storage/segmentfiles.go", "if err := s.syncer.syncData(s.file);",
+			"if s.syncer != nil {\nreturn nil\n}\nif err := s.syncer.syncData(s.file);",
+		},
 		{"sync-log-directory", "storage/segmentfiles.go", "s.paths.syncDirectory(s.paths.getPath(logDirectoryName))", "error(nil)"},
 		{"recovery-truncates-segment", "storage/segmentfiles.go", "truncateFile(s.file, end.offset)", "nil"},
 		{"recovery-rewrites-frame", "storage/recovery.go", "err = r.rewriteFrame(frame)", "err = nil"},
