@@ -96,7 +96,7 @@ type Descriptor struct {
 type Transport interface {
 	// Send never blocks. It calls done exactly once, by deadline and never before Send returns
 	// control to a caller that holds a lock: done runs on another task. done must not block.
-	// The error is always an *Error.
+	// The error is always an *Error. The caller may reuse the memory of request after a reply, but not after an error.
 	Send(peer Peer, method *Descriptor, request Message, deadline time.Time, done func(Message, error))
 	// IsSuspected reports whether peer has recently refused a connection or stopped answering.
 	// The transport probes a suspected peer until it answers. The result is only a hint.

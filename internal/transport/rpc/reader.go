@@ -162,6 +162,7 @@ func (r *frameReader) completeCall() {
 		r.payload.Owner.Release()
 		return
 	}
+	c.socket.encodedCount.Load()
 	var message Message
 	if r.header.kind == frameError {
 		message = &Error{Code: CodeInternal}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +35,10 @@ var errWouldBlock error = wouldBlockError{}
 // From then on one system call moves many TLS records, through pooled buffers that are held only while
 // there are bytes to move.
 type socket struct {
+	// encodedCount counts the encoded frames. Its load before a callback orders the encoding of the request before the
+	// caller's reuse of it. The reply does so too, but neither the memory model nor the race detector knows the network.
+	encodedCount atomic.Uint64
+
 	net.Conn
 	secure *tls.Conn
 	// peerVersion is the one in the hello of the other side.

@@ -183,6 +183,7 @@ func (b *writeBatch) writeTo(s *socket) (err error) {
 		if b.plaintext, err = frame.appendHeaderAndMessage(b.plaintext); err != nil {
 			return err
 		}
+		s.encodedCount.Add(1)
 		if len(frame.payload.Data) <= maxInlinePayloadSize {
 			b.plaintext = append(b.plaintext, frame.payload.Data...)
 			continue
