@@ -83,7 +83,7 @@ func (h *objectRequest) commitPayload(m *mutation, payload *Payload) (result, er
 		return result{}, err
 	}
 	m.command.setDigests(&computed)
-	m.data = data
+	m.data, m.isPayload = data, true
 	return h.commitWithPaging(m)
 }
 

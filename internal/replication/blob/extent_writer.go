@@ -32,6 +32,8 @@ type extentWriter struct {
 	followingBytes uint64
 	// sendsPlainCopy adds the plain copy to the put of its holder.
 	sendsPlainCopy bool
+	// mayReturnEarly lets storeCopies return with any minFragmentCount fragments. It then sets isUnfinished.
+	mayReturnEarly, isUnfinished bool
 
 	clusterMap *catalog.Map
 	placement  ring.Placement
@@ -53,8 +55,10 @@ func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 	w.puts.Environment, w.puts.Method, w.puts.Deadline = environment, putMethod, deadline
 	w.puts.Hedge, w.puts.TransferSize, w.puts.FaultTolerance = w.client.putHedges.selectHedge(size), size, policy.FaultTolerance()
 	w.puts.SlowRequests = &w.client.slowPuts
-	w.puts.Reserve(policy.CopyCount())
-	w.attempts = slices.Grow(w.attempts, policy.CopyCount())
+	if w.clusterMap == nil {
+		w.puts.Reserve(policy.CopyCount())
+		w.attempts = slices.Grow(w.attempts, policy.CopyCount())
+	}
 	for {
 		w.clusterMap = environment.Maps.Current()
 		w.placement, _ = w.clusterMap.FindPlacement(w.partition)
@@ -63,12 +67,16 @@ func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 			w.puts.RecordSuccess()
 			return w.makeReceipts(durable), nil
 		}
+		if w.canReturnEarly(durable) {
+			w.isUnfinished = true
+			return w.makeReceipts(durable), nil
+		}
 		if w.retryCount < staleRetryCount && w.retryFailures(isStaleMap, deadline) {
 			continue
 		}
 		if planned, isFeasible := w.planAssignment(); isFeasible {
 			w.sendCopies(planned)
-			w.puts.Wait(len(w.attempts), time.Time{})
+			w.puts.Wait(w.countAwaited(durable), time.Time{})
 		} else if !w.retryFailures(transferRetry.Covers, deadline) {
 			return nil, w.makeError(durable)
 		}

@@ -137,16 +137,31 @@ func (a *assignment) takeParityPosition(slot int, usable positionSet) {
 // incarnation below minIncarnation of its device does not count. An empty blob has no element.
 func CheckWriteRule(placement ring.Placement, receipts []Receipts, minIncarnation func(ring.DeviceID) catalog.Incarnation) bool {
 	for _, extentReceipts := range receipts {
-		var held holdings
-		for _, receipt := range extentReceipts {
-			position := slices.Index(placement.Target(), receipt.Device)
-			if position >= 0 && receipt.Incarnation >= minIncarnation(receipt.Device) {
-				held[position] |= 1 << receipt.Fragment
-			}
-		}
-		if assigned := assignSlots(placement.Partition.Policy(), &held); !assigned.meetsWriteRule() {
+		if assigned := assignReceipts(placement, extentReceipts, minIncarnation); !assigned.meetsWriteRule() {
 			return false
 		}
 	}
 	return true
+}
+
+// CheckCommitRule reports whether a record may introduce the blobs of receipts. Besides CheckWriteRule, it passes an upload that
+// IsUnfinished: one extent with any 10 fragments. Each of its receipts must count, because Upload.Finish relies on them.
+func CheckCommitRule(placement ring.Placement, receipts []Receipts, minIncarnation func(ring.DeviceID) catalog.Incarnation) bool {
+	if len(receipts) == 1 && len(receipts[0]) >= minFragmentCount {
+		if assigned := assignReceipts(placement, receipts[0], minIncarnation); assigned.collectSlots().count() == len(receipts[0]) {
+			return true
+		}
+	}
+	return CheckWriteRule(placement, receipts, minIncarnation)
+}
+
+func assignReceipts(placement ring.Placement, receipts Receipts, minIncarnation func(ring.DeviceID) catalog.Incarnation) assignment {
+	var held holdings
+	for _, receipt := range receipts {
+		position := slices.Index(placement.Target(), receipt.Device)
+		if position >= 0 && receipt.Incarnation >= minIncarnation(receipt.Device) {
+			held[position] |= 1 << receipt.Fragment
+		}
+	}
+	return assignSlots(placement.Partition.Policy(), &held)
 }

@@ -13,6 +13,12 @@ import (
 // uploadWindow is the number of extents in transfer while the next one is read.
 const uploadWindow = 2
 
+type uploadOptions struct {
+	mayTravelWithRecord, mayReturnEarly bool
+	// throttle may be nil.
+	throttle Throttle
+}
+
 // UploadBytes stores data as blob id of the object key owner. It does not retain data.
 func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
 	return c.UploadStream(owner, id, origin, bytes.NewReader(data), uint64(len(data)), nil)
@@ -23,16 +29,16 @@ func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byt
 // inline. If too few devices store their copies, the error has rpc.CodeUnavailable. throttle may be nil.
 func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, throttle Throttle) (*Upload, error) {
 	// A re-proposal needs the inline blobs of its record, and a part is collected before its record.
-	return c.uploadBlob(owner, id, origin, reader, size, origin.Upload == nil, throttle)
+	return c.uploadBlob(owner, id, origin, reader, size, uploadOptions{mayTravelWithRecord: origin.Upload == nil, throttle: throttle})
 }
 
 // StoreBytes is UploadBytes whose result is never inline, for a write that introduces several blobs.
 func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
-	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), false, nil)
+	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), uploadOptions{})
 }
 
 func (c *Client) uploadBlob(
-	owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, mayTravelWithRecord bool, throttle Throttle,
+	owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, options uploadOptions,
 ) (*Upload, error) {
 	placement, err := c.locateOwner(owner)
 	if err != nil {
@@ -48,10 +54,10 @@ func (c *Client) uploadBlob(
 	switch {
 	case input.extentSize == 0:
 		err = input.checkEndOfStream()
-	case policy == ring.Hot && input.extentSize <= MaxInlineSize && mayTravelWithRecord:
+	case policy == ring.Hot && input.extentSize <= MaxInlineSize && options.mayTravelWithRecord:
 		err = upload.readInline(&input)
 	default:
-		err = c.uploadExtents(upload, placement.Partition, owner, &input, mayTravelWithRecord, throttle)
+		err = c.uploadExtents(upload, placement.Partition, owner, &input, options)
 	}
 	if err != nil {
 		return nil, err
@@ -81,7 +87,7 @@ type storedExtent struct {
 }
 
 func (c *Client) uploadExtents(
-	upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter, mayTravelWithRecord bool, throttle Throttle,
+	upload *Upload, partition ring.PartitionID, owner catalog.Key, input *extentSplitter, options uploadOptions,
 ) error {
 	transfers := pipeline[storedExtent]{runtime: c.environment.Runtime}
 	for extent := 0; ; extent++ {
@@ -92,7 +98,8 @@ func (c *Client) uploadExtents(
 			header: Header{ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin},
 		}
 		writer.followingBytes = input.estimateRemainingSize(upload.Ref.Size) / uint64(CountDataFragments(partition.Policy()))
-		writer.sendsPlainCopy = mayTravelWithRecord && getPlainCopySize(partition.Policy(), &writer.header) > 0
+		writer.sendsPlainCopy = options.mayTravelWithRecord && getPlainCopySize(partition.Policy(), &writer.header) > 0
+		writer.mayReturnEarly = options.mayReturnEarly && partition.Policy() == ring.Cold && extent == 0 && input.isLast
 		err := writer.copies.readData(writer.header.CopyID(), geometry, input.contents)
 		if err == nil && input.isLast {
 			err = input.checkEndOfStream()
@@ -105,17 +112,21 @@ func (c *Client) uploadExtents(
 			return err
 		}
 		if !input.isLast {
-			transfers.startTask(writer.throttleStore(throttle))
+			transfers.startTask(writer.throttleStore(options.throttle))
 			if err := input.advanceExtent(); err != nil {
 				return err
 			}
 			continue
 		}
-		last := writer.throttleStore(throttle)()
+		last := writer.throttleStore(options.throttle)()
 		if err := transfers.drainTo(0, upload.addExtent); err != nil {
 			return err
 		}
-		return upload.addExtent(last)
+		err = upload.addExtent(last)
+		if writer.isUnfinished {
+			upload.leaveUnfinished(writer)
+		}
+		return err
 	}
 }
 
@@ -131,7 +142,11 @@ func (s *extentSplitter) estimateRemainingSize(readSize uint64) uint64 {
 }
 
 func (w *extentWriter) encodeAndStore() storedExtent {
-	defer w.copies.release()
+	defer func() {
+		if !w.isUnfinished {
+			w.copies.release()
+		}
+	}()
 	if w.partition.Policy() == ring.Cold {
 		if err := w.copies.encodeParity(w.header.CopyID()); err != nil {
 			return storedExtent{err: err}
@@ -149,7 +164,7 @@ func (u *Upload) addExtent(extent storedExtent) error {
 	u.Ref.Digest = extendBlobDigest(u.Ref.Digest, extent.digests)
 	u.Receipts = appendDistinctReceipts(u.Receipts, extent.receipts)
 	if u.Ref.Devices == nil {
-		u.Ref.Devices = make([]ring.DeviceID, 0, len(extent.receipts))
+		u.Ref.Devices = make([]ring.DeviceID, 0, cap(extent.receipts))
 	}
 	for _, receipt := range extent.receipts {
 		if !slices.Contains(u.Ref.Devices, receipt.Device) {

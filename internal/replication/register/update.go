@@ -118,7 +118,7 @@ type draft struct {
 	// inlineUpdates holds the updates whose inline blobs the record references.
 	inlineUpdates []*queuedUpdate
 	accesses      []catalog.Access
-	receipts      []blob.Receipts
+	evidence      writeEvidence
 	// isRequired means that the answers are valid only once the proposal is chosen.
 	isRequired bool
 
@@ -160,7 +160,8 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		c.answerWithoutChange(Entry{key, views[0].record}, evaluated)
 	default:
 		request, since := d.makeAcceptRequest(key, previousSize), s.environment.Runtime.Now()
-		err := c.propose(request, &writeEvidence{previous: views[0].record.GetVersion(), receipts: d.receipts}, func() {
+		d.evidence.previous = views[0].record.GetVersion()
+		err := c.propose(request, &d.evidence, func() {
 			c.replica.device.Blobs.EvictPlainCopies(d.retired)
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
 				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
@@ -245,7 +246,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 		return rpc.Errorf(rpc.CodeOverloaded, "write to key=%v has passed its deadline", update.Key)
 	case update.Origin != nil && update.Origin.UploadStartVersion.Less(history.BlobFences[update.Origin.Class]):
 		update.reply.Status = statusBlobFenced
-	case !blob.CheckWriteRule(c.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
+	case !blob.CheckCommitRule(c.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
 		return max(m.FindDevice(device).GetSurveyIncarnation(), findIncarnation(c.incarnations, device))
 	}):
 		update.reply.Status = statusMissingCopies
@@ -287,7 +288,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if update.Inline != nil {
 		d.inlineUpdates = append(d.inlineUpdates, update)
 	}
-	d.receipts = append(d.receipts, update.Receipts...)
+	d.evidence.addReceipts(update.ID, update.Receipts)
 	d.inlineUpdates = slices.DeleteFunc(d.inlineUpdates, func(earlier *queuedUpdate) bool {
 		return outcome.Next.IsTombstone || slices.Contains(outcome.Retired, earlier.Inline.Header.ID)
 	})
