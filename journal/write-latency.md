@@ -1,0 +1,58 @@
+# The sequential waits of a write
+
+## Problem
+
+The cold PUT set the p99 of every benchmark: a median of 30 ms and a p99 of 60 ms on 14 machines with a round trip of 2 ms, at 480 ops/s
+for each node. We added a timer to each wait of `53894c7`. Each cell is the median and the p99 in ms at one node, from one run.
+
+| Wait | 14 machines | One busy machine, saturated |
+|---|---|---|
+| Recent version | 0 once the ballot is cached | 0; 7 while ballots are being learned |
+| 6th fragment | 4.3; 7 | 2.9; 8.3 |
+| 10th fragment | 5.9; 10.4 | 4.1; 9.8 |
+| 8 data and 2 parity fragments | 7.8; 21.8 | 5.5; 19.2 |
+| 12th fragment, for which the PUT waited | 8.6; 22 | 6.0; 22.0 |
+| Queue of the key | 0.1; 2 | 0.1; 5.5 |
+| Accepts | 6.5; 18 | 4.7; 13.7 |
+| Listing feed | 3.5; 8.8 | 1.0; 7.6 |
+| The three rows above with the trip to the coordinator | 13.7; 34 | 7.0; 21.9 |
+| Whole cold PUT at the gateway | 22.9; 49 | 14.0; 36.2 |
+
+A hot PUT has the same waits without the fragments.
+
+## The listing feed
+
+| Option | Consequence |
+|---|---|
+| **A hint during the accepts; a page reads the records of hinted names** | Built. It needs no state that only the sender has, so a hint survives a handover, a split and the death of its Feeder. |
+| Send the entry during the accepts, and confirm it later | The shard would log entries that may never be chosen. |
+| The gateway sends the hint with the fragments | The shard would not know which version ends it, for up to 20 s. |
+| A Feeder registers once, and each page asks all registered Feeders | No call for each write, but up to 240 for each page, and one paused node delays all pages. |
+
+The plain form of the first option costs a sparse stream three calls for each write (hint, entry, poll) where it had two. So the entry waits 200 ms
+for the next hint. If none comes, it travels alone and the shard answers after its commit, which replaces the poll.
+
+The model is `TestHintsHideNoWrite`: the production Feeder and shards on model partitions, with splits, merges, elections and slow proposals.
+It passed 1,200 seeds, and finds a hidden write within 12 seeds without any one of eight rules.
+
+## The slowest fragments
+
+**Wrong guess.** The plan was to go on at 8 data and 2 parity fragments. The table shows that this gains 0.8 ms at the median and nothing at the
+p99, because the slowest of 8 is nearly the slowest of 12. The tail halves only if *any* two devices may be late.
+
+Any 10 fragments survive two losses, and the promise names the data fragments only for the moment of the reply. So the record is proposed
+at the 10th receipt, and the other two overlap the commit. The price is one new outcome: a further fault between the two can give a 503 for a
+version that exists with 10 fragments. A write that loses its quorum midway has the same outcome.
+
+| How the coordinator learns of the last two receipts | Cost for each cold PUT |
+|---|---|
+| Not at all | A survey: up to 17 calls, shared by the changes of a partition |
+| A message that counts only if it precedes the end of the round | One call, and a survey for roughly every eighth write, and for every later write of its key |
+| **A report after the commit, which the coordinator awaits for 5 s** | One call without a disk write. None if a handoff was used. |
+
+The coordinator accepts 10 arbitrary fragments only if *every* receipt that it is given counts. Otherwise a void receipt of a data fragment
+would pass there, and the gateway would still count it for its answer. `TestCommitRuleSurvivesTwoLossesAndKeepsWriteRule` enumerates all cases.
+The simulation's oracle already required 10 fragments when a record is chosen, and now also 8 data and 2 parity fragments at each answer.
+
+The first version also committed pages and manifests early. Two simulation seeds failed, because the oracle reads a page from its data
+fragments at the moment it is chosen. Those writes are rare, so only the bodies of requests commit early.
