@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"testing"
+	"time"
 
 	"ringstore/internal/service/admin"
 	"ringstore/internal/tools/devcluster"
@@ -28,4 +29,21 @@ func TestDisksAreReplacedByTheRunbookWhileMostDaemonsArePaused(t *testing.T) {
 		}
 	}
 	h.verifyObjects()
+}
+
+func TestVerifyWaitsForSlowNodes(t *testing.T) {
+	t.Parallel()
+	h := startRunbookHarness(t, nil)
+	h.runCommand("settings set node-down-after=5m", 0, "")
+	h.waitUntilHealthy()
+	// The records keep their quorum.
+	slowNodes := h.Nodes()[:2]
+	h.requireNoError(applyToAll(slowNodes, (*devcluster.Process).Pause))
+	resumed := make(chan error, 1)
+	time.AfterFunc(3*time.Second, func() { resumed <- applyToAll(slowNodes, (*devcluster.Process).Resume) })
+	result, err := h.Admin.VerifyObjects(t.Context(), admin.VerifyOptions{})
+	h.requireNoError(<-resumed)
+	if err != nil || result.ObjectCount == 0 || result.DegradedObjectCount+result.UnavailableObjectCount+int64(len(result.SilentNodes)) > 0 {
+		t.Fatalf("verification=%+v error=%v, expected every copy", result, err)
+	}
 }

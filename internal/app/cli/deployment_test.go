@@ -48,7 +48,7 @@ func (d *deployment) createToken(arguments string) {
 
 func (d *deployment) formatNodeJoin(index int) string {
 	return fmt.Sprintf("join node --token-file token --name n%d --zone zone%[1]d --device n%[1]d/a,b=n%[1]d/b:50 "+
-		"--state-directory n%[1]d/state --gateway=false -o n%[1]d --rpc-address %s",
+		"--index-directory b=n%[1]d/index --state-directory n%[1]d/state --gateway=false -o n%[1]d --rpc-address %s",
 		index, d.getAddress(firstNodeOffset+index))
 }
 
@@ -87,10 +87,14 @@ func startDeployment(s *shell, controllerFlags string) *deployment {
 	d.requireFailure(d.formatNodeJoin(5), 1, "max_uses=5")
 	d.requireJSON("cluster init --partitions 16 --wait-for-nodes 5", "applied=true")
 	d.requireFailure("cluster init", 1, "initialized")
+	d.requireFailure(d.formatNodeJoin(5)+" --index-directory c=index", 2, `no --device has the name "c"`)
 	d.createToken("gateway")
 	d.requireOutput("join gateway --token-file token -o g --s3-address "+d.getAddress(gatewayOffset), "g/gateway.toml")
 	d.startRole("g", "gateway")
 	d.waitUntilHealthy()
+	d.requireJSON("device start n0 b", "devices.0.result=running")
+	_, err = os.Stat(filepath.Join(d.directory, "n0", "index", "index"))
+	d.requireNoError(err)
 	return d
 }
 

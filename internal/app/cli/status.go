@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -57,15 +56,11 @@ func newStatusDocument(report *admin.Report) any {
 
 func writeReport(writer io.Writer, report *admin.Report) {
 	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), report.Health.Summary())
-	var devices []controlapi.DeviceStatus
-	for _, node := range report.Nodes {
-		devices = append(devices, slices.DeleteFunc(slices.Clone(node.Devices), controlapi.DeviceStatus.IsEmptied)...)
-	}
 	writeRow(writer, "Cluster", report.ClusterID)
 	writeRow(writer, "Version", report.ClusterVersion)
 	writeRow(writer, "Controllers", describeControllers(report.Status))
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
-	writeRow(writer, "Space", formatUsage(sumDevices(devices)))
+	writeRow(writer, "Space", formatUsage(controlapi.DeviceStatus{UsedBytes: report.Space.UsedBytes, CapacityBytes: report.Space.CapacityBytes}))
 	writeRow(writer, "Ring",
 		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))

@@ -17,6 +17,7 @@ interface Overview {
 interface ClusterStatus {
   health: Health;
   findings: { severity: Health; code: string; message: string; action: string }[];
+  space: { used_bytes: number; capacity_bytes: number };
   cluster_id: string;
   leader_id: number;
   ring_epoch: number;

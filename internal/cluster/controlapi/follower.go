@@ -96,7 +96,7 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.ControllerAddresses, "error", err)
 			warningDelay *= 2
 		}
-		if rpc.GetCode(err) != rpc.CodeUnavailable || !leaderBackoff.SleepContext(ctx, retryCount) {
+		if !IsControllerBusy(err) || !leaderBackoff.SleepContext(ctx, retryCount) {
 			return fmt.Errorf("fetch the catalog: %w", err)
 		}
 	}
@@ -104,6 +104,12 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 	go f.followLeader()
 	go f.serveRevisionRequests()
 	return nil
+}
+
+// IsControllerBusy reports whether a process that starts should repeat the call that failed with err, instead of exiting.
+func IsControllerBusy(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeUnavailable || code == rpc.CodeOverloaded
 }
 
 // Close stops the Follower. After it returns, no revision is persisted or published.

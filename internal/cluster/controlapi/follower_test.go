@@ -195,3 +195,19 @@ func TestLeaderReceivesEveryHeartbeatWhenRepliesAreLate(t *testing.T) {
 		}
 	})
 }
+
+func TestStartOutlastsOverloadedController(t *testing.T) {
+	m, mux := catalogtest.NewMap(catalogtest.Options{NodeCount: 5}), rpc.NewMux()
+	PollMethod.Handle(mux, func(rpc.Peer, *PollRequest) (*PollReply, error) { return &PollReply{Revision: m.Revision}, nil })
+	var hasRefused atomic.Bool
+	FetchSnapshotMethod.Handle(mux, func(rpc.Peer, *SnapshotRequest) (*SnapshotReply, error) {
+		if hadRefused := hasRefused.Swap(true); !hadRefused {
+			return nil, rpc.Errorf(rpc.CodeOverloaded, "too many calls are in progress")
+		}
+		return &SnapshotReply{Revision: m.Revision, Data: m.Snapshot().Encode(), IsLast: true}, nil
+	})
+	transport := muxTransport{caller: rpc.Peer{Role: rpc.RoleDaemon, ID: 1}, muxes: map[rpc.Peer]*rpc.Mux{ControllerPeer(1): mux}}
+	if err := openFollower(t, "").Start(t.Context(), transport); err != nil {
+		t.Error(err)
+	}
+}

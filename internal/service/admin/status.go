@@ -53,7 +53,25 @@ type Report struct {
 	Health Health `json:"health"`
 	// Findings is ordered by falling severity.
 	Findings []Finding `json:"findings"`
+	Space    Space     `json:"space"`
 	*controlapi.Status
+}
+
+// Space sums the devices that take new data.
+type Space struct {
+	UsedBytes     int64 `json:"used_bytes"`
+	CapacityBytes int64 `json:"capacity_bytes"`
+}
+
+func sumSpace(nodes []controlapi.NodeStatus) (space Space) {
+	for _, node := range nodes {
+		for _, device := range node.Devices {
+			if !device.IsEmptied() {
+				space.UsedBytes, space.CapacityBytes = space.UsedBytes+device.UsedBytes, space.CapacityBytes+device.CapacityBytes
+			}
+		}
+	}
+	return space
 }
 
 // GetReport assesses the current state of the cluster.
@@ -87,7 +105,7 @@ func BuildReport(environment catalog.Environment, status *controlapi.Status) *Re
 
 // Assess derives the findings from status and a Map of about the same revision.
 func Assess(status *controlapi.Status, m *catalog.Map) *Report {
-	r := &Report{Status: status, Findings: []Finding{}}
+	r := &Report{Status: status, Findings: []Finding{}, Space: sumSpace(status.Nodes)}
 	if status.IsHalted() {
 		r.assessHalt()
 		r.assessControllers()

@@ -29,6 +29,7 @@ const (
 	DefaultVerifyRatePerDevice = 16 << 20
 	verifySaveInterval         = 2 * time.Second
 	verifyRequestInterval      = 10 * time.Second
+	verifyRetryDelay           = time.Second
 )
 
 // VerifyOptions configures VerifyObjects. The zero VerifyOptions verifies all objects, and names none.
@@ -83,6 +84,7 @@ type verifier struct {
 	options   VerifyOptions
 	inspector *repair.Inspector
 	maps      catalog.Source
+	silence   *silenceFilter
 	// The selected keys are [lower, upper). upper is empty for all buckets.
 	lower, upper catalog.Key
 	partitions   []ring.PartitionID
@@ -174,6 +176,8 @@ func newVerifier(environment catalog.Environment, options VerifyOptions) (*verif
 			deviceCount++
 		}
 	}
+	v.silence = &silenceFilter{Transport: environment.Transport}
+	environment.Transport = v.silence
 	v.inspector = newInspector(environment)
 	if options.BytesPerSecond != math.MaxInt {
 		rate := cmp.Or(options.BytesPerSecond, max(deviceCount, 1)*DefaultVerifyRatePerDevice)
@@ -280,26 +284,47 @@ func (v *verifier) verifyPartitions(ctx context.Context, runtime sched.Runtime) 
 }
 
 func (v *verifier) verifyPartition(ctx context.Context, partition ring.PartitionID, cursor catalog.Key) (err error) {
-	for cursor != "" && err == nil && ctx.Err() == nil {
-		err = retryInspection(ctx, func() error {
-			start := cursor
-			placement, _ := v.maps.Current().FindPlacement(partition)
-			next, err := v.inspector.InspectRange(placement, cursor, v.upper, repair.ReadContents, func(objects []repair.Object) {
-				for index := range objects {
-					cursor = objects[index].Key.Next()
-					v.recordObject(ctx, partition, &objects[index])
-				}
-			})
-			if err == nil {
-				cursor = next
-			} else if cursor != start {
+	for progressAt := time.Now(); cursor != "" && err == nil && ctx.Err() == nil; {
+		start := cursor
+		var awaited ring.List
+		err = retryInspection(ctx, func() (err error) {
+			cursor, awaited, err = v.verifyPage(ctx, partition, start)
+			if cursor != start {
 				// A paced page can outlast several ring changes, so only attempts without progress count.
 				return nil
 			}
 			return err
 		})
+		switch {
+		case cursor != start:
+			progressAt = time.Now()
+		case time.Since(progressAt) > verifySilenceTimeout:
+			v.silence.recordTimeout(v.maps.Current(), awaited)
+		default:
+			sched.SleepContext(ctx, verifyRetryDelay)
+		}
 	}
 	return err
+}
+
+// verifyPage records the objects from cursor on, up to the first one that depends on the awaited devices.
+func (v *verifier) verifyPage(
+	ctx context.Context, partition ring.PartitionID, cursor catalog.Key,
+) (_ catalog.Key, awaited ring.List, _ error) {
+	placement, _ := v.maps.Current().FindPlacement(partition)
+	next, err := v.inspector.InspectRange(placement, cursor, v.upper, repair.ReadContents, func(objects []repair.Object) {
+		for index := 0; index < len(objects) && len(awaited) == 0; index++ {
+			awaited = v.silence.listAwaitedDevices(v.maps.Current(), &objects[index])
+			if len(awaited) == 0 {
+				cursor = objects[index].Key.Next()
+				v.recordObject(ctx, partition, &objects[index])
+			}
+		}
+	})
+	if err == nil && len(awaited) == 0 {
+		cursor = next
+	}
+	return cursor, awaited, err
 }
 
 func (v *verifier) recordObject(ctx context.Context, partition ring.PartitionID, inspected *repair.Object) {

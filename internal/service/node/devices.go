@@ -17,11 +17,11 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
 	failureCheckInterval = 250 * time.Millisecond
+	startRetryDelay      = 250 * time.Millisecond
 	// deviceLockTimeout bounds the wait for a device that is starting or closing.
 	deviceLockTimeout = time.Minute
 )
@@ -101,8 +101,8 @@ func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 		opened = append(opened, d.Disk)
 	}
 	m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
-	for rpc.GetCode(err) == rpc.CodeUnavailable && ctx.Err() == nil {
-		slog.Warn("waiting for the controllers")
+	for controlapi.IsControllerBusy(err) && sched.SleepContext(ctx, startRetryDelay) {
+		slog.Warn("waiting for the controllers", "error", err)
 		m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
 	}
 	if err != nil {

@@ -93,6 +93,8 @@ type Cluster struct {
 	issuer          *admin.Issuer
 	adminConfigPath string
 	directoryLock   *os.File
+	// releasePorts is nil if Options or the stored layout names the ports.
+	releasePorts func()
 
 	mutex                       sync.Mutex
 	controllers, nodes, daemons []*Process
@@ -139,6 +141,9 @@ func (c *Cluster) Stop() error {
 	}
 	err = errors.Join(err, c.directoryLock.Close())
 	c.directoryLock = nil
+	if c.releasePorts != nil {
+		c.releasePorts()
+	}
 	return err
 }
 

@@ -22,6 +22,12 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if c.layout, err = resolveLayout(c.getPath(layoutFileName), c.options); err != nil {
 		return err
 	}
+	if c.layout.BasePort == 0 {
+		// The ports of spare nodes and of stopped processes are unbound for as long as the cluster runs.
+		if c.layout.BasePort, c.releasePorts, err = reserveFreePorts(c.layout.NodeCount + c.options.SpareNodeCount); err != nil {
+			return err
+		}
+	}
 	if err := c.saveLayout(); err != nil {
 		return err
 	}

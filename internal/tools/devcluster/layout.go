@@ -60,7 +60,7 @@ type layout struct {
 	IsProvisioned bool `json:"provisioned"`
 }
 
-// resolveLayout combines options with the layout stored at path, if there is one.
+// resolveLayout combines options with the layout stored at path, if there is one. BasePort is 0 if neither names one.
 func resolveLayout(path string, options Options) (l layout, err error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -84,8 +84,7 @@ func resolveLayout(path string, options Options) (l layout, err error) {
 	}
 	l.BasePort = cmp.Or(options.BasePort, l.BasePort)
 	if l.BasePort == 0 {
-		l.BasePort, err = FindFreePorts(l.NodeCount + options.SpareNodeCount)
-		return l, err
+		return l, nil
 	}
 	return l, checkPorts(l.BasePort, l.NodeCount)
 }
@@ -133,11 +132,11 @@ func checkPorts(basePort, nodeCount int) error {
 	return nil
 }
 
-// reservePorts binds the UDP ports with the numbers of some free TCP ports for reservationDuration, so that
-// a concurrent search does not select a range before its cluster listens on all of it.
-func reservePorts(basePort, nodeCount int) (err error) {
+// reservePorts binds the UDP ports with the numbers of some free TCP ports, so that a concurrent search does not
+// select a range while its cluster does not listen on all of it.
+func reservePorts(basePort, nodeCount int) (releasePorts func(), err error) {
 	var reservations []net.PacketConn
-	releasePorts := func() {
+	releasePorts = func() {
 		for _, reservation := range reservations {
 			// The socket has no data to lose.
 			_ = reservation.Close()
@@ -154,19 +153,27 @@ func reservePorts(basePort, nodeCount int) (err error) {
 	}
 	if err != nil {
 		releasePorts()
-		return err
+		return nil, err
 	}
-	time.AfterFunc(reservationDuration, releasePorts)
-	return nil
+	return releasePorts, nil
 }
 
-// FindFreePorts returns a base port from which the ports of a cluster of nodeCount nodes are free.
-func FindFreePorts(nodeCount int) (basePort int, err error) {
+// FindFreePorts returns a base port from which the ports of a cluster of nodeCount nodes are free. It reserves
+// them for reservationDuration.
+func FindFreePorts(nodeCount int) (int, error) {
+	basePort, releasePorts, err := reserveFreePorts(nodeCount)
+	if err == nil {
+		time.AfterFunc(reservationDuration, releasePorts)
+	}
+	return basePort, err
+}
+
+func reserveFreePorts(nodeCount int) (basePort int, releasePorts func(), err error) {
 	for range portSearchAttemptCount {
 		basePort = minFreePort + rand.IntN(max(maxFreePort-minFreePort-countPorts(nodeCount), 1))
-		if err = reservePorts(basePort, nodeCount); err == nil {
-			return basePort, nil
+		if releasePorts, err = reservePorts(basePort, nodeCount); err == nil {
+			return basePort, releasePorts, nil
 		}
 	}
-	return 0, fmt.Errorf("no free port range after attempt_count=%d: %w", portSearchAttemptCount, err)
+	return 0, nil, fmt.Errorf("no free port range after attempt_count=%d: %w", portSearchAttemptCount, err)
 }

@@ -8,7 +8,7 @@ func TestFindFreePortsReservesItsRange(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, port := range []int{basePort - countPorts(1) + 1, basePort + countPorts(DefaultNodeCount) - 1} {
-		if reservePorts(port, 1) == nil {
+		if _, err := reservePorts(port, 1); err == nil {
 			t.Errorf("reserved the range from port=%d, which overlaps that from base_port=%d", port, basePort)
 		}
 	}

@@ -19,7 +19,7 @@ const MAX_LABELLED_NODE_COUNT = 30;
 let latestNodes = [];
 
 /** @param {DeviceStatus[]} devices */
-export function sumUsage(devices) {
+function sumUsage(devices) {
   return {
     usedBytes: devices.reduce((sum, device) => sum + device.used_bytes, 0),
     capacityBytes: devices.reduce((sum, device) => sum + device.capacity_bytes, 0),

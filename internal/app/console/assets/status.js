@@ -1,6 +1,5 @@
 import { createBadge, createCode, createElement, createFields, createNote, getElement, updateContent } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatRate, formatTime } from "./format.js";
-import { sumUsage } from "./nodes.js";
 
 /**
  * @param {Health | "unknown"} health
@@ -54,10 +53,7 @@ export function renderTotals(status, traffic) {
   const unconfirmedCount = Math.max(status.statistics.scanning_partitions, status.redundancy.unsurveyed_partitions);
   const controllers = status.controllers ?? [];
   const voterCount = controllers.filter((controller) => controller.reachable && controller.voter).length;
-  const devices = (status.nodes ?? []).flatMap((node) => node.devices);
-  const { usedBytes, capacityBytes } = sumUsage(
-    devices.filter((device) => !device.drained && (!device.removed || device.partitions > 0)),
-  );
+  const { used_bytes: usedBytes, capacity_bytes: capacityBytes } = status.space;
   const requestRate = traffic?.classes.reduce((sum, { requests }) => sum + requests, 0) ?? 0;
   const errorRate = traffic?.server_errors ?? 0;
   updateContent("cluster-name", `cluster ${status.cluster_id}`);

@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -83,6 +84,9 @@ func (s *socket) limitReads(timeout time.Duration, isRenewed bool) {
 
 func (s *socket) Read(destination []byte) (int, error) {
 	byteCount, err := s.input.transferOnce(destination)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		byteCount, err = s.input.transferWithoutWaiting(destination)
+	}
 	if byteCount == 0 && err == nil && len(destination) > 0 {
 		err = io.EOF
 	}
@@ -115,13 +119,37 @@ func (d *direction) transferOnce(data []byte) (int, error) {
 		err = d.err
 	}
 	cpuload.RecordTransfer(d.byteCount)
-	d.progressBytes += d.byteCount
-	if d.renewal > 0 && d.progressBytes >= minProgressBytes {
-		d.budget, d.progressBytes = d.renewal, 0
-	} else if !d.waitingSince.IsZero() {
+	if isRenewed := d.recordProgress(d.byteCount); !isRenewed && !d.waitingSince.IsZero() {
 		d.budget -= time.Since(d.waitingSince)
 	}
 	return d.byteCount, err
+}
+
+// transferWithoutWaiting follows a timeout. If this process was stalled, the peer may have been in time.
+func (d *direction) transferWithoutWaiting(data []byte) (byteCount int, err error) {
+	d.deadline = time.Time{}
+	if err := d.setDeadline(d.deadline); err != nil {
+		return 0, err
+	}
+	pollErr := d.poll(func(descriptor uintptr) bool {
+		byteCount, err = d.transfer(descriptor, data)
+		return true
+	})
+	if pollErr != nil || err != nil {
+		return 0, cmp.Or(pollErr, os.ErrDeadlineExceeded)
+	}
+	d.recordProgress(byteCount)
+	return byteCount, nil
+}
+
+// recordProgress reports whether byteCount has renewed the budget.
+func (d *direction) recordProgress(byteCount int) bool {
+	d.progressBytes += byteCount
+	if d.renewal == 0 || d.progressBytes < minProgressBytes {
+		return false
+	}
+	d.budget, d.progressBytes = d.renewal, 0
+	return true
 }
 
 func (d *direction) extendBudget() bool {
