@@ -10,7 +10,7 @@ var writeGroups = []mutationGroup{
 		{"hint-follows-split", "domain/listing/split.go", "s.listHintsLocked(name, endOfNames)", "[]update{}"},
 		{"hint-prevents-merge", "domain/listing/merge.go", " && len(s.hints.byName) == 0", ""},
 		{"hint-must-be-held", "domain/listing/feeder_hints.go", " && reply.HoldsHints", ""},
-		{"hint-must-be-in-range", "domain/listing/feeder_hints.go", " && reply.acknowledges(announced.key.Name(), attempt.observed)", ""},
+		{"hint-must-be-in-range", "domain/listing/feeder_hints.go", " && announced.key.Name() < reply.Next.Name", ""},
 		{"hint-must-be-recent", "domain/listing/feeder_hints.go", "now.Sub(a.createdAt) >= maxHintAge", "false"},
 		{"shard-reads-old-hint", "domain/listing/shard_hints.go", "if len(unread) > 0 {", "if len(unread) < 0 {"},
 		{"failed-read-refuses-hints", "domain/listing/shard_hints.go", "s.hints.refusedUntil = s.server.makeDeadline(hintLifetime)", ""},

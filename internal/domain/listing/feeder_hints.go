@@ -94,7 +94,7 @@ func (s *stream) takeAnnouncements() []*announcement {
 func (f *Feeder) settleAnnouncementsLocked(attempt *feedAttempt, reply *feedReply, now time.Time) {
 	for _, announced := range attempt.announcements {
 		announced.isSettled = true
-		announced.isAcknowledged = reply != nil && reply.HoldsHints && reply.acknowledges(announced.key.Name(), attempt.observed)
+		announced.isAcknowledged = reply != nil && reply.HoldsHints && announced.key.Name() < reply.Next.Name
 		if announced.published != nil {
 			f.routeAnnouncedLocked(announced, announced.published, now)
 		}

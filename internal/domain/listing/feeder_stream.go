@@ -257,12 +257,12 @@ func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
 	return batch
 }
 
-// sendBatchLocked sends an empty request while s lacks an observation or its shard fails.
+// sendBatchLocked sends no entry while s lacks an observation or its shard fails.
 func (f *Feeder) sendBatchLocked(s *stream, now time.Time) {
 	m := f.Maps.Current()
 	attempt := &feedAttempt{peer: m.DevicePeer(s.route.Device), observed: s.observed.version, sentAt: now}
+	attempt.announcements = s.takeAnnouncements()
 	if !attempt.observed.IsZero() && s.failureCount <= immediateRetryCount {
-		attempt.announcements = s.takeAnnouncements()
 		attempt.awaitsCommit = len(s.queue)+len(attempt.announcements)+s.failureCount == 0 && len(s.deferred) > 0
 		s.queue, s.deferred = append(s.queue, s.deferred...), s.deferred[:0]
 		attempt.batch = f.takeBatchLocked(s)
@@ -294,7 +294,7 @@ func (a *feedAttempt) makeRequest(address shardAddress) *feedRequest {
 		updates = append(updates, update{Name: sent.name, Value: sent.value, Observed: a.observed})
 	}
 	for _, announced := range a.announcements {
-		updates = append(updates, update{Name: announced.key.Name(), Observed: a.observed, Proposed: announced.version})
+		updates = append(updates, update{Name: announced.key.Name(), Proposed: announced.version})
 	}
 	return &feedRequest{Address: address, Updates: updates, AwaitsCommit: a.awaitsCommit}
 }

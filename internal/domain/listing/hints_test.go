@@ -124,6 +124,22 @@ func TestAnnouncedWriteWaitsForNoRequestAndCostsTwo(t *testing.T) {
 	c.checkIndex()
 }
 
+func TestHintNeedsNoObservation(t *testing.T) {
+	c, name := newWarmCluster(t)
+	_, partition, _ := c.locateKey(catalog.MakeObjectKey(testBucket, name))
+	c.startNode(partition.latest.Ballot.Device)
+	// A round trip fits into the accepts. The three that a first entry needs do not.
+	c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return testAcceptDelay * 3 / 4, false
+	}
+	c.runTask(func() error {
+		if delay := c.writeAnnounced(name, 99, testAcceptDelay); delay != 0 {
+			return fmt.Errorf("simulated delay=%v of the first write of a Feeder, expected 0", delay)
+		}
+		return c.checkListed("", name, 99)
+	})
+}
+
 func TestHintOutlastsEntryOfEarlierWrite(t *testing.T) {
 	c, name := newWarmCluster(t)
 	c.runTask(func() error {

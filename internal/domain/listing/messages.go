@@ -104,7 +104,7 @@ type update struct {
 	Value []byte `msg:",zerocopy,limit=1048576"`
 	// Observed is a version that the receiving shard reported before the source was read, or zero.
 	Observed version.Version
-	// Proposed, unless it is zero, makes the update a hint of that source version. A hint has no Value.
+	// Proposed, unless it is zero, makes the update a hint of that source version. A hint has no Value, and needs no Observed.
 	Proposed version.Version
 }
 

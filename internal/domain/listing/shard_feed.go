@@ -125,7 +125,7 @@ func (s *shard) applyUpdatesLocked(updates []update) {
 	bounds := feedReply{Next: s.header.Next, MinObserved: s.feed.minObserved}
 	for _, change := range updates {
 		switch {
-		case !bounds.acknowledges(change.Name, change.Observed):
+		case change.Name >= bounds.Next.Name, !change.isHint() && !bounds.acknowledges(change.Name, change.Observed):
 		case s.directory == nil:
 			s.feed.unapplied = append(s.feed.unapplied, change)
 		case change.isHint():
