@@ -31,7 +31,7 @@ const (
 )
 
 var (
-	lightTiming = &timing{tickInterval: 500 * time.Microsecond, maxBusyTime: 3 * time.Millisecond}
+	lightTiming = &timing{tickInterval: 500 * time.Microsecond, maxBusyTime: time.Millisecond}
 	// The rounds of a busy processor are long enough to form batches, and a longer sleep would only lower its capacity.
 	busyTiming      = &timing{tickInterval: 200 * time.Microsecond, maxBusyTime: 3 * time.Millisecond}
 	saturatedTiming = &timing{tickInterval: 200 * time.Microsecond, maxBusyTime: time.Millisecond}

@@ -90,9 +90,9 @@ func (p *poller) runPolls() error {
 }
 
 func (p *poller) runStandby() {
-	for previousTransferCount, skippedCount := int64(0), 0; !p.isStopped.Load(); {
+	for skippedCount := 0; !p.isStopped.Load(); {
 		now, maxBusyTime := time.Since(p.start), p.timing.Load().maxBusyTime
-		if transferCount.Load() == previousTransferCount {
+		if !hasTransferred.Load() {
 			maxBusyTime = maxStallTime
 		}
 		if p.suspendIfBusy(now, &p.pollingSince, maxBusyTime) {
@@ -107,7 +107,7 @@ func (p *poller) runStandby() {
 			p.standbySince.Store(0)
 			skippedCount = 0
 		}
-		previousTransferCount = transferCount.Load()
+		hasTransferred.Store(false)
 		p.sleepUntil(now + standbyInterval)
 	}
 }

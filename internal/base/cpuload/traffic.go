@@ -23,8 +23,8 @@ var (
 	hasClosedLoopClients                     atomic.Bool
 )
 
-// transferCount never restarts. It shows the standby that the poller makes progress.
-var transferCount atomic.Int64
+// hasTransferred shows the standby, which clears it, that the poller makes progress.
+var hasTransferred atomic.Bool
 
 // RecordClientRequest counts one request of a client, whose connection was idle for thinkTime before it.
 func RecordClientRequest(thinkTime, duration time.Duration) {
@@ -50,7 +50,10 @@ func RecordRequest(isClosedLoop bool) {
 
 // RecordTransfer counts one message of size bytes, in either direction.
 func RecordTransfer(size int) {
-	transferCount.Add(1)
+	// A store for each message would move the cache line between all processors.
+	if !hasTransferred.Load() {
+		hasTransferred.Store(true)
+	}
 	if size >= minBulkBytes {
 		bulkBytes.Add(int64(size))
 	}

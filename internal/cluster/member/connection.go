@@ -46,7 +46,7 @@ func Connect(ctx context.Context, settings config.Cluster, role rpc.Role, stateD
 	lifetime, stopRenewal := context.WithCancel(context.WithoutCancel(ctx))
 	connection := &Connection{
 		Credentials: credentials, Endpoint: endpoint, Follower: follower, stopRenewal: stopRenewal,
-		Environment: catalog.Environment{Runtime: sched.System{}, Transport: endpoint, Maps: follower},
+		Environment: catalog.Environment{Runtime: endpoint.Runtime(), Transport: endpoint, Maps: follower},
 	}
 	// The certificate may become due during the wait for the initialization.
 	go credentials.RunRenewal(lifetime, controlapi.NewClient(sched.System{}, endpoint, len(settings.Controllers)).RenewCertificate)

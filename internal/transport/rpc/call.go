@@ -14,37 +14,82 @@ type call struct {
 	done     func(Message, error)
 	// mayBeWritten is set before the first byte of the request can reach the peer.
 	mayBeWritten bool
+	// callTable sets these fields.
+	isUsed bool
+	id     uint32
 }
 
-// callTable holds calls by ID. Its owner provides the lock.
+// minCallSlotCount is the largest size that an empty callTable keeps after a sweep.
+const minCallSlotCount = 16
+
+// callTable holds calls by ID. Its owner provides the lock. IDs are sequential, so one recurs only after billions of calls.
 type callTable struct {
-	calls  map[uint32]call
+	// slots has a length of zero or a power of two, and is at most half full. The low bits of an ID are its index.
+	slots  []call
+	count  int
 	lastID uint32
 }
 
+func (t *callTable) getSlot(id uint32) *call { return &t.slots[int(id)&(len(t.slots)-1)] }
+
 func (t *callTable) add(outgoing call, maxCount int) (id uint32, err error) {
-	if len(t.calls) >= maxCount {
-		return 0, Errorf(CodeOverloaded, "call_count=%d is at the limit", len(t.calls))
+	if t.count >= maxCount {
+		return 0, Errorf(CodeOverloaded, "call_count=%d is at the limit", t.count)
 	}
-	if t.calls == nil {
-		t.calls = map[uint32]call{}
+	if 2*t.count >= len(t.slots) {
+		t.resize(max(2*len(t.slots), minCallSlotCount))
 	}
-	for isUsed := true; isUsed; _, isUsed = t.calls[t.lastID] {
+	for isUsed := true; isUsed; isUsed = t.getSlot(t.lastID).isUsed {
 		t.lastID++
 	}
-	t.calls[t.lastID] = outgoing
+	outgoing.id, outgoing.isUsed = t.lastID, true
+	*t.getSlot(t.lastID) = outgoing
+	t.count++
 	return t.lastID, nil
 }
 
-func (t *callTable) remove(id uint32) (call, bool) {
-	outgoing, found := t.calls[id]
-	delete(t.calls, id)
-	return outgoing, found
+// resize requires a multiple of the current length, under which distinct indexes stay distinct.
+func (t *callTable) resize(slotCount int) {
+	previous := *t
+	t.slots = make([]call, slotCount)
+	for outgoing := range previous.visitCalls {
+		*t.getSlot(outgoing.id) = *outgoing
+	}
+}
+
+// find returns nil if the call has ended. Its result is valid until the next add.
+func (t *callTable) find(id uint32) *call {
+	if t.count == 0 {
+		return nil
+	}
+	if slot := t.getSlot(id); slot.isUsed && slot.id == id {
+		return slot
+	}
+	return nil
+}
+
+func (t *callTable) remove(id uint32) (outgoing call, found bool) {
+	slot := t.find(id)
+	if slot == nil {
+		return call{}, false
+	}
+	outgoing, *slot = *slot, call{}
+	t.count--
+	return outgoing, true
+}
+
+// visitCalls lets visit remove the call that it receives.
+func (t *callTable) visitCalls(visit func(*call) bool) {
+	for index := 0; index < len(t.slots) && t.count > 0; index++ {
+		if t.slots[index].isUsed && !visit(&t.slots[index]) {
+			return
+		}
+	}
 }
 
 // awaitsPromptReply reports whether any call is not a long poll.
 func (t *callTable) awaitsPromptReply() bool {
-	for _, outgoing := range t.calls {
+	for outgoing := range t.visitCalls {
 		if !outgoing.method.IsLongPoll {
 			return true
 		}
@@ -55,30 +100,33 @@ func (t *callTable) awaitsPromptReply() bool {
 // failExpired fails the calls whose deadline is not after now, and returns the earliest other deadline.
 func (t *callTable) failExpired(e *Endpoint, peer Peer, now instant) instant {
 	earliest := never
-	for id, outgoing := range t.calls {
-		if outgoing.deadline > now {
-			earliest = min(earliest, outgoing.deadline)
+	for slot := range t.visitCalls {
+		if slot.deadline > now {
+			earliest = min(earliest, slot.deadline)
 			continue
 		}
-		delete(t.calls, id)
+		outgoing, _ := t.remove(slot.id)
 		if outgoing.mayBeWritten {
 			e.failCall(peer, outgoing, errDeadlineAfterWrite)
 		} else {
 			e.failCall(peer, outgoing, errDeadlineBeforeWrite)
 		}
 	}
+	if t.count == 0 && len(t.slots) > minCallSlotCount {
+		t.slots = nil
+	}
 	return earliest
 }
 
 func (t *callTable) failAll(e *Endpoint, peer Peer, cause error) {
-	for _, outgoing := range t.calls {
+	for outgoing := range t.visitCalls {
 		code := CodeUnreachable
 		if outgoing.mayBeWritten {
 			code = CodeNoReply
 		}
-		e.failCall(peer, outgoing, Errorf(code, "%v", cause))
+		e.failCall(peer, *outgoing, Errorf(code, "%v", cause))
 	}
-	t.calls = nil
+	t.slots, t.count = nil, 0
 }
 
 // failCall reports cause on another goroutine, so the caller may hold locks.

@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-var errIdle = errors.New("connection was idle")
+var (
+	errIdle     = errors.New("connection was idle")
+	errDetached = errors.New("connection takes no new calls")
+)
 
 // connection multiplexes calls in both directions over one socket. It queues frames while it dials.
 // Its only permanent goroutine is the reader; writes are jobs of Endpoint.writers.
@@ -146,7 +149,7 @@ func (c *connection) retire() {
 // once could break a call that the peer has just started. A peer that waits for a reply sends pings.
 func (c *connection) closeIfIdle(now instant) {
 	c.mutex.Lock()
-	hasCalls, isRetired := len(c.table.calls) > 0, c.isRetired
+	hasCalls, isRetired := c.table.count > 0, c.isRetired
 	c.mutex.Unlock()
 	silence, timeout := now-instant(c.lastInbound.Load()), c.endpoint.limits.idleTimeout
 	switch {

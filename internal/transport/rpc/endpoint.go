@@ -47,7 +47,10 @@ var defaultLimits = limits{
 	idleTimeout: 5 * time.Minute, silenceTimeout: 15 * time.Second,
 }
 
-const acceptRetryDelay = 100 * time.Millisecond
+const (
+	acceptRetryDelay = 100 * time.Millisecond
+	recentPeerCount  = 1024
+)
 
 var errClosed = errors.New("endpoint is closed")
 
@@ -76,6 +79,8 @@ type Endpoint struct {
 	streams  atomic.Pointer[streamListener]
 	// peers maps Peer.getKey to *remotePeer. Entries are never removed.
 	peers sync.Map
+	// recentPeers caches peers, by Peer.ID modulo its length.
+	recentPeers [recentPeerCount]atomic.Pointer[remotePeer]
 
 	// Redials have their own limiter, so that peers that are down do not delay first dials.
 	firstDials, redials, accepts handshakeLimiter
@@ -114,6 +119,9 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 
 // Peer returns the identity of this process.
 func (e *Endpoint) Peer() Peer { return e.self }
+
+// Runtime returns a sched.System whose tasks run on the goroutines of the handlers. Their stacks have already grown.
+func (e *Endpoint) Runtime() sched.Runtime { return executorRuntime{executor: &e.executor} }
 
 // ResolveAddress returns the address at which the Endpoint dials peer.
 func (e *Endpoint) ResolveAddress(peer Peer) (address string, found bool) { return e.resolve(peer) }

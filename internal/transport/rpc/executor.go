@@ -3,6 +3,8 @@ package rpc
 import (
 	"runtime"
 	"sync"
+
+	"ringstore/internal/base/sched"
 )
 
 // maxIdleWorkerCount bounds the goroutines, and thereby the grown stacks, that are kept for reuse.
@@ -13,6 +15,13 @@ type job interface{ run() }
 type jobFunc func()
 
 func (f jobFunc) run() { f() }
+
+type executorRuntime struct {
+	sched.System
+	executor *executor
+}
+
+func (r executorRuntime) Go(task func()) { r.executor.submit(jobFunc(task)) }
 
 // executor runs jobs in FIFO order on reused goroutines. Any job may block.
 //

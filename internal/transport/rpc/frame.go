@@ -81,6 +81,8 @@ type outboundFrame struct {
 	// message is nil for a control frame.
 	message Message
 	payload Payload
+	// origin is the request that a frameReply answers.
+	origin *inboundRequest
 	// size is an upper bound of the encoded size of message, plus the size of payload.
 	size int
 }

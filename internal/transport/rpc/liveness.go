@@ -119,9 +119,9 @@ func (c *connection) sweep(now instant, wasStalled bool) {
 		c.mutex.Unlock()
 		return
 	}
-	callCount := len(c.table.calls)
+	callCount := c.table.count
 	nextDeadline := c.table.failExpired(e, remote.peer, now)
-	if len(c.table.calls) < callCount {
+	if c.table.count < callCount {
 		c.dropExpiredFramesLocked()
 		if c.liveness.pingAt == 0 {
 			// An expired long poll starts the pings, so that a dead connection is replaced.

@@ -56,7 +56,7 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 func (r *localRequest) run() {
 	l := r.loopback
 	if r.handler != nil {
-		r.handler.serve(l.endpoint.self, r.message, r.respond)
+		r.handler.bind(r.respond)(l.endpoint.self, r.message)
 		return
 	}
 	l.mutex.Lock()

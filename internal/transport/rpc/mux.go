@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -11,38 +12,43 @@ type Handler struct {
 	Method *Descriptor
 	// MayBlock means that Serve needs its own task.
 	MayBlock bool
-	serve    func(caller Peer, request Message, respond func(Message, error))
-	requests prometheus.Counter
+	// bind returns a function that serves requests one after another, and passes each result to respond.
+	bind            func(respond func(Message, error)) func(caller Peer, request Message)
+	requests        prometheus.Counter
+	inboundRequests sync.Pool
 }
 
 // Serve runs the handler. respond receives either a reply or an *Error.
 func (h *Handler) Serve(caller Peer, request Message, respond func(Message, error)) {
-	h.serve(caller, request, func(reply Message, err error) {
+	h.bind(func(reply Message, err error) {
 		if err != nil {
 			respond(nil, ToError(err))
 			return
 		}
 		respond(reply, nil)
-	})
+	})(caller, request)
 }
 
 // Mux holds the handlers of a process. All are registered before the first request is served.
-type Mux struct{ handlers map[MethodID]*Handler }
+type Mux struct {
+	// handlers is keyed by MethodID. Go has no fast hash function for 16 bits.
+	handlers map[uint32]*Handler
+}
 
 // NewMux returns a Mux without handlers.
-func NewMux() *Mux { return &Mux{handlers: map[MethodID]*Handler{}} }
+func NewMux() *Mux { return &Mux{handlers: map[uint32]*Handler{}} }
 
 func (m *Mux) add(handler *Handler) {
-	if existing := m.handlers[handler.Method.ID]; existing != nil {
+	if existing := m.handlers[uint32(handler.Method.ID)]; existing != nil {
 		panic(fmt.Sprintf("rpc: %s and %s share method_id=%#x", existing.Method.Name, handler.Method.Name, handler.Method.ID))
 	}
 	handler.requests = requestCounter.WithLabelValues(handler.Method.Name)
-	m.handlers[handler.Method.ID] = handler
+	m.handlers[uint32(handler.Method.ID)] = handler
 }
 
 // FindHandler returns the handler of method if the role of caller may call it.
 func (m *Mux) FindHandler(caller Peer, method MethodID) (*Handler, error) {
-	handler := m.handlers[method]
+	handler := m.handlers[uint32(method)]
 	if handler == nil {
 		return nil, Errorf(CodeInvalid, "unknown method_id=%#x", method)
 	}

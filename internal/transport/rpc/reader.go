@@ -137,9 +137,9 @@ func (r *frameReader) dispatchFrame(now instant) {
 	case frameRequest:
 		cpuload.RecordRequest(r.header.isClosedLoop)
 		if r.isAccepted {
-			c.endpoint.executor.submit(&inboundRequest{
-				connection: c, handler: r.handler, callID: r.header.callID, message: r.message, payload: r.payload,
-			})
+			request := r.handler.newInboundRequest()
+			request.connection, request.callID, request.message, request.payload = c, r.header.callID, r.message, r.payload
+			c.endpoint.executor.submit(request)
 		}
 	case frameReply, frameError:
 		r.completeCall()

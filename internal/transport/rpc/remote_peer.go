@@ -27,8 +27,9 @@ type remotePeer struct {
 	hasSentLargeFrame atomic.Bool
 
 	mutex sync.Mutex
-	// lanes holds the connections that take new calls. They may still be dialing.
-	lanes [laneStream]*connection
+	// lanes holds the connections that take new calls. They may still be dialing. It is written under mutex, and a
+	// connection leaves it before it is closed or retired.
+	lanes [laneStream]atomic.Pointer[connection]
 	// failure is not nil while the peer is down: a call that has no connection then fails with it.
 	failure     error
 	isRedialing bool
@@ -38,8 +39,13 @@ type remotePeer struct {
 func (p Peer) getKey() uint64 { return uint64(p.Role)<<32 | uint64(p.ID) }
 
 func (e *Endpoint) findRemotePeer(peer Peer) *remotePeer {
+	recent := &e.recentPeers[peer.ID%recentPeerCount]
+	if remote := recent.Load(); remote != nil && remote.peer == peer {
+		return remote
+	}
 	value, _ := e.peers.Load(peer.getKey())
 	remote, _ := value.(*remotePeer)
+	recent.Store(remote)
 	return remote
 }
 
@@ -60,9 +66,14 @@ func (r *remotePeer) sendRequest(outgoing call, request Message, now instant) er
 	selected := r.selectLane(request, frame.size)
 	r.lastUse.Store(int64(now))
 
+	if c := r.lanes[selected].Load(); c != nil {
+		if err := c.enqueueRequest(outgoing, frame, now); err != errDetached { //nolint:errorlint // It is never wrapped.
+			return err
+		}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.lanes[selected] == nil {
+	if r.lanes[selected].Load() == nil {
 		if r.failure != nil {
 			return r.failure
 		}
@@ -71,9 +82,9 @@ func (r *remotePeer) sendRequest(outgoing call, request Message, now instant) er
 		if !r.endpoint.addConnection(c) || !r.endpoint.startGoroutine(c.dial) {
 			return Errorf(CodeUnreachable, "%v", errClosed)
 		}
-		r.lanes[selected] = c
+		r.lanes[selected].Store(c)
 	}
-	return r.lanes[selected].enqueueRequest(outgoing, frame, now)
+	return r.lanes[selected].Load().enqueueRequest(outgoing, frame, now)
 }
 
 // selectLane opens no second connection until a frame is large, because most scans have short replies.
@@ -89,26 +100,20 @@ func (r *remotePeer) selectLane(request Message, size int) lane {
 func (r *remotePeer) addInbound(s *socket, received hello) {
 	c := newConnection(r, received.lane, false)
 	r.mutex.Lock()
-	switch current := r.lanes[c.lane]; {
+	switch current := r.lanes[c.lane].Load(); {
 	case !received.isServing:
 	case current != nil && current.isDialQueued.Swap(false):
 		c, current.isOutbound = current, false
 	case current == nil || !current.isOutbound || r.isSuspected.Load() || r.peer.getKey() < r.endpoint.self.getKey():
 		// After simultaneous dials both sides settle on the connection that the lower identity opened.
-		r.lanes[c.lane] = c
+		r.lanes[c.lane].Store(c)
 	}
 	r.mutex.Unlock()
 	c.start(s)
 }
 
 // detachLocked reports whether c was taking new calls.
-func (r *remotePeer) detachLocked(c *connection) bool {
-	if r.lanes[c.lane] != c {
-		return false
-	}
-	r.lanes[c.lane] = nil
-	return true
-}
+func (r *remotePeer) detachLocked(c *connection) bool { return r.lanes[c.lane].CompareAndSwap(c, nil) }
 
 func (r *remotePeer) recordInbound(now instant) {
 	r.lastInbound.Store(int64(now))
@@ -178,9 +183,7 @@ func (r *remotePeer) finishRedialAttempt(failed lane, s *socket, err error) {
 		return
 	}
 	c := newConnection(r, failed, true)
-	if r.lanes[failed] == nil {
-		r.lanes[failed] = c
-	}
+	r.lanes[failed].CompareAndSwap(nil, c)
 	r.mutex.Unlock()
 	c.start(s)
 }

@@ -7,8 +7,12 @@ const largeRequestSize = 64 << 10
 // inboundRequest is the job that serves one request of a peer. It holds a share of the Endpoint's limits
 // and one reference to payload.Owner until respond.
 type inboundRequest struct {
+	// handler and serve stay the same across reuses.
+	handler *Handler
+	serve   func(caller Peer, request Message)
+
 	connection *connection
-	handler    *Handler
+	request    Message
 	callID     uint32
 	message    []byte
 	payload    Payload
@@ -51,18 +55,37 @@ func (e *Endpoint) releaseRequest(size int) {
 	e.requestBytes.Add(-int64(size))
 }
 
+// newInboundRequest takes the request from the pool of h, to which recycle returns it.
+func (h *Handler) newInboundRequest() *inboundRequest {
+	r, isPooled := h.inboundRequests.Get().(*inboundRequest)
+	if !isPooled {
+		r = &inboundRequest{handler: h}
+		r.serve = h.bind(r.respond)
+	}
+	return r
+}
+
 func (r *inboundRequest) run() {
 	r.handler.requests.Inc()
-	request := r.handler.Method.NewRequest()
-	if err := decodeMessage(request, r.message, r.payload); err != nil {
+	r.request = r.handler.Method.NewRequest()
+	if err := decodeMessage(r.request, r.message, r.payload); err != nil {
 		r.respond(nil, Errorf(CodeInvalid, "malformed request for %s: %v", r.handler.Method.Name, err))
 		return
 	}
-	r.handler.serve(r.connection.remote.peer, request, r.respond)
+	r.serve(r.connection.remote.peer, r.request)
 }
 
 func (r *inboundRequest) respond(reply Message, err error) {
 	r.payload.Owner.Release()
 	r.connection.endpoint.releaseRequest(len(r.message) + len(r.payload.Data))
-	r.connection.enqueueReply(r.callID, reply, err)
+	r.connection.enqueueReply(r, reply, err)
+}
+
+// recycle follows the encoding of reply. A request that fails, or whose reply is dropped, is left to the garbage collector.
+func (r *inboundRequest) recycle(reply Message) {
+	if recycleMessages := r.handler.Method.Recycle; recycleMessages != nil {
+		recycleMessages(r.request, reply)
+	}
+	*r = inboundRequest{handler: r.handler, serve: r.serve}
+	r.handler.inboundRequests.Put(r)
 }

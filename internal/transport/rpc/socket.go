@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	tlsHeaderSize = 5
+	tlsHeaderSize          = 5
+	maxRecordPlaintextSize = 16 << 10
 	// socketBufferSize is the most that one system call reads or writes.
 	socketBufferSize = 256 << 10
 )
@@ -53,6 +54,8 @@ type socket struct {
 	recordHeaderEnd int
 	recordRemaining int
 
+	// isLastRecord means that a flush follows the next record, which therefore needs no buffer if it is alone.
+	isLastRecord atomic.Bool
 	// outputMutex is needed because crypto/tls writes alerts from the reading goroutine.
 	outputMutex  sync.Mutex
 	output       *buffer.Buffer
@@ -147,6 +150,9 @@ func (s *socket) Write(record []byte) (int, error) {
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
+	if s.output == nil && s.isLastRecord.Load() {
+		return len(record), s.writeBytesLocked(record)
+	}
 	if s.output != nil && len(s.output.Data)+len(record) > cap(s.output.Data) {
 		if err := s.flushLocked(); err != nil {
 			return 0, err
@@ -160,8 +166,14 @@ func (s *socket) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
-// flush blocks until the kernel has accepted the buffered records.
-func (s *socket) flush() error {
+// writeAndFlush blocks until the kernel has accepted the buffered records and those of plaintext.
+func (s *socket) writeAndFlush(plaintext []byte) error {
+	s.isLastRecord.Store(len(plaintext) <= maxRecordPlaintextSize)
+	_, err := s.secure.Write(plaintext)
+	s.isLastRecord.Store(false)
+	if err != nil {
+		return err
+	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	return s.flushLocked()
@@ -171,11 +183,15 @@ func (s *socket) flushLocked() error {
 	if s.output == nil {
 		return nil
 	}
-	defer func() {
-		s.output.Release()
-		s.output, s.unwritten = nil, nil
-	}()
-	s.unwritten = s.output.Data
+	err := s.writeBytesLocked(s.output.Data)
+	s.output.Release()
+	s.output = nil
+	return err
+}
+
+func (s *socket) writeBytesLocked(data []byte) error {
+	s.unwritten = data
+	defer func() { s.unwritten = nil }()
 	if err := s.raw.Control(s.writeOnce); err != nil || len(s.unwritten) == 0 {
 		return err
 	}

@@ -27,11 +27,14 @@ type writeBatch struct {
 
 var writeBatchPool = sync.Pool{New: func() any { return new(writeBatch) }}
 
-// enqueueRequest is called under remotePeer.mutex while c takes new calls, so c is not closed.
+// enqueueRequest returns errDetached, and has no effect, if c is closed or retired.
 func (c *connection) enqueueRequest(outgoing call, frame outboundFrame, now instant) (err error) {
 	e := c.endpoint
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isClosed.Load() || c.isRetired {
+		return errDetached
+	}
 	if err := c.checkQueueLocked(frame.size, e.limits.queuedBytes); err != nil {
 		return err
 	}
@@ -57,13 +60,14 @@ func (c *connection) checkQueueLocked(size, limit int) error {
 
 // enqueueReply takes over the reference to the payload of reply. A peer that does not read its replies
 // first loses their contents, at twice the limit for requests, and then the connection.
-func (c *connection) enqueueReply(callID uint32, reply Message, err error) {
+func (c *connection) enqueueReply(origin *inboundRequest, reply Message, err error) {
+	callID := origin.callID
 	if err != nil {
 		c.enqueueError(callID, err)
 		return
 	}
 	frame := newOutboundFrame(frameReply, reply)
-	frame.callID = callID
+	frame.callID, frame.origin = callID, origin
 	if err = checkFrameSize(frame.size); err == nil {
 		if err = c.enqueueWithin(frame, 2*c.endpoint.limits.queuedBytes); err == nil {
 			return
@@ -124,7 +128,7 @@ func (c *connection) scheduleFlushLocked() {
 func (c *connection) dropExpiredFramesLocked() {
 	for range c.queue.length {
 		frame := c.popFrameLocked()
-		if _, isOutstanding := c.table.calls[frame.callID]; frame.kind == frameRequest && !isOutstanding {
+		if frame.kind == frameRequest && c.table.find(frame.callID) == nil {
 			frame.payload.Owner.Release()
 		} else {
 			c.enqueueLocked(frame)
@@ -138,7 +142,11 @@ func (c *connection) run() {
 	c.fillBatch(batch)
 	err := batch.writeTo(c.socket)
 	for index := range batch.frames {
-		batch.frames[index].payload.Owner.Release()
+		frame := &batch.frames[index]
+		frame.payload.Owner.Release()
+		if frame.origin != nil {
+			frame.origin.recycle(frame.message)
+		}
 	}
 	clear(batch.frames)
 	batch.frames = batch.frames[:0]
@@ -162,13 +170,12 @@ func (c *connection) fillBatch(batch *writeBatch) {
 	for size := 0; c.queue.length > 0 && size < maxBatchBytes; {
 		frame := c.popFrameLocked()
 		if frame.kind == frameRequest {
-			outgoing, isOutstanding := c.table.calls[frame.callID]
-			if !isOutstanding || outgoing.deadline <= now {
+			outgoing := c.table.find(frame.callID)
+			if outgoing == nil || outgoing.deadline <= now {
 				frame.payload.Owner.Release()
 				continue
 			}
 			outgoing.mayBeWritten = true
-			c.table.calls[frame.callID] = outgoing
 		}
 		size += frameHeaderSize + frame.size
 		cpuload.RecordTransfer(frame.size)
@@ -196,8 +203,5 @@ func (b *writeBatch) writeTo(s *socket) (err error) {
 		}
 		b.plaintext = b.plaintext[:0]
 	}
-	if _, err = s.secure.Write(b.plaintext); err != nil {
-		return err
-	}
-	return s.flush()
+	return s.writeAndFlush(b.plaintext)
 }
