@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs each named case on a new local cluster with default settings, and prints one line for each.
-# Needs Linux, jq and curl; root for the faults of disks and packet-loss, and openssl for https. docs/benchmarks.md lists the cases.
+# Needs Linux, jq, curl and taskset; root for the faults of disks and packet-loss, and openssl for https. docs/benchmarks.md lists the cases.
 # shellcheck disable=SC2317,SC2329 # The functions case_* are called by name.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -173,15 +173,30 @@ case_rebalance() {
 	echo "moved in $(get_elapsed_seconds "$start") s, $(format_impairment)"
 }
 
+# pin_shell FIRST_CORE LAST_CORE confines the processes that this shell starts from now on.
+pin_shell() { taskset --cpu-list --pid "$1-$2" "$BASHPID" >/dev/null; }
+
+# start_pinned_cluster SERVER_CORES leaves the other cores to the generators, and the last one to that of the quiet tenant.
+start_pinned_cluster() {
+	server_core_count=$1 last_core=$(($(nproc) - 1))
+	((server_core_count > 0 && server_core_count < last_core)) || fail "server_cores=$1 leaves fewer than 2 of $(nproc) cores to the generators"
+	pin_shell 0 $((server_core_count - 1))
+	start_cluster 12
+	pin_shell "$server_core_count" $((last_core - 1))
+}
+
 # measure_beside_quiet_tenant BENCH_FLAG... writes the report "impaired" of that load, and those of a quiet tenant alone and beside it.
 measure_beside_quiet_tenant() {
 	local quiet=(--tenants-file "$case_directory/tenant" --bucket quiet --workload mix --keys 1000 --pids 0 --rate 200
 		--state "$case_directory/quiet-state") quiet_pid
 	run_admin tenant create quiet >"$case_directory/tenant"
+	pin_shell "$last_core" "$last_core"
 	run_load alone "${quiet[@]}"
-	start_load quiet "${quiet[@]}"
+	# The warm-up covers the opening of the connections, and the queue that forms before the limits apply.
+	start_load quiet "${quiet[@]}" --warmup 5s
 	quiet_pid=$load_pid
-	run_load impaired "$@"
+	pin_shell "$server_core_count" $((last_core - 1))
+	run_load impaired "$@" --warmup 5s
 	wait_for_load "$quiet_pid"
 }
 
@@ -192,16 +207,17 @@ format_isolation() {
 }
 
 case_overload() {
-	measure_peak
-	# The generator's default thread count cannot send this rate.
-	measure_beside_quiet_tenant "${resumed[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --threads $(($(nproc) * 3 / 8 + 1)) \
+	local load=("${archive[@]}" --state "$case_directory/state")
+	start_pinned_cluster "${SERVER_CORES:-$(($(nproc) * 3 / 8))}"
+	run_load peak "${load[@]}" --warmup "${PEAK_WARMUP:-45}s"
+	measure_beside_quiet_tenant "${load[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --threads "$(nproc)" \
 		--rate "$(query_report peak '.total.ops_per_s * 3')"
-	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x of $(query_report peak '.total.ops_per_s | round') ops/s, $(format_isolation)"
+	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x; peak $(format_report peak); $(format_isolation)"
 }
 
 case_overload-large() {
 	local transfers=("${large[@]}" --cold-share 0.3 --distribution uniform --state "$case_directory/large-state")
-	start_cluster 14
+	start_pinned_cluster "${SERVER_CORES:-$(($(nproc) * 3 / 4))}"
 	run_load large "${transfers[@]}" --warmup 0 --operations 1
 	measure_beside_quiet_tenant "${transfers[@]}" --connections "${OVERLOAD_CONNECTIONS:-448}"
 	echo "$(format_report impaired); $(format_isolation)"
