@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -122,6 +123,9 @@ func (c *client) extendDeadline() {
 func (c *client) failConnection(cause error) error {
 	isAborted := c.connection.isAborted.Load()
 	c.closeConnection()
+	if isAborted {
+		cause = fmt.Errorf("closed by the generator, because a probe failed or exceeded probe-timeout=%v: %w", c.endpoint.probeTimeout, cause)
+	}
 	return newTransportError(cause, isAborted || c.endpoint.checkLiveness() != nil)
 }
 

@@ -95,8 +95,7 @@ func (s *Server) DisableKeepAlives() { s.isDraining.Store(true) }
 
 // Shutdown stops accepting connections and waits for the requests in progress until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
-	// Claiming an idle connection keeps it from starting another request.
-	for s.closeConnections(func(c *connection) bool { return !c.isClaimed.Swap(true) }) > 0 {
+	for s.stopConnections((*connection).interruptIfIdle) > 0 {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -108,12 +107,12 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // Close closes the listeners and all connections at once.
 func (s *Server) Close() error {
-	s.closeConnections(func(*connection) bool { return true })
+	s.stopConnections(func(c *connection) { _ = c.socket.Close() })
 	return nil
 }
 
-// closeConnections also closes the listeners. It returns the number of connections that have not ended.
-func (s *Server) closeConnections(isSelected func(*connection) bool) int {
+// stopConnections also closes the listeners. It returns the number of connections that have not ended.
+func (s *Server) stopConnections(stop func(*connection)) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosing.Store(true)
@@ -123,9 +122,7 @@ func (s *Server) closeConnections(isSelected func(*connection) bool) int {
 		_ = listener.Close()
 	}
 	for c := range s.connections {
-		if isSelected(c) {
-			_ = c.socket.Close()
-		}
+		stop(c)
 	}
 	return len(s.connections)
 }
@@ -137,13 +134,23 @@ type connection struct {
 	stream        net.Conn
 	reader        *bufio.Reader
 	remoteAddress string
-	// isClaimed is set during a request, and by Shutdown.
-	isClaimed atomic.Bool
-	exchange  Exchange
+	// isBusy is set during a request.
+	isBusy   atomic.Bool
+	exchange Exchange
+}
+
+func (c *connection) shouldStopWaiting() bool { return c.server.isClosing.Load() && !c.isBusy.Load() }
+
+// interruptIfIdle makes c read once more, so that it serves a request that has arrived, and otherwise ends.
+func (c *connection) interruptIfIdle() {
+	if !c.isBusy.Load() {
+		_ = c.socket.SetReadDeadline(time.Unix(1, 0))
+	}
 }
 
 func (c *connection) run() {
 	s := c.server
+	c.socket.input.isCanceled = c.shouldStopWaiting
 	defer func() {
 		if value := recover(); value != nil {
 			s.Logger.Error("http: handler panicked", "remote_address", c.remoteAddress, "value", value, "stack", string(debug.Stack()))
@@ -166,11 +173,11 @@ func (c *connection) run() {
 			c.drainInput()
 			return
 		}
-		c.isClaimed.Store(false)
+		c.isBusy.Store(false)
 	}
 }
 
-// waitForRequest claims c once a request has begun. Its first call runs the TLS handshake.
+// waitForRequest sets isBusy once a request has begun. Its first call runs the TLS handshake.
 func (c *connection) waitForRequest(timeout time.Duration) bool {
 	c.socket.limitReads(timeout, false)
 	_, err := c.reader.Peek(1)
@@ -182,7 +189,8 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 			c.drainInput()
 		}
 	}
-	return err == nil && !c.isClaimed.Swap(true)
+	c.isBusy.Store(true)
+	return err == nil
 }
 
 // serveRequest reports whether the connection can carry another request.

@@ -40,6 +40,8 @@ type direction struct {
 	attempt func(descriptor uintptr) bool
 	// mayExtend, if not nil, reports whether to add renewal to a budget that is spent.
 	mayExtend func() bool
+	// isCanceled, if not nil, reports whether a deadline ends the wait although budget remains.
+	isCanceled func() bool
 
 	// budget is the remaining time to wait. If renewal is not zero, it replaces budget after each minProgressBytes.
 	budget, renewal time.Duration
@@ -85,7 +87,7 @@ func (s *socket) limitReads(timeout time.Duration, isRenewed bool) {
 func (s *socket) Read(destination []byte) (int, error) {
 	byteCount, err := s.input.transferOnce(destination)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		byteCount, err = s.input.transferWithoutWaiting(destination)
+		byteCount, err = s.readWithoutWaiting(destination)
 	}
 	if byteCount == 0 && err == nil && len(destination) > 0 {
 		err = io.EOF
@@ -108,7 +110,7 @@ func (s *socket) Write(data []byte) (total int, err error) {
 func (d *direction) transferOnce(data []byte) (int, error) {
 	d.data, d.byteCount, d.waitingSince = data, 0, time.Time{}
 	err := d.poll(d.attempt)
-	for errors.Is(err, os.ErrDeadlineExceeded) && (d.waitingSince.IsZero() || time.Since(d.waitingSince) < d.budget || d.extendBudget()) {
+	for errors.Is(err, os.ErrDeadlineExceeded) && d.mayWaitLonger() {
 		d.deadline = time.Time{}
 		if err = d.setDeadline(d.deadline); err == nil {
 			err = d.poll(d.attempt)
@@ -125,20 +127,13 @@ func (d *direction) transferOnce(data []byte) (int, error) {
 	return d.byteCount, err
 }
 
-// transferWithoutWaiting follows a timeout. If this process was stalled, the peer may have been in time.
-func (d *direction) transferWithoutWaiting(data []byte) (byteCount int, err error) {
-	d.deadline = time.Time{}
-	if err := d.setDeadline(d.deadline); err != nil {
-		return 0, err
+// readWithoutWaiting follows a timeout, and ignores the deadline. If this process was stalled, the peer may have been in time.
+func (s *socket) readWithoutWaiting(destination []byte) (byteCount int, err error) {
+	controlErr := s.credit.raw.Control(func(descriptor uintptr) { byteCount, err = s.input.transfer(descriptor, destination) })
+	if controlErr != nil || err != nil {
+		return 0, cmp.Or(controlErr, os.ErrDeadlineExceeded)
 	}
-	pollErr := d.poll(func(descriptor uintptr) bool {
-		byteCount, err = d.transfer(descriptor, data)
-		return true
-	})
-	if pollErr != nil || err != nil {
-		return 0, cmp.Or(pollErr, os.ErrDeadlineExceeded)
-	}
-	d.recordProgress(byteCount)
+	s.input.recordProgress(byteCount)
 	return byteCount, nil
 }
 
@@ -150,6 +145,13 @@ func (d *direction) recordProgress(byteCount int) bool {
 	}
 	d.budget, d.progressBytes = d.renewal, 0
 	return true
+}
+
+func (d *direction) mayWaitLonger() bool {
+	if d.isCanceled != nil && d.isCanceled() {
+		return false
+	}
+	return d.waitingSince.IsZero() || time.Since(d.waitingSince) < d.budget || d.extendBudget()
 }
 
 func (d *direction) extendBudget() bool {
