@@ -45,6 +45,32 @@ type Batch struct {
 	Operations []Operation
 	// UsesReserve lets a batch that is needed to keep reading or to free space commit on a full device.
 	UsesReserve bool
+	// memory is the chunk from which Allocate takes its results.
+	memory []byte
+}
+
+// maxBatchChunkSize bounds the growth of Batch.memory, and what Reset keeps.
+const maxBatchChunkSize = 16 << 10
+
+// Allocate returns an empty slice with a capacity of size, for a key or a value. It is valid until Reset.
+func (b *Batch) Allocate(size int) []byte {
+	if cap(b.memory)-len(b.memory) < size {
+		b.memory = make([]byte, 0, max(size, min(2*cap(b.memory), maxBatchChunkSize)))
+	}
+	start := len(b.memory)
+	b.memory = b.memory[:start+size]
+	return b.memory[start : start : start+size]
+}
+
+// Reset empties a batch that is not queued, and keeps its memory for the next one.
+func (b *Batch) Reset() {
+	// Zeros make a use after Reset fail at once.
+	clear(b.memory)
+	clear(b.Operations)
+	*b = Batch{Operations: b.Operations[:0], memory: b.memory[:0]}
+	if cap(b.memory) > maxBatchChunkSize {
+		*b = Batch{}
+	}
 }
 
 // Set stores a non-empty value under key.

@@ -12,7 +12,7 @@ var requestGroups = []mutationGroup{
 		{"write-rule-kept-data", "replication/blob/rule.go", " && receipt.Incarnation >= minIncarnation(receipt.Device)", ""},
 		{"trash-confirms-nothing", "replication/blob/status.go", " && !l.IsTrashed", ""},
 		{"confirmation-awaits-removals", "replication/blob/inventory.go", "device.waitForRemovals(s.environment.Runtime)", "error(nil)"},
-		{"put-verifies-copy", "replication/blob/device.go", "verifyCopy(partition.Policy(), header, data)", "error(nil)"},
+		{"put-verifies-copy", "replication/blob/copy_batch.go", "verifyCopy(partition.Policy(), header, data)", "error(nil)"},
 		{"plain-copy-digests", "replication/blob/plain_copy.go", "xxh3.Hash(checksum[:]) != header.Digests[fragment]", "false"},
 		{"plain-copy-matches-record", "replication/blob/plain_copy.go", " && plain.Header.describesBlob(ring.Cold, ref)", ""},
 		{"plain-copy-reader-verifies", "replication/blob/plain_copy.go", " && verifyPlainCopy(ring.Cold, &plain.Header, plain.Data) == nil", ""},

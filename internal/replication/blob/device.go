@@ -77,69 +77,15 @@ func (d *Device) AddCopy(batch *storage.Batch, partition ring.PartitionID, owner
 	d.OnPut(partition, 0)
 	d.orderMutex.Lock()
 	defer d.orderMutex.Unlock()
-	addLiveCopy(batch, Address{partition, owner, inline.Header.CopyID()}.StorageKey(), inline.Header, storage.PreparedBlob{Data: inline.Data})
+	addLiveCopy(batch, Address{partition, owner, inline.Header.CopyID()}, inline.Header, storage.PreparedBlob{Data: inline.Data})
 	return nil
 }
 
-// addLiveCopy replaces any previous copy under key, including one in the trash.
-func addLiveCopy(batch *storage.Batch, key []byte, header Header, prepared storage.PreparedBlob) {
+// addLiveCopy replaces any previous copy at address, including one in the trash.
+func addLiveCopy(batch *storage.Batch, address Address, header Header, prepared storage.PreparedBlob) {
 	header.TrashedAt, prepared.Stamp = 0, uint64(header.Origin.CreatedAt)
-	batch.PutBlob(key, EncodeHeader(key, &header), prepared)
-}
-
-// preparedCopy is a verified copy that is not committed yet.
-type preparedCopy struct {
-	key    []byte
-	header *Header
-	blob   storage.PreparedBlob
-}
-
-// prepareCopy blocks for a copy that has its own file, and below storage.PriorityClient.
-func (d *Device) prepareCopy(
-	priority storage.Priority, partition ring.PartitionID, owner catalog.Key, header *Header, data []byte,
-) (preparedCopy, error) {
-	if err := verifyCopy(partition.Policy(), header, data); err != nil {
-		return preparedCopy{}, err
-	}
-	prepared, err := storage.WithPriority(d.Store, priority).PrepareBlob(data)
-	if err != nil {
-		return preparedCopy{}, err
-	}
-	d.OnPut(partition, header.Fragment)
-	return preparedCopy{key: Address{partition, owner, header.CopyID()}.StorageKey(), header: header, blob: prepared}, nil
-}
-
-// commitCopies stores copies atomically and calls done once, when they are durable or have failed.
-func (d *Device) commitCopies(priority storage.Priority, copies []preparedCopy, done func(error)) {
-	batch := storage.Batch{Operations: make([]storage.Operation, 0, len(copies))}
-	for _, prepared := range copies {
-		addLiveCopy(&batch, prepared.key, *prepared.header, prepared.blob)
-	}
-	finish := func(err error) {
-		d.stateMutex.Lock()
-		for _, prepared := range copies {
-			id := prepared.header.CopyID()
-			d.pendingPutCounts[id]--
-			if d.pendingPutCounts[id] == 0 {
-				delete(d.pendingPutCounts, id)
-			}
-			if err == nil {
-				delete(d.corruptCopies, string(prepared.key))
-			}
-		}
-		d.stateMutex.Unlock()
-		done(err)
-	}
-	d.orderMutex.Lock()
-	d.stateMutex.Lock()
-	for _, prepared := range copies {
-		d.pendingPutCounts[prepared.header.CopyID()]++
-	}
-	d.stateMutex.Unlock()
-	d.orderMutex.Unlock()
-	if err := storage.WithPriority(d.Store, priority).Commit(&batch, finish); err != nil {
-		finish(err)
-	}
+	key := address.appendStorageKey(batch.Allocate(address.getStorageKeySize()))
+	batch.PutBlob(key, encodeHeaderInto(batch.Allocate(header.estimateStoredSize()), key, &header), prepared)
 }
 
 // CommitRemoval calls build and queues its batch, atomically with respect to puts and

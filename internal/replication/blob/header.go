@@ -55,8 +55,12 @@ func makeOwnerPrefix(partition ring.PartitionID, owner catalog.Key) []byte {
 }
 
 // StorageKey returns the key of the copy in the blob space of a storage.Store.
-func (a Address) StorageKey() []byte {
-	key := append(makeOwnerPrefix(a.Partition, a.Owner), a.Blob[:]...)
+func (a Address) StorageKey() []byte { return a.appendStorageKey(make([]byte, 0, a.getStorageKeySize())) }
+
+func (a Address) getStorageKeySize() int { return partitionPrefixSize + len(a.Owner) + copyIDSize }
+
+func (a Address) appendStorageKey(key []byte) []byte {
+	key = append(append(binary.BigEndian.AppendUint32(key, uint32(a.Partition)), a.Owner...), a.Blob[:]...)
 	return append(binary.BigEndian.AppendUint32(key, a.Extent), a.Fragment)
 }
 
@@ -76,8 +80,16 @@ func parseCopyID(key []byte) CopyID {
 
 // EncodeHeader returns the stored form of header for the copy under storageKey.
 func EncodeHeader(storageKey []byte, header *Header) []byte {
+	return encodeHeaderInto(make([]byte, 0, header.estimateStoredSize()), storageKey, header)
+}
+
+func (h *Header) estimateStoredSize() int {
+	return headerPrefixSize + expectedHeaderFieldsSize + 8*len(h.Digests) + len(catalog.UploadID{}) + checksumSize
+}
+
+// encodeHeaderInto is EncodeHeader with the capacity of encoded, which is empty.
+func encodeHeaderInto(encoded, storageKey []byte, header *Header) []byte {
 	origin, ballot := &header.Origin, header.Origin.UploadStartVersion.Ballot
-	encoded := make([]byte, 0, headerPrefixSize+expectedHeaderFieldsSize+8*len(header.Digests)+len(catalog.UploadID{})+checksumSize)
 	encoded = append(encoded, headerFormatVersion, byte(origin.Class), byte(len(header.Digests)), 0)
 	for _, field := range [headerFieldCount]uint64{
 		uint64(header.ExtentSize), uint64(ballot.Epoch), uint64(ballot.Counter), uint64(ballot.Device), origin.UploadStartVersion.Sequence,

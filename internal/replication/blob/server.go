@@ -106,7 +106,8 @@ func storeCopy(device *Device, request *putRequest, respond func(*putReply, erro
 		return
 	}
 	stored, plain := request.splitPlainCopy()
-	prepared, err := device.prepareCopy(storage.PriorityClient, request.Route.Partition, request.Owner, &request.Header, stored)
+	batch := device.beginCopies(storage.PriorityClient)
+	err := batch.prepareCopy(request.Route.Partition, request.Owner, &request.Header, stored)
 	if err == nil && len(plain) > 0 {
 		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, plain)
 	}
@@ -114,7 +115,7 @@ func storeCopy(device *Device, request *putRequest, respond func(*putReply, erro
 		respond(nil, err)
 		return
 	}
-	device.commitCopies(storage.PriorityClient, []preparedCopy{prepared}, func(err error) { respond(&putReply{device.Incarnation}, err) })
+	batch.commitCopies(respond)
 }
 
 func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, error) {

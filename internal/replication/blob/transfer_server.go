@@ -71,21 +71,21 @@ func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	copies, remaining, priority := make([]preparedCopy, len(request.Copies)), request.Data, s.selectPriority(request.IsUrgent)
+	batch, remaining := device.beginCopies(s.selectPriority(request.IsUrgent)), request.Data
 	for index := range request.Copies {
 		owned := &request.Copies[index]
 		if err := checkOwner(m, request.Route, owned.Owner); err != nil {
 			return nil, err
 		}
 		size := min(layout{policy: partition.Policy(), extentSize: int(owned.Header.ExtentSize)}.storedSize(), len(remaining))
-		if copies[index], err = device.prepareCopy(priority, partition, owned.Owner, &owned.Header, remaining[:size:size]); err != nil {
+		if err := batch.prepareCopy(partition, owned.Owner, &owned.Header, remaining[:size:size]); err != nil {
 			return nil, err
 		}
 		remaining = remaining[size:]
 	}
 	var commitErr error
 	committed := s.environment.Runtime.NewSignal()
-	device.commitCopies(priority, copies, func(err error) { commitErr = err; committed.Notify() })
+	batch.commitCopies(func(_ *putReply, err error) { commitErr = err; committed.Notify() })
 	committed.Wait(time.Time{})
 	return &putReply{Incarnation: device.Incarnation}, commitErr
 }

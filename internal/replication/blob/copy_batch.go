@@ -1,0 +1,86 @@
+package blob
+
+import (
+	"sync"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
+)
+
+// copyBatch holds verified copies until they are committed. One that fails is left to the garbage collector.
+type copyBatch struct {
+	device *Device
+	store  storage.Store
+	// batch has one operation for each copy.
+	batch   storage.Batch
+	respond func(*putReply, error)
+	// finish is finishCommit, bound once.
+	finish func(error)
+}
+
+// copyBatchPool holds empty batches.
+var copyBatchPool sync.Pool
+
+func (d *Device) beginCopies(priority storage.Priority) *copyBatch {
+	b, isPooled := copyBatchPool.Get().(*copyBatch)
+	if !isPooled {
+		b = &copyBatch{}
+		b.finish = b.finishCommit
+	}
+	b.device, b.store = d, storage.WithPriority(d.Store, priority)
+	return b
+}
+
+// prepareCopy blocks for a copy that has its own file, and below storage.PriorityClient.
+func (b *copyBatch) prepareCopy(partition ring.PartitionID, owner catalog.Key, header *Header, data []byte) error {
+	if err := verifyCopy(partition.Policy(), header, data); err != nil {
+		return err
+	}
+	prepared, err := b.store.PrepareBlob(data)
+	if err != nil {
+		return err
+	}
+	b.device.OnPut(partition, header.Fragment)
+	addLiveCopy(&b.batch, Address{Partition: partition, Owner: owner, CopyID: header.CopyID()}, *header, prepared)
+	return nil
+}
+
+// commitCopies stores the copies atomically and calls respond once, when they are durable or have failed. It ends the use of b.
+func (b *copyBatch) commitCopies(respond func(*putReply, error)) {
+	d := b.device
+	b.respond = respond
+	d.orderMutex.Lock()
+	d.stateMutex.Lock()
+	for index := range b.batch.Operations {
+		d.pendingPutCounts[parseCopyID(b.batch.Operations[index].Key)]++
+	}
+	d.stateMutex.Unlock()
+	d.orderMutex.Unlock()
+	if err := b.store.Commit(&b.batch, b.finish); err != nil {
+		b.finishCommit(err)
+	}
+}
+
+func (b *copyBatch) finishCommit(err error) {
+	d, respond := b.device, b.respond
+	d.stateMutex.Lock()
+	for index := range b.batch.Operations {
+		key := b.batch.Operations[index].Key
+		if id := parseCopyID(key); d.pendingPutCounts[id] > 1 {
+			d.pendingPutCounts[id]--
+		} else {
+			delete(d.pendingPutCounts, id)
+		}
+		if err == nil && len(d.corruptCopies) > 0 {
+			delete(d.corruptCopies, string(key))
+		}
+	}
+	d.stateMutex.Unlock()
+	if err == nil {
+		b.batch.Reset()
+		b.device, b.store, b.respond = nil, nil, nil
+		copyBatchPool.Put(b)
+	}
+	respond(&putReply{Incarnation: d.Incarnation}, err)
+}
