@@ -5,6 +5,7 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
+	"sync"
 )
 
 // This file lets the usual Accept, which has one proposal and at most one blob, make few allocations.
@@ -35,14 +36,21 @@ func newAcceptMethod(id rpc.MethodID, name string) *rpc.Method[*acceptRequest, *
 	return method
 }
 
+// acceptBatchPool holds empty batches.
+var acceptBatchPool = sync.Pool{New: func() any {
+	return &replicaBatch{Batch: storage.Batch{Operations: make([]storage.Operation, 0, operationsPerProposal)}, isPooled: true}
+}}
+
 func newAcceptBatch(request *acceptRequest) *replicaBatch {
-	a := &struct {
-		batch      replicaBatch
-		operations [operationsPerProposal]storage.Operation
-		entries    [1]*Entry
-	}{}
-	a.batch = replicaBatch{
-		Batch: storage.Batch{UsesReserve: request.UsesReserve, Operations: a.operations[:0]}, entries: a.entries[:0], blobBuffer: request.Owner,
-	}
-	return &a.batch
+	batch := acceptBatchPool.Get().(*replicaBatch)
+	batch.UsesReserve, batch.blobBuffer = request.UsesReserve, request.Owner
+	return batch
+}
+
+// recycle takes the only reference to b and to its entries.
+func (b *replicaBatch) recycle() {
+	b.Reset()
+	clear(b.entries)
+	*b = replicaBatch{Batch: b.Batch, entries: b.entries[:0], finish: b.finish, isPooled: true}
+	acceptBatchPool.Put(b)
 }

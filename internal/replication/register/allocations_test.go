@@ -13,8 +13,6 @@ import (
 
 // The race detector makes a sync.Pool drop elements, so this file is built without it.
 
-// lastReplacement keeps a result on the heap.
-var lastReplacement encodedReplacement
 
 func makeObjectRecord() *Record {
 	id := blob.ID{1}
@@ -48,8 +46,10 @@ func TestAllocationCounts(t *testing.T) {
 		{name: "locate a key", maxCount: 0, run: func() error { _, err := m.Locate(key); return err }},
 		{name: "answer a probe", maxCount: lookupCount + 1, run: func() error { _, err := r.readKeys(request); return err }},
 		{name: "decode a reply", maxCount: 1, run: func() error { _, err := probeMethod.NewReply().UnmarshalMsg(encodedReply); return err }},
-		{name: "encode a replacement", maxCount: 1, run: func() error {
-			lastReplacement = encodeReplacement(r.partition, key, record.Version, record)
+		{name: "build the batch of an accept", maxCount: 0, run: func() error {
+			batch := newAcceptBatch(accept)
+			r.putRecordLocked(batch, key, record.Version, record)
+			batch.recycle()
 			return nil
 		}},
 		// The others are the key, the history and its writes.

@@ -21,7 +21,7 @@ const sequenceLifetime = 5 * time.Second
 const ballotListInterval = 15 * time.Second
 
 // sharerCount is the number of locks for the reads in progress.
-const sharerCount = 16
+const sharerCount = 256
 
 // Client implements Records and Router. It is safe for concurrent use.
 type Client struct {
@@ -30,8 +30,10 @@ type Client struct {
 	probeHedge, scanHedge quorum.Hedge
 	reads                 [sharerCount]readSharer
 	freeAttempts          sched.FreeList[readAttempt]
-	abandoned             abandonQueue
-	recovered             recoveredVoters
+	// freeAcceptRounds belongs to the Server of this Client.
+	freeAcceptRounds sched.FreeList[acceptRound]
+	abandoned        abandonQueue
+	recovered        recoveredVoters
 
 	// ballots is indexed by policy and partition, and nodes by ID.
 	ballots [ring.PolicyCount]denseTable[knownBallot]
@@ -64,11 +66,7 @@ type sequenceSample struct {
 
 // NewClient returns a Client. Reads prefer the blob copies on blobs.LocalNode.
 func NewClient(environment catalog.Environment, blobs *blob.Client) *Client {
-	c := &Client{environment: environment, blobs: blobs, ballotsListedAt: map[ring.DeviceID]time.Time{}}
-	for index := range c.reads {
-		c.reads[index].nextGroups = map[readIdentity]*readGroup{}
-	}
-	return c
+	return &Client{environment: environment, blobs: blobs, ballotsListedAt: map[ring.DeviceID]time.Time{}}
 }
 
 // getKnownBallot requires a partition that exists.

@@ -190,6 +190,7 @@ func (a *readAttempt) probeSingleKey() (ReadResult, error) {
 	result.takeCopy(a.resolvedCopy)
 	for _, v := range replies {
 		result.takeCopy(v.Reply.Copy)
+		v.Reply.recycle()
 	}
 	return result, nil
 }

@@ -94,9 +94,11 @@ func appendChangeKey(destination []byte, partition ring.PartitionID, v version.V
 // encodedReplacement holds the keys and values with which a record replaces that of version held.
 type encodedReplacement struct{ heldChangeKey, recordKey, record, changeKey, change []byte }
 
-// encodeReplacement makes one allocation.
-func encodeReplacement(partition ring.PartitionID, key catalog.Key, held version.Version, record *Record) (e encodedReplacement) {
-	free := make([]byte, 0, 2*changeKeySize+partitionPrefixSize+changeHeaderSize+2*len(key)+1+record.Msgsize())
+// encodeReplacement takes its memory from batch.
+func encodeReplacement(
+	batch *storage.Batch, partition ring.PartitionID, key catalog.Key, held version.Version, record *Record,
+) (e encodedReplacement) {
+	free := batch.Allocate(2*changeKeySize + partitionPrefixSize + changeHeaderSize + 2*len(key) + 1 + record.Msgsize())
 	take := func(filled []byte) []byte {
 		free = filled[len(filled):]
 		return slices.Clip(filled)

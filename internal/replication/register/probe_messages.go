@@ -5,6 +5,7 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
+	"sync"
 )
 
 //go:generate go tool msgp -file probe_messages.go -io=false -tests=false -unexported
@@ -96,7 +97,20 @@ func newReadRequest() *readRequest {
 	return &allocated.request
 }
 
+// readReplyPool holds empty replies that have capacity for one record.
+var readReplyPool sync.Pool
+
+// recycle takes the only reference to r, whose Copy has a new owner.
+func (r *readReply) recycle() {
+	clear(r.Records)
+	*r = readReply{Records: r.Records[:0]}
+	readReplyPool.Put(r)
+}
+
 func newReadReply() *readReply {
+	if reply, isPooled := readReplyPool.Get().(*readReply); isPooled {
+		return reply
+	}
 	allocated := &singleKeyReply{}
 	allocated.reply.Records = allocated.records[:0]
 	return &allocated.reply

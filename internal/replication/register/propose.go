@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -15,6 +16,50 @@ func toRefusal(err error) error {
 		return rpc.Errorf(rpc.CodeUnreachable, "%v", err)
 	}
 	return err
+}
+
+// acceptRound sends one acceptRequest to the voters.
+type acceptRound struct {
+	*quorum.Round[*acceptRequest, *rpc.Empty]
+	coordinator *coordinator
+	request     acceptRequest
+	// addressed holds the request of each other voter. If hedging enlarges it, those that were sent stay where they are.
+	addressed []acceptRequest
+}
+
+func (c *coordinator) newAcceptRound(request acceptRequest) (a *acceptRound) {
+	s := c.server
+	if c.participants == nil {
+		a = s.client.freeAcceptRounds.Get()
+	}
+	if a != nil {
+		a.Restart(c.placement, s.environment.Runtime.Now().Add(callTimeout))
+	} else {
+		a = &acceptRound{Round: newBallotRound(c, acceptMethod, nil), addressed: make([]acceptRequest, 0, len(c.placement.Primaries()))}
+		a.Hedge, a.SlowRequests, a.OnError, a.Check = &s.writeHedge, &s.slowAccepts, s.recordRefusal, a.checkAccesses
+	}
+	a.coordinator, a.request = c, request
+	return a
+}
+
+func (a *acceptRound) checkAccesses(m *catalog.Map) error {
+	return checkAccesses(m, m.MakeRoute(a.coordinator.placement, a.coordinator.replica.device.ID), &a.request)
+}
+
+func (a *acceptRound) addressRequest(m *catalog.Map, device ring.DeviceID) *acceptRequest {
+	a.addressed = append(a.addressed, a.request)
+	request := &a.addressed[len(a.addressed)-1]
+	request.Header = a.coordinator.makeHeader(m, device)
+	return request
+}
+
+// recycle ends the use of a. It leaves a to the garbage collector unless every request has a reply.
+func (a *acceptRound) recycle() {
+	if c := a.coordinator; c.participants == nil && a.Clear() {
+		clear(a.addressed)
+		*a = acceptRound{Round: a.Round, addressed: a.addressed[:0]}
+		c.server.client.freeAcceptRounds.Put(a)
+	}
 }
 
 // propose assigns a version to each proposal of request and has a quorum accept them. The caller
@@ -34,11 +79,10 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	defer c.finishRound(r)
 
 	request.ChosenSequence, request.FedSequence = r.chosenSequence, c.fedSequence.Load()
-	accepts := newBallotRound(c, acceptMethod, nil)
-	accepts.Hedge, accepts.SlowRequests, accepts.OnError = &s.writeHedge, &s.slowAccepts, s.recordRefusal
-	accepts.Check = func(m *catalog.Map) error { return checkAccesses(m, m.MakeRoute(c.placement, self), &request) }
 	request.Header = c.makeHeader(m, self)
-	if err := s.queueAccept(m.DevicePeer(self), &request, accepts.BeginLocalRequest(self)); err != nil {
+	accepts := c.newAcceptRound(request)
+	defer accepts.recycle()
+	if err := s.queueAccept(m.DevicePeer(self), &accepts.request, accepts.BeginLocalRequest(self)); err != nil {
 		if rpc.GetCode(err) == rpc.CodeOverloaded {
 			s.startStallCheck(c.replica.device)
 		}
@@ -47,11 +91,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	if evidence != nil {
 		s.feed.AnnounceProposal(request.Proposals[0].Key, request.Proposals[0].Record.Version)
 	}
-	votes, err := accepts.Run(func(m *catalog.Map, device ring.DeviceID) *acceptRequest {
-		addressed := request
-		addressed.Header = c.makeHeader(m, device)
-		return &addressed
-	})
+	votes, err := accepts.Run(accepts.addressRequest)
 	if err != nil {
 		c.end()
 		c.mutex.Lock()

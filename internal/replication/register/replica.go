@@ -50,7 +50,7 @@ type replica struct {
 	// activeEpoch is the placement epoch of the latest activation in this process, and rebuildEpoch that of the
 	// latest rebuild order that the replica has seen. It is recovering while the first is below the second.
 	activeEpoch, rebuildEpoch ring.Epoch
-	// pending holds the latest queued write of each key. A nil Record is a removal.
+	// pending holds the latest queued write of each key. A nil Record is a removal. An Entry is valid only under mutex.
 	pending map[catalog.Key]*Entry
 	// highest is at or above every entry of the change index.
 	highest           version.Version
@@ -99,6 +99,28 @@ type replicaBatch struct {
 	isStaging bool
 	// blobBuffer, if not nil, owns the data of a blob of the batch. The batch retains it while it is queued.
 	blobBuffer *buffer.Buffer
+	// firstEntry is the memory of entries[0] if that is a record.
+	firstEntry Entry
+
+	// replica and done are set while the batch is queued. finish is finishBatch, bound once.
+	replica *replica
+	done    func(error)
+	finish  func(error)
+	// isPooled means that the batch returns to acceptBatchPool once it is durable.
+	isPooled bool
+}
+
+func (b *replicaBatch) finishBatch(err error) {
+	done := b.done
+	b.blobBuffer.Release()
+	if err == nil {
+		// The mutex that this takes also waits for the end of commitLocked.
+		b.replica.finishCommit(b)
+		if b.isPooled {
+			b.recycle()
+		}
+	}
+	done(err)
 }
 
 func (r *replica) editStateLocked(batch *replicaBatch) *replicaState {
@@ -152,7 +174,7 @@ func (r *replica) readVersionLocked(key catalog.Key) (version.Version, error) {
 
 // putRecordLocked adds to batch the replacement of the record of key, whose version is held.
 func (r *replica) putRecordLocked(batch *replicaBatch, key catalog.Key, held version.Version, record *Record) {
-	encoded := encodeReplacement(r.partition, key, held, record)
+	encoded := encodeReplacement(&batch.Batch, r.partition, key, held, record)
 	if !held.IsZero() {
 		batch.Delete(encoded.heldChangeKey)
 	}
@@ -164,7 +186,12 @@ func (r *replica) putRecordLocked(batch *replicaBatch, key catalog.Key, held ver
 	if completeThrough.Less(record.Version) || record.State.IsTombstone {
 		batch.Set(encoded.changeKey, encoded.change)
 	}
-	batch.entries = append(batch.entries, &Entry{key, record})
+	entry := &batch.firstEntry
+	if len(batch.entries) > 0 {
+		entry = new(Entry)
+	}
+	*entry = Entry{Key: key, Record: record}
+	batch.entries = append(batch.entries, entry)
 }
 
 // removeRecordLocked adds to batch the removal of the record of key, whose version is held.
@@ -191,14 +218,11 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 		r.visible.Store(&next)
 	}
 	batch.blobBuffer.Retain()
-	err := storage.WithPriority(r.device.Store, batch.priority).Commit(&batch.Batch, func(err error) {
-		batch.blobBuffer.Release()
-		if err == nil {
-			r.finishCommit(batch)
-		}
-		done(err)
-	})
-	if err != nil {
+	batch.replica, batch.done = r, done
+	if batch.finish == nil {
+		batch.finish = batch.finishBatch
+	}
+	if err := storage.WithPriority(r.device.Store, batch.priority).Commit(&batch.Batch, batch.finish); err != nil {
 		batch.blobBuffer.Release()
 		if batch.state != nil {
 			restored := previous

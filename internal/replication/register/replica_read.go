@@ -70,10 +70,11 @@ func (r *replica) readDurable(key catalog.Key, withHistory bool) (*Record, error
 func (r *replica) readLatest(key catalog.Key) (record *Record, latest markers, err error) {
 	r.mutex.Lock()
 	entry := r.pending[key]
-	r.mutex.Unlock()
 	if entry != nil {
 		record = entry.Record
-	} else {
+	}
+	r.mutex.Unlock()
+	if entry == nil {
 		record, err = r.readDurable(key, true)
 	}
 	r.mutex.Lock()
@@ -125,8 +126,14 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy {
 	// A reader that gets no copy fetches the blob by itself, and meets the error there.
 	found, _ := r.device.Blobs.ReadSmallCopy(r.partition, key.Owner(), id)
-	stripped, payload := detachPayload(found)
-	return probedCopy{Copy: stripped, Payload: payload}
+	if found == nil || found.IsPlain {
+		stripped, payload := detachPayload(found)
+		return probedCopy{Copy: stripped, Payload: payload}
+	}
+	// Only a plain copy is shared with other readers.
+	probed := probedCopy{Copy: found, Payload: rpc.Payload{Data: found.Data, Owner: found.Buffer}}
+	found.Data, found.Buffer = nil, nil
+	return probed
 }
 
 func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers) {

@@ -30,7 +30,7 @@ func TestEachSharingReaderHoldsOneReference(t *testing.T) {
 	const callCount = 40
 	for _, isShared := range []bool{true, false} {
 		world := sim.NewWorld(1)
-		process, sharer := world.NewProcess(), readSharer{nextGroups: map[readIdentity]*readGroup{}}
+		process, sharer := world.NewProcess(), readSharer{}
 		var buffers buffer.List
 		process.Run(time.Minute, func() {
 			sched.ForEach(process, callCount, callCount, func(int) {

@@ -33,8 +33,25 @@ type readGroup struct {
 // readSharer bounds the probes of a popular key by the round trips, not by the readers.
 type readSharer struct {
 	mutex sync.Mutex
-	// nextGroups has an entry for each read in progress. It is nil until a second read arrives.
-	nextGroups map[readIdentity]*readGroup
+	// reads holds those in progress. A Client has many sharers, so they usually fit in inlineReads.
+	reads       []activeRead
+	inlineReads [2]activeRead
+}
+
+type activeRead struct {
+	identity readIdentity
+	// nextGroup is nil until a second read arrives.
+	nextGroup *readGroup
+}
+
+// findReadLocked returns nil unless a read of identity is in progress.
+func (s *readSharer) findReadLocked(identity *readIdentity) *activeRead {
+	for index := range s.reads {
+		if s.reads[index].identity == *identity {
+			return &s.reads[index]
+		}
+	}
+	return nil
 }
 
 // shareRead returns the result of a call of read that started after its own call. read also reports
@@ -44,7 +61,18 @@ func (s *readSharer) shareRead(
 	runtime sched.Runtime, identity readIdentity, maxDelay time.Duration, read func() (ReadResult, bool),
 ) ReadResult {
 	s.mutex.Lock()
-	group, isInProgress := s.nextGroups[identity]
+	active := s.findReadLocked(&identity)
+	if active == nil {
+		if s.reads == nil {
+			s.reads = s.inlineReads[:0]
+		}
+		s.reads = append(s.reads, activeRead{identity: identity})
+		s.mutex.Unlock()
+		defer s.startNextGroup(identity)
+		result, _ := read()
+		return result
+	}
+	group := active.nextGroup
 	if group != nil {
 		group.followerCount++
 		s.mutex.Unlock()
@@ -55,15 +83,8 @@ func (s *readSharer) shareRead(
 		result, _ := read()
 		return result
 	}
-	if !isInProgress {
-		s.nextGroups[identity] = nil
-		s.mutex.Unlock()
-		defer s.startNextGroup(identity)
-		result, _ := read()
-		return result
-	}
 	group = &readGroup{mayStart: runtime.NewSignal()}
-	s.nextGroups[identity] = group
+	active.nextGroup = group
 	s.mutex.Unlock()
 
 	defer group.finished.Set()
@@ -81,11 +102,16 @@ func (s *readSharer) shareRead(
 func (s *readSharer) startNextGroup(identity readIdentity) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if group := s.nextGroups[identity]; group != nil {
-		s.nextGroups[identity] = nil
+	active, last := s.findReadLocked(&identity), len(s.reads)-1
+	if group := active.nextGroup; group != nil {
+		active.nextGroup = nil
 		group.mayStart.Notify()
-	} else {
-		delete(s.nextGroups, identity)
+		return
+	}
+	*active = s.reads[last]
+	s.reads[last], s.reads = activeRead{}, s.reads[:last]
+	if last == 0 {
+		s.reads = nil
 	}
 }
 
@@ -93,9 +119,10 @@ func (s *readSharer) startNextGroup(identity readIdentity) {
 func (s *readSharer) withdrawGroup(identity readIdentity, group *readGroup) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isWaiting := s.nextGroups[identity] == group
+	active := s.findReadLocked(&identity)
+	isWaiting := active != nil && active.nextGroup == group
 	if isWaiting {
-		s.nextGroups[identity] = nil
+		active.nextGroup = nil
 	}
 	return isWaiting
 }

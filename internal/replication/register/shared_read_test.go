@@ -14,7 +14,7 @@ import (
 func runSharedReads(t *testing.T, callCount int, isShared bool, maxLatency time.Duration, durations ...time.Duration) (readCount int) {
 	world := sim.NewWorld(1)
 	defer world.Close()
-	process, sharer := world.NewProcess(), readSharer{nextGroups: map[readIdentity]*readGroup{}}
+	process, sharer := world.NewProcess(), readSharer{}
 	isFinished := process.Run(time.Minute, func() {
 		sched.ForEach(process, callCount, callCount, func(int) {
 			process.Sleep(world.DrawDuration(100 * time.Millisecond))
@@ -32,8 +32,8 @@ func runSharedReads(t *testing.T, callCount int, isShared bool, maxLatency time.
 			}
 		})
 	})
-	if !isFinished || len(sharer.nextGroups) > 0 {
-		t.Fatalf("is_finished=%t, with %d entries left", isFinished, len(sharer.nextGroups))
+	if !isFinished || len(sharer.reads) > 0 {
+		t.Fatalf("is_finished=%t, with %d entries left", isFinished, len(sharer.reads))
 	}
 	return readCount
 }

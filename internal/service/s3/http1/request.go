@@ -174,7 +174,16 @@ func isValidField(field sigv4.Field) bool {
 	return field.Name != "" && isInClass(field.Name, classToken) && isInClass(field.Value, classValue)
 }
 
-func trimWhitespace(text string) string { return strings.Trim(text, " \t") }
+// trimWhitespace is strings.Trim without the set that it builds in each call.
+func trimWhitespace(text string) string {
+	for text != "" && (text[0] == ' ' || text[0] == '\t') {
+		text = text[1:]
+	}
+	for text != "" && (text[len(text)-1] == ' ' || text[len(text)-1] == '\t') {
+		text = text[:len(text)-1]
+	}
+	return text
+}
 
 // equalsToken ignores ASCII case only: the length check excludes Unicode case folding.
 func equalsToken(text, token string) bool {
