@@ -12,7 +12,7 @@ var registerGroups = []mutationGroup{
 		{"read-rule-4", "replication/register/recovered_voters.go", "if v.Reply.Recovery == nil {", "if true {"},
 		{"version-needs-record", "replication/register/layout.go", "if h.Version.IsZero() {", "if len(h.Encoded) == 0 {"},
 		{"shared-read-retains-buffers", "replication/register/shared_read.go", "group.followerCount++", ""},
-		{"accept-retains-payload", "replication/register/accept_memory.go", "blobBuffer: request.Owner", "blobBuffer: nil"},
+		{"accept-retains-payload", "replication/register/accept_memory.go", "request.UsesReserve, request.Owner", "request.UsesReserve, nil"},
 		{"shared-proposal-owns-blobs", "replication/register/update.go", "bytes.Clone(update.Data)", "bytes.TrimPrefix(update.Data, nil)"},
 		{"read-awaits-proposal", "replication/register/coordinator.go", "c.findRound(held) == nil && ", ""},
 		{"round-excludes-recovering", "replication/register/coordinator.go", "r.BlocksRecovery = true", ""},
@@ -119,6 +119,7 @@ var registerGroups = []mutationGroup{
 		{"only-node-names-ballot", "replication/register/acceptor.go", "if caller.Role != rpc.RoleNode &&", "if false &&"},
 	}},
 	{[]string{"internal/replication/quorum"}, []mutation{
+		{"reuse-awaits-replies", "replication/quorum/fanout.go", "if f.unconfirmedCount > 0 {", "if false {"},
 		{"round-needs-quorum", "replication/quorum/round.go", "r.hasEnough(r.votes.Contains) &&", "len(r.votes) > 1 &&"},
 		{"round-needs-all-targets", "replication/quorum/round.go", "return !isMember(device) })", "return len(r.votes) < 2 })"},
 		{"round-needs-sufficient-votes", "replication/quorum/round.go", "r.IsSufficient == nil ||", "true ||"},
