@@ -52,6 +52,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			go cpuload.RunGovernor(ctx)
+			go node.RunHugePageAdvisor(ctx)
 			return node.Run(ctx, file, allowEmpty, node.Reloads{Signals: signals, LoadSettings: func() (config.Node, error) {
 				if err := checkConfigIsCurrent(getConfigPath(command)); err != nil {
 					return config.Node{}, err
@@ -68,6 +69,7 @@ func newGatewayCommand() *cobra.Command {
 	var file config.Gateway
 	return newProcessCommand("gateway", "Run a stateless S3 front end", &file, &file.Process, func(ctx context.Context) error {
 		go cpuload.RunGovernor(ctx)
+		go node.RunHugePageAdvisor(ctx)
 		return node.RunGateway(ctx, file)
 	})
 }

@@ -14,6 +14,7 @@ const (
 	minGCPercent     = 50
 	defaultGCPercent = 100
 	heapPollInterval = 2 * time.Second
+	liveHeapMetric   = "/gc/heap/live:bytes"
 )
 
 // computeGCPercent rounds to tens, because each change of the percentage stops the world.
@@ -27,17 +28,22 @@ func limitHeapGrowth(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples, ticks := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, time.Tick(heapPollInterval)
+	ticks := time.Tick(heapPollInterval)
 	for percent := defaultGCPercent; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		metrics.Read(samples)
-		if next := computeGCPercent(samples[0].Value.Uint64()); next != percent {
+		if next := computeGCPercent(readMemoryMetric(liveHeapMetric)); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+func readMemoryMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"os"
+	"reflect"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ringstore/internal/base/sched"
+)
+
+const (
+	hugePageBytes = 2 << 20
+	// minHugeHeapBytes is the live heap from which a process uses huge pages. They would double the memory of an idle one.
+	minHugeHeapBytes = 32 << 20
+	// hugeGrowthBytes is the later growth of the heap that gets huge pages.
+	hugeGrowthBytes = 512 << 20
+	// collapseInterval separates the moves to huge pages, each of which blocks the threads that use its memory.
+	collapseInterval = 25 * time.Millisecond
+)
+
+// RunHugePageAdvisor moves the heap to transparent huge pages once it has grown, unless ctx ends first. A request
+// touches hundreds of pages, and in a virtual machine a miss of the TLB costs more than one of the cache.
+func RunHugePageAdvisor(ctx context.Context) {
+	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
+		return
+	}
+	for readMemoryMetric(liveHeapMetric) < minHugeHeapBytes {
+		if !sched.SleepContext(ctx, heapPollInterval) {
+			return
+		}
+	}
+	start, end := adviseHugePages()
+	for address := start; address < end && sched.SleepContext(ctx, collapseInterval); address += hugePageBytes {
+		adviseRange(address, hugePageBytes, unix.MADV_COLLAPSE)
+	}
+}
+
+// adviseHugePages returns a range that covers the present heap, whose pages the kernel does not replace promptly.
+//
+// The runtime maps the heap piece by piece, and advice does not outlast a new mapping. But it never unmaps a piece,
+// so a large allocation that is freed untouched leaves advised address space for the later growth.
+func adviseHugePages() (start, end uintptr) {
+	// The runtime would end the process if the kernel refused to commit that much.
+	trial, err := unix.Mmap(-1, 0, 2*hugeGrowthBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil || unix.Munmap(trial) != nil {
+		return 0, 0
+	}
+	mappedBytes := uintptr(readMemoryMetric("/memory/classes/total:bytes"))
+	end = reflect.ValueOf(make([]byte, hugeGrowthBytes)).Pointer()
+	start = (end - mappedBytes) &^ (hugePageBytes - 1)
+	adviseRange(start, end+hugeGrowthBytes-start, unix.MADV_HUGEPAGE)
+	debug.FreeOSMemory()
+	return start, end
+}
+
+// adviseRange ignores errors: a part of the range may be unmapped, and a kernel may lack huge pages.
+func adviseRange(address, size, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, size, advice)
+}
