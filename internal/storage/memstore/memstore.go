@@ -3,6 +3,7 @@ package memstore
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"time"
 
@@ -205,9 +206,15 @@ func (s *Store) commitOldestBatch() {
 }
 
 func (s *Store) reportDurable(batch *storage.Batch) {
-	if s.options.OnDurable != nil && len(batch.Operations) > 0 {
-		s.options.OnDurable(batch)
+	if s.options.OnDurable == nil || len(batch.Operations) == 0 {
+		return
 	}
+	// The observer may keep the values, whereas the owner of batch reuses their memory.
+	observed := &storage.Batch{Operations: slices.Clone(batch.Operations), UsesReserve: batch.UsesReserve}
+	for index := range observed.Operations {
+		observed.Operations[index].Value = bytes.Clone(observed.Operations[index].Value)
+	}
+	s.options.OnDurable(observed)
 }
 
 // Status implements storage.Store.
