@@ -55,7 +55,9 @@ func makeOwnerPrefix(partition ring.PartitionID, owner catalog.Key) []byte {
 }
 
 // StorageKey returns the key of the copy in the blob space of a storage.Store.
-func (a Address) StorageKey() []byte { return a.appendStorageKey(make([]byte, 0, a.getStorageKeySize())) }
+func (a Address) StorageKey() []byte {
+	return a.appendStorageKey(make([]byte, 0, a.getStorageKeySize()))
+}
 
 func (a Address) getStorageKeySize() int { return partitionPrefixSize + len(a.Owner) + copyIDSize }
 

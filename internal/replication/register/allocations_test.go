@@ -13,7 +13,6 @@ import (
 
 // The race detector makes a sync.Pool drop elements, so this file is built without it.
 
-
 func makeObjectRecord() *Record {
 	id := blob.ID{1}
 	return &Record{
