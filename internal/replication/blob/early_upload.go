@@ -30,7 +30,7 @@ func (u *Upload) Finish() (Receipts, error) {
 	w := u.unfinished
 	u.unfinished, w.mayReturnEarly, w.isUnfinished = nil, false, false
 	defer w.copies.release()
-	return w.storeCopies(w.client.makeExtentDeadline())
+	return w.continuePuts(w.client.makeExtentDeadline())
 }
 
 // countAwaited returns the number of further successes at which storeCopies must look at the puts again.

@@ -51,16 +51,20 @@ func (w *extentWriter) addDurableCopy(receipt Receipt) {
 
 // storeCopies returns when the write rule is met and every other put has ended or is late.
 func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
-	policy, environment, size := w.partition.Policy(), w.client.environment, len(w.copies[0].Data)
-	w.puts.Environment, w.puts.Method, w.puts.Deadline = environment, putMethod, deadline
+	policy, size := w.partition.Policy(), len(w.copies[0].Data)
+	w.puts.Environment, w.puts.Method = w.client.environment, putMethod
 	w.puts.Hedge, w.puts.TransferSize, w.puts.FaultTolerance = w.client.putHedges.selectHedge(size), size, policy.FaultTolerance()
 	w.puts.SlowRequests = &w.client.slowPuts
-	if w.clusterMap == nil {
-		w.puts.Reserve(policy.CopyCount())
-		w.attempts = slices.Grow(w.attempts, policy.CopyCount())
-	}
+	w.puts.Reserve(policy.CopyCount())
+	w.attempts = slices.Grow(w.attempts, policy.CopyCount())
+	return w.continuePuts(deadline)
+}
+
+// continuePuts is storeCopies after its setup. Callbacks of earlier puts may run meanwhile, and do not read Fanout.Deadline.
+func (w *extentWriter) continuePuts(deadline time.Time) (Receipts, error) {
+	w.puts.Deadline = deadline
 	for {
-		w.clusterMap = environment.Maps.Current()
+		w.clusterMap = w.client.environment.Maps.Current()
 		w.placement, _ = w.clusterMap.FindPlacement(w.partition)
 		durable := w.assignAttempts(quorum.Succeeded)
 		if durable.meetsWriteRule() && w.collectPositions(quorum.Pending) == 0 {
