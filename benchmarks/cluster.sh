@@ -55,7 +55,10 @@ run_admin() { "$ringstore" --config "$(query_cluster .admin_config)" --json "$@"
 # has_status JQ_CONDITION
 has_status() { run_admin status | jq --exit-status "$1" >/dev/null; }
 
-wait_for_moves() { wait_until 900 has_status '.moving_partitions == 0'; }
+# Unlike status, ring progress does not wait up to a second for heartbeats.
+have_moves_ended() { run_admin ring progress | jq --exit-status .done >/dev/null; }
+
+wait_for_moves() { wait_until 900 have_moves_ended; }
 
 # signal_node SIGNAL INDEX also signals the node's daemon.
 signal_node() { kill "-$1" "$(get_process_field "node-$2" pid)" "$(get_process_field "daemon-$2" pid)"; }

@@ -17,8 +17,14 @@ const (
 	// The mean number of running steps is StepConcurrency / (1 + client_rate/halvingRate).
 	halvingRate    = 250
 	minConcurrency = 0.25
-	// rebalanceRateFactor multiplies client_rate for the moves of partitions whose primaries are all up.
-	rebalanceRateFactor = 4
+	// moveRateFactor multiplies client_rate for a move, whose copying and verification each have a Pacer.
+	// rebalanceRateFactor replaces it if the primaries are all up.
+	moveRateFactor      = 2
+	rebalanceRateFactor = 8
+	// The pause after a bulk step is its duration, up to maxBulkStepDuration, for each bulkPauseRate client requests per second.
+	bulkPauseRate       = 25
+	maxBulkStepDuration = 100 * time.Millisecond
+	maxBulkPause        = 5 * time.Second
 	// idleRate is the number of client requests per second below which nothing is paced.
 	idleRate           = 1
 	loadSampleInterval = 250 * time.Millisecond
@@ -143,10 +149,20 @@ func (p *Pacer) RunStep(step func() error) error { return p.runStep(1, step) }
 // RunPartitionStep is RunStep, but yields more to clients in a move that restores no redundancy.
 func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step func() error) error {
 	isUnreachable := func(device ring.DeviceID) bool { return !p.options.IsReachable(m, device) }
-	if placement.IsJoint() && !slices.ContainsFunc(placement.BlobPrimaries(), isUnreachable) {
-		return p.runStep(rebalanceRateFactor, step)
+	switch {
+	case !placement.IsJoint():
+		return p.RunStep(step)
+	case slices.ContainsFunc(placement.BlobPrimaries(), isUnreachable):
+		return p.runStep(moveRateFactor, step)
 	}
-	return p.RunStep(step)
+	return p.runStep(rebalanceRateFactor, step)
+}
+
+// PauseAfterBulkStep follows a step of duration that has read the records of many pages, for work that restores no redundancy.
+func (p *Pacer) PauseAfterBulkStep(duration time.Duration) {
+	if clientRate := p.measureClientRate(); clientRate >= idleRate {
+		p.runtime.Sleep(min(time.Duration(float64(min(duration, maxBulkStepDuration))*clientRate/bulkPauseRate), maxBulkPause))
+	}
 }
 
 func (p *Pacer) runStep(rateFactor float64, step func() error) (err error) {

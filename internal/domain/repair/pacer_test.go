@@ -90,13 +90,33 @@ func TestTransfersFollowTheirMeasuredDuration(t *testing.T) {
 	}
 }
 
+func TestBulkStepsYieldToClients(t *testing.T) {
+	for _, c := range []struct {
+		name               string
+		clientRate         float64
+		duration, expected time.Duration
+	}{
+		{name: "idle", duration: time.Second},
+		{name: "short steps", clientRate: 10 * bulkPauseRate, duration: 10 * time.Millisecond, expected: 100 * time.Millisecond},
+		{name: "large copies", clientRate: 10 * bulkPauseRate, duration: time.Minute, expected: 10 * maxBulkStepDuration},
+		{name: "saturation", clientRate: 1000 * bulkPauseRate, duration: time.Second, expected: maxBulkPause},
+	} {
+		pacer, runtime := newTestPacer(c.clientRate, nil)
+		for range 100 {
+			runtime.Sleep(time.Second)
+			pacer.PauseAfterBulkStep(c.duration)
+		}
+		expectDuration(t, c.name, runtime.elapsed, 100*(time.Second+c.expected))
+	}
+}
+
 func TestRebalanceYieldsMoreThanRepair(t *testing.T) {
 	m, partition := catalogtest.NewMap(catalogtest.Options{NodeCount: 6}), ring.MakePartitionID(ring.Hot, 0)
 	placement := catalogtest.GetPlacement(m, partition)
 	placement.Next = placement.Current
 	for isDown, expected := range map[bool]time.Duration{false: 40 * time.Second, true: 20 * time.Second} {
 		m := catalogtest.SetNodeDown(m, m.FindDevice(placement.Current[0]).Node, isDown)
-		pacer, runtime := newTestPacer((2*StepConcurrency-1)*halvingRate, nil)
+		pacer, runtime := newTestPacer((2*StepConcurrency-1)*halvingRate/moveRateFactor, nil)
 		pacer.options.IsReachable = func(m *catalog.Map, device ring.DeviceID) bool { return !m.IsDeviceDown(device) }
 		for range 100 {
 			if err := pacer.RunPartitionStep(m, placement, func() error { runtime.Sleep(100 * time.Millisecond); return nil }); err != nil {

@@ -37,6 +37,9 @@ var nodeJobs = map[string][]jobs.Name{
 	config.RolePurger:        {removal.JobPurge, removal.JobFinishedBuckets},
 }
 
+// bulkJobs look up the records of whole partitions, and nothing urgent waits for them.
+var bulkJobs = []jobs.Name{removal.JobSweep, removal.JobCleanup, removal.JobSurplusReplicas, removal.JobSurplusFragments}
+
 // jobRunner drives the nodeJobs. The node holds their progress, so a kill loses none.
 type jobRunner struct {
 	*Daemon
@@ -96,6 +99,7 @@ func (r *jobRunner) pollNode() {
 func (r *jobRunner) runUntilIdle(j *nodeJob) {
 	defer j.isRunning.Store(false)
 	for !r.stopped.IsSet() {
+		startedAt := r.environment.Runtime.Now()
 		step, err := r.runStep(j)
 		if err == nil && step.IsIdle {
 			return
@@ -107,6 +111,9 @@ func (r *jobRunner) runUntilIdle(j *nodeJob) {
 		if j.name == scrub.Job && r.options.BytesPerSecond == 0 {
 			// The node paces the audit by its period, and yields to the clients of each disk.
 			continue
+		}
+		if slices.Contains(bulkJobs, j.name) {
+			r.pacer.PauseAfterBulkStep(r.environment.Runtime.Now().Sub(startedAt))
 		}
 		if j.name == removal.JobSweep || j.name == removal.JobCleanup {
 			r.slowThrottle.WaitForBudget(step.Cost)

@@ -29,11 +29,13 @@ func newRepairJobs(d *Daemon, policy ring.Policy) []job {
 	repairedCopyCounter.WithLabelValues(policy.String())
 	node := repair.Client{Environment: d.environment, Node: d.options.Node}
 	role := &repairRole{Daemon: d, policy: policy, node: node, backlog: newBacklog(node, policy)}
+	verifications := &verificationsJob{repairRole: role}
 	return []job{
 		{"changes", time.Second, (&changesJob{repairRole: role}).runPass},
 		{"scans", time.Second, (&scansJob{repairRole: role}).runPass},
 		{"surveys", time.Second, (&surveysJob{repairRole: role}).runPass},
-		{"moves", movesInterval, (&movesJob{repairRole: role}).runPass},
+		{"moves", movesInterval, (&movesJob{repairRole: role, verifications: verifications}).runPass},
+		{"verifications", movesInterval, verifications.runPass},
 		{"comparison", time.Minute, (&comparisonJob{repairRole: role}).runPass},
 	}
 }
@@ -100,21 +102,17 @@ func isUrgent(m *catalog.Map, placement ring.Placement) bool {
 	return countImpairedPrimaries(m, placement, false) >= placement.Partition.Policy().FaultTolerance()
 }
 
-// advancePartitions runs one step for each of placements. Steps wait for the pacer, except in an urgent partition.
-func (r *repairRole) advancePartitions(
-	m *catalog.Map, placements []ring.Placement, step func(ring.Placement) error,
-) (successCount int, err error) {
-	return processEach(r.Daemon, placements, repair.StepConcurrency, func(placement ring.Placement) (err error) {
-		if isUrgent(m, placement) {
-			err = step(placement)
-		} else {
-			err = r.pacer.RunPartitionStep(m, placement, func() error { return step(placement) })
-		}
-		if err != nil {
-			return fmt.Errorf("partition=%v: %w", placement.Partition, err)
-		}
-		return nil
-	})
+// advancePartition runs one step, which waits for the pacer unless the partition is urgent.
+func (r *repairRole) advancePartition(m *catalog.Map, placement ring.Placement, step func(ring.Placement) error) (err error) {
+	if isUrgent(m, placement) {
+		err = step(placement)
+	} else {
+		err = r.pacer.RunPartitionStep(m, placement, func() error { return step(placement) })
+	}
+	if err != nil {
+		return fmt.Errorf("partition=%v: %w", placement.Partition, err)
+	}
+	return nil
 }
 
 // digestAvailability changes when a repair that has failed may succeed. It is never 0.

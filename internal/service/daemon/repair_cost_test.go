@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"maps"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,8 +27,10 @@ func TestRequestCountsOfSmallMove(t *testing.T) {
 		"blob.put_copies": 1,
 	}
 	counts := map[string]int{}
-	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-		if expected[method.Name] > 0 {
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+		isForeignScan := method.Name == "register.scan" &&
+			reflect.ValueOf(request).Elem().FieldByName("Header").FieldByName("Route").Interface().(catalog.Route).Partition != c.partition
+		if expected[method.Name] > 0 && !isForeignScan {
 			counts[method.Name]++
 		}
 		return 0, false
@@ -48,6 +52,26 @@ func TestDaemonCopiesPartitionOfSeveralPages(t *testing.T) {
 	c.waitUntil("move", c.isMoveReported)
 	if counts[putCopyCount] != len(c.contents) {
 		t.Errorf("daemon_request_counts=%v, expected %d copies", counts, len(c.contents))
+	}
+}
+
+func TestVerificationDoesNotStopTheCopying(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.limitDaemons()
+	c.putObjects(2)
+	c.dropRequests("redundancy.finish_moves")
+	c.removeDevice(1)
+	c.World.RunFor(2 * time.Second)
+	// The request for the aborted move is unanswered for 30 s.
+	counts, current := c.countDaemonRequests(), c.getPlacement().Current
+	next := slices.Clone(current)
+	next[2] = slices.Max(slices.DeleteFunc(ring.List{6, 7, 8, 9, 10, 11}, func(device ring.DeviceID) bool {
+		return slices.Contains(current, device)
+	}))
+	c.Publisher.Publish(catalogtest.SetPlacement(c.Map(), c.partition, current, next))
+	c.World.RunFor(5 * time.Second)
+	if counts[putCopyCount] != 2 {
+		t.Errorf("daemon_request_counts=%v, expected 2 copies", counts)
 	}
 }
 

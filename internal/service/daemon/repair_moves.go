@@ -3,10 +3,9 @@ package daemon
 import (
 	"cmp"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
@@ -19,14 +18,15 @@ const (
 	drainInterval     = time.Second
 	epochPollInterval = 25 * time.Millisecond
 	epochPollCount    = 30
-	// earlyReportInterval separates the reports of moves during a pass.
-	earlyReportInterval = 200 * time.Millisecond
+	// copyPassDuration is the time after which the margins are evaluated again.
+	copyPassDuration = 2 * time.Second
 )
 
-// movesJob copies the blobs of joint partitions to their new lists. It then asks its node to verify and
-// report the moves, and the drains that they permit.
+// movesJob copies the blobs of joint partitions to their new lists. It passes the copied moves to
+// verifications, and asks its node to report the drains that they permit.
 type movesJob struct {
 	*repairRole
+	verifications *verificationsJob
 	// cursors holds an empty cursor for a move whose blobs are copied. After a restart the job
 	// surveys the partition again, and copies only what is missing.
 	cursors map[controlapi.PartitionEpoch]*catalog.Key
@@ -75,7 +75,7 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 	if err = cmp.Or(err, j.backlog.load()); err != nil {
 		return false, err
 	}
-	var joint []ring.Placement
+	var joint, uncopied []ring.Placement
 	previous := j.cursors
 	j.cursors = make(map[controlapi.PartitionEpoch]*catalog.Key, len(work))
 	for _, w := range work {
@@ -85,54 +85,43 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 		}
 	}
 	sortByMargin(m, joint)
-	isCopied := func(placement ring.Placement) bool { return *j.cursors[makeMoveID(placement)] == "" }
-	successCount, err := j.copyPages(m, slices.DeleteFunc(slices.Clone(joint), isCopied))
 	var copied []controlapi.PartitionEpoch
 	for _, placement := range joint {
-		if isCopied(placement) {
+		if *j.cursors[makeMoveID(placement)] == "" {
 			copied = append(copied, makeMoveID(placement))
+		} else {
+			uncopied = append(uncopied, placement)
 		}
 	}
-	return successCount > 0 && len(copied) < len(joint), cmp.Or(err, j.backlog.save(), j.finishMoves(copied))
+	j.verifications.replaceMoves(copied)
+	hasProgress, err := j.copyPartitions(m, uncopied)
+	return hasProgress, cmp.Or(err, j.backlog.save())
 }
 
-func (j *movesJob) finishMoves(moves []controlapi.PartitionEpoch) error {
-	copyCount, err := j.node.FinishMoves(moves)
-	repairedCopyCounter.WithLabelValues(j.policy.String()).Add(float64(copyCount))
-	return err
-}
-
-// copyPages copies one page of each of placements. While no client is active, the node meanwhile finishes the moves whose last
-// page is copied, so that their successors have started when the pass ends. The caller repeats those requests.
-func (j *movesJob) copyPages(m *catalog.Map, placements []ring.Placement) (successCount int, err error) {
-	var mutex sync.Mutex
-	var copied []controlapi.PartitionEpoch
-	var passEnded, reportsEnded sched.Event
+// copyPartitions copies placements in order for up to copyPassDuration. It finishes some before it begins others, so that
+// their verification overlaps the copying.
+func (j *movesJob) copyPartitions(m *catalog.Map, placements []ring.Placement) (hasProgress bool, err error) {
 	runtime := j.environment.Runtime
-	runtime.Go(func() {
-		defer reportsEnded.Set()
-		for !passEnded.Wait(runtime, runtime.Now().Add(earlyReportInterval)) {
-			mutex.Lock()
-			batch := copied
-			copied = nil
-			mutex.Unlock()
-			if len(batch) > 0 && j.pacer.IsIdle() && j.backlog.save() == nil {
-				_ = j.finishMoves(batch)
+	deadline := runtime.Now().Add(copyPassDuration)
+	var pageCount atomic.Int64
+	_, err = processEach(j.Daemon, placements, repair.StepConcurrency, func(placement ring.Placement) error {
+		// Partitions that time out must not use up every pass.
+		for cursor := j.cursors[makeMoveID(placement)]; *cursor != "" && (runtime.Now().Before(deadline) || pageCount.Load() == 0); {
+			err := j.advancePartition(m, placement, func(placement ring.Placement) (err error) {
+				*cursor, err = j.copyPage(placement, *cursor)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			pageCount.Add(1)
+			if *cursor == "" {
+				j.verifications.addMove(makeMoveID(placement))
 			}
 		}
+		return nil
 	})
-	defer reportsEnded.Wait(runtime, time.Time{})
-	defer passEnded.Set()
-	return j.advancePartitions(m, placements, func(placement ring.Placement) (err error) {
-		cursor := j.cursors[makeMoveID(placement)]
-		*cursor, err = j.copyPage(placement, *cursor)
-		if *cursor == "" {
-			mutex.Lock()
-			defer mutex.Unlock()
-			copied = append(copied, makeMoveID(placement))
-		}
-		return err
-	})
+	return pageCount.Load() > 0, err
 }
 
 // copyPage surveys all primaries only if the current list lacks copies, or a transfer fails.

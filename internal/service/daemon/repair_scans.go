@@ -54,9 +54,10 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		}
 	}
 	sortByMargin(m, due)
-	successCount, err := j.advancePartitions(m, due[:min(len(due), maxPassLength)], func(placement ring.Placement) error {
-		return j.repairPage(m, placement)
-	})
+	successCount, err := processEach(j.Daemon, due[:min(len(due), maxPassLength)], repair.StepConcurrency,
+		func(placement ring.Placement) error {
+			return j.advancePartition(m, placement, func(placement ring.Placement) error { return j.repairPage(m, placement) })
+		})
 	j.samplePartitions()
 	return successCount > 0 || len(j.unsampled) > 0, cmp.Or(err, j.backlog.save())
 }
