@@ -29,6 +29,7 @@ type changesJob struct {
 	isQuiet bool
 	pollAt  time.Time
 	events  deviceEvents
+	moves   recentMoves
 }
 
 // changedPartition exists while the partition is in the node's work list.
@@ -118,7 +119,8 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	runtime, m := j.environment.Runtime, j.environment.Maps.Current()
 	now, interval := runtime.Now(), m.Settings.CheckpointInterval
 	hasRecentEvent := j.events.observeMap(m, now)
-	if m.Rings[j.policy] == nil || j.isQuiet && now.Before(j.pollAt) && !hasRecentEvent {
+	haveMovesEnded := j.moves.observeRing(m.Rings[j.policy], now)
+	if m.Rings[j.policy] == nil || j.isQuiet && now.Before(j.pollAt) && !hasRecentEvent && !haveMovesEnded {
 		return false, nil
 	}
 	j.pollAt, j.isQuiet = now.Add(min(interval/4, idlePollInterval)), false
@@ -147,6 +149,8 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			state.deferredAt = now.Add(sched.Jitter(runtime, m.Settings.GetCheckpointDeferral()*2/3))
 		}
 		isAffected := hasRecentEvent && w.CanCheckpoint && j.events.needsCheckpoint(m, w.Partition, now)
+		// Without a confirmed range, the partition has changes from before its ballot.
+		isAffected = isAffected || haveMovesEnded && w.CanCheckpoint && w.Confirmed.Through.IsZero() && !state.hasFailed
 		if isAffected {
 			state.deferredAt = now
 		}

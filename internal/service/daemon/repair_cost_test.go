@@ -89,3 +89,21 @@ func TestCheckpointWaitsOneIntervalForExpectedMove(t *testing.T) {
 		t.Errorf("awaitsMove=%v at first and %v after the interval, expected true and false", first, later)
 	}
 }
+
+func TestCheckpointFollowsTheLastMoveAtOnce(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	m := *c.Map()
+	m.Settings.CheckpointInterval, m.Revision = time.Hour, m.Revision+1
+	c.Publisher.Publish(&m)
+	c.World.RunFor(time.Minute)
+	c.putObjects(2)
+	c.removeDevice(1)
+	c.waitUntil("move", c.isMoveReported)
+	c.World.RunFor(time.Minute)
+	counts := c.countDaemonRequests()
+	c.commitMove()
+	c.World.RunFor(10 * time.Second)
+	if counts["register.checkpoint"] != 1 {
+		t.Errorf("daemon_request_counts=%v, expected one checkpoint", counts)
+	}
+}

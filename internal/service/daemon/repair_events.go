@@ -17,6 +17,25 @@ const (
 	eventDuration = 20 * time.Second
 )
 
+// recentMoves gives the moved partitions an early checkpoint, which the health and drains wait for. deviceEvents does not
+// select them, because the device of the event has left their lists. That waits for the last move, which is more urgent.
+type recentMoves struct {
+	epoch ring.Epoch
+	endAt time.Time
+}
+
+// observeRing reports whether the last move of policyRing, which may be nil, has ended within eventDuration.
+func (r *recentMoves) observeRing(policyRing *ring.Ring, now time.Time) bool {
+	if policyRing == nil {
+		return false
+	}
+	if r.epoch != 0 && r.epoch != policyRing.Epoch() {
+		r.endAt = now.Add(eventDuration)
+	}
+	r.epoch = policyRing.Epoch()
+	return policyRing.JointCount() == 0 && now.Before(r.endAt)
+}
+
 // deviceEvents selects the partitions that take an early checkpoint, because one of their devices has failed, returned or
 // restarted. The health is not ok before that checkpoint. A miss only delays it until the regular one.
 type deviceEvents struct {
