@@ -15,5 +15,12 @@ var startGroups = []mutationGroup{
 	{packages: []string{"internal/service/node"}, mutations: []mutation{
 		{"stop-names-incarnation", "service/node/disk_set.go", " && stopped == incarnation", ""},
 		{"witness-stores-positions", "service/node/disk_set.go", "s.witness.storePositions(disks)", ""},
+		{"stop-witnesses-position", "service/node/disk_set.go", "s.witness.addPositions([]controlapi.DevicePosition{getPosition(disk)})", ""},
+		{"format-needs-marker", "service/node/device_format.go", "!config.HasEmptyMarker(directory)", "false"},
+		{"format-needs-mount", "service/node/device_format.go", "isKnown && len(", "isKnown && false && len("},
+		{"reload-keeps-needed-device", "service/node/device_control.go", "entry.IsDrained && entry.IsRemoved", "entry != nil"},
+	}},
+	{packages: []string{"internal/domain/removal"}, mutations: []mutation{
+		{"jobs-keep-their-incarnation", "domain/removal/server.go", " && d.Incarnation == disk.Incarnation", ""},
 	}},
 }

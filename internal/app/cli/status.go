@@ -60,7 +60,8 @@ func writeReport(writer io.Writer, report *admin.Report) {
 	writeRow(writer, "Version", report.ClusterVersion)
 	writeRow(writer, "Controllers", describeControllers(report.Status))
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
-	writeRow(writer, "Space", formatUsage(controlapi.DeviceStatus{UsedBytes: report.Space.UsedBytes, CapacityBytes: report.Space.CapacityBytes}))
+	writeRow(writer, "Space",
+		formatUsage(controlapi.DeviceStatus{UsedBytes: report.Space.UsedBytes, CapacityBytes: report.Space.CapacityBytes}))
 	writeRow(writer, "Ring",
 		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))

@@ -20,7 +20,7 @@ func (m *deviceManager) handleControl(caller rpc.Peer, request *controlapi.Devic
 		return nil, err
 	}
 	for _, name := range request.Names {
-		if m.connection.Follower.Current().FindDeviceByName(m.opener.node, name) == nil {
+		if m.opener.getMap().FindDeviceByName(m.opener.node, name) == nil {
 			return nil, rpc.Errorf(rpc.CodeNotFound, "node_id=%d has no device=%.64q", m.opener.node, name)
 		}
 	}
@@ -76,7 +76,7 @@ func (m *deviceManager) reloadDevices(settings []config.Device) (*controlapi.Dev
 // checkRunningDevices refuses settings that would take a needed device offline, and returns the names of those that may stop.
 func (m *deviceManager) checkRunningDevices(settings []config.Device) (omitted []string, err error) {
 	for _, d := range m.listRunning() {
-		name, entry := d.setting.Name, m.connection.Follower.Current().FindDevice(d.ID)
+		name, entry := d.setting.Name, m.opener.getMap().FindDevice(d.ID)
 		switch setting, isConfigured := findSetting(settings, name); {
 		case setting == d.setting:
 		case isConfigured:
