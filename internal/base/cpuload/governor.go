@@ -10,9 +10,16 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 const sampleInterval = 250 * time.Millisecond
+
+var stateCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "ringstore_scheduler_seconds_total", Help: "Time in which requests were batched on one processor, or the reason why they were not.",
+}, []string{"state"})
 
 // RunGovernor owns GOMAXPROCS until ctx ends, and never raises it above its value at the start.
 func RunGovernor(ctx context.Context) {
@@ -50,7 +57,9 @@ func RunGovernor(ctx context.Context) {
 		if current != nil {
 			s.suspendedShare = current.takeSuspendedTime().Seconds() / seconds
 		}
-		setTiming(p.chooseTiming(s))
+		chosen := p.chooseState(s)
+		stateCounter.WithLabelValues(string(chosen)).Add(seconds)
+		setTiming(s.chooseTiming(chosen))
 		previousAt, previousCPUTime = now, cpuTime
 	}
 }

@@ -45,24 +45,65 @@ type sample struct {
 	coreCount, suspendedShare, activeClientCount float64
 }
 
-// policy decides whether and how often one processor polls. It does no I/O.
+// state is stateBatching, or the reason against it. It is a label of stateCounter.
+type state string
+
+const (
+	stateBatching       state = "batching"
+	stateStarting       state = "starting"
+	stateLowRate        state = "low_rate"
+	stateLargeTransfers state = "large_transfers"
+	stateCongested      state = "congested"
+	stateClosedLoop     state = "closed_loop"
+	stateStalled        state = "stalled"
+)
+
+// policy decides whether one processor polls once per tick. It does no I/O.
 type policy struct {
 	// suitableCount counts consecutive samples. It is negative while samples are skipped.
 	suitableCount int
 }
 
-// chooseTiming returns nil to leave the scheduler unchanged.
-func (p *policy) chooseTiming(s sample) *timing {
+func (p *policy) chooseState(s sample) state {
 	switch {
 	case s.suspendedShare > maxSuspendedShare:
 		p.suitableCount = -retrySampleCount
-	case p.suitableCount < 0 || p.suitsBatching(s):
+		return stateStalled
+	case p.suitableCount < 0:
 		p.suitableCount++
-	default:
-		p.suitableCount = 0
+		return stateStalled
 	}
+	if current := s.classifyLoad(p.suitableCount >= startSampleCount); current != stateBatching {
+		p.suitableCount = 0
+		return current
+	}
+	p.suitableCount++
+	if p.suitableCount < startSampleCount {
+		return stateStarting
+	}
+	return stateBatching
+}
+
+func (s sample) classifyLoad(isBatching bool) state {
 	switch {
-	case p.suitableCount < startSampleCount:
+	case s.bulkByteRate > maxBulkByteRate:
+		return stateLargeTransfers
+	case s.requestRate < stopRequestRate, s.requestRate < startRequestRate && !isBatching:
+		return stateLowRate
+	case s.coreCount > maxCoreCount, s.coreCount > busyCoreCount && s.activeClientCount > maxQueuedClients:
+		return stateCongested
+	case s.closedLoopRate > maxClosedLoopShare*s.requestRate &&
+		(s.activeClientCount < minClosedLoopClients || s.clientRate > maxClientShare*s.requestRate):
+		return stateClosedLoop
+	default:
+		return stateBatching
+	}
+}
+
+// chooseTiming returns nil to leave the scheduler unchanged.
+func (s sample) chooseTiming(current state) *timing {
+	switch {
+	case current != stateBatching:
 		return nil
 	case s.coreCount > saturatedCoreCount:
 		return saturatedTiming
@@ -71,15 +112,4 @@ func (p *policy) chooseTiming(s sample) *timing {
 	default:
 		return lightTiming
 	}
-}
-
-func (p *policy) suitsBatching(s sample) bool {
-	minRequestRate := float64(startRequestRate)
-	if p.suitableCount >= startSampleCount {
-		minRequestRate = stopRequestRate
-	}
-	isCongested := s.coreCount > maxCoreCount || s.coreCount > busyCoreCount && s.activeClientCount > maxQueuedClients
-	isSensitiveToDelay := s.closedLoopRate > maxClosedLoopShare*s.requestRate &&
-		(s.activeClientCount < minClosedLoopClients || s.clientRate > maxClientShare*s.requestRate)
-	return s.requestRate >= minRequestRate && s.bulkByteRate <= maxBulkByteRate && !isCongested && !isSensitiveToDelay
 }

@@ -39,7 +39,7 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 		for index, current := range phases {
 			var chosen *timing
 			for range current.sampleCount {
-				chosen = p.chooseTiming(current.load)
+				chosen = current.load.chooseTiming(p.chooseState(current.load))
 			}
 			if chosen != current.expected {
 				t.Errorf("%s: phase_index=%d timing=%+v, expected %+v", name, index, chosen, current.expected)
