@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
 )
 
 // copyBatch holds verified copies until they are committed. One that fails is left to the garbage collector.
@@ -83,4 +84,20 @@ func (b *copyBatch) finishCommit(err error) {
 		copyBatchPool.Put(b)
 	}
 	respond(&putReply{Incarnation: d.Incarnation}, err)
+}
+
+// putRequestPool holds empty requests, which keep the memory of their digests.
+var putRequestPool = sync.Pool{New: func() any { return new(putRequest) }}
+
+// newPutMethod returns a method whose handler must not keep a request, or its digests, after the reply.
+func newPutMethod(id rpc.MethodID, name string) *rpc.Method[*putRequest, *putReply] {
+	method := rpc.NewMethod[putRequest, putReply](id, name, writerRoles)
+	method.NewRequest = func() rpc.Message { return putRequestPool.Get().(*putRequest) }
+	method.Recycle = func(message, _ rpc.Message) {
+		request := message.(*putRequest)
+		clear(request.Header.Digests)
+		*request = putRequest{Header: Header{Digests: request.Header.Digests[:0]}}
+		putRequestPool.Put(request)
+	}
+	return method
 }

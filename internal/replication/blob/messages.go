@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	putMethod        = rpc.NewMethod[putRequest, putReply](rpc.BlobMethods+1, "blob.put", writerRoles)
+	putMethod        = newPutMethod(rpc.BlobMethods+1, "blob.put")
 	readMethod       = rpc.NewMethod[readRequest, readReply](rpc.BlobMethods+2, "blob.read", readerRoles)
 	inventoryMethod  = rpc.NewMethod[inventoryRequest, InventoryPage](rpc.BlobMethods+3, "blob.inventory", readerRoles)
 	corruptionMethod = rpc.NewMethod[rpc.Empty, corruptionReply](rpc.BlobMethods+4, "blob.list_corruption", readerRoles)

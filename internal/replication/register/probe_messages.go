@@ -91,7 +91,23 @@ type singleKeyReply struct {
 	records [1]heldRecord
 }
 
+// readRequestPool holds empty requests that have capacity for one key.
+var readRequestPool sync.Pool
+
+// recycleProbe takes the only references to a request from newReadRequest, and to its reply.
+func recycleProbe(requestMessage, reply rpc.Message) {
+	if request := requestMessage.(*readRequest); len(request.Keys) == 1 {
+		clear(request.Keys)
+		*request = readRequest{Keys: request.Keys[:0]}
+		readRequestPool.Put(request)
+		reply.(*readReply).recycle()
+	}
+}
+
 func newReadRequest() *readRequest {
+	if request, isPooled := readRequestPool.Get().(*readRequest); isPooled {
+		return request
+	}
 	allocated := &singleKeyRequest{}
 	allocated.request.Keys = allocated.keys[:0]
 	return &allocated.request
@@ -120,6 +136,6 @@ func newReadReply() *readReply {
 func newProbeMethod(id rpc.MethodID, name string) *rpc.Method[*readRequest, *readReply] {
 	method := rpc.NewMethod[readRequest, readReply](id, name, readerRoles)
 	method.NewRequest = func() rpc.Message { return newReadRequest() }
-	method.NewReply = func() rpc.Message { return newReadReply() }
+	method.NewReply, method.Recycle = func() rpc.Message { return newReadReply() }, recycleProbe
 	return method
 }

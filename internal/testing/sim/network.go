@@ -214,6 +214,9 @@ func (e *Endpoint) serve(caller rpc.Peer, method *rpc.Descriptor, request rpc.Me
 		handler.Serve(caller, request, func(reply rpc.Message, err error) {
 			releasePayload(request)
 			respond(reply, err)
+			if err == nil && method.Recycle != nil {
+				method.Recycle(request, reply)
+			}
 		})
 	})
 }
