@@ -19,7 +19,7 @@ const (
 	CodeNoReply
 	// CodeUnavailable is a failure to reach enough devices. The request may have taken effect.
 	CodeUnavailable
-	// CodeUnreachable means that the request was never sent.
+	// CodeUnreachable means that the request was never sent, or that its device is stopped or has failed.
 	CodeUnreachable
 	// CodeOverloaded means that the request was refused for lack of capacity and had no effect.
 	CodeOverloaded
@@ -31,7 +31,7 @@ const (
 	CodeStaleMap
 	// CodeRecovering means that the device does not vote in the partition yet.
 	CodeRecovering
-	// CodeNoSpace means that the device is full or offline and stored nothing.
+	// CodeNoSpace means that the device is full and stored nothing.
 	CodeNoSpace
 	// CodeNotFound means that the named entity does not exist.
 	CodeNotFound

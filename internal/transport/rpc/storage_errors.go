@@ -13,7 +13,7 @@ var storageCodes = []struct {
 }{
 	{err: storageerr.ErrNoSpace, code: CodeNoSpace},
 	{err: storageerr.ErrOverloaded, code: CodeOverloaded},
-	{err: storageerr.ErrOffline, code: CodeNoSpace},
+	{err: storageerr.ErrOffline, code: CodeUnreachable},
 	{err: storageerr.ErrBlobNotFound, code: CodeNotFound},
 	{err: storageerr.ErrBlobUnreadable, code: CodeCorrupt},
 	{err: storageerr.ErrBlobExpired, code: CodeConflict},

@@ -11,7 +11,7 @@ import (
 
 func TestStorageErrorsHaveCodes(t *testing.T) {
 	for err, expected := range map[error]rpc.Code{
-		storageerr.ErrOffline: rpc.CodeNoSpace,
+		storageerr.ErrOffline: rpc.CodeUnreachable,
 		fmt.Errorf("read copy: %w", storageerr.ErrBlobNotFound):                       rpc.CodeNotFound,
 		errors.Join(rpc.Errorf(rpc.CodeNoReply, "timeout"), storageerr.ErrOverloaded): rpc.CodeNoReply,
 		errors.New("other"): rpc.CodeInternal,
