@@ -19,10 +19,13 @@ type loopback struct {
 // localRequest is a job twice: first it runs the handler, then the callback. The second step keeps the
 // callback from running under the locks of whoever responds.
 type localRequest struct {
-	loopback *loopback
-	id       uint32
-	// handler is nil in the second step.
+	// handler and serve stay the same across reuses.
 	handler *Handler
+	serve   func(caller Peer, request Message)
+
+	loopback   *loopback
+	id         uint32
+	isAnswered bool
 	// message is the request, then the reply.
 	message Message
 	owner   *buffer.Buffer
@@ -47,16 +50,21 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 	if err != nil {
 		return err
 	}
-	owner := getPayload(request).Owner
-	owner.Retain()
-	e.executor.submit(&localRequest{loopback: l, id: id, handler: handler, message: request, owner: owner})
+	r, isPooled := handler.localRequests.Get().(*localRequest)
+	if !isPooled {
+		r = &localRequest{handler: handler}
+		r.serve = handler.bind(r.respond)
+	}
+	r.loopback, r.id, r.message, r.owner = l, id, request, getPayload(request).Owner
+	r.owner.Retain()
+	e.executor.submit(r)
 	return nil
 }
 
 func (r *localRequest) run() {
 	l := r.loopback
-	if r.handler != nil {
-		r.handler.bind(r.respond)(l.endpoint.self, r.message)
+	if !r.isAnswered {
+		r.serve(l.endpoint.self, r.message)
 		return
 	}
 	l.mutex.Lock()
@@ -67,11 +75,13 @@ func (r *localRequest) run() {
 	} else {
 		getPayload(r.message).Owner.Release()
 	}
+	*r = localRequest{handler: r.handler, serve: r.serve}
+	r.handler.localRequests.Put(r)
 }
 
 func (r *localRequest) respond(reply Message, err error) {
 	r.owner.Release()
-	r.handler, r.message = nil, reply
+	r.isAnswered, r.message = true, reply
 	if err != nil {
 		r.message, r.err = nil, ToError(err)
 	}

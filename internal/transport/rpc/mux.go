@@ -13,9 +13,10 @@ type Handler struct {
 	// MayBlock means that Serve needs its own task.
 	MayBlock bool
 	// bind returns a function that serves requests one after another, and passes each result to respond.
-	bind            func(respond func(Message, error)) func(caller Peer, request Message)
-	requests        prometheus.Counter
-	inboundRequests sync.Pool
+	bind     func(respond func(Message, error)) func(caller Peer, request Message)
+	requests prometheus.Counter
+	// The pools hold requests with the result of bind.
+	inboundRequests, localRequests sync.Pool
 }
 
 // Serve runs the handler. respond receives either a reply or an *Error.
