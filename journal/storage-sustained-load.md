@@ -77,6 +77,21 @@ with a standard error of about 10 µs. Up to 0.5% of that CPU time has only move
 23 of 28 compactions had been started by the deletions of the change index, so nearly every flush rewrote the base level. The threshold is now half of a table's blocks, which still covers a purge.
 Uncompressed tables were no faster. Three small changes were not measured by themselves: a map in front of the tree of key groups, forward seeks that leave a source in place, and cached lookups that write no shared counter.
 
+### The value cache
+
+After 40 s of `hot-mix`, lookups that missed it were 4.4% of the CPU. The entries of replaced blobs had taken every free way, so no flush could add a live one.
+This table counts the lookups that found a value in Pebble, during 2.5 million operations of the same benchmark after its warm-up:
+
+| Variant | Records | Blobs |
+|---|---|---|
+| 32 MiB | 75,000 | 109,000 |
+| 64 MiB once a quarter of the entries have had a hit | 27,000 | 89,000 |
+| Also an accept evicts the blob that it replaces, and so does the trash (chosen) | 8,000 | 15,000 |
+
+The chosen variant took 13.7 µs against 15.7, side by side. Eviction without the larger cache removed only 29% of the lookups, and at the trash alone 3%.
+The benchmark's 60,000 keys fit into 64 MiB; a node with many more active keys gains less. Uniform reads of a large index do not grow the cache.
+**Rejected:** growing the cache only by misses. It lowered the peak under pure writes from 524 to 440 MiB, but every key of a newly written set then misses once.
+
 **One entry for a small replica** was not built. Applying all operations is 0.8% of `archive` and 1.0% of `hot-mix`, and the third change of a blob's entry comes days later.
 
 ## Opening and memory

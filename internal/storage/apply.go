@@ -113,6 +113,9 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 	if operation.kind != OperationSetBlobHeader {
 		a.countBlob(operation.key, previous, -1)
 		a.countBlob(operation.key, next, 1)
+	} else {
+		// Nearly every new header moves its blob to the trash.
+		a.index.evictKey(a.key)
 	}
 	a.addEntry(a.key, next, next == nil)
 	return nil

@@ -123,10 +123,10 @@ func (f *flusher) writeTables(buffer *writeBuffer) (err error) {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	return f.updateCache(changes)
+	return f.updateCache(changes, &buffer.evicted)
 }
 
-func (f *flusher) updateCache(changes batchrepr.Reader) error {
+func (f *flusher) updateCache(changes batchrepr.Reader, evicted *hashSet) error {
 	var slicer timeSlicer
 	f.index.cache.flushCount.Add(1)
 	for count := 0; ; count++ {
@@ -134,7 +134,7 @@ func (f *flusher) updateCache(changes batchrepr.Reader) error {
 		if !hasChange {
 			return err
 		}
-		isLookedUp := isRecordKey(key) || bytes.HasPrefix(key, []byte(blobKeyPrefix))
+		isLookedUp := isRecordKey(key) || bytes.HasPrefix(key, []byte(blobKeyPrefix)) && !evicted.mayContain(hashKey(key))
 		f.index.cache.updateValue(key, value, isLookedUp && len(value) > 0)
 		if count%cursorKeyCount == 0 {
 			slicer.yieldIfDue()

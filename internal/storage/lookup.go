@@ -52,6 +52,13 @@ func (i *index) lookUp(key []byte, fillsCache bool) ([]byte, error) {
 	return value, err
 }
 
+// evictKey drops key from the cache, and keeps the next flush from adding it.
+func (i *index) evictKey(key []byte) {
+	hash := hashKey(key)
+	i.buffers.Load().active.evicted.addHash(hash)
+	i.cache.removeValue(key, hash)
+}
+
 // readTables returns a copy of the value that Pebble has for key, or nil if there is none.
 func (i *index) readTables(key []byte) ([]byte, error) {
 	// The copy keeps the key of the caller on its stack.

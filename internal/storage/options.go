@@ -27,7 +27,7 @@ type Options struct {
 	// CapacityBytes limits the disk space of the device, apart from its write-ahead log. Zero leaves only the filesystem's limit.
 	CapacityBytes uint64
 	// CacheBytes bounds each of the index's block cache and value cache, which grow with use. The
-	// default is 32 MiB. A large index adds up to 10 times as much for its filters and index blocks.
+	// default is 32 MiB. A value cache with many hits may double. A large index adds up to 10 times as much for its filters and index blocks.
 	CacheBytes int64
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS

@@ -37,6 +37,7 @@ func (l *overwriteLoad) writeKey(key replicaID) error {
 	}
 	write, replaced := replicaID(len(l.history)), l.currentWrites[key]
 	l.history, l.currentWrites[key] = append(l.history, struct{ key, replaced replicaID }{key, replaced}), write
+	l.device.EvictBlob(makeVersionedBlobKey(key, replaced))
 	record, header := write.makeRecord(), write.makeHeader()
 	batch := &Batch{Operations: make([]Operation, 0, 7)}
 	batch.Delete(replaced.appendVersion(key.makePartitionKey("c")))

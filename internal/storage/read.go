@@ -142,6 +142,11 @@ func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte
 	return d.readBlob(key, nil, offset, allocate, PriorityClient)
 }
 
+// EvictBlob implements Store.
+func (d *Device) EvictBlob(key []byte) {
+	d.index.evictKey(appendBlobKey(make([]byte, 0, stackKeyBytes), key))
+}
+
 // readBlob first tries knownEntry, unless it is nil.
 func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size int) []byte, priority Priority) ([]byte, int, error) {
 	if !d.life.beginUse() {

@@ -43,6 +43,8 @@ type Store interface {
 	// slice that allocate returns, which must not extend past size. A nil allocate reads no bytes.
 	// The caller must neither change the header nor keep it.
 	ReadBlob(key []byte, offset int, allocate func(size int) []byte) (header []byte, size int, err error)
+	// EvictBlob is a hint that the blob under key is no longer worth caching. It changes no result, and does not block.
+	EvictBlob(key []byte)
 	// PrepareBlob readies data for Batch.PutBlob. It blocks while it writes and syncs a blob that
 	// is large enough for its own file. data must not change until the batch has committed.
 	PrepareBlob(data []byte) (PreparedBlob, error)

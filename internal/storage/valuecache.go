@@ -11,6 +11,10 @@ const (
 	cacheWayCount       = 4
 	minCacheSetCount    = 32
 	maxCacheEntryBytes  = 32 << 10
+	// The reuse of a table is judged after one miss for each waysPerMiss of its ways.
+	waysPerMiss = 16
+	// maxReuseFactor times Options.CacheBytes is the limit of a cache whose entries are read again.
+	maxReuseFactor = 2
 )
 
 // cacheWays holds the entries whose hashes select one set.
@@ -49,6 +53,15 @@ func (s *cacheWays) findFreeWay() int {
 	return -1
 }
 
+func (s *cacheWays) countUsedWays() (count int64) {
+	for _, isUsed := range s.isUsed {
+		if isUsed {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *cacheWays) selectVictim() int {
 	if way := s.findFreeWay(); way >= 0 {
 		return way
@@ -66,7 +79,12 @@ func (s *cacheWays) selectVictim() int {
 type cacheTable struct {
 	sets                  []cacheSet
 	entryCount, byteCount atomic.Int64
+	// missCount counts the recent misses, and usedCount the ways of their sets that had a hit. isReused means that a quarter had one.
+	missCount, usedCount atomic.Int64
+	isReused             atomic.Bool
 }
+
+func (t *cacheTable) countWays() int64 { return int64(len(t.sets)) * cacheWayCount }
 
 func (t *cacheTable) lockSet(hash uint32) *cacheSet {
 	set := &t.sets[int(hash)&(len(t.sets)-1)]
@@ -106,14 +124,29 @@ func (c *valueCache) findValue(key []byte, hash uint32) (value []byte, isFound b
 	return value, true
 }
 
-// replaceWay leaves the way free if the entry does not fit.
-func (c *valueCache) replaceWay(table *cacheTable, set *cacheSet, way int, hash uint32, key, value []byte) {
+func (t *cacheTable) clearWay(set *cacheSet, way int) {
 	if set.keyLengths[way] > 0 {
-		table.entryCount.Add(-1)
-		table.byteCount.Add(-int64(len(set.entries[way])))
+		t.entryCount.Add(-1)
+		t.byteCount.Add(-int64(len(set.entries[way])))
 		set.keyLengths[way], set.entries[way] = 0, nil
 	}
-	if size := len(key) + len(value); size <= maxCacheEntryBytes && table.byteCount.Load()+int64(size) <= c.capacityBytes {
+}
+
+func (c *valueCache) removeValue(key []byte, hash uint32) {
+	table := c.table.Load()
+	set := table.lockSet(hash)
+	defer set.mutex.Unlock()
+	if way := set.findWay(key, hash); way >= 0 {
+		table.clearWay(set, way)
+		set.isUsed[way] = false
+	}
+}
+
+// replaceWay leaves the way free if the entry does not fit.
+func (c *valueCache) replaceWay(table *cacheTable, set *cacheSet, way int, hash uint32, key, value []byte) {
+	table.clearWay(set, way)
+	size, limitBytes := len(key)+len(value), max(c.capacityBytes, table.countWays()*meanCacheEntryBytes)
+	if size <= maxCacheEntryBytes && table.byteCount.Load()+int64(size) <= limitBytes {
 		table.entryCount.Add(1)
 		table.byteCount.Add(int64(size))
 		set.hashes[way], set.keyLengths[way] = hash, uint16(len(key))
@@ -125,10 +158,16 @@ func (c *valueCache) replaceWay(table *cacheTable, set *cacheSet, way int, hash 
 func (c *valueCache) addValue(key []byte, hash uint32, value []byte, flushCount uint64) {
 	table := c.table.Load()
 	set := table.lockSet(hash)
+	usedCount := set.countUsedWays()
 	if c.flushCount.Load() == flushCount && set.findWay(key, hash) < 0 {
 		c.replaceWay(table, set, set.selectVictim(), hash, key, value)
 	}
 	set.mutex.Unlock()
+	table.usedCount.Add(usedCount)
+	if missCount := table.missCount.Add(1); missCount >= table.countWays()/waysPerMiss {
+		table.missCount.Store(0)
+		table.isReused.Store(table.usedCount.Swap(0) >= missCount)
+	}
 	if c.needsGrowth(table) && c.mutex.TryLock() {
 		defer c.mutex.Unlock()
 		c.growTableLocked()
@@ -152,9 +191,13 @@ func (c *valueCache) updateValue(key, value []byte, isAdded bool) {
 	c.growTableLocked()
 }
 
+// needsGrowth exceeds capacityBytes only for entries that are read again. Uniform reads of a large index would gain nothing.
 func (c *valueCache) needsGrowth(table *cacheTable) bool {
-	wayCount := int64(len(table.sets)) * cacheWayCount
-	return 2*wayCount*meanCacheEntryBytes <= c.capacityBytes && table.entryCount.Load() > wayCount/2
+	limitBytes := c.capacityBytes
+	if table.isReused.Load() {
+		limitBytes *= maxReuseFactor
+	}
+	return 2*table.countWays()*meanCacheEntryBytes <= limitBytes && table.entryCount.Load() > table.countWays()/2
 }
 
 // growTableLocked doubles a table that is half full. Each set splits in two, so every entry finds a free way.
@@ -174,6 +217,7 @@ func (c *valueCache) growTableLocked() {
 				set := &table.sets[int(ways.hashes[way])&(len(table.sets)-1)]
 				free := set.findFreeWay()
 				set.hashes[free], set.keyLengths[free], set.entries[free] = ways.hashes[way], ways.keyLengths[way], entry
+				set.isUsed[free] = ways.isUsed[way]
 				entryCount, byteCount = entryCount+1, byteCount+int64(len(entry))
 			}
 		}

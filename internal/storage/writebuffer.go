@@ -48,7 +48,15 @@ type writeBuffer struct {
 	newKeys     []newKey
 
 	order keyOrder
+	// evicted has the keys that the flush should not add to the valueCache.
+	evicted hashSet
 }
+
+// hashSet has about 5% false positives at the keys of a full writeBuffer.
+type hashSet [1 << 14]atomic.Uint64
+
+func (s *hashSet) addHash(hash uint32)         { s[hash>>18].Or(1 << (hash % 64)) }
+func (s *hashSet) mayContain(hash uint32) bool { return s[hash>>18].Load()&(1<<(hash%64)) != 0 }
 
 func newWriteBuffer() *writeBuffer {
 	b := &writeBuffer{chunkOffset: arenaChunkBytes}

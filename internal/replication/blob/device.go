@@ -144,6 +144,13 @@ func (d *Device) ReadSmallCopy(partition ring.PartitionID, owner catalog.Key, id
 	return d.readOneBlockCopy(ring.Hot, Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey())
 }
 
+// EvictSmallCopy tells the store that probes will no longer read a blob. The probes of a cold one rarely do.
+func (d *Device) EvictSmallCopy(partition ring.PartitionID, owner catalog.Key, id ID) {
+	if partition.Policy() == ring.Hot {
+		d.Store.EvictBlob(Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey())
+	}
+}
+
 func (d *Device) readSmallFragment(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
 	key := Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey()
 	if fragment, isKnown := d.recentFragments.Load(partition); isKnown {

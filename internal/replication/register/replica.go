@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -165,11 +166,20 @@ func (r *replica) voteLocked(batch *replicaBatch, h header) error {
 
 // readVersionLocked returns the version of the latest stored or queued record of key.
 func (r *replica) readVersionLocked(key catalog.Key) (version.Version, error) {
+	held, _, err := r.readHeadLocked(key)
+	return held, err
+}
+
+// readHeadLocked is readVersionLocked with the State.ProbeBlob of that record, or zero.
+func (r *replica) readHeadLocked(key catalog.Key) (_ version.Version, probeBlob blob.ID, _ error) {
 	if entry := r.pending[key]; entry != nil {
-		return entry.Record.GetVersion(), nil
+		if entry.Record != nil && entry.Record.State.ProbeBlob != nil {
+			probeBlob = *entry.Record.State.ProbeBlob
+		}
+		return entry.Record.GetVersion(), probeBlob, nil
 	}
-	held, _, err := r.readHeld(key, false)
-	return held.Version, err
+	held, probeBlob, err := r.readHeld(key, false)
+	return held.Version, probeBlob, err
 }
 
 // putRecordLocked adds to batch the replacement of the record of key, whose version is held.
@@ -349,7 +359,7 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 	}
 	r.progress.recordAccept(request)
 	for _, p := range request.Proposals {
-		held, err := r.readVersionLocked(p.Key)
+		held, heldBlob, err := r.readHeadLocked(p.Key)
 		if err != nil {
 			return err
 		}
@@ -360,6 +370,9 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 			return rpc.Errorf(rpc.CodeConflict, "partition=%v version=%v is not above %v", r.partition, p.Record.Version, bound)
 		}
 		r.putRecordLocked(batch, p.Key, held, p.Record)
+		if next := p.Record.State.ProbeBlob; heldBlob != (blob.ID{}) && (next == nil || *next != heldBlob) {
+			r.device.Blobs.EvictSmallCopy(r.partition, p.Key.Owner(), heldBlob)
+		}
 	}
 	return r.commitLocked(batch, done)
 }

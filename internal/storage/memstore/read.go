@@ -57,6 +57,9 @@ func (s *Store) ScanBlobs(ranges []storage.KeyRange, visit func(key, header []by
 	return nil
 }
 
+// EvictBlob implements storage.Store.
+func (*Store) EvictBlob([]byte) {}
+
 // ReadBlob implements storage.Store.
 func (s *Store) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
 	s.mutex.Lock()
