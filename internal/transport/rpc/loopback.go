@@ -23,9 +23,9 @@ type localRequest struct {
 	handler *Handler
 	serve   func(caller Peer, request Message)
 
-	loopback   *loopback
-	id         uint32
-	isAnswered bool
+	answerGuard
+	loopback *loopback
+	id       uint32
 	// message is the request, then the reply.
 	message Message
 	owner   *buffer.Buffer
@@ -80,8 +80,9 @@ func (r *localRequest) run() {
 }
 
 func (r *localRequest) respond(reply Message, err error) {
+	r.markAnswered(r.handler)
 	r.owner.Release()
-	r.isAnswered, r.message = true, reply
+	r.message = reply
 	if err != nil {
 		r.message, r.err = nil, ToError(err)
 	}

@@ -19,9 +19,21 @@ type Handler struct {
 	inboundRequests, localRequests sync.Pool
 }
 
+// answerGuard enforces that a handler responds once. An Endpoint reuses respond, so a later call could answer another request.
+type answerGuard struct{ isAnswered bool }
+
+func (g *answerGuard) markAnswered(h *Handler) {
+	if g.isAnswered {
+		panic(fmt.Sprintf("rpc: the handler of %s responded twice", h.Method.Name))
+	}
+	g.isAnswered = true
+}
+
 // Serve runs the handler. respond receives either a reply or an *Error.
 func (h *Handler) Serve(caller Peer, request Message, respond func(Message, error)) {
+	var answer answerGuard
 	h.bind(func(reply Message, err error) {
+		answer.markAnswered(h)
 		if err != nil {
 			respond(nil, ToError(err))
 			return

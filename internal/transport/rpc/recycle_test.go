@@ -9,6 +9,22 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
+func TestSecondResponsePanics(t *testing.T) {
+	mux := rpc.NewMux()
+	echoMethod.HandleAsync(mux, func(_ rpc.Peer, request *message, respond func(*message, error)) {
+		respond(request, nil)
+		defer func() {
+			if recover() == nil {
+				t.Error("the second response did not panic")
+			}
+		}()
+		respond(request, nil)
+	})
+	handler, err := mux.FindHandler(clientPeer, echoMethod.ID)
+	testutil.RequireNoError(t, err)
+	handler.Serve(clientPeer, &message{}, func(rpc.Message, error) {})
+}
+
 func TestRecycleFollowsTheEncodingOfRemoteReplies(t *testing.T) {
 	const callCount = 100
 	f, mux, recycled := newFixture(t), rpc.NewMux(), make(chan [2]int, 2*callCount)

@@ -11,6 +11,7 @@ type inboundRequest struct {
 	handler *Handler
 	serve   func(caller Peer, request Message)
 
+	answerGuard
 	connection *connection
 	request    Message
 	callID     uint32
@@ -76,6 +77,7 @@ func (r *inboundRequest) run() {
 }
 
 func (r *inboundRequest) respond(reply Message, err error) {
+	r.markAnswered(r.handler)
 	r.payload.Owner.Release()
 	r.connection.endpoint.releaseRequest(len(r.message) + len(r.payload.Data))
 	r.connection.enqueueReply(r, reply, err)
