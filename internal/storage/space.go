@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -99,8 +100,8 @@ func (s *spaceAccount) adjustReserve() {
 	}
 }
 
-// sampleFilesystems reports a filesystem that cannot be measured as full. A nearly full filesystem
-// of the index limits the device too.
+// sampleFilesystems reports a filesystem that cannot be measured as full, and takes the device offline if
+// the filesystem has failed or is gone. A nearly full filesystem of the index limits the device too.
 func (s *spaceAccount) sampleFilesystems() (totalBytes, availableBytes int64) {
 	usage, err := s.fs.GetDiskUsage(s.options.Directory)
 	totalBytes = getUsableBytes(usage)
@@ -110,6 +111,9 @@ func (s *spaceAccount) sampleFilesystems() (totalBytes, availableBytes int64) {
 		if int64(indexUsage.AvailBytes) < getReserveBytes(getUsableBytes(indexUsage)) {
 			usage.AvailBytes = min(usage.AvailBytes, indexUsage.AvailBytes, uint64(getReserveBytes(totalBytes)))
 		}
+	}
+	if (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOENT)) && s.life.isOpen.Load() && !s.life.isStopped() {
+		_ = s.life.fail(fmt.Errorf("measure the free space: %w", err)) // Status reports the failure.
 	}
 	if err != nil {
 		return s.totalBytes, 0

@@ -13,7 +13,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/tools/bench"
 	"ringstore/internal/tools/devcluster"
 )
 
@@ -23,8 +22,8 @@ type swapHarness struct {
 	node *devcluster.Process
 }
 
-func startSwapHarness(t *testing.T, editOptions func(*bench.Options)) swapHarness {
-	h := startRunbookHarness(t, editOptions)
+func startSwapHarness(t *testing.T) swapHarness {
+	h := startRunbookHarness(t, nil)
 	h.waitUntilHealthy()
 	return swapHarness{harness: h, node: h.Nodes()[0]}
 }
@@ -92,7 +91,7 @@ func (h swapHarness) requireFullRedundancy() {
 
 func TestOnlyDiskOfRunningNodeIsReturnedRolledBackAndReplaced(t *testing.T) {
 	t.Parallel()
-	h := startSwapHarness(t, nil)
+	h := startSwapHarness(t)
 	directory, image, device := h.getDirectory(devcluster.DeviceName), h.t.TempDir(), " node-0 "+devcluster.DeviceName
 	h.runWhileReady(func() {
 		h.runCommand("device stop node-0 missing", 1, `has no device="missing"`)
@@ -133,10 +132,7 @@ func TestOnlyDiskOfRunningNodeIsReturnedRolledBackAndReplaced(t *testing.T) {
 
 func TestDiskIsAddedFailsAndIsRetiredBesideAnother(t *testing.T) {
 	t.Parallel()
-	// A blob of this size needs a new file, which fails once its directory is gone.
-	h := startSwapHarness(t, func(options *bench.Options) {
-		options.Sizes, options.KeyCount, options.ConnectionCount = "600KiB", 40, 4
-	})
+	h := startSwapHarness(t)
 	first, added := h.findDevice(devcluster.DeviceName), h.getDirectory("added")
 	configPath := h.node.Command[slices.Index(h.node.Command, "--config")+1]
 	h.runWhileReady(func() {
@@ -158,7 +154,8 @@ func TestDiskIsAddedFailsAndIsRetiredBesideAnother(t *testing.T) {
 		h.waitUntilHealthy()
 
 		h.requireNoError(os.Rename(added, added+".failed"))
-		h.waitUntil("the failed device is closed", func() bool { return h.findDevice("added").IsOffline && !h.hasOpenFile(added+".failed") })
+		h.waitUntil("the device fails", func() bool { return h.findDevice("added").IsOffline })
+		h.waitUntil("the failed device is closed", func() bool { return !h.hasOpenFile(added + ".failed") })
 		h.requireNoError(config.CreateEmptyMarker(added))
 		h.reloadNode("finished")
 		h.waitUntilHealthy()
