@@ -89,7 +89,8 @@ This table counts the lookups that found a value in Pebble, during 2.5 million o
 | Also an accept evicts the blob that it replaces, and so does the trash (chosen) | 8,000 | 15,000 |
 
 The chosen variant took 13.7 µs against 15.7, side by side. Eviction without the larger cache removed only 29% of the lookups, and at the trash alone 3%.
-The benchmark's 60,000 keys fit into 64 MiB; a node with many more active keys gains less. Uniform reads of a large index do not grow the cache.
+In one run of `hot-mix` before and one after, those lookups fell from 4.4% to 1.1% of the CPU, and all storage from 22.0% to 16.3%, of which 1.2 points are variation in compaction.
+The total was 232 µs in both, on a busy machine. The benchmark's 60,000 keys fit into 64 MiB; a node with many more active keys gains less. Uniform reads of a large index do not grow the cache.
 **Rejected:** growing the cache only by misses. It lowered the peak under pure writes from 524 to 440 MiB, but every key of a newly written set then misses once.
 
 **One entry for a small replica** was not built. Applying all operations is 0.8% of `archive` and 1.0% of `hot-mix`, and the third change of a blob's entry comes days later.
