@@ -66,7 +66,8 @@ type indexIterator struct {
 	// key is nil unless the iterator is at an entry. Every source is then at its first key from key on.
 	key, value []byte
 	// err is the first error of tables, whose seeks would clear it.
-	err error
+	err     error
+	yielder stepYielder
 }
 
 // newIterator takes a nil bound as unbounded.
@@ -140,6 +141,7 @@ func (i *indexIterator) skipKey() {
 // findNextEntry stops at the lowest key of all sources that is not deleted.
 func (i *indexIterator) findNextEntry() bool {
 	for ; ; i.skipKey() {
+		i.yielder.countStep()
 		i.key, i.value = nil, nil
 		if i.hasFailed() {
 			return false

@@ -6,7 +6,8 @@ import (
 )
 
 // LocateBlobs is WithPriority for a task that is about to read the blobs under keys. It finds them with one scan of the index,
-// which costs a fraction of their lookups if they are adjacent. ReadBlob of the view may return the state at this call.
+// which costs a fraction of their lookups if they are adjacent. ReadBlob of the view may return the state at this call,
+// and is not safe for concurrent use.
 func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
 	store = WithPriority(store, priority)
 	view, isDevice := store.(*deviceView)
@@ -37,8 +38,10 @@ func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
 type locatedView struct {
 	*deviceView
 	entries map[string][]byte
+	yielder stepYielder
 }
 
 func (v *locatedView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
+	v.yielder.countStep()
 	return v.readBlob(key, v.entries[string(key)], offset, allocate, v.priority)
 }

@@ -11,6 +11,19 @@ const (
 	maxSlicedProcessorCount = 2
 )
 
+// stepsPerYield steps of a scan or reads of small blobs take about a fifth of a millisecond.
+const stepsPerYield = 32
+
+// stepYielder lets the requests that share a processor overtake a long handler. It reads no clock, and never sleeps.
+type stepYielder struct{ stepCount int }
+
+func (y *stepYielder) countStep() {
+	y.stepCount++
+	if y.stepCount%stepsPerYield == 0 {
+		runtime.Gosched()
+	}
+}
+
 // timeSlicer divides the work of one background goroutine into slices.
 type timeSlicer struct{ sliceStart time.Time }
 

@@ -15,12 +15,7 @@ const (
 	// StepConcurrency is the number of steps that a job runs at once while no client is active.
 	StepConcurrency = 16
 	// The mean number of running steps is StepConcurrency / (1 + client_rate/halvingRate).
-	halvingRate    = 250
-	minConcurrency = 0.25
-	// moveRateFactor multiplies client_rate for a move, whose copying and verification each have a Pacer.
-	// rebalanceRateFactor replaces it if the primaries are all up.
-	moveRateFactor      = 2
-	rebalanceRateFactor = 8
+	halvingRate = 250
 	// The pause after a bulk step is its duration, up to maxBulkStepDuration, for each bulkPauseRate client requests per second.
 	bulkPauseRate       = 25
 	maxBulkStepDuration = 100 * time.Millisecond
@@ -38,6 +33,17 @@ const (
 	maxSmallTransferSize = maxGroupCopySize + maxGroupCopySize/64
 	// Each device of the node adds transfersPerStep larger transfers for each step that may run.
 	transfersPerStep = 0.5
+)
+
+// stepPace multiplies client_rate by rateFactor, and keeps at least minConcurrency steps running.
+type stepPace struct{ rateFactor, minConcurrency float64 }
+
+// The copying and the verification of a move each have a Pacer. A move that restores redundancy yields early, which keeps the
+// tail of a moderate load short, but not without limit (journal/move-cost.md).
+var (
+	scanPace      = stepPace{rateFactor: 1, minConcurrency: 0.25}
+	movePace      = stepPace{rateFactor: 3, minConcurrency: 0.5}
+	rebalancePace = stepPace{rateFactor: 8, minConcurrency: 0.25}
 )
 
 // spacer spaces the starts of operations by their recent duration.
@@ -136,15 +142,15 @@ func (p *Pacer) sampleLoad() {
 func (p *Pacer) IsIdle() bool { return p.measureClientRate() < idleRate }
 
 // computeConcurrency is infinite while no client is active.
-func (p *Pacer) computeConcurrency(rateFactor float64) float64 {
+func (p *Pacer) computeConcurrency(pace stepPace) float64 {
 	if clientRate := p.measureClientRate(); clientRate >= idleRate {
-		return max(StepConcurrency/(1+rateFactor*clientRate/halvingRate), minConcurrency)
+		return max(StepConcurrency/(1+pace.rateFactor*clientRate/halvingRate), pace.minConcurrency)
 	}
 	return math.Inf(1)
 }
 
 // RunStep runs step, which handles about one page of objects, when its turn has come.
-func (p *Pacer) RunStep(step func() error) error { return p.runStep(1, step) }
+func (p *Pacer) RunStep(step func() error) error { return p.runStep(scanPace, step) }
 
 // RunPartitionStep is RunStep, but yields more to clients in a move that restores no redundancy.
 func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step func() error) error {
@@ -153,9 +159,9 @@ func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step 
 	case !placement.IsJoint():
 		return p.RunStep(step)
 	case slices.ContainsFunc(placement.BlobPrimaries(), isUnreachable):
-		return p.runStep(moveRateFactor, step)
+		return p.runStep(movePace, step)
 	}
-	return p.runStep(rebalanceRateFactor, step)
+	return p.runStep(rebalancePace, step)
 }
 
 // PauseAfterBulkStep follows a step of duration that has read the records of many pages, for work that restores no redundancy.
@@ -165,8 +171,8 @@ func (p *Pacer) PauseAfterBulkStep(duration time.Duration) {
 	}
 }
 
-func (p *Pacer) runStep(rateFactor float64, step func() error) (err error) {
-	p.steps.runOperation(p.runtime, func() float64 { return p.computeConcurrency(rateFactor) }, func() { err = step() })
+func (p *Pacer) runStep(pace stepPace, step func() error) (err error) {
+	p.steps.runOperation(p.runtime, func() float64 { return p.computeConcurrency(pace) }, func() { err = step() })
 	return err
 }
 
@@ -178,7 +184,7 @@ func (p *Pacer) RunTransfer(size int, transfer func()) {
 		return
 	}
 	p.transfers.runOperation(p.runtime, func() float64 {
-		return p.computeConcurrency(1) * transfersPerStep * float64(max(p.options.CountDevices(), 1))
+		return p.computeConcurrency(scanPace) * transfersPerStep * float64(max(p.options.CountDevices(), 1))
 	}, transfer)
 }
 

@@ -46,7 +46,7 @@ func TestStepsYieldToClients(t *testing.T) {
 		{"idle", 0, nil, 10 * time.Second},
 		{"light load", halvingRate, nil, 10 * time.Second},
 		{"heavy load", (2*StepConcurrency - 1) * halvingRate, nil, 20 * time.Second},
-		{"overload", 1e9, nil, 10 * time.Second * (1 / minConcurrency)},
+		{"overload", 1e9, nil, 40 * time.Second},
 		{"silent node", 1e9, errors.New("no reply"), 10 * time.Second},
 	} {
 		pacer, runtime := newTestPacer(c.clientRate, c.countErr)
@@ -116,7 +116,7 @@ func TestRebalanceYieldsMoreThanRepair(t *testing.T) {
 	placement.Next = placement.Current
 	for isDown, expected := range map[bool]time.Duration{false: 40 * time.Second, true: 20 * time.Second} {
 		m := catalogtest.SetNodeDown(m, m.FindDevice(placement.Current[0]).Node, isDown)
-		pacer, runtime := newTestPacer((2*StepConcurrency-1)*halvingRate/moveRateFactor, nil)
+		pacer, runtime := newTestPacer((2*StepConcurrency-1)*halvingRate, nil)
 		pacer.options.IsReachable = func(m *catalog.Map, device ring.DeviceID) bool { return !m.IsDeviceDown(device) }
 		for range 100 {
 			if err := pacer.RunPartitionStep(m, placement, func() error { runtime.Sleep(100 * time.Millisecond); return nil }); err != nil {

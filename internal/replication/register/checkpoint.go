@@ -164,7 +164,7 @@ func (c *coordinator) takeCheckpoint(through version.Version, generation Generat
 	s.counters.checkpoints.Add(1)
 	c.forgetConfirmed(through)
 	// The first primary now holds every record, so it takes over at little cost.
-	if first := seals.Find(primaries[0]); first.Device != c.ballot.Device && !first.Reply.IsFull &&
+	if first := seals.Find(primaries[0]); first.Device != c.ballot.Device && !first.Reply.IsFull && !s.writeHedge.IsSlow(first.Device) &&
 		s.environment.Runtime.Now().After(c.handBackAt) {
 		c.retire()
 	}

@@ -36,6 +36,25 @@ func TestCoordinatorYieldsOnlyWhileItsDiskIsHung(t *testing.T) {
 	c.requireCoordinator(1)
 }
 
+func TestPartitionIsNotHandedBackToSlowDisk(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.requireCoordinator(1)
+	store := c.Node(1).Store
+	for _, step := range []struct {
+		commitDelay time.Duration
+		expected    ring.DeviceID
+	}{{commitDelay: 2 * time.Second, expected: 2}, {commitDelay: 200 * time.Millisecond, expected: 2}, {expected: 1}} {
+		store.SetCommitDelay(step.commitDelay)
+		for range 30 {
+			c.writeValue(firstKey, 1)
+			c.World.RunFor(time.Second)
+		}
+		c.World.RunFor(5 * time.Second)
+		c.requireNoError(c.takeCheckpoint())
+		c.requireCoordinator(step.expected)
+	}
+}
+
 // The dropped requests stand for handlers that wait for a read from the hung disk, and so never propose.
 func TestCoordinatorWithHungReadsYields(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
