@@ -1,5 +1,7 @@
 # Few processors, and batching at the receiver
 
+[single-poller.md](single-poller.md) later replaced the several pollers by one, and extended batching to some closed loops.
+
 ## Problem
 
 At 480 ops/s per node an operation cost about 1,900 µs of CPU, against 750 at saturation. Most of the difference is waking

@@ -8,7 +8,7 @@ scheduler on. For each operation of the archive's mix at 104 connections, the no
 
 Unless stated, figures are from 14 nodes with 2 threads each on an idle machine of 32 vCPUs. The variant was switched at run time, and
 measured for 2 s on 30,000 keys, in two runs. They omit checkpoints and garbage collection. The same variant drifted by up to 25% within a run,
-mostly in its last 10 s, so only large differences count. The harness is `benchmarks/variants.sh` in `255709a` and `3181335`.
+mostly in its last 10 s, so only large differences count. The harness is `benchmarks/variants.sh` in `255709a`.
 
 ## Options
 
@@ -47,6 +47,13 @@ all requests, saturates and stops batching. So a burst of repair would switch th
 at a gateway does not depend on the mode, and is about the same on every node. The policy batches a closed loop from 5 to 15 of them.
 This is a trade: in that range the cluster gives up about a quarter of its throughput for a quarter less CPU per operation.
 
+The final policy, once on a busy machine (`3181335`): it batched at 96 and 160 connections (471 and 372 to 424 µs), and not at 64, 256 and 384.
+With the governor off, 96 connections took 574 µs. Its thresholds were not tuned further.
+
+At 480 ops/s per node the change gains little. Two clusters side by side on one machine took 885 against 965 µs, and separate machines 2 to 5% less.
+There the p99 of cold PUT was 76 and 70 ms against 65 and 71, with a busy limit of 3 ms. A light load therefore keeps the limit of 1 ms.
+The sleeps are 6 to 10% of the profile at that rate. The rest is the same code running slower, presumably on cold caches.
+
 ## Rejected: reads wait for the next write
 
 Only cold PUT is near the limit of 50 ms. So a probe and its reply waited until their connection had not been written for some time (`255709a`).
@@ -75,7 +82,7 @@ before the change. Each is below the noise of a run, and none was measured by it
 | Not kept | Reason |
 |---|---|
 | One flush at the end of each round | 7.6 in place of 7.8 writes per operation, and no less CPU. The yield before a write already has that effect |
-| CUBIC in place of BBR | No difference on loopback |
+| CUBIC in place of BBR | No difference on loopback, nor in two pairs of runs on separate machines |
 | Fewer pure acknowledgments | They are 1.5 of 9.7 segments, and 1.3 with the kernel's retransmission timeout |
 | No read that returns EAGAIN | About 1%. `TCP_INQ` reports a FIN, but as far as we know no reset, which a killed peer sends |
 | Reply indexes with a generation count | A reply from a hung disk could outlive the count, and complete another call |
@@ -86,9 +93,13 @@ before the change. Each is below the noise of a run, and none was measured by it
 The threads are runnable and wait for a vCPU. Five nodes and the generator have 35 threads on 32 vCPUs, and `schedstat` shows 36 to 40 µs in the
 run queue for each operation, or 0.8 threads per node. With 8 threads that wait is 106 to 111 µs, and the rate falls to 91,000 to 97,000 ops/s.
 With 4 the nodes use 3.7, and wait 9 µs. The committer takes 5% of the CPU time and the four readers 10%, so neither is the limit.
+With 5 threads the rate was the same within the noise of a busy machine, so the default stays.
 A trace also showed waits for the locks of the register client, which have since been split.
 
 ## Other checks
 
 8 MiB cold GET on uniform keys, four alternating pairs of 2 s on a busy machine: 5,253, 7,959, 8,000 and 8,426 MiB/s, against 6,759, 7,436, 7,797 and 7,777
 for `20e8039`. Both retransmit equally often.
+
+One idle client, two alternating pairs on a busy machine, medians against `20e8039`: hot GET 0.84x and 0.99x, cold GET 0.80x and 0.91x, hot PUT 0.95x and 0.96x,
+cold PUT 1.02x and 1.09x. The p99 was 12.3 and 11 ms against 6.3 and 6.5; the cause was not examined.
