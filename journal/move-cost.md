@@ -1,0 +1,68 @@
+# The cost of the moves off a dead node
+
+Local figures are single runs of 14 nodes in tmpfs, with 100,000 keys and the archive load on 104 connections, on a 32-vCPU guest with a
+load average of 20 to 160. Call counts are reliable. CPU times vary by a fifth between runs, so "extra CPU" compares each profile with the
+healthy one of the same cluster, scaled by the time of the S3 handlers. Other changes made the healthy path a quarter cheaper meanwhile.
+
+## The problem
+
+During the repair an operation cost 14% more CPU than on the healthy cluster.
+
+**Wrong guess:** that joint quorums and calls to the dead node make each request dearer. Probes, accepts and puts for each operation rose by 3% or less:
+a handoff that replaces the dead primary completes the quorums of both lists. The cost is fixed, about 150,000 calls for 1,390 moves.
+
+| Calls during the repair | Before | After | Change |
+|---|---|---|---|
+| `register.status` | 32,100 | 8,000 | No pre-vote for the first ballot of an epoch. The merge uses the promises. A move reuses the statuses of the new primaries as its quorum. |
+| `register.changes` | 16,500 | 6,900 | No scan if the promises show nothing above what the same replica has settled. Fewer checkpoints. |
+| `register.fetch` | 2,900 | 300 | Such a merge ends before the first write arrives. |
+| `register.scan` | 10,000 | 6,000 | The daemon reads one primary, because its pass is no evidence. |
+| `blob.inventory` | 30,400 | 15,600 | The node copies a small partition in its verification. No survey of changes just before a move. |
+| `blob.read_copies` | 11,400 | 6,500 | The same. Those surveys had copied 8,000 fragments to handoffs, which the moves copied again. |
+| Seals, marks and commits | 8,400 | 1,700 | No checkpoint just before a move. The one after it is still due, and follows the last move. |
+| `register.prepare`, `register.observe` | 18,100 | 17,500 | Two elections remain. |
+| CPU of the daemons | 8.0 to 9.0 s | 2.5 to 4.0 s | |
+
+The changes were measured together; each row names those that can affect it. Of the remaining extra CPU of the nodes, a quarter reads 8 fragments for
+each lost one, a fifth is the inventory of 12 primaries, and a fifth the scans of records and changes. Those are the repair and its evidence.
+
+## The pace decides the ratio
+
+The pacer gives repair a share of the time, so cheaper steps make it faster and not lighter. With the old constants the moves took 6.5 s instead of 9.6,
+and the nodes used 38% more CPU for each operation meanwhile, instead of 20%. With half of that pace they took 11 s at 15%.
+
+For 5 s the controller had also treated the dead node's partitions as healthy, and started 96 moves in each epoch. A removed node that misses a
+heartbeat now counts as down for that purpose only. Marking it down earlier was rejected: a removed node that is down is not expected back, which
+lets a move pass over its blobs as lost.
+
+## Five million copies
+
+14 machines of 4 cores at 480 ops/s each, with 5.6 million cold and 1 million hot objects of 512 bytes. Single runs; the healthy cold PUT has a p99 of 59 ms.
+
+| Code | Last move | `ok` | Cold PUT p99 |
+|---|---|---|---|
+| Before | 205 s | 231 s | 223 ms |
+| Sweeps and surplus removals pause by the client rate; verification beside the copying, each at half the pace | 146 s | 178 s | 155 ms |
+MACHINES_ROW
+
+At first, half of the CPU went to the sweep after a restart and to surplus removals, which had only a byte limit. The daemon also copied one page of every
+partition in turn, so all finished together, and then waited 10 s for the node's verifications between two pages of the later moves.
+
+The health stayed `attention` for up to 74 s after the last move. It waits for a checkpoint after a device event, and the daemon looked for that device on
+the partition's list, which it had left.
+
+## Idle repair
+
+`status` waits up to 1 s for heartbeats, which was a third of a measured repair. The benchmarks now poll `ring progress`. The daemon also noticed a new epoch only
+after up to 1 s, and the last commit waited for the pause between epochs.
+
+IDLE_TABLE
+
+## Not done
+
+| Option | Reason |
+|---|---|
+| Rebuild a fragment from the plain copy in the node's memory | It would save a third of the benchmark's extra CPU, and nothing for an archive whose objects are not cached. |
+| Let the ring promote the first handoff, which holds the copies from the outage | It does so in 1% of the cold partitions. It would save one read and one put for each such copy, but changes two positions instead of one. |
+| Keep a ballot across a ring change | A ballot orders by its epoch, and every rule on moves relies on that. An election is now one round. |
+| Skip the scan of changes if the voters stay the same | 5% of the calls. It also resolves the proposals of a minority before the verification. |
