@@ -119,7 +119,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	runtime, m := j.environment.Runtime, j.environment.Maps.Current()
 	now, interval := runtime.Now(), m.Settings.CheckpointInterval
 	hasRecentEvent := j.events.observeMap(m, now)
-	haveMovesEnded := j.moves.observeRing(m.Rings[j.policy], now)
+	haveMovesEnded := j.moves.observeMap(m, now)
 	if m.Rings[j.policy] == nil || j.isQuiet && now.Before(j.pollAt) && !hasRecentEvent && !haveMovesEnded {
 		return false, nil
 	}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,16 +25,14 @@ type recentMoves struct {
 	endAt time.Time
 }
 
-// observeRing reports whether the last move of policyRing, which may be nil, has ended within eventDuration.
-func (r *recentMoves) observeRing(policyRing *ring.Ring, now time.Time) bool {
-	if policyRing == nil {
-		return false
-	}
-	if r.epoch != 0 && r.epoch != policyRing.Epoch() {
+// observeMap reports whether the last move of all rings has ended within eventDuration.
+func (r *recentMoves) observeMap(m *catalog.Map, now time.Time) bool {
+	if r.epoch != 0 && r.epoch != m.Epoch {
 		r.endAt = now.Add(eventDuration)
 	}
-	r.epoch = policyRing.Epoch()
-	return policyRing.JointCount() == 0 && now.Before(r.endAt)
+	r.epoch = m.Epoch
+	isMoving := func(policyRing *ring.Ring) bool { return policyRing != nil && policyRing.JointCount() > 0 }
+	return now.Before(r.endAt) && !slices.ContainsFunc(m.Rings[:], isMoving)
 }
 
 // deviceEvents selects the partitions that take an early checkpoint, because one of their devices has failed, returned or
