@@ -43,7 +43,7 @@ lets a move pass over its blobs as lost.
 |---|---|---|---|
 | Before | 205 s | 231 s | 223 ms |
 | Sweeps and surplus removals pause by the client rate; verification beside the copying, each at half the pace | 146 s | 178 s | 155 ms |
-MACHINES_ROW
+
 
 At first, half of the CPU went to the sweep after a restart and to surplus removals, which had only a byte limit. The daemon also copied one page of every
 partition in turn, so all finished together, and then waited 10 s for the node's verifications between two pages of the later moves.
@@ -56,7 +56,7 @@ the partition's list, which it had left.
 `status` waits up to 1 s for heartbeats, which was a third of a measured repair. The benchmarks now poll `ring progress`. The daemon also noticed a new epoch only
 after up to 1 s, and the last commit waited for the pause between epochs.
 
-IDLE_TABLE
+
 
 ## Not done
 
