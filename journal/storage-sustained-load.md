@@ -60,6 +60,7 @@ The last column also shows that the single committer does not limit `hot-mix`: f
 Go gives away the processor of a blocked thread only when its monitor thread wakes, and that sleeps for up to 10 ms in a busy process. A node wrote 2 MiB to its segment 14 times a second,
 each time with a blocking sync and a blocking write of the ring's header. Both now use AIO. Alternating every second for 30 s, `archive` went from 25,997 to 26,617 ops/s and from 516 to 506 µs,
 with a standard error of about 10 µs. Up to 0.5% of that CPU time has only moved to the kernel's workers.
+A frame that goes straight to its segment still blocks. With AIO, `BenchmarkCommit/medium` was slower in five pairs of five: a median of 1,207 µs against 866.
 
 ## The index
 

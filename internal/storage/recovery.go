@@ -238,7 +238,7 @@ func (r *logRecovery) rewriteFrame(frame *recoveredFrame) error {
 	if memory != nil || r.options.ReadOnly {
 		return nil
 	}
-	return r.files.writeChunks([]pendingChunk{{position: frame.header.position, data: frame.encoded}})
+	return r.files.writeChunks([]pendingChunk{{position: frame.header.position, data: frame.encoded}}, false)
 }
 
 // reportDamage refuses an index that is older than the log: the right index may still exist, and

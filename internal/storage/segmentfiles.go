@@ -134,7 +134,7 @@ func (s *segmentFiles) writePending(frame pendingChunk) (logMark, error) {
 	if len(frame.data) > 0 {
 		written = append(written, frame)
 	}
-	if err := s.writeChunks(written); isResourceExhausted(err) {
+	if err := s.writeChunks(written, len(frame.data) == 0); isResourceExhausted(err) {
 		return logMark{}, err
 	} else if err != nil {
 		// The failure is recorded before another caller's sync can succeed without having written anything.
@@ -151,7 +151,7 @@ func (s *segmentFiles) writePending(frame pendingChunk) (logMark, error) {
 	return end, nil
 }
 
-func (s *segmentFiles) writeChunks(chunks []pendingChunk) error {
+func (s *segmentFiles) writeChunks(chunks []pendingChunk, isBackground bool) error {
 	for i, chunk := range chunks {
 		segmentID := chunk.position.segmentID
 		err := s.space.retryWithReserve(func() error {
@@ -162,7 +162,7 @@ func (s *segmentFiles) writeChunks(chunks []pendingChunk) error {
 			return err
 		})
 		if err == nil && (i+1 == len(chunks) || chunks[i+1].position.segmentID != segmentID) {
-			err = wrapSyncError(s.syncSegment(), s.paths.getFilePath(fileName{id: segmentID}))
+			err = wrapSyncError(s.syncSegment(isBackground), s.paths.getFilePath(fileName{id: segmentID}))
 		}
 		if err != nil {
 			return err
@@ -171,9 +171,12 @@ func (s *segmentFiles) writeChunks(chunks []pendingChunk) error {
 	return nil
 }
 
-func (s *segmentFiles) syncSegment() error {
-	if err := s.syncer.syncData(s.file); !errors.Is(err, errNotWritten) {
-		return err
+// syncSegment blocks its thread if a commit waits for it, because an asynchronous sync takes about 0.2 ms longer.
+func (s *segmentFiles) syncSegment(isBackground bool) error {
+	if isBackground {
+		if err := s.syncer.syncData(s.file); !errors.Is(err, errNotWritten) {
+			return err
+		}
 	}
 	return s.file.SyncData()
 }
