@@ -56,3 +56,31 @@ The simulation's oracle already required 10 fragments when a record is chosen, a
 
 The first version also committed pages and manifests early. Two simulation seeds failed, because the oracle reads a page from its data
 fragments at the moment it is chosen. Those writes are rare, so only the bodies of requests commit early.
+
+## Fragments in the Accepts (rejected again)
+
+[The earlier entry](small-cold-objects.md#put-fragments-in-the-accepts-rejected) named a variant to try: fragments 0 to 4 travel in the Accepts, and only all five
+primaries can choose the record. A new coordinator is then blocked if every primary that answers holds the record, and fewer than 8 fragments are left.
+We enumerated the sets of holders, failed devices and late puts.
+
+| Of the 7 other puts, late at the proposal | Blocked with 2 failed devices | With 3 | With 4 |
+|---|---|---|---|
+| 0 | 0 | 0 | 0 of 15,345 |
+| 1 | 0 | 0 | 9,625 of 107,415 |
+| 2 | 0 | 8,190 of 143,220 | 37,065 of 322,245 |
+
+So the variant is safe only if it waits for the slowest of 7 puts, and then for the slowest of 5 Accepts with no hedge. It would save 2% to 4% of the CPU
+(from the skeleton's runs) and no round trip, give back the gain in the tail, and not apply to a partition with a dead primary.
+
+A single round needs more. Each record would have to carry its predecessor, and a quorum that holds a record would no longer prove it chosen,
+on which reads, merges, checkpoints, recoveries and garbage collection rely. Positions 9 to 11 would need promises. It would save about 6 of 23 ms
+on the machines above, and is the only way left to remove a round trip. It was not modelled.
+
+## Not changed
+
+| Candidate | Finding |
+|---|---|
+| The background cost of 12 fragments | With `checkpoint-interval` and `trash-retention` at 4 s and only cold overwrites, both removals took 7.8% of the node CPU (one run on an overloaded machine). Cold PUTs are a quarter of the archive's CPU, so 2% is the most to gain. |
+| Fences of popular keys | In that run each overwrite caused about one `register.raise_fence`, because its write ID had left the record. By calculation that is 2.5% of the calls of a saturated archive with default settings. A holder could instead wait 60 s, after which later writes have raised the fence. |
+| Reports of receipts inside the next update to that node | 0.055 of 4.4 calls for each operation. With 240 nodes the next update is 2.4 s away. |
+| One digest in a fragment's header instead of 12 | 88 bytes, twice: 5% at the archive's mean size, by arithmetic. A node could then no longer check a rebuilt fragment against the upload. |
