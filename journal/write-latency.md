@@ -57,6 +57,46 @@ The simulation's oracle already required 10 fragments when a record is chosen, a
 The first version also committed pages and manifests early. Two simulation seeds failed, because the oracle reads a page from its data
 fragments at the moment it is chosen. Those writes are rare, so only the bodies of requests commit early.
 
+## Results
+
+On two groups of 14 machines at 480 ops/s for each node, with one run of 20 s in each group. Cells are the median and the p99 in ms. The p99 of one
+build varies by about 10 ms between runs. The two later builds also contain other changes of the same hour.
+
+| Build | Cold PUT | Hot PUT | Node CPU, µs per operation |
+|---|---|---|---|
+| `53894c7` | 31.2; 54 and 35.3; 64 | 21.6; 44 and 22.9; 44 | 1,082 and 1,073 |
+| With hints | 31.0; 82 (a disturbed run) and 32.6; 57 | 17.3; 52 and 19.6; 39 | 1,128 and 1,108 |
+| With hints and the early commit | 23.0; 40 and 28.7; 53 | 15.4; 31 and 19.3; 41 | 1,134 and 1,103 |
+
+On one busy machine with data on tmpfs, `df49889` ran three times for 5 s, alternating with a build that has both changes turned off.
+
+| | Off | On |
+|---|---|---|
+| Archive: cold PUT, median | 10.1, 11.8, 11.8 | 8.1, 7.6, 8.6 |
+| Archive: cold PUT, p99 | 31.7, 35.3, 29.2 | 24.5, 25.9, 27.7 |
+| Archive: hot PUT, median | 5.7, 6.5, 6.6 | 4.9, 4.5, 5.3 |
+| Archive: cold LIST, median | 5.2, 5.6, 5.8 | 7.0, 6.7, 7.1 |
+| Archive: cold LIST, p99 | 16.8, 21.4, 16.3 | 21.3, 22.9, 29.2 |
+| Archive: µs of CPU per operation | 491, 545, 502 | 509, 511, 497 |
+| Sequential PUTs of 64 bytes, 512 connections, per second | 57,400; 62,700; 74,200 | 55,500; 58,800; 69,100 |
+
+So LIST pays for part of the gain, and its p99 is now about that of the cold PUT. If it becomes the limit, a page could ask the Feeder for a hinted entry
+in one round trip, where the read of a popular key takes two. A saturated load of tiny PUTs lost 3% to 7%, presumably because each key travels twice.
+Without a warm-up, its slowest request also rose from under 90 ms to 350 to 570 ms. Timers found no such wait in the write path, and it ends
+with a warm-up of 1 s, so it is probably the first request of a new connection.
+
+## A spare voter (rejected)
+
+The accepts still wait for the slowest of five. The prototype `40943ef` gave each cold PUT of one saturated local run one of three policies.
+
+| Policy | Accepts: median; p99 | Whole PUT: median; p99 |
+|---|---|---|
+| Five voters | 5.5; 18.7 | 12.6; 31.6 |
+| Six voters | 4.3; 10.7 | 11.5; 30.5 |
+| Five, and a hedge at the mean plus 1.5 deviations | 5.4; 13.7 | 12.6; 30.1 |
+
+The sixth voter costs a call, a commit and the removal of its record, and ends the deferral of checkpoints. It was not measured on separate machines.
+
 ## Fragments in the Accepts (rejected again)
 
 [The earlier entry](small-cold-objects.md#put-fragments-in-the-accepts-rejected) named a variant to try: fragments 0 to 4 travel in the Accepts, and only all five
