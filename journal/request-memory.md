@@ -40,6 +40,21 @@ but it never unmaps them. So the process allocates 512 MiB, advises that range a
 - **The first use of a huge page took 8 ms on our development machine,** whose host takes free memory back. That happens as the heap grows.
 - **The runtime splits some pages again** when it returns free memory. In the two minutes after the move, 76% to 96% of the anonymous memory stayed in huge pages.
 
+On an idle guest of 32 cores, `da0d99e` ran three times without and with huge pages, alternately. `dead-node` had 104 connections and a warm-up of 15 s,
+and `hot-mix` 768 connections for 14 s. Each cell is ops/s; p99 in ms; server CPU in µs per operation.
+
+| Case | Huge pages | 1 | 2 | 3 |
+|---|---|---|---|---|
+| `dead-node`, healthy | No | 24,105; 26.5; 483 | 26,677; 23.0; 436 | 29,492; 20.0; 383 |
+| | Yes | 32,281; 16.2; 353 | 30,833; 20.0; 366 | 30,338; 20.4; 369 |
+| During repair | No | 19,847; 35.8; 670 | 22,980; 27.5; 573 | 24,600; 25.6; 534 |
+| | Yes | 23,975; 29.2; 542 | 26,053; 26.4; 518 | 19,293; 50.7; 494 |
+| `hot-mix` | No | 113,024; 25.3; 198 | 113,172; 26.8; 196 | 115,008; 25.3; 194 |
+| | Yes | 110,401; 25.5; 197 | 125,385; 21.9; 175 | 121,185; 23.3; 182 |
+
+The medians fall by 16%, 10% and 7%. But `dead-node` without huge pages improved from run to run, as the guest's memory was used for the first time, so
+the last pair, with 4%, 7% and 6%, is the safer estimate. We do not know the cause of the p99 of 50.7 ms, whose repair took 12 s instead of 7 to 9.
+
 ## Ownership
 
 A round is reused only if every request has a reply. After an error, the transport or a local handler may still read the request. A batch is reused only
