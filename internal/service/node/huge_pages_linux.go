@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -18,7 +19,9 @@ const (
 	// minHugeHeapBytes is the live heap from which a process uses huge pages. They would double the memory of an idle one.
 	minHugeHeapBytes = 32 << 20
 	// hugeGrowthBytes is the later growth of the heap that gets huge pages.
-	hugeGrowthBytes = 512 << 20
+	hugeGrowthBytes    = 512 << 20
+	growthChunkBytes   = 8 << 20
+	mappedMemoryMetric = "/memory/classes/total:bytes"
 	// collapseInterval separates the moves to huge pages, each of which blocks the threads that use its memory.
 	collapseInterval = 25 * time.Millisecond
 )
@@ -43,19 +46,31 @@ func RunHugePageAdvisor(ctx context.Context) {
 // adviseHugePages returns a range that covers the present heap, whose pages the kernel does not replace promptly.
 //
 // The runtime maps the heap piece by piece, and advice does not outlast a new mapping. But it never unmaps a piece,
-// so a large allocation that is freed untouched leaves advised address space for the later growth.
+// so allocations that are freed untouched leave advised address space for the later growth.
 func adviseHugePages() (start, end uintptr) {
 	// The runtime would end the process if the kernel refused to commit that much.
 	trial, err := unix.Mmap(-1, 0, 2*hugeGrowthBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil || unix.Munmap(trial) != nil {
 		return 0, 0
 	}
-	mappedBytes := uintptr(readMemoryMetric("/memory/classes/total:bytes"))
-	end = reflect.ValueOf(make([]byte, hugeGrowthBytes)).Pointer()
-	start = (end - mappedBytes) &^ (hugePageBytes - 1)
-	adviseRange(start, end+hugeGrowthBytes-start, unix.MADV_HUGEPAGE)
+	initialBytes := uintptr(readMemoryMetric(mappedMemoryMetric))
+	heapEnd := extendHeap()
+	start = (heapEnd - uintptr(readMemoryMetric(mappedMemoryMetric))) &^ (hugePageBytes - 1)
+	adviseRange(start, heapEnd-start, unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
-	return start, end
+	return start, start + initialBytes + growthChunkBytes
+}
+
+// extendHeap allocates hugeGrowthBytes of garbage, and returns the end of its highest chunk. The runtime zeroes the
+// whole of an allocation if any of its pages was used before, so a single one could make all of it resident.
+func extendHeap() (end uintptr) {
+	chunks := make([][]byte, hugeGrowthBytes/growthChunkBytes)
+	for index := range chunks {
+		chunks[index] = make([]byte, growthChunkBytes)
+		end = max(end, reflect.ValueOf(chunks[index]).Pointer()+growthChunkBytes)
+	}
+	runtime.KeepAlive(chunks)
+	return end
 }
 
 // adviseRange ignores errors: a part of the range may be unmapped, and a kernel may lack huge pages.

@@ -5,8 +5,10 @@ package node
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"reflect"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -29,18 +31,66 @@ func hasHugePageAdvice(t *testing.T, data []byte) bool {
 	return false
 }
 
-func TestHugePageAdviceCoversPresentAndLaterHeap(t *testing.T) {
+// isolatedTestVariable is set in the process that runInNewProcess starts.
+const isolatedTestVariable = "RINGSTORE_ISOLATED_TEST"
+
+// runInNewProcess runs the test in a process whose heap no earlier test has used, unless this is that process.
+func runInNewProcess(t *testing.T, test func()) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
-	earlier := make([]byte, 1<<20)
-	if _, end := adviseHugePages(); end == 0 {
-		t.Skip("the kernel refuses to commit the address space")
+	if os.Getenv(isolatedTestVariable) != "" {
+		test()
+		return
 	}
-	later := make([]byte, hugeGrowthBytes/4)
-	if isEarlierAdvised, isLaterAdvised := hasHugePageAdvice(t, earlier), hasHugePageAdvice(t, later[len(later)-1:]); !isEarlierAdvised ||
-		!isLaterAdvised {
-		t.Errorf("is_earlier_advised=%t is_later_advised=%t, expected both", isEarlierAdvised, isLaterAdvised)
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), isolatedTestVariable+"=1")
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
 	}
-	runtime.KeepAlive(earlier)
+}
+
+func TestHugePageAdviceCoversPresentAndLaterHeap(t *testing.T) {
+	runInNewProcess(t, func() {
+		earlier := make([]byte, 1<<20)
+		start, end := adviseHugePages()
+		if end == 0 {
+			t.Skip("the kernel refuses to commit the address space")
+		}
+		if address := reflect.ValueOf(earlier).Pointer(); address < start || address >= end || end-start >= hugeGrowthBytes/4 {
+			t.Errorf("start=%#x end=%#x, expected only the present heap, with address=%#x", start, end, address)
+		}
+		later := make([]byte, hugeGrowthBytes/4)
+		if isEarlierAdvised, isLaterAdvised := hasHugePageAdvice(t, earlier), hasHugePageAdvice(t, later[len(later)-1:]); !isEarlierAdvised ||
+			!isLaterAdvised {
+			t.Errorf("is_earlier_advised=%t is_later_advised=%t, expected both", isEarlierAdvised, isLaterAdvised)
+		}
+		runtime.KeepAlive(earlier)
+	})
+}
+
+func readPeakResidentBytes(t *testing.T) int {
+	status, err := os.ReadFile("/proc/self/status")
+	testutil.RequireNoError(t, err)
+	_, value, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int
+	_, err = fmt.Sscan(value, &kibibytes)
+	testutil.RequireNoError(t, err)
+	return kibibytes << 10
+}
+
+func TestHugePageAdviceDoesNotTouchLaterHeapAfterFreedPages(t *testing.T) {
+	runInNewProcess(t, func() {
+		// The heap must end in free pages that have been used, so nothing else may allocate while they are in use.
+		debug.SetGCPercent(-1)
+		runtime.GOMAXPROCS(1)
+		runtime.GC()
+		initialBytes := readPeakResidentBytes(t)
+		runtime.KeepAlive(make([]byte, minHugeHeapBytes))
+		runtime.GC()
+		adviseHugePages()
+		if growthBytes := readPeakResidentBytes(t) - initialBytes; growthBytes > 2*minHugeHeapBytes {
+			t.Errorf("the peak resident memory grew by growth_bytes=%d, expected at most %d", growthBytes, 2*minHugeHeapBytes)
+		}
+	})
 }
