@@ -19,6 +19,7 @@ var writeGroups = []mutationGroup{
 		{"commit-rule-fragments", "replication/blob/rule.go", "len(receipts[0]) >= minFragmentCount", "len(receipts[0]) >= minFragmentCount-1"},
 		{"commit-rule-every-receipt", "replication/blob/rule.go", ".count() == len(receipts[0])", ".count() >= minFragmentCount"},
 		{"early-upload-fragments", "replication/blob/early_upload.go", "= ring.DataFragmentCount + minParityCount", "= ring.DataFragmentCount + 1"},
+		{"late-receipt-must-count", "replication/blob/early_upload.go", " || w.resetVoidPuts() == 0", " || true"},
 		{"answer-awaits-write-rule", "domain/object/service.go", "if upload.IsUnfinished() {", "if false {"},
 		{"answer-needs-write-rule", "domain/object/service.go", "case !hasNoEffect(encoded, nil):", "case false:"},
 	}},

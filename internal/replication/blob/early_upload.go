@@ -30,7 +30,25 @@ func (u *Upload) Finish() (Receipts, error) {
 	w := u.unfinished
 	u.unfinished, w.mayReturnEarly, w.isUnfinished = nil, false, false
 	defer w.copies.release()
-	return w.continuePuts(w.client.makeExtentDeadline())
+	for deadline := w.client.makeExtentDeadline(); ; {
+		receipts, err := w.continuePuts(deadline)
+		if err != nil || w.resetVoidPuts() == 0 {
+			return receipts, err
+		}
+	}
+}
+
+// resetVoidPuts forgets the puts whose devices may have lost them since, and returns their number. The coordinator
+// makes that check only for the receipts that precede the commit.
+func (w *extentWriter) resetVoidPuts() (count int) {
+	for index, attempt := range w.attempts {
+		reply, _ := w.puts.Result(index)
+		if w.puts.State(index) == quorum.Succeeded && reply.Incarnation < w.clusterMap.FindDevice(attempt.device).GetSurveyIncarnation() {
+			w.puts.Reset(index)
+			count++
+		}
+	}
+	return count
 }
 
 // countAwaited returns the number of further successes at which storeCopies must look at the puts again.

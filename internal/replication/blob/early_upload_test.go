@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
@@ -72,4 +73,30 @@ func TestCommitRuleSurvivesTwoLossesAndKeepsWriteRule(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The coordinator has not seen the late receipt, so only Finish can notice that it is void.
+func TestFinishReplacesFragmentLostDuringCommit(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold, 14)
+	c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+		if request, isPut := message.(*putRequest); isPut && request.Header.Fragment == 0 {
+			return 6 * time.Millisecond, false
+		}
+		return 0, false
+	}
+	id, contents := c.generateContents(4096)
+	var upload *Upload
+	c.requireSuccess(func() (err error) {
+		upload, err = c.client.BeginUpload(c.owner, id, Origin{}, contents)
+		return err
+	})
+	if !upload.IsUnfinished() {
+		t.Fatal("BeginUpload has waited for the delayed fragment")
+	}
+	c.world.RunFor(time.Second)
+	c.deleteCopy(upload.Ref, 0)
+	c.publisher.Publish(catalogtest.MarkLost(c.publisher.Latest(), c.placement.Current[0]))
+	c.world.RunFor(time.Second)
+	c.requireSuccess(func() error { _, err := upload.Finish(); return err })
+	c.checkWriteRuleOnDisks(upload.Ref)
 }
