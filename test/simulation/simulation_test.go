@@ -69,6 +69,7 @@ func runSimulation(seed uint64) (map[string]int, error) {
 func runFaults(c *cluster, seed uint64) (map[string]int, error) {
 	c.Tracef("options=%+v", c.options)
 	w := startWorkload(c, seed%32 == 0)
+	w.needsPagedDelete = seed%4 == 1
 	c.StartMessageFaults()
 	w.injectFaults(faultCount)
 	w.checkRecovery()

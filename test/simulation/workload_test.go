@@ -22,6 +22,8 @@ const (
 	workersPerGateway    = 2
 	// multiExtentSize exceeds the extent size of both policies.
 	multiExtentSize = 8<<20 + 100
+	// pagedVersionCount exceeds the number of versions from which a record spills to a page.
+	pagedVersionCount = 18
 
 	plainBucket     = "plain"
 	versionedBucket = "versioned"
@@ -42,6 +44,8 @@ type workload struct {
 	// activeWorkers counts the workers of each gateway that have not returned.
 	activeWorkers    map[*gateway]int
 	needsMultiExtent bool
+	// needsPagedDelete makes the next action in the versioned bucket a deletePagedVersion.
+	needsPagedDelete bool
 	// isIdle makes the workers skip their operations.
 	isIdle bool
 }
@@ -122,7 +126,11 @@ func (w *workload) checkWorkersReturned() error {
 func (w *workload) runAction(g *gateway) {
 	name := sim.DrawElement(w.world, w.bucketNames...)
 	if bucket := g.current.FindBucketByName(name); bucket != nil {
-		sim.DrawElement(w.world, w.actions...)(g, w.drawKey(bucket))
+		action := sim.DrawElement(w.world, w.actions...)
+		if w.needsPagedDelete && name == versionedBucket {
+			w.needsPagedDelete, action = false, w.deletePagedVersion
+		}
+		action(g, w.drawKey(bucket))
 		return
 	}
 	// Another gateway may have created it.
@@ -197,6 +205,19 @@ func (w *workload) getObject(g *gateway, key catalog.Key) {
 
 func (w *workload) deleteObject(g *gateway, key catalog.Key) {
 	g.deleteObject(key, sim.DrawElement(w.world, "", w.drawVersion(key, 0.7).id))
+}
+
+// deletePagedVersion adds versions until the record spills, and deletes an early one. The other actions rarely get that far.
+func (w *workload) deletePagedVersion(g *gateway, key catalog.Key) {
+	var ids []object.VersionID
+	for attempt := 0; attempt < 2*pagedVersionCount && len(ids) < pagedVersionCount && !w.IsStopped(); attempt++ {
+		if o := g.putObject(key, 16, object.PutInput{}); o.code == "" {
+			ids = append(ids, o.added.id)
+		}
+	}
+	if len(ids) == pagedVersionCount {
+		g.deleteObject(key, sim.DrawElement(w.world, ids[:pagedVersionCount/2]...))
+	}
 }
 
 // changeLegalHold spares the transient bucket, whose purge must be able to finish.
