@@ -42,7 +42,7 @@ type stepPace struct{ rateFactor, minConcurrency float64 }
 // tail of a moderate load short, but not without limit (journal/move-cost.md).
 var (
 	scanPace      = stepPace{rateFactor: 1, minConcurrency: 0.25}
-	movePace      = stepPace{rateFactor: 3, minConcurrency: 0.4}
+	movePace      = stepPace{rateFactor: 2.5, minConcurrency: 0.4}
 	rebalancePace = stepPace{rateFactor: 8, minConcurrency: 0.25}
 )
 
