@@ -29,7 +29,9 @@ each lost one, a fifth is the inventory of 12 primaries, and a fifth the scans o
 ## The pace decides the ratio
 
 The pacer gives repair a share of the time, so cheaper steps make it faster and not lighter. With the old constants the moves took 6.5 s instead of 9.6,
-and the nodes used 38% more CPU for each operation meanwhile, instead of 20%. With half of that pace they took 11 s at 15%.
+and the nodes used 38% more CPU for each operation meanwhile, instead of 20%. With half of that pace they took 11.5 s at 15%, while the healthy path
+was already cheaper. With three quarters they took 10.8 s at 37%, in a run in which other jobs cost a third of the throughput. The final minimum of 0.4 steps is 0.6 of
+the old pace, and was not measured.
 
 For 5 s the controller had also treated the dead node's partitions as healthy, and started 96 moves in each epoch. A removed node that misses a
 heartbeat now counts as down for that purpose only. Marking it down earlier was rejected: a removed node that is down is not expected back, which
@@ -43,20 +45,31 @@ lets a move pass over its blobs as lost.
 |---|---|---|---|
 | Before | 205 s | 231 s | 223 ms |
 | Sweeps and surplus removals pause by the client rate; verification beside the copying, each at half the pace | 146 s | 178 s | 155 ms |
+| Scans yield every 32 steps; two thirds of that pace; checkpoints after the last move | 365 s | 367 s | Not recorded |
 
+The last run is not comparable: two machines lost half of their cores to their hosts, and the healthy p99 was 105 ms. The mean time in a gateway rose
+1.4 times in it, against 2.6 times before. The pauses follow the slowest node, so the final pace lies halfway between the last two rows. It was not measured there,
+and neither was the gain of the yields alone.
 
 At first, half of the CPU went to the sweep after a restart and to surplus removals, which had only a byte limit. The daemon also copied one page of every
 partition in turn, so all finished together, and then waited 10 s for the node's verifications between two pages of the later moves.
 
 The health stayed `attention` for up to 74 s after the last move. It waits for a checkpoint after a device event, and the daemon looked for that device on
-the partition's list, which it had left.
+the partition's list, which it had left. On 28 machines, `ok` now followed the last move after 4 s.
 
 ## Idle repair
 
 `status` waits up to 1 s for heartbeats, which was a third of a measured repair. The benchmarks now poll `ring progress`. The daemon also noticed a new epoch only
 after up to 1 s, and the last commit waited for the pause between epochs.
 
-
+| Objects | Lost | Repair | Reference |
+|---|---|---|---|
+| 1,000,000 hot of 4 KiB, tmpfs | 213,000 copies | 2.0 s from the first epoch to the last: 107,000 copies/s | 28,300 PUTs/s |
+| The same on a disk, on a contended host | 213,000 copies | 3.0 s from `node remove`: 71,000 copies/s | 24,500 PUTs/s |
+| 700 hot of 8 MiB, 6 nodes | 2,876 MiB | 4.35 s: 661 MiB/s | 741 MiB/s for 16 `dd` that copy another node's files with `O_DIRECT` |
+| 640 hot of 8 MiB, 14 nodes | 979 MiB | 2.8 s: 350 MiB/s, with about 1.2 s for epochs and empty partitions | 620 and 720 MiB/s |
+| 1,536 hot of 8 MiB, on a contended host | 2,817 MiB | 7.3 s: 386 MiB/s | None for its reads; 4 `dd` wrote 1,437 MiB/s afterwards |
+| 1,300 cold of 8 MiB | 1,209 MiB | 6.3 s: 193 MiB/s | 7.0 s to read 8 and write 1 fragment for each, with one `dd` per file, which understates the disk |
 
 ## Not done
 
