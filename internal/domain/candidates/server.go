@@ -35,12 +35,12 @@ type device struct {
 }
 
 // NewServer adds the planners to removals. It must be called before the replicas and the disks serve requests.
-func NewServer(removals *removal.Server) *Server {
+func NewServer(removals *removal.Server, disks []register.Disk) *Server {
 	s := &Server{Dependencies: removals.Dependencies, removals: removals}
 	s.Replicas.OnRetirement = s.recordRetirement
 	s.Jobs.AddWorker(JobRetirements, nil, newForwarder(s))
 	removals.AddPlanner(removal.JobParts, nil, &partsPlanner{Server: s})
-	for _, disk := range s.Disks {
+	for _, disk := range disks {
 		s.AddDisk(disk)
 	}
 	removals.OnRestoredCopy = func(id ring.DeviceID, partition ring.PartitionID) {

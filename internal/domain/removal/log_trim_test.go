@@ -28,9 +28,9 @@ func newLogFixture(t *testing.T) *logFixture {
 	f := &logFixture{t: t}
 	f.Cluster = registertest.NewCluster(registertest.Options{OnStart: func(node *registertest.Node) {
 		if node.ID == 1 {
-			dependencies := Dependencies{Environment: node.Environment, Replicas: node.Server, Disks: []register.Disk{node.Disk}}
+			dependencies := Dependencies{Environment: node.Environment, Replicas: node.Server}
 			dependencies.Jobs = jobs.NewServer(node.Environment, node.ID, nil)
-			f.server = testutil.MustSucceed(NewServer(dependencies))
+			f.server = testutil.MustSucceed(NewServer(dependencies, []register.Disk{node.Disk}))
 		}
 	}})
 	t.Cleanup(f.Close)

@@ -42,8 +42,6 @@ type Dependencies struct {
 	Objects    *object.Service
 	Replicas   *register.Server
 	Jobs       *jobs.Server
-	// Disks holds those at the start of the node, and must not be empty.
-	Disks []register.Disk
 }
 
 // Server checks and executes the removals of one node. It starts no task while it is idle.
@@ -69,11 +67,11 @@ type device struct {
 	pressureEndsAt time.Time
 }
 
-// NewServer adds JobLog and JobTrash to dependencies.Jobs. AddPlanner adds the other jobs.
-func NewServer(dependencies Dependencies) (*Server, error) {
+// NewServer adds JobLog and JobTrash to dependencies.Jobs. AddPlanner adds the other jobs. disks must not be empty.
+func NewServer(dependencies Dependencies, disks []register.Disk) (*Server, error) {
 	s := &Server{Dependencies: dependencies, jobsByName: map[jobs.Name]*job{}, actionCounts: map[string]uint64{}}
 	s.Jobs.CountActions, s.Jobs.OnPoll = s.copyActionCounts, func() { s.reportRefusals(0) }
-	for _, disk := range s.Disks {
+	for _, disk := range disks {
 		if err := s.AddDisk(disk); err != nil {
 			return nil, err
 		}

@@ -38,9 +38,10 @@ func newAuditFixture(t *testing.T) *auditFixture {
 		Catalog: catalogtest.Options{PartitionCount: 64, Settings: []string{"checkpoint-interval=1s", "audit-period=" + testPeriod.String()}},
 		OnStart: func(node *registertest.Node) {
 			if node.ID == 1 {
+				disks := []register.Disk{node.Disk}
 				f.audit = AddJob(testutil.MustSucceed(removal.NewServer(removal.Dependencies{
-					Environment: node.Environment, Jobs: jobs.NewServer(node.Environment, node.ID, nil), Disks: []register.Disk{node.Disk},
-				})))
+					Environment: node.Environment, Jobs: jobs.NewServer(node.Environment, node.ID, nil),
+				}, disks)), disks)
 			}
 		},
 	})

@@ -34,10 +34,10 @@ type Audit struct {
 	auditors ring.DeviceTable[*auditor]
 }
 
-// AddJob adds Job, for each disk of removals, to its jobs.Server. It must be called before the disks serve requests.
-func AddJob(removals *removal.Server) *Audit {
+// AddJob adds Job, for each of disks, to the jobs.Server of removals. It must be called before the disks serve requests.
+func AddJob(removals *removal.Server, disks []register.Disk) *Audit {
 	audit := &Audit{Environment: removals.Environment, removals: removals}
-	for _, disk := range removals.Disks {
+	for _, disk := range disks {
 		audit.AddDisk(disk)
 	}
 	removals.Jobs.AddWorker(Job, nil, audit)

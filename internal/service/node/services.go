@@ -90,12 +90,12 @@ func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Ser
 	server := jobs.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, repairs.IsSubstitute)
 	removals, err := removal.NewServer(removal.Dependencies{
 		Environment: d.Environment, Controller: d.Controller, Blobs: d.Blobs, Records: d.Records, Objects: d.Objects,
-		Replicas: replicas, Jobs: server, Disks: d.Disks,
-	})
+		Replicas: replicas, Jobs: server,
+	}, d.Disks)
 	if err != nil {
 		return nil, err
 	}
-	j := &Jobs{removals: removals, candidates: candidates.NewServer(removals), Audit: scrub.AddJob(removals)}
+	j := &Jobs{removals: removals, candidates: candidates.NewServer(removals, d.Disks), Audit: scrub.AddJob(removals, d.Disks)}
 	j.candidates.Register(mux)
 	usage.AddJob(server, usage.Dependencies{
 		Environment: d.Environment, Controller: d.Controller, IsNew: d.Disks[0].IsNew, GetUsage: d.GetUsage,
