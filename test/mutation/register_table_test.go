@@ -108,7 +108,7 @@ var registerGroups = []mutationGroup{
 		{"route-names-incarnation", "cluster/catalog/route.go", "route.Incarnation = entry.Incarnation", ""},
 		{"voter-checks-incarnation", "replication/register/server.go", "m.CheckIncarnation(route, d.Incarnation)", "error(nil)"},
 		{"blobs-check-incarnation", "replication/blob/server.go", "m.CheckIncarnation(route, device.Incarnation)", "nil"},
-		{"probe-knows-incarnations", "replication/register/acceptor.go", "d.m.CheckKnowsIncarnations(h.Route, d.placement)", "nil"},
+		{"probe-knows-incarnations", "replication/register/acceptor.go", "d.m.CheckKnowsIncarnations(h.Route, d.placement.Voters())", "nil"},
 		{"read-restarts-after-start", "replication/register/recovered_voters.go", "before != current &&", "false &&"},
 		{"intact-after-late-loss", "replication/register/replica.go", "lost > r.device.lostIncarnation &&", "false &&"},
 		{"rebuild-suspends-voters", "replication/register/rebuild.go", "order == nil || order.Epoch != placement.Epoch {", "true {"},

@@ -20,6 +20,7 @@ var writeGroups = []mutationGroup{
 		{"commit-rule-every-receipt", "replication/blob/rule.go", ".count() == len(receipts[0])", ".count() >= minFragmentCount"},
 		{"early-upload-fragments", "replication/blob/early_upload.go", "= ring.DataFragmentCount + minParityCount", "= ring.DataFragmentCount + 1"},
 		{"late-receipt-must-count", "replication/blob/early_upload.go", " || w.resetVoidPuts() == 0", " || true"},
+		{"early-commit-knows-incarnations", "replication/register/update.go", "m.CheckKnowsIncarnations(update.Route, c.placement.Target())", "error(nil)"},
 		{"answer-awaits-write-rule", "domain/object/service.go", "if upload.IsUnfinished() {", "if false {"},
 		{"answer-needs-write-rule", "domain/object/service.go", "case !hasNoEffect(encoded, nil):", "case false:"},
 	}},

@@ -50,14 +50,14 @@ func (m *Map) CheckIncarnation(route Route, served Incarnation) error {
 	return nil
 }
 
-// CheckKnowsIncarnations refuses a sender that may count the reply of a superseded voter of placement in its quorum.
-func (m *Map) CheckKnowsIncarnations(route Route, placement ring.Placement) error {
+// CheckKnowsIncarnations refuses a sender that may count a vote or a receipt from a superseded incarnation of one of devices.
+func (m *Map) CheckKnowsIncarnations(route Route, devices ring.List) error {
 	if route.Revision >= m.Revision {
 		return nil
 	}
-	for _, voter := range placement.Voters() {
-		if required := m.FindDevice(voter).UncleanRevision; route.Revision < required {
-			return m.refuseStale("request_revision=%d predates the start of device=%d at revision=%d", route.Revision, voter, required)
+	for _, device := range devices {
+		if required := m.FindDevice(device).UncleanRevision; route.Revision < required {
+			return m.refuseStale("request_revision=%d predates the start of device=%d at revision=%d", route.Revision, device, required)
 		}
 	}
 	return nil

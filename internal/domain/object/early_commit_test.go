@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -53,5 +54,34 @@ func TestColdPutWithoutDataFragmentHasUnknownOutcome(t *testing.T) {
 			t.Error("an applied write was abandoned")
 		}
 		f.checkContents(GetInput{Target: f.target}, data)
+	})
+}
+
+// Only the coordinator learns of the loss, and only the gateway has the receipt that it voids.
+func TestColdPutThroughStaleGatewayReplacesLostFragment(t *testing.T) {
+	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
+		f.putObject(f.makeData(100))
+		f.cluster.Publisher.MaxDelay = 1000 * time.Hour
+		holder := f.cluster.Map().FindDevice(f.locateKey().Current[ring.DataFragmentCount-1]).Node
+		hasLostDisk, isStoredAgain := false, false
+		f.cluster.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			switch {
+			case method.Name == "blob.put" && to == rpc.NodePeer(holder):
+				isStoredAgain = hasLostDisk
+				return 8 * time.Millisecond, false
+			case method.Name == "register.update":
+				return 300 * time.Millisecond, false
+			}
+			return 0, false
+		}
+		f.runtime.Go(func() {
+			f.runtime.Sleep(50 * time.Millisecond)
+			f.cluster.RestartWithLoss(holder, nil)
+			hasLostDisk = true
+		})
+		f.putObject(f.makeData(100))
+		if !isStoredAgain {
+			t.Errorf("the PUT has succeeded without the data fragment that node=%d lost before the commit", holder)
+		}
 	})
 }

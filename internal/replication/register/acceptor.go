@@ -46,7 +46,7 @@ func (s *Server) checkReadHeader(caller rpc.Peer, h header) (destination, error)
 	d, err := s.checkRoute(caller, h.Route)
 	if err == nil && h.Ballot.IsZero() {
 		// A ballot knows the incarnations of its voters, but a reader has only its Map.
-		err = d.m.CheckKnowsIncarnations(h.Route, d.placement)
+		err = d.m.CheckKnowsIncarnations(h.Route, d.placement.Voters())
 	}
 	if err != nil {
 		return d, err

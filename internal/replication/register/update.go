@@ -237,6 +237,12 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	if err := checkAccess(m, update.Route, update.Key, update.Access); err != nil {
 		return err
 	}
+	// The gateway judges the receipts that follow an early commit by its own Map.
+	if c.placement.Partition.Policy() == ring.Cold && len(update.Receipts) > 0 {
+		if err := m.CheckKnowsIncarnations(update.Route, c.placement.Target()); err != nil {
+			return err
+		}
+	}
 	switch applied := history.findWrite(update.ID); {
 	case applied != nil:
 		update.reply.Result = applied.Result
