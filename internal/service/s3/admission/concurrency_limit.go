@@ -14,7 +14,7 @@ const (
 	minEstimate = 1.75 * minConcurrency
 	// The target latency of a class is latencyFactor times its unloaded latency, and at least minTargetLatency.
 	latencyFactor    = 2
-	minTargetLatency = 8 * time.Millisecond
+	minTargetLatency = 15 * time.Millisecond
 	// maxSampleCount is the length of the moving average of an unloaded latency.
 	maxSampleCount     = 64
 	sizeClassCount     = 3
