@@ -16,6 +16,8 @@ const (
 	maxPieceProbeDuration = probePeriod / 4
 	// initialPieceBytes lets a few transfers run at full speed before any small request has run beside them.
 	initialPieceBytes = 8 << 20
+	// minBaselineLead is the time by which a request must precede the next piece to count as one without pieces.
+	minBaselineLead = 10 * time.Millisecond
 	// These are the lengths of the moving averages of an interference.
 	baselineSampleCount = 32
 	recentSampleCount   = 8
@@ -32,6 +34,8 @@ type piecePool struct {
 	// isPaused means that a probe admits no piece, to renew the baselines. releasedAt is the end of the last piece.
 	isPaused   bool
 	releasedAt time.Time
+	// busySince is the last time at which the pool was found empty, and so the start of the pieces in progress.
+	busySince time.Time
 }
 
 // interference relates the latency of one class of small requests to the pieces in progress.
@@ -79,6 +83,9 @@ func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
 // startPiecesLocked also updates the capacity.
 func (c *Controller) startPiecesLocked(now time.Time) {
 	p := &c.pieces
+	if p.used == 0 {
+		p.busySince = now
+	}
 	p.capacity = math.MaxInt64
 	if c.slots.isContended(now) {
 		p.capacity = p.getLimit(now)
@@ -121,7 +128,8 @@ func (p *piecePool) recordRequest(entry *claim, now time.Time) {
 		// The bound keeps one request that waited for a failed node from dominating the averages.
 		latency = min(latency, recentSampleCount*i.getTarget())
 	}
-	if entry.sample.pieceBytes == 0 {
+	// A request that pieces have followed at once may have waited behind them, or behind the same burst through other gateways.
+	if entry.sample.pieceBytes == 0 && (p.used == 0 || p.busySince.Sub(entry.since) >= minBaselineLead) {
 		i.baseline.addSample(latency, baselineSampleCount)
 	}
 	if p.isPaused {
