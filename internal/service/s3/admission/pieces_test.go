@@ -59,8 +59,12 @@ func TestLargeTransfersDoNotDelayQuietTenant(t *testing.T) {
 				busy, quiet := c.startTransfers(busyTenant, transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
 				c.clients.Wait()
 				c.checkUtilization(t, busy, testCase.serverCount)
-				// Without a limit it is 10 times the service time.
-				if quiet.maxLatency > 4*c.serviceTime {
+				// Without a limit it is 10 times the service time. Slow requests give so few baselines that one outlier counts.
+				maxLatency := 4 * c.serviceTime
+				if c.serviceTime > probeDuration {
+					maxLatency = 8 * c.serviceTime
+				}
+				if quiet.maxLatency > maxLatency {
 					t.Errorf("the quiet tenant has max_latency=%v at service_time=%v", quiet.maxLatency, c.serviceTime)
 				}
 				checkIdle(t, c.gateways[0])
