@@ -5,17 +5,16 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"ringstore/internal/cluster/catalog"
 )
 
-// startTransfers runs transferCount endless transfers through each gateway. A piece needs one service for each bytesPerSlot, and one more.
-func (c *modelCluster) startTransfers(tenant catalog.TenantID, transferCount int, pieceSize int64) *modelReport {
+// startTransfers runs transferCount endless transfers of busyTenant through each gateway. A piece needs one service for
+// each bytesPerSlot, and one more.
+func (c *modelCluster) startTransfers(transferCount int, pieceSize int64) *modelReport {
 	report := &modelReport{}
 	for index := range transferCount * len(c.gateways) {
 		c.clients.Go(func() {
 			var permit Permit
-			c.gateways[index%len(c.gateways)].Admit(&permit, tenant, nil, time.Now())
+			c.gateways[index%len(c.gateways)].Admit(&permit, busyTenant, nil, time.Now())
 			defer permit.Release()
 			for time.Now().Before(c.endAt) {
 				release := permit.Tenant().AcquirePiece(int(pieceSize))
@@ -56,7 +55,7 @@ func TestLargeTransfersDoNotDelayQuietTenant(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newModelCluster(2, testCase.serverCount, testCase.serviceTime, 6*probePeriod)
 				transferCount := 5 * testCase.serverCount / int(countSlots(testCase.pieceSize))
-				busy, quiet := c.startTransfers(busyTenant, transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
+				busy, quiet := c.startTransfers(transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
 				c.clients.Wait()
 				c.checkUtilization(t, busy, testCase.serverCount)
 				// Without a limit it is 10 times the service time. Slow requests give so few baselines that one outlier counts.
@@ -77,7 +76,7 @@ func TestLargeTransfersOnIdleNodesKeepTheirThroughput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const transferCount, pieceSize = 20, 4 << 20
 		c := newModelCluster(1, 1000, 40*time.Millisecond, 2*probePeriod)
-		busy, quiet := c.startTransfers(busyTenant, transferCount, pieceSize), c.startClosedLoop(quietTenant, 13)
+		busy, quiet := c.startTransfers(transferCount, pieceSize), c.startClosedLoop(quietTenant, 13)
 		c.clients.Wait()
 		c.checkUtilization(t, busy, transferCount*int(countSlots(pieceSize)))
 		checkEqual(t, "max latency", quiet.maxLatency, c.serviceTime)
@@ -87,7 +86,7 @@ func TestLargeTransfersOnIdleNodesKeepTheirThroughput(t *testing.T) {
 func TestPiecesOfSoleTenantNeverWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newModelCluster(1, 20, 40*time.Millisecond, 0)
-		c.startTransfers(busyTenant, 20, 4<<20)
+		c.startTransfers(20, 4<<20)
 		c.startClosedLoop(busyTenant, 1)
 		time.Sleep(modelDuration / 2)
 		gateway := c.gateways[0]
