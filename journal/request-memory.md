@@ -33,7 +33,7 @@ Profile-guided optimization also added 0.8 MB to the binary, and a second compil
 ## Huge pages
 
 Most distributions give huge pages only to memory that asks for them, and the Go runtime does not ask. It maps the heap in pieces, which discards earlier advice,
-but it never unmaps them. So the process allocates 512 MiB, advises that range and frees it untouched.
+but it never unmaps them. So the process allocates 512 MiB [in chunks](memory-reuse-review.md), advises that range and frees it untouched.
 
 - **Not at the start.** That took an idle node from 16 to 28 MiB, which counts when 240 nodes share a machine. The process waits for 32 MiB of live heap.
 - **The existing pages move one at a time.** They hold the replicas and the connections, which every request reads. An [earlier attempt](small-object-path.md) with `MADV_COLLAPSE` tripled the p99.

@@ -14,7 +14,7 @@ import (
 // verifySilenceTimeout is how long a verification waits for a node that the controllers have not marked down.
 const verifySilenceTimeout = 30 * time.Second
 
-// silenceFilter is the Transport of a verification. The real one suspects a peer after 100 ms, which suits a request that
+// silenceFilter is the Transport of a verification. The real one suspects a silent peer early, which suits a request that
 // other devices can serve. A verification would report the copies on a node that is only slow as missing.
 type silenceFilter struct {
 	rpc.Transport
