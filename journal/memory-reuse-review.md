@@ -1,8 +1,8 @@
 # Second reading of the reused memory, the storage and the swap of disks
 
 The speed work after `53894c7` pooled a dozen kinds of objects, read the store without a copy and let disks change on a running node. A use after release
-there would give one tenant the bytes of another. So a reader who wrote none of it read those changes through `e11e8f6`, apart from the protocol.
-It found two faults in the use of memory, and no loss of data, wrong answer, race or panic.
+there would give one tenant the bytes of another. So a reader who wrote none of it read those changes through `3639519`, apart from the protocol.
+It found two faults in the use of memory, and no loss of data, wrong answer, race or panic. A last pass, over the fixes and the later commits, found nothing.
 
 ## Faults
 
