@@ -14,7 +14,8 @@ declare -A workloads=(
 	[archive-large]="--size 4KiB-64KiB=99,1MiB-4MiB=1 --keys 10000"
 	[put-large]="--workload put --size 8MiB --keys 128 --distribution uniform --duration 0 --warmup 0 --operations 192"
 	[multipart]="--workload multipart --size 32MiB --keys 128 --distribution uniform --duration 0 --warmup 0 --operations 64"
-	[get-large]="--workload get --size 8MiB --keys 128"
+	[get-large]="--workload get --size 8MiB --keys ${KEYS:-512} --distribution uniform --warmup ${READ_WARMUP:-15}s"
+	[get-popular]="--workload get --size 8MiB --keys 128"
 	[range]="--workload range --size 8MiB --keys 128"
 )
 export AWS_ACCESS_KEY_ID=benchmark AWS_SECRET_ACCESS_KEY=$SRANDOM$SRANDOM AWS_EC2_METADATA_DISABLED=true
@@ -103,7 +104,7 @@ wait_until 120 curl --silent --output /dev/null "http://$endpoint"
 for name in "$@"; do
 	read -ra flags <<<"${BENCH_FLAGS:-} ${workloads[$name]}"
 	connection_counts=(32 64 256)
-	[[ $name != @(put-large|get-large|multipart) ]] || connection_counts=(16 32)
+	[[ $name != @(put-large|get-*|multipart) ]] || connection_counts=(16 32)
 	[[ -z ${CONNECTIONS:-} ]] || read -ra connection_counts <<<"$CONNECTIONS"
 	for connection_count in "${connection_counts[@]}"; do
 		"$ringstore" bench --endpoint "$endpoint" --pids "$(IFS=, && echo "${server_pids[*]}")" --json --state "$case_directory/$name.state" \

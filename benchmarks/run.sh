@@ -14,6 +14,11 @@ large=(--connections "${CONNECTIONS:-32}" --keys 128 --size 8MiB)
 # These fill the disk at its full bandwidth, so they are short. A warm-up would credit the run with bytes that were written before it.
 large_writes=("${large[@]}" --connections "${CONNECTIONS:-64}" --distribution uniform --warmup 0 --duration "${WRITE_DURATION:-12}s")
 multipart=("${large_writes[@]}" --workload multipart --size 32MiB)
+# A virtual disk can slow down during long writes, so the large writes and dd store at most the same number of bytes.
+write_mebibytes=$((${WRITE_GIB:-8} * 1024))
+hot_mebibytes=$((write_mebibytes / 3)) cold_mebibytes=$((write_mebibytes * 2 / 3))
+# The keys hold 16 times as much as the cache of a gateway. The warm-up fills those caches and the page cache.
+large_reads=("${large[@]}" --workload get --keys "${KEYS:-512}" --distribution uniform --warmup "${READ_WARMUP:-15}s")
 
 # measure_load NODES BENCH_FLAG...
 measure_load() {
@@ -80,10 +85,11 @@ case_disk() {
 	local start index
 	start=$(get_time)
 	for index in 1 2 3 4; do
-		GLIBC_TUNABLES=glibc.malloc.hugetlb=1 dd if=/dev/zero of="$case_directory/$index" bs=4M count=512 oflag=direct conv=fsync status=none &
+		GLIBC_TUNABLES=glibc.malloc.hugetlb=1 dd if=/dev/zero of="$case_directory/$index" bs=4M count=$((write_mebibytes / 16)) \
+			oflag=direct conv=fsync status=none &
 	done
 	wait
-	echo "$(jq --null-input "8192 / $(get_elapsed_seconds "$start") | round") MiB/s written with O_DIRECT"
+	echo "$(jq --null-input "$write_mebibytes / $(get_elapsed_seconds "$start") | round") MiB/s written with O_DIRECT"
 }
 
 # A virtual machine maps memory and disk blocks at their first use, which slows the first loads.
@@ -107,12 +113,14 @@ case_archive-large() { measure_load 14 "${archive[@]}" --size 4KiB-64KiB=99,1MiB
 case_mix-up-to-64k() { measure_load 14 "${archive[@]}" --workload mix; }
 case_mix-up-to-4m() { measure_load 14 "${archive[@]}" --workload mix --size 4KiB-64KiB=99,1MiB-4MiB=1 --keys "${KEYS:-20000}"; }
 case_cold-mix() { measure_load 14 "${archive[@]}" --workload mix --cold-share 1 --size 4KiB; }
-case_put-large-hot() { measure_load 14 "${large_writes[@]}" --workload put; }
-case_put-large-cold() { measure_load 14 "${large_writes[@]}" --workload put --cold-share 1; }
-case_multipart-hot() { measure_load 14 "${multipart[@]}"; }
-case_multipart-cold() { measure_load 14 "${multipart[@]}" --cold-share 1; }
-case_get-large-hot() { measure_load 14 "${large[@]}" --workload get; }
-case_get-large-cold() { measure_load 14 "${large[@]}" --workload get --cold-share 1; }
+case_put-large-hot() { measure_load 14 "${large_writes[@]}" --workload put --operations $((hot_mebibytes / 8)); }
+case_put-large-cold() { measure_load 14 "${large_writes[@]}" --workload put --operations $((cold_mebibytes / 8)) --cold-share 1; }
+case_multipart-hot() { measure_load 14 "${multipart[@]}" --operations $((hot_mebibytes / 32)); }
+case_multipart-cold() { measure_load 14 "${multipart[@]}" --operations $((cold_mebibytes / 32)) --cold-share 1; }
+case_get-large-hot() { measure_load 14 "${large_reads[@]}"; }
+case_get-large-cold() { measure_load 14 "${large_reads[@]}" --cold-share 1; }
+case_get-popular-hot() { measure_load 14 "${large[@]}" --workload get; }
+case_get-popular-cold() { measure_load 14 "${large[@]}" --workload get --cold-share 1; }
 case_range-hot() { measure_load 14 "${large[@]}" --workload range --connections 256; }
 case_range-cold() { measure_load 14 "${large[@]}" --workload range --connections 256 --cold-share 1; }
 case_popular-key() { measure_load 5 "${small[@]}" --workload mix --distribution single; }
