@@ -158,7 +158,9 @@ func (o *operator) restoreTrash() bool {
 	if !slices.Equal(actual, expected) {
 		o.reportViolation("trash restore left versions=%v, expected %v", actual, expected)
 	}
-	// The checks at the end of a run expect every key with expiringPrefix to be gone.
+	// The checks at the end of a run expect every key with expiringPrefix to be gone. No rule would expire one
+	// of these keys again, so the workload must not undelete it.
+	o.history.lastExpiredKey = ""
 	o.client.runTask(func() {
 		for _, key := range keys {
 			o.client.emptyKey(key)
