@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -43,31 +44,33 @@ func (c *modelCluster) runService(report *modelReport) {
 
 func TestLargeTransfersDoNotDelayQuietTenant(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		serverCount int
-		serviceTime time.Duration
-		pieceSize   int64
+		serverCount, runCount int
+		serviceTime           time.Duration
+		pieceSize             int64
 	}{
-		"small pieces":               {serverCount: 80, serviceTime: 40 * time.Millisecond, pieceSize: 1 << 20},
-		"large pieces":               {serverCount: 200, serviceTime: 80 * time.Millisecond, pieceSize: 8 << 20},
-		"pieces longer than a probe": {serverCount: 400, serviceTime: 400 * time.Millisecond, pieceSize: 8 << 20},
+		"small pieces": {serverCount: 80, runCount: 1, serviceTime: 40 * time.Millisecond, pieceSize: 1 << 20},
+		"large pieces": {serverCount: 200, runCount: 1, serviceTime: 80 * time.Millisecond, pieceSize: 8 << 20},
+		// Slow requests give so few baselines that one outlier doubles the latency in about 1 of 200 runs.
+		"pieces longer than a probe": {serverCount: 400, runCount: 3, serviceTime: 400 * time.Millisecond, pieceSize: 8 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := newModelCluster(2, testCase.serverCount, testCase.serviceTime, 6*probePeriod)
-				transferCount := 5 * testCase.serverCount / int(countSlots(testCase.pieceSize))
-				busy, quiet := c.startTransfers(transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
-				c.clients.Wait()
-				c.checkUtilization(t, busy, testCase.serverCount)
-				// Without a limit it is 10 times the service time. Slow requests give so few baselines that one outlier counts.
-				maxLatency := 4 * c.serviceTime
-				if c.serviceTime > probeDuration {
-					maxLatency = 8 * c.serviceTime
-				}
-				if quiet.maxLatency > maxLatency {
-					t.Errorf("the quiet tenant has max_latency=%v at service_time=%v", quiet.maxLatency, c.serviceTime)
-				}
-				checkIdle(t, c.gateways[0])
-			})
+			maxLatencies := make([]time.Duration, testCase.runCount)
+			for index := range maxLatencies {
+				synctest.Test(t, func(t *testing.T) {
+					c := newModelCluster(2, testCase.serverCount, testCase.serviceTime, 6*probePeriod)
+					transferCount := 5 * testCase.serverCount / int(countSlots(testCase.pieceSize))
+					busy, quiet := c.startTransfers(transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
+					c.clients.Wait()
+					c.checkUtilization(t, busy, testCase.serverCount)
+					checkIdle(t, c.gateways[0])
+					maxLatencies[index] = quiet.maxLatency
+				})
+			}
+			slices.Sort(maxLatencies)
+			// Without a limit it is 10 times the service time.
+			if median := maxLatencies[len(maxLatencies)/2]; median > 4*testCase.serviceTime {
+				t.Errorf("the quiet tenant has max_latencies=%v at service_time=%v", maxLatencies, testCase.serviceTime)
+			}
 		})
 	}
 }
