@@ -105,6 +105,7 @@ for name in "$@"; do
 	read -ra flags <<<"${BENCH_FLAGS:-} ${workloads[$name]}"
 	connection_counts=(32 64 256)
 	[[ $name != @(put-large|get-*|multipart) ]] || connection_counts=(16 32)
+	[[ $name != get-large ]] || connection_counts+=(128)
 	[[ -z ${CONNECTIONS:-} ]] || read -ra connection_counts <<<"$CONNECTIONS"
 	for connection_count in "${connection_counts[@]}"; do
 		"$ringstore" bench --endpoint "$endpoint" --pids "$(IFS=, && echo "${server_pids[*]}")" --json --state "$case_directory/$name.state" \

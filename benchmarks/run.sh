@@ -18,7 +18,8 @@ multipart=("${large_writes[@]}" --workload multipart --size 32MiB)
 write_mebibytes=$((${WRITE_GIB:-8} * 1024))
 hot_mebibytes=$((write_mebibytes / 3)) cold_mebibytes=$((write_mebibytes * 2 / 3))
 # The keys hold 16 times as much as the cache of a gateway. The warm-up fills those caches and the page cache.
-large_reads=("${large[@]}" --workload get --keys "${KEYS:-512}" --distribution uniform --warmup "${READ_WARMUP:-15}s")
+large_reads=("${large[@]}" --workload get --keys "${KEYS:-512}" --distribution uniform --warmup "${READ_WARMUP:-15}s"
+	--connections "${CONNECTIONS:-128}")
 
 # measure_load NODES BENCH_FLAG...
 measure_load() {
