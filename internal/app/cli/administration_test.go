@@ -140,6 +140,8 @@ func checkMembershipCommands(s *shell) {
 	s.requireOutput("node list", "removed, not drained")
 	s.requireFailure("ring abort", 2, "either --all")
 	s.requireJSON("ring abort --all", "applied=true")
+	// The partitions return in the next epoch, and the preview omits a move that has started.
+	s.waitUntil("the aborted moves have ended", func() bool { return s.runJSON("status", 0).getText("moving_partitions") == "0" })
 	s.requireOutput("ring preview", "node-1")
 	s.requireOutput("status", "ringstore ring resume")
 	s.requireJSON("ring resume", "applied=true")
