@@ -17,11 +17,28 @@ const (
 
 // The counters restart with each sample.
 var (
-	requestCount, closedLoopCount, bulkBytes atomic.Int64
-	clientRequestCount, immediateCount       atomic.Int64
-	clientNanoseconds                        atomic.Int64
-	hasClosedLoopClients                     atomic.Bool
+	closedLoopCount, clientNanoseconds atomic.Int64
+	clientRequestCount, immediateCount atomic.Int64
+	hasClosedLoopClients               atomic.Bool
 )
+
+// These counters never restart. sampledTraffic holds their values at the last sample.
+var (
+	requestCount, bulkBytes atomic.Int64
+	sampledTraffic          Traffic
+)
+
+// Traffic counts the requests of clients and of other processes, and the bytes of the messages of large transfers.
+type Traffic struct {
+	RequestCount, BulkBytes int64
+}
+
+// ReadIncrease returns the traffic since the previous call on t, or since the start of the process if t is zero.
+func (t *Traffic) ReadIncrease() Traffic {
+	previous := *t
+	*t = Traffic{RequestCount: requestCount.Load(), BulkBytes: bulkBytes.Load()}
+	return Traffic{RequestCount: t.RequestCount - previous.RequestCount, BulkBytes: t.BulkBytes - previous.BulkBytes}
+}
 
 // hasTransferred shows the standby, which clears it, that the poller makes progress.
 var hasTransferred atomic.Bool
@@ -62,9 +79,11 @@ func RecordTransfer(size int) {
 // takeTraffic returns the rates since its previous call, and updates HasClosedLoopClients.
 func takeTraffic(seconds float64) sample {
 	takeRate := func(counter *atomic.Int64) float64 { return float64(counter.Swap(0)) / seconds }
+	traffic := sampledTraffic.ReadIncrease()
 	s := sample{
-		requestRate: takeRate(&requestCount), closedLoopRate: takeRate(&closedLoopCount), clientRate: takeRate(&clientRequestCount),
-		bulkByteRate: takeRate(&bulkBytes), activeClientCount: takeRate(&clientNanoseconds) / float64(time.Second),
+		requestRate: float64(traffic.RequestCount) / seconds, bulkByteRate: float64(traffic.BulkBytes) / seconds,
+		closedLoopRate: takeRate(&closedLoopCount), clientRate: takeRate(&clientRequestCount),
+		activeClientCount: takeRate(&clientNanoseconds) / float64(time.Second),
 	}
 	hasClosedLoopClients.Store(takeRate(&immediateCount) > minImmediateShare*s.clientRate)
 	return s

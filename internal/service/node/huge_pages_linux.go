@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/base/sched"
 )
 
@@ -18,6 +19,10 @@ const (
 	hugePageBytes = 2 << 20
 	// minHugeHeapBytes is the live heap from which a process uses huge pages. They would double the memory of an idle one.
 	minHugeHeapBytes = 32 << 20
+	// A load of small requests has at least minRequestCount in a heapPollInterval, with at most maxMeanBulkBytes of large
+	// transfers for each. Large transfers gain nothing from huge pages, and would only pay for the move.
+	minRequestCount  = 500
+	maxMeanBulkBytes = 64 << 10
 	// hugeGrowthBytes is the later growth of the heap that gets huge pages.
 	hugeGrowthBytes    = 512 << 20
 	growthChunkBytes   = 8 << 20
@@ -26,13 +31,14 @@ const (
 	collapseInterval = 25 * time.Millisecond
 )
 
-// RunHugePageAdvisor moves the heap to transparent huge pages once it has grown, unless ctx ends first. A request
-// touches hundreds of pages, and in a virtual machine a miss of the TLB costs more than one of the cache.
+// RunHugePageAdvisor moves the heap to transparent huge pages once it has grown and the load is small requests, unless ctx ends
+// first. Such a request touches hundreds of pages, and in a virtual machine a miss of the TLB costs more than one of the cache.
 func RunHugePageAdvisor(ctx context.Context) {
 	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
 		return
 	}
-	for readMemoryMetric(liveHeapMetric) < minHugeHeapBytes {
+	var totals cpuload.Traffic
+	for !needsHugePages(readMemoryMetric(liveHeapMetric), totals.ReadIncrease()) {
 		if !sched.SleepContext(ctx, heapPollInterval) {
 			return
 		}
@@ -41,6 +47,12 @@ func RunHugePageAdvisor(ctx context.Context) {
 	for address := start; address < end && sched.SleepContext(ctx, collapseInterval); address += hugePageBytes {
 		adviseRange(address, hugePageBytes, unix.MADV_COLLAPSE)
 	}
+}
+
+// needsHugePages takes the traffic of one heapPollInterval.
+func needsHugePages(liveBytes uint64, traffic cpuload.Traffic) bool {
+	return liveBytes >= minHugeHeapBytes && traffic.RequestCount >= minRequestCount &&
+		traffic.BulkBytes <= traffic.RequestCount*maxMeanBulkBytes
 }
 
 // adviseHugePages returns a range that covers the present heap, whose pages the kernel does not replace promptly.

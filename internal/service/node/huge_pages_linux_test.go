@@ -11,6 +11,10 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringstore/internal/base/cpuload"
 
 	"ringstore/internal/testing/testutil"
 )
@@ -66,6 +70,42 @@ func TestHugePageAdviceCoversPresentAndLaterHeap(t *testing.T) {
 			t.Errorf("is_earlier_advised=%t is_later_advised=%t, expected both", isEarlierAdvised, isLaterAdvised)
 		}
 		runtime.KeepAlive(earlier)
+	})
+}
+
+func TestHugePageAdvisorWaitsForSmallRequests(t *testing.T) {
+	runInNewProcess(t, func() {
+		synctest.Test(t, func(t *testing.T) {
+			heap := make([]byte, 2*minHugeHeapBytes)
+			runtime.GC()
+			go RunHugePageAdvisor(t.Context())
+			for _, load := range []struct {
+				requestCount, messageBytes int
+				isAdviceExpected           bool
+			}{
+				{requestCount: 10 * minRequestCount, messageBytes: 1 << 20},
+				{requestCount: minRequestCount - 1, messageBytes: 4 << 10},
+				{requestCount: minRequestCount, messageBytes: 4 << 10, isAdviceExpected: true},
+			} {
+				synctest.Wait()
+				for range load.requestCount {
+					cpuload.RecordRequest(false)
+					cpuload.RecordTransfer(load.messageBytes)
+				}
+				time.Sleep(heapPollInterval)
+				synctest.Wait()
+				isAdvised := hasHugePageAdvice(t, heap)
+				if load.isAdviceExpected && !isAdvised {
+					if _, end := adviseHugePages(); end == 0 {
+						t.Skip("the kernel refuses to commit the address space")
+					}
+				}
+				if isAdvised != load.isAdviceExpected {
+					t.Fatalf("is_advised=%t after load=%+v", isAdvised, load)
+				}
+			}
+			runtime.KeepAlive(heap)
+		})
 	})
 }
 
