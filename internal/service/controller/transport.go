@@ -80,13 +80,33 @@ func (t *gatedTransport) forwardCalls() {
 		select {
 		case call := <-t.NetworkTransport.Consumer():
 			if t.admitCall(call) {
-				select {
-				case t.admitted <- call:
-				case <-t.lifetime.Done():
-				}
+				t.clearStaleLeader(call)
+				t.deliverCall(call)
 			}
 		case <-t.lifetime.Done():
 		}
+	}
+}
+
+func (t *gatedTransport) deliverCall(call raft.RPC) {
+	select {
+	case t.admitted <- call:
+	case <-t.lifetime.Done():
+	}
+}
+
+// clearStaleLeader lets a candidate grant call if it is a pre-vote, which precedes each election after a timeout.
+// Raft records the sender of a heartbeat as the leader even if it stays a candidate, as the target of a leadership
+// transfer does. Only a follower times out on its leader, so that candidate would refuse all other candidates
+// indefinitely. On a candidate, TimeoutNow clears the leader and changes neither the term nor the vote.
+func (t *gatedTransport) clearStaleLeader(call raft.RPC) {
+	request, isPreVote := call.Command.(*raft.RequestPreVoteRequest)
+	owner := t.owner.Load()
+	if !isPreVote || owner == nil {
+		return
+	}
+	if _, leaderID := owner.LeaderWithID(); leaderID != "" && owner.State() == raft.Candidate {
+		t.deliverCall(raft.RPC{Command: &raft.TimeoutNowRequest{RPCHeader: request.RPCHeader}, RespChan: make(chan raft.RPCResponse, 1)})
 	}
 }
 
