@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,7 @@ func (c *Client) makeRequestID() (id RequestID) {
 // that permit another attempt to failures. request must be idempotent.
 func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request,
 	attemptTimeout time.Duration, deadline time.Time, failures controllerFailures) (reply Reply, err error) {
+	var failedIDs []uint32
 	for range c.controllerCount {
 		id := c.leaderID.Load()
 		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request,
@@ -68,17 +70,28 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 		if !leaderRetry.Covers(err) {
 			break
 		}
-		failures[id] = err
-		nextID := parseRedirect(err)
-		if nextID == 0 || nextID == id || nextID > c.controllerCount {
-			nextID = id%c.controllerCount + 1
-		}
-		c.leaderID.CompareAndSwap(id, nextID)
+		failures[id], failedIDs = err, append(failedIDs, id)
+		c.leaderID.CompareAndSwap(id, c.selectNextController(id, err, failedIDs))
 		if !c.runtime.Now().Before(deadline) {
 			break
 		}
 	}
 	return reply, err
+}
+
+// selectNextController returns the controller to ask after id failed with err. It skips failedIDs unless they are all
+// the controllers, so that a redirect to a stopped leader does not keep a pass from reaching the others.
+func (c *Client) selectNextController(id uint32, err error, failedIDs []uint32) uint32 {
+	nextID := parseRedirect(err)
+	if nextID == 0 || nextID == id || nextID > c.controllerCount {
+		nextID = id%c.controllerCount + 1
+	}
+	for range c.controllerCount {
+		if slices.Contains(failedIDs, nextID) {
+			nextID = nextID%c.controllerCount + 1
+		}
+	}
+	return nextID
 }
 
 func callLeader[Request, Reply rpc.Message](
