@@ -27,7 +27,9 @@ func TestCandidateVotesAfterHeartbeatOfStoppedLeader(t *testing.T) {
 	c := startCluster(t, 3, useShortTimeouts)
 	c.waitForVoters(targetID, voterID, leaderID)
 	c.stopControllers(voterID, leaderID)
-	probeTarget := func() *probeReply { return c.waitForProbe(voterID, targetID, func(reply *probeReply) bool { return !reply.IsLeader }) }
+	probeTarget := func() *probeReply {
+		return c.waitForProbe(voterID, targetID, func(reply *probeReply) bool { return !reply.IsLeader })
+	}
 	groupID, serverID := probeTarget().GroupID, formatServerID(targetID)
 	address := raft.ServerAddress(serverID)
 
