@@ -119,9 +119,14 @@ func (f *keyFixture) findDevice(node *devcluster.Process) *catalog.Device {
 	return m.ListNodeDevices(m.FindNodeByName(node.Name).ID)[0]
 }
 
-func (f *keyFixture) waitUntilDown(nodeCount int) {
+// waitUntilDown waits until nodes, and no others, are marked down.
+func (f *keyFixture) waitUntilDown(nodes []*devcluster.Process) {
 	f.t.Helper()
-	f.waitForReport(func(report *admin.Report) bool { return report.DownNodeCount == nodeCount })
+	f.waitForReport(func(report *admin.Report) bool {
+		return report.DownNodeCount == len(nodes) && !slices.ContainsFunc(report.Nodes, func(status controlapi.NodeStatus) bool {
+			return status.IsDown != slices.ContainsFunc(nodes, func(node *devcluster.Process) bool { return node.Name == status.Name })
+		})
+	})
 }
 
 // rollBackDuringOutage kills node-1 and others, and starts node-1 from before write, of which no controller has heard.
@@ -151,7 +156,7 @@ func TestDiskRolledBackDuringControllerOutageRevivesNothing(t *testing.T) {
 	f.writeKeys("key", "deleted")
 	omitted := f.Nodes()[2:4]
 	f.rollBackDuringOutage(func() { f.writeKeys("key", absentBody) }, slices.Clone(omitted)...)
-	f.waitUntilDown(len(omitted))
+	f.waitUntilDown(omitted)
 	if bodies := f.readKeys("key", 4*time.Second); slices.Contains(bodies, "deleted") {
 		t.Errorf("bodies=%q, expected no deleted object", bodies)
 	}
@@ -248,7 +253,10 @@ func TestVotersThatMissedRebuildChangeNothing(t *testing.T) {
 	f.requireNoError(applyToAll(f.Nodes(), (*devcluster.Process).Kill))
 	f.requireNoError(applyToAll(erased, (*devcluster.Process).EmptyDataDirectory))
 	f.requireNoError(applyToAll(erased, (*devcluster.Process).Start))
-	f.waitUntilDown(len(omitted))
+	for _, node := range erased {
+		f.waitUntil(node.Name+" has registered its empty disk", func() bool { return f.findDevice(node).LostIncarnation != 0 })
+	}
+	f.waitUntilDown(omitted)
 	f.runCommand("partition rebuild --all --reason test --yes", 0, "Ordered")
 	f.requireBodies("kept", absentBody)
 	f.writeKeys("overwritten", "new")
@@ -264,5 +272,29 @@ func TestVotersThatMissedRebuildChangeNothing(t *testing.T) {
 		for prefix, expected := range expectedBodies {
 			f.requireBodies(prefix, expected)
 		}
+	}
+}
+
+func TestRebuildWaitsForSlowVoters(t *testing.T) {
+	t.Parallel()
+	f := startKeyFixture(t, true)
+	f.runCommand("settings set node-down-after=5m", 0, "")
+	f.writeKeys("key", "saved")
+	erased := f.Nodes()[:3]
+	runWithDelayedAction := func(action func(*devcluster.Process) error, line, expected string) {
+		t.Helper()
+		finished := make(chan error, 1)
+		time.AfterFunc(3*time.Second, func() { finished <- applyToAll(erased, action) })
+		defer func() { f.requireNoError(<-finished) }()
+		f.runCommand(line, 0, expected)
+	}
+	f.requireNoError(applyToAll(erased, (*devcluster.Process).Kill))
+	f.requireNoError(applyToAll(erased, (*devcluster.Process).EmptyDataDirectory))
+	// No heartbeat shows the loss yet.
+	runWithDelayedAction((*devcluster.Process).Start, "partition rebuild --all --dry-run", "hot/15 ")
+	f.waitForReport(func(report *admin.Report) bool { return hasFinding(report, "quorum_lost") })
+	for _, selector := range []string{"--all", "hot/15"} {
+		f.requireNoError(applyToAll(erased, (*devcluster.Process).Pause))
+		runWithDelayedAction((*devcluster.Process).Resume, "partition rebuild --dry-run "+selector, "hot/15 ")
 	}
 }

@@ -48,26 +48,22 @@ func (in *invocation) selectRebuilds() (partitions []admin.Partition, err error)
 	if in.isFlagTrue("all") == (len(in.arguments) > 0) {
 		return nil, newUsageError("pass either --all or the names of partitions")
 	}
-	if in.isFlagTrue("all") {
-		status, err := in.client.GetStatus()
-		if err != nil {
-			return nil, err
-		}
-		if partitions, err = in.client.ListLostQuorums(in.Context(), status); err == nil && len(partitions) == 0 {
-			err = errors.New("no partition can be rebuilt: none has a running quorum of voters that has lost data")
-		}
-		return partitions, err
+	partitions, err = in.client.InspectQuorums(in.Context(), in.arguments)
+	if err != nil {
+		return nil, err
 	}
-	for _, name := range in.arguments {
-		switch partition, err := in.client.DescribePartition(in.Context(), name); {
-		case err != nil:
-			return nil, err
+	if in.isFlagTrue("all") {
+		partitions = admin.KeepLostQuorums(partitions)
+	}
+	if len(partitions) == 0 {
+		return nil, errors.New("no partition can be rebuilt: none has a running quorum of voters that has lost data")
+	}
+	for _, partition := range partitions {
+		switch name := partition.Name; {
 		case partition.PossibleLoss == register.LossNone:
 			return nil, fmt.Errorf("partition=%s has a quorum of intact voters, and needs no rebuild", name)
 		case !partition.HasQuorum:
 			return nil, fmt.Errorf("partition=%s has no running quorum of voters; start their nodes first, if necessary with empty disks", name)
-		default:
-			partitions = append(partitions, partition)
 		}
 	}
 	return partitions, nil

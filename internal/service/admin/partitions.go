@@ -48,20 +48,28 @@ func ParsePartition(name string) (ring.PartitionID, error) {
 
 // DescribePartition returns the current placement of the partition with the name, and the state of its voters.
 func (c *Client) DescribePartition(ctx context.Context, name string) (Partition, error) {
-	id, err := ParsePartition(name)
-	if err != nil {
-		return Partition{}, err
-	}
 	connection, err := c.connectForQuery(ctx)
 	if err != nil {
 		return Partition{}, err
 	}
 	m := connection.Follower.Current()
-	placement, found := m.FindPlacement(id)
-	if !found {
-		return Partition{}, rpc.Errorf(rpc.CodeNotFound, "partition=%v does not exist", id)
+	placement, err := findPlacement(m, name)
+	if err != nil {
+		return Partition{}, err
 	}
 	return inspectPartition(connection.Environment, m, placement), nil
+}
+
+func findPlacement(m *catalog.Map, name string) (ring.Placement, error) {
+	id, err := ParsePartition(name)
+	if err != nil {
+		return ring.Placement{}, err
+	}
+	placement, found := m.FindPlacement(id)
+	if !found {
+		return ring.Placement{}, rpc.Errorf(rpc.CodeNotFound, "partition=%v does not exist", id)
+	}
+	return placement, nil
 }
 
 func inspectPartition(environment catalog.Environment, m *catalog.Map, placement ring.Placement) Partition {

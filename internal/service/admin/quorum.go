@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -11,19 +12,74 @@ import (
 	"ringstore/internal/replication/register"
 )
 
-const quorumInspectionConcurrency = 64
+const (
+	quorumInspectionConcurrency = 64
+	quorumInspectionInterval    = 200 * time.Millisecond
+)
 
-// ListLostQuorums returns the partitions whose voters answer, but too few of them with their data. They
-// stay unavailable until more voters return or an administrator orders a rebuild.
-func (c *Client) ListLostQuorums(ctx context.Context, status *controlapi.Status) ([]Partition, error) {
+// InspectQuorums describes the partitions with the names, or all if there is no name. It uses no heartbeat, which
+// may predate a loss, and waits up to silenceTimeout for each voter whose answer may change the need for a rebuild.
+func (c *Client) InspectQuorums(ctx context.Context, names []string) ([]Partition, error) {
 	connection, err := c.Connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return FindLostQuorums(connection.Environment, status), nil
+	environment := connection.Environment
+	partitions, err := selectPartitions(environment.Maps.Current(), names)
+	if err != nil {
+		return nil, err
+	}
+	var deadline time.Time
+	hasTimedOut := func() bool { return !deadline.IsZero() && time.Now().After(deadline) }
+	err = PollUntil(ctx, quorumInspectionInterval, func() (isDone bool, err error) {
+		sched.ForEach(environment.Runtime, len(partitions), quorumInspectionConcurrency, func(index int) {
+			m := environment.Maps.Current()
+			placement, found := m.FindPlacement(partitions[index].ID)
+			if found && (deadline.IsZero() || partitions[index].isUndecided()) && !hasTimedOut() && ctx.Err() == nil {
+				partitions[index] = inspectPartition(environment, m, placement)
+			}
+		})
+		if deadline.IsZero() {
+			// The first pass skips suspected nodes, so that one of them does not delay the partitions that have an intact quorum.
+			deadline, environment.Transport = time.Now().Add(silenceTimeout), &silenceFilter{Transport: environment.Transport}
+		}
+		return hasTimedOut() || !slices.ContainsFunc(partitions, Partition.isUndecided), ctx.Err()
+	})
+	return partitions, err
 }
 
-// FindLostQuorums is ListLostQuorums for an environment whose Map is at least as new as status.
+// selectPartitions returns values of which only ID is set.
+func selectPartitions(m *catalog.Map, names []string) (partitions []Partition, err error) {
+	if len(names) == 0 {
+		for placement := range m.AllPlacements() {
+			partitions = append(partitions, Partition{ID: placement.Partition})
+		}
+	}
+	for _, name := range names {
+		placement, err := findPlacement(m, name)
+		if err != nil {
+			return nil, err
+		}
+		partitions = append(partitions, Partition{ID: placement.Partition})
+	}
+	return partitions, nil
+}
+
+// isUndecided reports whether p lacks an intact quorum, and the answer of a voter that is not marked down.
+func (p Partition) isUndecided() bool {
+	return p.PossibleLoss != register.LossNone && slices.ContainsFunc(slices.Concat(p.Current, p.Next), func(position Position) bool {
+		return position.VoterState == register.VoterSilent && !position.IsDown
+	})
+}
+
+// KeepLostQuorums deletes all but the partitions whose voters answer, but too few of them with their data. They
+// stay unavailable until more voters return or an administrator orders a rebuild.
+func KeepLostQuorums(partitions []Partition) []Partition {
+	return slices.DeleteFunc(partitions, func(p Partition) bool { return !p.HasQuorum || p.PossibleLoss == register.LossNone })
+}
+
+// FindLostQuorums inspects, once, the partitions that may have lost their quorum according to status. The Map of
+// environment must be at least as new as status.
 func FindLostQuorums(environment catalog.Environment, status *controlapi.Status) []Partition {
 	if status.Statistics.RecoveringPartitionCount == 0 {
 		return nil
@@ -48,7 +104,7 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 	sched.ForEach(environment.Runtime, len(candidates), quorumInspectionConcurrency, func(index int) {
 		partitions[index] = inspectPartition(environment, m, candidates[index])
 	})
-	return slices.DeleteFunc(partitions, func(p Partition) bool { return !p.HasQuorum || p.PossibleLoss == register.LossNone })
+	return KeepLostQuorums(partitions)
 }
 
 func (r *Report) addLostQuorums(partitions []Partition) {

@@ -298,7 +298,7 @@ func (v *verifier) verifyPartition(ctx context.Context, partition ring.Partition
 		switch {
 		case cursor != start:
 			progressAt = time.Now()
-		case time.Since(progressAt) > verifySilenceTimeout:
+		case time.Since(progressAt) > silenceTimeout:
 			v.silence.recordTimeout(v.maps.Current(), awaited)
 		default:
 			sched.SleepContext(ctx, verifyRetryDelay)

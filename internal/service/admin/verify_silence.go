@@ -11,14 +11,14 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// verifySilenceTimeout is how long a verification waits for a node that the controllers have not marked down.
-const verifySilenceTimeout = 30 * time.Second
+// silenceTimeout is how long a verification or InspectQuorums waits for a node that the controllers have not marked down.
+const silenceTimeout = 30 * time.Second
 
-// silenceFilter is the Transport of a verification. The real one suspects a silent peer early, which suits a request that
-// other devices can serve. A verification would report the copies on a node that is only slow as missing.
+// silenceFilter is the Transport of a verification and of InspectQuorums. The real one suspects a silent peer early, which
+// suits a request that other devices can serve. These would report the data on a node that is only slow as missing.
 type silenceFilter struct {
 	rpc.Transport
-	// timedOut holds each rpc.Peer that was silent for verifySilenceTimeout.
+	// timedOut holds each rpc.Peer that was silent for silenceTimeout.
 	timedOut sync.Map
 }
 
