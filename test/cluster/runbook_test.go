@@ -48,6 +48,8 @@ func startRunbookHarness(t *testing.T, editOptions func(*bench.Options)) *harnes
 	return startHarness(t, devcluster.Options{NodeCount: 6, SpareNodeCount: 1}, func(options *bench.Options) {
 		options.Workload, options.ColdShare, options.OperationCount, options.ConnectionCount = "get=4,put=4,delete=1,list=1", 0, 0, 12
 		options.Sizes = "1KiB-16KiB"
+		// No endpoint of these loads may fail, so only the request timeout decides that an answer is too late.
+		options.ProbeTimeout, options.IsFailoverDisabled = options.RequestTimeout, true
 		if editOptions != nil {
 			editOptions(options)
 		}

@@ -68,10 +68,13 @@ func (c *client) addHeader(name, value string) {
 	c.request.Headers = append(c.request.Headers, sigv4.Field{Name: name, Value: value})
 }
 
-// selectEndpoint returns nil if every endpoint is dead.
+// selectEndpoint returns nil if every endpoint that c may use is dead.
 func (c *client) selectEndpoint() *endpoint {
 	if home := c.endpoints[c.homeIndex%len(c.endpoints)]; !home.isDead.Load() {
 		return home
+	}
+	if c.options.IsFailoverDisabled {
+		return nil
 	}
 	for offset := range c.endpoints {
 		if fallback := c.endpoints[(c.fallbackIndex+offset)%len(c.endpoints)]; !fallback.isDead.Load() {

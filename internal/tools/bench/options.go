@@ -61,6 +61,8 @@ type Options struct {
 	RequestTimeout time.Duration
 	// ProbeTimeout is the time after which an endpoint that does not answer a probe is dead.
 	ProbeTimeout time.Duration
+	// IsFailoverDisabled makes the requests for a dead endpoint fail. Tests in which no endpoint may refuse a connection set it.
+	IsFailoverDisabled bool
 	// RetryTimeout limits the attempts for one key in Prepare, Preload and Verify. Run never retries.
 	RetryTimeout time.Duration
 	// ServerPIDs lists the local processes whose CPU time is reported.
