@@ -55,6 +55,7 @@ Exit codes, JSON fields and their types differ only for `trash restore --overwri
 missing from the help of the 97 old commands, and no flag's printed default has changed. No scraped metric or label name has disappeared.
 `node add`, `node replace` and `device replace` ran only with `--dry-run`, `partition rebuild` had nothing to rebuild, and the
 authority's stage files were written but not installed. The machine does not run systemd, so the units were only read.
+The upgraded run was repeated on `a67bb1e`, after later product changes, with the same exit codes and intact objects. Nothing else was repeated there.
 
 The changelog lacked these steps, and now has them:
 
