@@ -5,7 +5,7 @@ Faster checkpoints ([listing-catch-up.md](listing-catch-up.md)) help only while 
 
 **Trial.** 5 nodes and the generator on 8 cores of a shared machine, data in memory, 256 partitions, sequential 64-byte PUTs through
 1,000 connections throughout. Each figure is one run, and the PUT rate (2,000 to 13,000 per second) varied with the machine's other work.
-[docs/scaling.md](../docs/scaling.md#density) has the runs on separate machines.
+[first-release-scaling.md](first-release-scaling.md#density) has the runs on separate machines.
 
 | | `004b772` | `69cecbe` |
 |---|---|---|

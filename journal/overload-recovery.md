@@ -4,7 +4,7 @@
 
 With 125 nodes and their daemons on each of 8 machines of 8 cores, the first load opened about 900,000 TLS connections. Nodes were
 marked down, the cluster served 47 of 500 operations per second, and it had not recovered after 4 minutes.
-[docs/scaling.md](../docs/scaling.md#1000-nodes) has the current figures. Every figure here is one run unless it lists several.
+[first-release-scaling.md](first-release-scaling.md#1000-nodes) has the resulting figures. Every figure here is one run unless it lists several.
 
 100 nodes with their daemons, confined to one local core, showed the same failure. Their request rates showed these loops:
 

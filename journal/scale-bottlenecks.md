@@ -1,6 +1,6 @@
 # Bottlenecks on 30 to 1,000 nodes
 
-The method and the current figures are in [docs/scaling.md](../docs/scaling.md). The rate of each RPC method per node,
+The method and the resulting figures are in [first-release-scaling.md](first-release-scaling.md). The rate of each RPC method per node,
 divided by the rate of S3 requests, found more than CPU profiles did. Every figure here is one run.
 
 ## Empty disks were under pressure
