@@ -215,6 +215,10 @@ func testVerify(s *shell) {
 
 	checkResultsByVersion(s, cluster, client, bucket)
 
+	// The outage may have left copies on both handoffs, with which the loss of two primaries degrades nothing.
+	s.waitUntil("a handoff lacks a copy", func() bool {
+		return len(testutil.MustSucceed(cluster.Admin.LocateObject(ctx, *bucket, controlKey)).Copies) < len(cluster.Nodes())
+	})
 	// The daemons would rebuild the copies on the handoffs.
 	for _, daemon := range cluster.Daemons() {
 		s.requireNoError(daemon.Kill())
