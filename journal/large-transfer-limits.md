@@ -74,3 +74,31 @@ All but the first are in `54932f7`, and ran for 1.5 s at a time on one cluster w
 
 Two options remain. Four copies of each byte in and around `crypto/tls` take 9%, and its AES-GCM does not use this processor's VAES instructions.
 Kernel TLS could remove those copies and use VAES, but this kernel lacks it. A record layer of our own could too, at the price of maintaining cryptographic code.
+
+## Huge pages slowed large writes
+
+On a quiet guest, `put-large-cold` had 0.92 times the rate of the first release at 1.14 times the CPU time, and `copy-large` 0.83 at 1.17.
+In `perf`, zeroing new pages took 22% (PUT) and 26% (copy) of the samples, against 1% and 4% before. For PUT, 94% of it came from
+[the move of the heap to huge pages](request-memory.md#huge-pages). Large buffers reach its threshold of 32 MiB at once, so every node
+moved its heap during the run. The first use of a huge page is slow on this guest, and a large transfer gains nothing from it.
+
+The move now also waits for 2 s with at least 500 requests, and at most 64 KiB of large messages for each. We kept the huge pages because small requests save 3% to 9% with them.
+A threshold on allocations did not separate the loads well: a lightly loaded archive node made 19,000 per second, and one with large copies up to 17,000.
+
+Cells are server CPU ms for 8 MiB. The runs of a row alternated, at a load average of up to 470, where rates were too noisy to compare.
+
+| Load | First release | Before | Before, with `GODEBUG=disablethp=1` | After |
+|---|---|---|---|---|
+| Cold PUT of 3 GiB, under `perf` | 91 | 110 | 77 | |
+| Copy for 4 s, under `perf` | 125 | 149 | 114 | |
+| Cold PUT of 4 GiB | 79, 85 | 95, 101 | | 87, 79 |
+| Cold PUT of 3.3 GiB, under `perf` | 89, 86 | | | 83, 91 |
+| `put-large-cold`, `WRITE_GIB=5` | 79, 81, 85, 77 | | | 84, 88, 87, 83 |
+| Copy for 4 s | 106, 118 | | | 118, 118 |
+| `copy-large`, `WRITE_DURATION=4` | 111, 108, 110 | | | 105, 102, 111 |
+
+Over all eight pairs, cold PUT takes 1.03 times the CPU time of the first release, and over five pairs copy takes 1.00 times. The row of `put-large-cold` alone has 1.06.
+The largest addition to the profile of PUT is CRC-64/NVME, with 0.8%. An archive load still moves the heap: 14 nodes had 1,106 MiB in huge pages after 6 s.
+
+**Large writes that follow small requests can still pay for huge pages.** After 7 s of small requests, 3 GiB of cold PUTs took 93 and 99 ms
+with huge pages, and 81 and 88 without, at no lower a rate. The probable cause is the first use of the pages as the heap grows; we did not profile it.
