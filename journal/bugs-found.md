@@ -117,3 +117,27 @@ and a relocation of 512 KiB could follow it, so segments reached 700 KB on a fil
 sparsest segment, or used up the reserve in the middle of it. By arithmetic, the default sizes allowed this on filesystems below about 512 MiB.
 Only `capacity` bounded the target. Now the filesystem's size bounds it too, along with the groups and relocations that overshoot it. 330 runs then passed,
 and the test also checks the size of every segment.
+
+## The controllers elected no leader after a failed leadership transfer
+
+`TestRolledBackControllersRefuseChangesUntilRestored` found no leader for 2 minutes, once, at a load average of 240. With 8 processes per core,
+12 of 874 runs stalled. In each, a stopping leader had logged `could not transfer leadership`, and Raft then kept `rejecting pre-vote request since we have a leader`.
+
+In hashicorp/raft 1.7.2, the target of a transfer stays a candidate when a heartbeat arrives, but records its sender as the leader. Only a follower times out
+on its leader. If the election failed, the candidate refused all other candidates indefinitely. A transfer that timed out went on to the next controller,
+which left both in that state.
+
+| Option | Result |
+|---|---|
+| Deliver a local `TimeoutNow` before a pre-vote, if a candidate has a leader | Chosen. It clears the leader, whatever set it, and writes neither the term nor the vote. |
+| Deliver a local heartbeat without a leader | Not built. It writes the term, concurrently with real heartbeats. |
+| Handle heartbeats in Raft's main loop | Not built. A slow disk would delay them, and a heartbeat of the new term would still cause the state. |
+
+Side by side, 8 of 397 runs stalled before the fix and 0 of 437 after it. The regression test is `TestCandidateVotesAfterHeartbeatOfStoppedLeader`.
+An earlier loop with the fix and a timeout of 50 s cut off 45 of 653 runs. All were in progress during the same half minute, under high I/O pressure,
+and stopped at various steps. The one log that was read showed elections that timed out at rising terms.
+
+The client had a second bug. It followed the stale redirect to the stopped leader and then returned to the redirecting controller, so it never asked the third.
+A pass now skips the controllers that have failed in it (`TestClientReachesLeaderDespiteRedirectToStoppedController`).
+
+Open, from a read of the library only: its heartbeat handler runs concurrently with the main loop, and checks and writes the term without a lock.

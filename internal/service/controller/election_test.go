@@ -34,13 +34,18 @@ func TestCandidateVotesAfterHeartbeatOfStoppedLeader(t *testing.T) {
 	address := raft.ServerAddress(serverID)
 
 	transport, header := c.newRaftTransport(leaderID, groupID)
-	term := probeTarget().Term
-	testutil.RequireNoError(t, transport.TimeoutNow(serverID, address, &raft.TimeoutNowRequest{RPCHeader: header}, &raft.TimeoutNowResponse{}))
-	c.waitForProbe(voterID, targetID, func(reply *probeReply) bool { return reply.Term > term })
-	testutil.WaitUntil(t, testTimeout, "the target accepted a heartbeat", func() bool {
-		request, response := &raft.AppendEntriesRequest{RPCHeader: header, Term: probeTarget().Term}, &raft.AppendEntriesResponse{}
+	sendHeartbeat := func(term uint64) (isAccepted bool) {
+		request, response := &raft.AppendEntriesRequest{RPCHeader: header, Term: term}, &raft.AppendEntriesResponse{}
 		return transport.AppendEntries(serverID, address, request, response) == nil && response.Success
+	}
+	term := probeTarget().Term
+	testutil.WaitUntil(t, testTimeout, "the target started an election", func() bool {
+		// TimeoutNow starts an election only on a follower, which the heartbeat makes the target.
+		sendHeartbeat(term)
+		err := transport.TimeoutNow(serverID, address, &raft.TimeoutNowRequest{RPCHeader: header}, &raft.TimeoutNowResponse{})
+		return err == nil && probeTarget().Term > term
 	})
+	testutil.WaitUntil(t, testTimeout, "the target accepted a heartbeat", func() bool { return sendHeartbeat(probeTarget().Term) })
 
 	transport, header = c.newRaftTransport(voterID, groupID)
 	testutil.WaitUntil(t, testTimeout, "the target granted a pre-vote", func() bool {
