@@ -4,6 +4,7 @@ package mutation_test
 var writeGroups = []mutationGroup{
 	{[]string{"internal/domain/listing"}, []mutation{
 		{"page-reads-hinted-records", "domain/listing/shard_hints.go", "return s.readHinted(examined)", "return nil"},
+		{"page-joins-later-confirmation", "domain/listing/confirmation.go", "s.nextConfirmation = current, nil", "s.nextConfirmation = current, current"},
 		{"page-repeats-after-read", "domain/listing/shard_hints.go", "err != nil || len(examined) == 0", "true"},
 		{"hint-ends-at-its-version", "domain/listing/shard_hints.go", "exists && !applied.source().Less(held.version)", "exists && !held.version.IsZero()"},
 		{"hint-follows-handover", "domain/listing/shard.go", `s.listHintsLocked("", endOfNames)`, "nil"},

@@ -24,7 +24,7 @@ func (s *shard) waitUntilReady() error {
 
 // confirmPublished confirms the ballot for a reader, whose request shows that the shard is published.
 func (s *shard) confirmPublished() error {
-	if err := s.confirmBallot(); err != nil {
+	if err := s.joinConfirmation(); err != nil {
 		return err
 	}
 	s.mutex.Lock()

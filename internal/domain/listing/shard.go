@@ -44,6 +44,8 @@ type shard struct {
 	log         logState
 	compaction  compactionState
 	split       splitState
+	// startedConfirmation is the latest one that has started, and nextConfirmation the one that readers may still join.
+	startedConfirmation, nextConfirmation *confirmation
 }
 
 // startShard starts a session, which takes over the unapplied updates of its predecessor.
