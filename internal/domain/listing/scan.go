@@ -1,6 +1,8 @@
 package listing
 
 import (
+	"runtime"
+
 	"ringstore/internal/transport/rpc"
 )
 
@@ -34,6 +36,9 @@ func (s *shard) confirmPublished() error {
 }
 
 func (s *shard) scanView(request *scanRequest) (*scanReply, error) {
+	// A scan computes for 100 µs or more. The worker that takes the next request is queued behind this goroutine, from where an
+	// idle processor steals it only after the timer slack. From the global run queue, that processor takes this one at once.
+	runtime.Gosched()
 	var scan scanner
 	var scanned *snapshot
 	from := max(request.From, request.Prefix)
