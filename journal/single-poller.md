@@ -103,3 +103,39 @@ for `20e8039`. Both retransmit equally often.
 
 One idle client, two alternating pairs on a busy machine, medians against `20e8039`: hot GET 0.84x and 0.99x, cold GET 0.80x and 0.91x, hot PUT 0.95x and 0.96x,
 cold PUT 1.02x and 1.09x. The p99 was 12.3 and 11 ms against 6.3 and 6.5; the cause was not examined.
+
+## A regression of LIST
+
+`list-delimiter` had fallen to about two thirds of `20e8039` at 64 connections. Its 100,000 keys lie in one shard, so one node makes every scan.
+That node used 2.7 of its 6 threads, against 4.3 in `20e8039` and 4.2 in `53894c7`, at about the same CPU time per page.
+
+**Wrong guess: the hints.** A page made one `listing.scan` and two `register.status` calls in both versions, and read no record.
+**Wrong guess: the governor alone.** It batched on the two replicas that confirm the ballot, but without it the rate was no higher.
+
+The scans did not run in parallel. The executor wakes its next worker on the processor of the running job. By the runtime's source, an idle processor
+sleeps 3 µs before it steals such a goroutine, and the timer slack stretches that to 250 µs, which exceeds a scan. No trace confirms this, but the
+default slack and a yield each raised the rate. `53894c7` has the same slack, and the commit that exposed the effect was not found.
+
+All runs took 2 or 3 s on a busy machine with data in memory. The rate of `20e8039` shows how much the machine varied.
+
+| Variant, 64 connections | Pages per second, thousands |
+|---|---|
+| `20e8039` | 15.2 to 18.0; later 20.0 and 23.0 |
+| Before | 9.5 to 11.6 |
+| **Failed:** no governor | 5.9 to 10.1 |
+| Timer slack of 50 µs; not kept, because other loads gain from 250 | 14.1 |
+| Concurrent pages share a confirmation | 13.7 |
+| **Failed:** the same, with a path hint for searches of the memtable | 9.6, 9.9; the searches kept their 13% of the profile |
+| A yield before each scan | 17.7; later 18.7 |
+| **The yield and the shared confirmation (chosen)** | 19.7; later 21.8 and 25.0 |
+
+With the yield alone the replicas still batch. With shared confirmations they receive few calls, and the governor leaves them alone.
+
+| Connections | Ratio to `20e8039` in alternating pairs |
+|---|---|
+| 64 | 1.08, 1.09 |
+| 256 | 1.07, 1.19 |
+| 16 | 0.79, 1.31, 1.67, 0.85. Not settled: `20e8039` ranged from 5,600 to 14,200, and the new code from 8,800 to 11,200 |
+
+`KEYS=250000 listing-load`, three alternating pairs: 30,400, 44,300 and 45,100 PUT/s against 33,200, 38,800 and 42,000, with 3 to 18% more CPU per PUT.
+The p99 was 178, 36 and 34 ms against 55, 31 and 26. Neither change affects a PUT.
