@@ -170,7 +170,16 @@ func (o *operator) waitFor(check func() error) {
 		}
 	}
 	o.Heal()
+	o.stepLaggingClusterTime()
 	o.runUntil(repairTimeout, check)
+}
+
+// stepLaggingClusterTime is the `ringstore time step` that the status advises if days have passed while the controllers' clocks were late.
+func (o *operator) stepLaggingClusterTime() {
+	lag := time.Duration(o.controllers.getReferenceTime()-o.controllers.state.ClusterTime()) * time.Millisecond
+	if lag > 10*time.Minute {
+		o.requireChange(controlapi.AdminChange{StepClusterTime: lag})
+	}
 }
 
 // waitUntilSafe is `ringstore status --wait`.
@@ -179,6 +188,7 @@ func (o *operator) waitUntilSafe() { o.waitFor(o.observer.expectSafeReport()) }
 // healFaults returns once no transient fault remains, and the status says that the data is safe.
 func (o *operator) healFaults() {
 	o.Heal()
+	o.stepLaggingClusterTime()
 	o.runUntil(progressTimeout, o.checkNodesAreActive)
 	o.runUntil(repairTimeout, o.observer.expectSafeReport())
 }
