@@ -7,6 +7,7 @@ package object
 
 import (
 	"errors"
+	"fmt"
 	"time"
 	"unicode/utf8"
 
@@ -16,6 +17,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
@@ -96,6 +98,7 @@ type objectRequest struct {
 	probedBuffers buffer.List
 	// versionMemory, unless it is nil, is where probeValue decodes a value that has one version.
 	versionMemory *[1]descriptor
+	startedAt     time.Time
 	// throttle may be nil.
 	throttle blob.Throttle
 }
@@ -203,6 +206,7 @@ func (h *objectRequest) beginWrite(key catalog.Key, class blob.Class) (register.
 // commitBuffered uploads m.data and applies m.command.
 func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
 	for attempt := 1; ; attempt++ {
+		h.startedAt = time.Now()
 		write, err := h.beginWrite(m.key, blob.Buffered)
 		if err != nil {
 			return result{}, err
@@ -233,6 +237,10 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
 	encoded, err := h.records.Commit(write, change)
+	if upload != nil && upload.Inline == nil {
+		quorum.Trace(fmt.Sprint("committed_", write.ID[0]%3), time.Since(h.startedAt))
+		defer func() { quorum.Trace(fmt.Sprint("total_", write.ID[0]%3), time.Since(h.startedAt)) }()
+	}
 	if upload.IsUnfinished() {
 		receipts, finishErr := upload.Finish()
 		switch {

@@ -75,6 +75,8 @@ type Fanout[Request, Reply rpc.Message] struct {
 	Deadline time.Time
 	// Hedge is nil if no request becomes late.
 	Hedge *Hedge
+	// IsEager lowers the hedge delay to about the 85th percentile.
+	IsEager bool
 	// TransferSize is the number of bytes of blob data in each request or its reply.
 	TransferSize int
 	// FaultTolerance is the number of silent devices above which large transfers indicate congestion.
@@ -237,6 +239,9 @@ func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, n
 	f.pendingCount++
 	if f.Hedge != nil {
 		f.lastSentAt, f.hedgeDeadline = now, now.Add(f.Hedge.Delay()+f.getTransferTime())
+		if f.IsEager {
+			f.hedgeDeadline = now.Add(time.Duration(f.Hedge.mean.Load() + 3*f.Hedge.deviation.Load()/2))
+		}
 	}
 	return slot
 }

@@ -31,6 +31,8 @@ type Round[Request, Reply rpc.Message] struct {
 	Targets ring.List
 	// First, if not zero, is called before any other device.
 	First ring.DeviceID
+	// HasSpare calls one voter more than a quorum.
+	HasSpare bool
 	// BlocksRecovery means that a recovery may wait for this Round, so a recovering device counts as unreachable.
 	BlocksRecovery bool
 	// IsSufficient, if set, is a further condition on the votes of a quorum or of all Targets.
@@ -183,6 +185,10 @@ func (r *Round[Request, Reply]) selectDevice(m *catalog.Map) ring.DeviceID {
 		if device := r.selectIdleDevice(m, list[:policy.VoterCount()]); device != 0 {
 			return device
 		}
+	}
+	if r.HasSpare {
+		r.HasSpare = false
+		return r.selectIdleDevice(m, r.devices)
 	}
 	return 0
 }

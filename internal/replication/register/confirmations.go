@@ -51,9 +51,11 @@ type writeEvidence struct {
 	receipts []blob.Receipts
 	// awaited holds the writes whose gateways may report further receipts.
 	awaited []blob.ID
+	variant byte
 }
 
 func (e *writeEvidence) addReceipts(id blob.ID, receipts []blob.Receipts) {
+	e.variant = id[0] % 3
 	if len(receipts) == 1 && len(receipts[0]) > ring.DataFragmentCount && len(receipts[0]) < ring.Cold.CopyCount() {
 		e.awaited = append(e.awaited, id)
 	} else {

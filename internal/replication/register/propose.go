@@ -1,10 +1,13 @@
 package register
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -36,6 +39,11 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	request.ChosenSequence, request.FedSequence = r.chosenSequence, c.fedSequence.Load()
 	accepts := newBallotRound(c, acceptMethod, nil)
 	accepts.Hedge, accepts.SlowRequests, accepts.OnError = &s.writeHedge, &s.slowAccepts, s.recordRefusal
+	if evidence != nil && c.placement.Partition.Policy() == ring.Cold {
+		accepts.HasSpare, accepts.IsEager = evidence.variant == 1, evidence.variant == 2
+		name, startedAt := fmt.Sprint("accept_", evidence.variant), time.Now()
+		defer func() { quorum.Trace(name, time.Since(startedAt)) }()
+	}
 	accepts.Check = func(m *catalog.Map) error { return checkAccesses(m, m.MakeRoute(c.placement, self), &request) }
 	request.Header = c.makeHeader(m, self)
 	if err := s.queueAccept(m.DevicePeer(self), &request, accepts.BeginLocalRequest(self)); err != nil {
