@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"ringstore/internal/base/experiment"
 )
 
 const (
@@ -35,6 +37,8 @@ func Get(size int) *Buffer {
 	var b *Buffer
 	if class >= classCount {
 		b = &Buffer{Data: make([]byte, size), class: class}
+	} else if shared := popShared(class); shared != nil {
+		b = shared
 	} else if pooled, isPooled := pools[class].Get().(*Buffer); isPooled {
 		b = pooled
 	} else {
@@ -60,7 +64,28 @@ func (b *Buffer) Release() {
 	switch count := b.referenceCount.Add(-1); {
 	case count < 0:
 		panic("buffer: Release without a reference")
+	case count == 0 && b.class < classCount && b.class >= 6 && experiment.Current.Load().SharedPool:
+		stackMutex.Lock()
+		stacks[b.class] = append(stacks[b.class], b)
+		stackMutex.Unlock()
 	case count == 0 && b.class < classCount:
 		pools[b.class].Put(b)
 	}
+}
+
+var (
+	stackMutex sync.Mutex
+	stacks     [classCount][]*Buffer
+)
+
+func popShared(class int) (b *Buffer) {
+	if class < 6 || !experiment.Current.Load().SharedPool {
+		return nil
+	}
+	stackMutex.Lock()
+	defer stackMutex.Unlock()
+	if count := len(stacks[class]); count > 0 {
+		b, stacks[class] = stacks[class][count-1], stacks[class][:count-1]
+	}
+	return b
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/experiment"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/register"
 )
@@ -135,7 +136,7 @@ type partReader struct {
 
 func (r *partReader) Read(destination []byte) (int, error) {
 	count, err := r.source.Read(destination)
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) && !experiment.Current.Load().SkipsCount {
 		_, uploadErr := r.objectRequest.readUpload(r.upload)
 		return count, cmp.Or(uploadErr, err)
 	}
@@ -147,7 +148,7 @@ func (r *partReader) Read(destination []byte) (int, error) {
 func (h *objectRequest) putCountedPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
 	payload.Reader = &partReader{source: payload.Reader, objectRequest: h, upload: upload.ID}
 	stored, err := h.putPart(upload, partNumber, payload)
-	if err != nil || stored.Blob.Size == 0 {
+	if err != nil || stored.Blob.Size == 0 || experiment.Current.Load().SkipsCount {
 		return stored, err
 	}
 	_, err = h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{upload.ID, int64(stored.Blob.Size)}}})
@@ -169,7 +170,7 @@ func (h *objectRequest) putPart(upload *openUpload, partNumber int, payload Payl
 			upload.ChecksumAlgorithm)
 	}
 	stored := &part{Number: partNumber}
-	if upload.ChecksumAlgorithm == checksum.None {
+	if upload.ChecksumAlgorithm == checksum.None && !experiment.Current.Load().SkipsCRCs {
 		payload.Reader = newCRCReader(payload.Reader, stored)
 	}
 	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/experiment"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
@@ -61,7 +62,7 @@ func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offs
 			return writeRange(reader.fetchRange())
 		}
 		transfers.startTask(reader.throttleFetch(throttle))
-		if err := transfers.drainTo(readWindow, writeRange); err != nil {
+		if err := transfers.drainTo(experiment.Current.Load().Window, writeRange); err != nil {
 			return err
 		}
 	}
@@ -141,7 +142,10 @@ func (r *rangeReader) selectSpan(start, end int) int {
 	geometry := makeLayout(policy, r.ref.Size, r.extent)
 	limit, fragmentSize := min(r.start+end-start, geometry.extentSize), geometry.payloadSize()
 	if policy == ring.Hot {
-		limit = min(limit, (r.start/maxHotSpanSize+1)*maxHotSpanSize)
+		size := experiment.Current.Load().HotSpan
+		limit = min(limit, (r.start/size+1)*size)
+	} else if fragmentSize >= 512<<10 {
+		limit = min(limit, (r.start/fragmentSize+experiment.Current.Load().ColdFragments)*fragmentSize)
 	}
 	for r.end = r.start; r.end < limit; {
 		fragment, offset := r.end/fragmentSize, r.end%fragmentSize

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/experiment"
 	"ringstore/internal/base/rawio"
 )
 
@@ -62,6 +63,7 @@ type socket struct {
 	unwritten    []byte
 	writeOnce    func(descriptor uintptr)
 	writeTimeout time.Duration
+	applied      *experiment.Parameters
 }
 
 func (s *socket) startBatching(writeTimeout time.Duration) (err error) {
@@ -71,6 +73,7 @@ func (s *socket) startBatching(writeTimeout time.Duration) (err error) {
 	}
 	s.writeTimeout = writeTimeout
 	s.writeOnce = func(descriptor uintptr) {
+		experiment.Apply(descriptor, &s.applied)
 		// The blocking write that follows a failure reports the error.
 		if count, err := rawio.Write(descriptor, s.unwritten); err == nil {
 			s.unwritten = s.unwritten[count:]
@@ -88,7 +91,7 @@ func (s *socket) startBatching(writeTimeout time.Duration) (err error) {
 func (s *socket) runReadLoop(consume func(io.Reader) error) error {
 	var consumeErr error
 	err := s.raw.Read(func(descriptor uintptr) bool {
-		input := buffer.Get(socketBufferSize)
+		input := buffer.Get(experiment.Current.Load().SocketBuffer)
 		s.descriptor, s.input = descriptor, input.Data
 		consumeErr = consume(s.secure)
 		s.input, s.unread = nil, nil
@@ -159,7 +162,7 @@ func (s *socket) Write(record []byte) (int, error) {
 		}
 	}
 	if s.output == nil {
-		s.output = buffer.Get(socketBufferSize)
+		s.output = buffer.Get(experiment.Current.Load().SocketBuffer)
 		s.output.Data = s.output.Data[:0]
 	}
 	s.output.Data = append(s.output.Data, record...)

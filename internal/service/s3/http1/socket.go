@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/cpuload"
+	"ringstore/internal/base/experiment"
 	"ringstore/internal/base/rawio"
 )
 
@@ -53,6 +54,7 @@ type direction struct {
 	byteCount    int
 	err          error
 	waitingSince time.Time
+	applied      *experiment.Parameters
 }
 
 func newSocket(accepted net.Conn, stallTimeout time.Duration) (*socket, error) {
@@ -101,7 +103,7 @@ func (s *socket) Write(data []byte) (total int, err error) {
 		return len(data), nil
 	}
 	for byteCount := 0; total < len(data) && err == nil; total += byteCount {
-		byteCount, err = s.output.transferOnce(data[total:])
+		byteCount, err = s.output.transferOnce(data[total:min(len(data), total+experiment.Current.Load().WriteSize)])
 	}
 	return total, err
 }
@@ -164,6 +166,7 @@ func (d *direction) extendBudget() bool {
 
 // attemptTransfer returns false to wait until the descriptor is ready.
 func (d *direction) attemptTransfer(descriptor uintptr) bool {
+	experiment.Apply(descriptor, &d.applied)
 	for d.err = syscall.EINTR; d.err == syscall.EINTR; { //nolint:errorlint // It is never wrapped.
 		d.byteCount, d.err = d.transfer(descriptor, d.data)
 	}
