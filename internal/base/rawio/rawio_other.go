@@ -15,3 +15,8 @@ func Write(descriptor uintptr, data []byte) (int, error) {
 	count, err := syscall.Write(int(descriptor), data)
 	return max(count, 0), err
 }
+
+// WriteVector is Write for a prefix of the concatenation of vector, whose first element must not be empty.
+func WriteVector(descriptor uintptr, vector [][]byte) (int, error) {
+	return Write(descriptor, vector[0])
+}

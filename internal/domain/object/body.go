@@ -128,6 +128,12 @@ type countingWriter struct {
 	byteCount   int64
 }
 
+func (w *countingWriter) WriteVector(vector [][]byte) (int, error) {
+	count, err := buffer.WriteVector(w.destination, vector)
+	w.byteCount += int64(count)
+	return count, err
+}
+
 func (w *countingWriter) Write(data []byte) (int, error) {
 	count, err := w.destination.Write(data)
 	w.byteCount += int64(count)

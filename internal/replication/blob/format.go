@@ -93,16 +93,6 @@ func splitBlock(stored []byte, index int) (payload, checksum []byte) {
 	return stored[start : end-checksumSize : end-checksumSize], stored[end-checksumSize : end]
 }
 
-// removeChecksums joins the payloads of the blocks in place. It does not write to the first block.
-func removeChecksums(stored []byte) []byte {
-	blockCount := countBlocks(stored)
-	for index := 1; index < blockCount; index++ {
-		payload, _ := splitBlock(stored, index)
-		copy(stored[index*blockSize:], payload)
-	}
-	return stored[:len(stored)-blockCount*checksumSize]
-}
-
 // CopyID identifies a copy among those of its owner.
 type CopyID struct {
 	Blob     ID

@@ -128,7 +128,7 @@ func (h *Header) describesBlob(policy ring.Policy, ref Ref) bool {
 type rangeReader struct {
 	extentReader
 	start, end int
-	// contents holds the bytes of each fragment of the span from its first block, without checksums.
+	// contents holds the verified blocks of each fragment of the span, from its first block.
 	contents stripe
 	err      error
 }
@@ -175,11 +175,11 @@ func (r *rangeReader) fetchRange() *rangeReader {
 	r.err = r.fetchBlocks(r.client.makeExtentDeadline())
 	for fetched := r.fragments; fetched != 0 && r.err == nil; fetched &= fetched - 1 {
 		fragment := fetched.findLowest()
-		contents := rpc.Payload{Data: removeChecksums(r.blocks[fragment].Data), Owner: r.blocks[fragment].Owner}
+		contents := r.blocks[fragment]
 		if admitted.contains(fragment) {
 			r.client.cache.addChunk(r.makeChunkID(fragment), contents)
 		}
-		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*blockSize:]
+		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*storedBlockSize:]
 		r.contents[fragment], r.blocks[fragment] = contents, rpc.Payload{}
 	}
 	r.blocks.release()
@@ -201,7 +201,7 @@ func (r *rangeReader) takeCachedChunks() (admitted fragmentSet) {
 		fragment := remaining.findLowest()
 		switch contents, isAdmitted := r.client.cache.findChunk(r.makeChunkID(fragment)); {
 		case contents.Data != nil:
-			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*blockSize:]
+			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*storedBlockSize:]
 			r.contents[fragment] = contents
 			r.fragments &^= 1 << fragment
 		case isAdmitted:
@@ -216,35 +216,22 @@ func (r *rangeReader) writeRange(writer io.Writer) error {
 	if r.err != nil {
 		return r.err
 	}
-	if r.fragments.count() > 1 && r.end-r.start <= 2*blockSize {
-		// One copy costs less than a system call for each short fragment.
-		joined := buffer.Get(r.end - r.start)
-		defer joined.Release()
-		for offset := r.start; offset < r.end; {
-			offset += copy(joined.Data[offset-r.start:], r.sliceFragment(offset))
-		}
-		return writeContents(writer, joined.Data)
+	// The vector skips the checksums, which saves a copy of every byte.
+	vector := make([][]byte, 0, r.fragments.count()*r.blockCount)
+	for offset := r.start; offset < r.end; offset += len(vector[len(vector)-1]) {
+		vector = append(vector, r.sliceBlock(offset))
 	}
-	for offset := r.start; offset < r.end; {
-		contents := r.sliceFragment(offset)
-		if err := writeContents(writer, contents); err != nil {
-			return err
-		}
-		offset += len(contents)
-	}
-	return nil
-}
-
-// sliceFragment returns the bytes of the extent from offset to the end of their fragment or of the range.
-func (r *rangeReader) sliceFragment(offset int) []byte {
-	fragmentSize := makeLayout(r.partition.Policy(), r.ref.Size, r.extent).payloadSize()
-	contents := r.contents[offset/fragmentSize].Data[offset%fragmentSize-r.firstBlock*blockSize:]
-	return contents[:min(len(contents), r.end-offset)]
-}
-
-func writeContents(writer io.Writer, contents []byte) error {
-	if _, err := writer.Write(contents); err != nil {
+	if _, err := buffer.WriteVector(writer, vector); err != nil {
 		return fmt.Errorf("write blob contents: %w", err)
 	}
 	return nil
+}
+
+// sliceBlock returns the bytes of the extent from offset to the end of their block or of the range.
+func (r *rangeReader) sliceBlock(offset int) []byte {
+	fragmentSize := makeLayout(r.partition.Policy(), r.ref.Size, r.extent).payloadSize()
+	fragmentOffset := offset % fragmentSize
+	payload, _ := splitBlock(r.contents[offset/fragmentSize].Data, fragmentOffset/blockSize-r.firstBlock)
+	payload = payload[fragmentOffset%blockSize:]
+	return payload[:min(len(payload), r.end-offset)]
 }

@@ -33,7 +33,7 @@ type chunkID struct {
 	index uint8
 }
 
-// readCache holds the verified contents of frequently read chunks. Blobs are immutable, so no entry is
+// readCache holds the verified blocks of frequently read chunks. Blobs are immutable, so no entry is
 // ever invalidated. It is safe for concurrent use.
 type readCache struct {
 	capacity int

@@ -85,14 +85,10 @@ func (r *response) send(status int, body []byte) error {
 	} else {
 		r.exchange.StartResponse(status, r.headers)
 	}
-	_, err := r.writeBody(body)
-	return err
-}
-
-func (r *response) writeBody(data []byte) (int, error) {
 	r.permit.BeginClientCall()
 	defer r.permit.EndClientCall()
-	return r.exchange.Write(data)
+	_, err := r.exchange.Write(body)
+	return err
 }
 
 func (r *response) sendEmpty(status int) error {
@@ -119,12 +115,17 @@ type responseStream struct {
 	hasSendFailed bool
 }
 
-func (s *responseStream) Write(data []byte) (int, error) {
+func (s *responseStream) Write(data []byte) (int, error) { return s.WriteVector([][]byte{data}) }
+
+// WriteVector implements buffer.VectorWriter.
+func (s *responseStream) WriteVector(vector [][]byte) (int, error) {
 	if !s.response.hasResponded {
 		s.response.hasResponded, s.response.status = true, s.status
 		s.response.exchange.StartResponse(s.status, s.response.headers)
 	}
-	byteCount, err := s.response.writeBody(data)
+	s.response.permit.BeginClientCall()
+	defer s.response.permit.EndClientCall()
+	byteCount, err := s.response.exchange.WriteVector(vector)
 	s.hasSendFailed = err != nil
 	s.response.sentBytes += int64(byteCount)
 	return byteCount, err

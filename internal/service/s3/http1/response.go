@@ -1,10 +1,10 @@
 package http1
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -61,17 +61,44 @@ func (e *Exchange) isChunkedResponse() bool { return e.isUnsized && !e.isHTTP10 
 func (e *Exchange) Write(data []byte) (int, error) {
 	framed := data
 	if !e.isUnsized {
-		e.unsentBytes -= int64(len(data))
+		e.subtractUnsentBytes(len(data))
 	} else if e.isChunkedResponse() && len(data) > 0 {
 		framed = fmt.Appendf(nil, "%x\r\n%s\r\n", len(data), data)
-	}
-	if e.writeErr == nil && e.unsentBytes < 0 {
-		e.writeErr = errBodyTooLong
 	}
 	if err := e.writeFramed(framed); err != nil {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+// WriteVector implements buffer.VectorWriter. It is Write for the concatenation of vector.
+func (e *Exchange) WriteVector(vector [][]byte) (int, error) {
+	if e.isUnsized {
+		return e.Write(bytes.Join(vector, nil))
+	}
+	size := 0
+	for _, data := range vector {
+		size += len(data)
+	}
+	e.subtractUnsentBytes(size)
+	switch err := e.writeFramed(nil); {
+	case err != nil:
+	case e.connection.server.TLSConfig != nil:
+		e.writeErr = e.connection.writeRecords(vector, size)
+	default:
+		e.writeErr = e.connection.socket.writeVector(vector)
+	}
+	if e.writeErr != nil {
+		return 0, e.writeErr
+	}
+	return size, nil
+}
+
+func (e *Exchange) subtractUnsentBytes(byteCount int) {
+	e.unsentBytes -= int64(byteCount)
+	if e.writeErr == nil && e.unsentBytes < 0 {
+		e.writeErr = errBodyTooLong
+	}
 }
 
 func (e *Exchange) writeFramed(data []byte) error {
@@ -133,23 +160,33 @@ func (e *Exchange) refuse(refusal *protocolError) {
 	_, _ = e.Write([]byte(refusal.message)[:e.unsentBytes])
 }
 
-// writeBytes joins the records that crypto/tls writes one at a time.
 func (c *connection) writeBytes(data []byte) error {
-	if c.server.TLSConfig == nil {
-		_, err := c.socket.Write(data)
-		return err
+	if c.server.TLSConfig != nil {
+		return c.writeRecords([][]byte{data}, len(data))
 	}
-	batch := buffer.Get(min(len(data), maxTLSBatchSize) + expectedTLSOverhead)
+	_, err := c.socket.Write(data)
+	return err
+}
+
+// writeRecords joins the records that crypto/tls writes one at a time. vector holds size bytes.
+func (c *connection) writeRecords(vector [][]byte, size int) error {
+	batch := buffer.Get(min(size, maxTLSBatchSize) + expectedTLSOverhead)
 	defer batch.Release()
-	for chunk := range slices.Chunk(data, maxTLSBatchSize) {
-		batch.Data, c.socket.batch = batch.Data[:0], batch
-		_, err := c.stream.Write(chunk)
-		c.socket.batch = nil
-		if err == nil {
-			_, err = c.socket.Write(batch.Data)
-		}
-		if err != nil {
-			return err
+	batch.Data = batch.Data[:0]
+	batchedSize := 0
+	for _, data := range vector {
+		for len(data) > 0 {
+			c.socket.batch = batch
+			byteCount, err := c.stream.Write(data[:min(len(data), maxTLSBatchSize-batchedSize)])
+			c.socket.batch = nil
+			data, size, batchedSize = data[byteCount:], size-byteCount, batchedSize+byteCount
+			if err == nil && (size == 0 || batchedSize == maxTLSBatchSize) {
+				_, err = c.socket.Write(batch.Data)
+				batch.Data, batchedSize = batch.Data[:0], 0
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

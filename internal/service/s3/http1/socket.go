@@ -48,7 +48,8 @@ type direction struct {
 	progressBytes   int
 	deadline        time.Time
 
-	// These fields hold the transfer in progress.
+	// These fields hold the transfer in progress. vector, if not nil, is written in place of data.
+	vector       [][]byte
 	data         []byte
 	byteCount    int
 	err          error
@@ -104,6 +105,22 @@ func (s *socket) Write(data []byte) (total int, err error) {
 		byteCount, err = s.output.transferOnce(data[total:])
 	}
 	return total, err
+}
+
+// writeVector overwrites the elements of vector.
+func (s *socket) writeVector(vector [][]byte) (err error) {
+	defer func() { s.output.vector = nil }()
+	for byteCount := 0; err == nil; byteCount, err = s.output.transferOnce(nil) {
+		for len(vector) > 0 && byteCount >= len(vector[0]) {
+			vector, byteCount = vector[1:], byteCount-len(vector[0])
+		}
+		if len(vector) == 0 {
+			return nil
+		}
+		vector[0] = vector[0][byteCount:]
+		s.output.vector = vector
+	}
+	return err
 }
 
 // transferOnce waits until one system call has moved bytes or failed.
@@ -165,7 +182,11 @@ func (d *direction) extendBudget() bool {
 // attemptTransfer returns false to wait until the descriptor is ready.
 func (d *direction) attemptTransfer(descriptor uintptr) bool {
 	for d.err = syscall.EINTR; d.err == syscall.EINTR; { //nolint:errorlint // It is never wrapped.
-		d.byteCount, d.err = d.transfer(descriptor, d.data)
+		if d.vector != nil {
+			d.byteCount, d.err = rawio.WriteVector(descriptor, d.vector)
+		} else {
+			d.byteCount, d.err = d.transfer(descriptor, d.data)
+		}
 	}
 	if d.err != syscall.EAGAIN { //nolint:errorlint // It is never wrapped.
 		return true
