@@ -103,6 +103,7 @@ query_report() { jq --raw-output "def tenths: . * 10 | round / 10; $2" "$case_di
 format_report() {
 	query_report "$1" '"\(.total.ops_per_s | round) ops/s \(.total.mib_per_s | round) MiB/s"
 		+ " p50/p99/p99.9 \([.operations | (map(.p50_ms), map(.p99_ms), map(.p999_ms)) | max | tenths] | join("/")) ms"
+		+ if .small_operations then " small p99 \(.small_operations | map(.p99_ms) | max | tenths) ms" else "" end
 		+ " cpu \(.server_cpu.us_per_op | round) us/op errors \(.total.live_errors)"
 		+ if .no_op_probe then " no-op p50/p99 \(.no_op_probe | "\(.p50_ms | tenths)/\(.p99_ms | tenths)") ms" else "" end
 		+ if .unsent > 0 then " unsent \(.unsent)" else "" end'

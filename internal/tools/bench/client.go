@@ -269,11 +269,11 @@ func (c *client) readSuccess() error {
 }
 
 func (c *client) newStatusError() error {
-	status := c.response.StatusCode()
+	status, code := c.response.StatusCode(), string(findElement(c.document, "Code"))
 	return &requestError{
-		kind:       strings.TrimSpace(strconv.Itoa(status) + " " + string(findElement(c.document, "Code"))),
+		kind:       strings.TrimSpace(strconv.Itoa(status) + " " + code),
 		detail:     c.request.Method + " " + c.request.RawPath + ": " + string(findElement(c.document, "Message")),
-		isRejected: status >= http.StatusBadRequest && status < http.StatusInternalServerError,
+		isRejected: status >= http.StatusBadRequest && status < http.StatusInternalServerError || code == "SlowDown",
 	}
 }
 

@@ -131,7 +131,7 @@ func (f *commandFlags) runBenchmark(ctx context.Context, command *cobra.Command)
 // chooseThreadCount limits GOMAXPROCS for small objects, for which waking idle scheduler threads
 // doubles the CPU time per operation.
 func (g *Generator) chooseThreadCount() int {
-	const maxSmallObjectBytes, minThreadCount, coresPerThread = 64 << 10, 4, 6
+	const minThreadCount, coresPerThread = 4, 6
 	coreCount := runtime.GOMAXPROCS(0)
 	isLarge := func(sizes sizeRange) bool { return sizes.maxBytes > maxSmallObjectBytes }
 	if g.hasOperation(operationMultipart) || slices.ContainsFunc(g.sizes.values, isLarge) {

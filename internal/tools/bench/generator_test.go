@@ -239,6 +239,24 @@ func TestOpenLoopCountsUnsentOperations(t *testing.T) {
 	}
 }
 
+func TestSmallOperationsOmitLargeObjects(t *testing.T) {
+	_, options := startStore(t)
+	options.Workload, options.Sizes, options.OperationCount = "get,put", "1KiB,65KiB", 200
+	report := runAndVerify(t, preloadGenerator(t, options))
+	merged, err := MergeReports([]*Report{report, report})
+	testutil.RequireNoError(t, err)
+	if len(merged.SmallOperations) != len(merged.Operations) {
+		t.Fatalf("expected a small row for each operation:\n%v", merged)
+	}
+	for index, small := range merged.SmallOperations {
+		all := merged.Operations[index]
+		if small.ByteCount != small.SuccessCount<<10 || all.ByteCount-small.ByteCount != (all.SuccessCount-small.SuccessCount)*65<<10 ||
+			small.P99Milliseconds == 0 {
+			t.Errorf("row=%d of the small operations does not cover exactly the objects of 1 KiB:\n%v", index, merged)
+		}
+	}
+}
+
 func TestWarmupIsVerifiedButNotMeasured(t *testing.T) {
 	store, options := startStore(t)
 	options.Warmup = time.Hour

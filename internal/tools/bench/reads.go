@@ -71,7 +71,7 @@ func (w *worker) verifyBody(value write, requested byteRange) error {
 	if w.request.Method == http.MethodHead {
 		expected.length = 0
 	}
-	w.current.byteCount = expected.length
+	w.current.byteCount, w.current.isLarge = expected.length, value.Size > maxSmallObjectBytes
 	err := w.streamBody(func(data []byte) error { return expected.consumePrefix(data, w.contentBlock[:]) })
 	if err == nil && expected.length != 0 {
 		return newWrongAnswer(wrongLength, "the body of write=%d lacks its last %d bytes", value.Sequence, expected.length)

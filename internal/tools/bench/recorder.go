@@ -15,15 +15,21 @@ type sample struct {
 	latency, startDelay        time.Duration
 	byteCount                  int64
 	isNotFound, isStaleListing bool
-	err                        error
+	// isLarge means that the object is known to exceed maxSmallObjectBytes.
+	isLarge bool
+	err     error
 }
+
+// operationTable has the statistics of each operation and policy.
+type operationTable [operationTypeCount][policyCount]Statistics
 
 // recorder aggregates the samples of all workers into a Report.
 type recorder struct {
-	mutex      sync.Mutex
-	report     *Report
-	operations [operationTypeCount][policyCount]Statistics
-	lastEnd    time.Time
+	mutex                       sync.Mutex
+	report                      *Report
+	operations, smallOperations operationTable
+	hasLargeObject              bool
+	lastEnd                     time.Time
 }
 
 // newRecorder returns a recorder that ignores operations that end before start, unless they are wrong.
@@ -43,6 +49,11 @@ func (r *recorder) addSamples(samples []sample) {
 		r.operations[s.operation][s.policy].addSample(s)
 		if s.operation.isStep() {
 			continue
+		}
+		if s.isLarge {
+			r.hasLargeObject = true
+		} else if s.err == nil {
+			r.smallOperations[s.operation][s.policy].addSample(s)
 		}
 		if end.After(r.lastEnd) {
 			r.lastEnd = end
@@ -100,12 +111,20 @@ func (s *Statistics) addSample(finished *sample) {
 // finishReport requires that all workers have flushed their samples.
 func (r *recorder) finishReport() *Report {
 	r.report.DurationSeconds = r.lastEnd.Sub(r.report.StartTime).Seconds()
-	for kind := range r.operations {
-		for policy, statistics := range r.operations[kind] {
+	r.report.Operations = r.operations.listRows()
+	if r.hasLargeObject {
+		r.report.SmallOperations = r.smallOperations.listRows()
+	}
+	return r.report
+}
+
+func (t *operationTable) listRows() (rows []OperationStatistics) {
+	for kind := range t {
+		for policy, statistics := range t[kind] {
 			if statistics != (Statistics{}) {
-				r.report.Operations = append(r.report.Operations, OperationStatistics{operationNames[kind], policyNames[policy], statistics})
+				rows = append(rows, OperationStatistics{Operation: operationNames[kind], Policy: policyNames[policy], Statistics: statistics})
 			}
 		}
 	}
-	return r.report
+	return rows
 }

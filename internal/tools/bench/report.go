@@ -12,6 +12,7 @@ const (
 	reportFormatVersion = 1
 	maxExampleCount     = 3
 	maxFailureKindCount = 64
+	maxSmallObjectBytes = 64 << 10
 	// maxMergeOffset bounds the timeline of a merged report.
 	maxMergeOffset = 24 * time.Hour
 )
@@ -34,6 +35,8 @@ type Report struct {
 
 	Total      Statistics            `json:"total"`
 	Operations []OperationStatistics `json:"operations"`
+	// SmallOperations repeats the successes of Operations without those on objects above 64 KiB. It is empty if there were none of those.
+	SmallOperations []OperationStatistics `json:"small_operations,omitempty"`
 
 	WrongAnswers       Failures `json:"wrong_answers"`
 	LiveErrors         Failures `json:"live_errors"`
@@ -127,8 +130,10 @@ func (r *Report) computeSummaries() {
 	r.StartDelay.computePercentiles()
 	r.NoOpProbe.computePercentiles()
 	r.Total.computeSummary(r.DurationSeconds)
-	for index := range r.Operations {
-		r.Operations[index].computeSummary(r.DurationSeconds)
+	for _, rows := range [][]OperationStatistics{r.Operations, r.SmallOperations} {
+		for index := range rows {
+			rows[index].computeSummary(r.DurationSeconds)
+		}
 	}
 	for index := range r.Timeline {
 		r.Timeline[index].computeSummary(1)
@@ -197,6 +202,20 @@ func MergeReports(reports []*Report) (*Report, error) {
 	return merged, err
 }
 
+func addRows(rows, addedRows []OperationStatistics) []OperationStatistics {
+	for _, added := range addedRows {
+		index := slices.IndexFunc(rows, func(row OperationStatistics) bool {
+			return row.Operation == added.Operation && row.Policy == added.Policy
+		})
+		if index < 0 {
+			index = len(rows)
+			rows = append(rows, OperationStatistics{Operation: added.Operation, Policy: added.Policy})
+		}
+		rows[index].addStatistics(added.Statistics)
+	}
+	return rows
+}
+
 func (r *Report) addReport(other *Report) {
 	r.DurationSeconds = max(r.DurationSeconds, other.StartTime.Sub(r.StartTime).Seconds()+other.DurationSeconds)
 	r.ConnectionCount += other.ConnectionCount
@@ -211,16 +230,7 @@ func (r *Report) addReport(other *Report) {
 	r.WrongAnswers.addFailures(other.WrongAnswers)
 	r.LiveErrors.addFailures(other.LiveErrors)
 	r.DeadEndpointErrors.addFailures(other.DeadEndpointErrors)
-	for _, added := range other.Operations {
-		index := slices.IndexFunc(r.Operations, func(row OperationStatistics) bool {
-			return row.Operation == added.Operation && row.Policy == added.Policy
-		})
-		if index < 0 {
-			index = len(r.Operations)
-			r.Operations = append(r.Operations, OperationStatistics{Operation: added.Operation, Policy: added.Policy})
-		}
-		r.Operations[index].addStatistics(added.Statistics)
-	}
+	r.Operations, r.SmallOperations = addRows(r.Operations, other.Operations), addRows(r.SmallOperations, other.SmallOperations)
 	for index, second := range other.Timeline {
 		r.ensureSecond(other.StartTime.Unix() + int64(index)).addStatistics(second.Statistics)
 	}

@@ -21,6 +21,9 @@ func (r *Report) String() string {
 		row.writeRow(table, row.Operation+"\t"+row.Policy)
 	}
 	r.Total.writeRow(table, "total\t")
+	for _, row := range r.SmallOperations {
+		row.writeRow(table, "small "+row.Operation+"\t"+row.Policy)
+	}
 	table.Flush()
 	if r.OfferedRate > 0 {
 		fmt.Fprintf(&text, "open loop: %.0f ops/s offered, %d unsent, start delay p50 %.2f ms, p99 %.2f ms\n",

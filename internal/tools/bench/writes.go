@@ -35,7 +35,7 @@ func (w *worker) beginObjectWrite(method string, target key, seed uint64, size i
 	value := target.history().beginWrite(write{Seed: seed, Size: size, Exists: true})
 	w.startObjectRequest(method, target)
 	w.addHeader(sequenceHeader, formatSequence(value.Sequence))
-	w.current.byteCount = size
+	w.current.byteCount, w.current.isLarge = size, size > maxSmallObjectBytes
 	return value
 }
 

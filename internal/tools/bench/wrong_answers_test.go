@@ -72,11 +72,14 @@ func TestEveryCheckDetectsItsFault(t *testing.T) {
 		}
 		return len(versions) - 1
 	}}
-	rejectAppliedPuts := faults{editResponse: func(response *httptest.ResponseRecorder, request *http.Request) {
-		if request.Method == http.MethodPut {
-			response.Code = http.StatusBadRequest
-		}
-	}}
+	rejectAppliedPuts := func(status int, code string) faults {
+		return faults{editResponse: func(response *httptest.ResponseRecorder, request *http.Request) {
+			if request.Method == http.MethodPut {
+				*response = *httptest.NewRecorder()
+				writeError(response, status, code, "")
+			}
+		}}
+	}
 	repeatBody := editBody(func(body []byte) []byte { return slices.Concat(body, body) })
 	testCases := []struct {
 		name, workload string
@@ -91,7 +94,8 @@ func TestEveryCheckDetectsItsFault(t *testing.T) {
 		{"lost object", "get", faults{selectVersion: selectNone}, wrongLost},
 		{"revived delete", "get,put,delete", faults{selectVersion: selectLastPut}, wrongRevived},
 		{"revived batch delete", "head,delete-objects", faults{selectVersion: selectLastPut}, wrongRevived},
-		{"applied rejected write", "get,put", rejectAppliedPuts, wrongStale},
+		{"applied rejected write", "get,put", rejectAppliedPuts(http.StatusBadRequest, "BadDigest"), wrongStale},
+		{"applied refused write", "get,put", rejectAppliedPuts(http.StatusServiceUnavailable, "SlowDown"), wrongStale},
 		{"unknown write", "get", setHeader(sequenceHeader, "999"), wrongPhantom},
 		{"missing metadata", "head", setHeader(sequenceHeader, ""), wrongPhantom},
 		{"mixed versions", "get,put", faults{selectVersion: mixVersions}, wrongBytes},
