@@ -2,9 +2,8 @@ package blob
 
 // Throttle paces the pieces of a large transfer: the spans of a read, and the extents of an upload.
 type Throttle interface {
-	// AcquirePiece waits until the nodes may read or store byteCount bytes. release follows their reply,
-	// perhaps in another task. isSample means that the nodes have executed the piece.
-	AcquirePiece(isWrite bool, byteCount int) (release func(isSample bool))
+	// AcquirePiece waits until the nodes may read or store byteCount bytes. release follows their reply, perhaps in another task.
+	AcquirePiece(byteCount int) (release func())
 }
 
 // throttleFetch waits for throttle, which may be nil, and returns the function that fetches the span.
@@ -12,10 +11,9 @@ func (r *rangeReader) throttleFetch(throttle Throttle) func() *rangeReader {
 	if throttle == nil {
 		return r.fetchRange
 	}
-	release := throttle.AcquirePiece(false, r.end-r.start)
+	release := throttle.AcquirePiece(r.end - r.start)
 	return func() *rangeReader {
-		// A span that came from the cache says nothing about the latency of the nodes.
-		defer func() { release(r.err == nil && r.reads != nil) }()
+		defer release()
 		return r.fetchRange()
 	}
 }
@@ -25,10 +23,9 @@ func (w *extentWriter) throttleStore(throttle Throttle) func() storedExtent {
 	if throttle == nil {
 		return w.encodeAndStore
 	}
-	release := throttle.AcquirePiece(true, int(w.header.ExtentSize))
+	release := throttle.AcquirePiece(int(w.header.ExtentSize))
 	return func() storedExtent {
-		stored := w.encodeAndStore()
-		release(stored.err == nil)
-		return stored
+		defer release()
+		return w.encodeAndStore()
 	}
 }

@@ -17,7 +17,7 @@ const (
 	minTargetLatency = 15 * time.Millisecond
 	// maxSampleCount is the length of the moving average of an unloaded latency.
 	maxSampleCount     = 64
-	sizeClassCount     = 6
+	sizeClassCount     = 3
 	decayIntervalCount = 512
 	updateInterval     = 100 * time.Millisecond
 	// The limit is minConcurrency for the first probeDuration of each probePeriod of Unix time. All gateways
@@ -41,20 +41,25 @@ type concurrencyLimit struct {
 
 // latencyHistory covers one kind of work. observed averages the latencies of an unloaded gateway. unloaded follows a rise of it
 // one round trip later, and so ignores the requests that waited behind a burst of another gateway.
-type latencyHistory struct{ observed, unloaded movingAverage }
+type latencyHistory struct{ observed, unloaded movingAverage[time.Duration] }
 
-type movingAverage struct {
-	latency     time.Duration
+type movingAverage[Value ~int64] struct {
+	mean        Value
 	sampleCount int64
 }
 
-func (a *movingAverage) addSample(latency time.Duration) {
-	a.sampleCount = min(a.sampleCount+1, maxSampleCount)
-	a.latency += (latency - a.latency) / time.Duration(a.sampleCount)
+func (a *movingAverage[Value]) addSample(sample Value, maxCount int64) {
+	a.sampleCount = min(a.sampleCount+1, maxCount)
+	a.mean += (sample - a.mean) / Value(a.sampleCount)
 }
 
+func isProbing(now time.Time) bool { return now.UnixNano()%int64(probePeriod) < int64(probeDuration) }
+
 func (l *concurrencyLimit) getLimit(now time.Time) int64 {
-	if l.estimate < minEstimate || now.UnixNano()%int64(probePeriod) < int64(probeDuration) {
+	if k := knob[0].Load(); k > 0 {
+		return k
+	}
+	if l.estimate < minEstimate || isProbing(now) {
 		return minConcurrency
 	}
 	return int64(l.estimate)
@@ -65,12 +70,12 @@ func (l *concurrencyLimit) findHistory(entry *claim) *latencyHistory {
 }
 
 // getSampleBound returns the bound of the unloaded latency of a request that starts now, or 0 before the first.
-func (h *latencyHistory) getSampleBound() time.Duration { return latencyFactor * h.observed.latency }
+func (h *latencyHistory) getSampleBound() time.Duration { return latencyFactor * h.observed.mean }
 
 func (h *latencyHistory) recordUnloadedLatency(latency, sampleBound time.Duration) {
-	h.observed.addSample(latency)
+	h.observed.addSample(latency, maxSampleCount)
 	if sampleBound > 0 {
-		h.unloaded.addSample(min(latency, sampleBound))
+		h.unloaded.addSample(min(latency, sampleBound), maxSampleCount)
 	}
 }
 
@@ -80,14 +85,18 @@ func (l *concurrencyLimit) decayUnloadedLatencies() {
 	for class := range l.histories {
 		for sizeClass := range sizeClassCount {
 			unloaded := &l.histories[class][sizeClass].unloaded
-			unloaded.latency -= unloaded.latency / decayIntervalCount
+			unloaded.mean -= unloaded.mean / decayIntervalCount
 		}
 	}
 }
 
 func (l *concurrencyLimit) recordCompletion(history *latencyHistory, slotCount int64, now time.Time) {
 	l.finishedCount += slotCount
-	l.targetSum += time.Duration(slotCount) * max(latencyFactor*history.unloaded.latency, minTargetLatency)
+	floor := minTargetLatency
+	if k := knob[2].Load(); k > 0 {
+		floor = time.Duration(k) * time.Millisecond
+	}
+	l.targetSum += time.Duration(slotCount) * max(latencyFactor*history.unloaded.mean, floor)
 	if elapsed := now.Sub(l.updatedAt); elapsed >= updateInterval && l.finishedCount >= minConcurrency {
 		sample := float64(l.targetSum) / float64(elapsed)
 		// The estimate falls gradually, so that it outlasts a short stall of the nodes.

@@ -50,6 +50,7 @@ type Controller struct {
 	// requests has no queues: it bounds the length of the others.
 	requests, memory pool
 	slots            slotPool
+	pieces           piecePool
 	abortedCount     uint64
 	// isTimerPending means that runTimer will be called.
 	isTimerPending bool
@@ -57,9 +58,9 @@ type Controller struct {
 
 // Tenant holds the accounts of one tenant.
 type Tenant struct {
-	controller              *Controller
-	requests, memory, slots account
-	refusalDebt             int
+	controller                      *Controller
+	requests, memory, slots, pieces account
+	refusalDebt                     int
 }
 
 // NewController returns a Controller without requests.
@@ -70,6 +71,7 @@ func NewController(limits Limits) *Controller {
 		requests: pool{capacity: cmp.Or(limits.MaxRequests, 4096)},
 		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, 2<<30), canGrant: canGrantMemory},
 		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}},
+		pieces:   piecePool{pool: pool{canGrant: canGrantPiece}},
 	}
 }
 
@@ -148,7 +150,7 @@ func (c *Controller) waitAndUnlock(exhausted *pool, entry *claim, now time.Time)
 }
 
 func (c *Controller) startTimerLocked() {
-	if !c.isTimerPending && c.slots.waiterCount+c.memory.waiterCount > 0 {
+	if !c.isTimerPending && c.slots.waiterCount+c.pieces.waiterCount+c.memory.waiterCount > 0 {
 		c.isTimerPending = true
 		time.AfterFunc(timerInterval, c.runTimer)
 	}
@@ -160,6 +162,7 @@ func (c *Controller) runTimer() {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.slots.applyTimeouts(now)
+	c.startPiecesLocked(now)
 	c.applyMemoryTimeoutsLocked(now)
 	c.isTimerPending = false
 	c.startTimerLocked()
@@ -168,12 +171,14 @@ func (c *Controller) runTimer() {
 // CollectMetrics adds the state of the pools to samples.
 func (c *Controller) CollectMetrics(samples telemetry.Samples) {
 	c.mutex.Lock()
-	requests, memory, slots, abortedCount := c.requests, c.memory, c.slots.pool, c.abortedCount
+	requests, memory, slots, pieces, abortedCount := c.requests, c.memory, c.slots.pool, c.pieces.pool, c.abortedCount
+	pieces.capacity = max(pieces.capacity, 1)
 	slots.capacity = max(int64(c.slots.limit.estimate), minConcurrency)
 	c.mutex.Unlock()
 	requests.collectMetrics(samples.WithLabel("resource", "requests"))
 	memory.collectMetrics(samples.WithLabel("resource", "bytes"))
 	slots.collectMetrics(samples.WithLabel("resource", "slots"))
+	pieces.collectMetrics(samples.WithLabel("resource", "pieces"))
 	samples.AddGauge("s3_admission_slots", "Adaptive limit of the work that waits for nodes.", float64(slots.capacity))
 	samples.AddCounter("s3_admission_aborted_transfers_total", "Stalled transfers whose memory another tenant needed.", abortedCount)
 }

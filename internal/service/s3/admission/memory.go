@@ -78,14 +78,7 @@ func (p *Permit) releaseMemoryLocked(now time.Time) {
 	if p.memory.isHeld {
 		c := p.tenant.controller
 		c.memory.release(&p.memory, now)
-		c.grantMemoryLocked(now)
-	}
-}
-
-func (c *Controller) grantMemoryLocked(now time.Time) {
-	for entry := c.memory.dequeueNext(); entry != nil; entry = c.memory.dequeueNext() {
-		c.memory.grant(entry, now)
-		entry.decided <- true
+		c.memory.grantWaiters(now)
 	}
 }
 
@@ -108,13 +101,13 @@ func (c *Controller) applyMemoryTimeoutsLocked(now time.Time) {
 		victim.permit.client.connection.Abort()
 		c.abortedCount++
 		c.memory.release(victim, now)
-		c.grantMemoryLocked(now)
+		c.memory.grantWaiters(now)
 	}
 	for entry := c.memory.dequeueExpired(c.maxWait, now); entry != nil; entry = c.memory.dequeueExpired(c.maxWait, now) {
 		c.memory.refusalCount++
 		entry.decided <- false
 	}
-	c.grantMemoryLocked(now)
+	c.memory.grantWaiters(now)
 }
 
 // findVictimLocked returns a stalled transfer of the tenant that uses most, or nil. Without that

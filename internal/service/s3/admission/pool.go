@@ -127,6 +127,13 @@ func (p *pool) dequeueNext() *claim {
 	return p.dequeue(next)
 }
 
+func (p *pool) grantWaiters(now time.Time) {
+	for entry := p.dequeueNext(); entry != nil; entry = p.dequeueNext() {
+		p.grant(entry, now)
+		entry.decided <- true
+	}
+}
+
 // dequeueExpired returns a claim that has waited for timeout, or nil.
 func (p *pool) dequeueExpired(timeout time.Duration, now time.Time) *claim {
 	for _, a := range p.backlogged {

@@ -3,8 +3,6 @@ package admission
 import (
 	"math"
 	"time"
-
-	"ringstore/internal/cluster/activity"
 )
 
 const (
@@ -16,9 +14,7 @@ const (
 	// privateSlotCount slots of each tenant do not count toward the limit.
 	privateSlotCount = 2
 
-	// minCongestedCount is the number of claims below which the demand never exceeds the limit.
-	minCongestedCount = 16
-	// burstDuration is how long the demand must exceed the limit before any request waits.
+	// burstDuration is how long the demand must exceed the limit before any of overloadWaiterCount requests waits.
 	burstDuration = 300 * time.Millisecond
 	// contentionTimeout is how long the limit outlasts its conditions, so that a dip in the demand does not lift it.
 	contentionTimeout = 10 * time.Second
@@ -45,7 +41,7 @@ type slotPool struct {
 	// loadedStartCount counts the starts at which the gateway was not unloaded.
 	loadedStartCount uint64
 
-	lastAccount *account
+	lastTenant *Tenant
 	// contendedAt is the time of the last change of tenant or overload.
 	contendedAt time.Time
 	// exceededSince is zero while the demand is within the limit. congestedAt is the last time at which it was burstDuration old.
@@ -61,6 +57,8 @@ type latencySample struct {
 	// loadedStartCount is that of the pool before the start of this claim.
 	loadedStartCount uint64
 	bound            time.Duration
+	// pieceBytes is the usage of the piecePool at the arrival of this claim.
+	pieceBytes int64
 }
 
 func countSlots(byteCount int64) int64 { return 1 + byteCount/bytesPerSlot }
@@ -72,34 +70,12 @@ func canGrantSlots(p *pool, entry *claim) bool {
 
 // AcquireSlots waits until the nodes may get the request, with its body of byteCount bytes. class is one of package activity.
 func (p *Permit) AcquireSlots(class int, byteCount int64) {
-	p.hasSlots = true
-	p.tenant.acquireSlots(&p.slots, class, byteCount)
-}
-
-// ReleaseSlots precedes the first write to the client. isSample means that the nodes have executed the request, so
-// that its latency is typical of its class.
-func (p *Permit) ReleaseSlots(isSample bool) {
-	if p.hasSlots {
-		p.hasSlots = false
-		p.tenant.releaseSlots(&p.slots, isSample)
-	}
-}
-
-// AcquirePiece implements blob.Throttle. The caller must not hold the slots of a Permit.
-func (t *Tenant) AcquirePiece(isWrite bool, byteCount int) (release func(isSample bool)) {
-	entry, class := new(claim), activity.ClassRead
-	if isWrite {
-		class = activity.ClassWrite
-	}
-	t.acquireSlots(entry, class, int64(byteCount))
-	return func(isSample bool) { t.releaseSlots(entry, isSample) }
-}
-
-func (t *Tenant) acquireSlots(entry *claim, class int, byteCount int64) {
-	*entry = claim{account: &t.slots, amount: countSlots(byteCount), sample: latencySample{class: class}}
-	c, now := t.controller, time.Now()
+	t, c, now, entry := p.tenant, p.tenant.controller, time.Now(), &p.slots
+	p.hasSlots, *entry = true, claim{account: &t.slots, amount: countSlots(byteCount), sample: latencySample{class: class}}
 	c.mutex.Lock()
-	c.slots.recordDemand(entry.account, now)
+	entry.sample.pieceBytes = c.pieces.used
+	c.slots.recordTenant(t, now)
+	c.slots.recordDemand(now)
 	c.slots.startWaiters(now)
 	if !c.slots.mayBypassQueue(entry) {
 		c.waitAndUnlock(&c.slots.pool, entry, now)
@@ -109,22 +85,39 @@ func (t *Tenant) acquireSlots(entry *claim, class int, byteCount int64) {
 	c.mutex.Unlock()
 }
 
-func (t *Tenant) releaseSlots(entry *claim, isSample bool) {
-	c, now := t.controller, time.Now()
+// ReleaseSlots precedes the first write to the client. isSample means that the nodes have executed the request, so
+// that its latency is typical of its class.
+func (p *Permit) ReleaseSlots(isSample bool) {
+	if !p.hasSlots {
+		return
+	}
+	p.hasSlots = false
+	c, now := p.tenant.controller, time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.slots.finishClaim(entry, isSample, now)
+	if isSample {
+		c.pieces.recordRequest(&p.slots, now)
+	}
+	c.slots.finishClaim(&p.slots, isSample, now)
 }
 
-func (s *slotPool) recordDemand(a *account, now time.Time) {
-	requestCount := len(s.holders) + s.waiterCount
-	if s.lastAccount != nil && a != s.lastAccount || requestCount >= overloadWaiterCount {
+func (s *slotPool) recordTenant(t *Tenant, now time.Time) {
+	if s.lastTenant != nil && t != s.lastTenant {
 		s.contendedAt = now
 	}
-	s.lastAccount = a
-	// A few large pieces are no congestion. The upper bound lets a probe correct an unloaded latency that is too high.
-	switch {
-	case requestCount < minCongestedCount, s.used+s.waitingAmount < s.limit.getLimit(now) && requestCount < overloadWaiterCount/2:
+	s.lastTenant = t
+}
+
+func (s *slotPool) isContended(now time.Time) bool {
+	return now.Sub(s.contendedAt) <= contentionTimeout
+}
+
+func (s *slotPool) recordDemand(now time.Time) {
+	// The bound of half the overload lets a probe correct an unloaded latency that is too high.
+	switch requestCount := len(s.holders) + s.waiterCount; {
+	case requestCount >= overloadWaiterCount:
+		s.contendedAt, s.congestedAt = now, now
+	case s.used+s.waitingAmount < s.limit.getLimit(now) && requestCount < overloadWaiterCount/2:
 		s.exceededSince = time.Time{}
 	case s.exceededSince.IsZero():
 		s.exceededSince = now
@@ -136,7 +129,7 @@ func (s *slotPool) recordDemand(a *account, now time.Time) {
 // startWaiters also updates the capacity.
 func (s *slotPool) startWaiters(now time.Time) {
 	s.capacity = math.MaxInt64
-	if now.Sub(s.congestedAt) <= contentionTimeout && now.Sub(s.contendedAt) <= contentionTimeout {
+	if now.Sub(s.congestedAt) <= contentionTimeout && s.isContended(now) {
 		s.capacity = s.limit.getLimit(now)
 	}
 	s.isDrained = s.capacity == minConcurrency && (s.isDrained || s.used <= minConcurrency)
@@ -181,7 +174,7 @@ func (s *slotPool) finishClaim(entry *claim, isSample bool, now time.Time) {
 }
 
 func (s *slotPool) getTimeout(entry *claim) time.Duration {
-	return max(slotTimeout, timeoutFactor*s.limit.findHistory(entry).unloaded.latency)
+	return max(slotTimeout, timeoutFactor*s.limit.findHistory(entry).unloaded.mean)
 }
 
 func (s *slotPool) applyTimeouts(now time.Time) {

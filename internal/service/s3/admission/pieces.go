@@ -1,0 +1,122 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"ringstore/internal/cluster/activity"
+)
+
+const (
+	// maxPieceWait is the wait after which a piece starts in excess of the limit.
+	maxPieceWait = 20 * time.Second
+	// minSharedLatency is the lowest target for the mean latency of small requests beside pieces.
+	minSharedLatency = 5 * time.Millisecond
+	// These are the lengths of the moving averages of an interference.
+	baselineSampleCount = 32
+	recentSampleCount   = 8
+)
+
+// piecePool bounds the bytes of large transfers that the nodes work on, so that they at most double the latency
+// of small requests. Nobody waits for a single piece, so its own latency does not matter.
+type piecePool struct {
+	pool
+	// interferences has the small reads and the small writes. They wait for different resources.
+	interferences [2]interference
+	// limitedAt is the last time at which a piece waited outside a probe.
+	limitedAt time.Time
+}
+
+// interference relates the latency of one class of small requests to the pieces in progress.
+type interference struct {
+	// baseline is the latency without any piece.
+	baseline movingAverage[time.Duration]
+	// latency and pieceBytes cover the latest requests, of which the last finished at updatedAt.
+	latency    movingAverage[time.Duration]
+	pieceBytes movingAverage[int64]
+	updatedAt  time.Time
+}
+
+// canGrantPiece lets each tenant have one piece in progress, unless the capacity is negative.
+func canGrantPiece(p *pool, entry *claim) bool {
+	return p.used+entry.amount <= p.capacity || entry.account.used == 0 && p.capacity >= 0
+}
+
+// AcquirePiece implements blob.Throttle. The caller must not hold the slots of a Permit.
+func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
+	c, now := t.controller, time.Now()
+	entry := &claim{account: &t.pieces, amount: int64(byteCount)}
+	c.mutex.Lock()
+	c.slots.recordTenant(t, now)
+	c.startPiecesLocked(now)
+	if c.pieces.mayBypassQueue(entry) {
+		c.pieces.grant(entry, now)
+		c.mutex.Unlock()
+	} else {
+		if !isProbing(now) {
+			c.pieces.limitedAt = now
+		}
+		c.waitAndUnlock(&c.pieces.pool, entry, now)
+	}
+	return func() {
+		now := time.Now()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.pieces.release(entry, now)
+		c.startPiecesLocked(now)
+	}
+}
+
+// startPiecesLocked also updates the capacity.
+func (c *Controller) startPiecesLocked(now time.Time) {
+	p := &c.pieces
+	p.capacity = math.MaxInt64
+	if c.slots.isContended(now) || knob[3].Load() == 1 {
+		p.capacity = p.getLimit(now)
+	}
+	for entry := p.dequeueExpired(maxPieceWait, now); entry != nil; entry = p.dequeueExpired(maxPieceWait, now) {
+		p.grant(entry, now)
+		entry.decided <- true
+	}
+	p.grantWaiters(now)
+}
+
+// getLimit assumes that the latency is proportional to the bytes of the pieces. Its constant part
+// only makes the limit approach the target in several steps. A probe admits no piece, and so renews the baselines.
+func (p *piecePool) getLimit(now time.Time) int64 {
+	const unlimited = 1 << 50
+	limit := float64(unlimited)
+	for index := range p.interferences {
+		if i := &p.interferences[index]; now.Sub(i.updatedAt) <= contentionTimeout {
+			limit = min(limit, float64(i.pieceBytes.mean)*float64(i.getTarget())/float64(max(i.latency.mean, 1)))
+		}
+	}
+	if limit < unlimited && isProbing(now) && now.Sub(p.limitedAt) <= probePeriod {
+		return -1
+	}
+	return int64(limit)
+}
+
+func (i *interference) getTarget() time.Duration {
+	if k := knob[1].Load(); k > 0 {
+		return max(latencyFactor*i.baseline.mean, time.Duration(k)*time.Millisecond)
+	}
+	return max(latencyFactor*i.baseline.mean, minSharedLatency)
+}
+
+// recordRequest takes the latency of a request that the nodes have executed.
+func (p *piecePool) recordRequest(entry *claim, now time.Time) {
+	if entry.amount > 1 || entry.sample.class != activity.ClassRead && entry.sample.class != activity.ClassWrite {
+		return
+	}
+	i := &p.interferences[entry.sample.class]
+	// The bound keeps one request that waited for a failed node from dominating the averages.
+	latency, pieceBytes := min(now.Sub(entry.since), recentSampleCount*i.getTarget()), max(entry.sample.pieceBytes, p.used)
+	if pieceBytes == 0 {
+		i.baseline.addSample(latency, baselineSampleCount)
+	}
+	i.latency.addSample(latency, recentSampleCount)
+	// A request without pieces counts as one beside a minimal piece, so that an idle gateway has a limit above 0.
+	i.pieceBytes.addSample(max(pieceBytes, MaxSlotBytes), recentSampleCount)
+	i.updatedAt = now
+}
