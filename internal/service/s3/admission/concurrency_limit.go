@@ -53,13 +53,14 @@ func (a *movingAverage[Value]) addSample(sample Value, maxCount int64) {
 	a.mean += (sample - a.mean) / Value(a.sampleCount)
 }
 
-func isProbing(now time.Time) bool { return now.UnixNano()%int64(probePeriod) < int64(probeDuration) }
+// getProbeAge returns the time since the start of the last probe.
+func getProbeAge(now time.Time) time.Duration { return time.Duration(now.UnixNano()) % probePeriod }
 
 func (l *concurrencyLimit) getLimit(now time.Time) int64 {
 	if k := knob[0].Load(); k > 0 {
 		return k
 	}
-	if l.estimate < minEstimate || isProbing(now) {
+	if l.estimate < minEstimate || getProbeAge(now) < probeDuration {
 		return minConcurrency
 	}
 	return int64(l.estimate)

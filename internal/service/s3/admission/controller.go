@@ -22,11 +22,14 @@ const (
 	// timerInterval is the period of the checks for timeouts while requests wait.
 	timerInterval = 100 * time.Millisecond
 
-	// A refusal costs CPU, so it is charged to its tenant. Each finished request pays for refusalsPerRequest of them. Above
-	// maxRefusalDebt the tenant's clients evidently retry without a backoff, and each refusal takes refusalDelay.
+	// A refusal costs CPU, so it is charged to its tenant. Each finished request pays for refusalsPerRequest of them. A debt
+	// above freeRefusalCount delays each refusal in proportion, up to maxRefusalDelay. Clients that retry without a
+	// backoff therefore settle at the rate that they pay for, and a short stall of the nodes delays refusals little.
 	refusalsPerRequest = 8
-	maxRefusalDebt     = 4096
-	refusalDelay       = 500 * time.Millisecond
+	freeRefusalCount   = 4096
+	delayPerRefusal    = 10 * time.Microsecond
+	maxRefusalDelay    = 500 * time.Millisecond
+	maxRefusalDebt     = freeRefusalCount + int(maxRefusalDelay/delayPerRefusal)
 )
 
 // Limits holds the fixed bounds, within which the number of slots adapts to the load. A zero field selects the default.
@@ -114,12 +117,10 @@ func (c *Controller) Admit(permit *Permit, id catalog.TenantID, connection Conne
 // refuseAndUnlock charges a refusal by the pool exhausted to t, and returns false.
 func (t *Tenant) refuseAndUnlock(exhausted *pool) bool {
 	exhausted.refusalCount++
-	isDelayed := t.refusalDebt == maxRefusalDebt
+	delay := time.Duration(t.refusalDebt-freeRefusalCount) * delayPerRefusal
 	t.refusalDebt = min(t.refusalDebt+1, maxRefusalDebt)
 	t.controller.mutex.Unlock()
-	if isDelayed {
-		time.Sleep(refusalDelay)
-	}
+	time.Sleep(delay)
 	return false
 }
 

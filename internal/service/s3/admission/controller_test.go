@@ -23,7 +23,7 @@ func checkIdle(t *testing.T, c *Controller) {
 	t.Helper()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, p := range []*pool{&c.requests, &c.memory, &c.slots.pool} {
+	for _, p := range []*pool{&c.requests, &c.memory, &c.slots.pool, &c.pieces.pool} {
 		checkEqual(t, "state of a pool", [...]int64{
 			p.used, p.activeCount, p.waitingAmount, int64(p.waiterCount), int64(len(p.holders)), int64(len(p.backlogged)),
 		}, [6]int64{})
@@ -194,15 +194,21 @@ func TestDownloadIsChargedForItsBytes(t *testing.T) {
 func TestOnlyRefusalsOfIndebtedTenantAreDelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController(Limits{MaxRequests: 1})
-		for _, immediateCount := range []int{maxRefusalDebt, refusalsPerRequest} {
-			r, _ := startRequest(c, busyTenant, 0)
-			startedAt := time.Now()
-			for range immediateCount + 1 {
+		measureLastRefusal := func(refusalCount int) (delay time.Duration) {
+			for range refusalCount {
+				startedAt := time.Now()
 				startRequest(c, busyTenant, 0)
+				delay = time.Since(startedAt)
 			}
-			checkEqual(t, "wait time", time.Since(startedAt), refusalDelay)
-			checkImmediateRefusal(t, c, quietTenant, 0)
-			r.Release()
+			return delay
 		}
+		r, _ := startRequest(c, busyTenant, 0)
+		checkEqual(t, "delay within the free burst", measureLastRefusal(freeRefusalCount+1), 0)
+		checkEqual(t, "delay after a short stall", measureLastRefusal(5000), 50*time.Millisecond)
+		checkEqual(t, "delay without a backoff", measureLastRefusal(maxRefusalDebt), maxRefusalDelay)
+		checkImmediateRefusal(t, c, quietTenant, 0)
+		r.Release()
+		startRequest(c, busyTenant, 0)
+		checkEqual(t, "delay after a request", measureLastRefusal(1), maxRefusalDelay-refusalsPerRequest*delayPerRefusal)
 	})
 }

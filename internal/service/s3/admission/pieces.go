@@ -12,6 +12,8 @@ const (
 	maxPieceWait = 20 * time.Second
 	// minSharedLatency is the lowest target for the mean latency of small requests beside pieces.
 	minSharedLatency = 5 * time.Millisecond
+	// A probe also lasts until no piece has run for timerInterval, unless that takes maxPieceProbeDuration.
+	maxPieceProbeDuration = probePeriod / 4
 	// These are the lengths of the moving averages of an interference.
 	baselineSampleCount = 32
 	recentSampleCount   = 8
@@ -25,6 +27,9 @@ type piecePool struct {
 	interferences [2]interference
 	// limitedAt is the last time at which a piece waited outside a probe.
 	limitedAt time.Time
+	// isPaused means that a probe admits no piece, to renew the baselines. releasedAt is the end of the last piece.
+	isPaused   bool
+	releasedAt time.Time
 }
 
 // interference relates the latency of one class of small requests to the pieces in progress.
@@ -37,10 +42,8 @@ type interference struct {
 	updatedAt  time.Time
 }
 
-// canGrantPiece lets each tenant have one piece in progress, unless the capacity is negative.
-func canGrantPiece(p *pool, entry *claim) bool {
-	return p.used+entry.amount <= p.capacity || entry.account.used == 0 && p.capacity >= 0
-}
+// canGrantPiece lets each tenant have one piece in progress, whatever the limit is.
+func canGrantPiece(p *pool, entry *claim) bool { return p.used < p.capacity || entry.account.used == 0 }
 
 // AcquirePiece implements blob.Throttle. The caller must not hold the slots of a Permit.
 func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
@@ -49,11 +52,11 @@ func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
 	c.mutex.Lock()
 	c.slots.recordTenant(t, now)
 	c.startPiecesLocked(now)
-	if c.pieces.mayBypassQueue(entry) {
+	if !c.pieces.isPaused && c.pieces.mayBypassQueue(entry) {
 		c.pieces.grant(entry, now)
 		c.mutex.Unlock()
 	} else {
-		if !isProbing(now) {
+		if !c.pieces.isPaused {
 			c.pieces.limitedAt = now
 		}
 		c.waitAndUnlock(&c.pieces.pool, entry, now)
@@ -63,6 +66,7 @@ func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.pieces.release(entry, now)
+		c.pieces.releasedAt = now
 		c.startPiecesLocked(now)
 	}
 }
@@ -78,21 +82,21 @@ func (c *Controller) startPiecesLocked(now time.Time) {
 		p.grant(entry, now)
 		entry.decided <- true
 	}
-	p.grantWaiters(now)
+	isDraining := p.isPaused && (p.used > 0 || now.Sub(p.releasedAt) < timerInterval) && getProbeAge(now) < maxPieceProbeDuration
+	p.isPaused = now.Sub(p.limitedAt) <= probePeriod && (getProbeAge(now) < probeDuration || isDraining)
+	if !p.isPaused {
+		p.grantWaiters(now)
+	}
 }
 
 // getLimit assumes that the latency is proportional to the bytes of the pieces. Its constant part
-// only makes the limit approach the target in several steps. A probe admits no piece, and so renews the baselines.
+// only makes the limit approach the target in several steps.
 func (p *piecePool) getLimit(now time.Time) int64 {
-	const unlimited = 1 << 50
-	limit := float64(unlimited)
+	limit := float64(math.MaxInt64 / 2)
 	for index := range p.interferences {
 		if i := &p.interferences[index]; now.Sub(i.updatedAt) <= contentionTimeout {
 			limit = min(limit, float64(i.pieceBytes.mean)*float64(i.getTarget())/float64(max(i.latency.mean, 1)))
 		}
-	}
-	if limit < unlimited && isProbing(now) && now.Sub(p.limitedAt) <= probePeriod {
-		return -1
 	}
 	return int64(limit)
 }
@@ -111,12 +115,12 @@ func (p *piecePool) recordRequest(entry *claim, now time.Time) {
 	}
 	i := &p.interferences[entry.sample.class]
 	// The bound keeps one request that waited for a failed node from dominating the averages.
-	latency, pieceBytes := min(now.Sub(entry.since), recentSampleCount*i.getTarget()), max(entry.sample.pieceBytes, p.used)
-	if pieceBytes == 0 {
+	latency := min(now.Sub(entry.since), recentSampleCount*i.getTarget())
+	if entry.sample.pieceBytes == 0 {
 		i.baseline.addSample(latency, baselineSampleCount)
 	}
 	i.latency.addSample(latency, recentSampleCount)
 	// A request without pieces counts as one beside a minimal piece, so that an idle gateway has a limit above 0.
-	i.pieceBytes.addSample(max(pieceBytes, MaxSlotBytes), recentSampleCount)
+	i.pieceBytes.addSample(max(entry.sample.pieceBytes, MaxSlotBytes), recentSampleCount)
 	i.updatedAt = now
 }

@@ -192,13 +192,13 @@ func (c *modelCluster) startTransfers(tenant catalog.TenantID, transferCount int
 			c.gateways[index%len(c.gateways)].Admit(&permit, tenant, nil, time.Now())
 			defer permit.Release()
 			for time.Now().Before(c.endAt) {
-				release := permit.Tenant().AcquirePiece(true, int(pieceSize))
+				release := permit.Tenant().AcquirePiece(int(pieceSize))
 				var services sync.WaitGroup
 				for range countSlots(pieceSize) {
 					services.Go(func() { c.runService(report) })
 				}
 				services.Wait()
-				release(true)
+				release()
 			}
 		})
 	}
@@ -233,8 +233,9 @@ func TestLargeTransfersDoNotDelayQuietTenant(t *testing.T) {
 				busy, quiet := c.startTransfers(busyTenant, transferCount, testCase.pieceSize), c.startClosedLoop(quietTenant, 1)
 				c.clients.Wait()
 				c.checkUtilization(t, busy, testCase.serverCount)
-				// Without a limit it is 10 times the service time. Work that outlasts a probe only has to keep its throughput.
-				if c.serviceTime < probeDuration && quiet.maxLatency > 4*c.serviceTime {
+				// Without a limit it is 10 times the service time.
+				t.Log(quiet.maxLatency, busy.successCount*100/(testCase.serverCount*int(modelDuration/c.serviceTime)))
+				if quiet.maxLatency > 4*c.serviceTime {
 					t.Errorf("the quiet tenant has max_latency=%v at service_time=%v", quiet.maxLatency, c.serviceTime)
 				}
 				checkIdle(t, c.gateways[0])
@@ -247,7 +248,7 @@ func TestFewLargePiecesDelayNoRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newModelCluster(1, 1000, 400*time.Millisecond, 0)
 		c.startTransfers(busyTenant, 2, 8<<20)
-		report := c.startClosedLoop(quietTenant, minCongestedCount-3)
+		report := c.startClosedLoop(quietTenant, 13)
 		c.clients.Wait()
 		checkEqual(t, "max latency", report.maxLatency, c.serviceTime)
 	})
