@@ -114,8 +114,11 @@ func (p *piecePool) recordRequest(entry *claim, now time.Time) {
 		return
 	}
 	i := &p.interferences[entry.sample.class]
-	// The bound keeps one request that waited for a failed node from dominating the averages.
-	latency := min(now.Sub(entry.since), recentSampleCount*i.getTarget())
+	latency := now.Sub(entry.since)
+	if i.baseline.sampleCount > 0 {
+		// The bound keeps one request that waited for a failed node from dominating the averages.
+		latency = min(latency, recentSampleCount*i.getTarget())
+	}
 	if entry.sample.pieceBytes == 0 {
 		i.baseline.addSample(latency, baselineSampleCount)
 	}
