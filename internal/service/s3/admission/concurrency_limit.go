@@ -14,7 +14,7 @@ const (
 	minEstimate = 1.75 * minConcurrency
 	// The target latency of a class is latencyFactor times its unloaded latency, and at least minTargetLatency.
 	latencyFactor    = 2
-	minTargetLatency = 15 * time.Millisecond
+	minTargetLatency = 8 * time.Millisecond
 	// maxSampleCount is the length of the moving average of an unloaded latency.
 	maxSampleCount     = 64
 	sizeClassCount     = 3
@@ -93,8 +93,13 @@ func (l *concurrencyLimit) recordCompletion(history *latencyHistory, slotCount i
 	l.targetSum += time.Duration(slotCount) * max(latencyFactor*history.unloaded.mean, minTargetLatency)
 	if elapsed := now.Sub(l.updatedAt); elapsed >= updateInterval && l.finishedCount >= minConcurrency {
 		sample := float64(l.targetSum) / float64(elapsed)
-		// The estimate falls gradually, so that it outlasts a short stall of the nodes.
-		l.estimate = max(sample, (3*l.estimate+sample)/4)
+		// The estimate changes gradually, so that it outlasts a short stall of the nodes, and the burst of completions after it.
+		weight := 0.25
+		if sample > l.estimate {
+			// Slow requests give few samples, each of which covers a long time.
+			weight = min(weight*float64(elapsed)/float64(updateInterval), 1)
+		}
+		l.estimate += weight * (sample - l.estimate)
 		l.updatedAt, l.finishedCount, l.targetSum = now, 0, 0
 	}
 }

@@ -104,7 +104,7 @@ func TestFullQueueRefusesWithoutWaiting(t *testing.T) {
 		for range overloadWaiterCount + 1 {
 			go startRequest(c, busyTenant, mebibyte)
 		}
-		time.Sleep(maxQueueDelay)
+		time.Sleep(overloadDuration)
 		checkImmediateRefusal(t, c, busyTenant, mebibyte)
 		time.Sleep(time.Minute)
 	})

@@ -8,6 +8,8 @@ import (
 const (
 	// A pool is overloaded once overloadWaiterCount requests wait for it. A closed loop with fewer connections is never refused.
 	overloadWaiterCount = 512
+	// Half as many must have waited for overloadDuration, so that the backlog of a failover is served.
+	overloadDuration = time.Second
 	// maxQueueDelay is the delay of a tenant's queue from which an overloaded pool refuses that tenant.
 	maxQueueDelay = 100 * time.Millisecond
 )
@@ -29,6 +31,8 @@ type pool struct {
 	waiterCount   int
 	waitingAmount int64
 	refusalCount  uint64
+	// halfFullAt is the last time at which waiterCount rose to half of overloadWaiterCount.
+	halfFullAt time.Time
 }
 
 // account is the state of one tenant in one pool.
@@ -97,6 +101,9 @@ func (p *pool) enqueue(entry *claim, now time.Time) {
 	a.queue = append(a.queue, entry)
 	p.waiterCount++
 	p.waitingAmount += entry.amount
+	if p.waiterCount == overloadWaiterCount/2 {
+		p.halfFullAt = now
+	}
 }
 
 // dequeue removes the first claim of a. The caller must send to its channel.
@@ -153,5 +160,6 @@ func (a *account) getQueueDelay(now time.Time) time.Duration {
 
 // isOverloadedBy reports whether the pool is overloaded, and the queue of a is delayed and has at least the mean length.
 func (p *pool) isOverloadedBy(a *account, now time.Time) bool {
-	return p.waiterCount >= overloadWaiterCount && len(a.queue) >= p.waiterCount/len(p.backlogged) && a.getQueueDelay(now) >= maxQueueDelay
+	isOverloaded := p.waiterCount >= overloadWaiterCount && now.Sub(p.halfFullAt) >= overloadDuration
+	return isOverloaded && len(a.queue) >= p.waiterCount/len(p.backlogged) && a.getQueueDelay(now) >= maxQueueDelay
 }

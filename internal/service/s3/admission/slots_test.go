@@ -138,6 +138,25 @@ func TestLimitFollowsSlowerNodes(t *testing.T) {
 	})
 }
 
+func TestBurstOfCompletionsDoesNotDoubleLimit(t *testing.T) {
+	var limit concurrencyLimit
+	now := time.Now()
+	runInterval := func(completionCount int) {
+		for range completionCount {
+			now = now.Add(updateInterval / time.Duration(completionCount))
+			limit.recordCompletion(new(latencyHistory), 1, now)
+		}
+	}
+	for range 50 {
+		runInterval(500)
+	}
+	steadyEstimate := limit.estimate
+	runInterval(2000)
+	if limit.estimate <= steadyEstimate || limit.estimate >= 2*steadyEstimate {
+		t.Errorf("estimate=%v, expected between 1 and 2 times steady_estimate=%v", limit.estimate, steadyEstimate)
+	}
+}
+
 func TestSoleTenantNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newModelCluster(1, overloadWaiterCount, 200*time.Millisecond, 0)
@@ -180,6 +199,27 @@ func TestWaitForStalledNodesIsBounded(t *testing.T) {
 		time.Sleep(maxSlotWait/2 + timerInterval)
 		waiterCount, tenantCount := countWaiting()
 		checkEqual(t, "remaining waiters", waiterCount+tenantCount, 0)
+	})
+}
+
+func TestBacklogOfShortStallIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The open loop sends 2,000 requests per second, which is 70% of the capacity.
+		const serverCount, arrivalInterval = 14, 500 * time.Microsecond
+		c, report := newModelCluster(1, serverCount, 5*time.Millisecond, 0), &modelReport{}
+		c.startClosedLoop(quietTenant, 1)
+		for range serverCount {
+			time.AfterFunc(time.Second, func() {
+				c.servers <- struct{}{}
+				time.Sleep(450 * time.Millisecond)
+				<-c.servers
+			})
+		}
+		for ; time.Now().Before(c.endAt); time.Sleep(arrivalInterval) {
+			c.clients.Go(func() { c.sendRequest(c.gateways[0], busyTenant, report) })
+		}
+		c.clients.Wait()
+		checkEqual(t, "refusal count", report.refusalCount, 0)
 	})
 }
 
