@@ -57,6 +57,9 @@ func (a *movingAverage) addSample(sample time.Duration, maxCount int64) {
 func getProbeAge(now time.Time) time.Duration { return time.Duration(now.UnixNano()) % probePeriod }
 
 func (l *concurrencyLimit) getLimit(now time.Time) int64 {
+	if k := knob[0].Load(); k > 0 {
+		return k
+	}
 	if l.estimate < minEstimate || getProbeAge(now) < probeDuration {
 		return minConcurrency
 	}
@@ -90,7 +93,7 @@ func (l *concurrencyLimit) decayUnloadedLatencies() {
 
 func (l *concurrencyLimit) recordCompletion(history *latencyHistory, slotCount int64, now time.Time) {
 	l.finishedCount += slotCount
-	l.targetSum += time.Duration(slotCount) * max(latencyFactor*history.unloaded.mean, minTargetLatency)
+	l.targetSum += time.Duration(slotCount) * max(latencyFactor*history.unloaded.mean, knobMs(2, minTargetLatency))
 	if elapsed := now.Sub(l.updatedAt); elapsed >= updateInterval && l.finishedCount >= minConcurrency {
 		sample := float64(l.targetSum) / float64(elapsed)
 		// The estimate changes gradually, so that it outlasts a short stall of the nodes, and the burst of completions after it.

@@ -80,7 +80,7 @@ func (t *Tenant) AcquirePiece(byteCount int) (release func()) {
 func (c *Controller) startPiecesLocked(now time.Time) {
 	p := &c.pieces
 	p.capacity = math.MaxInt64
-	if c.slots.isContended(now) {
+	if c.slots.isContended(now) || knob[3].Load() == 1 {
 		p.capacity = p.getLimit(now)
 	}
 	for entry := p.dequeueExpired(maxPieceWait, now); entry != nil; entry = p.dequeueExpired(maxPieceWait, now) {
@@ -107,7 +107,7 @@ func (p *piecePool) getLimit(now time.Time) int64 {
 }
 
 func (i *interference) getTarget() time.Duration {
-	return max(latencyFactor*i.baseline.mean, minSharedLatency)
+	return max(latencyFactor*i.baseline.mean, knobMs(1, minSharedLatency))
 }
 
 // recordRequest takes the latency of a request that the nodes have executed.
