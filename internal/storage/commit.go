@@ -46,6 +46,7 @@ type committer struct {
 	// hasAdmittedBatch is set by the first batch of a caller, which stores the incarnation of a starting node.
 	hasAdmittedBatch bool
 	sealTimer        *time.Timer
+	lastStart        time.Time
 }
 
 // commit is Store.Commit.
@@ -216,7 +217,13 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 	c.isWriting = true
 	// Runnable goroutines add their batches first, so that one tick of the processor governor makes one group.
 	c.mutex.Unlock()
-	runtime.Gosched()
+	interval := []time.Duration{0, 2, 4, 8}[time.Now().Unix()%4] * time.Millisecond
+	if wait := interval - time.Since(c.lastStart); wait > 0 {
+		time.Sleep(wait)
+	} else {
+		runtime.Gosched()
+	}
+	c.lastStart = time.Now()
 	c.mutex.Lock()
 	count, groupBytes := 0, 0
 	for count < len(c.batches) && groupBytes < maxGroupBytes {
