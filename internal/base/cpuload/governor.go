@@ -7,6 +7,7 @@ package cpuload
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"time"
 )
@@ -15,6 +16,14 @@ const sampleInterval = 250 * time.Millisecond
 
 // RunGovernor owns GOMAXPROCS until ctx ends, and never raises it above its value at the start.
 func RunGovernor(ctx context.Context) {
+	if path := os.Getenv("VARIANT_FILE"); path != "" {
+		runExperiment(ctx, path)
+		return
+	}
+	runGovernor(ctx)
+}
+
+func runGovernor(ctx context.Context) {
 	maxProcessorCount := runtime.GOMAXPROCS(0)
 	if !isSupported || maxProcessorCount <= standbyCount {
 		return

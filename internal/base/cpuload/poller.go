@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-const (
+var (
 	tickInterval = 500 * time.Microsecond
 	// A standby does not poll. It keeps a processor ready for the time in which a compaction, the garbage collector
 	// or a blocking system call holds that of a poller.
@@ -15,6 +15,9 @@ const (
 	standbyInterval = time.Millisecond
 	// maxBusyTime is the time for which a processor may run other goroutines before the group is suspended.
 	maxBusyTime    = time.Millisecond
+)
+
+const (
 	suspensionTime = 2 * time.Millisecond
 
 	// maxEmptyYieldTime is the longest time of a runtime.Gosched during which no other goroutine has run.
@@ -70,32 +73,48 @@ func (g *pollerGroup) holdProcessor(index int) error {
 	defer trigger.close()
 	// The phases spread the pollers of one process over the tick.
 	phase := tickInterval * time.Duration(index) / time.Duration(g.pollerCount)
+	lastProgress, skipCount := int64(0), 0
 	for !g.isStopped.Load() {
 		now := time.Since(g.start)
-		if remaining := g.suspendIfBusy(now); remaining > 0 {
+		limit := maxBusyTime
+		if Knobs['m'].Load() != 0 && index >= g.pollerCount && progress.Load() == lastProgress {
+			limit = time.Millisecond
+		}
+		if remaining := g.suspendIfBusy(now, limit); remaining > 0 {
 			time.Sleep(remaining)
 			continue
 		}
 		g.busySince[index].Store(int64(now))
 		wakeAt := now + standbyInterval
-		if index < g.pollerCount {
+		since := time.Duration(g.busySince[0].Load())
+		help := time.Duration(Knobs['h'].Load()) * time.Microsecond
+		polls := index < g.pollerCount || help != 0 && since != 0 && now-since > help
+		if polls {
 			wakeAt = (now + phase).Truncate(tickInterval) + tickInterval - phase
 			if err := trigger.pollNetwork(); err != nil {
 				return err
 			}
 		}
-		yieldUntilIdle()
+		skipCount++
+		if polls || since == 0 || skipCount > int(Knobs['y'].Load()) {
+			skipCount = 0
+			yieldUntilIdle()
+		}
+		if polls {
+			wakeFlushers()
+		}
+		lastProgress = progress.Load()
 		g.busySince[index].Store(0)
 		now = time.Since(g.start)
 		if now < wakeAt && int64(now) >= g.suspendedUntil.Load() {
-			sleepWithProcessor(wakeAt - now)
+			sleepWithProcessor(max(wakeAt-now-slackTime, 1))
 		}
 	}
 	return nil
 }
 
 // suspendIfBusy returns the remaining time of the suspension, which is not positive if there is none.
-func (g *pollerGroup) suspendIfBusy(now time.Duration) time.Duration {
+func (g *pollerGroup) suspendIfBusy(now, maxBusyTime time.Duration) time.Duration {
 	until := g.suspendedUntil.Load()
 	if int64(now) < until {
 		return time.Duration(until) - now
@@ -104,6 +123,7 @@ func (g *pollerGroup) suspendIfBusy(now time.Duration) time.Duration {
 		if since := time.Duration(g.busySince[index].Load()); since != 0 && now-since > maxBusyTime {
 			if g.suspendedUntil.CompareAndSwap(until, int64(now+suspensionTime)) {
 				g.suspensionCount.Add(1)
+				suspensions.Inc()
 			}
 			return suspensionTime
 		}

@@ -44,6 +44,7 @@ func RecordRequest(isClosedLoop bool) {
 
 // RecordTransfer counts one message of size bytes, in either direction.
 func RecordTransfer(size int) {
+	progress.Add(1)
 	if size >= minBulkBytes {
 		bulkBytes.Add(int64(size))
 	}

@@ -1,7 +1,7 @@
 package rpc
 
 import (
-	"runtime"
+	"ringstore/internal/base/cpuload"
 	"sync"
 )
 
@@ -60,7 +60,7 @@ func (x *executor) runWorker() {
 	wake := make(chan struct{}, 1)
 	for isOpen := true; isOpen; _, isOpen = <-wake {
 		if x.yieldsFirst {
-			runtime.Gosched()
+			cpuload.Yield()
 		}
 		x.mutex.Lock()
 		x.hasStandby = false

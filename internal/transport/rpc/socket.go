@@ -13,6 +13,7 @@ import (
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/rawio"
+	"ringstore/internal/base/cpuload"
 )
 
 const (
@@ -54,6 +55,7 @@ type socket struct {
 	unwritten    []byte
 	writeOnce    func(descriptor uintptr)
 	writeTimeout time.Duration
+	knob int64
 }
 
 func (s *socket) startBatching(writeTimeout time.Duration) (err error) {
@@ -63,6 +65,10 @@ func (s *socket) startBatching(writeTimeout time.Duration) (err error) {
 	}
 	s.writeTimeout = writeTimeout
 	s.writeOnce = func(descriptor uintptr) {
+		if knob := cpuload.Knobs['C'].Load(); knob != s.knob {
+			s.knob = knob
+			_ = syscall.SetsockoptString(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, []string{"bbr", "cubic"}[knob])
+		}
 		// The blocking write that follows a failure reports the error.
 		if count, err := rawio.Write(descriptor, s.unwritten); err == nil {
 			s.unwritten = s.unwritten[count:]
