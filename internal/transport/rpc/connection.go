@@ -37,6 +37,9 @@ type connection struct {
 	// isRetired means that both sides have been told to start no more calls here.
 	isRetired bool
 	schedule  sweepSchedule
+	lastWriteAt instant
+	timer *time.Timer
+	isTimerSet bool
 	liveness  liveness
 }
 

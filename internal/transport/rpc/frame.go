@@ -78,6 +78,7 @@ type outboundFrame struct {
 	kind   frameKind
 	method MethodID
 	callID uint32
+	mayWait bool
 	// message is nil for a control frame.
 	message Message
 	payload Payload

@@ -53,7 +53,7 @@ func (e *Endpoint) getRemotePeer(peer Peer) *remotePeer {
 
 func (r *remotePeer) sendRequest(outgoing call, request Message, now instant) error {
 	frame := newOutboundFrame(frameRequest, request)
-	frame.method = outgoing.method.ID
+	frame.method, frame.mayWait = outgoing.method.ID, outgoing.method.Name == "register.probe"
 	if err := checkFrameSize(frame.size); err != nil {
 		return Errorf(CodeInvalid, "%v", err)
 	}

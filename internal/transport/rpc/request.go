@@ -64,5 +64,5 @@ func (r *inboundRequest) run() {
 func (r *inboundRequest) respond(reply Message, err error) {
 	r.payload.Owner.Release()
 	r.connection.endpoint.releaseRequest(len(r.message) + len(r.payload.Data))
-	r.connection.enqueueReply(r.callID, reply, err)
+	r.connection.enqueueReply(r.callID, reply, err, r.handler.Method.Name == "register.probe")
 }

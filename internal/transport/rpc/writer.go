@@ -3,6 +3,7 @@ package rpc
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"ringstore/internal/base/cpuload"
 )
@@ -57,13 +58,13 @@ func (c *connection) checkQueueLocked(size, limit int) error {
 
 // enqueueReply takes over the reference to the payload of reply. A peer that does not read its replies
 // first loses their contents, at twice the limit for requests, and then the connection.
-func (c *connection) enqueueReply(callID uint32, reply Message, err error) {
+func (c *connection) enqueueReply(callID uint32, reply Message, err error, mayWait bool) {
 	if err != nil {
 		c.enqueueError(callID, err)
 		return
 	}
 	frame := newOutboundFrame(frameReply, reply)
-	frame.callID = callID
+	frame.callID, frame.mayWait = callID, mayWait
 	if err = checkFrameSize(frame.size); err == nil {
 		if err = c.enqueueWithin(frame, 2*c.endpoint.limits.queuedBytes); err == nil {
 			return
@@ -104,6 +105,25 @@ func (c *connection) enqueueLocked(frame outboundFrame) {
 	}
 	c.queue.push(frame)
 	c.queuedBytes += frame.size + queuedFrameOverhead
+	if delay := time.Duration(cpuload.Knobs['L'].Load()) * time.Microsecond; frame.mayWait && delay > 0 && !c.isFlushing {
+		if c.isTimerSet {
+			return
+		}
+		if remaining := c.lastWriteAt + delay - getInstant(); remaining > 0 {
+			c.isTimerSet = true
+			if c.timer == nil {
+				c.timer = time.AfterFunc(remaining, func() {
+					c.mutex.Lock()
+					defer c.mutex.Unlock()
+					c.isTimerSet = false
+					c.scheduleFlushLocked()
+				})
+			} else {
+				c.timer.Reset(remaining)
+			}
+			return
+		}
+	}
 	c.scheduleFlushLocked()
 }
 
@@ -159,6 +179,11 @@ func (c *connection) fillBatch(batch *writeBatch) {
 	now := getInstant()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.lastWriteAt = now
+	if c.isTimerSet {
+		c.isTimerSet = false
+		c.timer.Stop()
+	}
 	for size := 0; c.queue.length > 0 && size < maxBatchBytes; {
 		frame := c.popFrameLocked()
 		if frame.kind == frameRequest {
