@@ -59,7 +59,7 @@ func RunGovernor(ctx context.Context) {
 		}
 		chosen := p.chooseState(s)
 		stateCounter.WithLabelValues(string(chosen)).Add(seconds)
-		setTiming(s.chooseTiming(chosen))
+		setTiming(overrideTiming(s.chooseTiming(chosen)))
 		previousAt, previousCPUTime = now, cpuTime
 	}
 }
