@@ -1,7 +1,6 @@
 # Figures of the first release
 
-The superseded parts of [performance.md](../docs/performance.md), as published with `20e8039`. That page keeps the figures that were not measured again.
-[Later measurements](second-release-measurements.md) replace these.
+The figures that were published with `20e8039`. [performance.md](../docs/performance.md) has the current ones.
 
 ## Method
 
@@ -70,6 +69,74 @@ The archive load at 104 connections, from `kill -9` and `node remove` until full
 |---|---|---|---|---|
 | Healthy | 21,969 (17,102) | 1,155 (1,014) | 32 (65) | 45 (84) |
 | During repair | 18,594 (17,102) | 978 (887) | 40 (42) | 57 (94) |
+
+## Large objects
+
+Runs of 8 s for writes and 5 s for reads, on 14 nodes. `dd` wrote 1,707 to 2,101 MiB/s before and after the writes; a round's percentage uses its mean.
+The peers wrote only 1.5 or 2 GiB. Each cell is MiB/s, and then the median CPU time of an operation in ms.
+
+| Work | Hot | Cold | Ceph | SeaweedFS |
+|---|---|---|---|---|
+| PUT of 8 MiB | 530 (489); 80 | 1,074 (914); 61 | 456 (411); 117 | 815 (793); 185 |
+| Upload of 4 parts of 8 MiB | 422 (351); 347 | 608 (591); 282 | 182 (149); 473 | 739 (606); 713 |
+| GET, uniform | 7,687 (7,468); 22 | 6,913 (6,634); 26 | | 7,580 (6,929); 20 |
+| GET, Zipf | 10,217 (10,075); 14 | 10,049 (9,752); 15 | 1,874 (1,795); 20 | |
+| 64 KiB range, uniform | 2,544 (2,506); 0.49 | 2,255 (2,115); 0.57 | | 1,342 (1,180); 1.0 |
+| 64 KiB range, Zipf | 3,103 (3,055); 0.37 | 2,674 (2,519); 0.45 | 601 (577); 2.1 | |
+
+The reads cover 1 GiB, of which each gateway's [cache](../docs/blobs.md#read-cache) holds a quarter. Uniform reads of more data gain less from it.
+
+## Faults
+
+The archive load in an open loop, at 70% of the peak that the same cluster reached with 192 connections.
+`slow-disk` then delayed each sync by 100 ms.
+The healthy phase of the last two rows directly follows the overload, which may raise its p99 and so lower their ratios.
+
+| Case | Offered ops/s | Healthy p99 ms | p99 ms | p99.9 ms |
+|---|---|---|---|---|
+| `kill-and-pause`, 20 s | 19,284 (15,325) | 51 (79) | 83 (154) | 144 (262) |
+| `slow-disk` | 18,356 (12,446) | 62 (63) | 51 (395) | 170 (475) |
+| `rebalance`, moved in 16.3 s (19.7) | 18,356 (12,446) | 62 (63) | 70 (86) | 96 (123) |
+
+## Repair on an idle cluster
+
+`dd` wrote 2,048 MiB/s (1,905). The key counts are half of the cases' defaults.
+
+| Objects | Seconds | Repair | Client PUTs |
+|---|---|---|---|
+| 1,024 hot, 8 MiB | 3.4 (3.9) | 463 MiB/s (453) | 565 MiB/s (425) |
+| 1,024 cold, 8 MiB | 5.4 (5.6) | 164 MiB/s (158) | 1,140 MiB/s (1,023) |
+| 500,000 hot, 4 KiB | 3.2 (3.8) | 33,897 copies/s (28,941) | 33,349/s (28,915) |
+| 150,000 cold, 4 KiB | 4.3 (5.3) | 32,273 copies/s (26,917) | 19,832/s (17,274) |
+
+## Other operations
+
+**Two runs** of 3 or 4 s or of a fixed operation count, shown as a range; `head` and `copy` have three. They end before checkpoints and
+garbage collection begin, so they overstate sustained rates. Objects have 4 KiB on 5 nodes and 4 to 64 KiB on 14, unless the name gives a size.
+
+| Case | Nodes | ops/s | Worst p99 ms | Worst CPU µs |
+|---|---|---|---|---|
+| `head` | 5 | 156,149 (150,918) | 12 | 130 |
+| `copy` | 5 | 39,800 (39,162) | 35 | 546 |
+| `delete` | 5 | 62,477 to 64,694 | 31 | 334 |
+| `delete-objects`, 10 keys each | 5 | 5,169 to 5,494 | 29 | 3,560 |
+| `list-delimiter` | 5 | 28,202 to 28,269 | 6 | 380 |
+| `signed` | 5 | 99,890 to 102,237 | 30 | 212 |
+| `chunked` | 5 | 96,097 to 101,082 | 32 | 217 |
+| `https` | 5 | 94,552 to 98,353 | 31 | 224 |
+| `hot-mix-64k` | 5 | 30,814 to 30,848 | 34 | 613 |
+| `write-heavy` | 14 | 14,941 to 15,700 | 39 | 1,251 |
+| `uncached-reads` | 14 | 13,077 to 13,345 | 49 | 1,184 |
+| `copy-large` | 14 | 676 to 719 MiB/s | 1,221 | 89,818 |
+| `signed-large` | 14 | 651 to 740 MiB/s | 1,040 | 95,331 |
+| `chunked-large` | 14 | 644 to 679 MiB/s | 1,401 | 95,248 |
+| `https-large`, Zipf GETs | 5 | 10,000 to 10,153 MiB/s | 55 | 13,773 |
+
+Completing an upload of [10,000 parts](large-object-transfers.md#10000-parts) took 346 ms, in one run on tmpfs on a busy machine.
+
+One run of `churn` at 192 connections (`9748df8`, on a third machine) averaged 19,248 ops/s for 10 minutes, at a p99 of 73 ms and 1,046 µs.
+Its minutes ranged from 14,089 to 21,654 ops/s, without a trend. Every key was verified. It wrote about 120 GiB with redundancy, and
+ended with 21 GiB on disk for about 5 GiB of live copies.
 
 ## Rooflines and bottlenecks
 
