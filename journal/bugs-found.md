@@ -141,3 +141,10 @@ The client had a second bug. It followed the stale redirect to the stopped leade
 A pass now skips the controllers that have failed in it (`TestClientReachesLeaderDespiteRedirectToStoppedController`).
 
 Open, from a read of the library only: its heartbeat handler runs concurrently with the main loop, and checks and writes the term without a lock.
+
+## A change stayed in the listing feed, and its partition took no checkpoint
+
+Seeds 902010040 and 902620929 of `b9dbde0` never reclaimed a tombstone. The Feeder's timer abandoned a hint to a silent device while it was filtering its list of
+active streams. The change that waited for that hint went to the idle stream of another shard, and the filter's result overwrote the appended entry. That stream counted as active,
+but the timer never polled it. Only a later write to its shard could confirm the change, and until then every checkpoint of its partition failed.
+The timer now visits the streams first and filters them afterwards (`TestChangeOfAbandonedHintBecomesDurable`). The bug came with the hints, and was never released.

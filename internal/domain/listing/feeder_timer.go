@@ -17,11 +17,14 @@ func (f *Feeder) runTimer() {
 		f.expireClientsLocked(now)
 		f.expireAnnouncementsLocked(now)
 		m := f.Maps.Current()
-		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
+		// A finished attempt may route a change to another shard, and so append to activeStreams.
+		for _, s := range f.activeStreams {
 			if s.attempt != nil && !f.IsReachable(m, s.route.Device) {
 				f.finishAttemptLocked(s, nil, rpc.Errorf(rpc.CodeNoReply, "device=%d has stopped answering", s.route.Device))
 			}
 			f.advanceStreamLocked(s, now)
+		}
+		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
 			s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered)+len(s.deferred) > 0
 			if !s.isActive {
 				s.queue, s.acknowledged, s.recovered, s.deferred, s.announcements = nil, nil, nil, nil, nil

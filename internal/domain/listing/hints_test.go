@@ -249,3 +249,23 @@ func TestCoordinatorAnnouncesProposal(t *testing.T) {
 		t.Errorf("hint_count=%d, expected at least %d", hintCount, writeCount/2)
 	}
 }
+
+// The timer abandons a hint for a shard that has been replaced since, and the change that waited for it goes to an idle stream.
+func TestChangeOfAbandonedHintBecomesDurable(t *testing.T) {
+	const replacedShard = 99
+	c, name := newWarmCluster(t)
+	c.world.RunFor(time.Minute)
+	key := catalog.MakeObjectKey(testBucket, name)
+	partition, _, node := c.locateKey(key)
+	f, waiting := node.feeder, &change{key: key, partition: partition}
+	f.mutex.Lock()
+	f.admitChangeLocked(waiting)
+	replaced := f.activateStreamLocked(shardKey{testBucket, replacedShard})
+	// Its zero route names no reachable device.
+	replaced.isBusy, replaced.attempt = true, &feedAttempt{announcements: []*announcement{{key: key, isSent: true, published: waiting}}}
+	f.unlockAndNotify()
+	c.world.RunFor(time.Minute)
+	if backlog := c.sumBacklogs(); backlog != 0 {
+		t.Errorf("backlog=%d, expected 0", backlog)
+	}
+}
