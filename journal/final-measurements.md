@@ -130,3 +130,16 @@ The three cases that lost rate were repeated at `387eebd`. Cells are the rate an
 
 The causes were [huge pages](large-transfer-limits.md#huge-pages-slowed-large-writes) and [serialized scans](single-poller.md#a-regression-of-list).
 The fixes were not measured on an idle guest. The CPU time of `popular-key` was not examined.
+
+## `archive-large` on disk and in tmpfs
+
+`8453c33` on a second idle machine of the same size, alternating, 6 s after 8 s at 192 connections and then 6 s at 128. `20e8039` did not run beside it.
+
+| Data | Connections | ops/s | p99 of the small objects, ms |
+|---|---|---|---|
+| Disk | 192 | 35,649; 34,944; 34,291 | 38.7; 38.9; 57.3 |
+| | 128 | 32,290; 32,535; 31,277 | 31.7; 30.7; 33.0 |
+| tmpfs | 192 | 39,203; 38,722; 40,009 | 34.6; 35.6; 31.1 |
+| | 128 | 36,547; 36,691; 38,107 | 26.6; 21.9; 21.9 |
+
+Without the disk the p99 stays below 36 ms at a higher rate. So the excess above that, here and in the 86 ms of the first machine, is taken to be the disk's. No request was traced.
