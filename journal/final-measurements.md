@@ -44,8 +44,8 @@ We took the last `archive` run for the disk's slow phase, and chose 320 by inter
 | | New | 104,143; 10.2/27.8/36.1; 215 | 86,103; 21.5/60.2/75.8; 232 | 107,489; 10.2/27.5/36.9; 207 |
 | Steal | `20e8039`; new | 40; 4 | 14; 15 | 69; 2 |
 
-Nearly all steal fell on `20e8039`. We do not know whether its many wake-ups cause that on a busy host, or whether it is chance, and there was no time to repeat the series.
-So the main ratio uses its best run, which agrees with the [earlier series](second-release-measurements.md).
+Nearly all steal fell on `20e8039`. We do not know whether its many wake-ups cause that on a busy host, or whether it is chance.
+Against its best run, which agrees with the [earlier series](second-release-measurements.md), the main ratio was 2.26x. The [repetition](#the-repetition-at-4c43fc6) supersedes that figure.
 
 A write to the disk normally took 0.2 to 0.4 ms. It took 1.2 to 1.5 ms for 35 s of the new build's third `dead-node`, and 1.1 to 1.9 ms in the last 10 s of its second `hot-mix`.
 
@@ -129,7 +129,7 @@ The three cases that lost rate were repeated at `387eebd`. Cells are the rate an
 | | New | 24,666; 343 | 22,517; 382 | 21,986; 397 |
 
 The causes were [huge pages](large-transfer-limits.md#huge-pages-slowed-large-writes) and [serialized scans](single-poller.md#a-regression-of-list).
-The fixes were not measured on an idle guest. The CPU time of `popular-key` was not examined.
+The next section has the only runs of the fixes on an idle guest. The CPU time of `popular-key` was not examined.
 
 ## `archive-large` on disk and in tmpfs
 
@@ -143,3 +143,32 @@ The fixes were not measured on an idle guest. The CPU time of `popular-key` was 
 | | 128 | 36,547; 36,691; 38,107 | 26.6; 21.9; 21.9 |
 
 Without the disk the p99 stays below 36 ms at a higher rate. So the excess above that, here and in the 86 ms of the first machine, is taken to be the disk's. No request was traced.
+
+## The repetition at `4c43fc6`
+
+The host had delayed two of the three baseline runs of `dead-node`, and the code had changed since. We repeated the series once, on a fresh guest. Each run was `dead-node`,
+then `list-delimiter`, then `put-large-cold` if under 98 s had passed. Only one run met that condition, so `put-large-cold` has no baseline.
+
+| Case | Build | 1 | 2 | 3 |
+|---|---|---|---|---|
+| `dead-node`, healthy | `20e8039`, 104 | 3,947; 84.0/159.7/190.5; 2,316 | 20,760; 15.2/28.5/42.5; 885 | 22,685; 14.3/27.4/40.2; 834 |
+| | New, 176 | 34,713; 12.9/28.3/37.6; 374 | 33,287; 13.6/32.6/43.8; 397 | 25,213; 24.2/90.6/325.6; 407 |
+| During repair | `20e8039` | 2,654; 119.8/344.1/471.0; 3,675 | 17,214; 17.9/39.9/53.8; 1,072 | 17,877; 17.7/38.1/54.3; 1,061 |
+| | New | 30,199; 15.2/35.8/84.0; 486 | 29,419; 15.6/37.1/55.6; 480 | 31,601; 14.8/35.8/54.8; 463 |
+| Seconds to redundancy | `20e8039`; new | 13.6; 11.8 | 10.3; 11.0 | 11.1; 14.6 |
+| Steal | `20e8039`; new | 966; 99 | 13; 0 | 5; 0 |
+| `list-delimiter`, 16 | `20e8039` | 9,192; 1.5/5.4/8.0; 620 | 11,033; 1.4/3.0/4.3; 556 | 11,422; 1.4/2.8/4.0; 525 |
+| | New | 8,680; 1.8/4.2/7.3; 531 | 9,460; 1.6/3.6/5.9; 508 | 9,931; 1.6/3.5/5.3; 459 |
+| 64 | `20e8039` | 9,753; 6.0/16.0/26.5; 631 | 26,679; 2.2/6.3/8.2; 381 | 26,833; 2.2/6.2/8.3; 377 |
+| | New | 24,894; 2.4/5.6/7.4; 347 | 25,842; 2.3/5.1/6.6; 339 | 27,062; 2.2/5.0/6.3; 315 |
+| Steal | `20e8039`; new | 130; 0 | 1; 0 | 0; 0 |
+| `put-large-cold`, MiB/s | New | Not run | 1,148; 436/619/709; 64,375 | Not run |
+| Steal of the whole run, as the host measured it | `20e8039`; new | 1,095.8; 98.7 | 13.8; 0.7 | 4.5; 0.7 |
+
+The host delayed the first round again, but this time the baseline's median is a run with little steal. The ratio of the medians during repair is 2.23x.
+
+In the new build's third `dead-node`, a write to the disk took 1.3 to 1.5 ms from about 30 s to 50 s. That overlaps the healthy measurement, and ended before most of the repair.
+The only `put-large-cold` ran two minutes earlier; we do not know whether it contributed.
+
+**The busy machine had overstated the fix of LIST**, at 1.07x to 1.19x for 64 and 256 connections. Here it has 0.97x at 64 connections, and 0.86x at 16, which misses the target of 0.95x.
+256 connections were not repeated.
