@@ -172,3 +172,17 @@ The only `put-large-cold` ran two minutes earlier; we do not know whether it con
 
 **The busy machine had overstated the fix of LIST**, at 1.07x to 1.19x for 64 and 256 connections. Here it has 0.97x at 64 connections, and 0.86x at 16, which misses the target of 0.95x.
 256 connections were not repeated.
+
+## The remaining losses at `8453c33`
+
+On the same second machine, alternating. The large writes ran for 3 s or 5 GiB, and `popular-key` for 3 s.
+
+| Case | `20e8039` | `8453c33` |
+|---|---|---|
+| `put-large-cold`, MiB/s; CPU ms | 1,384; 1,312; 1,347 at 66.7; 68.6; 69.1 | 1,309; 1,317; 1,248 at 68.4; 68.6; 69.8 |
+| `copy-large` | 737; 800; 692 at 85.8; 87.3; 91.8 | 675; 709; 735 at 93.4; 91.9; 91.5 |
+| `popular-key`, ops/s; CPU µs | 121,584; 114,549; 118,695 at 109; 116; 112 | 117,866; 119,563; 124,300 at 126; 124; 119 |
+| `list-delimiter` at 16 connections, 2 s | 13,629; 14,609 | 11,741 |
+
+A build in which each page confirms the ballot by itself reached 15,313 pages/s in one run; a time limit ended that series. So the shared confirmation, which waits
+up to 1 ms for the previous one, probably causes the loss at 16 connections. It should be measured at 64 and 256 connections, and removed if it gains nothing there.
