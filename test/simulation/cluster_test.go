@@ -88,7 +88,8 @@ func newCluster(world *sim.World, options clusterOptions) *cluster {
 		spec.Nodes[index].Devices = append(spec.Nodes[index].Devices, controlapi.DeviceSpec{Name: "second", Weight: 1})
 	}
 	testutil.MustSucceed(c.controllers.applyCommand(state.Command{
-		Initialize: &state.Initialization{Spec: spec, ClusterID: "simulation", HashSecret: [2]uint64{world.Random.Uint64(), 1}},
+		Initialize:      &state.Initialization{Spec: spec, ClusterID: "simulation", HashSecret: [2]uint64{world.Random.Uint64(), 1}},
+		ActivateVersion: uint8(rpc.SupportedClusterVersion),
 	}))
 	c.applyChange(controlapi.AdminChange{
 		CreateTenant: &controlapi.TenantCreation{Name: "test", AccessKey: catalog.AccessKey{ID: "test", Secret: "test-secret"}},

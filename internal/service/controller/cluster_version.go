@@ -37,17 +37,23 @@ func (l *leader) listPeerVersions(m *catalog.Map) map[rpc.Peer]rpc.ClusterVersio
 	return versions
 }
 
+// findCommonVersion returns the highest version that all processes support.
+func (l *leader) findCommonVersion(m *catalog.Map) rpc.ClusterVersion {
+	lowest := l.options.supportedVersion
+	for _, version := range l.listPeerVersions(m) {
+		lowest = min(lowest, version)
+	}
+	return lowest
+}
+
 // runActivation raises the cluster version to the highest one that all processes support, until the end of the term.
 func (l *leader) runActivation() {
 	for sched.SleepContext(l.lifetime, activationInterval) {
-		m, lowest := l.machine.getMap(), l.options.supportedVersion
-		if m.Revision == 0 || m.ClusterVersion >= lowest {
+		m := l.machine.getMap()
+		if m.Revision == 0 || m.ClusterVersion >= l.options.supportedVersion {
 			continue
 		}
-		for _, version := range l.listPeerVersions(m) {
-			lowest = min(lowest, version)
-		}
-		if lowest > m.ClusterVersion {
+		if lowest := l.findCommonVersion(m); lowest > m.ClusterVersion {
 			_, err := l.propose(state.Command{ActivateVersion: uint8(lowest)})
 			l.logger.Info("activating a cluster version", "cluster_version", lowest, "error", err)
 		}

@@ -8,8 +8,10 @@ type ClusterVersion uint8
 const (
 	// BaseClusterVersion is the lowest version of this wire protocol.
 	BaseClusterVersion ClusterVersion = 2
+	// ClusterVersion3 adds the messages, records and state transitions that CHANGELOG.md lists for it.
+	ClusterVersion3 ClusterVersion = 3
 	// SupportedClusterVersion is the highest version that this build implements.
-	SupportedClusterVersion ClusterVersion = 2
+	SupportedClusterVersion = ClusterVersion3
 )
 
 // SetClusterVersions makes the Endpoint announce supported, and refuse every request of a process that supports

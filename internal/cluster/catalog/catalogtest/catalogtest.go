@@ -10,6 +10,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
 )
 
 // The entities of the Map that NewMap returns.
@@ -50,7 +51,7 @@ func NewMap(options Options) *catalog.Map {
 	nodeCount, defaults := cmp.Or(options.NodeCount, ring.Hot.MinListLength()), catalog.DefaultSettings()
 	delta := catalog.Delta{
 		Identity: &catalog.Identity{ClusterID: ClusterID, Region: Region, HashSecret: [2]uint64{1, 2}},
-		Epoch:    1,
+		Epoch:    1, ClusterVersion: uint8(rpc.SupportedClusterVersion),
 		Settings: new(mustSucceed(defaults.WithAssignments(options.Settings))),
 	}
 	var members []ring.Member

@@ -9,7 +9,7 @@ import (
 // extendChain gives the delta of the transaction its hashes, and the first cluster version if there is none.
 func (t *transaction) extendChain() {
 	if t.current.ClusterVersion == 0 {
-		t.delta.ClusterVersion = uint8(rpc.BaseClusterVersion)
+		t.delta.ClusterVersion = max(uint8(rpc.BaseClusterVersion), t.command.ActivateVersion)
 	}
 	previous := t.current.Hash()
 	// The time tells apart two histories that repeat a change. The hash 0 means none.

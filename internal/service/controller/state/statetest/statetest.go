@@ -51,8 +51,8 @@ func MakeClusterSpec(nodeCount, partitionCount int, settings ...string) controla
 func NewDriver(t testing.TB, nodeCount, partitionCount int, settings ...string) *Driver {
 	d := &Driver{State: state.New(), t: t}
 	d.Execute(state.Command{
-		ReferenceTime: StartTime,
-		Initialize:    &state.Initialization{Spec: MakeClusterSpec(nodeCount, partitionCount, settings...), ClusterID: "test"},
+		ReferenceTime: StartTime, ActivateVersion: uint8(rpc.SupportedClusterVersion),
+		Initialize: &state.Initialization{Spec: MakeClusterSpec(nodeCount, partitionCount, settings...), ClusterID: "test"},
 	}, 0)
 	d.AdvanceRings(false)
 	for id := 1; id <= nodeCount; id++ {
