@@ -17,19 +17,5 @@ var writeGroups = []mutationGroup{
 		{"failed-read-refuses-hints", "domain/listing/shard_hints.go", "s.hints.refusedUntil = s.server.makeDeadline(hintLifetime)", ""},
 	}},
 	{[]string{"internal/replication/blob", "internal/domain/object"}, []mutation{
-		{"commit-rule-fragments", "replication/blob/rule.go", "len(receipts[0]) >= minFragmentCount", "len(receipts[0]) >= minFragmentCount-1"},
-		{"commit-rule-every-receipt", "replication/blob/rule.go", ".count() == len(receipts[0])", ".count() >= minFragmentCount"},
-		{"early-upload-fragments", "replication/blob/early_upload.go", "= ring.DataFragmentCount + minParityCount", "= ring.DataFragmentCount + 1"},
-		{"late-receipt-must-count", "replication/blob/early_upload.go", " || w.resetVoidPuts() == 0", " || true"},
-		{"early-commit-knows-incarnations", "replication/register/update.go", "m.CheckKnowsIncarnations(update.Route, c.placement.Target())", "error(nil)"},
-		{"answer-awaits-write-rule", "domain/object/service.go", "if upload.IsUnfinished() {", "if false {"},
-		{"answer-needs-write-rule", "domain/object/service.go", "case !hasNoEffect(encoded, nil):", "case false:"},
-	}},
-	{[]string{"internal/service/daemon"}, []mutation{
-		{"awaited-change-is-listed", "replication/register/confirmations.go", " && !c.confirmations.isAwaited(changed.Version.Sequence)", ""},
-		{"awaited-change-ends-range", "replication/register/confirmations.go", "write.sequence-1)", "write.sequence)"},
-		{"awaited-change-passes-to-next", "replication/register/confirmations.go", "write.sequence = r.last", ""},
-		{"overdue-report-is-listed", "replication/register/receipts.go", "delete(k.sequences, write.sequence)", ""},
-		{"overdue-report-ends-range", "replication/register/receipts.go", "max(k.unconfirmedSequence, write.sequence)", "max(k.unconfirmedSequence, 0)"},
 	}},
 }

@@ -1,7 +1,6 @@
 package object
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ func (f *fixture) isFirstFragmentHolder(peer rpc.Peer) bool {
 	return peer == f.cluster.Map().DevicePeer(f.locateKey().Current[0])
 }
 
-func TestColdPutCommitsBeforeItsSlowestFragmentAndAnswersAfter(t *testing.T) {
+func TestColdPutCommitsAfterItsSlowestDataFragment(t *testing.T) {
 	const putDelay = 8 * time.Millisecond
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
@@ -31,33 +30,31 @@ func TestColdPutCommitsBeforeItsSlowestFragmentAndAnswersAfter(t *testing.T) {
 		}
 		startedAt := f.runtime.Now()
 		f.putObject(f.makeData(100))
-		if updateDelay, answerDelay := updatedAt.Sub(startedAt), f.runtime.Now().Sub(startedAt); updateDelay >= putDelay ||
-			answerDelay < putDelay {
-			t.Errorf("simulated update_delay=%v answer_delay=%v, expected them around put_delay=%v", updateDelay, answerDelay, putDelay)
+		if updateDelay := updatedAt.Sub(startedAt); updateDelay < putDelay {
+			t.Errorf("simulated update_delay=%v, expected at least put_delay=%v", updateDelay, putDelay)
 		}
 	})
 }
 
-func TestColdPutWithoutDataFragmentHasUnknownOutcome(t *testing.T) {
+func TestColdPutWithoutDataFragmentHasNoEffect(t *testing.T) {
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
-		f.putObject(f.makeData(100))
-		var methods []string
+		previous, putCount := f.makeData(100), 0
+		f.putObject(previous)
 		f.cluster.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-			methods = append(methods, method.Name)
-			return 0, method.Name == "blob.put" && (f.isFirstFragmentHolder(to) || slices.Contains(methods, "register.update"))
+			if method.Name != "blob.put" {
+				return 0, false
+			}
+			putCount++
+			return 0, f.isFirstFragmentHolder(to) || putCount > ring.Cold.CopyCount()
 		}
-		data := f.makeData(100)
-		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: makePayload(data)})
-		checkCode(t, err, CodeServiceUnavailable)
+		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: makePayload(f.makeData(100))})
+		checkCode(t, err, CodeSlowDown)
 		f.runtime.Sleep(time.Minute)
-		if slices.Contains(methods, "register.abandon_write") {
-			t.Error("an applied write was abandoned")
-		}
-		f.checkContents(GetInput{Target: f.target}, data)
+		f.checkContents(GetInput{}, previous)
 	})
 }
 
-// Only the coordinator learns of the loss, and only the gateway has the receipt that it voids.
+// Only the coordinator learns of the loss.
 func TestColdPutThroughStaleGatewayReplacesLostFragment(t *testing.T) {
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))

@@ -83,7 +83,7 @@ func (h *objectRequest) commitPayload(m *mutation, payload *Payload) (result, er
 		return result{}, err
 	}
 	m.command.setDigests(&computed)
-	m.data, m.isPayload = data, true
+	m.data = data
 	return h.commitWithPaging(m)
 }
 

@@ -184,8 +184,6 @@ type mutation struct {
 	blobRef *blob.Ref
 	// data holds a buffered blob, which each attempt uploads under a new ID.
 	data []byte
-	// isPayload means that data is the body of a request. Such a mutation has no other blob, and may precede the last fragments.
-	isPayload bool
 	// referenced holds existing blobs that must meet the write rule.
 	referenced []blob.Ref
 }
@@ -209,11 +207,8 @@ func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
 		}
 		var upload *blob.Upload
 		if len(m.data) > 0 {
-			store := h.blobs.UploadBytes
-			if m.isPayload {
-				store = h.blobs.BeginUpload
-			}
-			if upload, err = store(h.key, write.ID, write.Origin, m.data); err != nil {
+			upload, err = h.blobs.UploadBytes(h.key, write.ID, write.Origin, m.data)
+			if err != nil {
 				h.records.Abandon(write)
 				return result{}, convertError(err, CodeSlowDown)
 			}
@@ -225,7 +220,7 @@ func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
 	}
 }
 
-// sendCommand returns the arguments of decodeResult. It finishes upload, and releases its inline blob.
+// sendCommand returns the arguments of decodeResult. It releases the inline blob of upload.
 func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *blob.Upload) ([]byte, error) {
 	if upload != nil {
 		*m.blobRef = upload.Ref
@@ -233,16 +228,6 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
 	encoded, err := h.records.Commit(write, change)
-	if upload.IsUnfinished() {
-		receipts, finishErr := upload.Finish()
-		switch {
-		case err != nil:
-		case finishErr == nil:
-			h.records.ReportReceipts(write, receipts)
-		case !hasNoEffect(encoded, nil):
-			return nil, rpc.Errorf(rpc.CodeUnavailable, "the write is applied, but its blob does not meet the write rule: %v", finishErr)
-		}
-	}
 	if upload != nil && upload.Inline != nil {
 		upload.Inline.Buffer.Release()
 	}

@@ -32,8 +32,6 @@ type extentWriter struct {
 	followingBytes uint64
 	// sendsPlainCopy adds the plain copy to the put of its holder.
 	sendsPlainCopy bool
-	// mayReturnEarly lets storeCopies return with any minFragmentCount fragments. It then sets isUnfinished.
-	mayReturnEarly, isUnfinished bool
 
 	clusterMap *catalog.Map
 	placement  ring.Placement
@@ -71,16 +69,12 @@ func (w *extentWriter) continuePuts(deadline time.Time) (Receipts, error) {
 			w.puts.RecordSuccess()
 			return w.makeReceipts(durable), nil
 		}
-		if w.canReturnEarly(durable) {
-			w.isUnfinished = true
-			return w.makeReceipts(durable), nil
-		}
 		if w.retryCount < staleRetryCount && w.retryFailures(isStaleMap, deadline) {
 			continue
 		}
 		if planned, isFeasible := w.planAssignment(); isFeasible {
 			w.sendCopies(planned)
-			w.puts.Wait(w.countAwaited(durable), time.Time{})
+			w.puts.Wait(len(w.attempts), time.Time{})
 		} else if !w.retryFailures(transferRetry.Covers, deadline) {
 			return nil, w.makeError(durable)
 		}

@@ -144,17 +144,6 @@ func CheckWriteRule(placement ring.Placement, receipts []Receipts, minIncarnatio
 	return true
 }
 
-// CheckCommitRule reports whether a record may introduce the blobs of receipts. Besides CheckWriteRule, it passes an upload that
-// IsUnfinished: one extent with any 10 fragments. Each of its receipts must count, because Upload.Finish relies on them.
-func CheckCommitRule(placement ring.Placement, receipts []Receipts, minIncarnation func(ring.DeviceID) catalog.Incarnation) bool {
-	if len(receipts) == 1 && len(receipts[0]) >= minFragmentCount {
-		if assigned := assignReceipts(placement, receipts[0], minIncarnation); assigned.collectSlots().count() == len(receipts[0]) {
-			return true
-		}
-	}
-	return CheckWriteRule(placement, receipts, minIncarnation)
-}
-
 func assignReceipts(placement ring.Placement, receipts Receipts, minIncarnation func(ring.DeviceID) catalog.Incarnation) assignment {
 	var held holdings
 	for _, receipt := range receipts {

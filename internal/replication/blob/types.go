@@ -98,6 +98,4 @@ type Upload struct {
 	Inline *Copy
 	// Receipts holds the distinct Receipts of the extents of any other blob.
 	Receipts []Receipts
-	// unfinished is nil unless puts are in progress that Finish must wait for.
-	unfinished *extentWriter
 }

@@ -14,7 +14,7 @@ import (
 const uploadWindow = 2
 
 type uploadOptions struct {
-	mayTravelWithRecord, mayReturnEarly bool
+	mayTravelWithRecord bool
 	// throttle may be nil.
 	throttle Throttle
 }
@@ -99,7 +99,6 @@ func (c *Client) uploadExtents(
 		}
 		writer.followingBytes = input.estimateRemainingSize(upload.Ref.Size) / uint64(CountDataFragments(partition.Policy()))
 		writer.sendsPlainCopy = options.mayTravelWithRecord && getPlainCopySize(partition.Policy(), &writer.header) > 0
-		writer.mayReturnEarly = options.mayReturnEarly && partition.Policy() == ring.Cold && extent == 0 && input.isLast
 		err := writer.copies.readData(writer.header.CopyID(), geometry, input.contents)
 		if err == nil && input.isLast {
 			err = input.checkEndOfStream()
@@ -122,11 +121,7 @@ func (c *Client) uploadExtents(
 		if err := transfers.drainTo(0, upload.addExtent); err != nil {
 			return err
 		}
-		err = upload.addExtent(last)
-		if writer.isUnfinished {
-			upload.leaveUnfinished(writer)
-		}
-		return err
+		return upload.addExtent(last)
 	}
 }
 
@@ -142,11 +137,7 @@ func (s *extentSplitter) estimateRemainingSize(readSize uint64) uint64 {
 }
 
 func (w *extentWriter) encodeAndStore() storedExtent {
-	defer func() {
-		if !w.isUnfinished {
-			w.copies.release()
-		}
-	}()
+	defer w.copies.release()
 	if w.partition.Policy() == ring.Cold {
 		if err := w.copies.encodeParity(w.header.CopyID()); err != nil {
 			return storedExtent{err: err}

@@ -139,9 +139,6 @@ type Records interface {
 	Begin(key catalog.Key, class blob.Class) (Write, error)
 	// Commit applies change exactly once, and returns Outcome.Result.
 	Commit(write Write, change Change) ([]byte, error)
-	// ReportReceipts passes on the result of blob.Upload.Finish for a committed write that has no Change.Referenced. It never
-	// blocks, and only saves a survey.
-	ReportReceipts(write Write, receipts blob.Receipts)
 	// Abandon has the blob of write collected. It is for a write that is known never to take effect. It never
 	// blocks, and after a failure the blob is an orphan.
 	Abandon(write Write)

@@ -31,8 +31,6 @@ type confirmations struct {
 	generation Generation
 	// sequences holds the confirmed versions of the ballot, all of generation, that no checkpoint covers.
 	sequences map[uint64]struct{}
-	// awaited holds the writes whose receipts some of sequences still depend on.
-	awaited []awaitedWrite
 	// highestSequence is at or above all of sequences.
 	highestSequence uint64
 	// unconfirmedSequence is at or above every chosen proposal of the ballot that needs a survey.
@@ -47,18 +45,8 @@ type confirmations struct {
 type writeEvidence struct {
 	// previous is the version of the record that the proposal replaces, or zero.
 	previous version.Version
-	// receipts holds those of all blobs that the updates have introduced, except for the inline ones and those of awaited.
+	// receipts holds those of all blobs that the updates have introduced, except for the inline ones.
 	receipts []blob.Receipts
-	// awaited holds the writes whose gateways may report further receipts.
-	awaited []blob.ID
-}
-
-func (e *writeEvidence) addReceipts(id blob.ID, receipts []blob.Receipts) {
-	if len(receipts) == 1 && len(receipts[0]) > ring.DataFragmentCount && len(receipts[0]) < ring.Cold.CopyCount() {
-		e.awaited = append(e.awaited, id)
-	} else {
-		e.receipts = append(e.receipts, receipts...)
-	}
 }
 
 // showsEveryCopy reports whether each primary has acknowledged its own copy, and has kept its data according to m.
@@ -91,14 +79,12 @@ func (e *writeEvidence) isComplete(m *catalog.Map, placement ring.Placement, p *
 
 // recordChosenLocked precedes the end of the round r. evidence is nil unless it shows every copy of the only proposal.
 func (c *coordinator) recordChosenLocked(r *round, generation Generation, evidence *writeEvidence) {
-	known, now := &c.confirmations, c.server.environment.Runtime.Now()
-	known.expireAwaited(now)
+	known := &c.confirmations
 	if known.generation < generation {
 		known.generation, known.sequences = generation, nil
 		known.unconfirmedSequence = max(known.unconfirmedSequence, known.highestSequence)
 	}
 	if evidence == nil || generation < known.generation || len(known.sequences) >= maxConfirmedCount ||
-		len(known.awaited)+len(evidence.awaited) > maxAwaitedCount ||
 		c.replica.visible.Load().markers.CompleteThrough.Less(evidence.previous) && !c.isConfirmedLocked(evidence.previous) {
 		known.unconfirmedSequence = max(known.unconfirmedSequence, r.last)
 		return
@@ -108,14 +94,6 @@ func (c *coordinator) recordChosenLocked(r *round, generation Generation, eviden
 	}
 	if evidence.previous.Ballot == c.ballot {
 		delete(known.sequences, evidence.previous.Sequence)
-		for index := range known.awaited {
-			if write := &known.awaited[index]; write.sequence == evidence.previous.Sequence {
-				write.sequence = r.last
-			}
-		}
-	}
-	for _, id := range evidence.awaited {
-		known.awaited = append(known.awaited, awaitedWrite{id: id, sequence: r.last, deadline: now.Add(receiptsTimeout)})
 	}
 	known.sequences[r.last], known.highestSequence = struct{}{}, max(known.highestSequence, r.last)
 }
@@ -132,9 +110,7 @@ func (c *coordinator) omitConfirmed(changes []change, generation Generation) []c
 	if generation != c.confirmations.generation {
 		return changes
 	}
-	return slices.DeleteFunc(changes, func(changed change) bool {
-		return c.isConfirmedLocked(changed.Version) && !c.confirmations.isAwaited(changed.Version.Sequence)
-	})
+	return slices.DeleteFunc(changes, func(changed change) bool { return c.isConfirmedLocked(changed.Version) })
 }
 
 // forgetConfirmed follows the checkpoint through.
@@ -155,13 +131,9 @@ func (c *coordinator) describeConfirmed(checkpoint version.Version) ConfirmedRan
 	if !known.isFirst && checkpoint.Ballot != c.ballot {
 		return ConfirmedRange{}
 	}
-	known.expireAwaited(c.server.environment.Runtime.Now())
 	described := ConfirmedRange{Generation: known.generation, Through: c.observeVersion()}
 	if len(c.rounds) > 0 {
 		described.Through.Sequence = c.rounds[0].first - 1
-	}
-	for _, write := range known.awaited {
-		described.Through.Sequence = min(described.Through.Sequence, write.sequence-1)
 	}
 	if after := (version.Version{Ballot: c.ballot, Sequence: known.unconfirmedSequence}); after.Sequence != 0 && checkpoint.Less(after) {
 		described.After = after

@@ -64,7 +64,6 @@ func (s *Server) Register(mux *rpc.Mux) {
 	s.registerAcceptor(mux)
 	observeMethod.Handle(mux, s.handleObserve)
 	updateMethod.HandleAsync(mux, s.handleUpdate)
-	receiptsMethod.HandleAsync(mux, s.handleReceipts)
 	resolveMethod.Handle(mux, s.handleResolve)
 	recoverMethod.Handle(mux, s.handleRecover)
 	fenceMethod.Handle(mux, s.handleRaiseFence)

@@ -237,12 +237,6 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	if err := checkAccess(m, update.Route, update.Key, update.Access); err != nil {
 		return err
 	}
-	// The gateway judges the receipts that follow an early commit by its own Map.
-	if c.placement.Partition.Policy() == ring.Cold && len(update.Receipts) > 0 {
-		if err := m.CheckKnowsIncarnations(update.Route, c.placement.Target()); err != nil {
-			return err
-		}
-	}
 	switch applied := history.findWrite(update.ID); {
 	case applied != nil:
 		update.reply.Result = applied.Result
@@ -252,7 +246,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 		return rpc.Errorf(rpc.CodeOverloaded, "write to key=%v has passed its deadline", update.Key)
 	case update.Origin != nil && update.Origin.UploadStartVersion.Less(history.BlobFences[update.Origin.Class]):
 		update.reply.Status = statusBlobFenced
-	case !blob.CheckCommitRule(c.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
+	case !blob.CheckWriteRule(c.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
 		return max(m.FindDevice(device).GetSurveyIncarnation(), findIncarnation(c.incarnations, device))
 	}):
 		update.reply.Status = statusMissingCopies
@@ -294,7 +288,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if update.Inline != nil {
 		d.inlineUpdates = append(d.inlineUpdates, update)
 	}
-	d.evidence.addReceipts(update.ID, update.Receipts)
+	d.evidence.receipts = append(d.evidence.receipts, update.Receipts...)
 	d.inlineUpdates = slices.DeleteFunc(d.inlineUpdates, func(earlier *queuedUpdate) bool {
 		return outcome.Next.IsTombstone || slices.Contains(outcome.Retired, earlier.Inline.Header.ID)
 	})
