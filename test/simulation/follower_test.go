@@ -19,6 +19,7 @@ type follower struct {
 
 	current         *catalog.Map
 	clusterTime     int64
+	advancedAt      time.Time
 	referenceOffset time.Duration
 	leaderID        uint32
 	isFetching      bool
@@ -62,7 +63,9 @@ func (f *follower) pollLeader(isLinearizable bool) bool {
 		return false
 	}
 	isPrompt := f.Now().Sub(sentAt)-reply.WaitDuration <= time.Second
-	f.clusterTime = max(f.clusterTime, reply.ClusterTime)
+	if reply.ClusterTime > f.clusterTime {
+		f.clusterTime, f.advancedAt = reply.ClusterTime, sentAt.Add(reply.WaitDuration)
+	}
 	if isPrompt {
 		f.referenceOffset = time.UnixMilli(reply.ReferenceTime).Sub(f.Now())
 	}
@@ -107,6 +110,10 @@ func (f *follower) HoldsCatalogLease() bool {
 		f.controllers.Counts["catalog_lease.lapsed"]++
 	}
 	return isLive
+}
+
+func (f *follower) ProjectedClusterTime() time.Time {
+	return f.ClusterTime().Add(f.Now().Sub(f.advancedAt))
 }
 
 func (f *follower) Current() *catalog.Map    { return f.current }

@@ -18,6 +18,9 @@ import (
 type Runtime interface {
 	// Now returns the local time. Only differences between its results are meaningful.
 	Now() time.Time
+	// BootNow is like Now, but also advances while the host is suspended. Leases and permits use it.
+	// Its results are no deadlines for Signal.Wait.
+	BootNow() time.Time
 	// Go runs task concurrently.
 	Go(task func())
 	// Sleep blocks the calling task for duration.

@@ -21,6 +21,9 @@ type Source interface {
 	HoldsCatalogLease() bool
 	// ClusterTime returns a lower bound of cluster time. Ages and expiry use it.
 	ClusterTime() time.Time
+	// ProjectedClusterTime returns ClusterTime plus the time since it last advanced. Whatever the controllers'
+	// clocks do, cluster time exceeds it only by one tick and by the time gaps after ClusterTime.
+	ProjectedClusterTime() time.Time
 	// ReferenceTime returns the controllers' median wall clock, extrapolated with the local monotonic
 	// clock. Write deadlines use it, and LastModified stays within a bound of it.
 	ReferenceTime() time.Time

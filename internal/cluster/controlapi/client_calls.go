@@ -107,7 +107,7 @@ func (c *Client) RenewLease(lease Lease) error {
 // Permit allows one batch of removals until Deadline.
 type Permit struct {
 	ID RequestID
-	// Deadline is on the clock of the Client's runtime.
+	// Deadline is on the BootNow clock of the Client's runtime.
 	Deadline time.Time
 }
 
@@ -117,7 +117,7 @@ type Permit struct {
 // ring epoch is about to be committed.
 func (c *Client) RequestPermit(request PermitRequest) (Permit, error) {
 	request.ID = c.makeRequestID()
-	deadline := c.runtime.Now().Add(PermitDuration)
+	deadline := c.runtime.BootNow().Add(PermitDuration)
 	if _, err := callLeader(c.WithTimeout(PermitDuration), RequestPermitMethod, &request, queryAttemptTimeout); err != nil {
 		return Permit{}, err
 	}

@@ -31,6 +31,8 @@ type Follower struct {
 	client  *Client
 	history History
 	lease   CatalogLease
+	// runtime is replaced in tests.
+	runtime sched.Runtime
 
 	published atomic.Pointer[publication]
 	clock     atomic.Pointer[clockSample]
@@ -57,7 +59,8 @@ type publication struct {
 
 type clockSample struct {
 	clusterTime, referenceTime time.Time
-	receivedAt                 time.Time
+	// advancedAt and receivedAt are the sched.Runtime.BootNow at which those values were first current.
+	advancedAt, receivedAt time.Time
 }
 
 var _ catalog.Source = (*Follower)(nil)
@@ -73,7 +76,9 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 		}
 	}
 	f.published.Store(&publication{m, make(chan struct{})})
-	f.clock.Store(&clockSample{time.UnixMilli(0), time.Now(), time.Now()})
+	f.runtime = sched.System{}
+	now := f.runtime.BootNow()
+	f.clock.Store(&clockSample{clusterTime: time.UnixMilli(0), referenceTime: time.Now(), advancedAt: now, receivedAt: now})
 	f.syncs = NewCoalescer(minSyncInterval, f.syncOnce)
 	f.lifetime, f.cancel = context.WithCancel(context.Background())
 	return f, nil
@@ -131,16 +136,24 @@ func (f *Follower) IsConnected() bool { return f.isConnected.Load() }
 func (f *Follower) Current() *catalog.Map { return f.published.Load().current }
 
 // HoldsCatalogLease implements catalog.Source. RunHeartbeat renews the lease.
-func (f *Follower) HoldsCatalogLease() bool { return f.lease.IsLive(f.Current().Revision, time.Now()) }
+func (f *Follower) HoldsCatalogLease() bool {
+	return f.lease.IsLive(f.Current().Revision, f.runtime.BootNow())
+}
 
 // ClusterTime implements catalog.Source. It is the latest committed value, a few seconds old at most
 // while the controllers are up.
 func (f *Follower) ClusterTime() time.Time { return f.clock.Load().clusterTime }
 
+// ProjectedClusterTime implements catalog.Source.
+func (f *Follower) ProjectedClusterTime() time.Time {
+	sample := f.clock.Load()
+	return sample.clusterTime.Add(f.runtime.BootNow().Sub(sample.advancedAt))
+}
+
 // ReferenceTime implements catalog.Source.
 func (f *Follower) ReferenceTime() time.Time {
 	sample := f.clock.Load()
-	return sample.referenceTime.Add(time.Since(sample.receivedAt))
+	return sample.referenceTime.Add(f.runtime.BootNow().Sub(sample.receivedAt))
 }
 
 // ResolveAddress returns the address of a controller or node. Other processes do not listen.
@@ -190,7 +203,7 @@ func (f *Follower) WaitUntil(ctx context.Context, isReady func(*catalog.Map) boo
 func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
 	var clock LeaderClock
 	for isAnswered := true; ; {
-		startedAt := time.Now()
+		startedAt, leaseStart := time.Now(), f.runtime.BootNow()
 		heartbeat := collect()
 		heartbeat.Revision, heartbeat.CollectedAt = f.Current().Revision, clock.ComputeTime(startedAt)
 		if !isAnswered {
@@ -199,7 +212,7 @@ func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
 		reply, err := callLeader(f.client.WithTimeout(HeartbeatInterval), HeartbeatMethod, &heartbeat, HeartbeatInterval)
 		if err == nil {
 			clock.RecordReply(reply, time.Now())
-			f.lease.Renew(reply, startedAt, f.Current().Revision)
+			f.lease.Renew(reply, leaseStart, f.Current().Revision)
 		}
 		isAnswered = rpc.GetCode(err) != rpc.CodeUnavailable
 		if err != nil && isAnswered {

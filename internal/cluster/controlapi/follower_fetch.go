@@ -125,8 +125,8 @@ func (f *Follower) followLeader() {
 func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration) error {
 	var target *PollReply
 	for {
-		m, sentAt := f.Current(), time.Now()
-		deadline := sentAt.Add(attemptTimeout * time.Duration(f.client.controllerCount))
+		m, sentAt := f.Current(), f.runtime.BootNow()
+		deadline := time.Now().Add(attemptTimeout * time.Duration(f.client.controllerCount))
 		request := &PollRequest{
 			Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint(), Hash: m.Hash(),
 			ClusterTime: f.ClusterTime().UnixMilli(),
@@ -158,7 +158,11 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 		if f.Current().Revision < target.Revision {
 			continue
 		}
-		f.advanceClusterTime(time.UnixMilli(target.ClusterTime))
+		var answeredAt time.Time
+		if isClockSet && reply == target {
+			answeredAt = sentAt.Add(reply.WaitDuration)
+		}
+		f.advanceClusterTime(time.UnixMilli(target.ClusterTime), answeredAt)
 		if isClockSet || f.isConnected.Load() {
 			return nil
 		}
@@ -166,11 +170,15 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 }
 
 // advanceClusterTime must follow the publication of the Map that holds the time gaps through clusterTime.
-func (f *Follower) advanceClusterTime(clusterTime time.Time) {
+// answeredAt is zero if the age of clusterTime is unknown. The earlier projection then continues.
+func (f *Follower) advanceClusterTime(clusterTime, answeredAt time.Time) {
 	for {
 		previous := f.clock.Load()
 		sample := *previous
-		sample.clusterTime = clusterTime
+		sample.clusterTime, sample.advancedAt = clusterTime, answeredAt
+		if answeredAt.IsZero() {
+			sample.advancedAt = sched.Earliest(previous.advancedAt.Add(clusterTime.Sub(previous.clusterTime)), f.runtime.BootNow())
+		}
 		if !clusterTime.After(previous.clusterTime) || f.clock.CompareAndSwap(previous, &sample) {
 			return
 		}
@@ -179,7 +187,7 @@ func (f *Follower) advanceClusterTime(clusterTime time.Time) {
 
 // updateClock reports whether the reply was prompt enough to set the reference time.
 func (f *Follower) updateClock(reply *PollReply, sentAt time.Time) bool {
-	now := time.Now()
+	now := f.runtime.BootNow()
 	isPrompt := now.Sub(sentAt)-reply.WaitDuration <= maxClockSampleDelay
 	for {
 		previous := f.clock.Load()

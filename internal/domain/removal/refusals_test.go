@@ -90,6 +90,10 @@ var refusalCases = map[string]func(c *testCluster, request *removal.Request, cal
 	"paused at revision": func(c *testCluster, _ *removal.Request, _ *ring.NodeID) {
 		c.applyAfterPermit(state.Command{Administer: &controlapi.AdminChange{PauseRemovals: true}})
 	},
+	// The host is suspended, so its monotonic clock does not advance.
+	"the permit lapsed 1h": func(c *testCluster, _ *removal.Request, _ *ring.NodeID) {
+		c.onPermit = func(node *sim.Process) { node.AddSuspension(controlapi.PermitDuration + time.Hour) }
+	},
 	"the permit lapsed": func(c *testCluster, _ *removal.Request, _ *ring.NodeID) {
 		c.onPermit = func(node *sim.Process) { node.Sleep(controlapi.PermitDuration) }
 	},

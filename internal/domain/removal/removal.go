@@ -172,7 +172,7 @@ func isRefusal(err error) bool {
 // checkCommit runs atomically with a commit, and never blocks.
 func (r *removal) checkCommit(permit controlapi.Permit) error {
 	m := r.Maps.Current()
-	return cmp.Or(checkCommitEpoch(m, r.request.Epoch), checkNotPaused(m), checkPermitIsLive(permit, r.Runtime.Now()))
+	return cmp.Or(checkCommitEpoch(m, r.request.Epoch), checkNotPaused(m), checkPermitIsLive(permit, r.Runtime.BootNow()))
 }
 
 // refuse logs and reports a refusal by this node, and returns its cause.

@@ -135,7 +135,7 @@ func (r *removal) executeBatch(batch versionBatch, permit controlapi.Permit) {
 	}
 	// The reference time is read first, so a pause between the two clocks shortens the permit.
 	referenceTime := r.Maps.ReferenceTime()
-	expiresAt := referenceTime.Add(permit.Deadline.Sub(r.Runtime.Now()))
+	expiresAt := referenceTime.Add(permit.Deadline.Sub(r.Runtime.BootNow()))
 	terms := object.Permit{Epoch: r.request.Epoch, Revision: r.m.FindBucket(batch.bucket).Revision, ExpiresAt: expiresAt.UnixMilli()}
 	terms.ClusterTime = r.Maps.ClusterTime().UnixMilli()
 	err := sched.TryEach(r.Runtime, len(runs), commitConcurrency, func(index int) error {

@@ -34,6 +34,9 @@ func (l *leader) confirmDevices(caller rpc.Peer, request *controlapi.ConfirmRequ
 func (l *leader) recordHeartbeat(caller rpc.Peer, heartbeat *controlapi.Heartbeat) (reply *controlapi.HeartbeatReply, err error) {
 	l.updateMonitor(func(s *state.State) {
 		reply, err = l.monitor.RecordHeartbeat(s, ring.NodeID(caller.ID), heartbeat, time.Now())
+		if err == nil {
+			reply.CatalogLeaseDuration = min(reply.CatalogLeaseDuration, max(0, l.leaseLimit.Sub(l.options.readBootClock())))
+		}
 	})
 	return reply, err
 }

@@ -38,6 +38,9 @@ type leader struct {
 	downloads     downloadCache
 	restoration   restoration
 	followers     followerSet
+	// leaseLimit is the sched.Runtime.BootNow beyond which no catalog lease may last. The monitor's clock stops while
+	// the host is suspended, and another leader may be elected meanwhile. It is guarded by stateMachine.mutex.
+	leaseLimit time.Time
 	// followersDueAt is zero unless the leader's state may be an old copy that no running controller could recognize.
 	followersDueAt time.Time
 
@@ -187,11 +190,14 @@ func (l *leader) waitUntil(timeout time.Duration, isDone func() bool) bool {
 
 func (l *leader) runTicks() {
 	for sched.SleepContext(l.lifetime, monitor.PlanInterval) {
-		timeLimit := l.getMedianTime()
+		timeLimit, leaseLimit := l.getMedianTime(), l.options.readBootClock().Add(controlapi.CatalogLeaseDuration)
 		if tick := accessState(l, func(s *state.State) *state.Tick { return l.monitor.PlanTick(s, time.Now(), timeLimit) }); tick != nil {
 			// A tick fails only at the end of the term.
 			if _, err := l.propose(state.Command{Tick: tick}); err == nil {
-				l.updateMonitor(func(*state.State) { l.monitor.ConfirmTick() })
+				l.updateMonitor(func(*state.State) {
+					l.monitor.ConfirmTick()
+					l.leaseLimit = leaseLimit
+				})
 			}
 		}
 		l.downloads.removeIdle()

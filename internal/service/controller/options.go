@@ -43,4 +43,6 @@ type Options struct {
 	supportedVersion rpc.ClusterVersion
 	// readWallClock, if set, replaces time.Now in probe replies.
 	readWallClock func() time.Time
+	// readBootClock defaults to sched.System.BootNow.
+	readBootClock func() time.Time
 }

@@ -31,7 +31,7 @@ type peerEntry struct {
 }
 
 func (e peerEntry) estimateWallClock() int64 {
-	return e.reply.WallClock + time.Since(e.receivedAt).Milliseconds()
+	return e.reply.WallClock + sched.System{}.BootNow().Sub(e.receivedAt).Milliseconds()
 }
 
 // record notes a probe, whose reply is nil if it failed, and reports whether reachability changed.
@@ -43,7 +43,7 @@ func (p *peerTable) record(id uint32, reply *probeReply) bool {
 	}
 	previous, found := p.entries[id]
 	if reply != nil {
-		p.entries[id] = peerEntry{*reply, time.Now(), true}
+		p.entries[id] = peerEntry{*reply, sched.System{}.BootNow(), true}
 	} else if found {
 		p.entries[id] = peerEntry{previous.reply, previous.receivedAt, false}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
@@ -44,6 +45,9 @@ type controller struct {
 func Run(ctx context.Context, options Options) error {
 	options.ElectionTimeout, options.Logger = cmp.Or(options.ElectionTimeout, defaultElectionTimeout), cmp.Or(options.Logger, slog.Default())
 	options.supportedVersion = cmp.Or(options.supportedVersion, rpc.SupportedClusterVersion)
+	if options.readBootClock == nil {
+		options.readBootClock = sched.System{}.BootNow
+	}
 	for {
 		listener, err := options.listen()
 		if err != nil {

@@ -86,6 +86,9 @@ func (s *Source) HoldsCatalogLease() bool {
 // ClusterTime implements catalog.Source.
 func (s *Source) ClusterTime() time.Time { return s.publisher.world.Now() }
 
+// ProjectedClusterTime implements catalog.Source.
+func (s *Source) ProjectedClusterTime() time.Time { return s.ClusterTime() }
+
 // ReferenceTime implements catalog.Source.
 func (s *Source) ReferenceTime() time.Time { return s.publisher.world.Now().Add(s.ReferenceOffset) }
 

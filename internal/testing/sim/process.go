@@ -13,7 +13,8 @@ type Process struct {
 	// deferred holds the events that came due during a pause.
 	deferred []func()
 	// clockOffset makes the clocks of processes incomparable.
-	clockOffset time.Duration
+	suspendedDuration time.Duration
+	clockOffset       time.Duration
 }
 
 // NewProcess returns a running Process without tasks.
@@ -23,6 +24,12 @@ func (w *World) NewProcess() *Process {
 
 // Now implements sched.Runtime.
 func (p *Process) Now() time.Time { return p.world.Now().Add(p.clockOffset) }
+
+// BootNow implements sched.Runtime.
+func (p *Process) BootNow() time.Time { return p.Now().Add(p.suspendedDuration) }
+
+// AddSuspension advances only BootNow, as a suspension of the host for duration does.
+func (p *Process) AddSuspension(duration time.Duration) { p.suspendedDuration += duration }
 
 // ShiftClock adds offset to all later results of Now. The clock is monotonic, so a negative offset
 // must precede the first task.

@@ -40,6 +40,9 @@ func (FixedSource) HoldsCatalogLease() bool { return false }
 // ClusterTime implements catalog.Source.
 func (FixedSource) ClusterTime() time.Time { return time.Now() }
 
+// ProjectedClusterTime implements catalog.Source.
+func (s FixedSource) ProjectedClusterTime() time.Time { return s.ClusterTime() }
+
 // ReferenceTime implements catalog.Source.
 func (FixedSource) ReferenceTime() time.Time { return time.Now() }
 
