@@ -45,7 +45,12 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 		r.mutex.Lock()
 		latest, checkpoint, isRequested := r.highest, r.state.Markers.CompleteThrough, r.needsCheckpoint
 		r.mutex.Unlock()
-		if c := r.findCoordinator(placement); (isRequested || checkpoint.Less(latest)) && !placement.IsJoint() && c != nil {
+		switch c := r.findCoordinator(placement); {
+		case c == nil || !isRequested && !checkpoint.Less(latest):
+		case placement.IsJoint():
+			// The changes need repair, although no checkpoint is possible before the move ends.
+			reply.Work = append(reply.Work, Work{Partition: r.partition, Latest: latest})
+		default:
 			changeCount := c.changeCount.Load()
 			work := Work{
 				Partition: r.partition, Latest: latest, CanCheckpoint: areAllReachable(s.environment, m, placement.Primaries()),
@@ -91,21 +96,26 @@ func (s *Server) handleListChanges(caller rpc.Peer, request *listChangesRequest)
 	if err != nil {
 		return nil, err
 	}
-	// Index records reference no blobs. Pages of them would not keep up with the writes of a busy shard.
-	page := &ChangePage{Through: version.Max(request.After, c.replica.visible.Load().markers.CompleteThrough), HasMore: true}
+	page, cursor := &ChangePage{HasMore: true}, version.Max(request.After, c.replica.visible.Load().markers.CompleteThrough)
+	isListed := map[catalog.Key]bool{}
 	for scanCount := 0; page.HasMore && len(page.Keys) < MaxBatchSize/2 && scanCount < maxScansPerPage; scanCount++ {
-		listed, err := c.replica.listChanges(page.Through, through, MaxBatchSize-len(page.Keys))
+		// The scan has no upper bound, because a change above through replaces the entry of an earlier change of its key.
+		listed, err := c.replica.listChanges(cursor, version.Highest, MaxBatchSize-len(page.Keys))
 		if err != nil {
 			return nil, err
 		}
 		page.Through, page.HasMore = through, listed.HasMore
 		if listed.HasMore {
-			page.Through = listed.Changes[len(listed.Changes)-1].Version
+			cursor = listed.Changes[len(listed.Changes)-1].Version
+			page.Through = version.Min(cursor, through)
 		}
-		keys := listKeys(c.omitConfirmed(listed.Changes, request.Generation))
-		page.Keys = append(page.Keys, slices.DeleteFunc(keys, func(key catalog.Key) bool { return key.Kind() == catalog.KindIndex })...)
+		for _, changed := range c.omitConfirmed(listed.Changes, request.Generation) {
+			// Index records reference no blobs. Pages of them would not keep up with the writes of a busy shard.
+			if changed.Key.Kind() != catalog.KindIndex && !isListed[changed.Key] {
+				page.Keys, isListed[changed.Key] = append(page.Keys, changed.Key), true
+			}
+		}
 	}
-	// A key that a later proposal has hidden from this page is on a later page once that is chosen.
 	return page, c.waitForRounds()
 }
 

@@ -355,8 +355,8 @@ func (b *backlog) listUnfinished() []ring.PartitionID {
 // retryPolicy delays the retries of known incomplete objects. It never delays a scan in progress.
 type retryPolicy struct {
 	minDelay time.Duration
-	// ignoresAvailability leaves the delay as the only reason for a retry.
-	ignoresAvailability bool
+	// delaysAvailabilityChange applies minDelay also after a change of the availability, such as the start of a move.
+	delaysAvailabilityChange bool
 }
 
 // isDue reports whether availability has changed since the last attempt, or its retry delay has passed.
@@ -367,7 +367,10 @@ func (b *backlog) isDue(partition ring.PartitionID, availability uint64, policy 
 			if !entry.hasAllKeys() {
 				delay *= rescanDelayFactor
 			}
-			delay, hasChanged = max(delay, policy.minDelay), hasChanged && !policy.ignoresAvailability
+			if hasChanged && policy.delaysAvailabilityChange && entry.availability != 0 {
+				delay, hasChanged = 0, false
+			}
+			delay = max(delay, policy.minDelay)
 		}
 		isDue = hasChanged || b.node.Environment.Runtime.Now().Sub(entry.attemptedAt) >= delay
 	})

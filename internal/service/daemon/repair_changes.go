@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ type changesJob struct {
 // changedPartition exists while the partition is in the node's work list.
 type changedPartition struct {
 	work register.Work
+	// epoch is the placement epoch to which the state belongs.
+	epoch ring.Epoch
 	// dueAt ends the current checkpoint interval, and sparseDueAt replaces it while work.IsSparse.
 	dueAt, sparseDueAt time.Time
 	// deferredAt ends the deferral of the checkpoint. Until then, dueAt and sparseDueAt schedule only surveys.
@@ -48,8 +51,8 @@ type changedPartition struct {
 	hasFailed bool
 	// inspectedLatest is the Work.Latest that cursor covers.
 	inspectedLatest version.Version
-	// skippedAvailability is 0 unless cursor has passed misplaced objects that the backlog lacks. It is then the
-	// digest of the availability at their inspection.
+	// skippedAvailability is 0 unless cursor has passed objects that the backlog lacks, and that are misplaced or were inspected
+	// during a move. It is then the digest of the availability at their inspection.
 	skippedAvailability uint64
 }
 
@@ -64,7 +67,7 @@ func (p *changedPartition) isDue(now time.Time) bool {
 // awaitsMove holds for up to one checkpoint interval before a move, which inspects all objects and needs a checkpoint afterwards.
 func (p *changedPartition) awaitsMove(m *catalog.Map, now time.Time) bool {
 	placement, _ := m.FindPlacement(p.work.Partition)
-	if !isMoveExpected(m, placement) {
+	if placement.IsJoint() || !isMoveExpected(m, placement) {
 		return false
 	}
 	if p.moveExpectedBy.IsZero() {
@@ -138,9 +141,10 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	j.partitions = make(map[ring.PartitionID]*changedPartition, len(work))
 	for _, w := range work {
 		state := previous[w.Partition]
-		if state == nil {
+		if placement, _ := m.FindPlacement(w.Partition); state == nil || state.epoch != placement.Epoch {
 			// The jitter spreads the checkpoints of partitions that changed together.
 			state = &changedPartition{
+				epoch: placement.Epoch,
 				dueAt: now.Add(sched.Jitter(runtime, interval*2/3)), sparseDueAt: now.Add(sched.Jitter(runtime, sparseInterval*2/3)),
 			}
 		}
@@ -215,9 +219,11 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 		if err != nil {
 			return err
 		}
-		placement, _ := j.environment.Maps.Current().FindPlacement(partition)
+		m := j.environment.Maps.Current()
+		placement, _ := m.FindPlacement(partition)
 		if placement.IsJoint() {
-			return nil
+			// The inspection covers the next list. No scan follows an outage of that list, and the move may be aborted.
+			state.skippedAvailability = cmp.Or(state.skippedAvailability, j.digestAvailability(m, placement))
 		}
 		if err := j.inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes,
 			j.makeFilteringRepairer(placement, true, j.throttle, isRecorded)); err != nil {

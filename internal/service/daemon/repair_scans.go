@@ -66,7 +66,7 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 func (j *scansJob) selectRetryPolicy(placement ring.Placement) retryPolicy {
 	switch {
 	case placement.IsJoint():
-		return retryPolicy{minDelay: deferredRetryDelay, ignoresAvailability: true}
+		return retryPolicy{minDelay: deferredRetryDelay, delaysAvailabilityChange: true}
 	case j.faults.countDownPrimaries(placement) > 0 && !j.faults.needsHandoffs(placement):
 		return retryPolicy{minDelay: deferredRetryDelay}
 	}
@@ -86,9 +86,6 @@ func (j *scansJob) startScans(m *catalog.Map) {
 		return
 	}
 	for _, placement := range j.listOwnedPlacements(m) {
-		if placement.IsJoint() {
-			continue
-		}
 		if digest := faults.computeDigest(placement); digest != 0 {
 			j.backlog.requireScan(placement.Partition, digest)
 		}
@@ -101,7 +98,7 @@ func (j *scansJob) startScans(m *catalog.Map) {
 // cancelScans covers the partitions whose primaries are all back.
 func (j *scansJob) cancelScans(m *catalog.Map) {
 	for _, partition := range j.backlog.listUnfinished() {
-		if placement, _ := m.FindPlacement(partition); !placement.IsJoint() && j.faults.computeDigest(placement) == 0 {
+		if placement, _ := m.FindPlacement(partition); j.faults.computeDigest(placement) == 0 {
 			j.backlog.cancelScan(partition)
 		}
 	}
@@ -150,16 +147,22 @@ func (j *scansJob) collectCorruption() error {
 	return err
 }
 
+// targetCurrentList returns a placement whose Target is the current list, and whose other list is a source of copies.
+// The move fills the next list, but may be slow, stall or be aborted, so the current list is repaired meanwhile.
+func targetCurrentList(placement ring.Placement) ring.Placement {
+	if placement.IsJoint() {
+		placement.Current, placement.Next = placement.Next, placement.Current
+	}
+	return placement
+}
+
 // repairPage scans one page, or retries the incomplete objects.
 func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) error {
 	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.SelectLimiter(isUrgent(m, placement)))
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
+	placement = targetCurrentList(placement)
 	if cursor == "" {
 		return j.inspector.InspectKeys(placement, keys, repair.ReadIndexes, repairObjects)
-	}
-	// The move scans the next list. This scan waits for the list that remains, which an abort may decide.
-	if placement.IsJoint() {
-		return nil
 	}
 	next, err := j.inspector.InspectPage(placement, cursor, repair.ReadIndexes, repairObjects)
 	if err == nil {

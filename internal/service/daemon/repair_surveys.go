@@ -96,7 +96,7 @@ func (j *surveysJob) orderScans(m *catalog.Map) {
 	}
 }
 
-// digestMissingSurvey identifies the survey that placement needs, or returns 0 if it needs none. A move has its own.
+// digestMissingSurvey identifies the survey that placement needs, or returns 0 if it needs none.
 func (j *surveysJob) digestMissingSurvey(m *catalog.Map, placement ring.Placement, survey controlapi.Survey) uint64 {
 	// Only the process that has found incomplete objects knows their keys. What a node has stored proves no repair.
 	hasForeignCounts := survey.Incomplete != (controlapi.IncompleteCounts{}) && survey.Writer != j.backlog.writer
@@ -104,7 +104,7 @@ func (j *surveysJob) digestMissingSurvey(m *catalog.Map, placement ring.Placemen
 		!slices.ContainsFunc(placement.BlobPrimaries(), m.IsDeviceDown)
 	isNeeded := !survey.IsCurrent(m, placement) || survey.IsRequested || hasForeignCounts || isPeriodicDue
 	// A survey at a later epoch shows that m is stale.
-	if !isNeeded || placement.IsJoint() || survey.Epoch > placement.Epoch {
+	if !isNeeded || survey.Epoch > placement.Epoch {
 		return 0
 	}
 	return extendDigest(uint64(placement.Epoch)<<32|uint64(survey.Sequence), 0, controlapi.ComputeLossSum(m, placement)) | 1
