@@ -48,7 +48,7 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 			testutil.RequireNoError(t, os.Chmod(filepath.Join(directory, "config", admin.AuthorityFileName), 0o600))
 			executable := devclustertest.BuildExecutable(t)
 			cluster := devclustertest.Start(t, devcluster.Options{
-				Directory: directory, Executable: executable, BasePort: testutil.MustSucceed(devcluster.FindFreePorts(nodeCount)),
+				Directory: directory, Executable: executable, BasePort: testutil.MustSucceed(devcluster.FindFreePorts(t.Context(), nodeCount)),
 			})
 
 			expected := testutil.MustSucceed(os.ReadFile(filepath.Join(directory, descriptionName)))

@@ -68,7 +68,7 @@ func startGateway(t *testing.T, cluster *devcluster.Cluster) (gateway config.Gat
 	testutil.RequireNoError(t, err)
 	gateway.CredentialsPath, gateway.AccessLogPath = filepath.Join(t.TempDir(), "gateway.pem"), filepath.Join(t.TempDir(), "access.log")
 	testutil.RequireNoError(t, credentials.Save(gateway.CredentialsPath))
-	port, err := devcluster.FindFreePorts(0)
+	port, err := devcluster.FindFreePorts(t.Context(), 0)
 	testutil.RequireNoError(t, err)
 	gateway.S3Address, gateway.MetricsAddress = fmt.Sprintf("127.0.0.1:%d", port), fmt.Sprintf("127.0.0.1:%d", port+1)
 	command := exec.CommandContext(t.Context(), cluster.Nodes()[0].Command[0], "gateway", "--credentials", gateway.CredentialsPath,

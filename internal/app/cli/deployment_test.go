@@ -53,7 +53,7 @@ func (d *deployment) formatNodeJoin(index int) string {
 }
 
 func startDeployment(s *shell, controllerFlags string) *deployment {
-	basePort, err := devcluster.FindFreePorts(2)
+	basePort, err := devcluster.FindFreePorts(s.Context(), 2)
 	s.requireNoError(err)
 	d := &deployment{s, basePort, map[string]*exec.Cmd{}}
 	create := fmt.Sprintf("cluster create --controllers %s,%s,%s -o c1 --data-directory c1/data %s", d.getAddress(0),

@@ -54,7 +54,7 @@ func (s *shell) startDev(flags string) (command *exec.Cmd, description devcluste
 func hasProcess(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
 func testDev(s *shell) {
-	basePort, err := devcluster.FindFreePorts(5)
+	basePort, err := devcluster.FindFreePorts(s.Context(), 5)
 	s.requireNoError(err)
 	dev, description := s.startDev(fmt.Sprintf("--nodes 5 --partitions 16 --base-port %d --set purge-grace=7m", basePort))
 	descriptionPath := filepath.Join(s.directory, "local cluster", "cluster.json")

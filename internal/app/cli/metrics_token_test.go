@@ -11,7 +11,7 @@ import (
 
 func testMetricsToken(s *shell) {
 	const token = "0123456789abcdef"
-	basePort, err := devcluster.FindFreePorts(0)
+	basePort, err := devcluster.FindFreePorts(s.Context(), 0)
 	s.requireNoError(err)
 	s.requireOutput(fmt.Sprintf("cluster create --controllers 127.0.0.1:%d --data-directory data", basePort), "controller.toml")
 	s.environment = []string{"RINGSTORE_CONFIG=controller.toml"}

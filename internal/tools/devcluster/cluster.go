@@ -95,6 +95,7 @@ type Cluster struct {
 	directoryLock   *os.File
 	// releasePorts is nil if Options or the stored layout names the ports.
 	releasePorts func()
+	revokedNodes []ring.NodeID
 
 	mutex                       sync.Mutex
 	controllers, nodes, daemons []*Process

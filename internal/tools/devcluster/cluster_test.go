@@ -53,7 +53,7 @@ func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
 	}
 
 	testutil.RequireNoError(t, cluster.Stop())
-	options.BasePort, err = devcluster.FindFreePorts(6)
+	options.BasePort, err = devcluster.FindFreePorts(t.Context(), 6)
 	testutil.RequireNoError(t, err)
 	resumed := devclustertest.Start(t, options).Describe()
 	if len(resumed.Endpoints) != 6 || resumed.Endpoints[0] != fmt.Sprint("127.0.0.1:", options.BasePort) ||

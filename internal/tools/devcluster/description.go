@@ -30,7 +30,7 @@ func (c *Cluster) Describe() Description {
 	}
 	for _, p := range c.Processes() {
 		description.Processes = append(description.Processes, ProcessEntry{p.ProcessDescription, p.PID()})
-		if p.Endpoint != "" {
+		if p.Endpoint != "" && !c.wasRevoked(p) {
 			description.Endpoints = append(description.Endpoints, p.Endpoint)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,7 +45,17 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	if err := c.provisionCatalog(status); err != nil {
 		return err
 	}
+	for _, node := range status.Nodes {
+		if node.IsRevoked {
+			c.revokedNodes = append(c.revokedNodes, node.ID)
+		}
+	}
 	return c.launchNodes(ctx)
+}
+
+// wasRevoked reports whether p is a node or daemon that was revoked when the cluster resumed.
+func (c *Cluster) wasRevoked(p *Process) bool {
+	return p.peer.Role != rpc.RoleController && slices.Contains(c.revokedNodes, ring.NodeID(p.peer.ID))
 }
 
 func (c *Cluster) saveLayout() error { return writeJSONFile(c.getPath(layoutFileName), c.layout) }
@@ -62,8 +73,11 @@ func (c *Cluster) addProcesses(processes *[]*Process, count int, define func(ind
 			if c.options.EditConfig != nil {
 				c.options.EditConfig(p.Name, p.file)
 			}
-			if _, err := c.issuer.WriteFiles(p.Name, p.peer, p.file); err != nil || p.peer.Role == rpc.RoleDaemon && c.options.AreDaemonsStopped {
+			if _, err := c.issuer.WriteFiles(p.Name, p.peer, p.file); err != nil {
 				return err
+			}
+			if p.peer.Role == rpc.RoleDaemon && c.options.AreDaemonsStopped || c.wasRevoked(p) {
+				return nil
 			}
 			return p.Start()
 		})

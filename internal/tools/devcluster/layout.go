@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"time"
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/pki"
@@ -31,7 +31,6 @@ const (
 	// Free ranges are sought below the ephemeral ports, which outbound connections take at any time.
 	minFreePort, maxFreePort = 10000, 32000
 	reservationStride        = 32
-	reservationDuration      = time.Minute
 	portSearchAttemptCount   = 100
 )
 
@@ -159,11 +158,11 @@ func reservePorts(basePort, nodeCount int) (releasePorts func(), err error) {
 }
 
 // FindFreePorts returns a base port from which the ports of a cluster of nodeCount nodes are free. It reserves
-// them for reservationDuration.
-func FindFreePorts(nodeCount int) (int, error) {
+// them until ctx ends.
+func FindFreePorts(ctx context.Context, nodeCount int) (int, error) {
 	basePort, releasePorts, err := reserveFreePorts(nodeCount)
 	if err == nil {
-		time.AfterFunc(reservationDuration, releasePorts)
+		context.AfterFunc(ctx, releasePorts)
 	}
 	return basePort, err
 }

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -38,9 +39,9 @@ func (p *Process) SetDevices(names ...string) error {
 func (p *Process) Reload() error { return p.sendSignal(syscall.SIGHUP) }
 
 // DefineClone returns a second node with the identity of p, its own ports and data directory, and no gateway.
-// It is no member of the Cluster, so the caller must end it.
-func (p *Process) DefineClone() (*Process, error) {
-	port, err := FindFreePorts(1)
+// It is no member of the Cluster, so the caller must end it. Its ports are reserved until ctx ends.
+func (p *Process) DefineClone(ctx context.Context) (*Process, error) {
+	port, err := FindFreePorts(ctx, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -208,7 +208,7 @@ func (o *operator) resumeDaemons() error {
 // cloneNode starts an old copy of a node's directory beside the original, and later directs the address to it.
 func (o *operator) cloneNode() (err error) {
 	h := o.drawHosts()[0]
-	clone, err := h.node.DefineClone()
+	clone, err := h.node.DefineClone(o.ctx)
 	if err != nil {
 		return err
 	}
