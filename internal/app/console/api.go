@@ -117,6 +117,9 @@ func (s *Server) newChangeEndpoint(change controlapi.AdminChange) endpoint {
 	return func(request *http.Request) (any, error) {
 		_, err := s.client.Administer(change)
 		slog.Info("console change", "endpoint", request.Pattern, "remote_address", request.RemoteAddr, "error", err)
+		if err == nil {
+			s.sampler.recordPause(change.PauseRemovals)
+		}
 		return struct{}{}, err
 	}
 }

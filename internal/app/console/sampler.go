@@ -41,6 +41,16 @@ type sampler struct {
 	latest overview
 	// statusRequestedAt and statusAt are the start and the end of the sample that returned latest.Status.
 	statusRequestedAt, statusAt time.Time
+	// isPaused is the state of removals that the controllers confirmed to this console at pauseChangedAt.
+	isPaused       bool
+	pauseChangedAt time.Time
+}
+
+// recordPause overrides the samples that began before a confirmed pause or resume.
+func (s *sampler) recordPause(isPaused bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPaused, s.pauseChangedAt = isPaused, time.Now()
 }
 
 func (s *sampler) getOverview() overview {
@@ -49,6 +59,10 @@ func (s *sampler) getOverview() overview {
 	s.latest.IsStale = time.Since(s.statusAt) > maxStatusAge
 	if s.latest.Status != nil {
 		s.latest.StatusAge = time.Since(s.statusRequestedAt).Milliseconds()
+		if s.statusRequestedAt.Before(s.pauseChangedAt) {
+			report, status := *s.latest.Status, *s.latest.Status.Status
+			status.AreRemovalsPaused, report.Status, s.latest.Status = s.isPaused, &status, &report
+		}
 	}
 	return s.latest
 }

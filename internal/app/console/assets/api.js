@@ -25,7 +25,7 @@ export async function sendRequest(path, options) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(SESSION_KEY) ?? ""}` };
   const response = await fetch(`api/${path}`, { ...options, headers });
   if (response.ok) return response.json();
-  if (response.status === 401 && hasSession()) {
+  if (response.status === 401 && hasSession() && path !== "session") {
     sessionStorage.setItem(EXPIRY_KEY, "true");
     discardSession();
   }

@@ -59,6 +59,7 @@ async function refreshOverview() {
 }
 
 function showDashboard() {
+  if (!getElement("dashboard").hidden) return;
   getElement("login").remove();
   getElement("dashboard").hidden = getElement("logout").hidden = false;
   getElement("logout").addEventListener("click", closeSession);
@@ -70,26 +71,28 @@ function showDashboard() {
   repeatRefresh(refreshOverview, OVERVIEW_INTERVAL_MS);
 }
 
+/** @param {unknown} error */
+function showLoginError(error) {
+  if (!hasSession()) updateContent("login-error", `Login failed: ${describeError(error)}.`);
+}
+
 /** @param {string} credential */
 function submitCredential(credential) {
-  openSession(credential).then(showDashboard, (error) =>
-    updateContent("login-error", `Login failed: ${describeError(error)}.`),
-  );
+  return openSession(credential).then(showDashboard, showLoginError);
 }
 
-function consumeLoginCode() {
+/** A stored session may be that of an earlier console process, so a link replaces it. */
+async function consumeLoginCode() {
   const code = new URLSearchParams(location.hash.slice(1)).get("code");
   history.replaceState(null, "", location.pathname);
-  if (code && !hasSession()) submitCredential(code);
+  if (code) await submitCredential(code);
 }
 
-if (hasSession()) {
-  showDashboard();
-} else {
+if (!hasSession()) {
   const input = /** @type {HTMLInputElement} */ (getElement("token"));
   handleSubmissions("login", () => submitCredential(input.value)).hidden = false;
   if (consumeSessionExpiry()) updateContent("login-error", "The session has ended. Log in again.");
   input.focus();
 }
 addEventListener("hashchange", consumeLoginCode);
-consumeLoginCode();
+consumeLoginCode().then(() => hasSession() && showDashboard());
