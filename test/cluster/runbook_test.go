@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,15 +61,17 @@ func startRunbookHarness(t *testing.T, editOptions func(*bench.Options)) *harnes
 func (h *harness) runUnderLoad(procedure func()) {
 	h.t.Helper()
 	ctx, cancel := context.WithCancel(h.t.Context())
-	done := make(chan struct{})
-	defer func() { cancel(); <-done }()
-	go func() {
-		defer close(done)
+	var tasks sync.WaitGroup
+	defer func() { cancel(); tasks.Wait() }()
+	for _, node := range h.Nodes() {
+		tasks.Go(func() { h.watchForStalls(ctx, node) })
+	}
+	tasks.Go(func() {
 		if report, err := h.generator.Run(ctx); err != nil || report.Total.LiveErrorCount+report.Total.DeadEndpointErrorCount > 0 ||
 			report.Total.SuccessCount == 0 {
 			h.t.Errorf("load failed: %v\n%v", err, report)
 		}
-	}()
+	})
 	procedure()
 }
 
