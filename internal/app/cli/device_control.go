@@ -6,15 +6,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/service/admin"
 	"ringstore/internal/service/node"
 )
 
@@ -27,27 +24,17 @@ func newDeviceStartCommand() *cobra.Command {
 func newDeviceStopCommand() *cobra.Command {
 	command := newAdminCommand("stop NODE DEVICE...", "Close disks of a running node, so that they can be unmounted",
 		func(in *invocation) error {
-			if !in.isFlagTrue("force") {
-				if err := in.checkDevicesCanStop(); err != nil {
-					return err
-				}
+			if in.isFlagTrue("force") {
+				return in.controlDevices(true)
 			}
-			return in.controlDevices(true)
+			outcomes, err := in.client.StopDevicesSafely(in.Context(), in.arguments[0], in.arguments[1:])
+			if err != nil {
+				return err
+			}
+			return printDeviceOutcomes(in.Command, outcomes)
 		})
 	command.Flags().Bool("force", false, "stop the devices even if objects may become unavailable")
 	return command
-}
-
-func (in *invocation) checkDevicesCanStop() error {
-	verdict, err := in.client.CheckStop(in.Context(), admin.StopSelector{Names: in.arguments[:1], Devices: in.arguments[1:]}, time.Now())
-	if err != nil || verdict.CanStop {
-		return err
-	}
-	var obstacles strings.Builder
-	for _, obstacle := range verdict.Obstacles {
-		obstacles.WriteString("\n" + obstacle.Message)
-	}
-	return fmt.Errorf("objects may become unavailable; run `ringstore status --wait 1h` first, or pass --force%s", &obstacles)
 }
 
 func (in *invocation) controlDevices(isStop bool) error {

@@ -62,8 +62,17 @@ func revokeNode(in *invocation) error {
 	if err != nil {
 		return err
 	}
+	m, err := in.client.FetchMap(in.Context())
+	if err != nil {
+		return err
+	}
 	writePlan := func(writer io.Writer) {
-		fmt.Fprintf(writer, "%s will be disconnected like a failed node. Its copies must be rebuilt from the other nodes.\n\n", in.arguments[0])
+		for node := range m.AllNodes() {
+			if node.Name == in.arguments[0] && !node.IsRevoked {
+				fmt.Fprintf(writer, "%s at %s will be disconnected like a failed node. Its copies must be rebuilt from the other nodes.\n\n",
+					node.Name, node.Address)
+			}
+		}
 		writePreview(writer, preview)
 	}
 	result, err := in.commitConfirmedChange(controlapi.AdminChange{ChangeMembership: &change}, in.arguments[0], writePlan)

@@ -32,8 +32,7 @@ func newPartitionCommand() *cobra.Command {
 }
 
 func writePartition(writer io.Writer, partition admin.Partition) {
-	fmt.Fprintf(writer, "%s at placement epoch %d: %s\n\n", partition.Name, partition.Epoch,
-		selectText(partition.PossibleLoss == register.LossNone, "a quorum is up", "NO quorum is up with its data"))
+	fmt.Fprintf(writer, "%s at placement epoch %d: %s\n\n", partition.Name, partition.Epoch, partition.DescribeQuorum())
 	fmt.Fprintln(writer, "LIST\tPOSITION\tNODE\tDEVICE\tSTATE\tVOTER")
 	writePositions := func(listName string, positions []admin.Position) {
 		for index, position := range positions {

@@ -46,7 +46,8 @@ func writeRemovalLog(writer io.Writer, log *admin.RemovalLog) {
 		since, hasDropped := log.ClassCompleteSince[class]
 		reaches = append(reaches, class+" "+selectText(hasDropped, "since "+since.Format(time.RFC3339), "complete"))
 	}
-	fmt.Fprintf(writer, "\nHow far back the log reaches: %s.\n", strings.Join(reaches, ", "))
+	fmt.Fprintf(writer, "\nHow far back the log reaches%s: %s.\n",
+		selectText(len(log.SilentNodes) > 0, " on the nodes that answered", ""), strings.Join(reaches, ", "))
 	if len(log.SilentNodes) > 0 {
 		fmt.Fprintln(writer, "These nodes did not answer:", strings.Join(log.SilentNodes, ", "))
 	}

@@ -1,6 +1,7 @@
 package controlapi
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -63,12 +64,16 @@ func (c *Client) makeRequestID() (id RequestID) {
 func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Request, Reply], request Request,
 	attemptTimeout time.Duration, deadline time.Time, failures controllerFailures) (reply Reply, err error) {
 	var failedIDs []uint32
+	var refusal error
 	for range c.controllerCount {
 		id := c.leaderID.Load()
 		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request,
 			sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
-		if !leaderRetry.Covers(err) {
-			break
+		// A follower refuses a caller by its own catalog, which may lack the cancellation of a revocation.
+		if rpc.GetCode(err) == rpc.CodeForbidden {
+			refusal = cmp.Or(refusal, err)
+		} else if !leaderRetry.Covers(err) {
+			return reply, err
 		}
 		failures[id], failedIDs = err, append(failedIDs, id)
 		c.leaderID.CompareAndSwap(id, c.selectNextController(id, err, failedIDs))
@@ -76,7 +81,7 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 			break
 		}
 	}
-	return reply, err
+	return reply, cmp.Or(refusal, err)
 }
 
 // selectNextController returns the controller to ask after id failed with err. It skips failedIDs unless they are all

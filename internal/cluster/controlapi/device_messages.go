@@ -3,6 +3,7 @@ package controlapi
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
@@ -21,7 +22,24 @@ type DeviceControl struct {
 	IsStop bool
 	// Revision is one that contains the devices.
 	Revision catalog.Revision
+	// ReservationID, unless it is 0, names a StopReservation without which the node refuses the request.
+	ReservationID uint64 `msg:",omitempty"`
 }
+
+// StopReservationDuration is the time within which a stop must follow its StopReservation.
+const StopReservationDuration = time.Minute
+
+// ReserveStopMethod is served by the nodes from rpc.ClusterVersion3 on.
+var ReserveStopMethod = rpc.NewMethod[StopReservation, ReservedDevices](rpc.NodeMethods+133, "node.reserve_stop", rpc.RoleAdmin)
+
+// StopReservation announces that a command is about to stop devices. Without Names, it cancels the reservation ID.
+type StopReservation struct {
+	ID    uint64
+	Names []string
+}
+
+// ReservedDevices names the devices of all live reservations of a node.
+type ReservedDevices struct{ Names []string }
 
 // The values of DeviceOutcome.Result.
 const (

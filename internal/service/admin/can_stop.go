@@ -20,6 +20,8 @@ type StopSelector struct {
 	Zone  string
 	// Devices, unless it is empty, names the only devices of those nodes that stop.
 	Devices []string
+	// reservedDevices may be stopped by concurrent commands.
+	reservedDevices ring.List
 }
 
 // StopVerdict says whether all objects stay readable and writable while some nodes are stopped.
@@ -60,7 +62,9 @@ func (s StopSelector) resolveNodes(m *catalog.Map) (nodes []*catalog.Node, err e
 		}
 	}
 	for node := range m.AllNodes() {
-		if s.Zone != "" && node.Zone == s.Zone && !node.IsRevoked && !slices.Contains(nodes, node) {
+		// A removed node may still run and hold partitions after another has taken its name.
+		isSelected := s.Zone != "" && node.Zone == s.Zone || len(s.Devices) == 0 && slices.Contains(s.Names, node.Name)
+		if isSelected && !node.IsRevoked && !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -78,6 +82,8 @@ type stopJudge struct {
 	isIncomplete           map[ring.PartitionID]bool
 	hasMisplacedObjects    bool
 	deviceNames            []string
+	reservedDevices        ring.List
+	isFull                 map[ring.DeviceID]bool
 }
 
 // JudgeStop judges each partition that lists a selected node. The Map of environment must be at least as new as status.
@@ -88,7 +94,7 @@ func JudgeStop(
 	j := stopJudge{
 		m: environment.Maps.Current(), isStopping: map[ring.NodeID]bool{}, isDoubtful: map[ring.NodeID]bool{},
 		isIncomplete: map[ring.PartitionID]bool{}, hasMisplacedObjects: status.Redundancy.MisplacedObjectCount > 0,
-		deviceNames: selector.Devices,
+		deviceNames: selector.Devices, reservedDevices: selector.reservedDevices, isFull: map[ring.DeviceID]bool{},
 	}
 	nodes, err := selector.resolveNodes(j.m)
 	if err != nil {
@@ -125,7 +131,7 @@ func JudgeStop(
 	}
 	r := Report{Findings: []Finding{}}
 	r.addNames(HealthCritical, "too_few_devices", "partitions that would have too few devices to read or write", unavailable,
-		"stop fewer nodes at once, or first bring back the nodes that are down")
+		"stop fewer nodes at once, or first bring back the nodes that are down and free the devices that are full")
 	r.addNames(HealthDegraded, "unconfirmed", "partitions that lack copies, or whose copies are not confirmed", unconfirmed,
 		"wait for repair; `ringstore status` shows its progress")
 	verdict.CanStop, verdict.PartitionCount, verdict.Obstacles = len(r.Findings) == 0, len(affected), r.Findings
@@ -142,7 +148,11 @@ func (j *stopJudge) inspectNodes(environment catalog.Environment, status *contro
 	})
 	for index, node := range nodes {
 		j.isDoubtful[node.ID] = errs[index] != nil || !node.HasHeartbeat || node.Statistics.RecoveringPartitionCount > 0 ||
-			node.Repair.InspectedRevision < status.Redundancy.DeviceRevision || slices.ContainsFunc(node.Devices, j.isFailureUnrecorded)
+			node.Repair.InspectedRevision < status.Redundancy.DeviceRevision || slices.ContainsFunc(node.Devices, j.isFailureUnrecorded) ||
+			len(node.UnreachablePeers) > 0
+		for _, device := range node.Devices {
+			j.isFull[device.ID] = device.CapacityBytes > 0 && device.UsedBytes >= device.CapacityBytes
+		}
 		for _, partition := range partitions[index] {
 			j.isIncomplete[partition] = true
 		}
@@ -156,7 +166,8 @@ func (j *stopJudge) isFailureUnrecorded(device controlapi.DeviceStatus) bool {
 
 func (j *stopJudge) isDeviceStopping(id ring.DeviceID) bool {
 	device := j.m.FindDevice(id)
-	return j.isStopping[device.Node] && !j.m.IsDeviceDown(id) && (len(j.deviceNames) == 0 || slices.Contains(j.deviceNames, device.Name))
+	isSelected := j.isStopping[device.Node] && (len(j.deviceNames) == 0 || slices.Contains(j.deviceNames, device.Name))
+	return (isSelected || slices.Contains(j.reservedDevices, id)) && !j.m.IsDeviceDown(id)
 }
 
 // staysAvailable also counts stopping handoffs against the copies, while they may stand in for primaries.
@@ -177,7 +188,8 @@ func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
 			return false
 		}
 	}
-	return placement.HasQuorum(isRunning) && countMatching(placement.Target(), isRunning) >= writeCount
+	isWritable := func(id ring.DeviceID) bool { return isRunning(id) && !j.isFull[id] }
+	return placement.HasQuorum(isWritable) && countMatching(placement.Target(), isWritable) >= writeCount
 }
 
 func (j *stopJudge) isConfirmed(placement ring.Placement, survey controlapi.Survey) bool {

@@ -25,14 +25,17 @@ type Daemon struct {
 	jobs.NodeStatus
 }
 
-// queryNodes calls query for each node that has a device which is not drained, or only for the node nodeName.
+func hasUndrainedDevice(m *catalog.Map, node *catalog.Node) bool {
+	return slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsDrained })
+}
+
+// queryNodes calls query for each node for which isSelected holds.
 func queryNodes[Result any](
-	environment catalog.Environment, nodeName string, query func(jobs.Client) (Result, error),
+	environment catalog.Environment, isSelected func(*catalog.Map, *catalog.Node) bool, query func(jobs.Client) (Result, error),
 ) (nodes []*catalog.Node, results []Result, errs []error) {
 	m := environment.Maps.Current()
 	for node := range m.AllNodes() {
-		if node.Name == nodeName ||
-			nodeName == "" && slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsDrained }) {
+		if isSelected(m, node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -53,7 +56,7 @@ func (c *Client) ListDaemons(ctx context.Context) ([]Daemon, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes, statuses, errs := queryNodes(connection.Environment, "", jobs.Client.GetStatus)
+	nodes, statuses, errs := queryNodes(connection.Environment, hasUndrainedDevice, jobs.Client.GetStatus)
 	daemons := make([]Daemon, len(nodes))
 	for index, node := range nodes {
 		daemons[index].Node = node.Name
@@ -110,13 +113,18 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 	if err != nil {
 		return nil, err
 	}
-	m := connection.Follower.Current()
+	m, clusterTime := connection.Follower.Current(), connection.Follower.ClusterTime()
 	resolved, err := query.resolveNames(m)
 	if err != nil {
 		return nil, err
 	}
 	log := &RemovalLog{Entries: []RemovalEntry{}, SilentNodes: []string{}, ClassCompleteSince: map[string]time.Time{}}
-	nodes, pages, errs := queryNodes(connection.Environment, query.Node, func(node jobs.Client) (*removal.LogPage, error) {
+	isSelected := func(m *catalog.Map, node *catalog.Node) bool {
+		// A drained node has logged removals too. They have expired only once it has been down for the whole retention.
+		hasExpired := node.IsDown && node.DownSince < m.TimeGaps.Subtract(clusterTime, m.Settings.RemovalLogRetention).UnixMilli()
+		return node.Name == query.Node || query.Node == "" && (!hasExpired || hasUndrainedDevice(m, node))
+	}
+	nodes, pages, errs := queryNodes(connection.Environment, isSelected, func(node jobs.Client) (*removal.LogPage, error) {
 		return removal.Client(node).QueryLog(resolved)
 	})
 	for index, node := range nodes {

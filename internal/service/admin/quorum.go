@@ -72,6 +72,17 @@ func (p Partition) isUndecided() bool {
 	})
 }
 
+// DescribeQuorum returns what the answers of the voters have established.
+func (p Partition) DescribeQuorum() string {
+	switch {
+	case p.PossibleLoss == register.LossNone:
+		return "a quorum is up"
+	case p.isUndecided():
+		return "the quorum is UNKNOWN, because a voter that is not marked down has not answered"
+	}
+	return "NO quorum is up with its data"
+}
+
 // KeepLostQuorums deletes all but the partitions whose voters answer, but too few of them with their data. They
 // stay unavailable until more voters return or an administrator orders a rebuild.
 func KeepLostQuorums(partitions []Partition) []Partition {
@@ -84,14 +95,8 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 	if status.Statistics.RecoveringPartitionCount == 0 {
 		return nil
 	}
-	m, isRecovering := environment.Maps.Current(), map[ring.NodeID]bool{}
-	for _, node := range status.Nodes {
-		isRecovering[node.ID] = node.Statistics.RecoveringPartitionCount > 0 || !node.HasHeartbeat
-	}
-	isCertainlyIntact := func(id ring.DeviceID) bool {
-		device := m.FindDevice(id)
-		return !m.IsDeviceDown(id) && (device.LostIncarnation == 0 || !isRecovering[device.Node])
-	}
+	m := environment.Maps.Current()
+	isCertainlyIntact := status.MakeIntactTest(m)
 	var candidates []ring.Placement
 	for placement := range m.AllPlacements() {
 		// The only primary that took part in a rebuild may have lost its data before the others returned.
@@ -108,10 +113,16 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 }
 
 func (r *Report) addLostQuorums(partitions []Partition) {
-	var names []string
+	var names, undecided []string
 	for _, partition := range partitions {
-		names = append(names, partition.Name)
+		if partition.isUndecided() {
+			undecided = append(undecided, partition.Name)
+		} else {
+			names = append(names, partition.Name)
+		}
 	}
+	r.addNames(HealthDegraded, "voters_silent", "partitions whose quorum may depend on a voter that has not answered", undecided,
+		"run `ringstore partition show PARTITION`, and resume or restart the nodes of its silent voters")
 	r.addNames(HealthCritical, "quorum_lost", "partitions that answer 503 because too many voters have lost their data", names,
 		"bring back any missing node or original disk; only if there is none, run `ringstore partition rebuild --all --dry-run`")
 	r.sortFindings()

@@ -28,8 +28,9 @@ func (c *controller) collectMetrics(samples telemetry.Samples) {
 	samples.AddFlag("controller_voter", "Whether this controller has caught up since it started.", c.isAdmitted.Load())
 	samples.AddGauge("controller_revision", "Catalog revision that this controller has applied.", float64(m.Revision))
 	if l != nil && m.Revision > 0 {
-		collectStatusMetrics(samples, l.describeCluster())
-		collectAvailabilityMetrics(samples, m)
+		status := l.describeCluster()
+		collectStatusMetrics(samples, status)
+		collectAvailabilityMetrics(samples, m, status)
 	}
 }
 
@@ -81,18 +82,19 @@ func collectRepairMetrics(samples telemetry.Samples, status *controlapi.Status) 
 	samples.AddGauge("cluster_max_corrupt_copies", "Most corrupt copies found on one device since its start.", float64(corruptCount))
 }
 
-func collectAvailabilityMetrics(samples telemetry.Samples, m *catalog.Map) {
+func collectAvailabilityMetrics(samples telemetry.Samples, m *catalog.Map, status *controlapi.Status) {
 	var offlineCount, withoutQuorumCount float64
+	isIntact := status.MakeIntactTest(m)
 	for device := range m.AllDevices() {
 		if device.IsOffline && !device.IsRemoved {
 			offlineCount++
 		}
 	}
 	for placement := range m.AllPlacements() {
-		if !m.HasQuorum(placement) {
+		if !placement.HasQuorum(isIntact) {
 			withoutQuorumCount++
 		}
 	}
 	samples.AddGauge("cluster_offline_devices", "Devices that their node cannot use, and that are not removed.", offlineCount)
-	samples.AddGauge("cluster_partitions_without_quorum", "Partitions with too few voters on devices that are up.", withoutQuorumCount)
+	samples.AddGauge("cluster_partitions_without_quorum", "Partitions with too few voters that are up with their data.", withoutQuorumCount)
 }

@@ -24,6 +24,11 @@ func (m *deviceManager) handleControl(caller rpc.Peer, request *controlapi.Devic
 			return nil, rpc.Errorf(rpc.CodeNotFound, "node_id=%d has no device=%.64q", m.opener.node, name)
 		}
 	}
+	release, err := m.reservations.useReservation(request.ReservationID)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return &controlapi.DeviceOutcomes{Devices: m.changeDevices(request.Names, request.IsStop)}, nil
 }
 
@@ -58,6 +63,10 @@ func (m *deviceManager) changeDevices(names []string, isStop bool) []controlapi.
 func (m *deviceManager) reloadDevices(settings []config.Device) (*controlapi.DeviceOutcomes, error) {
 	m.reloadMutex.Lock()
 	defer m.reloadMutex.Unlock()
+	// The operator may just have added a device, or seen one drained.
+	if err := m.syncCatalog(); err != nil {
+		slog.Warn("reloading with the cached catalog", "error", err)
+	}
 	omitted, err := m.checkRunningDevices(settings)
 	if err != nil {
 		return nil, fmt.Errorf("the configuration was not loaded: %w", err)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/replication/register"
@@ -43,7 +45,7 @@ func TestDeviceIsFormattedOnlyWithMarkersOnMountedFilesystems(t *testing.T) {
 func TestReloadThatDropsOrChangesRunningDeviceIsRefused(t *testing.T) {
 	running := config.Device{Name: "healthy", Directory: "/disk"}
 	manager := &deviceManager{
-		opener: newTestOpener(diskStallTimeout), settings: []config.Device{running},
+		opener: newTestOpener(diskStallTimeout), settings: []config.Device{running}, syncCatalog: func() error { return nil },
 		running: map[string]*device{running.Name: {Disk: register.Disk{ID: 2}, setting: running}},
 	}
 	// The path of a socket is limited to about 100 bytes, which t.TempDir may exceed.
@@ -75,5 +77,19 @@ func TestNodeRemembersStoppedDisk(t *testing.T) {
 	}
 	if err := disks.CheckNotSuperseded(catalogtest.IncrementIncarnation(c.publisher.Latest(), last.Device)); !errors.Is(err, ErrSuperseded) {
 		t.Errorf("error=%v after another process has started the device, expected %v", err, ErrSuperseded)
+	}
+}
+
+func TestReloadKnowsDeviceThatWasJustAdded(t *testing.T) {
+	manager := &deviceManager{opener: newTestOpener(diskStallTimeout), locks: map[string]*sched.Semaphore{}}
+	cached, current := catalog.NewMap(), manager.opener.getMap()
+	manager.opener.allowEmpty, manager.opener.getMap = false, func() *catalog.Map { return cached }
+	manager.syncCatalog = func() error {
+		cached = current
+		return nil
+	}
+	err := testutil.MustSucceed(manager.reloadDevices([]config.Device{{Name: "healthy", Directory: t.TempDir()}})).JoinErrors()
+	if err == nil || !strings.Contains(err.Error(), config.EmptyMarkerName) {
+		t.Errorf("error=%v, expected that only the marker is missing", err)
 	}
 }

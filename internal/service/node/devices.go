@@ -22,6 +22,7 @@ import (
 const (
 	failureCheckInterval = 250 * time.Millisecond
 	startRetryDelay      = 250 * time.Millisecond
+	catalogSyncTimeout   = 15 * time.Second
 	// deviceLockTimeout bounds the wait for a device that is starting or closing.
 	deviceLockTimeout = time.Minute
 )
@@ -37,11 +38,14 @@ type device struct {
 type deviceManager struct {
 	connection *member.Connection
 	opener     deviceOpener
+	// syncCatalog returns nil once the catalog contains every change committed before the call.
+	syncCatalog func() error
 	// disks and services are set before the first request.
 	disks    *DiskSet
 	services *Services
 	// reloadMutex orders the reloads.
-	reloadMutex sync.Mutex
+	reloadMutex  sync.Mutex
+	reservations stopReservations
 
 	mutex sync.Mutex
 	// settings holds the [[device]] tables of the latest valid configuration.
@@ -59,6 +63,14 @@ func openDevices(connection *member.Connection, settings []config.Device, allowE
 	m.opener = deviceOpener{
 		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
 		mountPoints: new(sync.Map),
+	}
+	m.syncCatalog = func() error {
+		// Sync fails at once until the follower has reconnected.
+		for deadline := time.Now().Add(catalogSyncTimeout); ; time.Sleep(startRetryDelay) {
+			if err := connection.Follower.Sync(); !controlapi.IsControllerBusy(err) || time.Now().After(deadline) {
+				return err
+			}
+		}
 	}
 	initial := m.opener
 	initial.allowEmpty = allowEmpty

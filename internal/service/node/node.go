@@ -83,6 +83,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	records := services.Records
 	devices.services = services
 	controlapi.ControlDevicesMethod.Handle(mux, devices.handleControl)
+	controlapi.ReserveStopMethod.Handle(mux, devices.reservations.handleReserve)
 	connection.Follower.RegisterHandlers(mux)
 	disks.Register(mux)
 	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)

@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -37,4 +38,18 @@ func TestNodeThatNoPeerReachesIsDown(t *testing.T) {
 	l.monitor = New(l.now)
 	requireState(true)
 	requireState(false, time.Minute, 0)
+}
+
+func TestUnreachableMarkEndsAfterAStart(t *testing.T) {
+	l := newTestLeader(t)
+	l.Execute(state.Command{Tick: &state.Tick{UnreachableNodes: []ring.NodeID{1}}}, 0)
+	l.StartDevice(1, controlapi.Position{Incarnation: 1})
+	for node := range ring.NodeID(6) {
+		heartbeat := &controlapi.Heartbeat{Probes: []controlapi.PeerProbe{{Node: (node+1)%6 + 1}}}
+		testutil.MustSucceed(l.monitor.RecordHeartbeat(l.State, node+1, heartbeat, l.now))
+	}
+	l.runFor(time.Second)
+	if node := l.Map().Nodes[1]; node.IsDown || node.IsUnreachable {
+		t.Errorf("node=%+v answers a probe, expected no mark", node)
+	}
 }

@@ -102,7 +102,8 @@ func (m *Monitor) addLivenessChanges(tick *state.Tick, s *state.State, now time.
 		case now.Sub(seenAt) >= min(timeout, maxHeartbeatAge):
 		case !node.IsDown && probes[node.ID].haveAllFailed(timeout):
 			tick.UnreachableNodes = append(tick.UnreachableNodes, node.ID)
-		case node.IsDown && (!node.IsUnreachable || probes[node.ID].hasAnswer()):
+		// A start clears only IsDown.
+		case node.IsDown && !node.IsUnreachable, node.IsUnreachable && probes[node.ID].hasAnswer():
 			tick.UpNodes = append(tick.UpNodes, node.ID)
 		}
 	}

@@ -82,7 +82,13 @@ func (e *membershipEditor) setRevoked(id ring.NodeID, isRevoked bool) {
 	}
 }
 
+// revokeNode also revokes the earlier holders of the name, which are removed already, and which no command can name otherwise.
 func (e *membershipEditor) revokeNode(name string) error {
+	for node := range e.AllNodes() {
+		if node.Name == name && e.ClusterVersion >= rpc.ClusterVersion3 {
+			e.setRevoked(node.ID, true)
+		}
+	}
 	return e.updateDevices(controlapi.DeviceSelector{Node: name}, func(device *catalog.Device) {
 		device.IsRemoved = true
 		e.setRevoked(device.Node, true)

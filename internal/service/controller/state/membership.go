@@ -110,7 +110,7 @@ func (e *membershipEditor) reweightDevices(change controlapi.DeviceWeight) error
 		return err
 	}
 	isNodeRemoved := e.isRemoved(node)
-	return e.updateDevices(change.Selector, func(device *catalog.Device) {
+	err = e.updateDevices(change.Selector, func(device *catalog.Device) {
 		e.setRevoked(device.Node, false)
 		// A change to a whole node does not bring back a device that was retired by itself, or that is detached.
 		if change.Selector.Device == "" && device.IsRemoved && (!isNodeRemoved || device.IsOffline) {
@@ -119,6 +119,11 @@ func (e *membershipEditor) reweightDevices(change controlapi.DeviceWeight) error
 		device.Weight, device.IsRemoved = change.Weight, false
 		device.IsDrained = device.IsDrained && !device.IsAssignable()
 	})
+	if err == nil && e.isRemoved(node) && e.ClusterVersion >= rpc.ClusterVersion3 {
+		return rpc.Errorf(rpc.CodeConflict, "node=%q would stay removed, because all its devices are offline and may be detached; "+
+			"run `ringstore device reweight` for each device that returns", node.Name)
+	}
+	return err
 }
 
 func (e *membershipEditor) isRemoved(node *catalog.Node) bool {
