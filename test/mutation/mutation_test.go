@@ -22,7 +22,7 @@ type mutationGroup struct {
 }
 
 var groups = slices.Concat(registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups,
-	storageGroups, healthGroups, writeGroups)
+	storageGroups, gatewayGroups, healthGroups, writeGroups)
 
 func (m mutation) getPath() string { return filepath.Join(moduleDirectory, "internal", m.file) }
 

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"slices"
 
 	"ringstore/internal/base/sched"
@@ -55,6 +56,8 @@ type ObjectVersion struct {
 	Name                     string
 	IsLatest, IsDeleteMarker bool
 	object.CurrentVersion
+	// marker is empty for a version from the index.
+	marker object.VersionID
 }
 
 // VersionPage is the result of ListVersions.
@@ -109,7 +112,8 @@ func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (Vers
 		})
 	result := VersionPage{Page: page.Page, Versions: versions}
 	if page.isTruncatedAtRow {
-		result.NextVersionMarker = versions[len(versions)-1].VersionID
+		last := &versions[len(versions)-1]
+		result.NextVersionMarker = cmp.Or(last.marker, last.FormatMarker())
 	}
 	return result, err
 }
@@ -121,13 +125,13 @@ func (c *Client) appendVersions(rows []ObjectVersion, target object.Target, mark
 		if err != nil {
 			return nil, err
 		}
-		for _, info := range list.Versions {
-			marker = info.VersionID
+		for index, info := range list.Versions {
+			marker = list.FormatMarker(index)
 			rows = append(rows,
 				ObjectVersion{Name: target.Name, IsLatest: info.IsLatest, IsDeleteMarker: info.IsDeleteMarker, CurrentVersion: object.CurrentVersion{
 					VersionID: info.VersionID, Size: info.Size, ETag: info.ETag, LastModified: info.LastModified,
 					ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(),
-				}})
+				}, marker: marker})
 		}
 		if !list.IsTruncated {
 			break
@@ -137,10 +141,10 @@ func (c *Client) appendVersions(rows []ObjectVersion, target object.Target, mark
 }
 
 // ListUploads returns one page of open uploads. With an uploadMarker, the page starts with the
-// later uploads of the key query.Marker, or with all of them if that upload has been closed.
+// later uploads of the key query.Marker.
 func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, error) {
 	page, uploads, err := listPage(c, query, uploadView, uploadMarker != "", 0,
-		func(rows []Upload, name string, summary object.Summary, _ int) ([]Upload, error) {
+		func(rows []Upload, name string, summary object.Summary, limit int) ([]Upload, error) {
 			open := summary.Uploads
 			if summary.Hidden.UploadCount > int64(len(open)) {
 				var err error
@@ -148,17 +152,18 @@ func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, erro
 					return nil, err
 				}
 			}
+			var marker string
 			if name == query.Marker {
-				open = open[1+slices.IndexFunc(open, func(upload object.UploadInfo) bool { return upload.UploadID == uploadMarker }):]
+				marker = uploadMarker
 			}
-			for _, upload := range open {
+			for _, upload := range selectUploadsAfter(open, marker, limit, c.Runtime.Now()) {
 				rows = append(rows, Upload{name, upload})
 			}
 			return rows, nil
 		})
 	result := UploadPage{Page: page.Page, Uploads: uploads}
 	if page.isTruncatedAtRow {
-		result.NextUploadMarker = uploads[len(uploads)-1].UploadID
+		result.NextUploadMarker = c.formatUploadMarker(&uploads[len(uploads)-1].UploadInfo)
 	}
 	return result, err
 }

@@ -75,7 +75,7 @@ type fixedVersionLister struct{}
 
 func (fixedVersionLister) ListVersions(_ object.Target, marker object.VersionID, maxCount int) (list object.VersionList, _ error) {
 	ids := []object.VersionID{"v3", "v2", "v1"}
-	if marker == "null" {
+	if marker != "" && !slices.Contains(ids, marker) {
 		return list, nil
 	}
 	ids = ids[slices.Index(ids, marker)+1:]

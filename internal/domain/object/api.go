@@ -279,4 +279,6 @@ type ListPartsOutput struct {
 type VersionList struct {
 	Versions    []Info
 	IsTruncated bool
+	// nullMarker holds the timestamp and nonce of the null version in Versions, in the form of a version ID.
+	nullMarker VersionID
 }

@@ -3,7 +3,6 @@ package object
 import (
 	"cmp"
 	"fmt"
-	"sort"
 	"sync"
 
 	"ringstore/internal/base/buffer"
@@ -94,7 +93,8 @@ func (s *Service) Head(input GetInput) (GetOutput, error) {
 	return h.makeGetOutput(version, &input)
 }
 
-// HeadWithParts is Head with one page of the parts of a multipart version, for GetObjectAttributes.
+// HeadWithParts is Head with one page of the parts of a multipart version, for GetObjectAttributes. It numbers
+// them as GetInput.PartNumber does: from 1 and without the gaps of the upload.
 func (s *Service) HeadWithParts(input GetInput, selection PartPage) (GetOutput, PartList, error) {
 	h, version, err := s.openVersion(input.Target, input.VersionID)
 	if err != nil {
@@ -106,9 +106,8 @@ func (s *Service) HeadWithParts(input GetInput, selection PartPage) (GetOutput, 
 	}
 	parts, err := h.readVersionParts(version)
 	var list PartList
-	index := sort.Search(len(parts), func(index int) bool { return parts[index].Number > selection.Marker })
-	for index < len(parts) && list.addPart(&parts[index], selection) {
-		index++
+	for index := max(selection.Marker, 0); index < len(parts) && list.addPart(&parts[index], selection); index++ {
+		list.Parts[len(list.Parts)-1].Number = index + 1
 	}
 	return output, list, err
 }

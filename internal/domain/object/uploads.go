@@ -2,7 +2,6 @@ package object
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"io"
 
@@ -39,8 +38,7 @@ func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type)
 
 // createUpload sets the ID and Timestamp of upload.
 func (h *objectRequest) createUpload(upload *openUpload) error {
-	binary.BigEndian.PutUint64(upload.ID[:], h.runtime.Uint64())
-	binary.BigEndian.PutUint64(upload.ID[8:], h.runtime.Uint64())
+	upload.ID = makeUploadID(h.runtime)
 	applied, err := h.commitWithPaging(&mutation{key: h.key, command: command{CreateUpload: upload}})
 	upload.Timestamp = applied.Timestamp
 	return err

@@ -77,9 +77,9 @@ func TestMultipartUpload(t *testing.T) {
 		f.checkContents(GetInput{Range: &Range{MinPartSize - 3, MinPartSize + 2}}, data[MinPartSize-3:MinPartSize+3])
 		checkEqual(t, "part_checksum", f.checkContents(GetInput{PartNumber: 2}, data[MinPartSize:]).BodyChecksum.String(),
 			copied.Checksum.String())
-		_, list, err := f.gateway.HeadWithParts(GetInput{Target: f.target}, PartPage{Marker: 2, MaxParts: 1})
+		_, list, err := f.gateway.HeadWithParts(GetInput{Target: f.target}, PartPage{Marker: 1, MaxParts: 1})
 		checkCode(t, err, "")
-		checkEqual(t, "lists_last_part", len(list.Parts) == 1 && list.Parts[0].Size == 100 && !list.IsTruncated, true)
+		checkEqual(t, "lists_last_part", len(list.Parts) == 1 && list.Parts[0].Number == 2 && list.Parts[0].Size == 100 && !list.IsTruncated, true)
 		checkCode(t, f.gateway.AbortUpload(f.target, id), CodeNoSuchUpload)
 		_, err = f.gateway.UploadPart(UploadPartInput{f.target, id, 1, makePayload(nil)})
 		checkCode(t, err, CodeNoSuchUpload)

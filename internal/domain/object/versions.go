@@ -2,7 +2,6 @@ package object
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -100,7 +99,7 @@ func (s *Service) GetLegalHold(target Target, versionID VersionID) (bool, error)
 }
 
 // ListVersions returns at most maxCount versions of one key that are older than marker, or from the
-// newest on if marker is "" or names a null version that no longer exists.
+// newest on if marker is "". It refuses NullVersion as the marker of a key that has only other versions.
 func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (VersionList, error) {
 	h, err := s.openTarget(target)
 	start, markerErr := parseVersionID(marker)
@@ -111,9 +110,9 @@ func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (V
 	if err != nil {
 		return VersionList{}, err
 	}
-	upperBound := cmp.Or(start.Timestamp, math.MaxInt64)
-	if index := findVersionIndex(value.Versions, start); start.IsNull && index >= 0 {
-		upperBound = value.Versions[index].Timestamp
+	upperBound, err := value.findUpperBound(start)
+	if err != nil {
+		return VersionList{}, err
 	}
 	maxCount = max(min(maxCount, MaxPageSize), 0)
 	versions, err := h.readVersionsBelow(&value, upperBound, maxCount+1)
@@ -123,6 +122,9 @@ func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (V
 	list := VersionList{IsTruncated: len(versions) > maxCount}
 	for index := range min(len(versions), maxCount) {
 		list.Versions = append(list.Versions, versions[index].makeInfo())
+		if versions[index].IsNull {
+			list.nullMarker = formatVersionID(versions[index].Timestamp, versions[index].Nonce)
+		}
 	}
 	return list, nil
 }

@@ -67,6 +67,8 @@ func TestGateway(t *testing.T) {
 		"absent-targets": testAbsentTargets, "ranges": testRanges, "copy-keep-alive": testCopyKeepAlive,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions,
 		"part-quotas": testQuotaCountsParts, "stalled-downloads": testStalledDownloads,
+		"null-marker": testDeletedNullMarker, "upload-marker": testClosedUploadMarker, "invalid-prefix": testInvalidPrefix,
+		"prefix-encoding": testPrefixEncoding, "part-gaps": testPartNumberGaps, "character-references": testCharacterReferences,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

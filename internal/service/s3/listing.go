@@ -3,6 +3,8 @@ package s3
 import (
 	"cmp"
 	"encoding/base64"
+	"strings"
+	"unicode/utf8"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
@@ -71,6 +73,23 @@ func (w *listWriter) addKey(name, key string) {
 	w.closeElement()
 }
 
+// encodeVersion1Prefix escapes only what URL decoding would change or XML cannot carry, because some clients decode the
+// Prefix of ListObjects, and botocore does not.
+func (w *listWriter) encodeVersion1Prefix() string {
+	if !w.isURLEncoded {
+		return w.query.Prefix
+	}
+	var encoded []byte
+	for text := range strings.SplitSeq(w.query.Prefix, "") {
+		if !utf8.ValidString(text) || strings.ContainsAny(text, "%+\ufffe\uffff") || text < " " && !strings.ContainsAny(text, "\t\n\r") {
+			encoded = sigv4.AppendEscapedPath(encoded, text)
+		} else {
+			encoded = append(encoded, text...)
+		}
+	}
+	return string(encoded)
+}
+
 func (w *listWriter) addOptionalKey(name, key string) {
 	if key != "" {
 		w.addKey(name, key)
@@ -123,8 +142,7 @@ func (h listingHandler) listObjects() error {
 	if err != nil {
 		return err
 	}
-	// botocore does not decode the prefix of this version.
-	writer.addText("Prefix", writer.query.Prefix)
+	writer.addText("Prefix", writer.encodeVersion1Prefix())
 	writer.addKey("Marker", writer.query.Marker)
 	writer.addOptionalKey("NextMarker", page.NextMarker)
 	return h.sendObjects(writer, &page, true)

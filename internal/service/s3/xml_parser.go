@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"ringstore/internal/domain/object"
 )
@@ -40,13 +41,19 @@ type tokenSource struct {
 	*bytes.Reader
 	document []byte
 	limit    int
+	// isText hides character references and non-ASCII bytes from the decoder. decodeXMLText checks them.
+	isText bool
 }
 
 func (s *tokenSource) ReadByte() (byte, error) {
 	if len(s.document)-s.Len() > s.limit {
 		return 0, errXMLTokenTooLong
 	}
-	return s.Reader.ReadByte()
+	character, err := s.Reader.ReadByte()
+	if s.isText && (character >= utf8.RuneSelf || character == '&' && s.Len() > 0 && s.document[len(s.document)-s.Len()] == '#') {
+		return '_', nil
+	}
+	return character, err
 }
 
 // xmlParser refuses an element as soon as it departs from its shape, so the shape bounds the depth
@@ -77,7 +84,9 @@ func parseXML(document []byte, content *shape, rootNames ...string) (*element, e
 func (p *xmlParser) readToken() (xml.Token, error) {
 	offset := int(p.decoder.InputOffset())
 	p.source.limit = offset + maxXMLTextSize
-	if rest := p.source.document[offset:]; len(rest) > 1 && rest[0] == '<' && rest[1] != '!' {
+	rest := p.source.document[offset:]
+	p.source.isText = len(rest) > 0 && rest[0] != '<'
+	if len(rest) > 1 && rest[0] == '<' && rest[1] != '!' {
 		p.source.limit = offset + maxXMLTagSize
 	}
 	token, err := p.decoder.Token()
@@ -86,6 +95,10 @@ func (p *xmlParser) readToken() (xml.Token, error) {
 		return xml.EndElement{}, nil
 	case err != nil:
 		return nil, newMalformedXMLError("The body is not well-formed XML: %.200v", err)
+	}
+	if _, isCharacterData := token.(xml.CharData); isCharacterData && p.source.isText {
+		text, err := decodeXMLText(string(p.source.document[offset:p.decoder.InputOffset()]))
+		return xml.CharData(text), err
 	}
 	return token, nil
 }
