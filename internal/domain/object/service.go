@@ -214,7 +214,9 @@ func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
 			}
 		}
 		encoded, err := h.sendCommand(write, m, upload)
-		if !errors.Is(err, register.ErrBlobFenced) || attempt == maxAttemptCount {
+		needsUpload := errors.Is(err, register.ErrBlobFenced) ||
+			errors.Is(err, register.ErrMissingCopies) && attempt == 1 && len(m.referenced) == 0
+		if !needsUpload || attempt == maxAttemptCount {
 			return decodeResult(encoded, err)
 		}
 	}
@@ -227,6 +229,7 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
+	change.CheckCanceled = h.findCancellationCheck(&m.command)
 	encoded, err := h.records.Commit(write, change)
 	if upload != nil && upload.Inline != nil {
 		upload.Inline.Buffer.Release()

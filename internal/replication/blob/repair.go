@@ -237,10 +237,7 @@ func (c *Client) fetchCopies(status *Status, extent int, fragments fragmentSet, 
 // EnsureWriteRule adds copies until every extent of refs meets the write rule on the current target
 // list, and returns the distinct Receipts.
 func (c *Client) EnsureWriteRule(owner catalog.Key, refs []Ref, deadline time.Time) ([]Receipts, error) {
-	references := make([]Reference, len(refs))
-	for index, ref := range refs {
-		references[index] = Reference{owner, ref}
-	}
+	references := makeReferences(owner, refs)
 	for retryCount := 0; ; retryCount++ {
 		placement, err := c.locateOwner(owner)
 		if err != nil {
@@ -285,11 +282,7 @@ func (c *Client) ensureExtent(status *Status, extent int, deadline time.Time) (R
 		client: c, partition: status.Placement.Partition, owner: status.Owner, header: *status.Extents[extent].header,
 		placement: status.Placement,
 	}
-	for _, location := range status.Extents[extent].Locations {
-		if location.IsLive() {
-			writer.addDurableCopy(location.Receipt)
-		}
-	}
+	writer.addLiveCopies(status.Extents[extent].Locations)
 	if durable := writer.assignAttempts(quorum.Succeeded); durable.meetsWriteRule() {
 		return writer.makeReceipts(durable), nil
 	}

@@ -6,6 +6,8 @@
 package blob
 
 import (
+	"time"
+
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -98,4 +100,6 @@ type Upload struct {
 	Inline *Copy
 	// Receipts holds the distinct Receipts of the extents of any other blob.
 	Receipts []Receipts
+	// RequestedAt is the ReceiptSet.RequestedAt of Receipts. It is zero for several extents, whose receipts always need a confirmation.
+	RequestedAt time.Time
 }

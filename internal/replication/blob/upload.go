@@ -117,6 +117,9 @@ func (c *Client) uploadExtents(
 			}
 			continue
 		}
+		if extent == 0 {
+			upload.RequestedAt = c.environment.Runtime.Now()
+		}
 		last := writer.throttleStore(options.throttle)()
 		if err := transfers.drainTo(0, upload.addExtent); err != nil {
 			return err

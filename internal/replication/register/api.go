@@ -116,11 +116,17 @@ type Change struct {
 	Upload *blob.Upload
 	// Referenced holds existing blobs of the key, such as parts, that must meet the write rule.
 	Referenced []blob.Ref
+	// CheckCanceled, unless it is nil, directly precedes each attempt. Its error ends the write.
+	CheckCanceled func() error
 }
 
 // ErrBlobFenced means that the write had no effect because the upload of its blob started below the record's
 // fence. A buffered blob can be uploaded again under a new Write.
 var ErrBlobFenced = errors.New("the upload of the blob started below the fence of its record")
+
+// ErrMissingCopies means that the write had no effect because one of its blobs no longer meets the write rule.
+// A buffered blob can be uploaded again under a new Write.
+var ErrMissingCopies = errors.New("a blob of the write has lost copies")
 
 // Records is the client side of the protocol. Client implements it.
 //

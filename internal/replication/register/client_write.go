@@ -2,6 +2,7 @@ package register
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -53,17 +54,27 @@ type writeState struct {
 	template updateRequest
 	// observation selects the ballot of the next attempt.
 	observation observeRequest
+	// copies covers the blobs of the write, except for an inline one.
+	copies blob.ReceiptSet
+	// checkCanceled may be nil.
+	checkCanceled func() error
 }
 
 // Commit implements Records.
 func (c *Client) Commit(write Write, change Change) ([]byte, error) {
-	w := writeState{authorization: authorization{authorizer: change.Authorizer}}
+	w := writeState{authorization: authorization{authorizer: change.Authorizer}, checkCanceled: change.CheckCanceled}
+	w.copies = change.makeReceiptSet(write.Key)
 	w.template = updateRequest{
 		Key: write.Key, ID: write.ID, Command: change.Command, Deadline: c.environment.Maps.ReferenceTime().Add(writeTimeout).UnixMilli(),
 	}
 	result, err := c.runAttempts(&w, change)
 	switch {
 	case err == nil:
+		// A holder may have failed during a slow attempt.
+		err = c.blobs.RefreshReceipts(&w.copies, c.environment.Runtime.Now().Add(writeTimeout))
+		if err != nil {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "write to key=%v may be applied, but has since lost copies: %v", write.Key, err)
+		}
 		return result, nil
 	case !w.template.RetryBound.IsZero():
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "write to key=%v has an unknown outcome: %v", write.Key, err)
@@ -73,22 +84,29 @@ func (c *Client) Commit(write Write, change Change) ([]byte, error) {
 	return nil, toOverloaded(err)
 }
 
+func (c *Change) makeReceiptSet(key catalog.Key) blob.ReceiptSet {
+	set := blob.ReceiptSet{Owner: key.Owner(), Refs: c.Referenced}
+	if upload := c.Upload; upload != nil && upload.Inline == nil {
+		set.Refs = append([]blob.Ref{upload.Ref}, c.Referenced...)
+		if len(c.Referenced) == 0 {
+			set.Receipts, set.RequestedAt = upload.Receipts, upload.RequestedAt
+		}
+	}
+	return set
+}
+
 func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 	retry := c.makeRetryState(writeTimeout)
-	// unverified holds the blobs whose receipts are missing or were not accepted.
-	unverified := change.Referenced
 	if upload := change.Upload; upload != nil {
-		w.template.Origin, w.template.Receipts = &upload.Origin, upload.Receipts
+		w.template.Origin = &upload.Origin
 		w.template.Inline, w.template.Payload = detachPayload(upload.Inline)
 	}
 	for {
-		if len(unverified) > 0 {
-			receipts, err := c.blobs.EnsureWriteRule(w.template.Key.Owner(), unverified, retry.deadline)
-			if err != nil {
-				return nil, err
-			}
-			w.template.Receipts, unverified = append(receipts, w.template.Receipts...), nil
+		if err := c.blobs.RefreshReceipts(&w.copies, retry.deadline); err != nil {
+			w.err = fmt.Errorf("%w: %w", ErrMissingCopies, toOverloaded(err))
+			return nil, w.err
 		}
+		w.template.Receipts = w.copies.Receipts
 		reply, err := c.attemptWrite(w, retry.makeAttemptDeadline())
 		switch {
 		case rpc.GetCode(err) == rpc.CodeNoSpace && !w.observation.NeedsSpace && w.err == nil:
@@ -100,10 +118,7 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 		case reply.Status == statusBlobFenced:
 			return nil, ErrBlobFenced
 		case reply.Status == statusMissingCopies:
-			w.template.Receipts, unverified = nil, change.Referenced
-			if change.Upload != nil && change.Upload.Inline == nil {
-				unverified = append([]blob.Ref{change.Upload.Ref}, unverified...)
-			}
+			w.copies.Receipts = nil
 			err = rpc.Errorf(rpc.CodeConflict, "the copies of a blob do not meet the write rule")
 		default:
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "the record no longer shows whether write_id=%x was applied", w.template.ID)
@@ -127,6 +142,12 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	observed, err := c.observe(m, placement, w.observation, deadline)
 	if err != nil {
 		return nil, err
+	}
+	if w.checkCanceled != nil {
+		w.err = w.checkCanceled()
+		if w.err != nil {
+			return nil, w.err
+		}
 	}
 	request := w.template
 	request.Route, request.Access, request.Observed = m.MakeRoute(placement, observed.Ballot.Device), w.access, observed

@@ -1,0 +1,16 @@
+package object
+
+// Cancelable is a register.Authorizer of a request that its client can abandon. The client may then have sent later
+// requests, which a commit would undo.
+type Cancelable interface {
+	// CheckCanceled returns the error that ends an abandoned request. It is safe for concurrent use.
+	CheckCanceled() error
+}
+
+// findCancellationCheck returns the register.Change.CheckCanceled of c. A committed part is counted in any case.
+func (h *objectRequest) findCancellationCheck(c *command) func() error {
+	if cancelable, found := h.authorizer.(Cancelable); found && c.CountPart == nil {
+		return cancelable.CheckCanceled
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package object
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
+)
+
+// hookReader is an empty body that runs when it is read.
+type hookReader func()
+
+func (r hookReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+// makeInterruptedPayload calls interrupt after the first 8 MiB have been stored.
+func (f *fixture) makeInterruptedPayload(interrupt func()) Payload {
+	data := f.makeData(9 << 20)
+	hook := hookReader(func() {
+		f.runtime.Sleep(100 * time.Millisecond)
+		interrupt()
+	})
+	return Payload{Reader: io.MultiReader(bytes.NewReader(data[1:]), hook, bytes.NewReader(data[:1])), Size: int64(len(data))}
+}
+
+// killHolders kills the nodes of count positions, up to the last replica or data fragment. No Map marks them down.
+func (f *fixture) killHolders(count int) {
+	end := min(f.partition.Policy().CopyCount(), ring.DataFragmentCount)
+	for _, device := range f.locateKey().Current[end-count : end] {
+		f.cluster.Kill(ring.NodeID(device))
+	}
+}
+
+// checkLiveCopies requires that the disks of the live nodes meet the write rule for every stored extent of the key.
+func (f *fixture) checkLiveCopies() {
+	f.t.Helper()
+	byExtent := map[blob.CopyID]blob.Receipts{}
+	for _, node := range f.cluster.Nodes {
+		if node.Process.IsKilled() {
+			continue
+		}
+		checkCode(f.t, node.Disk.Blobs.ScanCopies(f.partition, f.key, f.key.PrefixEnd(), func(stored blob.CopyInfo) bool {
+			extent := blob.CopyID{Blob: stored.Header.ID, Extent: stored.Header.Extent}
+			byExtent[extent] = append(byExtent[extent], blob.Receipt{Device: node.Disk.ID, Fragment: stored.Header.Fragment})
+			return true
+		}), "")
+	}
+	if len(byExtent) == 0 {
+		f.t.Error("no live node has a copy")
+	}
+	for extent, receipts := range byExtent {
+		if !blob.CheckWriteRule(f.locateKey(), []blob.Receipts{receipts}, func(ring.DeviceID) catalog.Incarnation { return 0 }) {
+			f.t.Errorf("extent=%d has live_copies=%v, which do not meet the write rule", extent.Extent, receipts)
+		}
+	}
+}
+
+func TestPutReplacesCopiesLostDuringUpload(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: f.makeInterruptedPayload(func() { f.killHolders(2) })})
+		checkCode(t, err, "")
+		f.checkLiveCopies()
+	})
+}
+
+func TestUploadPartReplacesCopiesLostDuringUpload(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		payload := f.makeInterruptedPayload(func() { f.killHolders(2) })
+		_, err := f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: f.createUpload(checksum.None), PartNumber: 1, Payload: payload})
+		checkCode(t, err, "")
+		f.checkLiveCopies()
+	})
+}
+
+func TestPutHasNoEffectIfLostCopiesCannotBeReplaced(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		previous, isConfirming := f.makeData(100), false
+		f.putObject(previous)
+		f.cluster.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			isConfirming = isConfirming || method.Name == "blob.inventory"
+			return 0, isConfirming && method.Name == "blob.put"
+		}
+		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: f.makeInterruptedPayload(func() { f.killHolders(2) })})
+		checkCode(t, err, CodeSlowDown)
+		f.checkContents(GetInput{}, previous)
+	})
+}
+
+// The blob has one extent. Its holders die while another put, or the update, is delayed.
+func TestPutReplacesCopiesLostDuringSlowRequest(t *testing.T) {
+	for _, delayedMethod := range []string{"blob.put", "register.update"} {
+		runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
+			list, isDelaying := f.locateKey().Current, true
+			holder := list[min(f.partition.Policy().CopyCount(), ring.DataFragmentCount)-1]
+			f.cluster.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+				if isDelaying && method.Name == delayedMethod && to != f.cluster.Map().DevicePeer(holder) {
+					return 2 * time.Second, false
+				}
+				return 0, false
+			}
+			f.runtime.Go(func() {
+				f.runtime.Sleep(time.Second)
+				f.killHolders(1)
+				isDelaying = false
+			})
+			f.putObject(f.makeData(100 << 10))
+			f.checkLiveCopies()
+		})
+	}
+}

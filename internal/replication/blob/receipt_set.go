@@ -1,0 +1,115 @@
+package blob
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/transport/rpc"
+)
+
+// MaxReceiptAge is the time after its request for which a Receipt counts without a confirmation. A holder that
+// dies is marked down late, or never without controllers, so only its answer shows that its copy still exists.
+const MaxReceiptAge = 500 * time.Millisecond
+
+// ReceiptSet is the evidence that the blobs of one write meet the write rule.
+type ReceiptSet struct {
+	Owner catalog.Key
+	Refs  []Ref
+	// Receipts is nil if the holders are unknown.
+	Receipts []Receipts
+	// RequestedAt precedes the requests that returned Receipts.
+	RequestedAt time.Time
+}
+
+// RefreshReceipts does nothing if the receipts of set are recent and no holder is known to have failed. Otherwise it has the
+// holders confirm their copies, and replaces the missing ones. After an error the write rule may not hold.
+func (c *Client) RefreshReceipts(set *ReceiptSet, deadline time.Time) error {
+	if len(set.Refs) == 0 || set.Receipts != nil && c.isRecent(set) && !c.hasSuspectedHolder(set) {
+		return nil
+	}
+	for timeout := ensurePageTimeout; set.Receipts == nil || !c.confirmReceipts(set, timeout); timeout *= 2 {
+		startedAt := c.environment.Runtime.Now()
+		if !startedAt.Before(deadline) {
+			return rpc.Errorf(rpc.CodeUnavailable, "the copies of owner=%v were not confirmed before the deadline", set.Owner)
+		}
+		receipts, err := c.EnsureWriteRule(set.Owner, set.Refs, deadline)
+		if err != nil {
+			return err
+		}
+		// A further holder may have failed while copies were added.
+		set.Receipts, set.RequestedAt = receipts, startedAt
+		if c.isRecent(set) {
+			break
+		}
+	}
+	return nil
+}
+
+func (c *Client) isRecent(set *ReceiptSet) bool {
+	return c.environment.Runtime.Now().Sub(set.RequestedAt) <= MaxReceiptAge
+}
+
+func (c *Client) hasSuspectedHolder(set *ReceiptSet) bool {
+	m := c.environment.Maps.Current()
+	for _, receipts := range set.Receipts {
+		for _, receipt := range receipts {
+			if !c.environment.IsReachable(m, receipt.Device) || receipt.Incarnation < m.FindDevice(receipt.Device).GetSurveyIncarnation() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// confirmReceipts asks only the holders, so that a hung device that the upload has avoided causes no delay.
+// It updates set and returns true if their copies meet the write rule.
+func (c *Client) confirmReceipts(set *ReceiptSet, pageTimeout time.Duration) bool {
+	startedAt := c.environment.Runtime.Now()
+	placement, err := c.locateOwner(set.Owner)
+	if err != nil {
+		return false
+	}
+	var holders ring.List
+	for _, receipt := range slices.Concat(set.Receipts...) {
+		if !slices.Contains(holders, receipt.Device) {
+			holders = append(holders, receipt.Device)
+		}
+	}
+	statuses, names, byName := makeStatuses(placement, makeReferences(set.Owner, set.Refs))
+	for batch := range slices.Chunk(names, MaxQueryLength) {
+		c.surveyDevices(placement, holders, batch, byName, SurveyOptions{PageTimeout: pageTimeout})
+	}
+	var confirmed []Receipts
+	for _, status := range statuses {
+		for _, extent := range status.Extents {
+			writer := extentWriter{placement: placement}
+			writer.addLiveCopies(extent.Locations)
+			durable := writer.assignAttempts(quorum.Succeeded)
+			if !durable.meetsWriteRule() {
+				return false
+			}
+			confirmed = appendDistinctReceipts(confirmed, writer.makeReceipts(durable))
+		}
+	}
+	set.Receipts, set.RequestedAt = confirmed, startedAt
+	return true
+}
+
+func makeReferences(owner catalog.Key, refs []Ref) []Reference {
+	references := make([]Reference, len(refs))
+	for index, ref := range refs {
+		references[index] = Reference{owner, ref}
+	}
+	return references
+}
+
+func (w *extentWriter) addLiveCopies(locations []Location) {
+	for _, location := range locations {
+		if location.IsLive() {
+			w.addDurableCopy(location.Receipt)
+		}
+	}
+}
