@@ -8,7 +8,7 @@ import (
 //go:generate go tool msgp -file command.go -io=false -tests=false -unexported
 //msgp:vartuple command result selector pagedVersion putCommand deleteCommand editCommand repageCommand
 //msgp:vartuple removeCommand uploadCommand restoreCommand countPartCommand promotion pagedDeletion
-//msgp:vartuple pagedUpload repageUploadsCommand
+//msgp:vartuple pagedUpload repageUploadsCommand sourceCondition
 //msgp:replace VersionID with:string
 //msgp:limit arrays:4096 maps:16
 
@@ -84,6 +84,15 @@ type pagedDeletion struct {
 type putCommand struct {
 	Version    descriptor
 	Conditions WriteConditions
+	// Source is set for a copy within one key, from rpc.ClusterVersion3.
+	Source *sourceCondition
+}
+
+// sourceCondition requires that Requested still selects the version Read.
+type sourceCondition struct {
+	Requested, Read selector
+	// CopiesTags also requires that the source still has the tags of the new version.
+	CopiesTags bool
 }
 
 // restoreCommand replaces the versions and the trash of a key, provided that both are as its issuer read them.
@@ -94,6 +103,8 @@ type restoreCommand struct {
 	Pages      []pageRef
 	Trash      []descriptor
 	TrashPages []pageRef
+	// Deadline, unless it is 0, is the reference time in Unix milliseconds from which the command is refused.
+	Deadline int64
 }
 
 type deleteCommand struct {

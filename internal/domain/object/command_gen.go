@@ -64,16 +64,9 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Put == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Put.Version.MarshalMsg(o)
+		o, err = z.Put.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Put", "Version")
-			return
-		}
-		o, err = z.Put.Conditions.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Put", "Conditions")
+			err = msgp.WrapError(err, "Put")
 			return
 		}
 	}
@@ -353,36 +346,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Put == nil {
 				z.Put = new(putCommand)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Put.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Put")
 				return
-			}
-			for zb0005 > 0 {
-				bts, err = z.Put.Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Put", "Version")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				bts, err = z.Put.Conditions.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Put", "Conditions")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -455,22 +422,22 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.AbortUpload == nil {
 				z.AbortUpload = new(uploadCommand)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AbortUpload")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				bts, err = z.AbortUpload.ID.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortUpload", "ID")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -587,19 +554,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.CountPart == nil {
 				z.CountPart = new(countPartCommand)
 			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CountPart")
 				return
 			}
-			for zb0007 > 0 {
+			for zb0006 > 0 {
 				bts, err = z.CountPart.Upload.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CountPart", "Upload")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				z.CountPart.Size, bts, err = msgp.ReadInt64Bytes(bts)
@@ -607,10 +574,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CountPart", "Size")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -622,20 +589,20 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DeletePaged")
 			return
 		}
-		if zb0008 > z5439c54climitArrays {
+		if zb0007 > z5439c54climitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.DeletePaged) >= int(zb0008) {
-			z.DeletePaged = (z.DeletePaged)[:zb0008]
+		if cap(z.DeletePaged) >= int(zb0007) {
+			z.DeletePaged = (z.DeletePaged)[:zb0007]
 		} else {
-			z.DeletePaged = make([]pagedDeletion, zb0008)
+			z.DeletePaged = make([]pagedDeletion, zb0007)
 		}
 		for za0002 := range z.DeletePaged {
 			bts, err = z.DeletePaged[za0002].UnmarshalMsg(bts)
@@ -702,7 +669,7 @@ func (z *command) Msgsize() (s int) {
 	if z.Put == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Put.Version.Msgsize() + z.Put.Conditions.Msgsize()
+		s += z.Put.Msgsize()
 	}
 	if z.Delete == nil {
 		s += msgp.NilSize
@@ -1476,8 +1443,8 @@ func (z *promotion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1487,6 +1454,15 @@ func (z *putCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Conditions")
 		return
+	}
+	if z.Source == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Source.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
 	}
 	return
 }
@@ -1516,6 +1492,25 @@ func (z *putCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Source = nil
+		} else {
+			if z.Source == nil {
+				z.Source = new(sourceCondition)
+			}
+			bts, err = z.Source.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1531,6 +1526,11 @@ func (z *putCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putCommand) Msgsize() (s int) {
 	s = 1 + z.Version.Msgsize() + z.Conditions.Msgsize()
+	if z.Source == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Source.Msgsize()
+	}
 	return
 }
 
@@ -1936,8 +1936,8 @@ func (z *repageUploadsCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *restoreCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, (z.Digest)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0002 := range z.Versions {
@@ -1971,6 +1971,7 @@ func (z *restoreCommand) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.Deadline)
 	return
 }
 
@@ -2091,6 +2092,14 @@ func (z *restoreCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Deadline, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2121,6 +2130,7 @@ func (z *restoreCommand) Msgsize() (s int) {
 	for za0005 := range z.TrashPages {
 		s += z.TrashPages[za0005].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -2292,6 +2302,144 @@ func (z *selector) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z selector) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sourceCondition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Requested.IsNull)
+	o = msgp.AppendInt64(o, z.Requested.Timestamp)
+	o = msgp.AppendUint32(o, z.Requested.Nonce)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Read.IsNull)
+	o = msgp.AppendInt64(o, z.Read.Timestamp)
+	o = msgp.AppendUint32(o, z.Read.Nonce)
+	o = msgp.AppendBool(o, z.CopiesTags)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sourceCondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Requested")
+			return
+		}
+		for zb0002 > 0 {
+			z.Requested.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requested", "IsNull")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Requested.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requested", "Timestamp")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Requested.Nonce, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requested", "Nonce")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Read")
+			return
+		}
+		for zb0003 > 0 {
+			z.Read.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Read", "IsNull")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Read.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Read", "Timestamp")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Read.Nonce, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Read", "Nonce")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopiesTags, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopiesTags")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sourceCondition) Msgsize() (s int) {
+	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -160,6 +160,9 @@ func (u *update) putVersion() error {
 	if err := u.command.Put.Conditions.check(u.value.findCurrent()); err != nil {
 		return err
 	}
+	if err := u.command.Put.Source.check(&u.value, version.Attributes.Tags); err != nil {
+		return err
+	}
 	if err := u.addVersion(version); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
 )
 
 // Put stores a new version.
@@ -136,8 +137,8 @@ func (h *objectRequest) precheckConditions(put *putCommand) error {
 	return cmp.Or(err, put.Conditions.check(value.findCurrent()))
 }
 
-// Copy stores the bytes of the source as a new version.
-func (s *Service) Copy(input CopyInput) (CopyOutput, error) {
+// attemptCopy reads the source once.
+func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	h, err := s.openTarget(input.Target)
 	if err = cmp.Or(err, input.Attributes.validate()); err != nil {
 		return CopyOutput{}, err
@@ -147,7 +148,8 @@ func (s *Service) Copy(input CopyInput) (CopyOutput, error) {
 		return CopyOutput{}, err
 	}
 	defer reader.releaseBuffer()
-	isSelfCopy := input.Source.Bucket == input.Bucket && input.Source.Name == input.Name && input.Source.VersionID == ""
+	isSameKey := input.Source.Bucket == input.Bucket && input.Source.Name == input.Name
+	isSelfCopy := isSameKey && input.Source.VersionID == ""
 	if isSelfCopy && !input.ReplacesHeaders && !input.SetsStorageClass && input.ChecksumAlgorithm == checksum.None {
 		return CopyOutput{}, newError(CodeInvalidRequest, "a copy onto its source must replace the metadata, storage class or checksum")
 	}
@@ -159,39 +161,50 @@ func (s *Service) Copy(input CopyInput) (CopyOutput, error) {
 		attributes.Tags = source.Tags
 	}
 	payload := reader.makePayload(cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm, DefaultChecksumAlgorithm))
-	output, err := h.putVersion(&putCommand{Version: descriptor{Attributes: attributes}, Conditions: input.Conditions}, &payload)
+	put := &putCommand{Version: descriptor{Attributes: attributes}, Conditions: input.Conditions}
+	if isSameKey && s.maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
+		requested, _ := parseVersionID(input.Source.VersionID) // openCopySource has parsed it.
+		put.Source = &sourceCondition{Requested: requested, Read: source.exact, CopiesTags: !input.ReplacesTags}
+	}
+	output, err := h.putVersion(put, &payload)
 	return CopyOutput{output, source.VersionID}, err
 }
 
+// sourceInfo describes the version that a copy reads.
+type sourceInfo struct {
+	Info
+	exact selector
+}
+
 // openCopySource selects byteRange, or all bytes if it is nil. The caller releases the reader's buffer.
-func (s *Service) openCopySource(source *CopySource, byteRange *Range) (Info, *sectionReader, error) {
+func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceInfo, *sectionReader, error) {
 	h, err := s.openTarget(source.Target)
 	if err != nil {
-		return Info{}, nil, err
+		return sourceInfo{}, nil, err
 	}
 	version, _, err := h.readVersion(source.VersionID, false)
 	if GetCode(err) == CodeMethodNotAllowed {
 		err = newError(CodeInvalidRequest, "the copy source version_id=%s is a delete marker", source.VersionID)
 	}
 	if err != nil {
-		return Info{}, nil, err
+		return sourceInfo{}, nil, err
 	}
 	info := h.makeVisibleInfo(version)
 	if isNotModified, err := source.Conditions.evaluate(info.ETag, info.LastModified); err != nil {
-		return Info{}, nil, err
+		return sourceInfo{}, nil, err
 	} else if isNotModified {
-		return Info{}, nil, newPreconditionError("x-amz-copy-source-if-none-match or -if-modified-since")
+		return sourceInfo{}, nil, newPreconditionError("x-amz-copy-source-if-none-match or -if-modified-since")
 	}
 	offset, length := int64(0), version.Size
 	if byteRange != nil {
 		if byteRange.First < 0 || byteRange.First > byteRange.Last || byteRange.Last >= version.Size {
-			return Info{}, nil, newRangeError(byteRange, version.Size)
+			return sourceInfo{}, nil, newRangeError(byteRange, version.Size)
 		}
 		offset, length = byteRange.First, byteRange.Last-byteRange.First+1
 	}
 	if length > MaxPutSize {
-		return Info{}, nil, newError(CodeInvalidRequest, "the copy source has size=%d, and the limit is %d bytes", length, int64(MaxPutSize))
+		return sourceInfo{}, nil, newError(CodeInvalidRequest, "the copy source has size=%d, and the limit is %d bytes", length, int64(MaxPutSize))
 	}
 	selected, err := h.makeSection(version, offset, length)
-	return info, &sectionReader{section: selected}, err
+	return sourceInfo{info, version.makeSelector()}, &sectionReader{section: selected}, err
 }
