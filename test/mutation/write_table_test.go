@@ -17,5 +17,17 @@ var writeGroups = []mutationGroup{
 		{"failed-read-refuses-hints", "domain/listing/shard_hints.go", "s.hints.refusedUntil = s.server.makeDeadline(hintLifetime)", ""},
 	}},
 	{[]string{"internal/replication/blob", "internal/domain/object"}, []mutation{
+		{"receipts-confirmed-before-commit", "replication/register/client_write.go", "c.blobs.RefreshReceipts(&w.copies, retry.deadline)", "error(nil)"},
+		{"receipts-confirmed-before-reply", "replication/register/client_write.go", "c.blobs.RefreshReceipts(&w.copies, c.environment.Runtime.Now().Add(writeTimeout))", "nil"},
+		{"receipts-expire", "replication/blob/receipt_set.go", " && c.isRecent(set) &&", " &&"},
+		{"self-copy-checks-version", "domain/object/self_copy.go", " value.Versions[index].makeSelector() != c.Read ||", ""},
+		{"self-copy-checks-tags", "domain/object/self_copy.go", "c.CopiesTags &&", "false &&"},
+	}},
+	{[]string{"internal/service/s3"}, []mutation{
+		{"closed-request-is-refused", "service/s3/http1/abandonment.go", "case state.isClosed:", "case false:"},
+		{"expired-request-is-refused", "service/s3/http1/abandonment.go", "case e.isExpired:", "case false:"},
+		{"write-checks-cancellation", "replication/register/client_write.go", "if w.checkCanceled != nil {", "if false {"},
+		{"bucket-change-checks-cancellation", "service/s3/target.go", "t.request.checkCanceled()", "error(nil)"},
+		{"long-copy-error-is-no-result", "service/s3/errors.go", "if r.isKeptAlive {", "if false {"},
 	}},
 }

@@ -102,5 +102,9 @@ func (r *response) sendError(err error) error {
 	writer.addText("Message", failure.Message)
 	writer.addText("Resource", string(sigv4.AppendEscapedPath(nil, r.request.Path)))
 	writer.addText("RequestId", r.request.id)
+	if r.isKeptAlive {
+		// mc decodes any document with status 200 as the result of its copy. It reports a failure only if this is not a time.
+		writer.addText("LastModified", string(failure.Code))
+	}
 	return r.sendXML(status, writer)
 }

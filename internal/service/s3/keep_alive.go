@@ -1,14 +1,26 @@
 package s3
 
 import (
+	"strings"
 	"time"
+)
+
+// By default the AWS SDK for C++, which pyarrow uses, ends a request after 3 s below 1 byte/s. Other clients
+// keep the longer interval, because a response that starts early lacks its version ID and its error status.
+const (
+	cppUserAgent         = "aws-sdk-cpp/"
+	cppMaxSilence        = 1500 * time.Millisecond
+	cppKeepAliveInterval = 200 * time.Millisecond
 )
 
 // runWithKeepAlive runs a copy, whose duration depends on its size. Once the client has waited for interval,
 // it starts a 200 response as S3 does, and then sends a space at that interval. sendXML appends the result or the error.
 // work must not use the response.
 func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
-	headerCount := r.commonHeaderCount
+	headerCount, maxSilence := r.commonHeaderCount, interval
+	if strings.Contains(r.request.header("user-agent"), cppUserAgent) {
+		maxSilence, interval = min(interval, cppMaxSilence), min(interval, cppKeepAliveInterval)
+	}
 	sendKeepAlive := func() {
 		data := " "
 		if !r.isKeptAlive {
@@ -17,10 +29,11 @@ func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 			r.exchange.StartUnsizedResponse(200, r.headers)
 			r.isKeptAlive, data = true, xmlDeclaration
 		}
-		// After a failure the copy still finishes, and sendXML gets the same error.
+		r.exchange.RecordExpiry()
+		// After a failure the copy does not commit, and sendXML gets the same error.
 		_, _ = r.exchange.Write([]byte(data))
 	}
-	delay := interval - time.Since(r.request.startedAt)
+	delay := maxSilence - time.Since(r.request.startedAt)
 	if delay <= 0 {
 		sendKeepAlive()
 		delay = interval

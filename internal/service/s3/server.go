@@ -17,6 +17,8 @@ type ServerOptions struct {
 	// StallTimeout bounds the time to receive a request's headers, and to transfer each 8 KiB of a
 	// body in either direction. The default is 30 s. A transfer has no total limit.
 	StallTimeout time.Duration
+	// MaxRequestAge is the time without data on its connection after which a request commits nothing. The default is 25 s.
+	MaxRequestAge time.Duration
 }
 
 // Server serves a Handler over HTTP/1.1, the only version that S3 offers.
@@ -25,6 +27,7 @@ type Server = http1.Server
 // NewServer returns an error if the certificate cannot be loaded.
 func NewServer(handler *Handler, options ServerOptions) (*Server, error) {
 	s := &Server{Handle: handler.serve, StallTimeout: cmp.Or(options.StallTimeout, defaultStallTimeout), Logger: handler.failures.logger}
+	s.MaxRequestAge = cmp.Or(options.MaxRequestAge, defaultMaxRequestAge)
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		loader, err := newCertificateLoader(options.CertificateFile, options.KeyFile, handler.failures.logger)
 		if err != nil {

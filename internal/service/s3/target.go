@@ -53,6 +53,9 @@ func (t *target) changeBucket(change controlapi.BucketChange) (*controlapi.Chang
 		if err := t.authorizeChange(); err != nil {
 			return nil, err
 		}
+		if err := t.request.checkCanceled(); err != nil {
+			return nil, err
+		}
 		change.Access = catalog.Access{Tenant: t.requester.tenant(), Revision: t.requester.catalog.Revision}
 		reply, err := t.commitBucketChange(change)
 		if rpc.GetCode(err) != rpc.CodeStaleMap {

@@ -29,6 +29,8 @@ type Exchange struct {
 	isHTTP10   bool
 	// isLast means that the connection closes after the response.
 	isLast bool
+	// isExpired means that the request has exceeded Server.MaxRequestAge.
+	isExpired bool
 	requestBody
 	response
 }

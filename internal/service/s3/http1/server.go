@@ -37,7 +37,9 @@ type Server struct {
 	// StallTimeout bounds the wait for a TLS handshake, for the head of a request, and for each 8 KiB of a
 	// body in either direction.
 	StallTimeout time.Duration
-	Logger       *slog.Logger
+	// MaxRequestAge is the time without data on its connection after which a request counts as abandoned. 0 means no limit.
+	MaxRequestAge time.Duration
+	Logger        *slog.Logger
 
 	isDraining atomic.Bool
 	// isClosing is set under mutex.
@@ -137,6 +139,8 @@ type connection struct {
 	// isBusy is set during a request.
 	isBusy   atomic.Bool
 	exchange Exchange
+	// expiryMutex guards exchange.isExpired.
+	expiryMutex sync.Mutex
 }
 
 func (c *connection) shouldStopWaiting() bool { return c.server.isClosing.Load() && !c.isBusy.Load() }
@@ -205,6 +209,9 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	c.socket.limitReads(c.server.StallTimeout, true)
+	if e.Method != "GET" && e.Method != "HEAD" {
+		e.RecordExpiry()
+	}
 	c.server.Handle(e)
 	return e.finishResponse() && !e.isLast && e.discardBody()
 }

@@ -1,0 +1,28 @@
+package s3
+
+import (
+	"errors"
+	"time"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/http1"
+)
+
+// defaultMaxRequestAge exceeds the longest wait for admission and the interval of a copy's spaces, which are both 20 s.
+const defaultMaxRequestAge = 25 * time.Second
+
+var _ object.Cancelable = (*authorizer)(nil)
+
+// CheckCanceled implements object.Cancelable.
+func (a *authorizer) CheckCanceled() error { return a.requester.request.checkCanceled() }
+
+// checkCanceled directly precedes each commit.
+func (r *request) checkCanceled() error {
+	switch err := r.exchange.CheckAbandoned(); {
+	case errors.Is(err, http1.ErrClientClosed):
+		return newError("RequestTimeout", "The client closed its side of the connection before the request was committed.")
+	case err != nil:
+		return newError(object.CodeSlowDown, "The request waited too long in the gateway, and was not committed. Retry it.")
+	}
+	return nil
+}

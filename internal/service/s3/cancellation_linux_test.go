@@ -1,0 +1,126 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"net"
+	"path"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/tools/devcluster"
+	"ringstore/internal/tools/devcluster/devclustertest"
+)
+
+func TestDelayedRequests(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 5, PartitionCount: 16, AreDaemonsStopped: true})
+	dependencies := connectGateway(t, cluster)
+	for name, run := range map[string]func(*fixture){
+		"closed-connection": testClosedConnection, "expired-request": testExpiredRequest,
+		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := &fixture{T: t, cluster: cluster, dependencies: dependencies, bucket: path.Base(t.Name())}
+			f.startServer(ServerOptions{})
+			f = f.withNewTenant("owner")
+			f.send("PUT", "", "").expect("200")
+			f.send("PUT", "/key", "original").expect("200")
+			run(f)
+		})
+	}
+}
+
+// checkPausedGateway sends writes to a listener that no gateway serves until abandon has returned, as during a pause.
+func (f *fixture) checkPausedGateway(options ServerOptions, expected string, abandon func([]*rawExchange)) {
+	listener := testutil.MustSucceed(new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0"))
+	paused := *f
+	paused.endpoint = "http://" + listener.Addr().String()
+	var exchanges []*rawExchange
+	sendRequest := func(method, target, body string, headers ...string) {
+		exchange := paused.sendHeaders(method, target, fmt.Sprint("Content-Length: ", len(body)), headers...)
+		exchange.write(body)
+		exchanges = append(exchanges, exchange)
+	}
+	sendRequest("PUT", "/key", "abandoned")
+	sendRequest("DELETE", "/key", "")
+	sendRequest("DELETE", "/key?tagging", "")
+	sendRequest("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key")
+	sendRequest("PUT", f.createUpload("/key")+"&partNumber=1", "abandoned")
+	sendRequest("PUT", "?versioning", enabledVersioning)
+	abandon(exchanges)
+
+	server, served := testutil.MustSucceed(NewServer(NewHandler(f.dependencies), options)), make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	f.Cleanup(func() { testutil.RequireNoError(f, cmp.Or(server.Close(), <-served)) })
+	for _, exchange := range exchanges {
+		exchange.readReply().expect(expected)
+	}
+	f.send("GET", "/key", "").expect("200", "original")
+	f.send("GET", "/copy", "").expect("404 NoSuchKey")
+	checkEqual(f, "versioning", f.send("GET", "?versioning", "").expect("200").joinElements("Status"), "")
+}
+
+func testClosedConnection(f *fixture) {
+	f.checkPausedGateway(ServerOptions{}, "400 RequestTimeout", func(exchanges []*rawExchange) {
+		for _, exchange := range exchanges {
+			testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
+		}
+	})
+}
+
+func testExpiredRequest(f *fixture) {
+	const maxRequestAge = 200 * time.Millisecond
+	f.checkPausedGateway(ServerOptions{MaxRequestAge: maxRequestAge}, "503 SlowDown", func([]*rawExchange) { time.Sleep(2 * maxRequestAge) })
+}
+
+// testLongCopyError decodes the response as the library of mc does.
+func testLongCopyError(f *fixture) {
+	f.dependencies.MaxSilence = time.Nanosecond
+	f.startServer(ServerOptions{})
+	for _, expectsError := range []bool{false, true} {
+		body := f.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key", "if-none-match: *").expect("200").body
+		var result struct{ LastModified time.Time }
+		err := xml.Unmarshal([]byte(body), &result)
+		if (err != nil) != expectsError || strings.Contains(body, "<Error>") != expectsError {
+			f.Errorf("body=%q decodes with error=%v, but expects_error=%t", body, err, expectsError)
+		}
+	}
+}
+
+// delayedCatalog makes the first request of a gateway take longer.
+type delayedCatalog struct {
+	Catalog
+	sleepOnce func()
+}
+
+func (c delayedCatalog) Current() *catalog.Map {
+	c.sleepOnce()
+	return c.Catalog.Current()
+}
+
+func testCppKeepAlive(f *fixture) {
+	f.dependencies.MaxSilence = time.Hour
+	for userAgent, expected := range map[string]bool{"aws-sdk-cpp/1.11.587 ua/2.1": true, "Boto3/1.40": false} {
+		delayed := *f
+		delayed.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, sync.OnceFunc(func() { time.Sleep(2 * time.Second) })}
+		delayed.startServer(ServerOptions{})
+		copied := delayed.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key", "user-agent: "+userAgent)
+		copied.expect("200", "<CopyObjectResult")
+		checkEqual(f, "has the response started early for "+userAgent, copied.header.Get("content-length") == "", expected)
+	}
+}
+
+func testLongCopyVersionHeader(f *fixture) {
+	f.send("PUT", "?versioning", enabledVersioning).expect("200")
+	f.dependencies.MaxSilence = time.Nanosecond
+	f.startServer(ServerOptions{})
+	copied := f.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key").expect("200", "<VersionId>")
+	f.send("HEAD", "/copy", "").expectHeader(versionIDHeader, copied.joinElements("VersionId"))
+	testutil.ExpectFailure(f, "the response to a long copy lacks x-amz-version-id", copied.header.Get(versionIDHeader) == "")
+}
