@@ -50,7 +50,8 @@ func TestQuorumMetricCountsVotersWithEmptyDisks(t *testing.T) {
 	})
 	f.waitUntil("the leader counts every partition", func() bool {
 		leader := f.Controllers()[testutil.MustSucceed(f.Admin.GetStatus()).LeaderID-1]
-		response := testutil.MustSucceed(http.Get("http://" + leader.MetricsAddress + "/metrics"))
+		response, err := http.Get("http://" + leader.MetricsAddress + "/metrics")
+		f.requireNoError(err)
 		defer response.Body.Close()
 		return regexp.MustCompile(`partitions_without_quorum\S* 16\n`).Match(testutil.MustSucceed(io.ReadAll(response.Body)))
 	})
