@@ -66,7 +66,7 @@ func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 	if index := u.value.findUploadIndex(id); index >= 0 {
 		upload := u.value.Uploads[index]
 		u.value.Uploads = slices.Delete(u.value.Uploads, index, index+1)
-		return upload, nil
+		return upload, u.checkRemovedUploadSize(upload.PartByteCount)
 	}
 	pageIndex, err := u.locatePagedUpload(id)
 	if err != nil {
@@ -83,7 +83,16 @@ func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 		u.retireBlob(ref.Page.Blob)
 		u.value.UploadPages = slices.Delete(u.value.UploadPages, pageIndex, pageIndex+1)
 	}
-	return paged.Upload, nil
+	return paged.Upload, u.checkRemovedUploadSize(byteCount)
+}
+
+// checkRemovedUploadSize refuses a removal for which the breakers have counted fewer than the partByteCount of its upload.
+// Nodes below cluster version 3 state no size.
+func (u *update) checkRemovedUploadSize(partByteCount int64) error {
+	if request := u.command.Remove; request != nil && request.Size < partByteCount && u.input.Map.ClusterVersion >= rpc.ClusterVersion3 {
+		return newError(CodePreconditionFailed, "the removal for key=%v states size=%d, expected %d", u.input.Key, request.Size, partByteCount)
+	}
+	return nil
 }
 
 func (u *update) abortUpload() error {

@@ -56,7 +56,7 @@ type Removal struct {
 	// RuleID is only for logs and dry runs.
 	RuleID string
 	// Size, in bytes, and DueAt, the time in Unix milliseconds from which the rule applies, are for the circuit breakers.
-	// The update refuses a Size below that of the version, and a DueAt after that of the rule.
+	// The update refuses a Size below that of the version or upload, and a DueAt after that of the rule.
 	Size  int64
 	DueAt int64
 }

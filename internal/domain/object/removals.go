@@ -72,10 +72,11 @@ func (p *removalPlanner) planUploads() error {
 	for index := 0; index < len(uploads) && len(p.removals) < maxPlannedVersionCount; index++ {
 		upload := &uploads[index]
 		check := p.clock.checkUploadAge(p.configuration.Lifecycle, p.key.Name(), upload)
-		if p.isPurging {
-			p.removals = append(p.removals, Removal{Kind: PurgeUpload, Key: p.key, Upload: upload.ID})
-		} else if check.isDue {
-			removal := Removal{Kind: ExpireUpload, Key: p.key, Upload: upload.ID, RuleID: check.RuleID, DueAt: check.DueAt.UnixMilli()}
+		removal := Removal{Kind: PurgeUpload, Key: p.key, Upload: upload.ID, Size: upload.PartByteCount}
+		if !p.isPurging {
+			removal.Kind, removal.RuleID, removal.DueAt = ExpireUpload, check.RuleID, check.DueAt.UnixMilli()
+		}
+		if p.isPurging || check.isDue {
 			p.removals = append(p.removals, removal)
 		}
 	}
