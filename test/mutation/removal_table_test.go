@@ -55,7 +55,7 @@ var removalGroups = []mutationGroup{
 		{"object-lock", "domain/object/machine_versions.go", "u.getClock().checkLock(target.version, bypassGovernance)", "error(nil)"},
 		{"version-removal-size", "domain/object/machine_removals.go", "size < target.version.Size", "size < 0"},
 		{"version-removal-due-time", "domain/object/machine_removals.go", "u.command.Remove.DueAt > check.DueAt.UnixMilli()", "false"},
-		{"stamp-not-before-cluster-time", "domain/object/machine.go", "u.input.ClusterTime.UnixMicro(), ", ""},
+		{"stamp-not-before-cluster-time", "domain/object/machine.go", "u.projectedTime.UnixMicro(), ", ""},
 		{"age-excludes-time-gaps", "domain/object/clock.go", "-c.m.TimeGaps.SumSince(start)", "0"},
 		{"lock-excludes-gaps-below-stamp", "domain/object/clock.go", "version.ClusterTimeLag", "0"},
 		{"format-1-trash-shows-deletion", "domain/object/value.go", "len(v.Versions) == 0 && writtenAt", "false && writtenAt"},

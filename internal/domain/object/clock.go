@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/transport/rpc"
 )
 
 // clock decides whether a lock or an age has ended. The intervals that cluster time has skipped do not count, so
@@ -21,6 +22,23 @@ func (s *Service) readClock() clock {
 }
 
 func (u *update) getClock() clock { return clock{clusterTime: u.input.ClusterTime, m: u.input.Map} }
+
+// recordClusterTimeAge applies to the ages that u starts. A gap that the coordinator has missed may precede their timestamp
+// in cluster time, and must not count towards them.
+func (u *update) recordClusterTimeAge() {
+	issued, age := u.result.Timestamp, uint32(max(u.projectedTime.Sub(u.input.ClusterTime), 0)/time.Second)
+	if issued == 0 || u.input.Map.ClusterVersion < rpc.ClusterVersion3 {
+		return
+	}
+	for index := range u.value.Versions {
+		if version := &u.value.Versions[index]; version.Timestamp == issued || version.NoncurrentSince == issued {
+			version.ClusterTimeAge = max(version.ClusterTimeAge, age)
+		}
+	}
+	if last := len(u.value.Uploads) - 1; last >= 0 && u.value.Uploads[last].Timestamp == issued {
+		u.value.Uploads[last].ClusterTimeAge = age
+	}
+}
 
 // getTimeSince returns cluster time without its gaps since start. It never decreases.
 func (c clock) getTimeSince(start time.Time) time.Time {
@@ -56,13 +74,13 @@ func (c clock) checkVersionAge(rules *lifecycle.Configuration, version lifecycle
 		start = version.ModifiedAt
 	}
 	check.Expiration, check.applies = rules.FindExpiration(version, c.m.Settings.LifecycleDay)
-	return c.finishCheck(check, start)
+	return c.finishCheck(check, start.Add(-version.ClusterTimeAge))
 }
 
 func (c clock) checkUploadAge(rules *lifecycle.Configuration, name string, upload *openUpload) (check dueCheck) {
 	start := convertTimestamp(upload.Timestamp)
 	check.Expiration, check.applies = rules.FindAbort(name, start, c.m.Settings.LifecycleDay)
-	return c.finishCheck(check, start)
+	return c.finishCheck(check, start.Add(-time.Duration(upload.ClusterTimeAge)*time.Second))
 }
 
 // getTrashCutoff returns the newest TrashedAt in bucket whose retention has passed.

@@ -71,7 +71,7 @@ func (c *Configuration) formatVisibleID(version *descriptor) VersionID {
 func (d *descriptor) makeLifecycleVersion(name string, newerCount int, isOnlyVersion bool) lifecycle.ObjectVersion {
 	version := lifecycle.ObjectVersion{
 		Name: name, Size: d.Size, Tags: d.Attributes.Tags, IsDeleteMarker: d.IsDeleteMarker,
-		ModifiedAt: convertTimestamp(d.Timestamp), IsOnlyVersion: isOnlyVersion,
+		ModifiedAt: convertTimestamp(d.Timestamp), IsOnlyVersion: isOnlyVersion, ClusterTimeAge: time.Duration(d.ClusterTimeAge) * time.Second,
 	}
 	if newerCount > 0 {
 		version.NoncurrentSince, version.NewerNoncurrentCount = convertTimestamp(d.NoncurrentSince), newerCount-1

@@ -73,6 +73,9 @@ type descriptor struct {
 	WasAdded bool
 	// ClusterTimeLag is the number of whole seconds by which cluster time was behind Timestamp at the commit.
 	ClusterTimeLag uint32
+	// ClusterTimeAge is the number of whole seconds for which the coordinator had not seen cluster time advance when it issued
+	// Timestamp or NoncurrentSince, whichever is more. It is 0 before cluster version 3.
+	ClusterTimeAge uint32
 }
 
 // pageRef names a page and bounds the timestamps in it.
@@ -102,6 +105,8 @@ type openUpload struct {
 	Attributes        Attributes
 	// PartByteCount is the size of the acknowledged parts. It includes replaced ones, which stay on disk until the upload closes.
 	PartByteCount int64
+	// ClusterTimeAge is as in a descriptor.
+	ClusterTimeAge uint32
 }
 
 // uploadPageRef names an uploadPage.

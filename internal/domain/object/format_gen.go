@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendUint32(o, z.Nonce)
 	o = msgp.AppendBool(o, z.IsNull)
@@ -61,6 +61,7 @@ func (z *descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.WasAdded)
 	o = msgp.AppendUint32(o, z.ClusterTimeLag)
+	o = msgp.AppendUint32(o, z.ClusterTimeAge)
 	return
 }
 
@@ -220,6 +221,14 @@ func (z *descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterTimeAge, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTimeAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -240,7 +249,7 @@ func (z *descriptor) Msgsize() (s int) {
 	} else {
 		s += z.Upload.Msgsize()
 	}
-	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize() + msgp.BoolSize + msgp.Uint32Size
+	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -728,8 +737,8 @@ func (z *objectValue) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *openUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -752,6 +761,7 @@ func (z *openUpload) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.PartByteCount)
+	o = msgp.AppendUint32(o, z.ClusterTimeAge)
 	return
 }
 
@@ -812,6 +822,14 @@ func (z *openUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterTimeAge, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTimeAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -826,7 +844,7 @@ func (z *openUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *openUpload) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Int64Size + z.ChecksumAlgorithm.Msgsize() + z.ChecksumType.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size
+	s = 1 + z.ID.Msgsize() + msgp.Int64Size + z.ChecksumAlgorithm.Msgsize() + z.ChecksumType.Msgsize() + z.Attributes.Msgsize() + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

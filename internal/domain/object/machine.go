@@ -16,12 +16,16 @@ const maxClockOffset = 2 * time.Second
 // Machine implements register.Machine for object and part keys. The zero Machine is ready, and it
 // is safe for concurrent use. Its only state is a cache of decoded bucket configurations.
 type Machine struct {
-	configurations configurationCache
+	// ProjectClusterTime, unless it is nil, is the catalog.Source.ProjectedClusterTime of the node.
+	ProjectClusterTime func() time.Time
+	configurations     configurationCache
 }
 
 // update is the application of one command.
 type update struct {
-	input         register.Input
+	input register.Input
+	// projectedTime is at least input.ClusterTime, and keeps running while that does not.
+	projectedTime time.Time
 	command       command
 	bucket        *catalog.Bucket
 	configuration *Configuration
@@ -48,7 +52,10 @@ const (
 
 // Apply implements register.Machine. A refusal with an S3 error is a result that changes nothing.
 func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
-	u := &update{input: input}
+	u := &update{input: input, projectedTime: input.ClusterTime}
+	if m.ProjectClusterTime != nil {
+		u.projectedTime = m.ProjectClusterTime()
+	}
 	if err := decode(input.Command, &u.command); err != nil {
 		return register.Outcome{}, rpc.Errorf(rpc.CodeInvalid, "command for key=%v: %v", input.Key, err)
 	}
@@ -149,6 +156,7 @@ func modifyObject(modify func(u *update) error) operation {
 		if err := modify(u); err != nil {
 			return nil, err
 		}
+		u.recordClusterTimeAge()
 		switch next := u.value.encodeState(); {
 		case len(next.Value) <= register.MaxValueSize:
 			return next, nil
@@ -175,11 +183,12 @@ func checkBucketActive(bucket *catalog.Bucket) error {
 }
 
 // issueTimestamp returns the issuer's clock, clamped around reference time and above every earlier
-// timestamp of the key. It is not below cluster time, which stands still while the controllers' clocks are behind it.
+// timestamp of the key. It is not below projected cluster time, because a node without controllers cannot learn
+// that their clocks were behind.
 func (u *update) issueTimestamp() int64 {
 	reference, offset := u.input.ReferenceTime.UnixMicro(), maxClockOffset.Microseconds()
 	clamped := max(min(u.command.LocalTime, reference+offset), reference-offset)
-	u.value.LastTimestamp = max(clamped, u.input.ClusterTime.UnixMicro(), u.value.LastTimestamp+1)
+	u.value.LastTimestamp = max(clamped, u.projectedTime.UnixMicro(), u.value.LastTimestamp+1)
 	u.result.Timestamp = u.value.LastTimestamp
 	return u.value.LastTimestamp
 }

@@ -75,7 +75,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
 		Disks: disks.ListDisks(), GetUsage: c.Listings.GetUsage,
 		PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
-	}, &object.Machine{}, listing.ServerOptions{}, mux)
+	}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, listing.ServerOptions{}, mux)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type ObjectVersion struct {
 	NewerNoncurrentCount int
 	// IsOnlyVersion means that the key has no other version or delete marker.
 	IsOnlyVersion bool
+	// ClusterTimeAge is the period before ModifiedAt or NoncurrentSince whose time gaps the writer did not know.
+	ClusterTimeAge time.Duration
 }
 
 // Expiration is the time from which a rule applies.
