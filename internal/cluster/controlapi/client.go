@@ -102,7 +102,14 @@ func (c *Client) selectNextController(id uint32, err error, failedIDs []uint32) 
 func callLeader[Request, Reply rpc.Message](
 	c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration,
 ) (Reply, error) {
-	deadline, failures := c.runtime.Now().Add(c.timeout), controllerFailures{}
+	return retryAtLeader(c, method, request, attemptTimeout, controllerFailures{})
+}
+
+// retryAtLeader is callLeader, and adds the errors of the attempts that it repeats to failures.
+func retryAtLeader[Request, Reply rpc.Message](
+	c *Client, method *rpc.Method[Request, Reply], request Request, attemptTimeout time.Duration, failures controllerFailures,
+) (Reply, error) {
+	deadline := c.runtime.Now().Add(c.timeout)
 	for retryCount := 0; ; retryCount++ {
 		reply, err := tryControllers(c, method, request, attemptTimeout, deadline, failures)
 		if !leaderRetry.Covers(err) {

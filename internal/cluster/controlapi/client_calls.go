@@ -54,12 +54,25 @@ func (c *Client) CreateTenant(name string) (catalog.AccessKey, error) {
 	return accessKey, nil
 }
 
+// MaxConfigurationSize bounds the names and documents of one bucket, which every process caches.
+const MaxConfigurationSize = 2 << 20
+
 // ChangeBucket commits change and waits until the nodes have applied it. ChangeReply.Revision is
 // then the bucket's revision. A name in use, a different bucket revision and a state that does not
 // permit the change give rpc.CodeConflict; a bad name and a policy without a ring give rpc.CodeInvalid.
 func (c *Client) ChangeBucket(change BucketChange) (*ChangeReply, error) {
+	if change.Configure != nil && len(change.Configure.Document) > MaxConfigurationSize {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "bucket configuration with size=%d exceeds %d bytes",
+			len(change.Configure.Document), MaxConfigurationSize)
+	}
 	change.ID = c.makeRequestID()
-	return checkInForce(callLeader(c, ChangeBucketMethod, &change, changeAttemptTimeout))
+	failures := controllerFailures{}
+	reply, err := retryAtLeader(c, ChangeBucketMethod, &change, changeAttemptTimeout, failures)
+	// rpc.CodeOverloaded promises that the change has no effect.
+	if rpc.GetCode(err) == rpc.CodeOverloaded && len(failures) > 0 {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "an earlier attempt may take effect: %v", err)
+	}
+	return checkInForce(reply, err)
 }
 
 // StartDevices issues a new incarnation to each device. The node persists the incarnations, then

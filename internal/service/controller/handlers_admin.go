@@ -20,7 +20,7 @@ import (
 const propagationTimeout = 250 * time.Millisecond
 
 func (l *leader) changeBucket(_ rpc.Peer, change *controlapi.BucketChange) (*controlapi.ChangeReply, error) {
-	result, err := l.propose(state.Command{ID: change.ID, ChangeBucket: change})
+	result, err := l.proposeBucketChange(change)
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,7 @@ type leader struct {
 	downloads     downloadCache
 	restoration   restoration
 	followers     followerSet
+	largeChanges  changeQueue
 	// leaseLimit is the sched.Runtime.BootNow beyond which no catalog lease may last. The monitor's clock stops while
 	// the host is suspended, and another leader may be elected meanwhile. It is guarded by stateMachine.mutex.
 	leaseLimit time.Time

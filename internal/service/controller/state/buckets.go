@@ -13,8 +13,6 @@ import (
 
 const (
 	maxDocumentCount = 32
-	// maxConfigurationSize bounds the names and documents of one bucket, which every process caches.
-	maxConfigurationSize = 2 << 20
 	// DeletionTimeout is the cluster time after which a deleting bucket becomes active again, so that
 	// a gateway that dies during DeleteBucket does not block writes permanently.
 	DeletionTimeout = 2 * time.Minute
@@ -32,11 +30,21 @@ func (t *transaction) changeBucket(change *controlapi.BucketChange) error {
 	)
 }
 
+// CheckBucketChange returns the error with which Apply would refuse a change that carries documents. It changes nothing.
+func (s *State) CheckBucketChange(change *controlapi.BucketChange) error {
+	if _, isRepeated := s.results[change.ID]; isRepeated || change.SetState != nil {
+		return nil
+	}
+	// A creation and a configuration write to no map of the state, so a shallow copy isolates them.
+	t := transaction{State: new(*s), command: &Command{ChangeBucket: change}}
+	return t.execute()
+}
+
 func checkConfigurations(configurations map[string][]byte) error {
 	size := measureDocuments(configurations)
-	if len(configurations) > maxDocumentCount || size > maxConfigurationSize {
+	if len(configurations) > maxDocumentCount || size > controlapi.MaxConfigurationSize {
 		return rpc.Errorf(rpc.CodeInvalid, "bucket configuration with document_count=%d size=%d exceeds %d documents or %d bytes",
-			len(configurations), size, maxDocumentCount, maxConfigurationSize)
+			len(configurations), size, maxDocumentCount, controlapi.MaxConfigurationSize)
 	}
 	return nil
 }
