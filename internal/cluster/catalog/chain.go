@@ -18,6 +18,12 @@ func (m *Map) Contains(revision Revision, hash uint64) bool {
 	return revision <= m.Revision && (!found || known == hash)
 }
 
+// CanVerify reports whether the result of Contains for revision rests on a comparison of hashes.
+func (m *Map) CanVerify(revision Revision) bool {
+	_, found := m.hashes.Get(revision)
+	return found
+}
+
 // applyHashes refuses a delta that continues another history. m already has the revision of the delta.
 func (m *Map) applyHashes(hashes []uint64) error {
 	m.hashes = copyTree(m.hashes)

@@ -159,6 +159,16 @@ func (f *catalogFile) resumeFile(frames []byte) (err error) {
 	return f.appendFrames(frames)
 }
 
+// preserveCopy gives the file, which holds revision, a second name. The next rewrite makes that name durable.
+func (f *catalogFile) preserveCopy(revision catalog.Revision) error {
+	path := filepath.Join(f.directory, catalogFileName)
+	err := os.Link(path, fmt.Sprintf("%s.revision-%d", path, revision))
+	if err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("preserve catalog revision=%d: %w", revision, err)
+	}
+	return nil
+}
+
 // rewrite replaces the file with a snapshot of m.
 func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
 	f.close()

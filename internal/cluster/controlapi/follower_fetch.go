@@ -213,8 +213,15 @@ func (f *Follower) fetchSnapshot() error {
 	}
 	f.publishMutex.Lock()
 	defer f.publishMutex.Unlock()
-	if m.Revision <= f.Current().Revision {
+	held := f.Current().Revision
+	if m.Revision <= held {
 		return nil
+	}
+	// A restore may have omitted the changes of held, and this node may have their last copy.
+	if f.config.StateDirectory != "" && held > 0 && !m.CanVerify(held) {
+		if err := f.file.preserveCopy(held); err != nil {
+			return err
+		}
 	}
 	return f.publishLocked(m, nil)
 }

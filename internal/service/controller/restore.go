@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -34,9 +35,11 @@ type restoration struct {
 	uploads map[rpc.Role][]byte
 	// backup and branches are empty until an administrator has uploaded a backup.
 	backup []byte
+	// backupCount is the number of backups that have been uploaded.
+	backupCount int
 	// branches holds the collected catalogs that no other one contains. There are several after a fork.
 	branches []*catalog.Map
-	// uploader is the only node that may upload, until uploadDeadline.
+	// uploader is the only node that may upload. Another one may replace it from uploadDeadline on.
 	uploader       rpc.Peer
 	uploadDeadline time.Time
 }
@@ -118,11 +121,12 @@ func (r *restoration) adoptBackupLocked(data []byte, clusterID string) error {
 		return rpc.Errorf(rpc.CodeInvalid, "the backup has cluster_id=%q, expected %q", backup.Map().ClusterID, clusterID)
 	}
 	r.backup, r.branches = data, []*catalog.Map{backup.Map()}
+	r.backupCount++
 	return nil
 }
 
 func (r *restoration) adoptCatalogLocked(data []byte) error {
-	r.uploader, r.uploadDeadline = rpc.Peer{}, time.Time{}
+	r.uploader, r.uploadDeadline = rpc.Peer{}, time.Now()
 	uploaded, err := catalog.DecodeSnapshot(data)
 	if err != nil {
 		return rpc.Errorf(rpc.CodeInvalid, "invalid catalog: %v", err)
@@ -153,30 +157,43 @@ func (r *restoration) selectBranchLocked() *catalog.Map {
 	})
 }
 
-// checkComplete returns an error if some node holds, or may hold, a change that the selected catalog lacks.
-func (r *restoration) checkComplete() (isUploading bool, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.branches) == 0 {
-		return false, nil
-	}
+// checkUploadedLocked returns an error if a node has offered a catalog that no branch contains. No restore may ignore it.
+func (r *restoration) checkUploadedLocked() error {
 	for node, offer := range r.offers {
 		if r.isNewerLocked(offer) {
-			err = rpc.Errorf(rpc.CodeConflict, "node_id=%d has not uploaded revision=%d; try again", node, offer.Revision)
-			return time.Now().Before(r.uploadDeadline), err
+			return rpc.Errorf(rpc.CodeConflict, "%s has not uploaded its catalog revision=%d: try again; if that node is permanently lost, "+
+				"restart all controllers first", formatNodes(r.branches[0], []ring.NodeID{node}), offer.Revision)
 		}
 	}
-	selected := r.selectBranchLocked()
+	return nil
+}
+
+// isUploadExpected includes the time in which another node can take over from the last uploader.
+func (r *restoration) isUploadExpected() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.checkUploadedLocked() != nil && time.Since(r.uploadDeadline) < offerTimeout
+}
+
+func (r *restoration) getBackupCount() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.backupCount
+}
+
+// checkCompleteLocked returns an error, which a forced restore ignores, if a silent or forked node may hold a change
+// that selected lacks.
+func (r *restoration) checkCompleteLocked(selected *catalog.Map) error {
 	if nodes := r.listDivergentNodesLocked(selected); len(nodes) > 0 {
-		return false, rpc.Errorf(rpc.CodeConflict, "the catalog has forked: node_count=%d nodes (%s) hold changes that revision=%d of "+
+		return rpc.Errorf(rpc.CodeConflict, "the catalog has forked: node_count=%d nodes (%s) hold changes that revision=%d of "+
 			"the others lacks; force the restore to discard those changes", len(nodes), formatNodes(selected, nodes), selected.Revision)
 	}
 	if nodes := r.listRequiredNodesLocked(selected); len(nodes) > 0 {
-		return false, rpc.Errorf(rpc.CodeConflict,
+		return rpc.Errorf(rpc.CodeConflict,
 			"node_count=%d nodes have not reported their catalog (%s): start them, or force the restore",
 			len(nodes), formatNodes(selected, nodes))
 	}
-	return false, nil
+	return nil
 }
 
 // listRequiredNodesLocked returns the silent nodes without which a restore may lose changes. A node that m lists as
@@ -213,15 +230,24 @@ func formatNodes(m *catalog.Map, ids []ring.NodeID) string {
 	return strings.Join(names, ", ")
 }
 
-func (r *restoration) encodeState(caller rpc.Peer) ([]byte, error) {
+// encodeState checks the offers and selects the catalog in one critical section. backupCount is that at the start of the request.
+func (r *restoration) encodeState(caller rpc.Peer, backupCount int, isForced bool, logger *slog.Logger) ([]byte, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.backup == nil {
+	if backupCount == 0 {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "this leader has not received the backup; try again")
 	}
+	if backupCount != r.backupCount {
+		return nil, rpc.Errorf(rpc.CodeConflict, "a later restore has replaced this one")
+	}
 	selected := r.selectBranchLocked()
-	if err := state.CheckNotRevoked(selected, caller); err != nil {
+	if err := cmp.Or(state.CheckNotRevoked(selected, caller), r.checkUploadedLocked()); err != nil {
 		return nil, err
+	}
+	if err := r.checkCompleteLocked(selected); err != nil && !isForced {
+		return nil, err
+	} else if err != nil {
+		logger.Warn("forcing the restore", "ignored_error", err)
 	}
 	backup, err := state.Decode(r.backup)
 	if err != nil {
@@ -233,32 +259,26 @@ func (r *restoration) encodeState(caller rpc.Peer) ([]byte, error) {
 			backup.RaiseClusterTime(offer.ClusterTime)
 		}
 	}
-	return state.PrepareRestore(backup, selected)
+	return state.PrepareRestore(backup, selected, r.branches...)
 }
 
 func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreRequest) (*controlapi.ChangeReply, error) {
 	// The full wait gives nodes that the backup lacks time to poll, and lets earlier permits lapse.
-	startedAt := time.Now()
-	var incompleteErr error
-	l.waitUntil(planTimeout, func() (isDone bool) {
-		var isUploading bool
-		isUploading, incompleteErr = l.restoration.checkComplete()
-		return !isUploading && time.Since(startedAt) >= offerTimeout
-	})
+	startedAt, backupCount := time.Now(), l.restoration.getBackupCount()
+	l.waitUntil(planTimeout, func() bool { return time.Since(startedAt) >= offerTimeout && !l.restoration.isUploadExpected() })
 	if l.lifetime.Err() != nil {
 		return nil, l.makeRedirect()
 	}
-	if incompleteErr != nil && !request.IsForced {
-		return nil, incompleteErr
-	}
-	encoded, err := l.restoration.encodeState(caller)
-	if err != nil {
+	encoded, err := l.restoration.encodeState(caller, backupCount, request.IsForced, l.logger)
+	if err != nil && l.machine.getMap().Revision > 0 {
+		return nil, state.ErrInitialized
+	} else if err != nil {
 		return nil, err
 	}
 	result, err := l.propose(state.Command{ID: request.ID, Restore: encoded})
 	if err != nil {
 		return nil, err
 	}
-	l.logger.Warn("restored the controllers' state; removals are paused", "revision", result.Revision, "ignored_error", incompleteErr)
+	l.logger.Warn("restored the controllers' state; removals are paused", "revision", result.Revision)
 	return &controlapi.ChangeReply{Revision: result.Revision}, nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,16 +29,20 @@ func checkNeverSuperseded(stateDirectory string) error {
 	return fmt.Errorf("%w; to use this host instead, stop that process and delete %s", ErrSuperseded, path)
 }
 
-// stopWhenSuperseded calls stop once the catalog shows a later incarnation of a disk, unless ctx ends first.
+// stopWhenSuperseded calls stop once the catalog shows another incarnation of a disk, unless ctx ends first.
 func stopWhenSuperseded(ctx context.Context, follower *controlapi.Follower, disks *DiskSet, stateDirectory string, stop func(error)) {
 	var cause error
 	_, err := follower.WaitUntil(ctx, func(m *catalog.Map) bool {
-		cause = disks.CheckNotSuperseded(m)
+		cause = cmp.Or(disks.CheckNotSuperseded(m), disks.checkStartsAreKnown())
 		return cause != nil
 	})
 	if err != nil {
 		return
 	}
 	slog.Error("stopping", "error", cause)
+	if errors.Is(cause, errStartDiscarded) {
+		stop(cause)
+		return
+	}
 	stop(errors.Join(cause, os.WriteFile(filepath.Join(stateDirectory, supersededFileName), []byte(cause.Error()+"\n"), 0o600)))
 }

@@ -19,12 +19,16 @@ const (
 )
 
 // PrepareRestore returns the Command.Restore for a backup and the newest catalog that a node holds,
-// or that of the backup. It changes backup.
-func PrepareRestore(backup *State, newest *catalog.Map) ([]byte, error) {
+// or that of the backup. After a fork, branches holds the catalogs of all its sides. It changes backup.
+func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map) ([]byte, error) {
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
 	snapshot.Epoch += epochGap
 	snapshot.Hashes = nil
+	backup.discardForeignPositions(newest)
+	for index, device := range snapshot.Devices {
+		snapshot.Devices[index] = backup.mergeStarts(device, branches, snapshot.Revision)
+	}
 	snapshot.AreRemovalsPaused = new(true)
 	restored, err := catalog.NewMapFromSnapshot(snapshot)
 	if err != nil {

@@ -1,0 +1,31 @@
+package mutation_test
+
+var controlPlaneGroups = []mutationGroup{
+	{[]string{"internal/service/controller"}, []mutation{
+		{"force-needs-offered-catalogs", "service/controller/restore.go", ", r.checkUploadedLocked())", ")"},
+		{"restore-is-not-replaced", "service/controller/restore.go", "backupCount != r.backupCount", "false"},
+		{"omitted-catalog-is-kept", "cluster/controlapi/follower_fetch.go", "!m.CanVerify(held)", "false"},
+		{"refusal-precedes-raft", "service/controller/bucket_changes.go", "accessState(l, checkChange) != nil", "false"},
+		{"large-changes-are-serial", "service/controller/bucket_changes.go", "size >= largeChangeSize", "false"},
+		{"suspended-leader-grants-no-lease", "service/controller/handlers_node.go", ", max(0, l.leaseLimit.Sub(l.options.readBootClock())))", ")"},
+	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"restore-keeps-forked-starts", "service/controller/state/restore_starts.go", "return &merged", "return device"},
+	}},
+	{[]string{"internal/service/node"}, []mutation{
+		{"discarded-start-stops-node", "service/node/discarded_start.go", "device.Incarnation < entry.Position.Incarnation", "false"},
+	}},
+	{[]string{"internal/cluster/controlapi"}, []mutation{
+		{"lease-counts-suspension", "cluster/controlapi/follower.go", "Revision, f.runtime.BootNow())", "Revision, time.Now())"},
+		{"reference-counts-suspension", "cluster/controlapi/follower.go", "f.runtime.BootNow().Sub(sample.receivedAt)", "time.Since(sample.receivedAt)"},
+	}},
+	{[]string{"internal/domain/removal"}, []mutation{
+		{"permit-counts-suspension", "domain/removal/removal.go", "(permit, r.Runtime.BootNow())", "(permit, r.Runtime.Now())"},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"stamp-uses-projection", "domain/object/machine.go", "m.ProjectClusterTime != nil", "false"},
+		{"age-excludes-missed-gaps", "domain/object/machine.go", "u.recordClusterTimeAge()", ""},
+		{"plan-states-upload-size", "domain/object/removals.go", ", Size: upload.PartByteCount", ""},
+		{"removal-checks-upload-size", "domain/object/machine_uploads.go", "request.Size < partByteCount", "false"},
+	}},
+}
