@@ -19,7 +19,6 @@ type loopback struct {
 // localRequest is a job twice: first it runs the handler, then the callback. The second step keeps the
 // callback from running under the locks of whoever responds.
 type localRequest struct {
-	// handler and serve stay the same across reuses.
 	handler *Handler
 	serve   func(caller Peer, request Message)
 
@@ -50,11 +49,8 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 	if err != nil {
 		return err
 	}
-	r, isPooled := handler.localRequests.Get().(*localRequest)
-	if !isPooled {
-		r = &localRequest{handler: handler}
-		r.serve = handler.bind(r.respond)
-	}
+	r := &localRequest{handler: handler}
+	r.serve = handler.bind(r.respond)
 	r.loopback, r.id, r.message, r.owner = l, id, request, getPayload(request).Owner
 	r.owner.Retain()
 	e.executor.submit(r)
@@ -75,8 +71,6 @@ func (r *localRequest) run() {
 	} else {
 		getPayload(r.message).Owner.Release()
 	}
-	*r = localRequest{handler: r.handler, serve: r.serve}
-	r.handler.localRequests.Put(r)
 }
 
 func (r *localRequest) respond(reply Message, err error) {

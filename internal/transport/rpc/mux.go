@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -12,14 +11,12 @@ type Handler struct {
 	Method *Descriptor
 	// MayBlock means that Serve needs its own task.
 	MayBlock bool
-	// bind returns a function that serves requests one after another, and passes each result to respond.
+	// bind returns a function that serves a request, and passes its result to respond.
 	bind     func(respond func(Message, error)) func(caller Peer, request Message)
 	requests prometheus.Counter
-	// The pools hold requests with the result of bind.
-	inboundRequests, localRequests sync.Pool
 }
 
-// answerGuard enforces that a handler responds once. An Endpoint reuses respond, so a later call could answer another request.
+// answerGuard enforces that a handler responds once.
 type answerGuard struct{ isAnswered bool }
 
 func (g *answerGuard) markAnswered(h *Handler) {

@@ -7,7 +7,6 @@ const largeRequestSize = 64 << 10
 // inboundRequest is the job that serves one request of a peer. It holds a share of the Endpoint's limits
 // and one reference to payload.Owner until respond.
 type inboundRequest struct {
-	// handler and serve stay the same across reuses.
 	handler *Handler
 	serve   func(caller Peer, request Message)
 
@@ -56,13 +55,9 @@ func (e *Endpoint) releaseRequest(size int) {
 	e.requestBytes.Add(-int64(size))
 }
 
-// newInboundRequest takes the request from the pool of h, to which recycle returns it.
 func (h *Handler) newInboundRequest() *inboundRequest {
-	r, isPooled := h.inboundRequests.Get().(*inboundRequest)
-	if !isPooled {
-		r = &inboundRequest{handler: h}
-		r.serve = h.bind(r.respond)
-	}
+	r := &inboundRequest{handler: h}
+	r.serve = h.bind(r.respond)
 	return r
 }
 
@@ -88,6 +83,4 @@ func (r *inboundRequest) recycle(reply Message) {
 	if recycleMessages := r.handler.Method.Recycle; recycleMessages != nil {
 		recycleMessages(r.request, reply)
 	}
-	*r = inboundRequest{handler: r.handler, serve: r.serve}
-	r.handler.inboundRequests.Put(r)
 }
