@@ -21,7 +21,7 @@ type mutationGroup struct {
 	mutations []mutation
 }
 
-var groups = slices.Concat(registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups,
+var groups = slices.Concat(proposalGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups,
 	storageGroups, gatewayGroups, healthGroups, writeGroups)
 
 func (m mutation) getPath() string { return filepath.Join(moduleDirectory, "internal", m.file) }

@@ -87,7 +87,8 @@ func TestReadDoesNotReturnVersionThatDeleteBucketMissed(t *testing.T) {
 	s.runTask(func() {
 		put := s.requireCode(s.putObject(s.key, 100, object.PutInput{}), object.CodeServiceUnavailable)
 		marked := testutil.MustSucceed(s.setBucketState(s.key.Bucket(), s.current.FindBucket(s.key.Bucket()).Revision, catalog.BucketDeleting))
-		s.network.Intercept = nil
+		// The coordinator completes the write because no quorum shows that it was not chosen.
+		s.dropRequests("register.fetch")
 		if !waitUntil(s, time.Minute, func() bool { return put.chosenAt != 0 }) {
 			t.Error("the write was not chosen")
 		}

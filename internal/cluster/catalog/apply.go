@@ -138,6 +138,7 @@ func (m *Map) applyTenants(delta *Delta) {
 	m.tenants, m.accessKeys = copyTree(m.tenants), copyTree(m.accessKeys)
 	for _, tenant := range delta.Tenants {
 		m.tenants.Set(tenant.ID, tenant)
+		m.latestTenantRevision = max(m.latestTenantRevision, tenant.Revision)
 	}
 	for _, accessKey := range delta.AccessKeys {
 		m.accessKeys.Set(accessKey.ID, accessKey)

@@ -47,6 +47,8 @@ type Map struct {
 	buckets       *btree.Map[BucketID, *Bucket]
 	bucketsByName *btree.Map[string, *Bucket]
 	revokedPeers  map[rpc.Peer]bool
+	// latestTenantRevision is the highest Tenant.Revision.
+	latestTenantRevision Revision
 	// latestRebuildOrders indexes RebuildOrders.
 	latestRebuildOrders map[ring.PartitionID]*RebuildOrder
 }
@@ -222,6 +224,9 @@ func (m *Map) AllPlacements() iter.Seq[ring.Placement] {
 		}
 	}
 }
+
+// LatestTenantRevision returns the revision of the last restricting change to any tenant.
+func (m *Map) LatestTenantRevision() Revision { return m.latestTenantRevision }
 
 // TenantCount returns the number of tenants.
 func (m *Map) TenantCount() int { return m.tenants.Len() }

@@ -116,6 +116,9 @@ func (u *update) restoreVersions() error {
 	if err := checkBucketActive(u.bucket); err != nil {
 		return err
 	}
+	if now := u.input.ReferenceTime.UnixMilli(); request.Deadline != 0 && now >= request.Deadline {
+		return newError(CodePreconditionFailed, "the restore has timed out: deadline=%d reference_time=%d", request.Deadline, now)
+	}
 	if request.Digest != value.computeRestoreDigest() {
 		return &Error{Code: codeNeedsPage}
 	}

@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -28,10 +29,28 @@ type RestoreOutput struct {
 	DueRuleID string
 }
 
+// RestoreCondition ties a restore to what its issuer has seen. The zero value sets no condition.
+type RestoreCondition struct {
+	// Digest is the result of ReadRestoreDigest.
+	Digest [16]byte
+	// Deadline is a reference time in Unix milliseconds.
+	Deadline int64
+}
+
+// ReadRestoreDigest returns a digest of the versions and the trash of key.
+func (s *Service) ReadRestoreDigest(key catalog.Key) (digest [16]byte, err error) {
+	h, err := s.openKey(key)
+	if err != nil {
+		return digest, err
+	}
+	value, err := h.readValue()
+	return value.computeRestoreDigest(), err
+}
+
 // Restore undoes, in one update, the expiries and purges in the trash of a key of an active bucket. It copies no
 // object bytes, and removes nothing but the delete markers that those expiries added. If undeletes, it also restores
 // what a client has deleted since. Only a node may call it.
-func (s *Service) Restore(key catalog.Key, undeletes bool) (RestoreOutput, error) {
+func (s *Service) Restore(key catalog.Key, undeletes bool, condition RestoreCondition) (RestoreOutput, error) {
 	for attempt := range maxAttemptCount {
 		if attempt > 0 {
 			conflictBackoff.Sleep(s.runtime, attempt-1)
@@ -40,7 +59,7 @@ func (s *Service) Restore(key catalog.Key, undeletes bool) (RestoreOutput, error
 		if err != nil {
 			return RestoreOutput{}, err
 		}
-		output, err := h.attemptRestore(undeletes)
+		output, err := h.attemptRestore(undeletes, condition)
 		if GetCode(err) != codeNeedsPage {
 			return output, err
 		}
@@ -49,7 +68,7 @@ func (s *Service) Restore(key catalog.Key, undeletes bool) (RestoreOutput, error
 }
 
 // attemptRestore returns codeNeedsPage after a conflict.
-func (h *objectRequest) attemptRestore(undeletes bool) (RestoreOutput, error) {
+func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreCondition) (RestoreOutput, error) {
 	value, err := h.readValue()
 	if err = cmp.Or(err, checkBucketActive(h.bucket)); err != nil || !value.hasTrash() {
 		return RestoreOutput{}, err
@@ -65,7 +84,10 @@ func (h *objectRequest) attemptRestore(undeletes bool) (RestoreOutput, error) {
 	sortVersions(planner.trash)
 	plan := planner.planRestore()
 	if len(plan.restored) > 0 {
-		if err := h.commitRestore(&value, plan); err != nil {
+		if condition != (RestoreCondition{}) && condition.Digest != value.computeRestoreDigest() {
+			return RestoreOutput{}, rpc.Errorf(rpc.CodeConflict, "key=%v has changed since the restore was requested", h.key)
+		}
+		if err := h.commitRestore(&value, plan, condition.Deadline); err != nil {
 			return RestoreOutput{}, err
 		}
 	}
@@ -81,8 +103,8 @@ func (h *objectRequest) findDueRule(version *descriptor, newerCount int, isOnlyV
 }
 
 // commitRestore writes all pages of the key anew.
-func (h *objectRequest) commitRestore(value *objectValue, plan *restorePlan) error {
-	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions}
+func (h *objectRequest) commitRestore(value *objectValue, plan *restorePlan, deadline int64) error {
+	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions, Deadline: deadline}
 	request.Trash = slices.Concat(plan.superseded, plan.due)
 	var pages, trashPages [][]descriptor
 	if len(plan.versions) > spillVersionCount || len(plan.versions) > keptVersionCount && sumSizes(plan.versions) > spillVersionsSize {

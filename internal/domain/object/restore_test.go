@@ -22,7 +22,7 @@ type restoreCounts struct{ restored, superseded, due int }
 
 func (f *fixture) checkRestore(undeletes bool, expected restoreCounts) {
 	f.t.Helper()
-	output, err := f.node.Restore(f.key, undeletes)
+	output, err := f.node.Restore(f.key, undeletes, RestoreCondition{})
 	checkCode(f.t, err, "")
 	checkEqual(f.t, "restore_counts", restoreCounts{len(output.Restored), output.SupersededCount, output.DueCount}, expected)
 	checkEqual(f.t, "trash_count", len(f.listTrash()), expected.superseded+expected.due)
@@ -182,7 +182,7 @@ func TestLaterClientWriteWinsOverRestore(t *testing.T) {
 			runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 				f.runSteps(testCase.steps, new([]VersionID))
 				for index, expected := range []string{testCase.expected, testCase.expectedAfterUndelete, testCase.expectedAfterUndelete} {
-					_, err := f.node.Restore(f.key, index > 0)
+					_, err := f.node.Restore(f.key, index > 0, RestoreCondition{})
 					checkCode(t, err, "")
 					checkEqual(t, "contents", f.describeContents(), expected)
 				}

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple Target Plan Request Result Entry LogQuery LogPage planRequest restoreRequest RestoreResult
+//msgp:vartuple Target Plan Request Result Entry LogQuery LogPage planRequest restoreRequest RestoreResult digestReply
 //msgp:replace jobs.Name with:string
 //msgp:limit arrays:65536 maps:16
 
@@ -21,6 +21,7 @@ var (
 	removeMethod  = rpc.NewMethod[Request, Result](rpc.RemovalMethods+2, "removal.remove", rpc.RoleDaemon)
 	logMethod     = rpc.NewMethod[LogQuery, LogPage](rpc.RemovalMethods+3, "removal.query_log", rpc.RoleAdmin)
 	restoreMethod = rpc.NewMethod[restoreRequest, RestoreResult](rpc.RemovalMethods+4, "removal.restore", rpc.RoleAdmin)
+	digestMethod  = rpc.NewMethod[restoreRequest, digestReply](rpc.RemovalMethods+6, "removal.read_restore_digest", rpc.RoleAdmin)
 )
 
 // The jobs that remove blobs, records and versions.
@@ -174,4 +175,9 @@ type restoreRequest struct {
 	Undeletes bool
 	// Revision is a catalog revision that the node must know, so that it evaluates the current lifecycle rules.
 	Revision catalog.Revision
+	// Digest and Deadline are those of object.RestoreCondition. They are zero below cluster version 3.
+	Digest   [16]byte
+	Deadline int64
 }
+
+type digestReply struct{ Digest [16]byte }

@@ -2,27 +2,72 @@ package removal
 
 import (
 	"fmt"
+	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/jobs"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/transport/rpc"
 )
 
+const (
+	// restoreTimeout is the time within which the update of a restore must be evaluated.
+	restoreTimeout       = time.Minute
+	maxRestoreRetryCount = 11
+)
+
+var restoreBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 2 * time.Second}
+
 // Restore undoes the expiries and purges in the trash of key, as object.Service.Restore does. It requires the
-// administrator's role.
+// administrator's role. However long its request is delayed, it changes only the state that it has seen, and only within restoreTimeout.
 func (c Client) Restore(key catalog.Key, undeletes bool) (*RestoreResult, error) {
+	for retryCount := 0; ; retryCount++ {
+		result, err := c.attemptRestore(key, undeletes)
+		if rpc.GetCode(err) != rpc.CodeConflict || retryCount == maxRestoreRetryCount {
+			return result, err
+		}
+		restoreBackoff.Sleep(c.Environment.Runtime, retryCount)
+	}
+}
+
+// attemptRestore fails with rpc.CodeConflict if key changes during the call.
+func (c Client) attemptRestore(key catalog.Key, undeletes bool) (*RestoreResult, error) {
 	request := &restoreRequest{Key: key, Undeletes: undeletes}
 	if bucket := c.Environment.Maps.Current().FindBucket(key.Bucket()); bucket != nil {
 		request.Revision = bucket.Revision
 	}
+	if maps := c.Environment.Maps; maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
+		seen, err := jobs.CallNode(jobs.Client(c), digestMethod, &restoreRequest{Key: key, Revision: request.Revision}, jobs.StepTimeout)
+		if err != nil {
+			return nil, err
+		}
+		request.Digest, request.Deadline = seen.Digest, maps.ReferenceTime().Add(restoreTimeout).UnixMilli()
+	}
 	return jobs.CallNode(jobs.Client(c), restoreMethod, request, jobs.StepTimeout)
 }
 
-func (s *Server) handleRestore(caller rpc.Peer, request *restoreRequest) (*RestoreResult, error) {
+func (s *Server) checkRestoreRevision(request *restoreRequest) error {
 	if revision := s.Maps.Current().Revision; revision < request.Revision {
-		return nil, rpc.Errorf(rpc.CodeStaleMap, "catalog revision=%d is below %d", revision, request.Revision)
+		return rpc.Errorf(rpc.CodeStaleMap, "catalog revision=%d is below %d", revision, request.Revision)
 	}
-	output, err := s.Objects.Restore(request.Key, request.Undeletes)
+	return nil
+}
+
+func (s *Server) handleReadRestoreDigest(_ rpc.Peer, request *restoreRequest) (*digestReply, error) {
+	if err := s.checkRestoreRevision(request); err != nil {
+		return nil, err
+	}
+	digest, err := s.Objects.ReadRestoreDigest(request.Key)
+	return &digestReply{Digest: digest}, err
+}
+
+func (s *Server) handleRestore(caller rpc.Peer, request *restoreRequest) (*RestoreResult, error) {
+	if err := s.checkRestoreRevision(request); err != nil {
+		return nil, err
+	}
+	condition := object.RestoreCondition{Digest: request.Digest, Deadline: request.Deadline}
+	output, err := s.Objects.Restore(request.Key, request.Undeletes, condition)
 	if err != nil {
 		return nil, fmt.Errorf("restore key=%v: %w", request.Key, err)
 	}

@@ -118,4 +118,5 @@ func (s *Server) Register(mux *rpc.Mux) {
 	removeMethod.Handle(mux, s.handleRemove)
 	logMethod.Handle(mux, s.handleQueryLog)
 	restoreMethod.Handle(mux, s.handleRestore)
+	digestMethod.Handle(mux, s.handleReadRestoreDigest)
 }

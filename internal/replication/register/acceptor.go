@@ -36,6 +36,8 @@ func (s *Server) registerAcceptor(mux *rpc.Mux) {
 	switchMethod.Handle(mux, s.handleSwitch)
 	activateMethod.Handle(mux, s.handleActivate)
 	floorMethod.Handle(mux, s.handleRaiseFloor)
+	storeSettlementMethod.Handle(mux, s.handleStoreSettlement)
+	settleMethod.Handle(mux, s.handleSettle)
 }
 
 // checkReadHeader validates h and makes the replica promise its ballot.
@@ -102,6 +104,9 @@ func (s *Server) queueAccept(caller rpc.Peer, request *acceptRequest, done func(
 		if p.Record.Version.Ballot != request.Header.Ballot || len(p.Blobs) != len(p.Record.Attached) {
 			return rpc.Errorf(rpc.CodeInvalid, "proposal for key=%v does not match its ballot or its blobs", p.Key)
 		}
+		if err := s.checkExecutionAge(request, p); err != nil {
+			return err
+		}
 	}
 	return d.accept(request, func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
 }
@@ -156,9 +161,13 @@ func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply,
 		}
 	}
 	s.recordAccess(request.Access)
+	var settledRevision catalog.Revision
+	if request.Access != (catalog.Access{}) {
+		settledRevision = d.getSettledRevision()
+	}
 	reply, err := d.readKeys(request)
 	if err == nil {
-		reply.Sequence = s.sequence.Load()
+		reply.Sequence, reply.SettledRevision = s.sequence.Load(), settledRevision
 	}
 	return reply, err
 }

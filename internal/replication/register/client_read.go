@@ -26,6 +26,8 @@ type readAttempt struct {
 	retry     retryState
 	// resolvedCopy is the blob copy that came with the coordinator's answer.
 	resolvedCopy probedCopy
+	// settledRevision is the revision through which a coordinator has settled the partition for this read.
+	settledRevision catalog.Revision
 	// singleKey and singleView save Read their allocations.
 	singleKey  [1]catalog.Key
 	singleView [1]view
@@ -110,6 +112,13 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	if err != nil {
 		return nil, nil, err
 	}
+	hasSettled, err := a.settleIfRequired(keys[0], replies)
+	if err != nil {
+		return nil, nil, err
+	}
+	if hasSettled {
+		return a.probeKeys(keys, hedge)
+	}
 	views, err := appendViews(a.singleView[:0], a.placement, replies, len(keys))
 	if mayOmit && errors.Is(err, errRecordOmitted) {
 		return a.probeKeys(keys, hedge)
@@ -120,11 +129,11 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	return views, replies, a.resolveViews(keys, views)
 }
 
-// resolveViews is read rule 3: it asks the coordinator for each record that is not known to be chosen.
+// resolveViews is read rule 3: it asks the coordinator for each record that is not known to be chosen, or is an intent.
 func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) error {
 	var unresolved []int
 	for index, v := range views {
-		if !v.isChosen {
+		if !v.isChosen || v.record.isIntent() {
 			unresolved = append(unresolved, index)
 		}
 	}

@@ -33,6 +33,9 @@ type coordinator struct {
 	participants quorum.Votes[*statusReply]
 	// handBackAt is the earliest time at which the ballot yields to a preferred primary.
 	handBackAt time.Time
+	startedAt  time.Time
+	// obsoleteRanges holds those of the promises.
+	obsoleteRanges obsoleteRanges
 
 	// isClosed means that the ballot starts no further proposal. isEnded implies it.
 	isClosed, isEnded atomic.Bool
@@ -52,6 +55,9 @@ type coordinator struct {
 	// failedRounds holds the rounds whose outcome is unknown.
 	failedRounds []*round
 	isMerged     bool
+	// coversAllPrimaries means that every unchosen proposal of an earlier ballot on a primary is superseded, belongs to an
+	// uncertain key, or lies in an obsolete range that a quorum has stored.
+	coversAllPrimaries bool
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
 	uncertain     map[catalog.Key]version.Version
 	confirmations confirmations
@@ -71,7 +77,9 @@ type round struct {
 	first, last uint64
 	// chosenSequence is below every round of the ballot that was in progress when this one began.
 	chosenSequence uint64
-	finished       sched.Event
+	// revision is at or below that of the Map under which the local replica has accepted the proposals.
+	revision catalog.Revision
+	finished sched.Event
 }
 
 // end may be called under replica.mutex.

@@ -231,7 +231,7 @@ func (s *Server) prepareBallot(
 	d.recordBallot(ballot)
 	c := &coordinator{
 		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants,
-		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{},
+		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{}, startedAt: s.environment.Runtime.Now(),
 	}
 	// The offset spreads the feed checks of partitions whose ballots start together.
 	c.uncheckedCount.Store(int64(s.environment.Runtime.Uint64() % feedCheckInterval))
@@ -260,6 +260,9 @@ func (s *Server) prepareBallot(
 	promises, c.incarnations = countPromises(d.placement, sent, promises)
 	if len(promises) < len(participants) {
 		return nil, nil, rpc.Errorf(rpc.CodeConflict, "a voter of partition=%v restarted during its recovery", d.partition)
+	}
+	for _, promise := range promises {
+		c.obsoleteRanges = mergeObsoleteRanges(version.Version{}, c.obsoleteRanges, promise.Reply.ObsoleteRanges)
 	}
 	s.recordStatuses(d, promises)
 	s.counters.ballots.Add(1)

@@ -45,6 +45,8 @@ type replicaState struct {
 	// RepairedThrough is a checkpoint that the replica was entitled to commit, or zero. A change of Floor or
 	// CompleteThrough clears it.
 	RepairedThrough version.Version
+	// ObsoleteRanges is empty below cluster version 3. Its elements never change.
+	ObsoleteRanges []versionRange
 }
 
 // deviceLoss lists the partitions in which a device was a voter when it last started with an old or empty disk.

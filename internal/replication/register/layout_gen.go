@@ -179,8 +179,8 @@ func (z *encodedReplacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Promise")
@@ -213,6 +213,14 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "RepairedThrough")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
+	for za0002 := range z.ObsoleteRanges {
+		o, err = z.ObsoleteRanges[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges", za0002)
+			return
+		}
 	}
 	return
 }
@@ -287,6 +295,27 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges")
+			return
+		}
+		if cap(z.ObsoleteRanges) >= int(zb0003) {
+			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0003]
+		} else {
+			z.ObsoleteRanges = make([]versionRange, zb0003)
+		}
+		for za0002 := range z.ObsoleteRanges {
+			bts, err = z.ObsoleteRanges[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObsoleteRanges", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -305,6 +334,9 @@ func (z *replicaState) Msgsize() (s int) {
 	for za0001 := range z.Incarnations {
 		s += z.Incarnations[za0001].Msgsize()
 	}
-	s += z.ActiveIncarnation.Msgsize() + z.RepairedThrough.Msgsize()
+	s += z.ActiveIncarnation.Msgsize() + z.RepairedThrough.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.ObsoleteRanges {
+		s += z.ObsoleteRanges[za0002].Msgsize()
+	}
 	return
 }

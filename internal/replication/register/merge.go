@@ -153,15 +153,16 @@ func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply], surv
 		c.mutex.Lock()
 		c.confirmations.isFirst = true
 		c.mutex.Unlock()
-		c.finishMerge(nil)
+		c.finishMerge(nil, promises, nil)
 		return true
 	}
-	settledThrough, uncertain := c.replica.lastMerged.Load().exportMerge()
+	inherited := c.replica.lastMerged.Load()
+	settledThrough, uncertain := inherited.exportMerge()
 	if settledThrough.Less(surveyed.highest) {
 		return false
 	}
 	c.replica.learnProgress(promises)
-	c.finishMerge(uncertain)
+	c.finishMerge(uncertain, promises, inherited)
 	return true
 }
 
@@ -185,7 +186,8 @@ func (c *coordinator) mergeChanges(statuses quorum.Votes[*statusReply]) (err err
 	if err != nil {
 		return err
 	}
-	settledThrough, uncertain := c.replica.lastMerged.Load().exportMerge()
+	inherited := c.replica.lastMerged.Load()
+	settledThrough, uncertain := inherited.exportMerge()
 	known := c.replica.learnProgress(statuses)
 	err = c.scanChanges(surveyed, settledThrough, version.Version{Ballot: c.ballot}, func(changes []heldChange) error {
 		if !c.IsCurrent() {
@@ -196,7 +198,7 @@ func (c *coordinator) mergeChanges(statuses quorum.Votes[*statusReply]) (err err
 	if err != nil {
 		return err
 	}
-	c.finishMerge(uncertain)
+	c.finishMerge(uncertain, statuses, inherited)
 	return nil
 }
 
@@ -289,10 +291,12 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 	return remaining, err
 }
 
-func (c *coordinator) finishMerge(uncertain map[catalog.Key]version.Version) {
+// finishMerge follows a comparison with members, which has skipped the changes that inherited had settled.
+func (c *coordinator) finishMerge(uncertain map[catalog.Key]version.Version, members quorum.Votes[*statusReply], inherited *coordinator) {
+	coversAllPrimaries := containsAllPrimaries(c.placement, members.Contains) && inherited.hasCoveredAllPrimaries()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isMerged, c.uncertain = true, uncertain
+	c.isMerged, c.uncertain, c.coversAllPrimaries = true, uncertain, coversAllPrimaries
 	c.replica.lastMerged.Store(c)
 }
 

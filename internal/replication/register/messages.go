@@ -15,6 +15,7 @@ import (
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest rewriteRequest
 //msgp:vartuple sealRequest listChangesRequest ConfirmedRange Work workReply ChangePage bucketRequest bucketReply devicePartitions
+//msgp:vartuple versionRange settlementRequest
 
 const (
 	clientRoles      = rpc.RoleNode | rpc.RoleGateway
@@ -43,6 +44,8 @@ var (
 	repairedMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+13, "register.mark_repaired", rpc.RoleNode)
 	adoptMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+14, "register.adopt", rpc.RoleNode)
 	floorMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+15, "register.raise_floor", rpc.RoleNode)
+
+	storeSettlementMethod = rpc.NewMethod[settlementRequest, rpc.Empty](rpc.RegisterMethods+16, "register.store_settlement", rpc.RoleNode)
 )
 
 // Methods of a coordinator.
@@ -52,10 +55,12 @@ var (
 	resolveMethod     = rpc.NewMethod[resolveRequest, resolveReply](rpc.RegisterMethods+34, "register.resolve", readerRoles)
 	recoverMethod     = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+35, "register.recover", rpc.RoleNode)
 	fenceMethod       = rpc.NewMethod[fenceRequest, rpc.Empty](rpc.RegisterMethods+36, "register.raise_fence", rpc.RoleNode)
-	listChangesMethod = rpc.NewMethod[listChangesRequest, ChangePage](rpc.RegisterMethods+37, "register.list_changes", maintenanceRoles)
-	checkpointMethod  = rpc.NewMethod[sealRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
-	moveMethod        = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+39, "register.synchronize_move", maintenanceRoles)
-	rewriteMethod     = rpc.NewMethod[rewriteRequest, rpc.Empty](rpc.RegisterMethods+40, "register.rewrite", maintenanceRoles)
+	listChangesMethod = rpc.NewMethod[listChangesRequest, ChangePage](rpc.RegisterMethods+37, "register.list_changes",
+		maintenanceRoles|rpc.RoleAdmin)
+	checkpointMethod = rpc.NewMethod[sealRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
+	moveMethod       = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+39, "register.synchronize_move", maintenanceRoles)
+	rewriteMethod    = rpc.NewMethod[rewriteRequest, rpc.Empty](rpc.RegisterMethods+40, "register.rewrite", maintenanceRoles)
+	settleMethod     = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+41, "register.settle", readerRoles)
 )
 
 // Methods of a node.
@@ -114,6 +119,17 @@ type statusReply struct {
 	// RepairedThrough is the checkpoint that the replica can adopt without an Install, or zero.
 	RepairedThrough version.Version
 	IsCoordinating  bool
+	ObsoleteRanges  []versionRange
+}
+
+// versionRange excludes both ends.
+type versionRange struct{ After, Before version.Version }
+
+// settlementRequest states that the partition is settled through Revision once a quorum has stored ObsoleteRanges.
+type settlementRequest struct {
+	Header         header
+	ObsoleteRanges []versionRange
+	Revision       catalog.Revision
 }
 
 // prepareRequest also activates a device.
@@ -126,6 +142,8 @@ type prepareRequest struct {
 	Progress progress
 	// Revision is set in the Prepare of a recovery, and contains the incarnations that it announces.
 	Revision catalog.Revision
+	// ObsoleteRanges is set in an activation, so that they survive the loss of disks.
+	ObsoleteRanges []versionRange
 }
 
 type proposal struct {
@@ -144,6 +162,8 @@ type acceptRequest struct {
 	UsesReserve bool
 	// ChosenSequence and FedSequence are the progress under Header.Ballot, or 0.
 	ChosenSequence, FedSequence uint64
+	// SettledRevision is a catalog revision through which the partition is settled, or 0.
+	SettledRevision catalog.Revision
 	// Payload, unless it is empty, is the Data of the only blob of the only proposal.
 	rpc.Payload `msg:"-"`
 }

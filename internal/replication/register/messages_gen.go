@@ -335,8 +335,8 @@ func (z *Work) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *acceptRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -373,6 +373,11 @@ func (z *acceptRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.UsesReserve)
 	o = msgp.AppendUint64(o, z.ChosenSequence)
 	o = msgp.AppendUint64(o, z.FedSequence)
+	o, err = z.SettledRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SettledRevision")
+		return
+	}
 	return
 }
 
@@ -501,6 +506,14 @@ func (z *acceptRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SettledRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettledRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -523,7 +536,7 @@ func (z *acceptRequest) Msgsize() (s int) {
 	for za0002 := range z.Accesses {
 		s += z.Accesses[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.SettledRevision.Msgsize()
 	return
 }
 
@@ -2060,8 +2073,8 @@ func (z *partitionBallot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -2118,6 +2131,21 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
+	for za0003 := range z.ObsoleteRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.ObsoleteRanges[za0003].After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
+			return
+		}
+		o, err = z.ObsoleteRanges[za0003].Before.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
+			return
+		}
 	}
 	return
 }
@@ -2291,6 +2319,57 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges")
+			return
+		}
+		if zb0007 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ObsoleteRanges) >= int(zb0007) {
+			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0007]
+		} else {
+			z.ObsoleteRanges = make([]versionRange, zb0007)
+		}
+		for za0003 := range z.ObsoleteRanges {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObsoleteRanges", za0003)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.ObsoleteRanges[za0003].After.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.ObsoleteRanges[za0003].Before.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2313,7 +2392,10 @@ func (z *prepareRequest) Msgsize() (s int) {
 	for za0002 := range z.Progress.ChosenThrough {
 		s += z.Progress.ChosenThrough[za0002].Msgsize()
 	}
-	s += z.Progress.FedThrough.Msgsize() + z.Revision.Msgsize()
+	s += z.Progress.FedThrough.Msgsize() + z.Revision.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.ObsoleteRanges {
+		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize()
+	}
 	return
 }
 
@@ -3144,6 +3226,183 @@ func (z *sealRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *settlementRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Header.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header", "Route")
+		return
+	}
+	o, err = z.Header.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header", "Ballot")
+		return
+	}
+	o, err = z.Header.Incarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Header", "Incarnation")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
+	for za0001 := range z.ObsoleteRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.ObsoleteRanges[za0001].After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges", za0001, "After")
+			return
+		}
+		o, err = z.ObsoleteRanges[za0001].Before.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges", za0001, "Before")
+			return
+		}
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Header")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Header.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Header", "Route")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Header.Ballot.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Header", "Ballot")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Header.Incarnation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Header", "Incarnation")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ObsoleteRanges) >= int(zb0003) {
+			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0003]
+		} else {
+			z.ObsoleteRanges = make([]versionRange, zb0003)
+		}
+		for za0001 := range z.ObsoleteRanges {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObsoleteRanges", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.ObsoleteRanges[za0001].After.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0001, "After")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.ObsoleteRanges[za0001].Before.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0001, "Before")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *settlementRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.ObsoleteRanges {
+		s += 1 + z.ObsoleteRanges[za0001].After.Msgsize() + z.ObsoleteRanges[za0001].Before.Msgsize()
+	}
+	s += z.Revision.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *stageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -3324,8 +3583,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -3397,6 +3656,21 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsCoordinating)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
+	for za0003 := range z.ObsoleteRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.ObsoleteRanges[za0003].After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
+			return
+		}
+		o, err = z.ObsoleteRanges[za0003].Before.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
+			return
+		}
+	}
 	return
 }
 
@@ -3617,6 +3891,57 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObsoleteRanges")
+			return
+		}
+		if zb0007 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ObsoleteRanges) >= int(zb0007) {
+			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0007]
+		} else {
+			z.ObsoleteRanges = make([]versionRange, zb0007)
+		}
+		for za0003 := range z.ObsoleteRanges {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObsoleteRanges", za0003)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.ObsoleteRanges[za0003].After.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.ObsoleteRanges[za0003].Before.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3639,7 +3964,10 @@ func (z *statusReply) Msgsize() (s int) {
 	for za0002 := range z.Progress.ChosenThrough {
 		s += z.Progress.ChosenThrough[za0002].Msgsize()
 	}
-	s += z.Progress.FedThrough.Msgsize() + z.RepairedThrough.Msgsize() + msgp.BoolSize
+	s += z.Progress.FedThrough.Msgsize() + z.RepairedThrough.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.ObsoleteRanges {
+		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize()
+	}
 	return
 }
 
@@ -4166,6 +4494,67 @@ func (z *updateStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z updateStatus) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *versionRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o, err = z.Before.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *versionRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Before.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Before")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *versionRange) Msgsize() (s int) {
+	s = 1 + z.After.Msgsize() + z.Before.Msgsize()
 	return
 }
 

@@ -69,6 +69,8 @@ type readReply struct {
 	Recovery *recoveryMark
 	// Sequence is the last sequence number that the node has assigned. Only the reply to a readRequest has it.
 	Sequence uint64
+	// SettledRevision is a catalog revision through which the partition is settled, or 0. Only the reply to a client has it.
+	SettledRevision catalog.Revision
 }
 
 // PayloadField implements rpc.PayloadCarrier.

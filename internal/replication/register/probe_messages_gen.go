@@ -203,8 +203,8 @@ func (z *probedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Markers")
@@ -248,6 +248,11 @@ func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Sequence)
+	o, err = z.SettledRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SettledRevision")
+		return
+	}
 	return
 }
 
@@ -399,6 +404,14 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SettledRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettledRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -429,7 +442,7 @@ func (z *readReply) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Recovery.Incarnation.Msgsize() + z.Recovery.Through.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.SettledRevision.Msgsize()
 	return
 }
 

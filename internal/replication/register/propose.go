@@ -79,7 +79,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	defer c.finishRound(r)
 
 	request.ChosenSequence, request.FedSequence = r.chosenSequence, c.fedSequence.Load()
-	request.Header = c.makeHeader(m, self)
+	request.Header, request.SettledRevision = c.makeHeader(m, self), c.replica.getSettledRevision()
 	accepts := c.newAcceptRound(request)
 	defer accepts.recycle()
 	if err := s.queueAccept(m.DevicePeer(self), &accepts.request, accepts.BeginLocalRequest(self)); err != nil {
@@ -130,7 +130,7 @@ func (c *coordinator) beginRound(proposals []proposal) (*round, error) {
 		return nil, c.makeEndedError()
 	}
 	last := c.server.sequence.Add(uint64(len(proposals)))
-	r := &round{first: last + 1 - uint64(len(proposals)), last: last}
+	r := &round{first: last + 1 - uint64(len(proposals)), last: last, revision: c.server.environment.Maps.Current().Revision}
 	for index, p := range proposals {
 		p.Record.Version = version.Version{Ballot: c.ballot, Sequence: r.first + uint64(index)}
 	}

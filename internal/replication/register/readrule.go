@@ -18,6 +18,8 @@ type view struct {
 	isChosen bool
 	// markers holds the highest of each marker among the replies.
 	markers markers
+	// holders is a subset of the devices that hold record. It is nil if isChosen is set.
+	holders ring.List
 }
 
 func mergeMarkers(a, b markers) markers {
@@ -77,7 +79,13 @@ func evaluateKey(
 		return false
 	})
 	record, err := winner.decode()
-	return view{record: record, isChosen: isChosen, markers: highest}, err
+	result := view{record: record, isChosen: isChosen, markers: highest}
+	for index := 0; !isChosen && index < len(replies); index++ {
+		if getHeld(index).Version == winner.Version {
+			result.holders = append(result.holders, replies[index].Device)
+		}
+	}
+	return result, err
 }
 
 // evaluateKeys returns a view of each of the keyCount keys of a readRequest.

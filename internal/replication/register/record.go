@@ -35,7 +35,20 @@ type Record struct {
 	Revision catalog.Revision
 	// History is nil in a record that was read without it.
 	History *History
+	// Stage is zero below cluster version 3.
+	Stage Stage
 }
+
+// Stage is the role of a record in an internal update. The values are part of the disk and wire formats.
+type Stage uint8
+
+// The stages. Every other record has the zero Stage.
+const (
+	// StageIntent has the contents of its predecessor. A minority may hold a successor.
+	StageIntent Stage = iota + 1
+	// StageExecution has the result of the update.
+	StageExecution
+)
 
 // History is what a record remembers of past writes. Its bounds never decrease.
 type History struct {

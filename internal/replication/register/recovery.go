@@ -196,6 +196,7 @@ func (s *Server) recoverVoters(d destination) error {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
 		return &prepareRequest{
 			Header: h, Incarnations: c.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
+			ObsoleteRanges: c.obsoleteRanges,
 		}
 	})
 	if hasLoss && surveyed.hasChanges {

@@ -44,6 +44,8 @@ type replica struct {
 	droppedThrough version.Version
 	// recovery is set before an activation lets the replica answer probes.
 	recovery atomic.Pointer[recoveryMark]
+	// settledRevision is the highest catalog.Revision that a coordinator has reported as settled. Its writer holds mutex.
+	settledRevision atomic.Uint64
 
 	mutex    sync.Mutex
 	state    replicaState
@@ -216,6 +218,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	if batch.state != nil {
 		if next, held := batch.state.Markers, r.state.Markers; next.Floor != held.Floor || next.CompleteThrough != held.CompleteThrough {
 			batch.state.RepairedThrough = version.Version{}
+			batch.state.ObsoleteRanges = mergeObsoleteRanges(next.Floor, batch.state.ObsoleteRanges)
 		}
 		batch.Set(makePartitionPrefix(storage.PrefixPartitionState, r.partition, 0), encodeState(batch.state))
 	}
@@ -358,6 +361,7 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 		return err
 	}
 	r.progress.recordAccept(request)
+	r.raiseSettledRevisionLocked(request.SettledRevision)
 	for _, p := range request.Proposals {
 		held, heldBlob, err := r.readHeadLocked(p.Key)
 		if err != nil {
@@ -410,6 +414,7 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 		}
 		state.Incarnations = mergeIncarnations(placement, state.Incarnations, request.Incarnations)
 		state.ActiveIncarnation = r.device.Incarnation
+		state.ObsoleteRanges = mergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
 		r.progress.addProgress(request.Progress)
 		return nil
 	})
@@ -443,7 +448,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
-		IsIntact: r.isIntactLocked(m),
+		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
 	}, nil
 }

@@ -39,7 +39,7 @@ func makeChanges(keys []catalog.Key) []change {
 }
 
 // loadChosen returns the latest chosen record of each key, whose locks the caller holds. It first
-// re-proposes a record that is not known to be chosen or is below the version of its change.
+// re-proposes a record that is not known to be chosen, is below the version of its change, or is an intent.
 func (c *coordinator) loadChosen(changes []change) ([]view, error) {
 	views := make([]view, len(changes))
 	var remoteIndexes []int
@@ -52,7 +52,7 @@ func (c *coordinator) loadChosen(changes []change) ([]view, error) {
 		if !isMerged || record.GetVersion().Less(uncertain) {
 			remoteIndexes = append(remoteIndexes, index)
 		}
-		views[index] = view{record, uncertain.IsZero(), latest}
+		views[index] = view{record: record, isChosen: uncertain.IsZero(), markers: latest}
 	}
 	// The local replica of an ended ballot may hold proposals that are not chosen.
 	if c.isEnded.Load() {
@@ -68,7 +68,7 @@ func (c *coordinator) loadChosen(changes []change) ([]view, error) {
 	}
 	var staleIndexes []int
 	for index, v := range views {
-		if !v.isChosen || v.record.GetVersion().Less(changes[index].Version) {
+		if !v.isChosen || v.record.GetVersion().Less(changes[index].Version) || v.record.isIntent() {
 			staleIndexes = append(staleIndexes, index)
 		}
 	}
@@ -106,7 +106,8 @@ func (c *coordinator) loadRemoteViews(changes []change, indexes []int, views []v
 	for position, index := range indexes {
 		local, remote := views[index], remoteViews[position]
 		remote.isChosen = remote.isChosen || known.isChosen(remote.record.GetVersion())
-		if local.record.GetVersion() != remote.record.GetVersion() {
+		// A re-proposal also supersedes a proposal that the merge has seen, and that this quorum lacks.
+		if local.record.GetVersion() != remote.record.GetVersion() || remote.record.GetVersion().Less(c.uncertain[keys[position]]) {
 			changes[index].Version = version.Highest
 		} else if remote.isChosen && local.markers.CompleteThrough == remote.markers.CompleteThrough {
 			delete(c.uncertain, keys[position])
@@ -153,11 +154,22 @@ func (c *coordinator) repropose(changes []change, indexes []int, views []view) e
 // makeReproposal attaches the inline blobs of a record that may not be chosen. If one is
 // unreadable, a quorum without that record proves that it was not chosen, and supplies an older one.
 func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) {
-	for v = c.dropUnauthorized(key, v); ; {
+	for {
+		var err error
+		v, err = c.dropStaleProposals(key, v)
+		if err != nil {
+			return proposal{}, err
+		}
 		record := v.getContents()
-		record.Revision = 0
-		// The blobs of a finished bucket are removed whatever its records say.
-		if bucket := c.server.environment.Maps.Current().FindBucket(key.Bucket()); v.isChosen || bucket != nil && bucket.IsFinished() {
+		if v.isChosen {
+			record.Revision = 0
+		}
+		if v.isChosen || record.Stage != StageExecution {
+			record.Stage = 0
+		} else if err := c.postponeExecution(key, &record); err != nil {
+			return proposal{}, err
+		}
+		if v.isChosen || c.isBucketFinished(key) {
 			record.Attached = nil
 		}
 		if v.record == nil {
@@ -185,27 +197,6 @@ func (c *coordinator) readBelow(key catalog.Key, bound version.Version) (view, e
 	return views[0], nil
 }
 
-// dropUnauthorized returns the view before a proposal that predates a restricting change of its
-// bucket or tenant, if a quorum proves that it was not chosen. Otherwise it must be completed.
-func (c *coordinator) dropUnauthorized(key catalog.Key, v view) view {
-	if v.isChosen || v.record.Revision == 0 {
-		return v
-	}
-	m := c.server.environment.Maps.Current()
-	// A Map from before the proposal holds no later change, and may lack the bucket.
-	if m.Revision <= v.record.Revision {
-		return v
-	}
-	access := catalog.Access{Tenant: m.FindBucket(key.Bucket()).Tenant, Revision: v.record.Revision}
-	if checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access) != nil &&
-		areAllReachable(c.server.environment, m, c.placement.Voters()) {
-		if earlier, err := c.readBelow(key, v.record.Version); err == nil {
-			return earlier
-		}
-	}
-	return v
-}
-
 func (c *coordinator) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []*blob.Copy, err error) {
 	for _, id := range ids {
 		inline, err := c.replica.device.Blobs.ReadSmallCopy(c.placement.Partition, key.Owner(), id)
@@ -224,7 +215,7 @@ func (c *coordinator) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []
 // record's round, but not for queued updates.
 func (c *coordinator) findChosen(changed change) *Record {
 	record, _, err := c.replica.readLatest(changed.Key)
-	if err != nil || record == nil || record.Version.Less(changed.Version) {
+	if err != nil || record == nil || record.Version.Less(changed.Version) || record.isIntent() {
 		return nil
 	}
 	if r := c.findRound(record.Version); r != nil {

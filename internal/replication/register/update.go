@@ -121,6 +121,8 @@ type draft struct {
 	evidence      writeEvidence
 	// isRequired means that the answers are valid only once the proposal is chosen.
 	isRequired bool
+	// hasIntent means that the proposal replaces a record with StageIntent.
+	hasIntent bool
 
 	retired         []blob.ID
 	retiresUnlisted bool
@@ -128,19 +130,30 @@ type draft struct {
 	freeingGrowth int
 }
 
+func (c *coordinator) newDraft(current view) *draft {
+	d := &draft{
+		record: current.getContents(), hasIntent: current.record.isIntent(),
+		version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
+	}
+	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.clone()
+	c.server.acknowledgments.trimHistory(d.record.History)
+	return d
+}
+
 // applyUpdates evaluates updates in order, with at most one proposal, and answers them.
 func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	s := c.server
-	// The lease is checked after the updates have arrived, and before the Map that evaluates them is read.
-	holdsLease := s.environment.Maps.HoldsCatalogLease()
 	views, err := c.loadChosen([]change{{Key: key}})
+	if err == nil {
+		err = c.proposeIntent(key, &views[0], updates)
+	}
 	if err != nil {
 		c.answerUpdates(updates, toRefusal(err))
 		return
 	}
-	d := &draft{record: views[0].getContents(), version: version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}}
-	d.record.Attached, d.record.Revision, d.record.History = nil, 0, d.record.History.clone()
-	s.acknowledgments.trimHistory(d.record.History)
+	// The lease is checked after the updates have arrived, and before the Map that evaluates them is read.
+	holdsLease := s.environment.Maps.HoldsCatalogLease()
+	d := c.newDraft(views[0])
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
 		err := c.evaluateUpdate(d, update)
@@ -280,6 +293,11 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if len(outcome.Next.Value) > MaxValueSize || len(outcome.Result) > maxResultSize {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d or result_size=%d exceeds %d or %d bytes",
 			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize, maxResultSize)
+	}
+	if update.isInternal() {
+		if err := d.addInternalChange(input.Map); err != nil {
+			return err
+		}
 	}
 	if outcome.FreesSpace {
 		d.freeingGrowth += max(len(outcome.Next.Value)-len(d.record.State.Value), 0)

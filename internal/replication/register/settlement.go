@@ -1,0 +1,202 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// A primary that is absent may hold proposals that were never chosen. A later coordinator that finds one while other voters
+// are down cannot tell it from an acknowledged write. A settlement stores on a quorum which versions are obsolete, so that it can.
+//
+// A partition is settled through a catalog revision if every proposal that a primary has accepted under an earlier
+// revision is chosen, is superseded, or lies in an obsolete range that a quorum has stored.
+
+// maxObsoleteRangeCount bounds the ranges of one replica.
+const maxObsoleteRangeCount = 64
+
+// obsoleteRanges is ordered and disjoint. No version in it is, or will ever be, the latest chosen one of its key.
+type obsoleteRanges = []versionRange
+
+func isObsolete(ranges obsoleteRanges, v version.Version) bool {
+	return slices.ContainsFunc(ranges, func(r versionRange) bool { return r.After.Less(v) && v.Less(r.Before) })
+}
+
+// mergeObsoleteRanges returns the union of lists, without the ranges that floor covers. If there are too many, it keeps
+// those that include the end of a ballot, where the proposals with an unknown outcome are.
+func mergeObsoleteRanges(floor version.Version, lists ...obsoleteRanges) (merged obsoleteRanges) {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b versionRange) int { return a.After.Compare(b.After) })
+	for _, r := range all {
+		switch last := len(merged) - 1; {
+		case !floor.Less(r.Before):
+		case last >= 0 && r.After.Less(merged[last].Before):
+			merged[last].Before = version.Max(merged[last].Before, r.Before)
+		default:
+			merged = append(merged, r)
+		}
+	}
+	excessCount := len(merged) - maxObsoleteRangeCount
+	merged = slices.DeleteFunc(merged, func(r versionRange) bool {
+		if excessCount <= 0 || r.After.Ballot != r.Before.Ballot {
+			return false
+		}
+		excessCount--
+		return true
+	})
+	return merged[max(excessCount, 0):]
+}
+
+func containsAllPrimaries(placement ring.Placement, contains func(ring.DeviceID) bool) bool {
+	return !slices.ContainsFunc(placement.Primaries(), func(device ring.DeviceID) bool { return !contains(device) })
+}
+
+// settleIfRequired is read rule 5: a client's read without some primary requires that the partition is settled through
+// the latest restricting change. If it has requested that, the caller must probe again.
+func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*readReply]) (hasSettled bool, err error) {
+	if a.access == (catalog.Access{}) || containsAllPrimaries(a.placement, replies.Contains) {
+		return false, nil
+	}
+	m := a.client.environment.Maps.Current()
+	// A bucket that is shared has the writes of other tenants.
+	required := max(m.FindBucket(key.Bucket()).Revision, m.LatestTenantRevision())
+	if m.ClusterVersion < rpc.ClusterVersion3 || required <= a.settledRevision ||
+		slices.ContainsFunc(replies, func(v quorum.Vote[*readReply]) bool { return required <= v.Reply.SettledRevision }) {
+		return false, nil
+	}
+	if err := a.client.settlePartition(m, a.placement, a.deadline); err != nil {
+		return false, err
+	}
+	a.settledRevision = m.Revision
+	return true, nil
+}
+
+// settlePartition settles placement through the revision of m. Like a write, it leaves a coordinator whose disk hangs.
+func (c *Client) settlePartition(m *catalog.Map, placement ring.Placement, deadline time.Time) error {
+	observed, err := c.observe(m, placement, observeRequest{}, deadline)
+	if err != nil {
+		return err
+	}
+	request := &header{Route: m.MakeRoute(placement, observed.Ballot.Device)}
+	overdue := overdueWrite{client: c, placement: placement, ballot: observed.Ballot}
+	_, err = quorum.CallDeviceUnless(c.environment, settleMethod, request.Route, request, deadline, overdue.isSuperseded)
+	if err != nil && IsCoordinatorFailure(err) {
+		c.ForgetCoordinator(placement.Partition, observed.Ballot.Device)
+	}
+	return err
+}
+
+// getSettledRevision returns 0 if the replica knows none.
+func (r *replica) getSettledRevision() catalog.Revision {
+	revision := catalog.Revision(r.settledRevision.Load())
+	if c := r.coordinator.Load(); c != nil && revision < c.server.environment.Maps.Current().Revision {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		revision = max(revision, c.getSettledRevisionLocked())
+	}
+	return revision
+}
+
+func (r *replica) raiseSettledRevisionLocked(revision catalog.Revision) {
+	r.settledRevision.Store(max(r.settledRevision.Load(), uint64(revision)))
+}
+
+// getSettledRevisionLocked returns 0 while earlier ballots are not settled.
+func (c *coordinator) getSettledRevisionLocked() catalog.Revision {
+	m := c.server.environment.Maps.Current()
+	switch {
+	case m.ClusterVersion < rpc.ClusterVersion3 || !c.coversAllPrimaries || len(c.uncertain) > 0 || c.isEnded.Load():
+		return 0
+	case len(c.rounds) > 0:
+		return c.rounds[0].revision
+	}
+	return m.Revision
+}
+
+// hasCoveredAllPrimaries is true for the nil coordinator, whose merge lets a later one skip no change.
+func (c *coordinator) hasCoveredAllPrimaries() bool {
+	if c == nil {
+		return true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.coversAllPrimaries
+}
+
+func (s *Server) handleSettle(caller rpc.Peer, request *header) (*rpc.Empty, error) {
+	c, err := s.findCoordinator(caller, request.Route)
+	if err != nil {
+		return nil, err
+	}
+	m := s.environment.Maps.Current()
+	if err := checkRevision(m, request.Route.Revision); err != nil {
+		return nil, err
+	}
+	ranges, err := c.listObsoleteRanges()
+	if err != nil {
+		return nil, err
+	}
+	r := newBallotRound(c, storeSettlementMethod, nil)
+	r.Hedge = &s.writeHedge
+	_, err = runBallotRound(c, r, func(h header) *settlementRequest {
+		return &settlementRequest{Header: h, ObsoleteRanges: ranges, Revision: m.Revision}
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.coversAllPrimaries = c.coversAllPrimaries || err == nil
+	return &rpc.Empty{}, err
+}
+
+// listObsoleteRanges returns the versions of earlier ballots that the local change index lacks once it has the latest
+// chosen record of every key. On success, every proposal of the ballot that began before the call is chosen.
+func (c *coordinator) listObsoleteRanges() (obsoleteRanges, error) {
+	if err := c.resolveUncertain(c.server.environment.Runtime.Now().Add(callTimeout)); err != nil {
+		return nil, err
+	}
+	if c.hasCoveredAllPrimaries() {
+		return c.obsoleteRanges, c.waitForRounds()
+	}
+	known, ranges := c.replica.learnProgress(nil), slices.Clone(c.obsoleteRanges)
+	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
+	previous := checkpoint
+	addRange := func(next version.Version) {
+		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
+			ranges = append(ranges, versionRange{After: previous, Before: next})
+		}
+		previous = next
+	}
+	err := c.replica.iterateChanges(checkpoint, end, func(entry change, _ int64) bool {
+		addRange(entry.Version)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	addRange(end)
+	// A proposal in progress may have hidden the chosen record of its key from the scan.
+	return mergeObsoleteRanges(checkpoint, ranges), c.waitForRounds()
+}
+
+func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementRequest) (*rpc.Empty, error) {
+	d, err := s.checkRoute(caller, request.Header.Route)
+	if err != nil {
+		return nil, err
+	}
+	err = d.update(func(batch *replicaBatch) error {
+		state := d.editStateLocked(batch)
+		state.ObsoleteRanges = mergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
+		return d.voteLocked(batch, request.Header)
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.raiseSettledRevisionLocked(request.Revision)
+	return &rpc.Empty{}, nil
+}
