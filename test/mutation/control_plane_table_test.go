@@ -8,6 +8,10 @@ var controlPlaneGroups = []mutationGroup{
 		{"refusal-precedes-raft", "service/controller/bucket_changes.go", "accessState(l, checkChange) != nil", "false"},
 		{"large-changes-are-serial", "service/controller/bucket_changes.go", "size >= largeChangeSize", "false"},
 		{"suspended-leader-grants-no-lease", "service/controller/handlers_node.go", ", max(0, l.leaseLimit.Sub(l.options.readBootClock())))", ")"},
+		{"stalled-leader-is-silent", "service/controller/transport.go", "if t.isDiskStalled() {", "if false {"},
+		{"full-disk-is-awaited", "service/controller/log_file.go", "storageerr.IsOutOfSpace(err)", "storageerr.IsOutOfSpace(nil)"},
+		{"entries-follow-snapshot", "service/controller/transport.go", "\tt.matchSnapshot(call)\n", ""},
+		{"heartbeats-use-main-loop", "service/controller/transport.go", "(func(raft.RPC)) {\n", "(handle func(raft.RPC)) {\n\tdefer t.NetworkTransport.SetHeartbeatHandler(handle)\n"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"restore-keeps-forked-starts", "service/controller/state/restore_starts.go", "return &merged", "return device"},

@@ -52,17 +52,27 @@ type leader struct {
 	quorumFinder monitor.QuorumFinder
 }
 
-// watchLeadership runs one leader at a time.
+// watchLeadership runs one leader at a time, and none while the disk is stalled.
 func (c *controller) watchLeadership(ctx context.Context) {
+	stallChecks := time.NewTicker(stallPollInterval)
+	defer stallChecks.Stop()
 	for isLeader := false; ctx.Err() == nil; {
 		lifetime, cancel := context.WithCancel(ctx)
 		var tasks sync.WaitGroup
-		if isLeader {
+		isStalled := c.isDiskStalled()
+		if isStalled {
+			c.logger.Error("neither leading nor voting", "data_directory", c.options.DataDirectory, "error", errDiskStalled)
+		} else if isLeader {
 			tasks.Go(func() { c.runLeader(lifetime) })
 		}
-		select {
-		case isLeader = <-c.raft.LeaderCh():
-		case <-ctx.Done():
+		for hasChanged := false; !hasChanged && ctx.Err() == nil; {
+			select {
+			case isLeader = <-c.raft.LeaderCh():
+				hasChanged = true
+			case <-stallChecks.C:
+				hasChanged = c.isDiskStalled() != isStalled
+			case <-ctx.Done():
+			}
 		}
 		cancel()
 		tasks.Wait()

@@ -12,8 +12,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"ringstore/internal/base/atomicfile"
+	"ringstore/internal/base/storageerr"
 
 	"github.com/hashicorp/raft"
 )
@@ -48,6 +50,7 @@ type logFile struct {
 
 	// writeMutex orders changes, and precedes mutex.
 	writeMutex sync.Mutex
+	writes     writeTimer
 	// mutex guards the fields below. Only a holder of writeMutex changes logContents.
 	mutex sync.RWMutex
 	logContents
@@ -167,20 +170,32 @@ func writeCommittedSize(file *os.File, size int64) error {
 	return err
 }
 
-func (l *logFile) appendFrames(bodies ...[]byte) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	var frames []byte
-	for _, body := range bodies {
-		frames = appendFrame(frames, l.size+int64(len(frames)), body)
-	}
+// commitFrames may be repeated after a failed sync, because it writes every changed byte again.
+func (l *logFile) commitFrames(frames []byte) error {
 	if _, err := l.file.WriteAt(frames, l.size); err != nil {
 		return err
 	}
 	if err := l.syncFile(l.file); err != nil {
 		return err
 	}
-	if err := l.commitSize(l.file, l.size+int64(len(frames))); err != nil {
+	return l.commitSize(l.file, l.size+int64(len(frames)))
+}
+
+func (l *logFile) appendFrames(bodies ...[]byte) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	defer l.writes.startWrite()()
+	var frames []byte
+	for _, body := range bodies {
+		frames = appendFrame(frames, l.size+int64(len(frames)), body)
+	}
+	// Raft panics if it cannot store a term, so a full filesystem is treated as a disk that hangs.
+	err := l.commitFrames(frames)
+	for storageerr.IsOutOfSpace(err) {
+		time.Sleep(stallPollInterval)
+		err = l.commitFrames(frames)
+	}
+	if err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -194,6 +209,7 @@ func (l *logFile) appendFrames(bodies ...[]byte) error {
 // replaceContents syncs a new file with values and entries, renames it, then syncs the directory. The caller holds
 // writeMutex, or is the only user of l.
 func (l *logFile) replaceContents(values map[string][]byte, entries iter.Seq2[*raft.Log, error]) error {
+	defer l.writes.startWrite()()
 	var contents logContents
 	file, err := atomicfile.Replace(l.path, l.syncFile, func(file *os.File) error {
 		contents = makeLogContents(file)

@@ -10,6 +10,9 @@ import (
 )
 
 func (c *controller) checkReadiness() error {
+	if c.isDiskStalled() {
+		return errDiskStalled
+	}
 	if !c.isAdmitted.Load() {
 		return errors.New("catching up with the leader")
 	}
@@ -25,7 +28,8 @@ func (c *controller) collectMetrics(samples telemetry.Samples) {
 	c.options.Credentials.CollectMetrics(samples)
 	l, m := c.leader.Load(), c.machine.getMap()
 	samples.AddFlag("controller_leader", "Whether this controller leads.", l != nil)
-	samples.AddFlag("controller_voter", "Whether this controller has caught up since it started.", c.isAdmitted.Load())
+	samples.AddFlag("controller_voter", "Whether this controller has caught up since it started, and can write.",
+		c.isAdmitted.Load() && !c.isDiskStalled())
 	samples.AddGauge("controller_revision", "Catalog revision that this controller has applied.", float64(m.Revision))
 	if l != nil && m.Revision > 0 {
 		status := l.describeCluster()

@@ -6,6 +6,7 @@ package controller
 import (
 	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"ringstore/internal/transport/pki"
@@ -39,6 +40,10 @@ type Options struct {
 	snapshotThreshold uint64
 	// followerTimeout defaults to followerTimeoutFactor times ElectionTimeout.
 	followerTimeout time.Duration
+	// stallTimeout defaults to defaultStallTimeout.
+	stallTimeout time.Duration
+	// syncFile, if set, replaces os.File.Sync for the Raft log.
+	syncFile func(*os.File) error
 	// supportedVersion defaults to rpc.SupportedClusterVersion.
 	supportedVersion rpc.ClusterVersion
 	// readWallClock, if set, replaces time.Now in probe replies.

@@ -109,7 +109,8 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 	l := c.leader.Load()
 	return &probeReply{
 		WallClock: c.readWallClock().UnixMilli(), Term: getStatistic("term"), Log: log, AppliedIndex: getStatistic("applied_index"),
-		CallerAppliedIndex: c.store.getCounter(makeAppliedIndexKey(caller.ID)), IsLeader: l != nil, IsAdmitted: c.isAdmitted.Load(),
+		CallerAppliedIndex: c.store.getCounter(makeAppliedIndexKey(caller.ID)), IsLeader: l != nil,
+		IsAdmitted:  c.isAdmitted.Load() && !c.isDiskStalled(),
 		HasLostData: c.store.getCounter(dataLossKey) != 0, GroupID: c.store.getGroupID(),
 		IsFollowed: l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
 	}, nil
@@ -172,7 +173,7 @@ func (c *controller) watchPeers(ctx context.Context) error {
 			return err
 		}
 		interval = c.options.ElectionTimeout
-		if !own.IsAdmitted {
+		if !c.isAdmitted.Load() {
 			interval /= 5
 			if err := admission.advance(own, members); err != nil {
 				return fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)

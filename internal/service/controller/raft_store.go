@@ -52,6 +52,9 @@ func openRaftStore(options Options, logger *slog.Logger) (*raftStore, error) {
 		return nil, err
 	}
 	s := &raftStore{logFile: newLogFile(filepath.Join(path, logFileName)), logger: logger}
+	if options.syncFile != nil {
+		s.syncFile = options.syncFile
+	}
 	s.snapshots = &snapshotStore{directory: snapshotPath, recordCorruption: s.recordCorruption}
 	s.directory, err = lockDirectory(path)
 	if err != nil {

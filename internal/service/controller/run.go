@@ -45,6 +45,7 @@ type controller struct {
 func Run(ctx context.Context, options Options) error {
 	options.ElectionTimeout, options.Logger = cmp.Or(options.ElectionTimeout, defaultElectionTimeout), cmp.Or(options.Logger, slog.Default())
 	options.supportedVersion = cmp.Or(options.supportedVersion, rpc.SupportedClusterVersion)
+	options.stallTimeout = cmp.Or(options.stallTimeout, defaultStallTimeout)
 	if options.readBootClock == nil {
 		options.readBootClock = sched.System{}.BootNow
 	}
@@ -67,12 +68,15 @@ func serveDirectory(ctx context.Context, options Options, listener net.Listener)
 	if err != nil {
 		return false, err
 	}
-	defer store.Close()
 	c := &controller{
 		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, store: store,
 		machine: newStateMachine(options.supportedVersion),
 	}
-	err = c.serve(ctx, listener)
+	err = c.serveUnlessStalled(ctx, listener)
+	if errors.Is(err, errDiskStalled) {
+		return false, err
+	}
+	defer store.Close()
 	if errors.Is(err, errLostDisk) {
 		return true, store.quarantine(err)
 	}
@@ -116,7 +120,6 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	err := c.watchPeers(lifetime)
 	stop()
 	tasks.Wait()
-	defer c.transport.waitForHeartbeats()
 	return cmp.Or(err, c.raft.Shutdown().Error())
 }
 
@@ -146,6 +149,7 @@ func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error
 	config.TrailingLogs = config.SnapshotThreshold / 2
 	config.BatchApplyCh = true
 	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.getGroupID, config.Logger)
+	c.transport.isDiskStalled = c.isDiskStalled
 	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.snapshots, c.transport)
 	c.transport.owner.Store(c.raft)
 	return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,13 +58,15 @@ type gatedTransport struct {
 	gate     atomic.Pointer[gate]
 	owner    atomic.Pointer[raft.Raft]
 	admitted chan raft.RPC
-	// heartbeatMutex is held for reading while Raft handles a heartbeat, which its Shutdown does not wait for.
-	heartbeatMutex sync.RWMutex
+	// heartbeats holds one heartbeat that has been answered, and that Raft has yet to handle.
+	heartbeats chan raft.RPC
+	// isDiskStalled is set before Raft starts.
+	isDiskStalled func() bool
 }
 
 func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64,
 	logger hclog.Logger) *gatedTransport {
-	t := &gatedTransport{lifetime: ctx, admitted: make(chan raft.RPC)}
+	t := &gatedTransport{lifetime: ctx, admitted: make(chan raft.RPC), heartbeats: make(chan raft.RPC, 1)}
 	t.gate.Store(new(gate))
 	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: &streamLayer{Listener: endpoint.ListenStreams(address), lifetime: ctx, endpoint: endpoint, getGroupID: getGroupID},
@@ -81,8 +82,11 @@ func (t *gatedTransport) forwardCalls() {
 		case call := <-t.NetworkTransport.Consumer():
 			if t.admitCall(call) {
 				t.clearStaleLeader(call)
+				t.matchSnapshot(call)
 				t.deliverCall(call)
 			}
+		case call := <-t.heartbeats:
+			t.deliverCall(call)
 		case <-t.lifetime.Done():
 		}
 	}
@@ -107,6 +111,22 @@ func (t *gatedTransport) clearStaleLeader(call raft.RPC) {
 	}
 	if _, leaderID := owner.LeaderWithID(); leaderID != "" && owner.State() == raft.Candidate {
 		t.deliverCall(raft.RPC{Command: &raft.TimeoutNowRequest{RPCHeader: request.RPCHeader}, RespChan: make(chan raft.RPCResponse, 1)})
+	}
+}
+
+// matchSnapshot lets Raft accept entries that directly follow its snapshot, although it has stored later ones. Raft looks
+// for their predecessor in the log, which lacks it after an installation, and the leader would install the snapshot again
+// indefinitely. The predecessor 0 skips that comparison.
+func (t *gatedTransport) matchSnapshot(call raft.RPC) {
+	request, isAppend := call.Command.(*raft.AppendEntriesRequest)
+	owner := t.owner.Load()
+	if !isAppend || owner == nil {
+		return
+	}
+	statistics := owner.Stats()
+	if statistics["last_snapshot_index"] == strconv.FormatUint(request.PrevLogEntry, 10) &&
+		statistics["last_snapshot_term"] == strconv.FormatUint(request.PrevLogTerm, 10) {
+		request.PrevLogEntry, request.PrevLogTerm = 0, 0
 	}
 }
 
@@ -138,22 +158,25 @@ func (t *gatedTransport) admitCall(call raft.RPC) (isAdmitted bool) {
 // Consumer implements raft.Transport.
 func (t *gatedTransport) Consumer() <-chan raft.RPC { return t.admitted }
 
-// SetHeartbeatHandler implements raft.Transport.
-func (t *gatedTransport) SetHeartbeatHandler(handle func(raft.RPC)) {
+// SetHeartbeatHandler implements raft.Transport. It ignores Raft's handler, which writes the term concurrently with
+// Raft's main loop and so can lower it. A heartbeat of the current term is answered before that loop handles it, so
+// that a slow disk does not depose the leader.
+func (t *gatedTransport) SetHeartbeatHandler(func(raft.RPC)) {
 	t.NetworkTransport.SetHeartbeatHandler(func(call raft.RPC) {
-		t.heartbeatMutex.RLock()
-		defer t.heartbeatMutex.RUnlock()
-		if t.admitCall(call) {
-			handle(call)
+		if !t.admitCall(call) {
+			return
 		}
+		request, owner := call.Command.(*raft.AppendEntriesRequest), t.owner.Load()
+		if owner == nil || owner.CurrentTerm() != request.Term {
+			t.deliverCall(call)
+			return
+		}
+		select {
+		case t.heartbeats <- raft.RPC{Command: request, RespChan: make(chan raft.RPCResponse, 1)}:
+		default:
+		}
+		call.Respond(&raft.AppendEntriesResponse{Term: request.Term, Success: true}, nil)
 	})
-}
-
-// waitForHeartbeats follows Raft's Shutdown, after which Raft ignores new heartbeats. An earlier one may still
-// store a term, and Raft panics if the store is closed by then.
-func (t *gatedTransport) waitForHeartbeats() {
-	t.heartbeatMutex.Lock()
-	defer t.heartbeatMutex.Unlock()
 }
 
 // RequestPreVote implements raft.WithPreVote.
@@ -182,6 +205,10 @@ func (t *gatedTransport) AppendEntries(
 	id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
 	for {
+		// Raft sends heartbeats even while its main loop waits for the disk, and they prevent an election.
+		if t.isDiskStalled() {
+			return errDiskStalled
+		}
 		err := t.NetworkTransport.AppendEntries(id, target, request, response)
 		owner := t.owner.Load()
 		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term ||
