@@ -12,8 +12,12 @@ needs every record primary of the new list.
 copies stay listed after an abort. Changed keys are repaired on the new list, where the writes go, and are inspected again after each failure or start
 of a device of either list. A change of availability makes the retry of incomplete keys due within 30 s, where it used to wait for the backoff.
 
+That alone left objects `degraded`, because the health refers to the new list, which a small partition received only after the synchronization of its records.
+So the node now adds those copies also while a record primary is down.
+
 **Rejected.** Aborting a move when a device goes down would discard its work at every restart, and needs the controllers.
 
 **Cost.** During a fault, a device that is about to leave the list receives copies too.
 
-**Tests.** `TestOutageIsRepairedDuringStalledMove`, `TestEmptyDiskIsRefilledDuringStalledMove` and `TestWritesDuringStalledMoveAreRepaired`.
+**Tests.** `TestOutageIsRepairedDuringStalledMove`, `TestEmptyDiskIsRefilledDuringStalledMove`, `TestStalledMoveFillsItsReachableDevices`
+and `TestWritesDuringStalledMoveAreRepaired`.

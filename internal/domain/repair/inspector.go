@@ -28,6 +28,8 @@ const (
 	// With a Throttle, a batch also ends at maxPacedBatchSize bytes, so that the disks see no long burst.
 	maxPacedBatchSize = 16 << 20
 	surveyTimeout     = 5 * time.Second
+	// maxReinspectionCount bounds the inspections of a key that is replaced again and again.
+	maxReinspectionCount = 4
 	// verifyTimeout covers reading one page of an inventory from a slow disk.
 	verifyTimeout = time.Minute
 	// Blobs share their requests up to maxGroupCopySize bytes for each device, which delays a client's commit by little.
@@ -129,9 +131,8 @@ func selectLiveObjects(entries []register.Entry) []register.Entry {
 
 func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.Entry, depth Depth, visit func([]Object)) error {
 	for len(entries) > 0 {
-		objects, references := i.listPrefix(entries)
-		distributeStatuses(objects, i.surveyBlobs(placement, references, blob.SurveyOptions(depth)))
-		if err := i.dropRetiredBlobs(placement.Partition, objects); err != nil {
+		objects, err := i.inspectPrefix(placement, entries, depth, maxReinspectionCount)
+		if err != nil {
 			return err
 		}
 		// Devices refuse a survey under an old placement, and so appear silent.
@@ -142,6 +143,26 @@ func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.
 		visit(objects)
 	}
 	return nil
+}
+
+// inspectPrefix returns the objects of the first entries, at least one. A manifest or page may be unreadable only because a write
+// has replaced it, so such an object is inspected again with its later record, up to retryCount times.
+func (i *Inspector) inspectPrefix(placement ring.Placement, entries []register.Entry, depth Depth, retryCount int) ([]Object, error) {
+	objects, references := i.listPrefix(entries)
+	distributeStatuses(objects, i.surveyBlobs(placement, references, blob.SurveyOptions(depth)))
+	latest, err := i.dropRetiredBlobs(placement.Partition, objects)
+	for index, inspected := range objects {
+		entry, isRead := latest[inspected.Key]
+		if !isRead || inspected.Err == nil || entry.Record.GetVersion() == inspected.Record.GetVersion() || retryCount == 0 {
+			continue
+		}
+		replaced, err := i.inspectPrefix(placement, []register.Entry{entry}, depth, retryCount-1)
+		if err != nil {
+			return nil, err
+		}
+		objects[index] = replaced[0]
+	}
+	return objects, err
 }
 
 // listReferences returns none for a deleted or purged bucket, whose blobs may be removed before its records.
@@ -196,8 +217,8 @@ func mayBeCollected(status *blob.Status) bool {
 }
 
 // dropRetiredBlobs reads the records of the objects that lack copies again, so that a blob that was replaced
-// and collected during the survey is neither rebuilt nor reported lost.
-func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Object) error {
+// and collected during the survey is neither rebuilt nor reported lost. It returns the records that it has read.
+func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Object) (map[catalog.Key]register.Entry, error) {
 	var keys []catalog.Key
 	var incomplete []*Object
 	for index := range objects {
@@ -206,13 +227,15 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 		}
 	}
 	if keys == nil {
-		return nil
+		return nil, nil
 	}
 	entries, err := i.records.ReadBatch(partition, keys, register.ReadOptions{})
 	if err != nil {
-		return err
+		return nil, err
 	}
+	latest := make(map[catalog.Key]register.Entry, len(entries))
 	for index, entry := range entries {
+		latest[entry.Key] = entry
 		listed, err := i.listReferences(entry)
 		if err != nil {
 			continue
@@ -222,7 +245,7 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 			return !isReferenced
 		})
 	}
-	return nil
+	return latest, nil
 }
 
 func getRepairWeight(status *blob.Status) int64 {

@@ -24,6 +24,8 @@ type moveState struct {
 	isSynchronized bool
 	// cursor is empty once every object is verified.
 	cursor catalog.Key
+	// copyCursor is that of the pass that adds copies while the records cannot be synchronized. It proves nothing.
+	copyCursor catalog.Key
 	// hasIncompleteObjects means that some verified object is lost, or has a copy only on a handoff.
 	hasIncompleteObjects bool
 	retryAt              time.Time
@@ -62,7 +64,9 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 			continue
 		}
 		if states[move.Partition] == nil {
-			states[move.Partition] = &moveState{placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor}
+			states[move.Partition] = &moveState{
+				placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor, copyCursor: FirstCursor,
+			}
 		}
 		if state := states[move.Partition]; !now.Before(state.retryAt) {
 			state.retryAt, due = now.Add(moveBackoff.Delay(state.attemptCount)), append(due, state)
@@ -111,7 +115,7 @@ func (s *Server) verifyMove(state *moveState, deadline time.Time) (err error) {
 func (s *Server) verifyPage(state *moveState) error {
 	if !state.isSynchronized {
 		if err := s.inspector.records.SynchronizeMove(state.placement); err != nil {
-			return err
+			return s.copyStalledPage(state, err)
 		}
 		state.isSynchronized = true
 	}
@@ -126,6 +130,20 @@ func (s *Server) verifyPage(state *moveState) error {
 	if err = cmp.Or(err, blockingErr); err == nil {
 		state.cursor, state.hasIncompleteObjects = next, !isComplete
 	}
+	return err
+}
+
+// copyStalledPage adds the missing copies of one page if the move waits for a record primary that is down. Otherwise, and
+// after the last page, it returns synchronizeErr.
+func (s *Server) copyStalledPage(state *moveState, synchronizeErr error) (err error) {
+	primaries := state.placement.Next[:state.placement.Partition.Policy().QuorumSize()]
+	if state.copyCursor == "" || !slices.ContainsFunc(primaries, s.environment.Maps.Current().IsDeviceDown) {
+		return synchronizeErr
+	}
+	state.copyCursor, err = s.inspector.InspectPage(state.placement, state.copyCursor, ReadIndexes, func(objects []Object) {
+		// The verification repeats a repair that fails here.
+		_ = s.requireRedundancy(objects)
+	})
 	return err
 }
 

@@ -50,6 +50,15 @@ func TestOutageIsRepairedDuringStalledMove(t *testing.T) {
 	})
 }
 
+func TestStalledMoveFillsItsReachableDevices(t *testing.T) {
+	runForPolicies(t, func(_ *testing.T, c *testCluster) {
+		c.putObjects(4)
+		c.waitForCheckpoint()
+		c.startStalledMove()
+		c.requireHealth(repair.Misplaced)
+	})
+}
+
 func TestWritesDuringStalledMoveAreRepaired(t *testing.T) {
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.dropRequests("redundancy.finish_moves")
