@@ -135,7 +135,7 @@ func (c *blobCheck) dropBlob(key []byte, address location) error {
 	c.lostCount++
 	if c.lostCount == 1 {
 		c.options.Logger.Error("a file of the device is missing or truncated", "path", c.paths.getFilePath(address.fileName))
-		if err := c.committer.log.wal.setDataLoss(true); err != nil {
+		if err := c.committer.log.wal.addLossFlag(lostBlobsFlag); err != nil {
 			return err
 		}
 	}

@@ -197,6 +197,8 @@ func (c *compactor) relocateBlob(key []byte, address location) error {
 			Kind: operationRelocateBlob, Key: bytes.Clone(key), Value: appendLocation(nil, address), Blob: PreparedBlob{Data: data},
 		})
 		c.relocationBytes += int(getLiveBytes(key, address))
+	default:
+		c.suspects.addKey(key)
 	}
 	if int64(c.relocationBytes) < c.segments.limitToDevice(relocationBatchBytes) {
 		return nil

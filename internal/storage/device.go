@@ -153,7 +153,7 @@ func (d *Device) load() error {
 // writeEmptyState makes the log and the index of a new device durable, and closes them.
 func (d *Device) writeEmptyState() (err error) {
 	defer func() { err = errors.Join(err, d.log.close(false), d.index.close(), d.life.getFailure()) }()
-	if err := d.wal.createFile(false); err != nil {
+	if err := d.wal.createFile(); err != nil {
 		return err
 	}
 	if err := d.index.open(true); err != nil {
@@ -239,6 +239,7 @@ func (d *Device) Commit(batch *Batch, done func(error)) error {
 // Status implements Store. FreeBytes excludes the reserve.
 func (d *Device) Status() Status {
 	estimate := d.space.measure()
+	lossFlags := d.wal.lossFlags.Load()
 	return Status{
 		Sequence:            d.index.sequence.Load(),
 		UsedBytes:           uint64(estimate.usedBytes),
@@ -246,7 +247,8 @@ func (d *Device) Status() Status {
 		IsFull:              estimate.getFreeBytes() <= 0,
 		IsOffline:           d.life.isStopped(),
 		IsUnderDiskPressure: estimate.isUnderPressure(),
-		HasLostData:         d.wal.hasLostData.Load(),
+		HasLostData:         lossFlags != 0,
+		HasLostOnlyBlobs:    lossFlags == lostBlobsFlag,
 	}
 }
 
@@ -259,13 +261,13 @@ func (d *Device) AcknowledgeLoss() error {
 	switch {
 	case d.options.ReadOnly:
 		return ErrReadOnly
-	case !d.wal.hasLostData.Load():
+	case d.wal.lossFlags.Load() == 0:
 		return nil
 	}
-	return d.wal.setDataLoss(false)
+	return d.wal.setDataLoss(0)
 }
 
-// VerifyIndex reads every table of the index from the filesystem and checks its block checksums.
+// VerifyIndex reads every table of the index from the disk and checks its block checksums.
 // Corruption takes the device offline. It calls throttle with the size of each table before it
 // reads the table, and returns early if throttle returns false.
 func (d *Device) VerifyIndex(throttle func(byteCount int) bool) error {

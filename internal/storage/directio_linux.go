@@ -20,6 +20,13 @@ func enableDirectIO(file vfs.File) bool {
 	return err == nil
 }
 
+// evictCachedPages covers the whole file, because the kernel keeps a large folio that a range covers only in part.
+func evictCachedPages(file vfs.File) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It fails only for a pipe or an invalid argument.
+	}
+}
+
 // mapHugePages reports whether it has set b.data. A kernel without transparent huge pages supplies ordinary ones.
 func (b *stagingBuffer) mapHugePages() bool {
 	mapping, err := unix.Mmap(-1, 0, stagingBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)

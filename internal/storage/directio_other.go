@@ -7,6 +7,8 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // enableDirectIO does nothing, because only Linux has O_DIRECT with the expected alignment.
 func enableDirectIO(vfs.File) bool { return false }
 
+func evictCachedPages(vfs.File) {}
+
 func (*stagingBuffer) mapHugePages() bool { return false }
 
 // asyncWriter exists only on Linux. Elsewhere a commit blocks its thread.

@@ -22,6 +22,8 @@ type environment struct {
 	disk    ioScheduler
 	// salt keys the checksums of the log, so that the bytes of a blob cannot pass for a frame.
 	salt uint64
+
+	suspects suspectSet
 }
 
 // lifecycle tells the parts of a device whether it is open, stopped or has failed.

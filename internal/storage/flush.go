@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +29,8 @@ type flusher struct {
 	space    *spaceAccount
 	// mutex serializes flushes.
 	mutex sync.Mutex
+	// isRequested means that a read waits for an entry to reach the tables.
+	isRequested atomic.Bool
 }
 
 func (f *flusher) runStep() (hasWorked bool, err error) {
@@ -36,8 +39,9 @@ func (f *flusher) runStep() (hasWorked bool, err error) {
 	minUnflushedBytes := min(f.options.tuning.minUnflushedBytes, space.totalBytes/16)
 	hasLongLog := survey.unflushedBytes >= min(max(4*f.segments.getTargetBytes(), minUnflushedBytes), maxUnflushedBytes) ||
 		survey.unflushedBytes > 0 && (survey.isIdle || space.isUnderPressure())
+	isRequested := f.isRequested.Swap(false) && f.index.buffers.Load().active.byteCount.Load() > 0
 	// A device that is opening needs no space that it can do without.
-	if hasLongLog && f.life.isOpen.Load() || f.index.isBufferAbove(1) {
+	if isRequested || hasLongLog && f.life.isOpen.Load() || f.index.isBufferAbove(1) {
 		return true, f.flushBuffer()
 	}
 	return false, nil

@@ -6,8 +6,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// tableReadBytes is the size of one read of a table, which has no read-ahead without the page cache.
+const tableReadBytes = 1 << 20
 
 // verifyTables is Device.VerifyIndex.
 func (i *index) verifyTables(throttle func(byteCount int) bool) error {
@@ -19,8 +24,6 @@ func (i *index) verifyTables(throttle func(byteCount int) bool) error {
 	if err != nil {
 		return i.handleError(err)
 	}
-	options := i.buildPebbleOptions(false)
-	options.EnsureDefaults()
 	for _, table := range slices.Concat(levels...) {
 		if !throttle(int(table.Size)) {
 			return nil
@@ -28,27 +31,53 @@ func (i *index) verifyTables(throttle func(byteCount int) bool) error {
 		if i.life.isStopped() {
 			return ErrOffline
 		}
-		path := i.fs.PathJoin(i.paths.getIndexPath(), table.BackingSSTNum.String()+".sst")
+		path := i.getTablePath(table)
 		// Pebble may have compacted the table away since it was listed.
-		if err := ignoreMissing(i.verifyTable(path, options.MakeReaderOptions())); err != nil {
+		if err := ignoreMissing(i.verifyTable(path)); err != nil {
 			return i.handleError(fmt.Errorf("verify %q: %w", path, err))
 		}
 	}
 	return nil
 }
 
-func (i *index) verifyTable(path string, options sstable.ReaderOptions) error {
-	file, err := i.fs.Open(path)
+func (i *index) getTablePath(table pebble.SSTableInfo) string {
+	return i.fs.PathJoin(i.paths.getIndexPath(), table.BackingSSTNum.String()+".sst")
+}
+
+func (i *index) verifyTable(path string) error {
+	file, err := i.openUncached(path, PriorityMaintenance)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	defer file.Close()
+	info, err := file.Stat()
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return err
 	}
-	reader, err := sstable.NewReader(context.Background(), readable, options)
+	contents := make([]byte, info.Size())
+	for offset := 0; offset < len(contents); offset += tableReadBytes {
+		if _, err := file.ReadAt(contents[offset:min(offset+tableReadBytes, len(contents))], int64(offset)); err != nil {
+			return err
+		}
+	}
+	reader, err := i.newTableReader(vfs.NewMemFile(contents))
 	if err != nil {
-		return errors.Join(err, readable.Close())
+		return err
 	}
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// newTableReader returns a reader without a block cache, which owns file. It closes file if it fails.
+func (i *index) newTableReader(file sstable.ReadableFile) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	options := i.buildPebbleOptions(false)
+	options.EnsureDefaults()
+	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return reader, nil
 }

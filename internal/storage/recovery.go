@@ -119,14 +119,14 @@ func (r *logRecovery) prepareWAL(stored identity, hasWAL bool) error {
 	hasLostWAL := !hasWAL && stored.FormatVersion > formatVersionWithoutWAL
 	if hasLostWAL {
 		r.options.Logger.Error("device has lost data: the write-ahead log is missing or damaged", "path", r.paths.getPath(walName))
-		r.wal.hasLostData.Store(true)
+		r.wal.lossFlags.Store(lostBatchesFlag)
 	}
 	if r.options.ReadOnly {
 		return nil
 	}
 	var err error
 	if !hasWAL {
-		err = r.wal.createFile(hasLostWAL)
+		err = r.wal.createFile()
 	} else if len(r.records) > 0 {
 		err = r.wal.rewriteRecord(r.records[len(r.records)-1])
 	}
@@ -187,7 +187,8 @@ func (r *logRecovery) recoverFrame(position logPosition) (*recoveredFrame, error
 	}
 	// Blobs carry block checksums of their own, so only the damaged blob is lost.
 	r.options.Logger.Warn("log frame holds a corrupt blob", "position", position)
-	return &recoveredFrame{header: header, encoded: encoded}, nil
+	_, operations := splitFrame(encoded, &header)
+	return &recoveredFrame{header: header, encoded: encoded}, r.suspects.addFrame(operations)
 }
 
 // wasFrameDurable reports whether anything shows that the invalid frame at position is not a torn write.
@@ -248,7 +249,7 @@ func (r *logRecovery) reportDamage(appliedState logPosition) error {
 		return fmt.Errorf("%w: the index is at %v but had reached segment=%d, and %w", ErrCorrupt, appliedState, flushedID, r.damage)
 	}
 	r.options.Logger.Error("device has lost data: the log is cut", "error", r.damage)
-	return r.wal.setDataLoss(true)
+	return r.wal.addLossFlag(lostBatchesFlag)
 }
 
 // resumeLog erases everything from end on, so that the remains of a torn frame cannot combine with a later

@@ -85,4 +85,6 @@ type Status struct {
 	// HasLostData means that the device lacks, or may lack, something that it has acknowledged, whatever its Sequence.
 	// It stays set, also across restarts, until Device.AcknowledgeLoss.
 	HasLostData bool
+	// HasLostOnlyBlobs means that HasLostData is set, but the key-value space has every acknowledged batch.
+	HasLostOnlyBlobs bool
 }

@@ -31,8 +31,8 @@ type writeAheadLog struct {
 	// recordWriter and headerWriter are nil if the file or the kernel does not support an asyncWriter.
 	recordWriter, headerWriter *asyncWriter
 	// head and tail are ring offsets, which never wrap. The records between them are live.
-	head, tail  atomic.Int64
-	hasLostData atomic.Bool
+	head, tail atomic.Int64
+	lossFlags  atomic.Uint32
 
 	// image is the file as loadRecords has read it, until resumeAt.
 	image []byte
@@ -114,25 +114,28 @@ func (w *writeAheadLog) updateHeader(update func(*walHeader)) error {
 	return w.writeBlocks(block, w.getHeaderOffset(w.header.generation))
 }
 
+func (w *writeAheadLog) addLossFlag(flag uint32) error {
+	return w.setDataLoss(w.lossFlags.Load() | flag)
+}
+
 // setDataLoss writes both headers, so that one damaged block does not undo it.
-func (w *writeAheadLog) setDataLoss(hasLostData bool) error {
+func (w *writeAheadLog) setDataLoss(lossFlags uint32) error {
 	for i := 0; i < 2 && !w.options.ReadOnly; i++ {
-		if err := w.updateHeader(func(header *walHeader) { header.hasLostData = hasLostData }); err != nil {
+		if err := w.updateHeader(func(header *walHeader) { header.lossFlags = lossFlags }); err != nil {
 			return err
 		}
 	}
-	w.hasLostData.Store(hasLostData)
+	w.lossFlags.Store(lossFlags)
 	return nil
 }
 
 // createFile replaces the file with an empty one.
-func (w *writeAheadLog) createFile(hasLostData bool) error {
+func (w *writeAheadLog) createFile() error {
 	if err := w.close(); err != nil {
 		return err
 	}
 	w.fileBytes = min(w.options.tuning.walBytes, max(roundUpToBlock(w.space.measure().totalBytes/walsPerDevice), minWALBytes))
-	w.header = walHeader{fileBytes: w.fileBytes, hasLostData: hasLostData}
-	w.hasLostData.Store(hasLostData)
+	w.header = walHeader{fileBytes: w.fileBytes, lossFlags: w.lossFlags.Load()}
 	image := allocateBlocks(w.fileBytes)
 	for generation := range uint64(2) {
 		w.header.generation = generation
@@ -186,7 +189,7 @@ func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err e
 	if !isIntact {
 		return nil, false, nil
 	}
-	w.hasLostData.Store(w.header.hasLostData)
+	w.lossFlags.Store(w.header.lossFlags)
 	w.image = image
 	records = w.decodeRecords()
 	slices.SortFunc(records, func(a, b walRecord) int { return cmp.Compare(a.ringOffset, b.ringOffset) })

@@ -28,9 +28,17 @@ type walHeader struct {
 	durableEnd logPosition
 	// flushedID is a segment that the index has durably reached.
 	flushedID uint64
-	// hasLostData is set before a recovery removes the evidence of a loss.
-	hasLostData bool
+	// lossFlags is set before a recovery removes the evidence of a loss.
+	lossFlags uint32
 }
+
+// The bits of walHeader.lossFlags. Earlier releases take any bit for lostBatchesFlag.
+const (
+	// lostBatchesFlag means that the device may have returned to an earlier state.
+	lostBatchesFlag = 1 << iota
+	// lostBlobsFlag means that the bytes of some blobs are gone.
+	lostBlobsFlag
+)
 
 // writeFields writes fields into the spare capacity of encoded, and then the checksum of all bytes so far.
 func writeFields(encoded []byte, salt uint64, fields ...uint64) {
@@ -50,22 +58,18 @@ func decodePosition(encoded []byte) logPosition {
 }
 
 func encodeWALHeader(block []byte, h *walHeader, salt uint64) {
-	var flags uint32
-	if h.hasLostData {
-		flags = 1
-	}
-	writeFields(byteOrder.AppendUint32(append(block[:0], walHeaderMagic...), flags), salt, h.generation, uint64(h.fileBytes),
+	writeFields(byteOrder.AppendUint32(append(block[:0], walHeaderMagic...), h.lossFlags), salt, h.generation, uint64(h.fileBytes),
 		h.synced.segmentID, uint64(h.synced.offset), h.durableEnd.segmentID, uint64(h.durableEnd.offset), h.flushedID)
 }
 
 func decodeWALHeader(block []byte, salt uint64) (header walHeader, isValid bool) {
 	return walHeader{
-		hasLostData: byteOrder.Uint32(block[4:]) != 0,
-		generation:  byteOrder.Uint64(block[8:]),
-		fileBytes:   int64(byteOrder.Uint64(block[16:])),
-		synced:      decodePosition(block[24:]),
-		durableEnd:  decodePosition(block[40:]),
-		flushedID:   byteOrder.Uint64(block[56:]),
+		lossFlags:  byteOrder.Uint32(block[4:]),
+		generation: byteOrder.Uint64(block[8:]),
+		fileBytes:  int64(byteOrder.Uint64(block[16:])),
+		synced:     decodePosition(block[24:]),
+		durableEnd: decodePosition(block[40:]),
+		flushedID:  byteOrder.Uint64(block[56:]),
 	}, hasValidChecksum(block[:walHeaderBytes], walHeaderMagic, salt)
 }
 

@@ -40,7 +40,7 @@ var restrictedNames = map[string][]string{
 	"Delete": {
 		"replication/register/replica.go:removeRecordLocked", "replication/register/replica.go:putRecordLocked",
 		"replication/register/replica_checkpoint.go:pruneChanges",
-		"domain/repair/progress_store.go", "domain/removal/trash.go", "domain/scrub/quarantine.go", "domain/removal/log_intent.go",
+		"domain/repair/progress_store.go", "domain/removal/trash.go", "replication/blob/quarantine.go", "domain/removal/log_intent.go",
 		"domain/removal/log_trim.go", "storage/",
 	},
 }

@@ -19,7 +19,7 @@ import (
 //	'd' log(1)                           format(1) time of the newest dropped removal.Entry
 //	'l' log(1) 0xff offset(8)            format(1) removal.Entry...
 //	'p' job                              format(1) Progress
-//	'q' blob_storage_key                 format(1) scrub.quarantinedCopy
+//	'q' blob_storage_key                 format(1) blob.quarantinedCopy, which package blob writes
 //	't' queue(1) trashed_at(8) random(8) format(1) removal.Target
 //
 // Earlier releases wrote numbered slots, which stay until removal.JobLog drops them:
@@ -33,7 +33,6 @@ const (
 	LogHeadTag    = 'h'
 	LogTag        = 'l'
 	progressTag   = 'p'
-	QuarantineTag = 'q'
 	TrashTag      = 't'
 )
 

@@ -11,6 +11,8 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -38,12 +40,20 @@ type auditor struct {
 	// page holds the unread copies of the last page, which is of progress.Partition.
 	page []blob.CopyInfo
 	// isListed means that iterator holds the rest of the pass. saveAt limits the rate of the saves.
-	isListed         bool
-	saveAt           time.Time
-	isVerifyingIndex atomic.Bool
+	isListed bool
+	saveAt   time.Time
+	// indexState is that of the current pass, which ends only after the verification of the index.
+	indexState atomic.Int32
 	// finishedAt and unauditedSince publish the progress to Status. Both are cluster times in Unix milliseconds.
 	finishedAt, unauditedSince atomic.Int64
 }
+
+// The values of auditor.indexState.
+const (
+	indexUnverified = iota
+	indexVerifying
+	indexVerified
+)
 
 // indexVerifier is implemented by *storage.Device.
 type indexVerifier interface {
@@ -69,7 +79,7 @@ func (a *auditor) publishProgress() {
 // isDue reports whether the pass is behind its schedule. After an outage it therefore catches up as fast as the disk allows.
 func (a *auditor) isDue(m *catalog.Map) bool {
 	now, status := a.Maps.ClusterTime(), a.Store.Status()
-	if now.UnixMilli() < a.progress.DueAt || status.IsOffline {
+	if now.UnixMilli() < a.progress.DueAt || status.IsOffline || a.indexState.Load() == indexVerifying {
 		return false
 	}
 	elapsed := now.Sub(time.UnixMilli(a.progress.StartedAt)).Seconds()
@@ -84,12 +94,20 @@ func (a *auditor) runStep(m *catalog.Map) (cost int, firstErr error) {
 			return 0, err
 		}
 	}
+	verifier := a.Blobs.NewVerifier(storage.PriorityMaintenance)
+	defer verifier.Close()
 	for deadline := a.Runtime.Now().Add(auditStepDuration); cost < auditStepCost && a.Runtime.Now().Before(deadline) && a.isDue(m); {
 		switch {
 		case len(a.page) > 0:
-			cost, a.page = cost+a.auditCopy(&a.page[0]), a.page[1:]
+			copyCost, err := a.auditCopy(verifier, &a.page[0])
+			if err != nil {
+				a.progress.DueAt = a.Maps.ClusterTime().Add(jobs.GetRetryDelay(m)).UnixMilli()
+				return cost, err
+			}
+			cost, a.page = cost+copyCost, a.page[1:]
 		case len(a.iterator.Partitions) > 0:
 			cost, firstErr = cost+jobs.RecordCost, cmp.Or(firstErr, a.readPage())
+		case a.startIndexVerification():
 		default:
 			a.finishPass(m)
 			return cost, firstErr
@@ -123,17 +141,19 @@ func (a *auditor) readPage() error {
 	return err
 }
 
-// auditCopy returns the cost of info.
-func (a *auditor) auditCopy(info *blob.CopyInfo) int {
+// auditCopy returns the cost of info. After an error, such as a lack of file descriptors, the copy is still unread.
+func (a *auditor) auditCopy(verifier *blob.Verifier, info *blob.CopyInfo) (int, error) {
 	cost := jobs.RecordCost
 	if info.Header.TrashedAt == 0 {
-		// The device passes a corrupt copy to the quarantine. Any other failure takes it offline.
 		address := blob.Address{Partition: a.progress.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
-		_ = a.Blobs.AuditCopy(address)
+		// The device quarantines a corrupt copy.
+		if err := verifier.VerifyCopy(address); err != nil && rpc.GetCode(err) != rpc.CodeCorrupt && rpc.GetCode(err) != rpc.CodeNotFound {
+			return 0, err
+		}
 		cost += auditCopyCost + int(info.StoredSize)
 	}
 	a.progress.ReadSize, a.progress.Cost = a.progress.ReadSize+int64(info.StoredSize), a.progress.Cost+int64(cost)
-	return cost
+	return cost, nil
 }
 
 // finishPass counts only a pass that has listed every partition as an audit.
@@ -147,22 +167,27 @@ func (a *auditor) finishPass(m *catalog.Map) {
 	a.page, a.isListed = nil, false
 	a.SaveProgress(Job, a.progress)
 	a.publishProgress()
-	a.startIndexVerification()
+	a.indexState.Store(indexUnverified)
 }
 
-func (a *auditor) startIndexVerification() {
+// startIndexVerification returns false if the pass needs no further one.
+func (a *auditor) startIndexVerification() bool {
 	verifier, isSupported := a.Store.(indexVerifier)
-	if !isSupported || a.isVerifyingIndex.Swap(true) {
-		return
+	if !isSupported || !a.indexState.CompareAndSwap(indexUnverified, indexVerifying) {
+		return false
 	}
 	a.Runtime.Go(func() {
-		defer a.isVerifyingIndex.Store(false)
 		err := verifier.VerifyIndex(func(byteCount int) bool {
 			a.Runtime.Sleep(time.Duration(byteCount) * (time.Second / indexBytesPerSecond))
 			return true
 		})
-		if err != nil {
-			slog.Error("the index failed verification", "device", a.ID, "error", err)
+		if err == nil {
+			a.indexState.Store(indexVerified)
+			return
 		}
+		slog.Error("the index failed verification", "device", a.ID, "error", err)
+		a.Runtime.Sleep(jobs.GetRetryDelay(a.Maps.Current()))
+		a.indexState.Store(indexUnverified)
 	})
+	return true
 }

@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -9,105 +10,91 @@ import (
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
-	// maxQuarantineCount bounds the corrupt copies that a device remembers. The next audit finds the others.
-	maxQuarantineCount = 4096
+	// maxUnloggedCount bounds the log entries that wait for a step. Further copies are quarantined without an entry.
+	maxUnloggedCount = 4096
+	// quarantinePageLength is the number of copies that one step verifies at most.
+	quarantinePageLength = 256
 
 	reasonCorrupt removal.Reason = "corrupt-copy"
 )
 
-// quarantine stores which copies of a device are corrupt until repair has replaced them. Such a copy keeps
-// its bytes, whose intact blocks may be needed, but counts for no redundancy and confirms nothing.
+// quarantine logs the changes to the quarantine of a blob.Device, and verifies its copies again, because a read error may pass.
+// Such a copy keeps its bytes, whose intact blocks may be needed, but counts for no redundancy and confirms nothing.
 type quarantine struct {
 	*device
-	// isOccupied means that the device may store a quarantinedCopy.
-	isOccupied bool
-	retryAt    time.Time
+	// cursor is the storage key at which the verification continues, from retryAt.
+	cursor  []byte
+	retryAt time.Time
 
-	mutex sync.Mutex
-	// found holds what reads have reported since the last step.
-	found []corruption
-}
-
-type corruption struct {
-	address blob.Address
-	cause   error
+	mutex    sync.Mutex
+	unlogged []removal.Entry
 }
 
 func newQuarantine(d *device) jobs.Worker {
-	q, logCorruption := &quarantine{device: d, isOccupied: !d.IsNew}, d.Blobs.OnCorruptCopy
+	q, logCorruption := &quarantine{device: d}, d.Blobs.OnCorruptCopy
+	if d.IsNew {
+		q.schedulePass(d.Maps.Current())
+	}
 	d.Blobs.OnCorruptCopy = func(address blob.Address, err error) {
 		logCorruption(address, err)
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		if len(q.found) < maxQuarantineCount {
-			q.found = append(q.found, corruption{address: address, cause: err})
-		}
+		q.addEntry(removal.ActionQuarantined, address, err.Error())
 	}
+	d.Blobs.OnRebuiltCopy = func(address blob.Address) { q.addEntry(removal.ActionRebuilt, address, "the copy matches its digest") }
 	return q
+}
+
+func (q *quarantine) addEntry(action removal.Action, address blob.Address, detail string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.unlogged) < maxUnloggedCount {
+		q.unlogged = append(q.unlogged, removal.Entry{
+			Action: action, Reason: reasonCorrupt, Device: q.ID, Partition: address.Partition, Key: address.Owner, Blob: address.Blob,
+			Detail: detail,
+		})
+	}
 }
 
 func (q *quarantine) IsDue(*catalog.Map) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.found) > 0 || q.isOccupied && q.Runtime.Now().After(q.retryAt)
+	return len(q.unlogged) > 0 || q.isVerificationDue()
 }
 
-func makeQuarantineKey(address blob.Address) []byte {
-	return jobs.MakeKey(jobs.QuarantineTag, address.StorageKey()...)
+func (q *quarantine) isVerificationDue() bool {
+	return q.Blobs.MayHaveQuarantinedCopies() && q.Runtime.Now().After(q.retryAt)
 }
 
-func (q *quarantine) makeEntry(action removal.Action, address blob.Address, detail string) removal.Entry {
-	return removal.Entry{
-		Action: action, Reason: reasonCorrupt, Device: q.ID, Partition: address.Partition, Key: address.Owner, Blob: address.Blob, Detail: detail,
-	}
+func (q *quarantine) schedulePass(m *catalog.Map) {
+	q.cursor, q.retryAt = nil, q.Runtime.Now().Add(2*jobs.GetRetryDelay(m))
 }
 
-// RunStep reads the stored copies again, which after a restart also makes the device report them to repair.
 func (q *quarantine) RunStep(m *catalog.Map) (cost int, err error) {
-	var stored []blob.Address
-	err = q.IterateValues(jobs.MakeKey(jobs.QuarantineTag), jobs.MakeKey(jobs.QuarantineTag+1), func(_, value []byte) (bool, error) {
-		var c quarantinedCopy
-		err := jobs.DecodeValue(value, &c)
-		stored = append(stored, blob.Address{
-			Partition: c.Partition, Owner: c.Name.Owner, CopyID: blob.CopyID{Blob: c.Name.ID, Extent: c.Extent, Fragment: c.Fragment},
-		})
-		return true, err
-	})
-	q.retryAt = q.Runtime.Now().Add(2 * jobs.GetRetryDelay(m))
-	if err != nil {
-		return 0, err
-	}
-	var entries []removal.Entry
-	batch, isStored := &storage.Batch{UsesReserve: true}, map[blob.Address]bool{}
-	for _, address := range stored {
-		cost += auditCopyCost
-		switch err := q.Blobs.VerifyCopy(address); {
-		case err == nil:
-			entries = append(entries, q.makeEntry(removal.ActionRebuilt, address, "the copy matches its digest"))
-			fallthrough
-		case rpc.GetCode(err) == rpc.CodeNotFound:
-			batch.Delete(makeQuarantineKey(address))
-		default:
-			isStored[address] = true
-		}
+	if q.isVerificationDue() {
+		cost, err = q.verifyPage(m)
 	}
 	q.mutex.Lock()
-	found := q.found
-	q.found = nil
+	entries := q.unlogged
+	q.unlogged = nil
 	q.mutex.Unlock()
-	for _, c := range found {
-		if address := c.address; !isStored[address] && len(isStored) < maxQuarantineCount {
-			name := blob.Name{Owner: address.Owner, ID: address.Blob}
-			batch.Set(makeQuarantineKey(address), jobs.EncodeValue(&quarantinedCopy{
-				Partition: address.Partition, Name: name, Extent: address.Extent, Fragment: address.Fragment,
-			}))
-			entries, isStored[address] = append(entries, q.makeEntry(removal.ActionQuarantined, address, c.cause.Error())), true
+	return cost, cmp.Or(err, q.removals.CommitWithLog(q.Disk, &storage.Batch{UsesReserve: true}, entries))
+}
+
+func (q *quarantine) verifyPage(m *catalog.Map) (cost int, err error) {
+	addresses, err := q.Blobs.ListQuarantinedCopies(q.cursor, quarantinePageLength+1)
+	verifier, deadline := q.Blobs.NewVerifier(storage.PriorityMaintenance), q.Runtime.Now().Add(auditStepDuration)
+	defer verifier.Close()
+	for index, address := range addresses {
+		if index == quarantinePageLength || q.Runtime.Now().After(deadline) {
+			q.cursor, q.retryAt = address.StorageKey(), q.Runtime.Now().Add(auditStepDuration)
+			return cost, nil
 		}
+		// The copy leaves the quarantine if it is intact, and stays there after any error.
+		_ = verifier.VerifyCopy(address)
+		cost += auditCopyCost
 	}
-	q.isOccupied = len(isStored) > 0
-	return cost, q.removals.CommitWithLog(q.Disk, batch, entries)
+	q.schedulePass(m)
+	return cost, err
 }

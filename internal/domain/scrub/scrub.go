@@ -1,5 +1,5 @@
-// Package scrub reads all stored copies to find the corrupt ones, and remembers those until repair has replaced
-// them. It removes no copy.
+// Package scrub reads all stored copies to find the corrupt ones, and logs those and their
+// replacement. It removes no copy.
 package scrub
 
 import (

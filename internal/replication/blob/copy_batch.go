@@ -73,9 +73,6 @@ func (b *copyBatch) finishCommit(err error) {
 		} else {
 			delete(d.pendingPutCounts, id)
 		}
-		if err == nil && len(d.corruptCopies) > 0 {
-			delete(d.corruptCopies, string(key))
-		}
 	}
 	d.stateMutex.Unlock()
 	if err == nil {

@@ -4,10 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/sched"
@@ -16,9 +13,6 @@ import (
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
-
-// maxCorruptCopyCount bounds the corrupt copies that a Device remembers.
-const maxCorruptCopyCount = 4096
 
 // Device is the blob space of one disk during one incarnation.
 //
@@ -32,6 +26,8 @@ type Device struct {
 	// OnCorruptCopy is called when a read first finds a copy corrupt. It must not block. The default
 	// writes a log entry. It may be replaced before the Device is used.
 	OnCorruptCopy func(address Address, err error)
+	// OnRebuiltCopy is called when a quarantined copy has been replaced or verified. It follows the rules of OnCorruptCopy.
+	OnRebuiltCopy func(address Address)
 	// OnPut is called before a copy is stored. It must not block, and may be replaced like OnCorruptCopy.
 	OnPut func(partition ring.PartitionID, fragment uint8)
 
@@ -41,15 +37,13 @@ type Device struct {
 	recentFragments sync.Map
 	// plainCopies is nil unless EnablePlainCopies has set it.
 	plainCopies *plainCopyCache
+	// quarantine holds the copies that inventories report as corrupt.
+	quarantine quarantine
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
 	stateMutex          sync.Mutex
 	pendingPutCounts    map[CopyID]int
 	pendingRemovalCount int
-	// corruptCopies holds storage keys. Inventories report these copies until a put replaces them.
-	corruptCopies map[string]struct{}
-	// corruptionCount counts the calls of OnCorruptCopy.
-	corruptionCount atomic.Int64
 }
 
 // NewDevice returns the blob space of store.
@@ -59,8 +53,9 @@ func NewDevice(id ring.DeviceID, incarnation catalog.Incarnation, store storage.
 		OnCorruptCopy: func(address Address, err error) {
 			slog.Error("corrupt blob copy", "device", id, "copy", address.String(), "error", err)
 		},
+		OnRebuiltCopy:    func(Address) {},
 		OnPut:            func(ring.PartitionID, uint8) {},
-		pendingPutCounts: map[CopyID]int{}, corruptCopies: map[string]struct{}{},
+		pendingPutCounts: map[CopyID]int{}, quarantine: quarantine{unsaved: map[string]*quarantineChange{}},
 	}
 }
 
@@ -230,34 +225,6 @@ func (d *Device) ReadHeader(address Address) (Header, error) {
 	return d.readBlocks(d.Store, address.Partition.Policy(), address.StorageKey(), 0, func(int) []byte { return nil })
 }
 
-// VerifyCopy reads a whole local copy and checks it against the digest from its upload.
-func (d *Device) VerifyCopy(address Address) error {
-	return d.verifyStoredCopy(storage.PriorityClient, address)
-}
-
-// AuditCopy is VerifyCopy, but waits until the disk has spare capacity.
-func (d *Device) AuditCopy(address Address) error {
-	return d.verifyStoredCopy(storage.PriorityMaintenance, address)
-}
-
-func (d *Device) verifyStoredCopy(priority storage.Priority, address Address) error {
-	var data *buffer.Buffer
-	defer func() { data.Release() }()
-	key := address.StorageKey()
-	header, err := d.readBlocks(storage.WithPriority(d.Store, priority), address.Partition.Policy(), key, 0, func(size int) []byte {
-		data = buffer.Get(size)
-		return data.Data
-	})
-	if err == nil && computeCopyDigest(data.Data) != header.Digests[header.Fragment] {
-		err = rpc.Errorf(rpc.CodeCorrupt, "%v: digest differs from that of the upload", address)
-		d.reportCorruption(key, err)
-	}
-	if err == nil {
-		d.forgetCorruption(key)
-	}
-	return err
-}
-
 // ScanCopies visits the local copies of partition whose owner is in [lower, upper), in key order,
 // until visit returns false. An empty upper is the end of the partition. visit must not block.
 func (d *Device) ScanCopies(partition ring.PartitionID, lower, upper catalog.Key, visit func(CopyInfo) bool) error {
@@ -275,68 +242,26 @@ func makeOwnerRange(partition ring.PartitionID, lower, upper catalog.Key) storag
 }
 
 func (d *Device) scanKeys(ranges []storage.KeyRange, visit func(CopyInfo) bool) error {
-	var formatErr error
+	var visitErr error
 	scanErr := d.Store.ScanBlobs(ranges, func(key, encoded []byte, size int) bool {
 		header, err := decodeHeader(key, encoded)
 		if rpc.GetCode(err) == rpc.CodeCorrupt {
 			d.reportCorruption(key, err)
 		} else if err != nil {
-			formatErr = err
+			visitErr = err
 			return false
 		}
-		return visit(CopyInfo{
-			Owner: parseStorageKey(key).Owner, Header: header, StoredSize: uint32(size), IsCorrupt: err != nil || d.isKnownCorrupt(key),
+		var isQuarantined bool
+		isQuarantined, visitErr = d.isKnownCorrupt(key)
+		return visitErr == nil && visit(CopyInfo{
+			Owner: parseStorageKey(key).Owner, Header: header, StoredSize: uint32(size), IsCorrupt: err != nil || isQuarantined,
 		})
 	})
-	if err := errors.Join(scanErr, formatErr); err != nil {
+	if err := errors.Join(scanErr, visitErr); err != nil {
 		return fmt.Errorf("scan copies of device=%d: %w", d.ID, err)
 	}
 	return nil
 }
 
-func (d *Device) reportCorruption(key []byte, err error) {
-	d.stateMutex.Lock()
-	_, isKnown := d.corruptCopies[string(key)]
-	if len(d.corruptCopies) < maxCorruptCopyCount {
-		d.corruptCopies[string(key)] = struct{}{}
-	}
-	d.stateMutex.Unlock()
-	if !isKnown {
-		d.corruptionCount.Add(1)
-		d.OnCorruptCopy(parseStorageKey(key), err)
-	}
-}
-
 // CountCorruptions returns the number of copies that reads have found corrupt since NewDevice.
-func (d *Device) CountCorruptions() int64 { return d.corruptionCount.Load() }
-
-func (d *Device) forgetCorruption(key []byte) {
-	d.stateMutex.Lock()
-	defer d.stateMutex.Unlock()
-	delete(d.corruptCopies, string(key))
-}
-
-func (d *Device) isKnownCorrupt(key []byte) bool {
-	d.stateMutex.Lock()
-	defer d.stateMutex.Unlock()
-	_, isKnown := d.corruptCopies[string(key)]
-	return isKnown
-}
-
-// listCorruptCopies reads the copies that were found corrupt again, and returns those that still are.
-func (d *Device) listCorruptCopies() []Address {
-	d.stateMutex.Lock()
-	keys := slices.Sorted(maps.Keys(d.corruptCopies))
-	d.stateMutex.Unlock()
-	var addresses []Address
-	for _, key := range keys {
-		address := parseStorageKey([]byte(key))
-		switch rpc.GetCode(d.VerifyCopy(address)) {
-		case rpc.CodeCorrupt:
-			addresses = append(addresses, address)
-		case rpc.CodeNotFound:
-			d.forgetCorruption([]byte(key))
-		}
-	}
-	return addresses
-}
+func (d *Device) CountCorruptions() int64 { return d.quarantine.addedCount.Load() }

@@ -38,7 +38,8 @@ func (c *Client) ListCopies(
 	}
 }
 
-// ListCorruptOwners returns the keys of which a device of node has found a copy corrupt.
+// ListCorruptOwners returns the keys of which a device of node has found a copy corrupt. If they exceed one reply, successive
+// calls cycle through them.
 func (c *Client) ListCorruptOwners(node ring.NodeID, deadline time.Time) ([]CorruptOwner, error) {
 	reply, err := corruptionMethod.Call(c.environment.Runtime, c.environment.Transport, rpc.NodePeer(node), &rpc.Empty{}, deadline)
 	if err != nil {
@@ -115,7 +116,8 @@ func makeCursor(info *CopyInfo) []byte {
 func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *InventoryPage) error {
 	copies, deadline := page.Copies, s.environment.Runtime.Now().Add(maxVerifyDuration)
 	page.Copies = copies[:0]
-	priority := s.selectPriority(false)
+	verifier := device.NewVerifier(s.selectPriority(false))
+	defer verifier.Close()
 	for index, info := range copies {
 		if fragmentSet(request.Query.UnverifiedFragments).contains(int(info.Header.Fragment)) {
 			page.Copies = append(page.Copies, info)
@@ -126,7 +128,7 @@ func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *Inv
 			break
 		}
 		address := Address{Partition: request.Route.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
-		switch err := device.verifyStoredCopy(priority, address); {
+		switch err := verifier.VerifyCopy(address); {
 		case err == nil || rpc.GetCode(err) == rpc.CodeCorrupt:
 			info.IsCorrupt = err != nil
 			page.Copies = append(page.Copies, info)
@@ -134,6 +136,8 @@ func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *Inv
 			return err
 		}
 	}
+	// The page is valid also if a full device keeps its findings only in memory for now.
+	_ = device.SaveQuarantine(s.environment.Runtime)
 	return nil
 }
 

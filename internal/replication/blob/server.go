@@ -1,8 +1,6 @@
 package blob
 
 import (
-	"slices"
-
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -161,15 +159,4 @@ func readCopy(device *Device, key []byte, request *readRequest) (*readReply, err
 		reply.Header = new(header)
 	}
 	return reply, nil
-}
-
-func (s *Server) handleListCorruption(rpc.Peer, *rpc.Empty) (*corruptionReply, error) {
-	var owners []CorruptOwner
-	for _, device := range s.devices.ListValues() {
-		for _, address := range device.listCorruptCopies() {
-			owners = append(owners, CorruptOwner{address.Partition, address.Owner})
-		}
-	}
-	owners = slices.Compact(owners)
-	return &corruptionReply{owners[:min(len(owners), maxCorruptCopyCount)]}, nil
 }

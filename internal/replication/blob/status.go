@@ -131,11 +131,11 @@ func (s *Status) IsFullyRedundant() bool {
 	return true
 }
 
-// CountCorruptCopies returns the number of corrupt copies in all extents.
+// CountCorruptCopies returns the number of corrupt copies in all extents. It omits those in the trash, which repair never replaces.
 func (s *Status) CountCorruptCopies() (count int) {
 	for _, extent := range s.Extents {
 		for _, location := range extent.Locations {
-			if location.IsCorrupt {
+			if location.IsCorrupt && !location.IsTrashed {
 				count++
 			}
 		}

@@ -87,5 +87,9 @@ func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*p
 	committed := s.environment.Runtime.NewSignal()
 	batch.commitCopies(func(_ *putReply, err error) { commitErr = err; committed.Notify() })
 	committed.Wait(time.Time{})
+	for index := 0; commitErr == nil && index < len(request.Copies); index++ {
+		owned := &request.Copies[index]
+		device.recordIntactCopy(Address{Partition: partition, Owner: owned.Owner, CopyID: owned.Header.CopyID()})
+	}
 	return &putReply{Incarnation: device.Incarnation}, commitErr
 }

@@ -259,13 +259,14 @@ func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, heal
 }
 
 // recordCorruption makes an attempt due, unless key is already known to be incomplete.
-func (b *backlog) recordCorruption(partition ring.PartitionID, key catalog.Key) {
+func (b *backlog) recordCorruption(partition ring.PartitionID, key catalog.Key) (isNew bool) {
 	b.editEntry(partition, func(entry *backlogEntry) {
 		if _, isKnown := entry.keys[key]; !isKnown && entry.hasAllKeys() {
 			b.setHealthLocked(entry, key, repair.Degraded)
-			entry.availability = 0
+			entry.availability, isNew = 0, true
 		}
 	})
+	return isNew
 }
 
 func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health repair.Health) {

@@ -138,13 +138,20 @@ func (j *scansJob) collectCorruption() error {
 		return nil
 	}
 	j.corruptionPollAt = now.Add(idlePollInterval)
-	owners, err := j.blobs.ListCorruptOwners(j.options.Node, now.Add(time.Minute))
-	for _, corrupt := range owners {
-		if corrupt.Partition.Policy() == j.policy {
-			j.backlog.recordCorruption(corrupt.Partition, corrupt.Owner)
+	// One reply may hold only a part of the keys, and the health must count all of them.
+	for hasNewKey := true; hasNewKey; {
+		owners, err := j.blobs.ListCorruptOwners(j.options.Node, now.Add(time.Minute))
+		if err != nil {
+			return err
+		}
+		hasNewKey = false
+		for _, corrupt := range owners {
+			if corrupt.Partition.Policy() == j.policy {
+				hasNewKey = j.backlog.recordCorruption(corrupt.Partition, corrupt.Owner) || hasNewKey
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 // targetCurrentList returns a placement whose Target is the current list, and whose other list is a source of copies.

@@ -66,7 +66,9 @@ func (s *DiskSet) removeDisk(id ring.DeviceID) {
 type foundDisk struct {
 	register.Disk
 	isStopped bool
-	witnessed []controlapi.DevicePosition
+	// hasCorruptCopies means that the quarantine of the disk is not empty.
+	hasCorruptCopies bool
+	witnessed        []controlapi.DevicePosition
 }
 
 // StartDisks obtains a new incarnation for each of opened, which need only ID and Store. It omits a disk that fails or
@@ -89,7 +91,13 @@ func StartDisks(environment catalog.Environment, controller *controlapi.Client, 
 // startDisks is StartDisks, but does not add its result to s.
 func (s *DiskSet) startDisks(controller *controlapi.Client, opened []register.Disk) (disks []register.Disk, _ error) {
 	environment := s.environment
-	found, err := mapDisks(environment.Runtime, opened, readDisk)
+	found, err := mapDisks(environment.Runtime, opened, func(disk register.Disk) (foundDisk, error) {
+		found, err := readDisk(disk)
+		if err == nil {
+			found.hasCorruptCopies, err = findCorruptCopies(environment.Runtime, disk)
+		}
+		return found, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -98,10 +106,12 @@ func (s *DiskSet) startDisks(controller *controlapi.Client, opened []register.Di
 		disks = append(disks, disk.Disk)
 		s.owned.RemoveValue(disk.ID)
 		s.witness.addPositions(disk.witnessed)
-		if disk.isStopped {
+		// Missing and corrupt copies need a survey, as after a crash. Only lost records void the votes of a device.
+		status := disk.Store.Status()
+		if disk.isStopped && !disk.hasCorruptCopies && !status.HasLostData {
 			request.Stopped = append(request.Stopped, disk.ID)
 		}
-		if disk.Store.Status().HasLostData {
+		if status.HasLostData && !status.HasLostOnlyBlobs {
 			request.Damaged = append(request.Damaged, disk.ID)
 		}
 	}
@@ -195,6 +205,17 @@ func readDisk(disk register.Disk) (foundDisk, error) {
 	disk.Incarnation = incarnation
 	found := foundDisk{Disk: disk, isStopped: stopped != 0 && stopped == incarnation, witnessed: witnessed}
 	return found, errors.Join(incarnationErr, stoppedErr, witnessedErr)
+}
+
+// findCorruptCopies quarantines what the opening of disk has found, and reports whether any copy is quarantined.
+func findCorruptCopies(runtime sched.Runtime, disk register.Disk) (bool, error) {
+	blobs := blob.NewDevice(disk.ID, disk.Incarnation, disk.Store)
+	blobs.QuarantineSuspects()
+	if err := blobs.SaveQuarantine(runtime); err != nil {
+		return false, fmt.Errorf("quarantine corrupt copies: %w", err)
+	}
+	quarantined, err := blobs.ListQuarantinedCopies(nil, 1)
+	return len(quarantined) > 0, err
 }
 
 // storeIncarnations returns the disks that durably hold their incarnation under key.

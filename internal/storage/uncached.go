@@ -1,0 +1,176 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// A read waits for up to persistTimeout until a recent blob has reached its segment or table.
+	persistTimeout      = 10 * time.Second
+	persistPollInterval = 2 * time.Millisecond
+	// maxOpenTableCount bounds the tables that one uncachedView keeps open.
+	maxOpenTableCount = 32
+)
+
+// errNotPersisted means that no segment or table has the bytes of a blob yet.
+var errNotPersisted = errors.New("the blob has not reached its segment or table")
+
+// WithoutCaches is WithPriority for reads that serve as evidence: ReadBlob of the view takes the bytes from the disk, and not from
+// the page cache or the memory of the device. It may block, and is not safe for concurrent use. release ends the use of view.
+func WithoutCaches(store Store, priority Priority) (view Store, release func()) {
+	store = WithPriority(store, priority)
+	prioritized, isDevice := store.(*deviceView)
+	// A read-only device cannot persist the frames that Open has replayed.
+	if !isDevice || prioritized.options.ReadOnly {
+		return store, func() {}
+	}
+	uncached := &uncachedView{deviceView: prioritized, tables: map[string]*openTable{}}
+	return uncached, uncached.closeTables
+}
+
+type uncachedView struct {
+	*deviceView
+	// tables holds, by path, the tables of earlier reads, so that adjacent inline blobs share the read of a block.
+	tables map[string]*openTable
+}
+
+type openTable struct {
+	reader   *sstable.Reader
+	iterator sstable.Iterator
+}
+
+func (v *uncachedView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
+	if !v.life.beginUse() {
+		return nil, 0, ErrOffline
+	}
+	defer v.life.endUse()
+	var data, previous []byte
+	indexKey := appendBlobKey(nil, key)
+	for deadline := time.Now().Add(persistTimeout); time.Now().Before(deadline); {
+		entry, err := v.index.lookUp(indexKey, false)
+		if err != nil {
+			return nil, 0, v.index.handleError(err)
+		}
+		if entry == nil {
+			return nil, 0, ErrBlobNotFound
+		}
+		address, _, header := splitBlobEntry(entry)
+		if previous == nil && allocate != nil {
+			data = allocate(int(address.size))
+		}
+		err = v.readEntry(indexKey, entry, offset, data)
+		// The blob may have been relocated, replaced or deleted since the lookup.
+		mayHaveMoved := errors.Is(err, fs.ErrNotExist) && !bytes.Equal(entry, previous)
+		if !mayHaveMoved && !errors.Is(err, errNotPersisted) {
+			return header, int(address.size), err
+		}
+		if !mayHaveMoved && !v.life.sleep(persistPollInterval) {
+			return nil, 0, ErrOffline
+		}
+		previous = entry
+	}
+	return nil, 0, fmt.Errorf("%w: key=%x timeout=%v: %w", ErrOverloaded, key, persistTimeout, errNotPersisted)
+}
+
+// readEntry fills data from offset of the blob that entry describes. With errNotPersisted it has requested the missing write.
+func (v *uncachedView) readEntry(indexKey, entry []byte, offset int, data []byte) error {
+	address, inlineData, _ := splitBlobEntry(entry)
+	switch {
+	case len(data) == 0:
+		return nil
+	case offset < 0 || offset > int(address.size)-len(data):
+		return fmt.Errorf("read blob: offset=%d length=%d is outside size=%d", offset, len(data), address.size)
+	case address.isInline:
+		copy(data, inlineData[offset:])
+		return v.confirmIndexEntry(indexKey, entry)
+	case address.isInSegment():
+		if _, memory := v.segmentFiles.acquirePending(logPosition{segmentID: address.id, offset: int64(address.offset)}); memory != nil {
+			memory.Release()
+			notify(v.log.writeBehindSignal)
+			return errNotPersisted
+		}
+	}
+	file, err := v.openUncached(v.paths.getFilePath(address.fileName), v.priority)
+	if err == nil {
+		_, err = file.ReadAt(data, int64(address.offset)+int64(offset))
+		_ = file.Close() // The file was only read.
+	}
+	if err != nil {
+		return wrapBlobReadError(indexKey[len(blobKeyPrefix):], err)
+	}
+	return nil
+}
+
+// confirmIndexEntry reads the block for key of every table that a lookup would read, and requires one of them to hold entry.
+func (v *uncachedView) confirmIndexEntry(key, entry []byte) error {
+	levels, err := v.index.database.SSTables(pebble.WithKeyRangeFilter(key, append(slices.Clip(key), 0)))
+	if err != nil {
+		return v.index.handleError(err)
+	}
+	isStored := false
+	for _, info := range slices.Concat(levels...) {
+		value, err := v.readTableValue(v.index.getTablePath(info), key)
+		// Pebble may have compacted the table away since it was listed.
+		if ignoreMissing(err) != nil {
+			return v.index.handleError(fmt.Errorf("read %q: %w", v.index.getTablePath(info), err))
+		}
+		isStored = isStored || bytes.Equal(value, entry)
+	}
+	if isStored {
+		return nil
+	}
+	v.flusher.isRequested.Store(true)
+	notify(v.segments.flushSignal)
+	return errNotPersisted
+}
+
+// readTableValue returns nil if the table lacks key. The result is valid until the next call.
+func (v *uncachedView) readTableValue(path string, key []byte) ([]byte, error) {
+	if v.tables[path] == nil {
+		if err := v.addTable(path); err != nil {
+			return nil, err
+		}
+	}
+	iterator := v.tables[path].iterator
+	found := iterator.SeekGE(key, 0)
+	if found == nil || !bytes.Equal(found.K.UserKey, key) {
+		return nil, iterator.Error()
+	}
+	value, _, err := found.Value(nil)
+	return value, err
+}
+
+func (v *uncachedView) addTable(path string) error {
+	if len(v.tables) == maxOpenTableCount {
+		v.closeTables()
+	}
+	file, err := v.openUncached(path, v.priority)
+	if err != nil {
+		return err
+	}
+	reader, err := v.index.newTableReader(file)
+	if err != nil {
+		return err
+	}
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return errors.Join(err, reader.Close())
+	}
+	v.tables[path] = &openTable{reader: reader, iterator: iterator}
+	return nil
+}
+
+func (v *uncachedView) closeTables() {
+	for _, table := range v.tables {
+		_ = errors.Join(table.iterator.Close(), table.reader.Close()) // Each read has reported its own error.
+	}
+	clear(v.tables)
+}
