@@ -205,7 +205,7 @@ func (c *cluster) newClients(f *follower) clients {
 	environment := f.getEnvironment()
 	blobs := blob.NewClient(environment)
 	records := register.NewClient(environment, blobs)
-	objects := object.NewService(environment, observedRecords{records, c.history}, blobs)
+	objects := object.NewService(environment, observedRecords{records, c.history, environment.Runtime}, blobs)
 	objects.LowerSizeLimits(1, int64(c.options.getStreamingThreshold()))
 	return clients{f, blobs, records, objects, listing.NewClient(environment, records, objects)}
 }

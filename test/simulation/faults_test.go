@@ -200,6 +200,7 @@ func (f *faultSet) failDisk(h *host) bool {
 	if h.services == nil {
 		return false
 	}
+	h.recordServiceEnd()
 	h.store.SetOffline(true)
 	f.ScheduleUndo(func() {
 		h.killNode()

@@ -75,9 +75,6 @@ func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *o
 	input.Payload, o.added.etag = g.makePayload(size)
 	input.Target = g.beginOperation(o)
 	output, err := g.objects.Put(input)
-	if err == nil {
-		g.disks.checkWriteRule(key, g.contents[o.added.etag])
-	}
 	return g.finishWrite(o, output, err)
 }
 
@@ -90,7 +87,8 @@ func (g *gateway) copyObject(source, destination catalog.Key) *operation {
 	if err == nil && !g.hasAdded(source, output.ETag) {
 		g.reportViolation("source=%v never had the copied version: %v", source, o)
 	}
-	return g.finishWrite(o, output.PutOutput, err)
+	g.recordCopySource(g.finishWrite(o, output.PutOutput, err), source)
+	return o
 }
 
 // getObject reads the last suffixLength bytes, or all if it is 0.
@@ -166,6 +164,7 @@ func (g *gateway) createUpload(key catalog.Key) *upload {
 func (g *gateway) uploadPart(u *upload, partNumber, size int) *operation {
 	o := &operation{kind: kindUploadPart, key: u.key, uploadID: u.id}
 	payload, etag := g.makePayload(size)
+	o.parts = []object.CompletedPart{{Number: partNumber, ETag: etag}}
 	_, err := g.objects.UploadPart(object.UploadPartInput{
 		Target: g.beginOperation(o), UploadID: u.id, PartNumber: partNumber, Payload: payload,
 	})
@@ -188,6 +187,7 @@ func (g *gateway) completeUpload(u *upload) *operation {
 	o := &operation{
 		kind: kindComplete, key: u.key, uploadID: u.id, added: modelVersion{etag: fmt.Sprintf("%x-%d", md5.Sum(digests), len(input.Parts))},
 	}
+	o.parts = input.Parts
 	// The ETag of a copy is the digest of its bytes.
 	g.contents[o.added.etag], g.contents[fmt.Sprintf("%x", md5.Sum(data))], input.Target = data, data, g.beginOperation(o)
 	output, err := g.objects.CompleteUpload(input)

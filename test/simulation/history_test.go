@@ -11,6 +11,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
@@ -42,6 +43,10 @@ type history struct {
 	undeletedKeys map[catalog.Key]bool
 	// beforeCommit, if set, runs in the task of each write after the upload of its blob.
 	beforeCommit func()
+	// maxUploadDelay, unless it is 0, bounds a delay between the upload of a client's blob and its commit.
+	maxUploadDelay time.Duration
+	// commands holds the operation of each encoded command.
+	commands map[string]*operation
 }
 
 // observedWrite is one call of register.Client.Commit.
@@ -50,6 +55,7 @@ type observedWrite struct {
 	operation   *operation
 	command     string
 	appliedAt   version.Version
+	chosenAt    time.Time
 }
 
 // attemptID is unique because a command holds a nonce.
@@ -62,7 +68,7 @@ func newHistory(c *cluster) *history {
 	return &history{
 		cluster: c, operations: map[catalog.Key][]*operation{}, writes: map[blob.ID]*observedWrite{}, effects: map[attemptID]object.Effect{},
 		contents: map[string][]byte{}, purgeTimes: map[catalog.BucketID]int64{}, finishTimes: map[catalog.BucketID]int64{},
-		undeletedKeys: map[catalog.Key]bool{},
+		undeletedKeys: map[catalog.Key]bool{}, commands: map[string]*operation{},
 	}
 }
 
@@ -102,6 +108,8 @@ func (h *history) finishOperation(o *operation, err error) *operation {
 	switch {
 	case err != nil && (o.code == "" || o.code == object.CodeInternalError):
 		h.reportViolation("unexpected error: %w: %v", err, o)
+	case !h.hasRefusalCause(o):
+		h.reportViolation("refused without a cause: %w: %v", err, o)
 	case err == nil && !isRead && o.kind != kindComplete && o.chosenAt == 0:
 		h.reportViolation("acknowledged before a quorum of disks held it: %v", o)
 	}
@@ -112,6 +120,7 @@ func (h *history) finishOperation(o *operation, err error) *operation {
 type observedRecords struct {
 	*register.Client
 	history *history
+	runtime sched.Runtime
 }
 
 func (r observedRecords) Commit(write register.Write, change register.Change) ([]byte, error) {
@@ -120,11 +129,20 @@ func (r observedRecords) Commit(write register.Write, change register.Change) ([
 		o = &operation{kind: kindInternal, key: write.Key.Owner()}
 		r.history.beginOperation(o)
 	}
-	r.history.writes[write.ID] = &observedWrite{operation: o, command: string(change.Command)}
+	observed := &observedWrite{operation: o, command: string(change.Command)}
+	r.history.writes[write.ID], r.history.commands[observed.command] = observed, o
 	if r.history.beforeCommit != nil {
 		r.history.beforeCommit()
 	}
-	return r.Client.Commit(write, change)
+	if r.history.maxUploadDelay > 0 && isFromClient && change.Upload != nil && change.Upload.Inline == nil {
+		r.runtime.Sleep(r.history.world.DrawDuration(r.history.maxUploadDelay))
+	}
+	startedAt := r.history.world.Now()
+	result, err := r.Client.Commit(write, change)
+	if err == nil && !observed.appliedAt.IsZero() {
+		r.history.disks.checkWriteRule(change, startedAt, observed.chosenAt)
+	}
+	return result, err
 }
 
 // observedMachine records the effect that each attempt has if it is chosen.
@@ -135,6 +153,7 @@ type observedMachine struct {
 
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(input)
+	m.history.observeEvaluation(m.history.commands[string(input.Command)], input)
 	if outcome.Next != nil && input.Key.Kind() == catalog.KindObject {
 		effect := testutil.MustSucceed(object.DescribeEffect(input, outcome.Next, m.history.disks.readPage))
 		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = effect
@@ -152,7 +171,7 @@ func (h *history) observeChosenRecord(record *register.Record) {
 		case record.IsAbandoned(applied.ID) || write.isAbandoned:
 			h.reportViolation("both applied and abandoned, at version %v: %v", applied.Version, write.operation)
 		case write.appliedAt.IsZero():
-			write.appliedAt = applied.Version
+			write.appliedAt, write.chosenAt = applied.Version, h.world.Now()
 			h.recordEffect(write.operation, h.effects[attemptID{write.command, applied.Version.Ballot}])
 		case write.appliedAt != applied.Version:
 			h.reportViolation("applied twice, at versions %v and %v: %v", write.appliedAt, applied.Version, write.operation)
@@ -255,6 +274,7 @@ func (h *history) listEntries(key catalog.Key) (entries []porcupine.Operation) {
 		case !isUnknown && o.code != "" && o.chosenAt != 0:
 			h.reportViolation("a refused write took effect: %v", o)
 		case isUnknown || slices.Contains(statelessCodes, o.code) || o.kind == kindCopy && o.code != "":
+			// hasRefusalCause and recordCopySource cover these refusals.
 			continue
 		}
 		entries = append(entries, entry)

@@ -33,6 +33,8 @@ type disk struct {
 	hasLostData bool
 	// isDetached means that the disk was discarded while its node stays.
 	isDetached bool
+	// servedUntil is the time at which the device last stopped serving.
+	servedUntil time.Time
 }
 
 // host is a machine with its disks, a node and its daemon.
@@ -104,6 +106,7 @@ func (h *host) killNode() {
 		h.Tracef("kill node=%d", h.id)
 		h.collectStatistics()
 		for _, d := range h.opened {
+			d.recordServiceEnd()
 			d.store.Crash()
 		}
 		h.node.Kill()

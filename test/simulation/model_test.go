@@ -24,6 +24,8 @@ const (
 	kindUploadPart    operationKind = "upload_part"
 	kindComplete      operationKind = "complete"
 	kindAbort         operationKind = "abort"
+	// kindCopySource is the read of a copy.
+	kindCopySource operationKind = "copy_source"
 	// kindInternal is an expiry, purge or restore by a node.
 	kindInternal operationKind = "internal"
 	// kindFinishBucket is the commit of DeleteBucket or of the end of a purge.
@@ -78,6 +80,12 @@ type operation struct {
 	isRestore, mayUndelete bool
 	// found holds the versions that a read returned or a restore left, newest first.
 	found []modelVersion
+	// parts holds the part that an UploadPart sent, or those that a CompleteUpload named.
+	parts []object.CompletedPart
+	// sourceETags holds the ETags of the versions that have the bytes that a copy read. A kindCopy has them only within one key.
+	sourceETags []string
+	// evaluatedAt is the cluster time of the coordinator. lockTime is that time without the gaps since versionID was written.
+	evaluatedAt, lockTime int64
 }
 
 func (o *operation) String() string {
@@ -199,6 +207,10 @@ func (s *keyState) applyOperation(o *operation) bool {
 	switch o.kind {
 	case kindGet:
 		return code == s.findReadError(o.versionID) && (code != "" || o.found[0] == s.findVersion(o.versionID))
+	case kindCopySource:
+		return code == s.findReadError("") && (code != "" || slices.Contains(o.sourceETags, s.findVersion("").etag))
+	case kindCopy:
+		return (o.sourceETags == nil || slices.Contains(o.sourceETags, s.findVersion("").etag)) && s.applyWrite(o, code)
 	case kindListVersions:
 		return slices.Equal(o.found, s.versions)
 	case kindDelete:
@@ -208,8 +220,7 @@ func (s *keyState) applyOperation(o *operation) bool {
 		return s.addVersion(o)
 	case kindDeleteVersion:
 		if selected := s.findVersion(o.versionID); code != "" {
-			// The coordinator may know only an earlier cluster time.
-			return code == object.CodeAccessDenied && (selected.isHeld || selected.retainUntil != 0)
+			return code == object.CodeAccessDenied && (selected.isHeld || selected.retainUntil != 0 && selected.retainUntil > o.lockTime)
 		}
 		return s.deleteVersion(o.versionID, o)
 	case kindLegalHold:

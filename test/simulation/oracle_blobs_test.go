@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -46,8 +47,8 @@ type storedFragment struct {
 	storageKey, data []byte
 	// A device is in at most one of live, trashed and corrupt.
 	live, trashed, corrupt, credited deviceSet
-	// written holds every device that has ever stored the fragment.
-	written deviceSet
+	// servedUntil holds the last time at which each device served a copy that it has since lost or deleted.
+	servedUntil map[ring.DeviceID]time.Time
 }
 
 func (f *storedFragment) removeCopy(device ring.DeviceID, isCredited bool) {
@@ -122,7 +123,6 @@ func (o *diskOracle) observeCopy(device ring.DeviceID, operation storage.Operati
 	switch {
 	case operation.Kind == storage.OperationPutBlob:
 		o.storeFragment(device, operation)
-		f.written |= makeDeviceSet(device)
 		if f.corrupt.contains(device) {
 			o.Counts["repair.corrupt_copy"]++
 		} else if f.credited.contains(device) {
@@ -131,6 +131,7 @@ func (o *diskOracle) observeCopy(device ring.DeviceID, operation storage.Operati
 		f.addCopy(device, operation.Value)
 		return nil
 	case operation.Kind == storage.OperationDeleteBlob:
+		f.recordCopyEnd(o.devices[device-1])
 		f.removeCopy(device, false)
 		o.Counts["removal."+b.describeRemoval()]++
 	case (f.live | f.trashed).contains(device):
@@ -269,22 +270,6 @@ func (o *diskOracle) checkCopyCount(b *storedBlob) {
 		if expected := blob.CountDataFragments(o.options.policy) + e.getLossTolerance(); b.isReferenced && e.countCopies() < expected {
 			o.reportViolation("too few blob copies: copy_count=%d, expected %d: %v", e.countCopies(), expected, b)
 		}
-	}
-}
-
-// checkWriteRule follows the success of a PUT of contents to key. It covers the cold objects whose fragments have one block.
-func (o *diskOracle) checkWriteRule(key catalog.Key, contents []byte) {
-	if o.options.policy != ring.Cold || len(contents) == 0 || len(contents) > blob.MaxInlineSize {
-		return
-	}
-	o.Counts["put.write_rule_checked"]++
-	if !slices.ContainsFunc(o.getKey(key).blobs, func(b *storedBlob) bool {
-		e := b.extents[0]
-		return !slices.ContainsFunc(e.fragments[:ring.DataFragmentCount], func(f storedFragment) bool { return f.written == 0 }) &&
-			bytes.HasPrefix(b.readSmallContents(), contents) &&
-			e.matchCopies(func(f *storedFragment) deviceSet { return f.written }) >= ring.DataFragmentCount+ring.MinParityCount
-	}) {
-		o.reportViolation("write rule: a PUT of size=%d to key=%v has succeeded without 8 data and 2 parity fragments", len(contents), key)
 	}
 }
 

@@ -247,6 +247,7 @@ func (o *diskOracle) checkDurability(k *storedKey) {
 // removeDevice forgets the contents of a disk.
 func (o *diskOracle) removeDevice(device ring.DeviceID, isCredited bool) {
 	for _, f := range o.listFragments() {
+		f.recordCopyEnd(o.devices[device-1])
 		f.removeCopy(device, isCredited)
 	}
 	for _, k := range o.keyList {

@@ -78,9 +78,15 @@ func (c *Client) confirmReceipts(set *ReceiptSet, pageTimeout time.Duration) boo
 			holders = append(holders, receipt.Device)
 		}
 	}
+	expiresAt := startedAt.Add(MaxReceiptAge)
 	statuses, names, byName := makeStatuses(placement, makeReferences(set.Owner, set.Refs))
 	for batch := range slices.Chunk(names, MaxQueryLength) {
 		c.surveyDevices(placement, holders, batch, byName, SurveyOptions{PageTimeout: pageTimeout})
+		expiresAt = expiresAt.Add(pageTimeout)
+	}
+	if c.environment.Runtime.Now().After(expiresAt) {
+		// This process may have been paused since the answers arrived.
+		return false
 	}
 	var confirmed []Receipts
 	for _, status := range statuses {

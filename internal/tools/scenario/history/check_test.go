@@ -78,7 +78,7 @@ func TestClassifyError(t *testing.T) {
 		}
 	}
 	for err, expected := range map[error]outcome{
-		makeError(503, "SlowDown"): outcomeRefused, makeError(400, "BadDigest"): outcomeRefused,
+		makeError(503, "SlowDown"): outcomeRefused, makeError(400, "BadDigest"): outcomeUnexpected, makeError(403, "AccessDenied"): outcomeUnexpected,
 		makeError(503, "ServiceUnavailable"):         outcomeUnknown,
 		&net.OpError{Op: "dial", Err: net.ErrClosed}: outcomeRefused, &net.OpError{Op: "read", Err: net.ErrClosed}: outcomeUnknown,
 		errors.Join(errNotCompleted, makeError(500, "InternalError")): outcomeRefused,

@@ -41,7 +41,7 @@ const (
 	outcomeRefused outcome = "refused"
 	// outcomeUnknown means that the request may take effect once, at any later time.
 	outcomeUnknown outcome = "unknown"
-	// outcomeUnexpected is a reply that denies an acknowledged bucket, upload or part.
+	// outcomeUnexpected is any other 4xx. Every request is valid, and names an acknowledged bucket, upload or part.
 	outcomeUnexpected outcome = "unexpected"
 )
 

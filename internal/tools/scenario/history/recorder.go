@@ -240,9 +240,12 @@ func (r *Recorder) sendRequest(ctx context.Context, next *request) {
 	if next.Outcome != outcomeUnknown && next.Kind.isWrite() {
 		next.key.openWriteCount--
 	}
-	if next.Outcome == outcomeOK && next.Kind == kindCopy {
+	if isAbsent := GetErrorCode(err) == "NoSuchKey"; next.Kind == kindCopy && (err == nil || isAbsent) {
 		read := *next.operation
 		read.Kind = kindCopySource
+		if isAbsent {
+			read.Outcome = outcomeNotFound
+		}
 		next.source.Operations = append(next.source.Operations, &read)
 	}
 }

@@ -44,13 +44,12 @@ func classifyError(kind operationKind, err error) outcome {
 	}
 	switch GetErrorCode(err) {
 	case "NoSuchKey", "NoSuchVersion", "MethodNotAllowed":
-		if kind != kindCopy {
-			return outcomeNotFound
+		if kind == kindCopy {
+			return outcomeRefused
 		}
+		return outcomeNotFound
 	case "PreconditionFailed":
 		return outcomeConditionFailed
-	case "NoSuchUpload", "InvalidPart", "NoSuchBucket":
-		return outcomeUnexpected
 	case "SlowDown":
 		return outcomeRefused
 	}
@@ -58,7 +57,10 @@ func classifyError(kind operationKind, err error) outcome {
 	failure, isNetworkFailure := errors.AsType[*net.OpError](err)
 	isClientError := hasResponse && response.HTTPStatusCode() >= http.StatusBadRequest &&
 		response.HTTPStatusCode() < http.StatusInternalServerError
-	if isClientError || isNetworkFailure && failure.Op == "dial" || errors.Is(err, errNotCompleted) {
+	if isClientError {
+		return outcomeUnexpected
+	}
+	if isNetworkFailure && failure.Op == "dial" || errors.Is(err, errNotCompleted) {
 		return outcomeRefused
 	}
 	return outcomeUnknown

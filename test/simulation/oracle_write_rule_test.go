@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+)
+
+func (d *disk) isServing() bool { return d.owner.services != nil && !d.store.Status().IsOffline }
+
+// getLastServiceTime returns the last time at which d could have confirmed a copy.
+func (d *disk) getLastServiceTime() time.Time {
+	if d.isServing() {
+		return d.owner.world.Now()
+	}
+	return d.servedUntil
+}
+
+// recordServiceEnd precedes the death of the node of d, and the failure of d.
+func (d *disk) recordServiceEnd() { d.servedUntil = d.getLastServiceTime() }
+
+// listStoredCopies includes the corrupt ones, which a device confirms until it reads them.
+func (f *storedFragment) listStoredCopies() deviceSet { return f.live | f.trashed | f.corrupt }
+
+// recordCopyEnd precedes the loss or the deletion of the copy on d.
+func (f *storedFragment) recordCopyEnd(d *disk) {
+	if !f.listStoredCopies().contains(d.device) {
+		return
+	}
+	if f.servedUntil == nil {
+		f.servedUntil = map[ring.DeviceID]time.Time{}
+	}
+	f.servedUntil[d.device] = d.getLastServiceTime()
+}
+
+// checkWriteRule follows the success of a Commit that began at startedAt and was chosen at chosenAt. A copy counts only if a running
+// device has held it within blob.MaxReceiptAge of that. No gateway can know of a later loss.
+func (o *diskOracle) checkWriteRule(change register.Change, startedAt, chosenAt time.Time) {
+	since := chosenAt.Add(-blob.MaxReceiptAge)
+	for _, ref := range change.Referenced {
+		o.checkRecentCopies(ref, since)
+	}
+	if change.Upload == nil {
+		return
+	}
+	if change.Upload.Inline != nil {
+		// Its copies are the votes for its record.
+		since = startedAt
+	}
+	o.checkRecentCopies(change.Upload.Ref, since)
+}
+
+func (o *diskOracle) checkRecentCopies(ref blob.Ref, since time.Time) {
+	b := o.blobs[ref.ID]
+	if b == nil || !b.isReferenced {
+		// A later write has replaced the blob.
+		return
+	}
+	o.Counts["put.write_rule_checked"]++
+	listHolders := func(f *storedFragment) (holders deviceSet) {
+		for _, d := range o.devices {
+			if f.listStoredCopies().contains(d.device) && !d.getLastServiceTime().Before(since) || !f.servedUntil[d.device].Before(since) {
+				holders |= makeDeviceSet(d.device)
+			}
+		}
+		return holders
+	}
+	dataCount := blob.CountDataFragments(o.options.policy)
+	for _, e := range b.extents {
+		lacksData := slices.ContainsFunc(e.fragments[:dataCount], func(f storedFragment) bool { return listHolders(&f) == 0 })
+		if count := e.matchCopies(listHolders); lacksData || count < dataCount+ring.MinParityCount {
+			o.reportViolation("write rule: a write has succeeded with copy_count=%d lacks_data=%t on running devices: %v", count, lacksData, b)
+		}
+	}
+}
