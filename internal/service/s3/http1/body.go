@@ -87,10 +87,14 @@ func rejectEOF(err error) error {
 
 // canDiscardBody reports whether the rest of the body is known to be short and on its way.
 func (e *Exchange) canDiscardBody() bool {
+	if e.awaitsContinue {
+		// Also after an empty body, botocore would misread the next response.
+		return false
+	}
 	if e.readErr != nil {
 		return errors.Is(e.readErr, io.EOF)
 	}
-	return !e.awaitsContinue && e.chunks == nil && e.ContentLength-e.ReceivedBytes <= maxDiscardedSize
+	return e.chunks == nil && e.ContentLength-e.ReceivedBytes <= maxDiscardedSize
 }
 
 // discardBody reports whether the connection has reached the next request.

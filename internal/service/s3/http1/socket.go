@@ -143,7 +143,7 @@ func (d *direction) recordProgress(byteCount int) bool {
 	if d.renewal == 0 || d.progressBytes < minProgressBytes {
 		return false
 	}
-	d.budget, d.progressBytes = d.renewal, 0
+	d.budget, d.progressBytes = d.renewal, d.progressBytes%minProgressBytes
 	return true
 }
 
