@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/client"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/transport/rpc"
 )
@@ -91,6 +92,12 @@ type stopJudge struct {
 func JudgeStop(
 	environment catalog.Environment, source SurveySource, status *controlapi.Status, selector StopSelector,
 ) (*StopVerdict, error) {
+	return computeStopVerdict(environment, source, status, selector, makeChangeInspector(client.NewStack(environment)))
+}
+
+func computeStopVerdict(
+	environment catalog.Environment, source SurveySource, status *controlapi.Status, selector StopSelector, inspect changeInspector,
+) (*StopVerdict, error) {
 	j := stopJudge{
 		m: environment.Maps.Current(), isStopping: map[ring.NodeID]bool{}, isDoubtful: map[ring.NodeID]bool{},
 		isIncomplete: map[ring.PartitionID]bool{}, hasMisplacedObjects: status.Redundancy.MisplacedObjectCount > 0,
@@ -128,6 +135,9 @@ func JudgeStop(
 				unconfirmed = append(unconfirmed, placement.Partition.String())
 			}
 		}
+	}
+	if len(unavailable)+len(unconfirmed) == 0 {
+		unconfirmed = j.listEndangeredPartitions(environment.Runtime, affected, inspect)
 	}
 	r := Report{Findings: []Finding{}}
 	r.addNames(HealthCritical, "too_few_devices", "partitions that would have too few devices to read or write", unavailable,

@@ -57,7 +57,8 @@ func (f *stopFixture) listDevices() (hot, onlyCold ring.List) {
 }
 
 func (f *stopFixture) judgeStop(selector StopSelector) (*StopVerdict, error) {
-	return JudgeStop(catalog.Environment{Runtime: sched.System{}, Maps: f}, f, &f.status, selector)
+	inspectNoChanges := func(ring.Placement, func(ring.DeviceID) bool) bool { return true }
+	return computeStopVerdict(catalog.Environment{Runtime: sched.System{}, Maps: f}, f, &f.status, selector, inspectNoChanges)
 }
 
 func TestJudgeStop(t *testing.T) {

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/client"
+	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+// changeInspector reports whether the objects that have changed since the last checkpoint are known to be readable without the
+// devices for which isStopping holds.
+type changeInspector func(placement ring.Placement, isStopping func(ring.DeviceID) bool) bool
+
+// listEndangeredPartitions covers the writes that no survey has seen. The write rule lets them lose only toleratedNodeCount devices.
+func (j *stopJudge) listEndangeredPartitions(runtime sched.Runtime, placements []ring.Placement, inspect changeInspector) (names []string) {
+	if j.m.ClusterVersion < rpc.ClusterVersion3 {
+		// The nodes may refuse to list their changes for an administrator.
+		return nil
+	}
+	isAbsent := func(id ring.DeviceID) bool { return j.m.IsDeviceDown(id) || j.isDeviceStopping(id) }
+	isEndangered := make([]bool, len(placements))
+	sched.ForEach(runtime, len(placements), nodeQueryConcurrency, func(index int) {
+		placement := placements[index]
+		isEndangered[index] = countMatching(placement.Devices(), isAbsent) > toleratedNodeCount && !inspect(placement, j.isDeviceStopping)
+	})
+	for index, placement := range placements {
+		if isEndangered[index] {
+			names = append(names, placement.Partition.String())
+		}
+	}
+	return names
+}
+
+func makeChangeInspector(stack *client.Stack) changeInspector {
+	return func(placement ring.Placement, isStopping func(ring.DeviceID) bool) bool {
+		generation, areReadable := register.ComputeGeneration(stack.Environment.Maps.Current(), placement), true
+		checkObjects := func(objects []repair.Object) {
+			for index := range objects {
+				areReadable = areReadable && staysReadable(&objects[index], isStopping)
+			}
+		}
+		for page := (&register.ChangePage{HasMore: true}); page.HasMore && areReadable; {
+			var err error
+			page, err = stack.Records.ListUnconfirmedChanges(placement.Partition, page.Through, generation)
+			if err == nil {
+				err = stack.Inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes, checkObjects)
+			}
+			if err != nil {
+				return false
+			}
+		}
+		return areReadable
+	}
+}
+
+// staysReadable removes the copies on stopping devices from the statuses of inspected.
+func staysReadable(inspected *repair.Object, isStopping func(ring.DeviceID) bool) bool {
+	for _, status := range inspected.Blobs {
+		for index := range status.Extents {
+			extent := &status.Extents[index]
+			extent.Locations = slices.DeleteFunc(extent.Locations, func(location blob.Location) bool { return isStopping(location.Device) })
+		}
+		if status.ComputeMargin() < 0 {
+			return false
+		}
+	}
+	return inspected.Err == nil
+}
