@@ -20,8 +20,15 @@ var writeGroups = []mutationGroup{
 		{"receipts-confirmed-before-commit", "replication/register/client_write.go", "c.blobs.RefreshReceipts(&w.copies, retry.deadline)", "error(nil)"},
 		{"receipts-confirmed-before-reply", "replication/register/client_write.go", "c.blobs.RefreshReceipts(&w.copies, c.environment.Runtime.Now().Add(writeTimeout))", "nil"},
 		{"receipts-expire", "replication/blob/receipt_set.go", " && c.isRecent(set) &&", " &&"},
+		{"part-counted-before-commit", "domain/object/service.go", "h.countPart(m)", "error(nil)"},
+		{"counted-part-has-unknown-outcome", "domain/object/uploads.go", "err != nil && m.isPartCounted", "false"},
+		{"sparse-version-pages-merge", "domain/object/paging.go", "h.mergeVersionPages(value)", "error(nil)"},
+		{"sparse-upload-pages-merge", "domain/object/page_merges.go", "return index+2 < len(pages)", "return false"},
 		{"self-copy-checks-version", "domain/object/self_copy.go", " value.Versions[index].makeSelector() != c.Read ||", ""},
 		{"self-copy-checks-tags", "domain/object/self_copy.go", "c.CopiesTags &&", "false &&"},
+	}},
+	{[]string{"internal/service/daemon"}, []mutation{
+		{"can-stop-inspects-recent-writes", "service/admin/can_stop_changes.go", "status.ComputeMargin() < 0", "false"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"closed-request-is-refused", "service/s3/http1/abandonment.go", "case state.isClosed:", "case false:"},

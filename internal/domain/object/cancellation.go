@@ -7,9 +7,9 @@ type Cancelable interface {
 	CheckCanceled() error
 }
 
-// findCancellationCheck returns the register.Change.CheckCanceled of c. A committed part is counted in any case.
-func (h *objectRequest) findCancellationCheck(c *command) func() error {
-	if cancelable, found := h.authorizer.(Cancelable); found && c.CountPart == nil {
+// findCancellationCheck returns the register.Change.CheckCanceled of the request.
+func (h *objectRequest) findCancellationCheck() func() error {
+	if cancelable, found := h.authorizer.(Cancelable); found {
 		return cancelable.CheckCanceled
 	}
 	return nil

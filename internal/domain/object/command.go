@@ -162,6 +162,8 @@ type repageUploadsCommand struct {
 	Replaced *pageRef
 	Spilled  []openUpload
 	Added    blob.Ref
+	// Following, from rpc.ClusterVersion3, is nil or the page after Replaced. Added then holds the uploads of both.
+	Following *pageRef
 }
 
 // result is the Outcome.Result of every command.

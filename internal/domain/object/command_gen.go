@@ -1817,8 +1817,8 @@ func (z *repageCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *repageUploadsCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Replaced == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1840,6 +1840,15 @@ func (z *repageUploadsCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Added")
 		return
+	}
+	if z.Following == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Following.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Following")
+			return
+		}
 	}
 	return
 }
@@ -1905,6 +1914,25 @@ func (z *repageUploadsCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Following = nil
+		} else {
+			if z.Following == nil {
+				z.Following = new(pageRef)
+			}
+			bts, err = z.Following.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Following")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1930,6 +1958,11 @@ func (z *repageUploadsCommand) Msgsize() (s int) {
 		s += z.Spilled[za0001].Msgsize()
 	}
 	s += z.Added.Msgsize()
+	if z.Following == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Following.Msgsize()
+	}
 	return
 }
 

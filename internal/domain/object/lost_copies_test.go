@@ -44,7 +44,7 @@ func (f *fixture) checkLiveCopies() {
 	f.t.Helper()
 	byExtent := map[blob.CopyID]blob.Receipts{}
 	for _, node := range f.cluster.Nodes {
-		if node.Process.IsKilled() {
+		if node.Process.IsKilled() || node.Store.Status().IsOffline {
 			continue
 		}
 		checkCode(f.t, node.Disk.Blobs.ScanCopies(f.partition, f.key, f.key.PrefixEnd(), func(stored blob.CopyInfo) bool {
@@ -66,6 +66,16 @@ func (f *fixture) checkLiveCopies() {
 func TestPutReplacesCopiesLostDuringUpload(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: f.makeInterruptedPayload(func() { f.killHolders(2) })})
+		checkCode(t, err, "")
+		f.checkLiveCopies()
+	})
+}
+
+// The node keeps answering, so the gateway does not suspect it.
+func TestPutReplacesCopyOnDiskThatFailedDuringUpload(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		holder := f.cluster.Node(ring.NodeID(f.locateKey().Current[2]))
+		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: f.makeInterruptedPayload(func() { holder.Store.SetOffline(true) })})
 		checkCode(t, err, "")
 		f.checkLiveCopies()
 	})

@@ -128,7 +128,10 @@ func (u *update) countPart() error {
 func (u *update) movePagedUploads() error {
 	request, value, conflict := u.command.RepageUploads, &u.value, &Error{Code: codeNeedsPage}
 	added, pageIndex := uploadPageRef{Page: pageRef{Blob: request.Added}}, len(value.UploadPages)
-	if replaced := request.Replaced; replaced != nil {
+	for _, replaced := range []*pageRef{request.Following, request.Replaced} {
+		if replaced == nil {
+			continue
+		}
 		pageIndex = value.findUploadPageIndex(replaced.Blob.ID)
 		if pageIndex < 0 {
 			return conflict
@@ -140,7 +143,8 @@ func (u *update) movePagedUploads() error {
 		}
 		u.retireBlob(replaced.Blob)
 		value.UploadPages = slices.Delete(value.UploadPages, pageIndex, pageIndex+1)
-		added.Page.VersionCount, added.Page.ByteCount = replaced.VersionCount, replaced.ByteCount
+		added.Page.VersionCount += replaced.VersionCount
+		added.Page.ByteCount += replaced.ByteCount
 	}
 	for _, spilled := range request.Spilled {
 		if len(value.Uploads) == 0 || value.Uploads[0].ID != spilled.ID {

@@ -159,6 +159,9 @@ func (h *objectRequest) spillIfRequested(applied result) {
 
 // spillVersions moves the oldest versions of the record to the newest page or, unless mayMerge, to a new one.
 func (h *objectRequest) spillVersions(value *objectValue, mayMerge bool) error {
+	if err := h.mergeVersionPages(value); err != nil {
+		return err
+	}
 	// A page never spans the null version, so the versions on its two sides move separately.
 	spilled := value.Versions[keptVersionCount:]
 	if index := findVersionIndex(spilled, selector{IsNull: true}); index == len(spilled)-1 {
@@ -187,7 +190,7 @@ func (h *objectRequest) spillTrash(value *objectValue) error {
 
 // hasRoom reports whether the remaining elements are estimated to occupy less than mergedPageSize bytes.
 func (r *pageRef) hasRoom() bool {
-	return int(r.Blob.Size)*r.VersionCount < mergedPageSize*r.countElements()
+	return r.estimateRemainingSize() < mergedPageSize
 }
 
 // commitSpill applies the Repage or RepageTrash of c. Its page replaces merged, if that is not nil and has room.

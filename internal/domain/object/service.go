@@ -184,6 +184,8 @@ type mutation struct {
 	blobRef *blob.Ref
 	// data holds a buffered blob, which each attempt uploads under a new ID.
 	data []byte
+	// isPartCounted means that the usage of the key includes the part of command.
+	isPartCounted bool
 	// referenced holds existing blobs that must meet the write rule.
 	referenced []blob.Ref
 }
@@ -227,9 +229,13 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	if upload != nil {
 		*m.blobRef = upload.Ref
 	}
+	if err := h.countPart(m); err != nil {
+		h.records.Abandon(write)
+		return nil, err
+	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
-	change.CheckCanceled = h.findCancellationCheck(&m.command)
+	change.CheckCanceled = h.findCancellationCheck()
 	encoded, err := h.records.Commit(write, change)
 	if upload != nil && upload.Inline != nil {
 		upload.Inline.Buffer.Release()

@@ -90,6 +90,9 @@ func (h *objectRequest) attachPagedUpload(m *mutation, value *objectValue) (err 
 
 // spillUploads moves all uploads of the record to the newest page or, unless mayMerge, to a new one.
 func (h *objectRequest) spillUploads(value *objectValue, mayMerge bool) error {
+	if _, err := h.mergeUploadPages(value); err != nil {
+		return err
+	}
 	var merged *uploadPageRef
 	if count := len(value.UploadPages); mayMerge && count > 0 && value.UploadPages[count-1].Page.hasRoom() {
 		merged = &value.UploadPages[count-1]

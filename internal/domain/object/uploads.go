@@ -39,7 +39,7 @@ func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type)
 // createUpload sets the ID and Timestamp of upload.
 func (h *objectRequest) createUpload(upload *openUpload) error {
 	upload.ID = makeUploadID(h.runtime)
-	applied, err := h.commitWithPaging(&mutation{key: h.key, command: command{CreateUpload: upload}})
+	applied, err := h.commitCreateUpload(&mutation{key: h.key, command: command{CreateUpload: upload}})
 	upload.Timestamp = applied.Timestamp
 	return err
 }
@@ -91,7 +91,7 @@ func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) {
 	if err != nil {
 		return PartInfo{}, err
 	}
-	stored, err := h.putCountedPart(upload, input.PartNumber, input.Payload)
+	stored, err := h.putPart(upload, input.PartNumber, input.Payload)
 	if err != nil {
 		return PartInfo{}, err
 	}
@@ -109,7 +109,7 @@ func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutpu
 		return UploadPartCopyOutput{}, err
 	}
 	defer reader.releaseBuffer()
-	stored, err := h.putCountedPart(upload, input.PartNumber, reader.makePayload(checksum.None))
+	stored, err := h.putPart(upload, input.PartNumber, reader.makePayload(checksum.None))
 	if err != nil {
 		return UploadPartCopyOutput{}, err
 	}
@@ -140,20 +140,17 @@ func (r *partReader) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-// putCountedPart is putPart followed by an update of the usage in the record of the key, which is
-// the only record that the listing index receives.
-func (h *objectRequest) putCountedPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
-	payload.Reader = &partReader{source: payload.Reader, objectRequest: h, upload: upload.ID}
-	stored, err := h.putPart(upload, partNumber, payload)
-	if err != nil || stored.Blob.Size == 0 {
-		return stored, err
+// countPart adds the part of m, once, to the usage in the record of the key, which is the only record that the listing index receives.
+// It precedes the commit of the part, so that no failure leaves a part uncounted.
+func (h *objectRequest) countPart(m *mutation) error {
+	stored := m.command.PutPart
+	if stored == nil || stored.Blob.Size == 0 || m.isPartCounted {
+		return nil
 	}
-	_, err = h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{upload.ID, int64(stored.Blob.Size)}}})
-	if err != nil && GetCode(err) != CodeNoSuchUpload {
-		// The part is committed, so the code must not be one that rules out an effect.
-		return nil, newError(CodeServiceUnavailable, "add part_number=%d to the usage: %v", partNumber, err)
-	}
-	return stored, nil
+	id, _ := m.key.Part()
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{id, int64(stored.Blob.Size)}}})
+	m.isPartCounted = err == nil
+	return err
 }
 
 // putPart accepts any checksum if the upload declared none.
@@ -167,11 +164,17 @@ func (h *objectRequest) putPart(upload *openUpload, partNumber int, payload Payl
 			upload.ChecksumAlgorithm)
 	}
 	stored := &part{Number: partNumber}
+	payload.Reader = &partReader{source: payload.Reader, objectRequest: h, upload: upload.ID}
 	if upload.ChecksumAlgorithm == checksum.None {
 		payload.Reader = newCRCReader(payload.Reader, stored)
 	}
 	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))
-	applied, err := h.commitPayload(&mutation{key: key, command: command{PutPart: stored}, blobRef: &stored.Blob}, &payload)
+	m := &mutation{key: key, command: command{PutPart: stored}, blobRef: &stored.Blob}
+	applied, err := h.commitPayload(m, &payload)
+	if err != nil && m.isPartCounted {
+		// The usage has grown, so the code must not be one that rules out an effect.
+		return nil, newError(CodeServiceUnavailable, "commit part_number=%d: %v", partNumber, err)
+	}
 	stored.Timestamp = applied.Timestamp
 	return stored, err
 }
