@@ -204,22 +204,7 @@ func TestWaitForStalledNodesIsBounded(t *testing.T) {
 
 func TestBacklogOfShortStallIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The open loop sends 2,000 requests per second, which is 70% of the capacity.
-		const serverCount, arrivalInterval = 14, 500 * time.Microsecond
-		c, report := newModelCluster(1, serverCount, 5*time.Millisecond, 0), &modelReport{}
-		c.startClosedLoop(quietTenant, 1)
-		for range serverCount {
-			time.AfterFunc(time.Second, func() {
-				c.servers <- struct{}{}
-				time.Sleep(450 * time.Millisecond)
-				<-c.servers
-			})
-		}
-		for ; time.Now().Before(c.endAt); time.Sleep(arrivalInterval) {
-			c.clients.Go(func() { c.sendRequest(c.gateways[0], busyTenant, report) })
-		}
-		c.clients.Wait()
-		checkEqual(t, "refusal count", report.refusalCount, 0)
+		checkEqual(t, "refusal count", runLoadThroughStall(450*time.Millisecond).refusalCount, 0)
 	})
 }
 

@@ -119,7 +119,7 @@ func (s modelState) applyOperation(o *operation, isVersioned bool) (bool, modelS
 		return o.Outcome == outcomeOK && o.ObservedID == s[index].tagID, s
 	case o.Kind == kindCopySource:
 		// The bytes of a copy without a reply are unknown.
-		return s[index].digest == "" || o.Digest == s[index].digest, s
+		return o.Outcome == outcomeOK && (s[index].digest == "" || o.Digest == s[index].digest), s
 	}
 	return o.Outcome == outcomeOK && o.ObservedID == s[index].id, s
 }

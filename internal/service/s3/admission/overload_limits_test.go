@@ -1,0 +1,44 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringstore/internal/testing/testutil"
+)
+
+// runLoadThroughStall sends 2,000 requests per second, which is 70% of the capacity, to servers that stall once for duration.
+func runLoadThroughStall(duration time.Duration) *modelReport {
+	const serverCount, arrivalInterval = 14, 500 * time.Microsecond
+	c, report := newModelCluster(1, serverCount, 5*time.Millisecond, 0), &modelReport{}
+	c.startClosedLoop(quietTenant, 1)
+	for range serverCount {
+		time.AfterFunc(time.Second, func() {
+			c.servers <- struct{}{}
+			time.Sleep(duration)
+			<-c.servers
+		})
+	}
+	for ; time.Now().Before(c.endAt); time.Sleep(arrivalInterval) {
+		c.clients.Go(func() { c.sendRequest(c.gateways[0], busyTenant, report) })
+	}
+	c.clients.Wait()
+	return report
+}
+
+func TestBacklogOfLongStallBelowCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		report := runLoadThroughStall(1500 * time.Millisecond)
+		testutil.ExpectFailure(t, "a stall of over 1 s causes refusals at 70% of the capacity", report.refusalCount > 0)
+	})
+}
+
+func TestLatencyOfAdmittedRequestsInOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newModelCluster(1, 4, 50*time.Millisecond, 0)
+		report := c.startClosedLoop(busyTenant, 2*overloadWaiterCount)
+		c.clients.Wait()
+		testutil.ExpectFailure(t, "an admitted request takes over 5 s instead of being refused", report.maxLatency > 5*time.Second)
+	})
+}
