@@ -136,6 +136,10 @@ func (c *coordinator) newDraft(current view) *draft {
 		version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 	}
 	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.clone()
+	if current.record == nil {
+		// A retry proposes this tombstone although its command has changed nothing.
+		d.record.WrittenAt = c.server.environment.GetStampTime()
+	}
 	c.server.acknowledgments.trimHistory(d.record.History)
 	return d
 }
