@@ -226,8 +226,7 @@ func (h *history) checkInternalEffect(o *operation, effect object.Effect) {
 		h.Counts["removal.purged_version"]++
 	case effect.Trashed != nil:
 		dueAt := effect.Trashed.LastModified.Add(h.getMap().Settings.LifecycleDay).UnixMilli()
-		// The delete marker of an expiry replaces a null version of any age.
-		isPermitted = strings.HasPrefix(o.key.Name(), expiringPrefix) && (dueAt <= o.clusterTime || !effect.Trashed.IsLatest && o.added.id != "")
+		isPermitted = strings.HasPrefix(o.key.Name(), expiringPrefix) && dueAt <= o.clusterTime
 		h.lastExpiredKey = o.key
 		h.Counts["removal.expired_version"]++
 	case o.added.etag != "":

@@ -125,7 +125,9 @@ func (u *update) removeNullVersion() error {
 
 // addVersion makes version current. Unless versioning is enabled, it replaces the null version.
 func (u *update) addVersion(version descriptor) error {
-	version.IsNull = u.configuration.Versioning != VersioningEnabled
+	// An expiry removes only the version that is due. So its marker gets an ID if the null version is a noncurrent one.
+	keepsNullVersion := u.command.Remove != nil && findVersionIndex(u.value.Versions, selector{IsNull: true}) > 0
+	version.IsNull = u.configuration.Versioning != VersioningEnabled && !keepsNullVersion
 	if version.IsNull {
 		if err := u.removeNullVersion(); err != nil {
 			return err
