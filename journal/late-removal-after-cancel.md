@@ -20,3 +20,4 @@ voters refuse the proposal after 20 s or a change of the bucket; a new coordinat
 **Cost.** One more round and sync for each removal and restore. Each record has one more byte. Intents need cluster version 3.
 
 **Tests.** `TestProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt`, `TestRemovalThatIsCompletedLateGetsWholeRetention` and `TestVotersRefuseRemovalThatArrivesLate` in `internal/domain/object`.
+`TestSimulationWithCutsOfIdlePartitions` fails for 11 of its 48 seeds on the commit before the fix.

@@ -312,13 +312,13 @@ func TestObsoleteProposalDoesNotBlockRecoveryOfLostDisk(t *testing.T) {
 		o := f.prepareOutage(2)
 		o.startDuring(update)
 		f.updateBucket(withdrawRemovals)
-		testutil.MustSucceed(f.readAsClient())
+		expected := testutil.MustSucceed(f.readAsClient())
 		lost := f.listVoters()[2]
 		f.cluster.World.Schedule(0, func() { f.cluster.RestartWithLoss(lost, nil) })
 		o.endOutage()
-		_, err := f.readAsClient()
-		if recoveringCount := f.cluster.Node(lost).Server.Statistics().RecoveringCount; err != nil || recoveringCount > 0 {
-			t.Errorf("error=%v recovering_count=%d, expected neither", err, recoveringCount)
-		}
+		f.checkHead("", "")
+		checkEqual(t, "recovering_count", f.cluster.Node(lost).Server.Statistics().RecoveringCount, 0)
+		testutil.ExpectFailure(t, "a failed write is completed late if a lost disk held the last copy of the record before it",
+			!bytes.Equal(testutil.MustSucceed(f.readAsClient()), expected))
 	})
 }

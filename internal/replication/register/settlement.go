@@ -64,7 +64,10 @@ func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*re
 	}
 	m := a.client.environment.Maps.Current()
 	// A bucket that is shared has the writes of other tenants.
-	required := max(m.FindBucket(key.Bucket()).Revision, m.LatestTenantRevision())
+	required := m.LatestTenantRevision()
+	if bucket := m.FindBucket(key.Bucket()); bucket != nil {
+		required = max(required, bucket.Revision)
+	}
 	if m.ClusterVersion < rpc.ClusterVersion3 || required <= a.settledRevision ||
 		slices.ContainsFunc(replies, func(v quorum.Vote[*readReply]) bool { return required <= v.Reply.SettledRevision }) {
 		return false, nil
