@@ -58,7 +58,7 @@ var removalGroups = []mutationGroup{
 		{"stamp-not-before-cluster-time", "domain/object/machine.go", "u.projectedTime.UnixMicro(), ", ""},
 		{"age-excludes-time-gaps", "domain/object/clock.go", "-c.m.TimeGaps.SumSince(start)", "0"},
 		{"lock-excludes-gaps-below-stamp", "domain/object/clock.go", "version.ClusterTimeLag", "0"},
-		{"format-1-trash-shows-deletion", "domain/object/value.go", "len(v.Versions) == 0 && writtenAt", "false && writtenAt"},
+		{"format-1-trash-shows-deletion", "domain/object/trash_format1.go", "unstampedCount == len(v.Trash)", "unstampedCount > 0"},
 		{"restore-of-unchanged-key", "domain/object/machine_trash.go", "request.Digest != value.computeRestoreDigest()", "false"},
 		{"restore-respects-client-delete", "domain/object/restore_plan.go", "isDeleted && !p.undeletes", "isDeleted && false"},
 		{"restore-keeps-null-version", "domain/object/restore_plan.go", "version.IsNull && hasNullVersion", "false"},

@@ -31,7 +31,7 @@ var requestGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"lapsed-lease-asks-quorum", "replication/register/update.go", "if !holdsLease {", "if false && !holdsLease {"},
 		{"unauthorized-proposal-is-dropped", "replication/register/stale_proposals.go", "c.mayHaveLostAuthority(key, v.record)", "false"},
-		{"older-map-may-lack-bucket", "replication/register/stale_proposals.go", "bucket != nil && record.Revision", "record.Revision"},
+		{"older-map-may-lack-bucket", "replication/register/stale_proposals.go", "bucket != nil && bucket.IsFinished()", "bucket.IsFinished()"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"gateway-validates-bucket-name", "service/s3/auth.go", "catalog.ValidateBucketName(name)", "error(nil)"},

@@ -51,6 +51,22 @@ func listTrash(in *invocation, selector admin.TrashSelector, limit int) error {
 	})
 }
 
+// describeUnverified returns nil unless the restore has left something of release 20e8039 for lack of evidence.
+func describeUnverified(result *admin.Restoration) (err error) {
+	if result.UnverifiedCount > 0 {
+		err = fmt.Errorf("%d versions stay in the trash, because release 20e8039 did not record whether a client deleted them after "+
+			"their removal; pass --undelete to restore them", result.UnverifiedCount)
+	}
+	if result.UnverifiedMarkerCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d keys keep their delete marker, because release 20e8039 did not record whether an expiry "+
+			"or a client added it; delete a marker by its version ID to bring its key back", result.UnverifiedMarkerCount))
+	}
+	if err != nil {
+		err = fmt.Errorf("%w\nthe first such keys are %q", err, result.UnverifiedKeys)
+	}
+	return err
+}
+
 func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 	// An unset shell variable must not widen the selection to the bucket.
 	if hasKey, hasPrefix := selector.Key != "", selector.Prefix != ""; hasKey && hasPrefix || (hasKey || hasPrefix) == in.isFlagTrue("all") {
@@ -70,9 +86,11 @@ func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 	bar := newProgressBar()
 	result, err := in.client.RestoreTrash(in.Context(), selector, in.isFlagTrue("undelete"), bar.update)
 	bar.close()
-	switch {
-	case result == nil:
+	if result == nil {
 		return err
+	}
+	err = errors.Join(err, describeUnverified(result))
+	switch {
 	case result.FailedKeyCount > 0:
 		err = errors.Join(err, fmt.Errorf("failed_keys=%d; run the command again to continue", result.FailedKeyCount))
 	case result.DueCount > 0:

@@ -27,6 +27,8 @@ type RestoreOutput struct {
 	// DueCount counts the entries that stay because a lifecycle rule, such as DueRuleID, would expire them again at once.
 	DueCount  int
 	DueRuleID string
+	// UnverifiedCount counts the entries that stay because format version 1 does not show whether a client has deleted them.
+	UnverifiedCount int
 }
 
 // RestoreCondition ties a restore to what its issuer has seen. The zero value sets no condition.
@@ -69,11 +71,15 @@ func (s *Service) Restore(key catalog.Key, undeletes bool, condition RestoreCond
 
 // attemptRestore returns codeNeedsPage after a conflict.
 func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreCondition) (RestoreOutput, error) {
-	value, err := h.readValue()
-	if err = cmp.Or(err, checkBucketActive(h.bucket)); err != nil || !value.hasTrash() {
+	var value objectValue
+	read, err := h.records.Read(h.key, register.ReadOptions{WithHistory: true})
+	err = cmp.Or(convertError(err, CodeServiceUnavailable), value.decodeRecord(read.Record), checkBucketActive(h.bucket))
+	if err != nil || !value.hasTrash() {
 		return RestoreOutput{}, err
 	}
-	planner := restorePlanner{value: &value, undeletes: undeletes, findDueRule: h.findDueRule}
+	planner := restorePlanner{
+		value: &value, undeletes: undeletes, unverifiedThrough: value.getUnverifiedThrough(read.Record), findDueRule: h.findDueRule,
+	}
 	var trashErr error
 	planner.versions, err = h.readAllVersions(value.Versions, value.Pages)
 	planner.trash, trashErr = h.readAllVersions(value.Trash, value.TrashPages)
@@ -93,6 +99,7 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 	}
 	return RestoreOutput{
 		Restored: describeTrash(plan.restored), SupersededCount: len(plan.superseded), DueCount: len(plan.due), DueRuleID: plan.dueRuleID,
+		UnverifiedCount: len(plan.unverified),
 	}, nil
 }
 
@@ -105,7 +112,7 @@ func (h *objectRequest) findDueRule(version *descriptor, newerCount int, isOnlyV
 // commitRestore writes all pages of the key anew.
 func (h *objectRequest) commitRestore(value *objectValue, plan *restorePlan, deadline int64) error {
 	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions, Deadline: deadline}
-	request.Trash = slices.Concat(plan.superseded, plan.due)
+	request.Trash = slices.Concat(plan.superseded, plan.due, plan.unverified)
 	var pages, trashPages [][]descriptor
 	if len(plan.versions) > spillVersionCount || len(plan.versions) > keptVersionCount && sumSizes(plan.versions) > spillVersionsSize {
 		request.Versions = slices.Clone(plan.versions[:keptVersionCount])

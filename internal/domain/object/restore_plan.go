@@ -11,15 +11,17 @@ type restorePlanner struct {
 	// versions and trash are complete, and ordered newest first.
 	versions, trash []descriptor
 	undeletes       bool
+	// unverifiedThrough is the result of objectValue.getUnverifiedThrough.
+	unverifiedThrough int64
 	// findDueRule returns the ID of a lifecycle rule that would expire version now.
 	findDueRule func(version *descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool)
 }
 
-// restorePlan divides the trash into restored, superseded and due entries.
+// restorePlan divides the trash into restored, superseded, due and unverified entries.
 type restorePlan struct {
 	// versions is the result, newest first.
-	versions                  []descriptor
-	restored, superseded, due []descriptor
+	versions                              []descriptor
+	restored, superseded, due, unverified []descriptor
 	// dueRuleID names a rule that applies to an element of due.
 	dueRuleID string
 	// undoneMarkers holds the timestamps of the delete markers of expiries that the plan removes.
@@ -73,7 +75,8 @@ func (p *restorePlanner) planBelow(upperBound int64) (plan *restorePlan, exclude
 	nullReplacedAt, hasNullVersion := p.getNullReplacedAt(), false
 	for _, version := range slices.Concat(p.versions, entries) {
 		isTrashed := version.TrashedBy != 0
-		_, isDeleted := p.value.findDeletedRange(version.Timestamp)
+		rangeIndex, isCovered := p.value.findDeletedRange(version.Timestamp)
+		isDeleted := isCovered && p.value.DeletedRanges[rangeIndex].Oldest != 0
 		if version.IsNull {
 			isDeleted = version.Timestamp < nullReplacedAt
 		}
@@ -86,6 +89,8 @@ func (p *restorePlanner) planBelow(upperBound int64) (plan *restorePlan, exclude
 			continue
 		case isTrashed && (isDeleted && !p.undeletes || version.IsNull && hasNullVersion):
 			plan.superseded = append(plan.superseded, version)
+		case isTrashed && version.Timestamp <= p.unverifiedThrough && !p.undeletes:
+			plan.unverified = append(plan.unverified, version)
 		default:
 			merged = append(merged, version)
 		}

@@ -12,8 +12,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
-	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
 )
 
 func deleteRules(bucket *catalog.Bucket) { delete(bucket.Configurations, LifecycleDocument) }
@@ -261,39 +259,6 @@ func TestMachineRefusesRestoreOfChangedKey(t *testing.T) {
 			testCase.change(f)
 			f.applyCommand(command{Restore: request}, testCase.expected)
 		})
-	}
-}
-
-func TestRestoreOfFormatVersion1(t *testing.T) {
-	null := descriptor{Timestamp: 10, IsNull: true, Size: 1, Blob: blob.Ref{Size: 1}, TrashedAt: 1, TrashedBy: ExpireVersion}
-	withID := null
-	withID.IsNull = false
-	for name, testCase := range map[string]struct {
-		value         objectValue
-		writtenAt     int64
-		restoredCount int
-	}{
-		"no later write":          {objectValue{LastTimestamp: 10}, 3000, 1},
-		"overwritten and deleted": {objectValue{LastTimestamp: 20}, 3000, 0},
-		"deleted":                 {objectValue{LastTimestamp: 10}, 60_000, 0},
-		"deleted by ID":           {objectValue{LastTimestamp: 10, Trash: []descriptor{withID}}, 60_000, 0},
-		"version with an ID":      {objectValue{LastTimestamp: 10, Trash: []descriptor{withID}}, 3000, 1},
-		"later version":           {objectValue{LastTimestamp: 20, Versions: []descriptor{{Timestamp: 20}}}, 60_000, 1},
-		"upload before expiry":    {objectValue{LastTimestamp: 20, Uploads: []openUpload{{Timestamp: 20}}}, 3000, 1},
-		"deleted before upload":   {objectValue{LastTimestamp: 20, Uploads: []openUpload{{Timestamp: 20}}}, 60_000, 0},
-	} {
-		if testCase.value.Trash == nil {
-			testCase.value.Trash = []descriptor{null}
-		}
-		record := &register.Record{State: *testCase.value.encodeState(), WrittenAt: testCase.writtenAt}
-		record.State.Value[0] = 1
-		var value objectValue
-		checkCode(t, value.decodeRecord(record), "")
-		planner := restorePlanner{
-			value: &value, versions: value.Versions, trash: value.Trash,
-			findDueRule: func(*descriptor, int, bool) (string, bool) { return "", false },
-		}
-		checkEqual(t, name+": restored_count", len(planner.planRestore().restored), testCase.restoredCount)
 	}
 }
 

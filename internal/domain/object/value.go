@@ -3,7 +3,6 @@ package object
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/register"
@@ -35,9 +34,6 @@ const (
 	maxPartCounterCount = 256
 )
 
-// maxTrashStampLag is the usual bound on the time by which a TrashedAt precedes the WrittenAt of the same update.
-const maxTrashStampLag = 10 * time.Second
-
 func (v *objectValue) decodeState(state *register.State) error {
 	if len(state.Value) == 0 && state.IsTombstone {
 		return nil
@@ -53,24 +49,10 @@ func (v *objectValue) decodeRecord(record *register.Record) error {
 	if err := v.decodeState(&record.State); err != nil {
 		return err
 	}
-	if v.hasTrash() && record.State.Value[0] == 1 {
-		v.inferClientDeletions(record.WrittenAt)
+	if v.hasTrash() && hasFormatVersion1(record) {
+		v.markTrashUnverified()
 	}
 	return nil
-}
-
-// inferClientDeletions supplies what format version 1 did not record. A DELETE of a key without versions changed
-// only writtenAt, so any write after the last removal counts as a deletion of the whole trash.
-func (v *objectValue) inferClientDeletions(writtenAt int64) {
-	// LastTimestamp shows only that some write was the last. See restorePlanner.getNullReplacedAt.
-	v.NullReplacedAt = v.LastTimestamp
-	trashedAt := makePageRef(v.Trash).Newest
-	for _, ref := range v.TrashPages {
-		trashedAt = max(trashedAt, ref.Newest)
-	}
-	if len(v.Versions) == 0 && writtenAt > trashedAt+maxTrashStampLag.Milliseconds() {
-		v.NullReplacedAt, v.DeletedRanges = v.LastTimestamp+1, []timestampRange{{Newest: v.LastTimestamp}}
-	}
 }
 
 func (v *objectValue) encodeState() *register.State {

@@ -157,6 +157,8 @@ type RestoreResult struct {
 	// DueCount counts those that stay because a lifecycle rule, such as DueRuleID, would expire them again at once.
 	DueCount  int
 	DueRuleID string
+	// UnverifiedCount is that of object.RestoreOutput.
+	UnverifiedCount int
 }
 
 // LogPage is the result of a LogQuery.

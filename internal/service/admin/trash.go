@@ -60,8 +60,20 @@ type Restoration struct {
 	DueCount       int    `json:"due_versions"`
 	DueRuleID      string `json:"due_rule_id,omitempty"`
 	FailedKeyCount int    `json:"failed_keys"`
+	// UnverifiedCount counts the versions that stay because release 20e8039 did not record whether a client has deleted them.
+	UnverifiedCount int `json:"unverified_versions"`
+	// UnverifiedMarkerCount counts the keys that stay deleted because it did not record whether an expiry added their delete marker.
+	// UnverifiedKeys holds the first keys of both kinds.
+	UnverifiedMarkerCount int      `json:"unverified_delete_markers"`
+	UnverifiedKeys        []string `json:"unverified_keys,omitempty"`
 	// Errors holds the first failures.
 	Errors []string `json:"errors"`
+}
+
+func (r *Restoration) addUnverifiedKey(key catalog.Key) {
+	if len(r.UnverifiedKeys) < DefaultFindingLimit && !slices.Contains(r.UnverifiedKeys, key.Name()) {
+		r.UnverifiedKeys = append(r.UnverifiedKeys, key.Name())
+	}
 }
 
 // trashScanner visits the selected keys that have a trash.
@@ -70,6 +82,8 @@ type trashScanner struct {
 	bucket       *catalog.Bucket
 	partitions   []ring.PartitionID
 	lower, upper catalog.Key
+	// visitUnverifiedMarker, unless it is nil, receives the keys for which object.Service.HasUnverifiedMarker holds.
+	visitUnverifiedMarker func(catalog.Key)
 	// mutex guards the results of the visitors, which run concurrently.
 	mutex sync.Mutex
 }
@@ -121,7 +135,7 @@ func (s *trashScanner) visitPartition(
 	ctx context.Context, partition ring.PartitionID, visit func(catalog.Key, []object.TrashedVersion),
 ) (firstErr error) {
 	for cursor := s.lower; cursor != "" && ctx.Err() == nil; {
-		entries, next, err := s.Records.Scan(partition, cursor, s.upper, trashPageLength, register.ReadOptions{})
+		entries, next, err := s.Records.Scan(partition, cursor, s.upper, trashPageLength, register.ReadOptions{WithHistory: true})
 		cursor = next
 		if err != nil {
 			return err
@@ -130,8 +144,12 @@ func (s *trashScanner) visitPartition(
 			if entry.Key.Kind() != catalog.KindObject {
 				continue
 			}
+			hasMarker, markerErr := s.Objects.HasUnverifiedMarker(entry.Key, entry.Record)
+			if hasMarker && s.visitUnverifiedMarker != nil {
+				s.visitUnverifiedMarker(entry.Key)
+			}
 			trash, err := s.Objects.ListTrash(entry.Key, entry.Record)
-			if firstErr = cmp.Or(firstErr, err); len(trash) > 0 {
+			if firstErr = cmp.Or(firstErr, markerErr, err); len(trash) > 0 {
 				visit(entry.Key, trash)
 			}
 		}
@@ -188,6 +206,12 @@ func (c *Client) RestoreTrash(
 			s.bucket.Name, s.bucket.State)
 	}
 	total := &Restoration{Errors: []string{}}
+	s.visitUnverifiedMarker = func(key catalog.Key) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		total.UnverifiedMarkerCount++
+		total.addUnverifiedKey(key)
+	}
 	return total, s.visitKeys(ctx, reportProgress, func(key catalog.Key, _ []object.TrashedVersion) {
 		result, err := s.restoreKey(key, undeletes)
 		s.mutex.Lock()
@@ -195,6 +219,10 @@ func (c *Client) RestoreTrash(
 		if err == nil {
 			total.RestoredCount, total.SkippedCount = total.RestoredCount+result.RestoredCount, total.SkippedCount+result.SkippedCount
 			total.DueCount, total.DueRuleID = total.DueCount+result.DueCount, cmp.Or(total.DueRuleID, result.DueRuleID)
+			if result.UnverifiedCount > 0 {
+				total.UnverifiedCount += result.UnverifiedCount
+				total.addUnverifiedKey(key)
+			}
 			return
 		}
 		total.FailedKeyCount++
