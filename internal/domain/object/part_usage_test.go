@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -25,5 +26,29 @@ func TestInterruptedPartIsNeverUncounted(t *testing.T) {
 		})
 		checkCode(t, err, CodeServiceUnavailable)
 		f.checkUploads([]string{uploadID}, partSize)
+	})
+}
+
+// cancelingAuthorizer cancels its request after one commit.
+type cancelingAuthorizer struct {
+	registertest.Authorizer
+	checkCount int
+}
+
+func (a *cancelingAuthorizer) CheckCanceled() error {
+	a.checkCount++
+	if a.checkCount > 1 {
+		return newError(CodeSlowDown, "the request is canceled")
+	}
+	return nil
+}
+
+func TestRefusalOfCountedPartHasUnknownOutcome(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		input := UploadPartInput{Target: f.target, UploadID: f.createUpload(checksum.None), PartNumber: 1, Payload: makePayload(f.makeData(1))}
+		input.Authorizer = &cancelingAuthorizer{}
+		_, err := f.gateway.UploadPart(input)
+		checkCode(t, err, CodeServiceUnavailable)
+		f.checkUploads([]string{input.UploadID}, 1)
 	})
 }
