@@ -9,5 +9,25 @@ var gatewayGroups = []mutationGroup{
 			"marker > upperBound", "!slices.Contains(markers, marker)"},
 		{"scan-ends-at-last-name", "domain/listing/client.go", "min(query.Prefix+endOfNames, endOfNames)", "query.Prefix + endOfNames"},
 		{"xml-references-are-checked", "service/s3/xml_parser.go", "len(rest) > 0 && rest[0] != '<'", "false"},
+		{"listing-reserves-memory", "service/s3/body.go", "reserveMemory(permit, estimateResponseMemory(0))", "nil"},
+		{"deletion-result-reserves-memory", "service/s3/body.go", "+estimateResponseMemory(limit)", ""},
+		{"unauthorized-document-is-not-read", "service/s3/authorizer.go", "!sharing.MayAllow(new(a.makeRequest(nil)))", "false"},
+		{"expensive-match-is-admitted", "service/s3/matching_cost.go", "maxSharedMatchCost = 64 << 20", "maxSharedMatchCost = 64 << 40"},
+		{"acl-is-checked-at-commit", "service/s3/write_constraints.go", "if w.setsACL {", "if false {"},
+		{"upload-acl-is-checked", "service/s3/write_constraints.go", "len(attributes.ACL) == 0", "true"},
+		{"quota-is-checked-at-commit", "service/s3/write_constraints.go", "w.quotas.checkQuotasUnder(m, w.size)", "nil"},
+	}},
+	{[]string{"internal/service/s3/access"}, []mutation{
+		{"wildcards-do-not-backtrack", "service/s3/access/wildcard_set.go",
+			"!strings.Contains(strings.TrimRight(pattern, \"*\"), \"*\")", "strings.Contains(pattern, \"\")"},
+	}},
+	{[]string{"internal/cluster/catalog"}, []mutation{
+		{"owner-revision-is-checked", "cluster/catalog/route.go", "access.Tenant, bucket.Tenant", "access.Tenant"},
+	}},
+	{[]string{"internal/domain/listing"}, []mutation{
+		{"version-expansion-is-bounded", "domain/listing/expansion.go", "rowCount > int64(page.freeCount)", "rowCount < 0"},
+	}},
+	{[]string{"internal/service/s3/admission"}, []mutation{
+		{"trickle-counts-as-stall", "service/s3/admission/memory.go", "p.client.progressBytes >= minProgressBytes", "true"},
 	}},
 }

@@ -94,8 +94,11 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 		return nil
 	}
 	required := bucket.Revision
-	if tenant := m.FindTenant(access.Tenant); tenant != nil {
-		required = max(required, tenant.Revision)
+	// The requester's tenant has its keys, and the owner has a quota.
+	for _, id := range [...]TenantID{access.Tenant, bucket.Tenant} {
+		if tenant := m.FindTenant(id); tenant != nil {
+			required = max(required, tenant.Revision)
+		}
 	}
 	if access.Revision < required {
 		return m.refuseStale("bucket_id=%d request_revision=%d required_revision=%d", bucket.ID, access.Revision, required)

@@ -20,7 +20,7 @@ const fanOutFactor = 8
 
 // VersionLister reads the versions or uploads of one key from its record. object.Service implements it.
 type VersionLister interface {
-	ListVersions(target object.Target, marker object.VersionID, maxCount int) (object.VersionList, error)
+	ListBareVersions(target object.Target, marker object.VersionID, maxCount int) (object.VersionList, error)
 	ListUploads(target object.Target) ([]object.UploadInfo, error)
 }
 

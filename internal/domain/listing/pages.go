@@ -121,7 +121,7 @@ func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (Vers
 // appendVersions appends at most limit versions that are older than marker.
 func (c *Client) appendVersions(rows []ObjectVersion, target object.Target, marker object.VersionID, limit int) ([]ObjectVersion, error) {
 	for end := len(rows) + limit; len(rows) < end; {
-		list, err := c.versions.ListVersions(target, marker, min(end-len(rows), object.MaxPageSize))
+		list, err := c.versions.ListBareVersions(target, marker, min(end-len(rows), object.MaxPageSize))
 		if err != nil {
 			return nil, err
 		}
@@ -210,7 +210,7 @@ func listPage[Row any](
 			return pageBuilder{}, nil, err
 		}
 		rows = slices.Grow(rows, len(items))
-		for chunk := range slices.Chunk(items, max(concurrency, 1)) {
+		for chunk := range chunkItems(items, concurrency, &page) {
 			if rows, err = appendChunk(c.Runtime, &page, rows, chunk, appendRows); err != nil {
 				return pageBuilder{}, nil, err
 			}

@@ -73,7 +73,7 @@ func TestListObjectsMatchesReference(t *testing.T) {
 // fixedVersionLister gives every key the versions v3, v2 and v1.
 type fixedVersionLister struct{}
 
-func (fixedVersionLister) ListVersions(_ object.Target, marker object.VersionID, maxCount int) (list object.VersionList, _ error) {
+func (fixedVersionLister) ListBareVersions(_ object.Target, marker object.VersionID, maxCount int) (list object.VersionList, _ error) {
 	ids := []object.VersionID{"v3", "v2", "v1"}
 	if marker != "" && !slices.Contains(ids, marker) {
 		return list, nil

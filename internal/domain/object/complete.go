@@ -85,6 +85,11 @@ func (h *objectRequest) completeOpenUpload(upload *openUpload, input *CompleteUp
 	if err := checkPartOrder(input.Parts); err != nil {
 		return PutOutput{}, err
 	}
+	if authorizer, found := h.authorizer.(UploadAuthorizer); found {
+		if err := authorizer.AuthorizeUpload(&upload.Attributes); err != nil {
+			return PutOutput{}, err
+		}
+	}
 	parts, err := h.readRequestedParts(upload.ID, input.Parts)
 	if err != nil {
 		return PutOutput{}, err

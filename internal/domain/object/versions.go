@@ -101,6 +101,15 @@ func (s *Service) GetLegalHold(target Target, versionID VersionID) (bool, error)
 // ListVersions returns at most maxCount versions of one key that are older than marker, or from the
 // newest on if marker is "". It refuses NullVersion as the marker of a key that has only other versions.
 func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (VersionList, error) {
+	return s.listVersions(target, marker, maxCount, true)
+}
+
+// ListBareVersions is ListVersions without the Attributes, which can occupy 20 KiB for each version.
+func (s *Service) ListBareVersions(target Target, marker VersionID, maxCount int) (VersionList, error) {
+	return s.listVersions(target, marker, maxCount, false)
+}
+
+func (s *Service) listVersions(target Target, marker VersionID, maxCount int, withAttributes bool) (VersionList, error) {
 	h, err := s.openTarget(target)
 	start, markerErr := parseVersionID(marker)
 	if err = cmp.Or(err, markerErr); err != nil {
@@ -115,7 +124,7 @@ func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (V
 		return VersionList{}, err
 	}
 	maxCount = max(min(maxCount, MaxPageSize), 0)
-	versions, err := h.readVersionsBelow(&value, upperBound, maxCount+1)
+	versions, err := h.readVersionsBelow(&value, upperBound, maxCount+1, withAttributes)
 	if err != nil {
 		return VersionList{}, err
 	}
@@ -130,11 +139,14 @@ func (s *Service) ListVersions(target Target, marker VersionID, maxCount int) (V
 }
 
 // readVersionsBelow returns the newest maxCount versions with a timestamp below upperBound, newest first.
-func (h *objectRequest) readVersionsBelow(value *objectValue, upperBound int64, maxCount int) ([]descriptor, error) {
+func (h *objectRequest) readVersionsBelow(value *objectValue, upperBound int64, maxCount int, withAttributes bool) ([]descriptor, error) {
 	var selected []descriptor
 	selectVersions := func(versions []descriptor) {
 		if index := slices.IndexFunc(versions, func(version descriptor) bool { return version.Timestamp < upperBound }); index >= 0 {
 			selected = append(selected, versions[index:]...)
+			for added := len(selected) - len(versions[index:]); added < len(selected) && !withAttributes; added++ {
+				selected[added].Attributes = Attributes{}
+			}
 		}
 	}
 	for _, ref := range value.Pages {

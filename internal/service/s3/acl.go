@@ -130,6 +130,7 @@ func (t *target) prepareVersionACL(acl access.ACL) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.authorizer.constraints.acl, t.authorizer.constraints.setsACL = acl, true
 	if err = current.checkNewACL(acl); err == nil && !current.HasSharedVersions && acl.IsShared(current.Owner) {
 		err = t.changeDocument(sharedVersionsDocument, func(*object.Configuration) ([]byte, error) { return []byte("true"), nil })
 		t.authorizer.bucket = t.bucket

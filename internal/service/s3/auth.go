@@ -1,9 +1,10 @@
 package s3
 
 import (
+	"sync/atomic"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/replication/blob"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/sigv4"
@@ -23,8 +24,11 @@ type requester struct {
 	credential *catalog.AccessKey
 	// catalog is the Map under which the request was authorized.
 	catalog *catalog.Map
-	// throttle paces the large transfers of the tenant. It is set when the request is admitted.
-	throttle blob.Throttle
+	// throttle paces the large transfers and computations of the tenant. It is set when the request is admitted.
+	throttle   *admission.Tenant
+	conditions access.ConditionCache
+	// evaluationErr is set once evaluateRules has returned false without an evaluation.
+	evaluationErr atomic.Pointer[error]
 }
 
 func (r *requester) tenant() catalog.TenantID { return r.credential.Tenant }

@@ -30,7 +30,8 @@ type authorizer struct {
 	extraActions []access.Action
 	needsVersion bool
 	// sharing holds the documents under which start ran.
-	sharing *sharing
+	sharing     *sharing
+	constraints writeConstraints
 }
 
 // start makes the first decision.
@@ -93,7 +94,11 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	}
 	sharing, err := a.getSharing(bucket)
 	switch {
-	case err != nil, a.isProvisional && sharing.Policy != nil:
+	case err != nil:
+	case a.isProvisional && sharing.Policy != nil:
+		if !sharing.MayAllow(new(a.makeRequest(nil))) {
+			err = a.newDenial(a.action)
+		}
 	case !sharing.DependsOnVersion(a.requester.tenant(), a.action):
 		err = a.checkRules(&sharing.Rules, nil)
 		if err != nil && a.needsVersion && !a.action.IsWrite() && bucket.Revision == a.bucket.Revision && a.mayListKey(&sharing.Rules) {
@@ -104,10 +109,13 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 		// AuthorizeVersion decides under a.bucket.
 		err = errAccessChanged
 	}
-	if err == nil && bucket.State == catalog.BucketDeleting && a.action.IsWrite() {
+	if err != nil {
+		return err
+	}
+	if bucket.State == catalog.BucketDeleting && a.action.IsWrite() {
 		return errBucketDeleting
 	}
-	return err
+	return a.constraints.checkCatalog(m, sharing)
 }
 
 // checkKeyScope applies the restrictions of the access key, which never change.
@@ -173,7 +181,7 @@ func (a *authorizer) mayListKey(rules *access.Rules) bool {
 		}
 		return findValue(key)
 	}
-	return rules.Allows(&request)
+	return a.requester.evaluateRules(rules, &request)
 }
 
 // checkRules takes a nil version if it is unknown.
@@ -187,7 +195,7 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 	}
 	for index, action := range append([]access.Action{a.action}, a.extraActions...) {
 		request.Action, request.IsUpload = action, index > 0 && a.action == access.PutObject
-		if !rules.Allows(&request) {
+		if !a.requester.evaluateRules(rules, &request) {
 			return a.newDenial(action)
 		}
 	}
@@ -196,14 +204,18 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 
 func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
 	return access.Request{
-		Tenant: a.requester.tenant(), AccessKeyID: a.requester.credential.ID, BucketName: a.bucket.Name, Key: a.key,
+		Action: a.action, Tenant: a.requester.tenant(), AccessKeyID: a.requester.credential.ID, BucketName: a.bucket.Name, Key: a.key,
 		IsRootKey:   a.requester.credential.IsRoot,
 		IsNewTenant: dereference(a.requester.catalog.FindTenant(a.requester.tenant())).CreationRevision > 0,
+		Conditions:  &a.requester.conditions,
 		FindValue:   func(key access.Key) (string, bool) { return a.requester.findConditionValue(key, existingTags) },
 	}
 }
 
 func (a *authorizer) newDenial(action access.Action) error {
+	if err := a.requester.evaluationErr.Load(); err != nil {
+		return *err
+	}
 	return newError(object.CodeAccessDenied, "The requester may not perform s3:%s on bucket=%q key=%q.", action, a.bucket.Name, a.key)
 }
 

@@ -49,7 +49,7 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 	}
 	r.permit.BeginClientCall()
 	byteCount, err = r.source.Read(destination)
-	r.permit.EndClientCall()
+	r.permit.EndClientCall(byteCount)
 	if r.payloadHash != nil {
 		r.payloadHash.Write(destination[:byteCount])
 	}
@@ -181,11 +181,11 @@ func (r *request) openPayload(permit *admission.Permit) (payload object.Payload,
 	return payload, nil
 }
 
-// readDocument sets r.document to the verified body.
-func (r *request) readDocument(permit *admission.Permit) error {
+// readDocument sets r.document to the verified body, once there is memory for it and for the response.
+func (r *request) readDocument(permit *admission.Permit, estimateResponseMemory func(documentSize int64) int64) error {
 	limit := r.operation.maxDocumentSize
 	if limit == 0 && r.exchange.ContentLength == 0 {
-		return nil
+		return reserveMemory(permit, estimateResponseMemory(0))
 	}
 	payload, err := r.openPayload(permit)
 	if err != nil {
@@ -195,7 +195,7 @@ func (r *request) readDocument(permit *admission.Permit) error {
 		if payload.Size != object.UnknownSize {
 			limit = payload.Size
 		}
-		if err := reserveMemory(permit, documentMemoryFactor*limit); err != nil {
+		if err := reserveMemory(permit, documentMemoryFactor*limit+estimateResponseMemory(limit)); err != nil {
 			return err
 		}
 		if r.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {

@@ -63,6 +63,8 @@ func (c *call) answer() {
 	case c.response.hasResponded:
 		c.recordResult(resultAborted)
 	default:
+		// The reservation has ended, and the write can block.
+		c.request.document = nil
 		_ = c.response.sendError(err)
 		c.recordResult(string(convertError(err).Code))
 	}
@@ -104,7 +106,7 @@ func (c *call) run() error {
 		return err
 	}
 	if !c.request.operation.streamsBody {
-		if err := c.request.readDocument(&c.permit); err != nil {
+		if err := c.request.readDocument(&c.permit, c.target.estimateResponseMemory); err != nil {
 			return err
 		}
 		c.permit.AcquireSlots(classifyOperation(c.request.operation.name), int64(len(c.request.document)))

@@ -18,7 +18,7 @@ const (
 )
 
 type corsRule struct {
-	// Origins and Headers hold patterns with at most one "*".
+	// Origins and Headers hold lowercase patterns with at most one "*".
 	Origins        []string `xml:"AllowedOrigin"`
 	Headers        []string `xml:"AllowedHeader"`
 	Methods        []string `xml:"AllowedMethod"`
@@ -36,6 +36,11 @@ func decodeCORS(document []byte) ([]corsRule, error) {
 		for _, tokens := range [][]string{rule.Origins, rule.Headers, rule.Methods, rule.ExposedHeaders} {
 			for index, token := range tokens {
 				tokens[index] = strings.TrimSpace(token)
+			}
+		}
+		for _, patterns := range [][]string{rule.Origins, rule.Headers} {
+			for index, pattern := range patterns {
+				patterns[index] = strings.ToLower(pattern)
 			}
 		}
 	}
@@ -72,10 +77,13 @@ func (r *corsRule) validate() error {
 	return nil
 }
 
+// matchesCORSPattern takes a lowercase text. Its time for each pattern is linear in the shorter of the two.
 func matchesCORSPattern(patterns []string, text string) bool {
-	text = strings.ToLower(text)
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(pattern), "*")
+		if len(pattern) > len(text)+1 {
+			return false
+		}
+		prefix, suffix, hasWildcard := strings.Cut(pattern, "*")
 		rest, hasPrefix := strings.CutPrefix(text, prefix)
 		return hasPrefix && strings.HasSuffix(rest, suffix) && (hasWildcard || rest == "")
 	})
@@ -111,9 +119,19 @@ func (h corsHandler) setCORSHeaders() (bool, error) {
 	h.response.setHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	origin, method, headerList := h.request.header("origin"), cmp.Or(h.request.header(corsMethodHeader),
 		h.request.Method), h.request.header(corsHeadersHeader)
-	index := slices.IndexFunc(current.corsRules, func(rule corsRule) bool { return rule.matches(origin, method, headerList) })
-	if origin == "" || index < 0 {
-		return false, nil
+	index, lowercaseOrigin, lowercaseList := -1, strings.ToLower(origin), strings.ToLower(headerList)
+	findRule := func() {
+		index = slices.IndexFunc(current.corsRules, func(rule corsRule) bool { return rule.matches(lowercaseOrigin, method, lowercaseList) })
+	}
+	switch {
+	case origin == "":
+	case len(bucket.Configurations[corsDocument])*len(headerList) <= maxSharedMatchCost:
+		findRule()
+	default:
+		err = h.requester.computeAnonymously(findRule)
+	}
+	if index < 0 {
+		return false, err
 	}
 	rule := &current.corsRules[index]
 	if slices.Contains(rule.Origins, "*") {

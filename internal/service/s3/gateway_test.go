@@ -69,6 +69,8 @@ func TestGateway(t *testing.T) {
 		"part-quotas": testQuotaCountsParts, "stalled-downloads": testStalledDownloads,
 		"null-marker": testDeletedNullMarker, "upload-marker": testClosedUploadMarker, "invalid-prefix": testInvalidPrefix,
 		"prefix-encoding": testPrefixEncoding, "part-gaps": testPartNumberGaps, "character-references": testCharacterReferences,
+		"unread-responses": testUnreadResponses, "unread-document": testUnauthorizedDocumentIsNotRead, "expensive-matches": testExpensiveMatches,
+		"commit-acls": testACLSettingsAtCommit, "commit-quotas": testQuotasAtCommit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -108,6 +110,7 @@ type fixture struct {
 	*testing.T
 	cluster          *devcluster.Cluster
 	dependencies     Dependencies
+	handler          *Handler
 	transport        *http.Transport
 	endpoint, bucket string
 	key              catalog.AccessKey
@@ -122,7 +125,8 @@ func checkEqual[Value comparable](t testing.TB, name string, actual, expected Va
 
 // startServer directs f to a new gateway.
 func (f *fixture) startServer(options ServerOptions) {
-	server, err := NewServer(NewHandler(f.dependencies), options)
+	f.handler = NewHandler(f.dependencies)
+	server, err := NewServer(f.handler, options)
 	testutil.RequireNoError(f, err)
 	listener, err := new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0")
 	testutil.RequireNoError(f, err)

@@ -105,9 +105,14 @@ func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Us
 	return usages, total, err
 }
 
-// visitQuotas calls visit, with the estimate locked, for each quota that applies to q.target.bucket.
-func (q quotaChecker) visitQuotas(visit func(quotaScope, catalog.Quota, *usageEstimate)) {
-	for index, quota := range [...]catalog.Quota{q.target.owner().Quota, q.target.bucket.Quota} {
+// listQuotas returns the quotas that m has for the owner of q.target.bucket and for that bucket.
+func (q quotaChecker) listQuotas(m *catalog.Map) [2]catalog.Quota {
+	return [...]catalog.Quota{m.FindTenant(q.target.bucket.Tenant).Quota, m.FindBucket(q.target.bucket.ID).Quota}
+}
+
+// visitQuotas calls visit, with the estimate locked, for each quota of m that applies to q.target.bucket.
+func (q quotaChecker) visitQuotas(m *catalog.Map, visit func(quotaScope, catalog.Quota, *usageEstimate)) {
+	for index, quota := range q.listQuotas(m) {
 		if quota == (catalog.Quota{}) {
 			continue
 		}
@@ -120,21 +125,29 @@ func (q quotaChecker) visitQuotas(visit func(quotaScope, catalog.Quota, *usageEs
 }
 
 // checkQuotas refuses a write of size bytes that would exceed a quota. size is negative if it is unknown.
-func (q quotaChecker) checkQuotas(size int64) (err error) {
+func (q quotaChecker) checkQuotas(size int64) error {
+	return q.checkQuotasUnder(q.target.requester.catalog, size)
+}
+
+// checkQuotasUnder also makes the authorizer repeat the check if a quota changes before the commit.
+func (q quotaChecker) checkQuotasUnder(m *catalog.Map, size int64) (err error) {
 	if size < 0 {
 		size = 1
 	}
-	q.visitQuotas(func(scope quotaScope, quota catalog.Quota, estimate *usageEstimate) {
+	q.visitQuotas(m, func(scope quotaScope, quota catalog.Quota, estimate *usageEstimate) {
 		added := q.target.request.computeAddedUsage(size)
 		isOutdated := q.target.request.startedAt.Sub(estimate.fetchedAt) > usageLifetime
 		if err == nil && (isOutdated || estimate.hasLocalWrites && exceedsQuota(estimate.usage, added, quota)) {
-			err = q.refreshUsage(scope, estimate)
+			err = q.refreshUsage(m, scope, estimate)
 		}
 		if err == nil && exceedsQuota(estimate.usage, added, quota) {
 			err = newError("QuotaExceeded", "The write exceeds a quota: byte_count=%d max_byte_count=%d object_count=%d max_object_count=%d.",
 				estimate.usage.byteCount, quota.MaxByteCount, estimate.usage.objectCount, quota.MaxObjectCount)
 		}
 	})
+	if constraints := &q.target.authorizer.constraints; err == nil {
+		constraints.quotas, constraints.size, constraints.passedQuotas = q, size, q.listQuotas(m)
+	}
 	return err
 }
 
@@ -156,10 +169,10 @@ func (r *quotaReader) Read(destination []byte) (int, error) {
 
 // refreshUsage keeps the previous estimate for another usageLifetime after a failure, so that
 // requests do not queue behind an unavailable index.
-func (q quotaChecker) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
+func (q quotaChecker) refreshUsage(m *catalog.Map, scope quotaScope, estimate *usageEstimate) error {
 	buckets := []*catalog.Bucket{q.target.bucket}
 	if scope.bucket == 0 {
-		buckets = listTenantBuckets(q.target.requester.catalog, scope.tenant)
+		buckets = listTenantBuckets(m, scope.tenant)
 	}
 	_, total, err := q.usages.fetchUsages(buckets)
 	estimate.fetchedAt, estimate.hasLocalWrites = time.Now(), false
@@ -171,7 +184,7 @@ func (q quotaChecker) refreshUsage(scope quotaScope, estimate *usageEstimate) er
 
 // recordUsage counts a write of size bytes.
 func (q quotaChecker) recordUsage(size int64) {
-	q.visitQuotas(func(_ quotaScope, _ catalog.Quota, estimate *usageEstimate) {
+	q.visitQuotas(q.target.requester.handler.catalog.Current(), func(_ quotaScope, _ catalog.Quota, estimate *usageEstimate) {
 		added := q.target.request.computeAddedUsage(size)
 		estimate.usage.objectCount += added.objectCount
 		estimate.usage.byteCount += added.byteCount

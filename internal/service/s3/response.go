@@ -89,10 +89,16 @@ func (r *response) send(status int, body []byte) error {
 	return err
 }
 
-func (r *response) writeBody(data []byte) (int, error) {
-	r.permit.BeginClientCall()
-	defer r.permit.EndClientCall()
-	return r.exchange.Write(data)
+func (r *response) writeBody(data []byte) (total int, err error) {
+	for {
+		r.permit.BeginClientCall()
+		byteCount, err := r.exchange.Write(data[total:min(len(data), total+maxResponseWriteSize)])
+		r.permit.EndClientCall(byteCount)
+		total += byteCount
+		if err != nil || total == len(data) {
+			return total, err
+		}
+	}
 }
 
 func (r *response) sendEmpty(status int) error {
@@ -104,6 +110,7 @@ func (r *response) sendEmpty(status int) error {
 
 func (r *response) sendXML(status int, writer *xmlWriter) error {
 	body := writer.finish()
+	r.permit.ShrinkMemory(int64(responseMemoryFactor*len(body) + documentMemoryFactor*len(r.request.document)))
 	r.setHeader("Content-Type", "application/xml")
 	r.setIntegerHeader("Content-Length", int64(len(body)))
 	if r.request.Method == "HEAD" {

@@ -109,13 +109,20 @@ func (h configurationHandler) getBucketPolicy() error {
 }
 
 func (h configurationHandler) putBucketPolicy() error {
-	policy, err := access.ParsePolicy(h.request.document, h.request.bucketName, isConditionKey)
-	if err == nil && policy.Validate(h.requester.principalExists) != nil {
+	var policy *access.Policy
+	var err error
+	validatePolicy := func() {
+		if policy, err = access.ParsePolicy(h.request.document, h.request.bucketName, isConditionKey); err == nil {
+			err = policy.Validate(h.requester.principalExists)
+		}
+	}
+	h.requester.throttle.RunExclusively(validatePolicy)
+	if policy != nil && err != nil {
 		// A principal may be newer than the gateway's catalog.
 		if err := h.requester.syncCatalog(); err != nil {
 			return err
 		}
-		err = policy.Validate(h.requester.principalExists)
+		h.requester.throttle.RunExclusively(validatePolicy)
 	}
 	if err != nil {
 		return newError("MalformedPolicy", "The policy is invalid: %v", err)

@@ -29,6 +29,8 @@ type Request struct {
 	VersionACL ACL
 	// FindValue returns the value of a condition key.
 	FindValue func(key Key) (string, bool)
+	// Conditions may be nil.
+	Conditions *ConditionCache
 }
 
 // PublicAccessBlock is S3's configuration of the same name.
@@ -78,6 +80,16 @@ func (r *Rules) Allows(request *Request) bool {
 	}
 	return r.isGranted(r.ACL, request.Tenant, bucketPermissions[request.Action]) ||
 		r.isGranted(request.VersionACL, request.Tenant, versionPermissions[request.Action])
+}
+
+// MayAllow reports whether Allows can hold for the requester and the action of request, or its form for a version, with any
+// key and any values of the condition keys. No version's ACL may be able to grant that action.
+func (r *Rules) MayAllow(request *Request) bool {
+	action, versionAction := strings.ToLower(string(request.Action)), strings.ToLower(string(request.Action.ForVersion("any")))
+	return request.Tenant == r.Owner || r.isGranted(r.ACL, request.Tenant, bucketPermissions[request.Action]) ||
+		r.Policy != nil && slices.ContainsFunc(r.Policy.statements, func(s statement) bool {
+			return !s.isDenial && s.coversRequester(request) && (s.actions.matches(action) || s.actions.matches(versionAction))
+		})
 }
 
 func (r *Rules) isGranted(acl ACL, tenant catalog.TenantID, required Permission) bool {

@@ -25,17 +25,17 @@ const (
 // Key is a condition key. Name is lowercase, and Tag is set with ExistingTagKey and RequestTagKey.
 type Key struct{ Name, Tag string }
 
-// matcher compares the value of a key with one value of a condition.
+// matcher reports whether the value of a key matches any value of a condition. It parses actual once.
 type matcher func(actual string) bool
 
 type operator struct {
-	compile   func(expected string) (matcher, error)
+	compile   func(expected []string) (matcher, error)
 	isNegated bool
 }
 
 type condition struct {
 	key       Key
-	matchers  []matcher
+	matches   matcher
 	isNegated bool
 	// isOptional is the suffix IfExists, and testsAbsence is the operator Null.
 	isOptional, testsAbsence bool
@@ -51,12 +51,13 @@ func (c *condition) holds(request *Request) bool {
 	} else if !found {
 		return c.isOptional || c.isNegated
 	}
-	return slices.ContainsFunc(c.matchers, func(matches matcher) bool { return matches(actual) }) != c.isNegated
+	return request.Conditions.matchValue(c, actual) != c.isNegated
 }
 
 var operators = func() map[string]operator {
 	equals := compileString(func(expected, actual string) bool { return expected == actual })
-	folds, resembles := compileString(strings.EqualFold), compileString(MatchWildcard)
+	folds := compileString(strings.EqualFold)
+	resembles := func(patterns []string) (matcher, error) { return compileWildcards(patterns).matches, nil }
 	table := map[string]operator{
 		"StringEquals": {equals, false}, "StringNotEquals": {equals, true},
 		"StringEqualsIgnoreCase": {folds, false}, "StringNotEqualsIgnoreCase": {folds, true},
@@ -74,24 +75,37 @@ var operators = func() map[string]operator {
 	return table
 }()
 
-func compileString(compare func(expected, actual string) bool) func(string) (matcher, error) {
-	return func(expected string) (matcher, error) {
-		return func(actual string) bool { return compare(expected, actual) }, nil
+func compileString(compare func(expected, actual string) bool) func([]string) (matcher, error) {
+	return func(values []string) (matcher, error) {
+		return func(actual string) bool {
+			return slices.ContainsFunc(values, func(expected string) bool { return compare(expected, actual) })
+		}, nil
 	}
 }
 
-func compileBoolean(text string) (matcher, error) {
-	expected, err := strconv.ParseBool(text)
-	return func(actual string) bool { return actual == strconv.FormatBool(expected) }, err
+func parseValues[Value any](texts []string, parse func(string) (Value, error)) (values []Value, err error) {
+	values = make([]Value, len(texts))
+	for index := 0; index < len(texts) && err == nil; index++ {
+		values[index], err = parse(texts[index])
+	}
+	return values, err
+}
+
+func compileBoolean(texts []string) (matcher, error) {
+	values, err := parseValues(texts, strconv.ParseBool)
+	return func(actual string) bool {
+		return slices.ContainsFunc(values, func(expected bool) bool { return actual == strconv.FormatBool(expected) })
+	}, err
 }
 
 // compileOrdered matches if the comparison of the actual with the expected value is one of orders.
-func compileOrdered[Value cmp.Ordered](parse func(string) (Value, error), orders []int) func(string) (matcher, error) {
-	return func(expectedText string) (matcher, error) {
-		expected, err := parse(expectedText)
+func compileOrdered[Value cmp.Ordered](parse func(string) (Value, error), orders []int) func([]string) (matcher, error) {
+	return func(texts []string) (matcher, error) {
+		values, err := parseValues(texts, parse)
 		return func(actualText string) bool {
 			actual, err := parse(actualText)
-			return err == nil && slices.Contains(orders, cmp.Compare(actual, expected))
+			return err == nil &&
+				slices.ContainsFunc(values, func(expected Value) bool { return slices.Contains(orders, cmp.Compare(actual, expected)) })
 		}, err
 	}
 }
@@ -113,11 +127,12 @@ func parseNetwork(text string) (netip.Prefix, error) {
 	return netip.ParsePrefix(text)
 }
 
-func compileNetwork(text string) (matcher, error) {
-	network, err := parseNetwork(text)
+func compileNetwork(texts []string) (matcher, error) {
+	networks, err := parseValues(texts, parseNetwork)
 	return func(actual string) bool {
 		address, err := netip.ParseAddr(actual)
-		return err == nil && network.Contains(address.Unmap().WithZone(""))
+		address = address.Unmap().WithZone("")
+		return err == nil && slices.ContainsFunc(networks, func(network netip.Prefix) bool { return network.Contains(address) })
 	}, err
 }
 
@@ -155,31 +170,32 @@ func parseCondition(operatorName string, key Key, values []any) (condition, erro
 	parsed := condition{key: key, isNegated: selected.isNegated, isOptional: isOptional, testsAbsence: baseName == "Null"}
 	parsed.fixesRequester = operatorName == "StringEquals" && key.Name == AccountKey ||
 		operatorName == "IpAddress" && key.Name == SourceIPKey && !slices.ContainsFunc(values, isPublicNetwork)
+	var texts []string
 	for _, value := range values {
 		switch value.(type) {
 		case string, bool, json.Number:
 		default:
 			return parsed, fmt.Errorf("a value has type=%T, expected a string, a number or a boolean", value)
 		}
-		matches, err := selected.compile(fmt.Sprint(value))
-		if err != nil {
-			return parsed, err
-		}
-		parsed.matchers = append(parsed.matchers, matches)
+		texts = append(texts, fmt.Sprint(value))
 		if id, err := strconv.ParseUint(fmt.Sprint(value), 10, 64); err == nil && key.Name == AccountKey {
 			parsed.accounts = append(parsed.accounts, principal{tenant: catalog.TenantID(id)})
 		}
 	}
-	return parsed, nil
+	var err error
+	parsed.matches, err = selected.compile(texts)
+	return parsed, err
 }
 
 // MatchWildcard reports whether text matches pattern, in which * stands for any text and ? for one
-// character. It backtracks only to the last *, so its time is at most quadratic in len(text).
+// character. It backtracks only to the last *, so its time is at most quadratic in len(text). A long text needs a wildcardSet.
 func MatchWildcard(pattern, text string) bool {
 	var retryPattern, retryText string
 	canRetry := false
 	for text != "" {
 		switch {
+		case pattern == "*":
+			return true
 		case pattern != "" && pattern[0] == '*':
 			pattern = pattern[1:]
 			retryPattern, retryText, canRetry = pattern, text, true

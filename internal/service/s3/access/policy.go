@@ -26,10 +26,14 @@ var principalPattern = regexp.MustCompile(`^(?:([0-9]+)|arn:aws:iam::([0-9]+):(?
 type Policy struct {
 	statements       []statement
 	bucketName       string
+	size             int
 	usesExistingTags bool
 	// isUnvalidated means that the policy may name tenants that did not exist when it was stored.
 	isUnvalidated bool
 }
+
+// Size returns the length of the policy's text in bytes.
+func (p *Policy) Size() int { return p.size }
 
 type statement struct {
 	isDenial bool
@@ -50,11 +54,14 @@ type principal struct {
 type patternSet struct {
 	patterns  []string
 	isNegated bool
+	compiled  wildcardSet
 }
 
-func (s patternSet) matches(text string) bool {
-	return slices.ContainsFunc(s.patterns, func(pattern string) bool { return MatchWildcard(pattern, text) }) != s.isNegated
+func makePatternSet(patterns []string, isNegated bool) patternSet {
+	return patternSet{patterns, isNegated, compileWildcards(patterns)}
 }
+
+func (s patternSet) matches(text string) bool { return s.compiled.matches(text) != s.isNegated }
 
 // list decodes a JSON array, or a single element in its place.
 type list[Element any] []Element
@@ -125,7 +132,7 @@ func ParsePolicy(text []byte, bucketName string, isKnownKey func(name string) bo
 	case bytes.Contains(text, []byte("${")):
 		return nil, errors.New("policy variables are not implemented")
 	}
-	policy := &Policy{bucketName: bucketName}
+	policy := &Policy{bucketName: bucketName, size: len(text)}
 	for index := range document.Statement {
 		parsed, err := document.Statement[index].parse(bucketName, isKnownKey)
 		if err != nil {
@@ -163,12 +170,14 @@ func (t *statementText) parse(bucketName string, isKnownKey func(string) bool) (
 			return s, fmt.Errorf("resource=%.128q is outside the bucket %s", pattern, bucketName)
 		}
 	}
+	s.actions = makePatternSet(s.actions.patterns, s.actions.isNegated)
+	s.resources = makePatternSet(s.resources.patterns, s.resources.isNegated)
 	return s, cmp.Or(errs[:]...)
 }
 
 // parsePatterns removes prefix from each pattern of the element name or of its negation.
 func parsePatterns(name string, included, excluded []string, prefix string) (patternSet, error) {
-	set := patternSet{slices.Concat(included, excluded), len(excluded) > 0}
+	set := patternSet{patterns: slices.Concat(included, excluded), isNegated: len(excluded) > 0}
 	if (len(included) > 0) == set.isNegated {
 		return set, fmt.Errorf("a statement requires either %s or Not%[1]s", name)
 	}
@@ -238,16 +247,23 @@ func (p *Policy) restrictsRequester(request *Request) bool {
 	return slices.ContainsFunc(p.statements, func(s statement) bool { return s.isDenial && s.coversRequester(request) })
 }
 
+func (s *statement) meetsConditions(request *Request) bool {
+	for index := range s.conditions {
+		if !s.conditions[index].holds(request) {
+			return false
+		}
+	}
+	return true
+}
+
 func (p *Policy) evaluateStatements(request *Request) (isAllowed, isDenied bool) {
 	action, resource := strings.ToLower(string(request.Action)), request.BucketName
 	if request.Key != "" {
 		resource += "/" + request.Key
 	}
-	isViolated := func(c condition) bool { return !c.holds(request) }
 	for index := range p.statements {
 		s := &p.statements[index]
-		if !s.coversRequester(request) || !s.actions.matches(action) || !s.resources.matches(resource) ||
-			slices.ContainsFunc(s.conditions, isViolated) {
+		if !s.coversRequester(request) || !s.actions.matches(action) || !s.resources.matches(resource) || !s.meetsConditions(request) {
 			continue
 		}
 		if s.isDenial {

@@ -102,7 +102,7 @@ func (c *condition) appliesToAny(pattern string, actions []string) bool {
 // MakeFailClosed returns the interpretation of a policy that was stored without Validate. What
 // Validate would refuse grants nothing, and denies the action on the whole bucket or without the condition.
 func (p *Policy) MakeFailClosed() *Policy {
-	closed := &Policy{bucketName: p.bucketName, usesExistingTags: p.usesExistingTags, isUnvalidated: true}
+	closed := &Policy{bucketName: p.bucketName, size: p.size, usesExistingTags: p.usesExistingTags, isUnvalidated: true}
 	for _, s := range p.statements {
 		if s.actions.isNegated {
 			closed.statements = append(closed.statements, s)
@@ -112,10 +112,10 @@ func (p *Policy) MakeFailClosed() *Policy {
 		valid.actions.patterns = nil
 		for _, pattern := range s.actions.patterns {
 			denial := s
-			denial.actions.patterns = []string{pattern}
+			denial.actions = makePatternSet([]string{pattern}, false)
 			hasResource := len(s.listApplicableActions(pattern, p.bucketName)) > 0
 			if !hasResource {
-				denial.resources = patternSet{patterns: []string{"*"}}
+				denial.resources = makePatternSet([]string{"*"}, false)
 			}
 			actions := denial.listApplicableActions(pattern, p.bucketName)
 			denial.conditions = slices.DeleteFunc(slices.Clone(s.conditions), func(c condition) bool { return !c.appliesToAny(pattern, actions) })
@@ -126,6 +126,7 @@ func (p *Policy) MakeFailClosed() *Policy {
 			}
 		}
 		if len(valid.actions.patterns) > 0 {
+			valid.actions = makePatternSet(valid.actions.patterns, false)
 			closed.statements = append(closed.statements, valid)
 		}
 	}

@@ -64,6 +64,7 @@ type Tenant struct {
 	controller                      *Controller
 	requests, memory, slots, pieces account
 	refusalDebt                     int
+	computationMutex                sync.Mutex
 }
 
 // NewController returns a Controller without requests.

@@ -134,7 +134,7 @@ func TestStalledTransfersYieldOnlyToSmallerTenant(t *testing.T) {
 			r, _ := startRequest(c, busyTenant, mebibyte)
 			r.BeginClientCall()
 			if index < 10 {
-				r.EndClientCall()
+				r.EndClientCall(1)
 			}
 			transfers = append(transfers, r)
 		}
@@ -172,7 +172,7 @@ func TestBriefClientCallIsNotAborted(t *testing.T) {
 		for range 4 {
 			slow.BeginClientCall()
 			time.Sleep(4 * time.Second)
-			slow.EndClientCall()
+			slow.EndClientCall(minProgressBytes)
 		}
 		slow.Release()
 		checkEqual(t, "is aborted", slow.isAborted.Load(), false)

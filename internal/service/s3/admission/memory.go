@@ -9,9 +9,10 @@ const (
 	// maxUnreservedSize is the size up to which the limit on requests also bounds their memory.
 	maxUnreservedSize = 16 << 10
 	// Limits.MaxWait is divided by these. A request is refused at once if its queue has a delay of MaxWait/refusalDivisor.
-	// A transfer is stalled once one read from its client, or one write to it, has taken MaxWait/stallDivisor.
-	refusalDivisor = 2
-	stallDivisor   = 4
+	// A transfer is stalled once it has waited MaxWait/stallDivisor for its client to send or receive minProgressBytes.
+	refusalDivisor   = 2
+	stallDivisor     = 4
+	minProgressBytes = 1 << 20
 )
 
 // Connection is the connection of a request to its client.
@@ -22,9 +23,13 @@ type Connection interface {
 
 type clientState struct {
 	connection Connection
-	// blockedAfter is the time from the grant of the memory to the start of the read or write in progress, plus 1. It is 0 between them.
+	// blockedAfter is the time from the grant of the memory to the start of the read or write in progress, less waitedFor, plus 1.
+	// It is 0 between them.
 	blockedAfter atomic.Int64
-	wasRefused   bool
+	// waitedFor is the duration of the finished calls that have moved progressBytes, which is below minProgressBytes.
+	waitedFor     time.Duration
+	progressBytes int
+	wasRefused    bool
 }
 
 func canGrantMemory(p *pool, entry *claim) bool { return p.fitsShare(entry.account, entry.amount) }
@@ -66,6 +71,21 @@ func (p *Permit) ReserveMemory(size int64) bool {
 	return p.hasMemory
 }
 
+// ShrinkMemory lowers the reservation to size bytes, if it is larger.
+func (p *Permit) ShrinkMemory(size int64) {
+	if !p.hasMemory {
+		return
+	}
+	c, now := p.tenant.controller, time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if excess := p.memory.amount - max(size, 1); p.memory.isHeld && excess > 0 {
+		p.memory.amount -= excess
+		c.memory.addUsage(p.memory.account, -excess, now)
+		c.memory.grantWaiters(now)
+	}
+}
+
 // isMemoryDelayedLocked reports whether a new claim of a is unlikely to be granted soon.
 func (c *Controller) isMemoryDelayedLocked(a *account, now time.Time) bool {
 	maxDelay := c.maxWait / refusalDivisor
@@ -85,14 +105,19 @@ func (p *Permit) releaseMemoryLocked(now time.Time) {
 // BeginClientCall precedes a read from the client or a write to it.
 func (p *Permit) BeginClientCall() {
 	if p.hasMemory {
-		p.client.blockedAfter.Store(int64(time.Since(p.memory.since)) + 1)
+		p.client.blockedAfter.Store(int64(max(time.Since(p.memory.since)-p.client.waitedFor, 0)) + 1)
 	}
 }
 
-// EndClientCall follows that read or write.
-func (p *Permit) EndClientCall() {
-	if p.hasMemory {
-		p.client.blockedAfter.Store(0)
+// EndClientCall follows that read or write, which has moved byteCount bytes.
+func (p *Permit) EndClientCall(byteCount int) {
+	if !p.hasMemory {
+		return
+	}
+	p.client.waitedFor = time.Since(p.memory.since) - time.Duration(p.client.blockedAfter.Swap(0))
+	p.client.progressBytes += byteCount
+	if p.client.progressBytes >= minProgressBytes {
+		p.client.waitedFor, p.client.progressBytes = 0, 0
 	}
 }
 

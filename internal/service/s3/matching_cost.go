@@ -1,0 +1,50 @@
+package s3
+
+import (
+	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/admission"
+)
+
+// maxSharedMatchCost is the product of a stored document's size and a request's size, in bytes, above which matching
+// them can take more than a few milliseconds. Such work runs under admission.Tenant.RunExclusively.
+const maxSharedMatchCost = 64 << 20
+
+// measureInput returns the number of bytes in r that a policy can examine.
+func (r *request) measureInput() int {
+	size := len(r.key) + len(r.exchange.RawQuery) + len(r.document)
+	for _, header := range r.Headers {
+		size += len(header.Value)
+	}
+	for _, tag := range r.tags {
+		size += len(tag.Value)
+	}
+	return size
+}
+
+// computeAnonymously admits expensive work that precedes authentication.
+func (r *requester) computeAnonymously(work func()) error {
+	return r.runAnonymously(func() error {
+		return r.runComputation(r.handler.admission.FindTenant(access.Anonymous), work)
+	})
+}
+
+// runComputation skips work if the client has left during the wait.
+func (r *requester) runComputation(tenant *admission.Tenant, work func()) (err error) {
+	tenant.RunExclusively(func() {
+		if err = r.request.checkCanceled(); err == nil {
+			work()
+		}
+	})
+	return err
+}
+
+// evaluateRules is rules.Allows with a bound on the processors that the requester's tenant uses.
+func (r *requester) evaluateRules(rules *access.Rules, request *access.Request) (isAllowed bool) {
+	if rules.Policy == nil || rules.Policy.Size()*r.request.measureInput() <= maxSharedMatchCost {
+		return rules.Allows(request)
+	}
+	if err := r.runComputation(r.throttle, func() { isAllowed = rules.Allows(request) }); err != nil {
+		r.evaluationErr.Store(new(err))
+	}
+	return isAllowed
+}

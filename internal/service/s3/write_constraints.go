@@ -1,0 +1,45 @@
+package s3
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+// writeConstraints holds what a write was checked against besides the requester's permissions, so that the authorizer
+// repeats those checks under a newer catalog.
+type writeConstraints struct {
+	// acl is the ACL that the write stores, if setsACL.
+	acl     access.ACL
+	setsACL bool
+	// quotas has a nil target unless a write of size bytes has passed under passedQuotas.
+	quotas       quotaChecker
+	size         int64
+	passedQuotas [2]catalog.Quota
+}
+
+// checkCatalog takes the documents that the bucket has in m.
+func (w *writeConstraints) checkCatalog(m *catalog.Map, current *sharing) error {
+	if w.setsACL {
+		if err := current.checkNewACL(w.acl); err != nil {
+			return err
+		}
+	}
+	if w.quotas.target == nil || w.quotas.listQuotas(m) == w.passedQuotas {
+		return nil
+	}
+	return w.quotas.checkQuotasUnder(m, w.size)
+}
+
+// AuthorizeUpload implements object.UploadAuthorizer: an upload's ACL takes effect when it completes.
+func (a *authorizer) AuthorizeUpload(attributes *object.Attributes) (err error) {
+	if len(attributes.ACL) == 0 {
+		return nil
+	}
+	if a.constraints.acl, err = access.DecodeACL(attributes.ACL, a.bucket.Tenant); err != nil {
+		return err
+	}
+	// An ACL without a grant to others means the same under every setting.
+	a.constraints.setsACL = a.constraints.acl.IsShared(a.bucket.Tenant)
+	return a.checkCatalog(a.requester.handler.catalog.Current())
+}
