@@ -17,3 +17,4 @@ The cursor still stops at the chosen version, because the index above it is not 
 **Cost.** A key that changes during the listing is inspected twice, unless its receipts show every copy.
 
 **Test.** `TestCheckpointFollowsRepairOfBusyKeys`, hot and cold.
+The operator simulation has the procedure `replace_handoff_of_busy_keys`. Run alone, it failed in 12 of 16 seeds without the fix.

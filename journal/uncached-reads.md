@@ -1,5 +1,7 @@
 # Uncached reads: one replica reads the record
 
+This optimization was [removed](silently-older-records.md).
+
 **Problem.** At 15 million replicas per node, uniform GETs from disk reached 53% of their rate at 1.5 million, and the target was 75%. Each made 3.6 disk reads:
 the record on three nodes, and the body on one. The smaller index is mostly cached again within a run, so the ratio measures the cost of those reads.
 

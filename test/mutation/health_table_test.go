@@ -28,10 +28,17 @@ var healthGroups = []mutationGroup{
 		{"changes-include-busy-keys", "replication/register/checkpoint.go", "listChanges(cursor, version.Highest,", "listChanges(cursor, through,"},
 		{"move-keeps-survey", "service/daemon/repair_surveys.go", "if !isNeeded ||", "if !isNeeded || placement.IsJoint() ||"},
 		{"move-reinspects-changes", "service/daemon/repair_changes.go", "if placement.IsJoint() {", "if false {"},
+		{"quarantine-is-durable", "replication/blob/quarantine.go", "return value != nil, err", "return value != nil && false, err"},
 		{"counts-precede-checkpoint", "service/daemon/repair_changes.go", "saveBeforeCheckpoint(partition)", "save()"},
 		{"stop-awaits-misplaced-objects", "domain/repair/backlog.go", "entry.Incomplete.Misplaced > 0 &&", "false &&"},
 		{"move-evidence-is-complete", "domain/repair/moves.go", "if !state.hasIncompleteObjects {", "if true {"},
 		{"lost-blob-excuses-only-itself", "domain/repair/moves.go", "return !isLost[id]", "return false"},
+	}},
+	{[]string{"internal/domain/removal"}, []mutation{
+		{"dropped-page-is-lost", "domain/removal/lost_pages.go", "!= repair.Lost", "< repair.Unavailable"},
+	}},
+	{[]string{"internal/domain/scrub"}, []mutation{
+		{"audit-awaits-index", "domain/scrub/audit.go", "case a.startIndexVerification():", ""},
 	}},
 	{[]string{"internal/domain/repair"}, []mutation{
 		{"saves-are-ordered", "domain/repair/progress_store.go", "sequence <= p.sequences[entry.Partition.Policy()]", "false"},

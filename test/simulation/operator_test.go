@@ -37,6 +37,7 @@ const lastProcedure = "recover_lost_quorum"
 var procedures = []procedure{
 	{name: "replace_disks", run: (*operator).replaceDisks},
 	{name: "swap_disks", run: (*operator).swapDisks},
+	{name: "replace_handoff_of_busy_keys", run: (*operator).replaceHandoffOfBusyKeys},
 	{name: "retire_disk", run: (*operator).retireDisk},
 	{name: "add_disk", run: (*operator).addSecondDisk},
 	{name: "add_node", run: (*operator).joinNode},
@@ -72,7 +73,7 @@ func TestOperator(t *testing.T) {
 	}
 	if *selectedProcedures == "" {
 		required = append(required, "verdict.safe_to_switch_off", "verdict.safe_to_detach", "verdict.can_stop")
-		required = append(required, "trash.changed_bucket", "rebuild.order")
+		required = append(required, "trash.changed_bucket", "rebuild.order", "checkpoint.busy_keys")
 	} else if len(required)-1 != len(strings.Split(*selectedProcedures, ",")) {
 		t.Fatalf("procedures=%q has an unknown name", *selectedProcedures)
 	}

@@ -16,6 +16,7 @@ import (
 func newRemovalsCommand() *cobra.Command {
 	return newGroupCommand("removals", "Show, pause and resume the removals by daemons",
 		newRemovalLogCommand(),
+		newDropLostPagesCommand(),
 		newAdminCommand("pause", "Stop every removal by daemons; client requests and repair continue", func(in *invocation) error {
 			return in.applyChange(controlapi.AdminChange{PauseRemovals: true},
 				"Removals are paused. No space is freed until `ringstore removals resume`.")

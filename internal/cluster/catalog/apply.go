@@ -61,6 +61,7 @@ func (m *Map) applyProperties(delta *Delta) {
 		m.ClusterID, m.Region, m.HashSecret = identity.ClusterID, identity.Region, identity.HashSecret
 	}
 	m.ClusterVersion = max(m.ClusterVersion, rpc.ClusterVersion(delta.ClusterVersion))
+	m.LastDroppedBucket = max(m.LastDroppedBucket, BucketID(delta.LastDroppedBucket))
 	if delta.Settings != nil {
 		m.Settings = *delta.Settings
 	}

@@ -46,6 +46,9 @@ type Delta struct {
 	RevokedAccessKeys []string     `msg:",omitempty"`
 	Buckets           []*Bucket    `msg:",omitempty"`
 
+	// LastDroppedBucket is a BucketID, or 0 if it does not change. msgp would not omit the named type.
+	LastDroppedBucket uint64 `msg:",omitempty"`
+
 	// RevokedIdentities adds gateways and administrators, in the form ROLE-ID, to those already revoked.
 	RevokedIdentities []string `msg:",omitempty"`
 }
@@ -123,6 +126,7 @@ func (m *Map) Snapshot() *Delta {
 		Tenants:           slices.Collect(m.AllTenants()),
 		AccessKeys:        slices.Collect(m.AllAccessKeys()),
 		Buckets:           slices.Collect(m.AllBuckets()),
+		LastDroppedBucket: uint64(m.LastDroppedBucket),
 		RevokedIdentities: m.listRevokedIdentities(),
 	}
 }

@@ -17,8 +17,8 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -84,9 +84,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.RevokedIdentities == nil {
+	if z.LastDroppedBucket == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -325,6 +329,11 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "LastDroppedBucket"
+			o = append(o, 0xb1, 0x4c, 0x61, 0x73, 0x74, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+			o = msgp.AppendUint64(o, z.LastDroppedBucket)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
@@ -822,6 +831,12 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "LastDroppedBucket":
+			z.LastDroppedBucket, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastDroppedBucket")
+				return
+			}
 		case "RevokedIdentities":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -952,7 +967,7 @@ func (z *Delta) Msgsize() (s int) {
 			s += z.Buckets[za0013].Msgsize()
 		}
 	}
-	s += 18 + msgp.ArrayHeaderSize
+	s += 18 + msgp.Uint64Size + 18 + msgp.ArrayHeaderSize
 	for za0014 := range z.RevokedIdentities {
 		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0014])
 	}

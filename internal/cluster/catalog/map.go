@@ -39,6 +39,8 @@ type Map struct {
 	TimeGaps TimeGaps
 	// TrashFreezes is ordered by tenant.
 	TrashFreezes []TrashFreeze
+	// LastDroppedBucket is the highest bucket ID that a restore of the controllers has skipped, from rpc.ClusterVersion3.
+	LastDroppedBucket BucketID
 
 	// hashes holds the chain hashes of the latest consecutive revisions.
 	hashes        *btree.Map[Revision, uint64]
@@ -141,7 +143,7 @@ func (m *Map) FindAccessKey(id string) *AccessKey {
 	return accessKey
 }
 
-// FindBucket returns the bucket in any state, or nil if id was never issued.
+// FindBucket returns the bucket in any state, or nil if id was never issued or IsBucketDropped holds.
 func (m *Map) FindBucket(id BucketID) *Bucket {
 	bucket, _ := m.buckets.Get(id)
 	return bucket

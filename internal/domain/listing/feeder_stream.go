@@ -189,7 +189,7 @@ func (f *Feeder) advanceStreamLocked(s *stream, now time.Time) {
 	}
 	m := f.Maps.Current()
 	switch {
-	case isFinished(m.FindBucket(s.key.bucket)):
+	case isFinished(m.FindBucket(s.key.bucket)), m.IsBucketDropped(s.key.bucket):
 		f.discardChangesLocked(s)
 	case s.hasRoute && f.IsReachable(m, s.route.Device):
 		f.sendBatchLocked(s, now)

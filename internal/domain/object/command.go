@@ -9,6 +9,7 @@ import (
 //msgp:vartuple command result selector pagedVersion putCommand deleteCommand editCommand repageCommand
 //msgp:vartuple removeCommand uploadCommand restoreCommand countPartCommand promotion pagedDeletion
 //msgp:vartuple pagedUpload repageUploadsCommand sourceCondition
+//msgp:vartuple dropLostCommand
 //msgp:replace VersionID with:string
 //msgp:limit arrays:4096 maps:16
 
@@ -42,6 +43,8 @@ type command struct {
 	// DeletePaged applies whole or not at all.
 	DeletePaged   []pagedDeletion
 	RepageUploads *repageUploadsCommand
+	// Only a node may issue DropLost, from rpc.ClusterVersion3.
+	DropLost *dropLostCommand
 }
 
 // selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -104,6 +107,12 @@ type restoreCommand struct {
 	Trash      []descriptor
 	TrashPages []pageRef
 	// Deadline, unless it is 0, is the reference time in Unix milliseconds from which the command is refused.
+	Deadline int64
+}
+
+// dropLostCommand holds the arguments of Service.DropPages.
+type dropLostCommand struct {
+	Pages    []blob.ID
 	Deadline int64
 }
 

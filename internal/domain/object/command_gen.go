@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -181,6 +181,21 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RepageUploads")
 			return
 		}
+	}
+	if z.DropLost == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.DropLost.Pages)))
+		for za0003 := range z.DropLost.Pages {
+			o, err = z.DropLost.Pages[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "DropLost", "Pages", za0003)
+				return
+			}
+		}
+		o = msgp.AppendInt64(o, z.DropLost.Deadline)
 	}
 	return
 }
@@ -633,6 +648,68 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.DropLost = nil
+		} else {
+			if z.DropLost == nil {
+				z.DropLost = new(dropLostCommand)
+			}
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DropLost")
+				return
+			}
+			for zb0008 > 0 {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DropLost", "Pages")
+					return
+				}
+				if zb0009 > z5439c54climitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.DropLost.Pages) >= int(zb0009) {
+					z.DropLost.Pages = (z.DropLost.Pages)[:zb0009]
+				} else {
+					z.DropLost.Pages = make([]blob.ID, zb0009)
+				}
+				for za0003 := range z.DropLost.Pages {
+					bts, err = z.DropLost.Pages[za0003].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "DropLost", "Pages", za0003)
+						return
+					}
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.DropLost.Deadline, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DropLost", "Deadline")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -729,6 +806,15 @@ func (z *command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.RepageUploads.Msgsize()
+	}
+	if z.DropLost == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0003 := range z.DropLost.Pages {
+			s += z.DropLost.Pages[za0003].Msgsize()
+		}
+		s += msgp.Int64Size
 	}
 	return
 }
@@ -891,6 +977,87 @@ func (z *deleteCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *deleteCommand) Msgsize() (s int) {
 	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Conditions.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *dropLostCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+	for za0001 := range z.Pages {
+		o, err = z.Pages[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages", za0001)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.Deadline)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *dropLostCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages")
+			return
+		}
+		if zb0002 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pages) >= int(zb0002) {
+			z.Pages = (z.Pages)[:zb0002]
+		} else {
+			z.Pages = make([]blob.ID, zb0002)
+		}
+		for za0001 := range z.Pages {
+			bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Deadline, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *dropLostCommand) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pages {
+		s += z.Pages[za0001].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -109,6 +109,7 @@ func (c *command) selectOperation() (selected operation, keyKind catalog.KeyKind
 	}
 	consider(c.Put != nil, applyPut, catalog.KindObject, permitClient)
 	consider(c.Restore != nil, applyRestore, catalog.KindObject, permitNode)
+	consider(c.DropLost != nil, applyDropLost, catalog.KindObject, permitNode)
 	consider(c.Delete != nil, applyDelete, catalog.KindObject, permitClient)
 	consider(len(c.DeletePaged) > 0, applyDeletePaged, catalog.KindObject, permitClient)
 	consider(c.Edit != nil, applyEdit, catalog.KindObject, permitClient)
@@ -143,6 +144,7 @@ var (
 	applyRepageUploads = modifyObject((*update).movePagedUploads)
 	applyRepageTrash   = modifyObject((*update).movePagedTrash)
 	applyRemove        = modifyObject((*update).executeRemoval)
+	applyDropLost      = modifyObject((*update).dropLostPages)
 	applyRestore       = modifyObject((*update).restoreVersions)
 )
 

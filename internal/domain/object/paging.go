@@ -198,11 +198,10 @@ func (h *objectRequest) commitSpill(c command, merged *pageRef) error {
 	request := cmp.Or(c.Repage, c.RepageTrash)
 	contents := request.Spilled
 	if merged != nil && merged.hasRoom() {
-		older, err := h.readPage(*merged)
-		if err != nil {
-			return err
+		// An unreadable page stays as it is, so that the key still takes writes.
+		if older, err := h.readPage(*merged); err == nil {
+			request.Replaced, contents = []blob.ID{merged.Blob.ID}, slices.Concat(contents, older)
 		}
-		request.Replaced, contents = []blob.ID{merged.Blob.ID}, slices.Concat(contents, older)
 	}
 	request.Added = new(makePageRef(contents))
 	return h.commitPage(&mutation{key: h.key, command: c, data: encode(&page{contents}), blobRef: &request.Added.Blob})

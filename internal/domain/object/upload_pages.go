@@ -95,7 +95,10 @@ func (h *objectRequest) spillUploads(value *objectValue, mayMerge bool) error {
 	}
 	var merged *uploadPageRef
 	if count := len(value.UploadPages); mayMerge && count > 0 && value.UploadPages[count-1].Page.hasRoom() {
-		merged = &value.UploadPages[count-1]
+		// An unreadable page stays as it is, so that the key still takes uploads.
+		if _, err := h.readUploadPage(&value.UploadPages[count-1]); err == nil {
+			merged = &value.UploadPages[count-1]
+		}
 	}
 	return h.commitUploadPage(merged, value.Uploads)
 }

@@ -81,6 +81,7 @@ func (i *inspection) makeEntry(c *candidate, action Action) Entry {
 
 // collectEvidence reads the records after the copies, as object.References.Classify requires.
 func (i *inspection) collectEvidence(names []blob.Name) {
+	names = slices.DeleteFunc(slices.Clone(names), func(name blob.Name) bool { return isOwnerDropped(i.m, name.Owner) })
 	if !i.listCandidates(names) {
 		i.markUnsettled(i.placement.Partition)
 	}

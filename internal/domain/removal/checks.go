@@ -67,6 +67,11 @@ func checkOwner(m *catalog.Map, partition ring.PartitionID, owner catalog.Key) e
 	return m.CheckKey(catalog.Route{Partition: partition}, owner, catalog.Access{})
 }
 
+// isOwnerDropped holds for the objects of a bucket that a restore has dropped. Their copies stay.
+func isOwnerDropped(m *catalog.Map, owner catalog.Key) bool {
+	return owner.Kind() == catalog.KindObject && m.IsBucketDropped(owner.Bucket())
+}
+
 // CheckPurgeIsDue requires a purge order whose grace period has passed.
 func CheckPurgeIsDue(bucket *catalog.Bucket, clusterTime time.Time) error {
 	if guard.ChecksPurgeOrders && (bucket.State != catalog.BucketPurging || clusterTime.UnixMilli() < bucket.PurgeAfter) {

@@ -117,7 +117,7 @@ func (s *Server) resolveTarget(m *catalog.Map, target Target) (*device, ring.Pla
 			target.Partition, target.Device)
 	}
 	for _, name := range target.Blobs {
-		if err := checkOwner(m, target.Partition, name.Owner); err != nil {
+		if err := checkOwner(m, target.Partition, name.Owner); err != nil && !isOwnerDropped(m, name.Owner) {
 			return nil, placement, err
 		}
 	}

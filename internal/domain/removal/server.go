@@ -117,6 +117,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	planMethod.Handle(mux, s.handlePlan)
 	removeMethod.Handle(mux, s.handleRemove)
 	logMethod.Handle(mux, s.handleQueryLog)
+	lostPagesMethod.Handle(mux, s.handleLostPages)
 	restoreMethod.Handle(mux, s.handleRestore)
 	digestMethod.Handle(mux, s.handleReadRestoreDigest)
 }

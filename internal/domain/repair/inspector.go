@@ -80,11 +80,12 @@ func (i *Inspector) WithThrottle(throttle *Throttle) *Inspector {
 	return &paced
 }
 
-// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys.
+// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys and dropped buckets.
 func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, depth Depth, visit func([]Object)) error {
 	var owners []catalog.Key
+	m := i.environment.Maps.Current()
 	for _, key := range keys {
-		if kind := key.Kind(); kind == catalog.KindObject || kind == catalog.KindPart {
+		if kind := key.Kind(); (kind == catalog.KindObject || kind == catalog.KindPart) && !m.IsBucketDropped(key.Bucket()) {
 			owners = append(owners, key.Owner())
 		}
 	}
@@ -115,7 +116,7 @@ func (i *Inspector) InspectRange(
 ) (next catalog.Key, err error) {
 	entries, next, err := i.records.Scan(placement.Partition, cursor, upper, PageLength, register.ReadOptions{})
 	if err == nil {
-		err = i.inspectEntries(placement, selectLiveObjects(entries), depth, visit)
+		err = i.inspectEntries(placement, i.selectLiveObjects(entries), depth, visit)
 	}
 	if err != nil {
 		return cursor, err
@@ -123,9 +124,10 @@ func (i *Inspector) InspectRange(
 	return next, nil
 }
 
-func selectLiveObjects(entries []register.Entry) []register.Entry {
+func (i *Inspector) selectLiveObjects(entries []register.Entry) []register.Entry {
+	m := i.environment.Maps.Current()
 	return slices.DeleteFunc(entries, func(entry register.Entry) bool {
-		return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive()
+		return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive() || m.IsBucketDropped(entry.Key.Bucket())
 	})
 }
 

@@ -21,7 +21,7 @@ func (i *Inspector) CopyPage(
 		return "", 0, false
 	}
 	skipsSmall = skipsSmall && cursor == FirstCursor && next == ""
-	for entries = selectLiveObjects(entries); len(entries) > 0; {
+	for entries = i.selectLiveObjects(entries); len(entries) > 0; {
 		objects, references := i.listPrefix(entries)
 		if skipsSmall && len(objects) == len(entries) && sumSizes(references) <= maxSmallPartitionSize {
 			break

@@ -87,7 +87,7 @@ func checkEntry(m *catalog.Map, route catalog.Route, entry Entry) error {
 	if entry.Record == nil || entry.Record.History == nil {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v has no record or no history", entry.Key)
 	}
-	return m.CheckKey(route, entry.Key, catalog.Access{})
+	return m.CheckStoredKey(route, entry.Key, catalog.Access{})
 }
 
 // queueAccept follows the contract of storage.Store.Commit.
@@ -123,7 +123,7 @@ func checkAccesses(m *catalog.Map, route catalog.Route, request *acceptRequest) 
 			}
 		}
 		// A coordinator must know that a bucket is being deleted before it completes an old proposal.
-		if m.FindBucket(p.Key.Bucket()).State != catalog.BucketActive {
+		if bucket := m.FindBucket(p.Key.Bucket()); bucket != nil && bucket.State != catalog.BucketActive {
 			if err := checkAccess(m, route, p.Key, catalog.Access{Revision: route.Revision}); err != nil {
 				return err
 			}
@@ -132,12 +132,12 @@ func checkAccesses(m *catalog.Map, route catalog.Route, request *acceptRequest) 
 	return nil
 }
 
-// checkAccess is Map.CheckKey for a key that has already passed it under an earlier Map.
+// checkAccess is Map.CheckStoredKey for a key that has already passed it under an earlier Map.
 func checkAccess(m *catalog.Map, route catalog.Route, key catalog.Key, access catalog.Access) error {
 	if access.Revision >= m.Revision {
 		return nil
 	}
-	return m.CheckKey(route, key, access)
+	return m.CheckStoredKey(route, key, access)
 }
 
 func checkBatchSize(keyCount int) error {
@@ -156,7 +156,7 @@ func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply,
 		return nil, err
 	}
 	for _, key := range request.Keys {
-		if err := d.m.CheckKey(request.Header.Route, key, request.Access); err != nil {
+		if err := d.m.CheckStoredKey(request.Header.Route, key, request.Access); err != nil {
 			return nil, err
 		}
 	}

@@ -2,7 +2,6 @@ package register
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -100,12 +99,11 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	}
 	var source ring.DeviceID
 	a.probes.First, source = a.planProbes()
-	mayOmit := a.probeCount == 1 && len(keys) == 1 && !a.options.WithHistory
 	replies, err := runProbes(a, a.probes, func(m *catalog.Map, device ring.DeviceID) *readRequest {
 		isSource := source == 0 || device == source
 		a.requests = append(a.requests, readRequest{
 			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
-			WithBlob: a.options.WithBlob && isSource, WithHistory: a.options.WithHistory, MayOmit: mayOmit && !isSource,
+			WithBlob: a.options.WithBlob && isSource, WithHistory: a.options.WithHistory,
 		})
 		return &a.requests[len(a.requests)-1]
 	})
@@ -120,9 +118,6 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 		return a.probeKeys(keys, hedge)
 	}
 	views, err := appendViews(a.singleView[:0], a.placement, replies, len(keys))
-	if mayOmit && errors.Is(err, errRecordOmitted) {
-		return a.probeKeys(keys, hedge)
-	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
@@ -34,14 +35,19 @@ func (c *Client) FindDivergentKeys(placement ring.Placement, lower catalog.Key) 
 func isDivergent(replies quorum.Votes[*readReply], key catalog.Key) bool {
 	var highest version.Version
 	checkpoint, liveVersions := version.Highest, make([]version.Version, len(replies))
+	values := make([][]byte, len(replies))
 	for index, v := range replies {
 		held := findHeld(v.Reply.Records, key)
 		checkpoint, highest = version.Min(checkpoint, v.Reply.Markers.CompleteThrough), version.Max(highest, held.Version)
 		if !held.IsTombstone {
 			liveVersions[index] = held.Version
+			// A record that does not decode differs from one that does.
+			if record, _ := held.decode(); record != nil {
+				values[index] = record.State.Value
+			}
 		}
 	}
-	return !checkpoint.Less(highest) && len(slices.Compact(liveVersions)) > 1
+	return !checkpoint.Less(highest) && (len(slices.Compact(liveVersions)) > 1 || len(slices.CompactFunc(values, bytes.Equal)) > 1)
 }
 
 // RewriteKeys makes the coordinator propose again what a read of all primaries returns for each of the
@@ -51,6 +57,41 @@ func (c *Client) RewriteKeys(placement ring.Placement, keys []catalog.Key) error
 		return &rewriteRequest{route, keys}
 	})
 	return err
+}
+
+// adoptMajorityContents gives each view the contents that most of the primaries with its version hold.
+func (c *coordinator) adoptMajorityContents(keys []catalog.Key, views []view) error {
+	replies, err := callDevices(c, fetchMethod, c.placement.Primaries(), func(h header) *readRequest {
+		return &readRequest{Header: h, Keys: keys, WithHistory: true}
+	})
+	for index := 0; err == nil && index < len(views); index++ {
+		var records []*Record
+		for _, v := range replies {
+			// A record that does not decode has no vote.
+			if record, _ := v.Reply.Records[index].decode(); record != nil && record.Version == views[index].record.GetVersion() {
+				records = append(records, record)
+			}
+		}
+		if len(records) > 0 {
+			views[index].record, err = selectMajority(keys[index], records)
+		}
+	}
+	return err
+}
+
+func selectMajority(key catalog.Key, records []*Record) (*Record, error) {
+	for _, candidate := range records {
+		holderCount := 0
+		for _, other := range records {
+			if bytes.Equal(candidate.State.Value, other.State.Value) {
+				holderCount++
+			}
+		}
+		if 2*holderCount > len(records) {
+			return candidate, nil
+		}
+	}
+	return nil, rpc.Errorf(rpc.CodeCorrupt, "no majority of the primaries agrees on version=%v of key=%v", records[0].Version, key)
 }
 
 func (s *Server) handleRewrite(caller rpc.Peer, request *rewriteRequest) (*rpc.Empty, error) {
@@ -66,6 +107,9 @@ func (s *Server) handleRewrite(caller rpc.Peer, request *rewriteRequest) (*rpc.E
 		views, err := c.readQuorum(request.Keys, c.placement.Primaries(), func(*readReply) bool { return true })
 		if err == nil {
 			err = c.checkNotSuperseded(views)
+		}
+		if err == nil {
+			err = c.adoptMajorityContents(request.Keys, views)
 		}
 		if err != nil {
 			return err

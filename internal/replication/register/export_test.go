@@ -9,9 +9,3 @@ func (s *Server) IsRecovering(device ring.DeviceID, partition ring.PartitionID) 
 	d, _ := s.findDevice(device)
 	return d.getReplica(partition).isRecovering.Load()
 }
-
-// IsProbeWithoutOmission reports whether message makes a replica read its record.
-func IsProbeWithoutOmission(message any) bool {
-	request, isProbe := message.(*readRequest)
-	return isProbe && !request.MayOmit
-}

@@ -2,14 +2,11 @@ package register_test
 
 import (
 	"testing"
-	"time"
 
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
-// The values differ in whether the store of the simulation has them cached.
+// The values differ in whether the store of the simulation has them cached, which must not affect a read.
 const omittedValueCount = 12
 
 func TestReadOfCheckpointedRecordTakesOneRound(t *testing.T) {
@@ -23,22 +20,5 @@ func TestReadOfCheckpointedRecordTakesOneRound(t *testing.T) {
 				t.Errorf("node=%d value=%d: remote_calls=%v, expected 2", id, value, calls)
 			}
 		}
-	}
-}
-
-func TestReadProbesAgainIfTheSourceDoesNotAnswer(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
-	for value := uint64(1); value <= omittedValueCount; value++ {
-		c.Network.Intercept = nil
-		c.writeValue(firstKey, value)
-		c.requireNoError(c.takeCheckpoint())
-		var source rpc.Peer
-		c.Network.Intercept = func(_, to rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
-			if register.IsProbeWithoutOmission(message) && source == (rpc.Peer{}) {
-				source = to
-			}
-			return 0, to == source && register.IsProbeWithoutOmission(message)
-		}
-		c.requireValue(firstKey, value)
 	}
 }

@@ -20,7 +20,7 @@ type readRequest struct {
 	WithBlob, WithHistory bool
 	// KnownBlob, if not zero, is exempt from WithBlob.
 	KnownBlob blob.ID
-	// MayOmit lets the replica skip the disk read of a record that is at or below its checkpoint.
+	// MayOmit is ignored. It keeps the tuple of earlier releases.
 	MayOmit bool
 }
 
@@ -36,7 +36,7 @@ type heldRecord struct {
 	// Encoded ends before the history, unless HasHistory is set.
 	Encoded                           []byte `msg:",zerocopy"`
 	HasHistory, IsTombstone, IsChosen bool
-	// IsOmitted means only that the key has no record above CompleteThrough. The other fields are then empty.
+	// IsOmitted is never set. It keeps the tuple of earlier releases, which set it only after readRequest.MayOmit.
 	IsOmitted bool
 }
 

@@ -7,8 +7,8 @@ import (
 	"ringstore/internal/cluster/ring"
 )
 
-// planProbes returns the device to probe before the primaries, or 0, and the only device that must read the record
-// and the blob, or 0 for all. Every quorum satisfies the read rules, so the plan affects only the number of remote calls.
+// planProbes returns the device to probe before the primaries, or 0, and the only device that must read
+// the blob, or 0 for all. Every quorum satisfies the read rules, so the plan affects only the number of remote calls.
 //
 // A local handoff replaces the last primary. It usually lacks the record, which then counts as chosen by the checkpoint
 // or by the mark of the coordinator. A retry probes the primaries, whose replies can prove that without a coordinator.

@@ -8,9 +8,6 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// errRecordOmitted asks for probes without readRequest.MayOmit.
-var errRecordOmitted = rpc.Errorf(rpc.CodeConflict, "every replica that may have the record has omitted it")
-
 // view is what a quorum shows of one key.
 type view struct {
 	// record is nil if the key is absent.
@@ -51,24 +48,18 @@ func evaluateKey(
 	placement ring.Placement, replies quorum.Votes[*readReply], highest markers, getHeld func(index int) heldRecord,
 ) (view, error) {
 	var winner heldRecord
-	hasOmission := false
 	checkpoint := highest.CompleteThrough
 	for index, v := range replies {
 		held := getHeld(index)
 		if isVoid := !checkpoint.Less(held.Version) && v.Reply.Markers.CompleteThrough != checkpoint; guard.VoidsOldRecords && isVoid {
 			continue
 		}
-		hasOmission = hasOmission || held.IsOmitted
 		switch winner.Version.Compare(held.Version) {
 		case -1:
 			winner = held
 		case 0:
 			winner.IsChosen = winner.IsChosen || held.IsChosen
 		}
-	}
-	// Any record that counts is at or above an omitted one, because complete replicas agree up to the checkpoint.
-	if hasOmission && winner.Version.IsZero() {
-		return view{}, errRecordOmitted
 	}
 	isChosen := winner.IsChosen || !checkpoint.Less(winner.Version) || placement.HasQuorum(func(device ring.DeviceID) bool {
 		for index, v := range replies {

@@ -57,7 +57,6 @@ type replica struct {
 	pending map[catalog.Key]*Entry
 	// highest is at or above every entry of the change index.
 	highest           version.Version
-	changedKeys       changedKeys
 	mayHoldTombstones bool
 	prunedThrough     version.Version
 	install           *stagedInstall
@@ -247,11 +246,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 		r.install = batch.remainder
 	}
 	if batch.state != nil {
-		hasNewFloor := batch.state.Markers.Floor != r.state.Markers.Floor
 		r.state = *batch.state
-		if hasNewFloor {
-			r.pruneChangedKeysLocked()
-		}
 		r.progress.dropThrough(r.state.Markers.Floor)
 		if c := r.coordinator.Load(); c != nil && c.ballot.Less(r.state.Promise) {
 			c.end()
@@ -262,7 +257,6 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	}
 	for _, entry := range batch.entries {
 		r.pending[entry.Key] = entry
-		r.trackChangeLocked(entry.Key)
 		r.highest = version.Max(r.highest, entry.Record.GetVersion())
 		r.mayHoldTombstones = r.mayHoldTombstones || entry.Record != nil && entry.Record.State.IsTombstone
 		if !batch.isStaging {

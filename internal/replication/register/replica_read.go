@@ -38,24 +38,6 @@ func (r *replica) readHeld(key catalog.Key, withHistory bool) (heldRecord, blob.
 	return inspectRecord(encoded, withHistory)
 }
 
-// probeHeld is readHeld for one key of request. It runs inside readSnapshot.
-func (r *replica) probeHeld(key catalog.Key, request *readRequest) (heldRecord, blob.ID, error) {
-	if !request.MayOmit {
-		return r.readHeld(key, request.WithHistory)
-	}
-	storageKey := r.acquireRecordKey(key)
-	defer recordKeyPool.Put(storageKey)
-	switch encoded, isCached, err := r.device.Store.PeekCached(*storageKey); {
-	case err != nil:
-		return heldRecord{}, blob.ID{}, err
-	case isCached:
-		return inspectRecord(encoded, request.WithHistory)
-	case r.isUnchangedSince(key, r.visible.Load().markers.CompleteThrough):
-		return heldRecord{IsOmitted: true}, blob.ID{}, nil
-	}
-	return r.readHeld(key, request.WithHistory)
-}
-
 func (r *replica) readDurable(key catalog.Key, withHistory bool) (*Record, error) {
 	storageKey := r.acquireRecordKey(key)
 	defer recordKeyPool.Put(storageKey)
@@ -102,7 +84,7 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	var probeBlob blob.ID
 	reply.Markers, err = r.readSnapshot(func() (err error) {
 		for index, key := range request.Keys {
-			reply.Records[index], probeBlob, err = r.probeHeld(key, request)
+			reply.Records[index], probeBlob, err = r.readHeld(key, request.WithHistory)
 			if err != nil {
 				break
 			}

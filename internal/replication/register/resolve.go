@@ -181,7 +181,7 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 		}
 		v, err = c.readBelow(key, record.Version)
 		if err != nil {
-			return proposal{}, err
+			return c.omitLostBlobs(key, record)
 		}
 	}
 }
@@ -306,7 +306,7 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 		return nil, err
 	}
 	for _, changed := range request.Changes {
-		if err := s.environment.Maps.Current().CheckKey(request.Route, changed.Key, request.Access); err != nil {
+		if err := s.environment.Maps.Current().CheckStoredKey(request.Route, changed.Key, request.Access); err != nil {
 			return nil, err
 		}
 		if changed.Version.Ballot.Epoch > c.ballot.Epoch {

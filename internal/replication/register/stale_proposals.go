@@ -138,10 +138,11 @@ func (c *coordinator) surveyIntroducedBlobs(key catalog.Key, record *Record) (dr
 	return policy, nil
 }
 
-// isBucketFinished reports whether the blobs of key are removed whatever its record says.
+// isBucketFinished reports whether the blobs of key are removed, or no longer served, whatever its record says.
 func (c *coordinator) isBucketFinished(key catalog.Key) bool {
-	bucket := c.server.environment.Maps.Current().FindBucket(key.Bucket())
-	return bucket != nil && bucket.IsFinished()
+	m := c.server.environment.Maps.Current()
+	bucket := m.FindBucket(key.Bucket())
+	return bucket != nil && bucket.IsFinished() || m.IsBucketDropped(key.Bucket())
 }
 
 // pollVoters returns the replies of the voters that hold a lower version of key than record, and the voters that may

@@ -17,34 +17,40 @@ const (
 	comparisonSlotCount    = int64(7 * 24 * time.Hour / comparisonSlotDuration)
 )
 
-// comparisonJob compares all records of the primaries of each partition whose first primary is on the node.
+// comparisonJob compares all records of the primaries of each partition that the node owns in the slot of the partition.
 type comparisonJob struct {
 	*repairRole
 	// lastSlot is the slot of the previous pass, or 0 before the first.
 	lastSlot int64
+	// due holds the partitions whose slot has passed, until their comparison has succeeded. Each later slot tries them again.
+	due []ring.PartitionID
 }
 
 func (j *comparisonJob) runPass() (hasMore bool, err error) {
 	m := j.environment.Maps.Current()
-	slot := j.environment.Maps.ClusterTime().UnixMilli() / comparisonSlotDuration.Milliseconds()
-	isDue := j.lastSlot != 0 && slot != j.lastSlot
+	previous, slot := j.lastSlot, j.environment.Maps.ClusterTime().UnixMilli()/comparisonSlotDuration.Milliseconds()
 	j.lastSlot = slot
-	if !isDue || m.Rings[j.policy] == nil {
+	if previous == 0 || slot == previous || m.Rings[j.policy] == nil {
 		return false, nil
 	}
-	for index := slot % comparisonSlotCount; ; index += comparisonSlotCount {
-		placement, found := m.FindPlacement(ring.MakePartitionID(j.policy, int(index)))
-		if !found {
-			return false, err
-		}
-		if m.FindDevice(placement.Current[0]).Node != j.options.Node || placement.IsJoint() ||
-			slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
-			continue
-		}
-		if compareErr := j.comparePartition(placement); compareErr != nil {
-			err = cmp.Or(err, fmt.Errorf("partition=%v: %w", placement.Partition, compareErr))
+	for _, placement := range j.listOwnedPlacements(m) {
+		elapsedSlotCount := (slot - int64(placement.Partition.Index())) % comparisonSlotCount
+		if elapsedSlotCount < slot-previous && !slices.Contains(j.due, placement.Partition) {
+			j.due = append(j.due, placement.Partition)
 		}
 	}
+	j.due = slices.DeleteFunc(j.due, func(partition ring.PartitionID) bool {
+		placement, _ := m.FindPlacement(partition)
+		if placement.IsJoint() || slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
+			return false
+		}
+		compareErr := j.comparePartition(placement)
+		if compareErr != nil {
+			err = cmp.Or(err, fmt.Errorf("partition=%v: %w", partition, compareErr))
+		}
+		return compareErr == nil
+	})
+	return false, err
 }
 
 func (j *comparisonJob) comparePartition(placement ring.Placement) error {

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
@@ -36,6 +37,21 @@ func (c *testCluster) runComparisonSlot() {
 	})
 	c.daemons[id] = peer.Process
 	c.World.RunFor(2 * time.Minute)
+}
+
+func TestComparisonFollowsOutageInItsSlot(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putObjects(3)
+	c.waitForCheckpoint()
+	c.SetDown(c.getNodeID(2), true)
+	c.runComparisonSlot()
+	c.SetDown(c.getNodeID(2), false)
+	c.World.RunFor(time.Minute)
+	counts := c.countDaemonRequests()
+	c.World.RunFor(2 * comparisonSlotDuration)
+	if counts["register.scan"] < c.policy.QuorumSize() {
+		t.Errorf("requests=%v, expected a comparison", counts)
+	}
 }
 
 func TestComparisonRestoresRecordThatAnIndexHasLost(t *testing.T) {

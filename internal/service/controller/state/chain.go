@@ -11,6 +11,7 @@ func (t *transaction) extendChain() {
 	if t.current.ClusterVersion == 0 {
 		t.delta.ClusterVersion = max(uint8(rpc.BaseClusterVersion), t.command.ActivateVersion)
 	}
+	t.publishDroppedBuckets()
 	previous := t.current.Hash()
 	// The time tells apart two histories that repeat a change. The hash 0 means none.
 	hash := max(1, computeDigest(previous, t.command.ReferenceTime, t.delta))
@@ -47,6 +48,14 @@ func (t *transaction) recoverClusterTime(seenTime int64) {
 		t.persistent.ClusterTime = seenTime
 		t.recordTimeGap(size)
 		t.persistent.discardOutdatedGrants(t.delta.Revision)
+	}
+}
+
+// publishDroppedBuckets lets the other processes tell the bucket IDs that a restore has skipped from those of newer buckets.
+func (t *transaction) publishDroppedBuckets() {
+	version, last := max(t.current.ClusterVersion, rpc.ClusterVersion(t.delta.ClusterVersion)), t.persistent.LastBucket
+	if version >= rpc.ClusterVersion3 && len(t.delta.Buckets) == 0 && last > t.current.LastDroppedBucket && t.current.FindBucket(last) == nil {
+		t.delta.LastDroppedBucket = uint64(last)
 	}
 }
 

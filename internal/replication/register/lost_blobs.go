@@ -1,0 +1,49 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
+)
+
+// omitLostBlobs returns the proposal of record without those inline blobs of which no device has an intact copy. It fails while a
+// quorum may still prove that record was not chosen. Otherwise record may be an acknowledged write, whose object is lost.
+func (c *coordinator) omitLostBlobs(key catalog.Key, record Record) (proposal, error) {
+	below, silent := c.pollVoters(key, &record, dropAwaitsIntact)
+	if c.participants != nil && c.server.environment.Maps.Current().FindRebuildOrder(c.placement) != nil {
+		// A rebuild voids the votes of the absent devices.
+		silent = slices.DeleteFunc(silent, func(device ring.DeviceID) bool { return !c.participants.Contains(device) })
+	}
+	if c.placement.HasQuorum(func(device ring.DeviceID) bool { return below.Contains(device) || slices.Contains(silent, device) }) {
+		return proposal{}, rpc.Errorf(rpc.CodeUnreachable, "version=%v of key=%v lacks a blob and may not be chosen: silent_devices=%v",
+			record.Version, key, silent)
+	}
+	attached, result := record.Attached, proposal{Key: key, Record: &record}
+	record.Attached = nil
+	for _, id := range attached {
+		inline, err := c.fetchInlineBlobs(key, []blob.ID{id})
+		if err == nil {
+			record.Attached, result.Blobs = append(record.Attached, id), append(result.Blobs, inline...)
+		} else if err := c.checkBlobIsLost(blob.Name{Owner: key.Owner(), ID: id}); err != nil {
+			return proposal{}, toRefusal(err)
+		}
+	}
+	return result, nil
+}
+
+// checkBlobIsLost requires every device of the placement that is not marked down to show that it has no intact copy.
+func (c *coordinator) checkBlobIsLost(name blob.Name) error {
+	environment, query := c.server.environment, blob.Query{Blobs: []blob.Name{name}, Verify: true}
+	devices := slices.DeleteFunc(slices.Clone(c.placement.Devices()), environment.Maps.Current().IsDeviceDown)
+	return sched.TryEach(environment.Runtime, len(devices), len(devices), func(index int) error {
+		page, err := c.server.blobs.ListCopies(c.placement, devices[index], query, nil, environment.Runtime.Now().Add(pollTimeout))
+		if err == nil && slices.ContainsFunc(page.Copies, func(info blob.CopyInfo) bool { return !info.IsCorrupt }) {
+			return rpc.Errorf(rpc.CodeUnreachable, "device=%d has blob=%x, but has not sent it", devices[index], name.ID)
+		}
+		return err
+	})
+}
