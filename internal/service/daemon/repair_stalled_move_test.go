@@ -34,6 +34,8 @@ func TestEmptyDiskIsRefilledDuringStalledMove(t *testing.T) {
 		c.putObjects(4)
 		c.waitForCheckpoint()
 		c.startStalledMove()
+		// The verification of the move would also add the copies.
+		c.dropRequests("redundancy.finish_moves")
 		c.RestartWithLoss(c.getNodeID(2), nil)
 		c.waitForMargin(c.policy.FaultTolerance())
 	})
