@@ -40,6 +40,16 @@ func (u *update) recordClusterTimeAge() {
 	}
 }
 
+// getPermitTime returns the time against which permit is checked. Controllers' clocks that go back after its grant must not prolong it.
+func (u *update) getPermitTime(permit Permit) int64 {
+	now := u.input.ReferenceTime.UnixMilli()
+	// Otherwise the clocks were behind cluster time at the grant.
+	if permit.ExpiresAt > permit.ClusterTime {
+		now = max(now, u.projectedTime.UnixMilli())
+	}
+	return now
+}
+
 // getTimeSince returns cluster time without its gaps since start. It never decreases.
 func (c clock) getTimeSince(start time.Time) time.Time {
 	return c.clusterTime.Add(-c.m.TimeGaps.SumSince(start))

@@ -39,3 +39,15 @@ func TestCoordinatorWithoutControllersShortensNoLockOrAge(t *testing.T) {
 		})
 	}
 }
+
+func TestClocksThatGoBackProlongNoPermit(t *testing.T) {
+	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
+	selected := f.putVersion(1)
+	f.advanceTime(2 * day)
+	removal := f.makeRemoval(ExpireVersion, selected)
+	f.input.ReferenceTime = f.input.ReferenceTime.Add(-time.Hour)
+	for offset, expected := range []Code{CodePreconditionFailed, ""} {
+		f.machine.ProjectClusterTime = func() time.Time { return time.UnixMilli(removal.Remove.Permit.ExpiresAt - int64(offset)) }
+		f.applyCommand(removal, expected)
+	}
+}

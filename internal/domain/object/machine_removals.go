@@ -11,7 +11,7 @@ import (
 
 func (u *update) checkPermit() error {
 	permit, m := u.command.Remove.Permit, u.input.Map
-	switch now := u.input.ReferenceTime.UnixMilli(); {
+	switch now := u.getPermitTime(permit); {
 	case m.AreRemovalsPaused:
 		return newError(CodePreconditionFailed, "removals are paused at revision=%d", m.Revision)
 	case permit.Epoch != m.Epoch:
