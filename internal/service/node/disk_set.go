@@ -17,7 +17,10 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const revisionPollInterval = 5 * time.Millisecond
+const (
+	revisionPollInterval = 5 * time.Millisecond
+	maxStartAttemptCount = 4
+)
 
 // Each of these keys holds a big-endian incarnation.
 var (
@@ -89,7 +92,23 @@ func StartDisks(environment catalog.Environment, controller *controlapi.Client, 
 }
 
 // startDisks is StartDisks, but does not add its result to s.
-func (s *DiskSet) startDisks(controller *controlapi.Client, opened []register.Disk) (disks []register.Disk, _ error) {
+func (s *DiskSet) startDisks(controller *controlapi.Client, opened []register.Disk) ([]register.Disk, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		disks, err := s.obtainIncarnations(controller, opened)
+		if err != nil {
+			return nil, err
+		}
+		// The delayed request of a killed process may have superseded the incarnations.
+		err = controller.ConfirmDevices(listPositions(disks))
+		if rpc.GetCode(err) != rpc.CodeConflict || attemptCount == maxStartAttemptCount {
+			return disks, err
+		}
+		opened = disks
+	}
+}
+
+// obtainIncarnations returns the disks that durably hold a new incarnation, which is not yet confirmed.
+func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []register.Disk) (disks []register.Disk, _ error) {
 	environment := s.environment
 	found, err := mapDisks(environment.Runtime, opened, func(disk register.Disk) (foundDisk, error) {
 		found, err := readDisk(disk)
@@ -131,10 +150,7 @@ func (s *DiskSet) startDisks(controller *controlapi.Client, opened []register.Di
 			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
 		}
 	}
-	if disks, err = s.storeIncarnations(disks, incarnationKey); err != nil {
-		return nil, err
-	}
-	return disks, controller.ConfirmDevices(listPositions(disks))
+	return s.storeIncarnations(disks, incarnationKey)
 }
 
 func waitForRevision(environment catalog.Environment, revision catalog.Revision) error {
