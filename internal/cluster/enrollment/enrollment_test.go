@@ -124,3 +124,17 @@ func TestReadToken(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheSameHostRepeatsAJoin(t *testing.T) {
+	for _, role := range []rpc.Role{rpc.RoleNode, rpc.RoleController} {
+		_, token := startServer(t, controlapi.TokenSpec{Role: role.String(), MaxUseCount: 1}, time.Now())
+		for _, joinID := range []string{"first", "second", "", "first"} {
+			client := testutil.MustSucceed(Dial(t.Context(), token))
+			_, err := client.Join(t.Context(), Application{Role: role, ControllerID: 1, Node: controlapi.NodeSpec{Name: "n"}, JoinID: joinID})
+			if (err == nil) != (joinID == "first") {
+				t.Errorf("role=%v join_id=%q: error=%v, expected only the first host to join", role, joinID, err)
+			}
+			_ = client.Close()
+		}
+	}
+}

@@ -19,6 +19,8 @@ type Application struct {
 	ControllerID uint32
 	// Node has no ID.
 	Node controlapi.NodeSpec
+	// JoinID is a random secret that a host presents again when it repeats its join, or empty.
+	JoinID string
 }
 
 func (a Application) listRoles() []rpc.Role {

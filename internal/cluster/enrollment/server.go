@@ -1,7 +1,6 @@
 package enrollment
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -53,12 +52,9 @@ func (s *Server) ServeJoin(connection net.Conn) {
 }
 
 func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, error) {
-	roles, holder := received.listRoles(), rand.Text()
+	roles := received.listRoles()
 	if len(received.PublicKeys) != len(roles) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "public_key_count=%d, expected %d", len(received.PublicKeys), len(roles))
-	}
-	if received.Role == rpc.RoleNode {
-		holder = received.Node.Name
 	}
 	creator, err := s.Tokens.getCreator(received.Secret)
 	if err != nil {
@@ -67,7 +63,7 @@ func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, 
 	if err := s.CheckCreator(creator); err != nil {
 		return nil, fmt.Errorf("check the creator of the token: %w", err)
 	}
-	admission, release, err := s.Tokens.reserveUse(received.Secret, received.Application, holder, time.Now())
+	admission, release, err := s.Tokens.reserveUse(received.Secret, received.Application, time.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,22 @@ type storedToken struct {
 	status  controlapi.TokenStatus
 	creator rpc.Peer
 	// attemptCounts holds, for each holder, the joins that are running or may have succeeded.
-	attemptCounts map[string]int
+	attemptCounts map[tokenHolder]int
+}
+
+// tokenHolder is one host with one identity.
+type tokenHolder struct {
+	joinDigest   [sha256.Size]byte
+	nodeName     string
+	controllerID uint32
+}
+
+func makeHolder(application Application) tokenHolder {
+	// Each join of a gateway or an administrator creates another identity.
+	if application.JoinID == "" || application.Role&(rpc.RoleNode|rpc.RoleController) == 0 {
+		application.JoinID = rand.Text()
+	}
+	return tokenHolder{sha256.Sum256([]byte(application.JoinID)), application.Node.Name, application.ControllerID}
 }
 
 func checkSpec(spec controlapi.TokenSpec) error {
@@ -73,7 +88,7 @@ func (s *TokenStore) CreateToken(spec controlapi.TokenSpec, creator rpc.Peer, no
 	if s.tokens == nil {
 		s.tokens = map[[sha256.Size]byte]*storedToken{}
 	}
-	s.tokens[digest] = &storedToken{status: status, creator: creator, attemptCounts: map[string]int{}}
+	s.tokens[digest] = &storedToken{status: status, creator: creator, attemptCounts: map[tokenHolder]int{}}
 	return &controlapi.CreatedToken{Status: status, Secret: secret}, nil
 }
 
@@ -122,9 +137,9 @@ func (s *TokenStore) getCreator(secret []byte) (rpc.Peer, error) {
 	return rpc.Peer{}, errUnknownToken
 }
 
-// reserveUse takes one use of a token, unless holder already has one. release undoes that.
+// reserveUse takes one use of a token, unless the host of application already has one. release undoes that.
 func (s *TokenStore) reserveUse(
-	secret []byte, application Application, holder string, now time.Time,
+	secret []byte, application Application, now time.Time,
 ) (admission controlapi.NodeAdmission, release func(), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -133,14 +148,18 @@ func (s *TokenStore) reserveUse(
 		return admission, nil, errUnknownToken
 	}
 	spec := token.status.TokenSpec
-	admission = controlapi.NodeAdmission{Node: application.Node, IsExisting: spec.NodeName != "", IsRepeated: token.attemptCounts[holder] > 0}
+	holder := makeHolder(application)
+	admission = controlapi.NodeAdmission{Node: application.Node, IsExisting: spec.NodeName != ""}
+	for other := range token.attemptCounts {
+		admission.IsRepeated = admission.IsRepeated || other.nodeName == holder.nodeName
+	}
 	switch {
 	case spec.Role != application.Role.String() || bits.OnesCount8(uint8(application.Role)) != 1:
 		return admission, nil, rpc.Errorf(rpc.CodeForbidden, "the token is for role=%s, not %v", spec.Role, application.Role)
 	case admission.IsExisting && spec.NodeName != application.Node.Name:
 		return admission, nil, rpc.Errorf(rpc.CodeForbidden, "the token is for node=%q, not %.140q", spec.NodeName, application.Node.Name)
-	// A repeated join of a new node takes no further use, because it ends with that node's first start.
-	case len(token.attemptCounts) >= spec.MaxUseCount && (!admission.IsRepeated || admission.IsExisting):
+	// A host that repeats its join takes no further use, unless it replaces the credentials of a node.
+	case len(token.attemptCounts) >= spec.MaxUseCount && (token.attemptCounts[holder] == 0 || admission.IsExisting):
 		return admission, nil, rpc.Errorf(rpc.CodeForbidden, "the token has reached max_uses=%d; create another", spec.MaxUseCount)
 	}
 	token.attemptCounts[holder]++

@@ -2,7 +2,10 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -83,11 +86,26 @@ func (h *Host) Join(ctx context.Context, token enrollment.Token) (*JoinResult, e
 	if isNode && h.Node.Address == "" {
 		h.Node.Address = deriveAddress(node.RPCAddress, client.LocalAddr())
 	}
+	if h.Role&(rpc.RoleNode|rpc.RoleController) != 0 {
+		h.JoinID, err = loadOrCreateJoinID(filepath.Join(h.Directory, "join-id"))
+		if err != nil {
+			return nil, err
+		}
+	}
 	membership, err := client.Join(ctx, h.Application)
 	if err != nil {
 		return nil, err
 	}
 	return h.writeFiles(membership)
+}
+
+func loadOrCreateJoinID(path string) (string, error) {
+	stored, err := os.ReadFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return string(stored), err
+	}
+	id := rand.Text()
+	return id, pki.WriteSecretFile(path, []byte(id))
 }
 
 // deriveAddress returns the address under which others reach the validated listenAddress.
