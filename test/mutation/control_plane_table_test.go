@@ -12,12 +12,18 @@ var controlPlaneGroups = []mutationGroup{
 		{"full-disk-is-awaited", "service/controller/log_file.go", "storageerr.IsOutOfSpace(err)", "storageerr.IsOutOfSpace(nil)"},
 		{"entries-follow-snapshot", "service/controller/transport.go", "\tt.matchSnapshot(call)\n", ""},
 		{"heartbeats-use-main-loop", "service/controller/transport.go", "(func(raft.RPC)) {\n", "(handle func(raft.RPC)) {\n\tdefer t.NetworkTransport.SetHeartbeatHandler(handle)\n"},
+		{"ids-have-random-gaps", "service/controller/leader.go", "uint32(sched.System{}.Uint64())", "0"},
+		{"changes-need-confirmed-history", "service/controller/history_confirmation.go", "!needsHistory ||", "true || !needsHistory ||"},
+		{"spent-allowance-takes-revision", "service/controller/state/breaker.go", "b.Allowance < t.persistent.Breakers[tenant].Allowance", "b.Allowance > t.persistent.Breakers[tenant].Allowance"},
+		{"bootstrap-needs-authority", "service/controller/credentials.go", "authority.VerifyPossession(caller, proof)", "true"},
+		{"restore-checks-catalog-of-nodes", "service/controller/restore.go", "state.CheckNotRevoked(r.nodeCatalog, caller)", "nil"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"restore-keeps-forked-starts", "service/controller/state/restore_starts.go", "return &merged", "return device"},
 	}},
 	{[]string{"internal/service/node"}, []mutation{
 		{"discarded-start-stops-node", "service/node/discarded_start.go", "device.Incarnation < entry.Position.Incarnation", "false"},
+		{"superseded-start-is-repeated", "service/node/disk_set.go", "attemptCount == maxStartAttemptCount", "true"},
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
 		{"lease-counts-suspension", "cluster/controlapi/follower.go", "Revision, f.runtime.BootNow())", "Revision, time.Now())"},
@@ -31,5 +37,9 @@ var controlPlaneGroups = []mutationGroup{
 		{"age-excludes-missed-gaps", "domain/object/machine.go", "u.recordClusterTimeAge()", ""},
 		{"plan-states-upload-size", "domain/object/removals.go", ", Size: upload.PartByteCount", ""},
 		{"removal-checks-upload-size", "domain/object/machine_uploads.go", "request.Size < partByteCount", "false"},
+		{"permit-uses-projection", "domain/object/clock.go", "permit.ExpiresAt > permit.ClusterTime", "false"},
+	}},
+	{[]string{"internal/cluster/enrollment"}, []mutation{
+		{"repeated-join-needs-same-host", "cluster/enrollment/store.go", "(token.attemptCounts[holder] == 0 || ", "(!admission.IsRepeated || "},
 	}},
 }

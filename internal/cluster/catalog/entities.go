@@ -11,7 +11,7 @@ import (
 // Revision counts the changes to the Map.
 type Revision uint64
 
-// BucketID identifies a bucket. IDs start at 1 and are never reused.
+// BucketID identifies a bucket. IDs are positive, ascend with random gaps, and are never reused.
 type BucketID uint64
 
 // TenantID identifies a tenant. IDs start at 1 and are never reused.

@@ -13,6 +13,8 @@ import (
 // AdminChange holds exactly one administrative operation.
 type AdminChange struct {
 	ID RequestID
+	// AuthorityProof is set by Client, and needed only by controllers without a catalog.
+	AuthorityProof []byte `msg:",omitempty"`
 	// Initialize fails with rpc.CodeConflict if the cluster is initialized. Its reply follows the
 	// creation of the rings for which the spec has enough nodes.
 	Initialize       *ClusterSpec      `msg:",omitempty"`

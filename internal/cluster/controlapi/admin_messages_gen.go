@@ -19,76 +19,80 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
-	if z.Initialize == nil {
+	if z.AuthorityProof == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.ChangeMembership == nil {
+	if z.Initialize == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.ChangeSettings == nil {
+	if z.ChangeMembership == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.RevokeIdentity == "" {
+	if z.ChangeSettings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.CreateTenant == nil {
+	if z.RevokeIdentity == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.CreateAccessKey == nil {
+	if z.CreateTenant == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.RevokeAccessKey == "" {
+	if z.CreateAccessKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.SetQuota == nil {
+	if z.RevokeAccessKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.AbortMoves == nil {
+	if z.SetQuota == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ResumeMoves == false {
+	if z.AbortMoves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.PauseRemovals == false {
+	if z.ResumeMoves == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.ResumeRemovals == false {
+	if z.PauseRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.ResetBreaker == nil {
+	if z.ResumeRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.OrderPurge == nil {
+	if z.ResetBreaker == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CancelPurge == nil {
+	if z.OrderPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.StepClusterTime == 0 {
+	if z.CancelPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.OrderRebuild == nil {
+	if z.StepClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.OrderRebuild == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -103,6 +107,11 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "AuthorityProof"
+			o = append(o, 0xae, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79, 0x50, 0x72, 0x6f, 0x6f, 0x66)
+			o = msgp.AppendBytes(o, z.AuthorityProof)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "Initialize"
 			o = append(o, 0xaa, 0x49, 0x6e, 0x69, 0x74, 0x69, 0x61, 0x6c, 0x69, 0x7a, 0x65)
 			if z.Initialize == nil {
@@ -115,7 +124,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "ChangeMembership"
 			o = append(o, 0xb0, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73, 0x68, 0x69, 0x70)
 			if z.ChangeMembership == nil {
@@ -128,7 +137,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "ChangeSettings"
 			o = append(o, 0xae, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ChangeSettings)))
@@ -136,12 +145,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.ChangeSettings[za0001])
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "RevokeIdentity"
 			o = append(o, 0xae, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x79)
 			o = msgp.AppendString(o, z.RevokeIdentity)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "CreateTenant"
 			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
 			if z.CreateTenant == nil {
@@ -160,7 +169,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "CreateAccessKey"
 			o = append(o, 0xaf, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 			if z.CreateAccessKey == nil {
@@ -173,12 +182,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "RevokeAccessKey"
 			o = append(o, 0xaf, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.RevokeAccessKey)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "SetQuota"
 			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x51, 0x75, 0x6f, 0x74, 0x61)
 			if z.SetQuota == nil {
@@ -208,7 +217,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "AbortMoves"
 			o = append(o, 0xaa, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			if z.AbortMoves == nil {
@@ -230,22 +239,22 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "ResumeMoves"
 			o = append(o, 0xab, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.ResumeMoves)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "PauseRemovals"
 			o = append(o, 0xad, 0x50, 0x61, 0x75, 0x73, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.PauseRemovals)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "ResumeRemovals"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.ResumeRemovals)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "ResetBreaker"
 			o = append(o, 0xac, 0x52, 0x65, 0x73, 0x65, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72)
 			if z.ResetBreaker == nil {
@@ -264,7 +273,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.ResetBreaker.Allowance)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "OrderPurge"
 			o = append(o, 0xaa, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.OrderPurge == nil {
@@ -290,7 +299,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.OrderPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "CancelPurge"
 			o = append(o, 0xab, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.CancelPurge == nil {
@@ -316,12 +325,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.CancelPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "StepClusterTime"
 			o = append(o, 0xaf, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendDuration(o, z.StepClusterTime)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "OrderRebuild"
 			o = append(o, 0xac, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64)
 			if z.OrderRebuild == nil {
@@ -375,6 +384,28 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ID")
 				return
 			}
+		case "AuthorityProof":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AuthorityProof")
+				return
+			}
+			if zb0002 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.AuthorityProof == nil || uint32(cap(z.AuthorityProof)) < zb0002 {
+				z.AuthorityProof = make([]byte, zb0002)
+			} else {
+				z.AuthorityProof = z.AuthorityProof[:zb0002]
+			}
+			if uint32(len(bts)) < zb0002 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.AuthorityProof, bts[:zb0002])
+			bts = bts[zb0002:]
 		case "Initialize":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -410,20 +441,20 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ChangeSettings":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ChangeSettings")
 				return
 			}
-			if zb0002 > z10c84a7elimitArrays {
+			if zb0003 > z10c84a7elimitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ChangeSettings) >= int(zb0002) {
-				z.ChangeSettings = (z.ChangeSettings)[:zb0002]
+			if cap(z.ChangeSettings) >= int(zb0003) {
+				z.ChangeSettings = (z.ChangeSettings)[:zb0003]
 			} else {
-				z.ChangeSettings = make([]string, zb0002)
+				z.ChangeSettings = make([]string, zb0003)
 			}
 			for za0001 := range z.ChangeSettings {
 				z.ChangeSettings[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -449,18 +480,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CreateTenant == nil {
 					z.CreateTenant = new(TenantCreation)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreateTenant")
 					return
 				}
-				if zb0003 > z10c84a7elimitMaps {
+				if zb0004 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CreateTenant")
@@ -522,18 +553,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.SetQuota == nil {
 					z.SetQuota = new(QuotaChange)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SetQuota")
 					return
 				}
-				if zb0004 > z10c84a7elimitMaps {
+				if zb0005 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SetQuota")
@@ -578,18 +609,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AbortMoves == nil {
 					z.AbortMoves = new(MoveAbort)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AbortMoves")
 					return
 				}
-				if zb0005 > z10c84a7elimitMaps {
+				if zb0006 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AbortMoves")
@@ -603,20 +634,20 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "Partitions":
-						var zb0006 uint32
-						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "AbortMoves", "Partitions")
 							return
 						}
-						if zb0006 > z10c84a7elimitArrays {
+						if zb0007 > z10c84a7elimitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.AbortMoves.Partitions) >= int(zb0006) {
-							z.AbortMoves.Partitions = (z.AbortMoves.Partitions)[:zb0006]
+						if cap(z.AbortMoves.Partitions) >= int(zb0007) {
+							z.AbortMoves.Partitions = (z.AbortMoves.Partitions)[:zb0007]
 						} else {
-							z.AbortMoves.Partitions = make([]ring.PartitionID, zb0006)
+							z.AbortMoves.Partitions = make([]ring.PartitionID, zb0007)
 						}
 						for za0002 := range z.AbortMoves.Partitions {
 							bts, err = z.AbortMoves.Partitions[za0002].UnmarshalMsg(bts)
@@ -663,18 +694,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ResetBreaker == nil {
 					z.ResetBreaker = new(BreakerReset)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ResetBreaker")
 					return
 				}
-				if zb0007 > z10c84a7elimitMaps {
+				if zb0008 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ResetBreaker")
@@ -713,18 +744,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.OrderPurge == nil {
 					z.OrderPurge = new(PurgeSelector)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OrderPurge")
 					return
 				}
-				if zb0008 > z10c84a7elimitMaps {
+				if zb0009 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "OrderPurge")
@@ -769,18 +800,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.CancelPurge == nil {
 					z.CancelPurge = new(PurgeSelector)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CancelPurge")
 					return
 				}
-				if zb0009 > z10c84a7elimitMaps {
+				if zb0010 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CancelPurge")
@@ -831,18 +862,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.OrderRebuild == nil {
 					z.OrderRebuild = new(RebuildRequest)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OrderRebuild")
 					return
 				}
-				if zb0010 > z10c84a7elimitMaps {
+				if zb0011 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "OrderRebuild")
@@ -850,20 +881,20 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Partitions":
-						var zb0011 uint32
-						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0012 uint32
+						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "OrderRebuild", "Partitions")
 							return
 						}
-						if zb0011 > z10c84a7elimitArrays {
+						if zb0012 > z10c84a7elimitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.OrderRebuild.Partitions) >= int(zb0011) {
-							z.OrderRebuild.Partitions = (z.OrderRebuild.Partitions)[:zb0011]
+						if cap(z.OrderRebuild.Partitions) >= int(zb0012) {
+							z.OrderRebuild.Partitions = (z.OrderRebuild.Partitions)[:zb0012]
 						} else {
-							z.OrderRebuild.Partitions = make([]PartitionEpoch, zb0011)
+							z.OrderRebuild.Partitions = make([]PartitionEpoch, zb0012)
 						}
 						for za0003 := range z.OrderRebuild.Partitions {
 							bts, err = z.OrderRebuild.Partitions[za0003].UnmarshalMsg(bts)
@@ -901,7 +932,7 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdminChange) Msgsize() (s int) {
-	s = 3 + 3 + z.ID.Msgsize() + 11
+	s = 3 + 3 + z.ID.Msgsize() + 15 + msgp.BytesPrefixSize + len(z.AuthorityProof) + 11
 	if z.Initialize == nil {
 		s += msgp.NilSize
 	} else {

@@ -36,12 +36,13 @@ type Client struct {
 	controllerCount uint32
 	timeout         time.Duration
 	// leaderID is the controller to ask first. Copies of the Client share it.
-	leaderID *atomic.Uint32
+	leaderID       *atomic.Uint32
+	authorityProof []byte
 }
 
 // NewClient returns a Client of the controllers with IDs 1 to controllerCount. Its timeout is 15 s.
 func NewClient(runtime sched.Runtime, transport rpc.Transport, controllerCount int) *Client {
-	client := &Client{runtime, transport, uint32(controllerCount), defaultTimeout, new(atomic.Uint32)}
+	client := &Client{runtime, transport, uint32(controllerCount), defaultTimeout, new(atomic.Uint32), nil}
 	client.leaderID.Store(1)
 	return client
 }

@@ -30,6 +30,9 @@ func (c *Client) GetStatus() (*Status, error) {
 // Administer commits change and waits until the nodes have applied it.
 func (c *Client) Administer(change AdminChange) (*ChangeReply, error) {
 	change.ID = c.makeRequestID()
+	if change.Initialize != nil {
+		change.AuthorityProof = c.authorityProof
+	}
 	return checkInForce(callLeader(c, AdministerMethod, &change, changeAttemptTimeout))
 }
 

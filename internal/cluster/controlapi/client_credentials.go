@@ -23,6 +23,13 @@ var AdmitNodeMethod = rpc.NewMethod[NodeAdmission, NodeSpec](rpc.ControllerMetho
 // CheckIdentityMethod is how a controller that issues credentials learns of every committed revocation.
 var CheckIdentityMethod = rpc.NewMethod[IdentityQuery, rpc.Empty](rpc.ControllerMethods+69, "control.check_identity", rpc.RoleController)
 
+// WithAuthorityProof returns a Client that presents proof, from pki.Authority.ProvePossession, to controllers without a catalog.
+func (c *Client) WithAuthorityProof(proof []byte) *Client {
+	client := *c
+	client.authorityProof = proof
+	return &client
+}
+
 // CheckIdentity returns an error with rpc.CodeForbidden if peer was revoked before the call.
 func (c *Client) CheckIdentity(peer rpc.Peer) error {
 	_, err := callLeader(c, CheckIdentityMethod, &IdentityQuery{Identity: peer.String()}, identityAttemptTimeout)
@@ -45,6 +52,7 @@ func (c *Client) AdmitNode(admission NodeAdmission) (*NodeSpec, error) {
 
 // CreateToken creates a join token at the first controller that answers.
 func (c *Client) CreateToken(spec TokenSpec) (*CreatedToken, error) {
+	spec.AuthorityProof = c.authorityProof
 	return callLeader(c, CreateTokenMethod, &spec, queryAttemptTimeout)
 }
 

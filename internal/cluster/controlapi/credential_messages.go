@@ -13,6 +13,8 @@ type TokenSpec struct {
 	NodeName    string        `json:"node,omitempty"`
 	MaxUseCount int           `json:"max_uses"`
 	Lifetime    time.Duration `json:"-"`
+	// AuthorityProof is set by Client, and needed only by controllers without a catalog.
+	AuthorityProof []byte `json:"-" msg:",omitempty"`
 }
 
 // TokenStatus describes a join token without its secret.

@@ -448,19 +448,37 @@ func (z TokenRevocation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TokenSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Role"
-	o = append(o, 0x84, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
-	o = msgp.AppendString(o, z.Role)
-	// string "NodeName"
-	o = append(o, 0xa8, 0x4e, 0x6f, 0x64, 0x65, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.NodeName)
-	// string "MaxUseCount"
-	o = append(o, 0xab, 0x4d, 0x61, 0x78, 0x55, 0x73, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.MaxUseCount)
-	// string "Lifetime"
-	o = append(o, 0xa8, 0x4c, 0x69, 0x66, 0x65, 0x74, 0x69, 0x6d, 0x65)
-	o = msgp.AppendDuration(o, z.Lifetime)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.AuthorityProof == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Role"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+		o = msgp.AppendString(o, z.Role)
+		// string "NodeName"
+		o = append(o, 0xa8, 0x4e, 0x6f, 0x64, 0x65, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.NodeName)
+		// string "MaxUseCount"
+		o = append(o, 0xab, 0x4d, 0x61, 0x78, 0x55, 0x73, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.MaxUseCount)
+		// string "Lifetime"
+		o = append(o, 0xa8, 0x4c, 0x69, 0x66, 0x65, 0x74, 0x69, 0x6d, 0x65)
+		o = msgp.AppendDuration(o, z.Lifetime)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "AuthorityProof"
+			o = append(o, 0xae, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79, 0x50, 0x72, 0x6f, 0x6f, 0x66)
+			o = msgp.AppendBytes(o, z.AuthorityProof)
+		}
+	}
 	return
 }
 
@@ -510,6 +528,28 @@ func (z *TokenSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lifetime")
 				return
 			}
+		case "AuthorityProof":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AuthorityProof")
+				return
+			}
+			if zb0002 > z3cdec5d1limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.AuthorityProof == nil || uint32(cap(z.AuthorityProof)) < zb0002 {
+				z.AuthorityProof = make([]byte, zb0002)
+			} else {
+				z.AuthorityProof = z.AuthorityProof[:zb0002]
+			}
+			if uint32(len(bts)) < zb0002 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.AuthorityProof, bts[:zb0002])
+			bts = bts[zb0002:]
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -524,7 +564,7 @@ func (z *TokenSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenSpec) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Role) + 9 + msgp.StringPrefixSize + len(z.NodeName) + 12 + msgp.IntSize + 9 + msgp.DurationSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Role) + 9 + msgp.StringPrefixSize + len(z.NodeName) + 12 + msgp.IntSize + 9 + msgp.DurationSize + 15 + msgp.BytesPrefixSize + len(z.AuthorityProof)
 	return
 }
 

@@ -32,6 +32,8 @@ type RestoreRequest struct {
 	ID RequestID
 	// IsForced proceeds although some nodes have not reported their catalog revision.
 	IsForced bool
+	// AuthorityProof is set by Client, and needed only by controllers without a catalog.
+	AuthorityProof []byte `msg:",omitempty"`
 }
 
 func (c *Client) download(method *rpc.Method[*SnapshotRequest, *SnapshotReply]) ([]byte, error) {
@@ -70,7 +72,7 @@ func (c *Client) Backup() ([]byte, error) { return c.download(FetchBackupMethod)
 // removals paused. It gives rpc.CodeConflict if the cluster is initialized or, unless isForced, if a
 // node holds, or may hold, a change that the restore would lose.
 func (c *Client) Restore(backup []byte, isForced bool) (*ChangeReply, error) {
-	request := &RestoreRequest{c.makeRequestID(), isForced}
+	request := &RestoreRequest{ID: c.makeRequestID(), IsForced: isForced, AuthorityProof: c.authorityProof}
 	for deadline := c.runtime.Now().Add(c.timeout); ; {
 		if err := c.upload(backup); err != nil {
 			return nil, fmt.Errorf("upload the backup: %w", err)

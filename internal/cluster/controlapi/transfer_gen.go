@@ -9,17 +9,35 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.AuthorityProof == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "IsForced"
-	o = append(o, 0xa8, 0x49, 0x73, 0x46, 0x6f, 0x72, 0x63, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsForced)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "IsForced"
+		o = append(o, 0xa8, 0x49, 0x73, 0x46, 0x6f, 0x72, 0x63, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsForced)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "AuthorityProof"
+			o = append(o, 0xae, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79, 0x50, 0x72, 0x6f, 0x6f, 0x66)
+			o = msgp.AppendBytes(o, z.AuthorityProof)
+		}
+	}
 	return
 }
 
@@ -53,6 +71,12 @@ func (z *RestoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsForced")
 				return
 			}
+		case "AuthorityProof":
+			z.AuthorityProof, bts, err = msgp.ReadBytesBytes(bts, z.AuthorityProof)
+			if err != nil {
+				err = msgp.WrapError(err, "AuthorityProof")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -67,7 +91,7 @@ func (z *RestoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreRequest) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 9 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 9 + msgp.BoolSize + 15 + msgp.BytesPrefixSize + len(z.AuthorityProof)
 	return
 }
 

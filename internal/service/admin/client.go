@@ -50,6 +50,10 @@ func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
 		return controlapi.ResolveController(configuration.Controllers, peer)
 	})
 	client := controlapi.NewClient(sched.System{}, endpoint, len(configuration.Controllers)).WithTimeout(timeout)
+	// Most administrators lack the authority, and the controllers say when they need it.
+	if authority, err := pki.LoadAuthority(configuration.AuthorityPath); err == nil {
+		client = client.WithAuthorityProof(authority.ProvePossession(credentials.Peer()))
+	}
 	if credentials.IsRenewalDue(time.Now()) {
 		if err := credentials.Renew(client.RenewCertificate); err != nil {
 			slog.Warn("could not renew the certificate", "expires_at", credentials.ExpiresAt(), "error", err)

@@ -34,9 +34,12 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 		return &controlapi.RenewalReply{Certificate: certificate}, err
 	})
 	controlapi.CreateTokenMethod.Handle(mux, func(caller rpc.Peer, spec *controlapi.TokenSpec) (*controlapi.CreatedToken, error) {
-		if err := checkMayIssue(caller); err != nil {
+		// This check is first, so that a restore between the two cannot make both pass.
+		bootstrapErr := c.checkMayBootstrap(caller, spec.AuthorityProof)
+		if err := cmp.Or(checkMayIssue(caller), bootstrapErr); err != nil {
 			return nil, err
 		}
+		spec.AuthorityProof = nil
 		created, err := server.Tokens.CreateToken(*spec, caller, time.Now())
 		if err == nil {
 			created.ControllerID = c.id
@@ -52,6 +55,20 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 	controlapi.RevokeTokenMethod.Handle(mux, func(_ rpc.Peer, request *controlapi.TokenRevocation) (*controlapi.TokenList, error) {
 		return &controlapi.TokenList{Tokens: server.Tokens.RevokeToken(request.ID)}, nil
 	})
+}
+
+// checkMayBootstrap limits a controller without a catalog, which knows no revocation, to callers that could issue any
+// certificate themselves. While another controller may have a catalog, its error redirects the client.
+func (c *controller) checkMayBootstrap(caller rpc.Peer, proof []byte) error {
+	if authority := c.options.Authority; authority == nil || c.machine.getMap().Revision > 0 || authority.VerifyPossession(caller, proof) {
+		return nil
+	}
+	code := rpc.CodeNotLeader
+	if c.isBlank.Load() || c.leader.Load() != nil {
+		code = rpc.CodeForbidden
+	}
+	return rpc.Errorf(code, "controller_id=%d has no catalog to confirm that %v is not revoked: run the command where authority.pem is",
+		c.id, caller)
 }
 
 // checkIdentity asks the leader whether peer is revoked, because this controller may not have applied the

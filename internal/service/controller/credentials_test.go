@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/enrollment"
+	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
@@ -89,4 +90,32 @@ func TestRevokedAdministratorGetsNoTokenBeforeTheRestore(t *testing.T) {
 		_, err := client.CreateToken(adminTokenSpec)
 		return rpc.GetCode(err) == rpc.CodeConflict
 	})
+}
+
+func TestEmptyControllersServeOnlyAHolderOfTheAuthority(t *testing.T) {
+	t.Parallel()
+	c, revoked, founder := startIssuingCluster(t), pki.NewIdentity(rpc.RoleAdmin), pki.NewIdentity(rpc.RoleAdmin)
+	backup := testutil.MustSucceed(c.admin.Backup())
+	c.administer(controlapi.AdminChange{RevokeIdentity: revoked.String()})
+	c.startFollower(rpc.NodePeer(1)).Close()
+	c.eraseControllers(1, 2, 3)
+	c.startControllers(1)
+	proof := c.authority.ProvePossession(founder)
+	client := c.newClient(revoked).WithAuthorityProof(proof)
+	_, err := client.CreateToken(adminTokenSpec)
+	requireCode(t, err, rpc.CodeForbidden)
+	testutil.MustSucceed(c.newClient(founder).WithAuthorityProof(proof).CreateToken(adminTokenSpec))
+
+	c.startControllers(2, 3)
+	_, err = client.Administer(controlapi.AdminChange{Initialize: &controlapi.ClusterSpec{PartitionCount: 16}})
+	requireCode(t, err, rpc.CodeForbidden)
+	_, err = client.Restore(backup, true)
+	requireCode(t, err, rpc.CodeForbidden)
+
+	// This backup claims to be newer than the catalog with the revocation.
+	old := testutil.MustSucceed(state.Decode(backup))
+	c.startWaitingFollower(rpc.NodePeer(1))
+	_, err = client.Restore(testutil.MustSucceed(state.PrepareRestore(old, old.Map())), true)
+	requireCode(t, err, rpc.CodeForbidden)
+	testutil.MustSucceed(c.admin.Restore(backup, true))
 }

@@ -114,8 +114,8 @@ func TestRolledBackControllersRefuseChangesUntilRestored(t *testing.T) {
 			revert()
 			c.startControllers(1, 2, 3)
 			// The controllers pass the nodes' revision before any node returns.
-			for index := range forkedChangeCount {
-				c.createBucket(fmt.Sprintf("forked-%d", index))
+			for range forkedChangeCount {
+				c.administer(controlapi.AdminChange{PauseRemovals: true})
 			}
 			lease := testutil.MustSucceed(c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1}).AcquireLease("purger"))
 			followers := make([]*controlapi.Follower, 5)

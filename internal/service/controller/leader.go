@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -138,6 +139,9 @@ func (l *leader) appendEntry(data []byte) (*outcome, error) {
 
 func (l *leader) appendCommand(command state.Command) (*outcome, error) {
 	command.Term, command.ReferenceTime = l.term, l.getReferenceTime()
+	if (command.ChangeBucket != nil || command.Administer != nil) && l.machine.getMap().ClusterVersion >= rpc.ClusterVersion3 {
+		command.SkippedIDCount = uint32(sched.System{}.Uint64())
+	}
 	data, err := command.Encode()
 	if err != nil {
 		return nil, err
@@ -160,7 +164,8 @@ func (l *leader) propose(command state.Command) (state.Result, error) {
 	if command.Fork == nil && command.SeenClusterTime == 0 {
 		l.waitForFollowers()
 	}
-	if err := l.checkTrusted(); err != nil {
+	historyErr := l.checkHistoryConfirmed(&command)
+	if err := cmp.Or(l.checkTrusted(), historyErr); err != nil {
 		return state.Result{}, err
 	}
 	response, err := l.appendCommand(command)

@@ -172,6 +172,10 @@ func (c *controller) watchPeers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		isFollowed := func(probe *probeReply) bool { return probe.IsFollowed }
+		if own.IsFollowed || slices.ContainsFunc(slices.Collect(maps.Values(members)), isFollowed) {
+			c.isHistoryConfirmed.Store(true)
+		}
 		interval = c.options.ElectionTimeout
 		if !c.isAdmitted.Load() {
 			interval /= 5

@@ -39,6 +39,8 @@ type restoration struct {
 	backupCount int
 	// branches holds the collected catalogs that no other one contains. There are several after a fork.
 	branches []*catalog.Map
+	// nodeCatalog is the newest one that a node has uploaded. Unlike the backup, it is not chosen by the caller of the restore.
+	nodeCatalog *catalog.Map
 	// uploader is the only node that may upload. Another one may replace it from uploadDeadline on.
 	uploader       rpc.Peer
 	uploadDeadline time.Time
@@ -61,7 +63,8 @@ func (r *restoration) recordOffer(caller rpc.Peer, request *controlapi.PollReque
 		r.offers = map[ring.NodeID]controlapi.PollRequest{}
 	}
 	r.offers[ring.NodeID(caller.ID)] = *request
-	if !r.isNewerLocked(*request) || time.Now().Before(r.uploadDeadline) {
+	isNeeded := r.isNewerLocked(*request) || r.backup != nil && (r.nodeCatalog == nil || request.Revision > r.nodeCatalog.Revision)
+	if !isNeeded || time.Now().Before(r.uploadDeadline) {
 		return nil, state.ErrNotInitialized
 	}
 	r.uploader, r.uploadDeadline = caller, time.Now().Add(uploadIdleTimeout)
@@ -130,6 +133,9 @@ func (r *restoration) adoptCatalogLocked(data []byte) error {
 	uploaded, err := catalog.DecodeSnapshot(data)
 	if err != nil {
 		return rpc.Errorf(rpc.CodeInvalid, "invalid catalog: %v", err)
+	}
+	if r.nodeCatalog == nil || uploaded.Revision > r.nodeCatalog.Revision {
+		r.nodeCatalog = uploaded
 	}
 	if r.isNewerLocked(controlapi.PollRequest{Revision: uploaded.Revision, Hash: uploaded.Hash(), Fingerprint: uploaded.Fingerprint()}) {
 		isContained := func(branch *catalog.Map) bool { return uploaded.Contains(branch.Revision, branch.Hash()) }
@@ -262,6 +268,21 @@ func (r *restoration) encodeState(caller rpc.Peer, backupCount int, isForced boo
 	return state.PrepareRestore(backup, selected, r.branches...)
 }
 
+// checkCaller returns unconfirmedErr unless the newest catalog of the nodes shows whether caller is revoked.
+func (r *restoration) checkCaller(caller rpc.Peer, unconfirmedErr error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.nodeCatalog == nil {
+		return unconfirmedErr
+	}
+	for _, offer := range r.offers {
+		if offer.Revision > r.nodeCatalog.Revision {
+			return unconfirmedErr
+		}
+	}
+	return state.CheckNotRevoked(r.nodeCatalog, caller)
+}
+
 func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreRequest) (*controlapi.ChangeReply, error) {
 	// The full wait gives nodes that the backup lacks time to poll, and lets earlier permits lapse.
 	startedAt, backupCount := time.Now(), l.restoration.getBackupCount()
@@ -270,6 +291,7 @@ func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreReque
 		return nil, l.makeRedirect()
 	}
 	encoded, err := l.restoration.encodeState(caller, backupCount, request.IsForced, l.logger)
+	err = cmp.Or(err, l.restoration.checkCaller(caller, l.checkMayBootstrap(caller, request.AuthorityProof)))
 	if err != nil && l.machine.getMap().Revision > 0 {
 		return nil, state.ErrInitialized
 	} else if err != nil {

@@ -13,7 +13,11 @@ import (
 func TestRollbackWithinOneRevisionRenewsNoAllowance(t *testing.T) {
 	t.Parallel()
 	const allowance = 20_000
-	c := startCluster(t, 1, useShortTimeouts)
+	c := startCluster(t, 1, func(options *Options) {
+		useShortTimeouts(options)
+		// In later versions, spending an allowance takes a revision.
+		options.supportedVersion = rpc.BaseClusterVersion
+	})
 	c.initialize(5, 16, "node-down-after=1h")
 	nodes, bucket := c.startNodes(5), c.createBucket("footage")
 	c.administer(controlapi.AdminChange{ResetBreaker: &controlapi.BreakerReset{Tenant: 1, Allowance: allowance}})
@@ -71,4 +75,59 @@ func TestRestartedControllersAcceptNoChangeBeforeTheNodesPoll(t *testing.T) {
 	if actual := c.getStatus().Revision; actual != revision {
 		t.Errorf("revision=%d, expected %d", actual, revision)
 	}
+}
+
+func TestRestartedControllersAcknowledgeNoChangeWithoutNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16)
+	for _, node := range c.startNodes(5)[1:] {
+		node.Close()
+	}
+	c.stopControllers(1)
+	c.startControllers(1)
+	_, err := c.admin.CreateTenant("studio")
+	requireCode(t, err, rpc.CodeUnavailable)
+	for node := range ring.NodeID(3) {
+		c.syncFollower(c.startFollower(rpc.NodePeer(node + 1)))
+	}
+	testutil.MustSucceed(c.admin.CreateTenant("studio"))
+}
+
+func TestRolledBackAndLaggingControllersElectNoLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, keepWholeLog)
+	c.initialize(5, 16)
+	c.waitForReplication()
+	c.stopControllers(3, 2)
+	revert := c.copyDisks(2)
+	c.startControllers(2)
+	c.createBucket("footage")
+	c.stopControllers(1)
+	revert()
+	c.startControllers(2, 3)
+	m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current()
+	testutil.ExpectFailure(t, "two old logs elect a leader that lacks an acknowledged bucket", m.FindBucketByName("footage") == nil)
+}
+
+func TestRollbackOfSpentAllowanceIsFoundByRestartedNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16, "node-down-after=1h")
+	bucket := c.createBucket("footage")
+	c.administer(controlapi.AdminChange{ResetBreaker: &controlapi.BreakerReset{Tenant: 1, Allowance: 1}})
+	lease := testutil.MustSucceed(c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1}).AcquireLease("expirer"))
+	c.stopControllers(1)
+	revert := c.copyDisks(1)
+	c.startControllers(1)
+	removal := controlapi.BucketRemoval{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalExpiry, ObjectCount: 1}
+	request := controlapi.PermitRequest{
+		Epoch: 1, Lease: lease, ClusterTime: c.getStatus().ClusterTime, Removals: []controlapi.BucketRemoval{removal},
+	}
+	testutil.MustSucceed(c.newClient(rpc.NodePeer(1)).RequestPermit(request))
+	c.startFollower(rpc.NodePeer(1)).Close()
+	revert()
+	c.startControllers(1)
+	c.startWaitingFollower(rpc.NodePeer(1))
+	testutil.WaitUntil(t, testTimeout, "the fork was found", func() bool { return c.getStatus().ForkEvidence != "" })
 }

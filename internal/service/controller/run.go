@@ -36,6 +36,8 @@ type controller struct {
 	isBlank atomic.Bool
 	// isAdmitted means that the controller has caught up with a leader since it started.
 	isAdmitted atomic.Bool
+	// isHistoryConfirmed means that, since the controller started, most nodes have held the catalog of its group.
+	isHistoryConfirmed atomic.Bool
 	// leader is nil unless the controller leads and has applied the entries of all earlier terms.
 	leader atomic.Pointer[leader]
 }

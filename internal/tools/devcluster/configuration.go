@@ -42,7 +42,8 @@ func (c *Cluster) openAdministration() error {
 	}
 	// The file is not loaded, because the environment could override it with another cluster.
 	cluster := config.Cluster{CredentialsPath: filepath.Join(directory, "admin.pem"), Controllers: c.issuer.Controllers}
-	c.Admin, err = admin.Open(config.Admin{Cluster: cluster}, admin.DefaultTimeout)
+	file := config.Admin{Cluster: cluster, AuthorityPath: filepath.Join(directory, admin.AuthorityFileName)}
+	c.Admin, err = admin.Open(file, admin.DefaultTimeout)
 	return err
 }
 

@@ -50,7 +50,24 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 			c.revokedNodes = append(c.revokedNodes, node.ID)
 		}
 	}
+	if status.Revision > 0 && len(c.options.Settings) > 0 {
+		if err := c.applySettings(ctx); err != nil {
+			return err
+		}
+	}
 	return c.launchNodes(ctx)
+}
+
+// applySettings starts the nodes, without which restarted controllers refuse the change. No daemon runs with the old settings.
+func (c *Cluster) applySettings(ctx context.Context) error {
+	if err := c.addProcesses(&c.nodes, c.layout.NodeCount, c.defineNode); err != nil {
+		return err
+	}
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	_, err := c.Admin.Administer(controlapi.AdminChange{ChangeSettings: c.options.Settings})
+	return err
 }
 
 // wasRevoked reports whether p is a node or daemon that was revoked when the cluster resumed.
@@ -99,7 +116,7 @@ func (c *Cluster) launchNodes(ctx context.Context) error {
 	return writeJSONFile(c.getPath(DescriptionFileName), c.Describe())
 }
 
-// provisionCatalog makes the catalog, whose state is status, match the layout and the options.
+// provisionCatalog makes the catalog, whose state is status, match the layout.
 func (c *Cluster) provisionCatalog(status *controlapi.Status) error {
 	if c.layout.IsProvisioned && status.Revision == 0 {
 		return fmt.Errorf("the controllers in directory=%q have lost their state", c.options.Directory)
@@ -122,9 +139,6 @@ func (c *Cluster) provisionCatalog(status *controlapi.Status) error {
 	var err error
 	if len(change.Readdress) > 0 {
 		_, err = c.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change})
-	}
-	if err == nil && status.Revision > 0 && len(c.options.Settings) > 0 {
-		_, err = c.Admin.Administer(controlapi.AdminChange{ChangeSettings: c.options.Settings})
 	}
 	return err
 }

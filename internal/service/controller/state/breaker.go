@@ -181,6 +181,12 @@ func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error 
 			updated[tenant] = breakers[index]
 		}
 	}
+	for tenant, b := range updated {
+		// With a revision, the nodes detect a rollback that would renew the allowance.
+		if b.Allowance < t.persistent.Breakers[tenant].Allowance && t.current.ClusterVersion >= rpc.ClusterVersion3 {
+			t.editCatalog()
+		}
+	}
 	maps.Copy(t.persistent.Breakers, updated)
 	return nil
 }

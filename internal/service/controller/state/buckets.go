@@ -61,13 +61,14 @@ func (t *transaction) createBucket(creation *controlapi.BucketCreation) error {
 		return rpc.Errorf(rpc.CodeInvalid, "policy=%d has no ring: it is unknown or the cluster has too few nodes", creation.Policy)
 	}
 	bucket := &catalog.Bucket{
-		ID: t.persistent.LastBucket + 1, Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
+		ID:   t.persistent.LastBucket + 1 + catalog.BucketID(t.command.SkippedIDCount),
+		Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
 		CreatedAt: t.command.ReferenceTime, StateSince: t.persistent.ClusterTime, Configurations: creation.Configurations,
 	}
 	if err := t.checkCatalogLimits(bucket); err != nil {
 		return err
 	}
-	t.persistent.LastBucket++
+	t.persistent.LastBucket = bucket.ID
 	t.putBucket(bucket)
 	return nil
 }

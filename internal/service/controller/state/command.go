@@ -28,6 +28,8 @@ type Command struct {
 	Administrator string `msg:",omitempty"`
 	// ReferenceTime is in Unix milliseconds.
 	ReferenceTime int64
+	// SkippedIDCount is random, so that rolled-back controllers do not give a new bucket or tenant the ID of a lost one.
+	SkippedIDCount uint32 `msg:",omitempty"`
 
 	Initialize   *Initialization            `msg:",omitempty"`
 	Administer   *controlapi.AdminChange    `msg:",omitempty"`

@@ -45,6 +45,10 @@ func (t *transaction) createTenant(creation *controlapi.TenantCreation) error {
 	}
 	accessKey := creation.AccessKey
 	accessKey.Tenant, accessKey.IsRoot = t.persistent.LastTenant+1, true
+	// Without an earlier tenant there is no bucket whose objects could grant access to a lost one.
+	if t.persistent.LastTenant > 0 {
+		accessKey.Tenant += catalog.TenantID(t.command.SkippedIDCount)
+	}
 	if err := t.addAccessKey(&accessKey); err != nil {
 		return err
 	}

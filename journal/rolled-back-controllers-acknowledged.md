@@ -1,0 +1,13 @@
+# Rolled-back controllers acknowledged changes
+
+**Found.** A model tester paused all nodes, reverted all controllers and created a tenant. The restore that followed lost it.
+
+**Cause.** Restarted controllers waited only 3 s for the nodes, which alone can show a rollback.
+
+**Fix.** Changes are refused until most nodes have shown the catalog, or the silent ones hold no quorum. Membership changes, rebuild
+orders and pauses are excepted, because they recover from a loss of most nodes.
+
+**Cost.** After a restart of all controllers, buckets, keys and settings cannot change while most nodes are down.
+
+**Tests.** `TestRestartedControllersAcknowledgeNoChangeWithoutNodes`. `TestRolledBackControllersRefuseChangesUntilRestored` relied on
+the bug to advance the forked revision, and now does so with pauses.
