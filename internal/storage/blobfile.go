@@ -41,6 +41,8 @@ type blobFiles struct {
 	// never be committed anymore, so those that the index does not name are garbage.
 	firstDirectoryID uint64
 	writer           directWriter
+	// writingBytes is the size of the files that prepareBlob is writing.
+	writingBytes atomic.Int64
 
 	mutex     sync.Mutex
 	nextID    uint64
@@ -74,6 +76,11 @@ func (f *blobFiles) prepareBlob(data []byte, priority Priority) (PreparedBlob, e
 	case len(data) < f.options.tuning.fileThresholdBytes:
 		f.disk.waitForAdmission(priority)
 		return PreparedBlob{Data: data}, nil
+	}
+	writingBytes := f.writingBytes.Add(int64(len(data)))
+	defer f.writingBytes.Add(-int64(len(data)))
+	if writingBytes > maxDelayedBytes && f.watchdog.isDelayed(writeCall) {
+		return PreparedBlob{}, fmt.Errorf("%w: writing_bytes=%d wait for the disk", ErrOverloaded, writingBytes)
 	}
 	if err := f.space.reserveOrdinary(int64(len(data))); err != nil {
 		return PreparedBlob{}, err

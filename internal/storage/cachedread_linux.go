@@ -24,9 +24,9 @@ func enableCachedReads(file vfs.File) uintptr {
 	return descriptor
 }
 
-// readCached fills data if the page cache holds it. Its system calls are raw, so the Go scheduler does not
-// wake its monitor thread. Since Linux 6.12, RWF_NOWAIT starts the read of a missing page, which can
-// wait for the disk, so cachestat (Linux 6.5) checks the pages first.
+// readCached fills data if the page cache holds it. Since Linux 6.12, RWF_NOWAIT starts the read of a missing
+// page, which can wait for the disk, so cachestat (Linux 6.5) checks the pages first. A page can still be evicted
+// in between, so preadv2 is not a raw system call, which on a hung disk would stop the garbage collector.
 func readCached(descriptor uintptr, data []byte, offset int64) bool {
 	span := unix.CachestatRange{Off: uint64(offset), Len: uint64(len(data))}
 	pageCount := (offset+int64(len(data))-1)/pageBytes - offset/pageBytes + 1
@@ -39,7 +39,7 @@ func readCached(descriptor uintptr, data []byte, offset int64) bool {
 	vector := syscall.Iovec{Base: &data[0]}
 	vector.SetLen(len(data))
 	// A 64-bit kernel ignores the high half of the offset.
-	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1,
+	count, _, errno := syscall.Syscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1,
 		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(count) == len(data)
 }

@@ -131,6 +131,9 @@ func (c *committer) enqueueLocked(batch queuedBatch) error {
 	if len(c.batches) >= maxQueuedBatchCount || c.queuedBytes >= maxQueuedBytes {
 		return ErrOverloaded
 	}
+	if len(c.batches) >= maxDelayedRequestCount && (c.watchdog.isDelayed(writeCall) || c.watchdog.isDelayed(readCall)) {
+		return ErrOverloaded
+	}
 	if batch.hasBlobFiles {
 		if err := c.blobFiles.claimPrepared(batch.operations); err != nil {
 			return err

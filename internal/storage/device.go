@@ -101,9 +101,22 @@ func Open(options Options) (*Device, error) {
 	d.closeOnce = sync.OnceValue(func() error {
 		d.committer.requestSeal()
 		d.life.stop()
-		<-d.released
-		return errors.Join(d.life.getFailure(), d.directory.unlock())
+		unlocked := make(chan error, 1)
+		go func() {
+			<-d.released
+			unlocked <- d.directory.unlock()
+			d.watchdog.finish()
+		}()
+		select {
+		case err := <-unlocked:
+			return errors.Join(d.life.getFailure(), err)
+		case <-d.watchdog.stalled:
+			return d.life.getFailure()
+		}
 	})
+	if options.StallTimeout > 0 {
+		go d.watchdog.runChecks()
+	}
 	if !options.ReadOnly {
 		d.startMaintenance()
 	}
@@ -185,6 +198,9 @@ func (d *Device) startMaintenance() {
 	notify(d.segments.flushSignal)
 	d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, d.newCompactor().runStep) })
 	d.workers.Go(d.blobFiles.runCollection)
+	if d.options.StallTimeout > 0 {
+		d.workers.Go(d.runProbes)
+	}
 }
 
 // runMaintenance repeats step while it has work, and then whenever changed is signalled.
@@ -211,7 +227,11 @@ func (d *Device) runMaintenance(name string, changed <-chan struct{}, step func(
 
 // Close completes the queued batches, waits for open iterators and unlocks the directory. It
 // returns the error that took the device offline, if any. Further calls return the same result.
+// It does not wait for a stalled disk, whose directory stays locked until WaitUntilClosed returns.
 func (d *Device) Close() error { return d.closeOnce() }
+
+// WaitUntilClosed follows Close. It returns once no system call of the device runs and all its files are closed.
+func (d *Device) WaitUntilClosed() { <-d.watchdog.finished }
 
 // releaseResources runs once, after the device has stopped. It keeps the directory lock.
 func (d *Device) releaseResources() {
@@ -249,6 +269,7 @@ func (d *Device) Status() Status {
 		IsUnderDiskPressure: estimate.isUnderPressure(),
 		HasLostData:         lossFlags != 0,
 		HasLostOnlyBlobs:    lossFlags == lostBlobsFlag,
+		HasDelayedReads:     d.watchdog.isDelayed(readCall),
 	}
 }
 

@@ -20,6 +20,8 @@ type environment struct {
 	paths   layout
 	life    lifecycle
 	disk    ioScheduler
+	// watchdog runs every call of fs.
+	watchdog *watchdog
 	// salt keys the checksums of the log, so that the bytes of a blob cannot pass for a frame.
 	salt uint64
 

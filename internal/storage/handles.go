@@ -9,7 +9,7 @@ import (
 
 const (
 	maxCachedHandleCount = 512
-	// maxCachedReadBytes bounds the time for which a raw system call keeps its processor.
+	// maxCachedReadBytes bounds the pages that readCached checks.
 	maxCachedReadBytes = 128 << 10
 	// With maxBlockedReadCount reads in progress the disk's queue may be full, and even a cached page can start a read-ahead.
 	maxBlockedReadCount = 16
@@ -30,14 +30,14 @@ func (h *fileHandle) release() {
 	}
 }
 
-// readAt serves cached bytes without involving the Go scheduler or the ioScheduler. Other reads block only their own thread.
+// readAt serves cached bytes without involving another goroutine or the ioScheduler.
 func (h *fileHandle) readAt(data []byte, offset int64, priority Priority) error {
 	if len(data) == 0 {
 		return nil
 	}
 	blockedCount := &h.cache.blockedReadCount
 	mayBeCached := h.descriptor != vfs.InvalidFd && len(data) <= maxCachedReadBytes && blockedCount.Load() < maxBlockedReadCount
-	if mayBeCached && readCached(h.descriptor, data, offset) {
+	if mayBeCached && h.tryCachedRead(data, offset) {
 		return nil
 	}
 	defer h.cache.disk.endOperation(h.cache.disk.beginOperation(priority, len(data)))
@@ -45,6 +45,16 @@ func (h *fileHandle) readAt(data []byte, offset int64, priority Priority) error 
 	defer blockedCount.Add(-1)
 	_, err := h.file.ReadAt(data, offset)
 	return err
+}
+
+// tryCachedRead counts as a call of the watchdog, because a read-ahead can wait for the queue of the disk.
+func (h *fileHandle) tryCachedRead(data []byte, offset int64) bool {
+	index, err := h.cache.watchdog.beginCall(readCall, h.cache.options.Directory)
+	if err != nil {
+		return false
+	}
+	defer h.cache.watchdog.endCall(readCall, index)
+	return readCached(h.descriptor, data, offset)
 }
 
 // handleCache keeps segments and blob files open. It holds one reference to each handle.

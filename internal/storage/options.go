@@ -38,6 +38,8 @@ type Options struct {
 	// ObserveProgress, if set, is called as Open completes disk operations, which tells a slow disk from a hung one.
 	// Calls may be concurrent.
 	ObserveProgress func()
+	// StallTimeout, unless it is zero, is the time without progress of its reads or writes after which the open device fails with ErrStalled.
+	StallTimeout time.Duration
 
 	tuning tuning
 }
@@ -81,13 +83,12 @@ func newEnvironment(options Options) *environment {
 	if options.ObserveProgress == nil {
 		options.ObserveProgress = func() {}
 	}
-	filesystem := cmp.Or(options.FS, vfs.Default)
 	e := &environment{
 		options: options,
-		fs:      filesystem,
-		paths:   layout{fs: filesystem, directory: options.Directory, indexDirectory: options.IndexDirectory},
 		life:    lifecycle{logger: options.Logger, unused: make(chan struct{}, 1), stopped: make(chan struct{})},
 	}
-	e.disk.life = &e.life
+	e.disk.life, e.watchdog = &e.life, newWatchdog(&e.life, options.StallTimeout)
+	e.fs = watchedFS{FS: cmp.Or(options.FS, systemFS), watchdog: e.watchdog}
+	e.paths = layout{fs: e.fs, directory: options.Directory, indexDirectory: options.IndexDirectory}
 	return e
 }

@@ -22,6 +22,9 @@ func (d *Device) Peek(key []byte) ([]byte, error) {
 	if value, isCached, err := d.PeekCached(key); isCached || err != nil {
 		return value, err
 	}
+	if err := d.watchdog.admitRead(); err != nil {
+		return nil, err
+	}
 	if !d.life.beginUse() {
 		return nil, ErrOffline
 	}
@@ -71,6 +74,9 @@ func (d *Device) NewIterator(lower, upper []byte) (Iterator, error) {
 }
 
 func (d *Device) openIterator(lower, upper []byte) (*deviceIterator, error) {
+	if err := d.watchdog.admitRead(); err != nil {
+		return nil, err
+	}
 	if !d.life.beginUse() {
 		return nil, ErrOffline
 	}
@@ -149,6 +155,9 @@ func (d *Device) EvictBlob(key []byte) {
 
 // readBlob first tries knownEntry, unless it is nil.
 func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size int) []byte, priority Priority) ([]byte, int, error) {
+	if err := d.watchdog.admitRead(); err != nil {
+		return nil, 0, err
+	}
 	if !d.life.beginUse() {
 		return nil, 0, ErrOffline
 	}
@@ -226,6 +235,9 @@ func (d *Device) openBlob(key, entry []byte, needsBytes bool, priority Priority)
 }
 
 func wrapBlobReadError(key []byte, err error) error {
+	if errors.Is(err, ErrOffline) {
+		return err
+	}
 	kind := ErrBlobUnreadable
 	if isResourceExhausted(err) {
 		kind = ErrOverloaded

@@ -174,7 +174,9 @@ func (s *segmentFiles) writeChunks(chunks []pendingChunk, isBackground bool) err
 // syncSegment blocks its thread if a commit waits for it, because an asynchronous sync takes about 0.2 ms longer.
 func (s *segmentFiles) syncSegment(isBackground bool) error {
 	if isBackground {
-		if err := s.syncer.syncData(s.file); !errors.Is(err, errNotWritten) {
+		syncer, file := s.syncer, s.file
+		err := s.watchdog.runWrite(s.options.Directory, func() error { return syncer.syncData(file) })
+		if !errors.Is(err, errNotWritten) {
 			return err
 		}
 	}
@@ -204,7 +206,7 @@ func (s *segmentFiles) openSegment(segmentID uint64) error {
 }
 
 func (s *segmentFiles) close() error {
-	s.syncer.close()
+	s.watchdog.closeWriter(s.syncer)
 	s.syncer = nil
 	return s.closeSegment()
 }

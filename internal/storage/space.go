@@ -41,6 +41,8 @@ type spaceAccount struct {
 	sampleBytes                int64
 	// outOfSpaceTime is that of the last write that lacked space, which a sample misses under a quota.
 	outOfSpaceTime time.Time
+	// sampled is nil unless a sample is in progress, whose end closes it.
+	sampled chan struct{}
 }
 
 type spaceEstimate struct {
@@ -62,16 +64,8 @@ func (e spaceEstimate) isUnderPressure() bool { return e.getFreeBytes() < e.tota
 func (s *spaceAccount) measure() spaceEstimate {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	writtenBytes := s.segments.fileBytes.Load() + s.blobFileBytes.Load() + s.indexBytes.Load()
-	isNewSample := time.Since(s.sampleTime) >= s.options.tuning.maintenanceInterval
-	if isNewSample {
-		s.sampleTime, s.sampleBytes = time.Now(), writtenBytes-s.pendingBytes.Load()
-		s.totalBytes, s.availableBytes = s.sampleFilesystems()
-		if time.Since(s.outOfSpaceTime) < s.options.tuning.maintenanceInterval {
-			s.availableBytes = 0
-		}
-	}
-	usedBytes := writtenBytes + s.reservedBytes.Load()
+	isNewSample := s.refreshSampleLocked()
+	usedBytes := s.getWrittenBytes() + s.reservedBytes.Load()
 	estimate := spaceEstimate{
 		usedBytes:        usedBytes,
 		totalBytes:       s.totalBytes,

@@ -87,4 +87,6 @@ type Status struct {
 	HasLostData bool
 	// HasLostOnlyBlobs means that HasLostData is set, but the key-value space has every acknowledged batch.
 	HasLostOnlyBlobs bool
+	// HasDelayedReads means that reads wait for the disk and have made no progress for a thirtieth of Options.StallTimeout.
+	HasDelayedReads bool
 }

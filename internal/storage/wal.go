@@ -83,7 +83,9 @@ func (w *writeAheadLog) appendRecord(frame frameBuffer, position logPosition) er
 }
 
 func (w *writeAheadLog) writeAndSync(writer *asyncWriter, blocks []byte, offset int64) error {
-	if err := writer.writeDurably(w.file, blocks, offset); !errors.Is(err, errNotWritten) {
+	file := w.file
+	err := w.watchdog.runWrite(w.options.Directory, func() error { return writer.writeDurably(file, blocks, offset) })
+	if !errors.Is(err, errNotWritten) {
 		return err
 	}
 	if _, err := w.file.WriteAt(blocks, offset); err != nil {
@@ -251,8 +253,8 @@ func (w *writeAheadLog) resumeAt(liveRecords []walRecord, end logPosition) error
 }
 
 func (w *writeAheadLog) close() error {
-	w.recordWriter.close()
-	w.headerWriter.close()
+	w.watchdog.closeWriter(w.recordWriter)
+	w.watchdog.closeWriter(w.headerWriter)
 	file := w.file
 	w.file, w.recordWriter, w.headerWriter = nil, nil, nil
 	if file == nil {

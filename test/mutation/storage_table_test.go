@@ -5,8 +5,8 @@ var storageGroups = []mutationGroup{
 		{"sync-wal", "storage/wal.go", "wrapSyncError(w.file.SyncData(), w.paths.getPath(walName))", "nil"},
 		{"sync-segment", "storage/segmentfiles.go", "return s.file.SyncData()", "return nil"},
 		{
-			"sync-segment-asynchronously", "storage/segmentfiles.go", "if err := s.syncer.syncData(s.file);",
-			"if s.syncer != nil {\nreturn nil\n}\nif err := s.syncer.syncData(s.file);",
+			"sync-segment-asynchronously", "storage/segmentfiles.go", "syncer, file := s.syncer, s.file",
+			"if s.syncer != nil {\nreturn nil\n}\nsyncer, file := s.syncer, s.file",
 		},
 		{"sync-log-directory", "storage/segmentfiles.go", "s.paths.syncDirectory(s.paths.getPath(logDirectoryName))", "error(nil)"},
 		{"recovery-truncates-segment", "storage/segmentfiles.go", "truncateFile(s.file, end.offset)", "nil"},

@@ -1,0 +1,48 @@
+package storage
+
+import "time"
+
+// maxSampleWait is the time after the start of a sample from which callers use the previous one.
+const maxSampleWait = 100 * time.Millisecond
+
+// refreshSampleLocked samples the filesystems if that is due, and reports whether it has waited for a new sample. It releases
+// the mutex meanwhile, and does not wait for a statfs that hangs, because Status and Commit must not block.
+func (s *spaceAccount) refreshSampleLocked() (isNewSample bool) {
+	if s.sampled == nil {
+		if time.Since(s.sampleTime) < s.options.tuning.maintenanceInterval {
+			return false
+		}
+		s.sampleTime, s.sampled = time.Now(), make(chan struct{})
+		go s.takeSample()
+	}
+	var timeout <-chan time.Time
+	// Open has no previous sample.
+	if s.totalBytes > 0 {
+		timeout = time.After(maxSampleWait - time.Since(s.sampleTime))
+	}
+	sampled := s.sampled
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	select {
+	case <-sampled:
+	case <-timeout:
+	}
+	return true
+}
+
+func (s *spaceAccount) takeSample() {
+	sampleBytes := s.getWrittenBytes() - s.pendingBytes.Load()
+	totalBytes, availableBytes := s.sampleFilesystems()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sampleBytes, s.totalBytes, s.availableBytes = sampleBytes, totalBytes, availableBytes
+	if time.Since(s.outOfSpaceTime) < s.options.tuning.maintenanceInterval {
+		s.availableBytes = 0
+	}
+	close(s.sampled)
+	s.sampled = nil
+}
+
+func (s *spaceAccount) getWrittenBytes() int64 {
+	return s.segments.fileBytes.Load() + s.blobFileBytes.Load() + s.indexBytes.Load()
+}

@@ -1,0 +1,243 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// ErrStalled is the failure of a device whose reads or writes have made no progress for Options.StallTimeout.
+var ErrStalled = errors.New("the disk does not answer")
+
+const (
+	// maxCallCount bounds the concurrent system calls of each callClass, and so the threads that a hung disk can hold.
+	maxCallCount = 64
+	// A call shows progress if it returns after more than Options.StallTimeout/progressDivisor, as the calls of a slow
+	// disk do. A faster one may have been served from memory.
+	progressDivisor = 150
+
+	// stallCheckCount checks make up Options.StallTimeout. A pause of the process lengthens only one of them.
+	stallCheckCount = 60
+	// After delayCheckCount checks without progress, a callClass is delayed.
+	delayCheckCount = 3
+	// maxCallCheckCount bounds one call while others make progress.
+	maxCallCheckCount = 8 * stallCheckCount
+
+	// A delayed callClass admits no request beyond maxDelayedRequestCount or maxDelayedBytes.
+	maxDelayedRequestCount = 512
+	maxDelayedBytes        = 64 << 20
+)
+
+// callClass separates reads from writes, because either can hang alone.
+type callClass uint8
+
+const (
+	readCall callClass = iota
+	writeCall
+	callClassCount
+)
+
+func (c callClass) String() string { return [...]string{"read", "write"}[c] }
+
+// watchdog runs the system calls of a device, and turns a disk that hangs into one that returns errors. No system call
+// can be interrupted, so each has its own goroutine, which its caller abandons once the disk is stalled.
+//
+// Invariant: after a stall no call starts, and no file is closed or unlocked until every abandoned call has returned.
+// So a late call reaches neither a reused descriptor nor a later opening of the directory.
+type watchdog struct {
+	life         *lifecycle
+	stallTimeout time.Duration
+	classes      [callClassCount]callTable
+	// stalled is closed under mutex. finished is closed by finish.
+	stalled, finished chan struct{}
+
+	mutex        sync.Mutex
+	checkCount   int
+	runningCount int
+	// idle is signalled when runningCount becomes 0.
+	idle           sync.Cond
+	deferredCloses []func() error
+}
+
+// callTable holds the running calls of one callClass. watchdog.mutex guards calls and progressCheck.
+type callTable struct {
+	freeIndexes chan int
+	calls       [maxCallCount]runningCall
+	// progressCheck is the watchdog.checkCount at which a call last showed progress.
+	progressCheck int
+	waitingCount  atomic.Int32
+	isDelayed     atomic.Bool
+}
+
+// runningCall is zero at a free index.
+type runningCall struct {
+	path       string
+	startTime  time.Time
+	startCheck int
+}
+
+func newWatchdog(life *lifecycle, stallTimeout time.Duration) *watchdog {
+	w := &watchdog{life: life, stallTimeout: stallTimeout, stalled: make(chan struct{}), finished: make(chan struct{})}
+	w.idle.L = &w.mutex
+	for class := range w.classes {
+		w.classes[class].freeIndexes = make(chan int, maxCallCount)
+		for index := range maxCallCount {
+			w.classes[class].freeIndexes <- index
+		}
+	}
+	return w
+}
+
+func (w *watchdog) isStalled() bool {
+	select {
+	case <-w.stalled:
+		return true
+	default:
+		return false
+	}
+}
+
+func (w *watchdog) isDelayed(class callClass) bool { return w.classes[class].isDelayed.Load() }
+
+// admitRead keeps the requests that wait for a hung disk from using up the request limits of the process.
+func (w *watchdog) admitRead() error {
+	if w.isDelayed(readCall) && w.classes[readCall].waitingCount.Load() >= maxDelayedRequestCount {
+		return fmt.Errorf("%w: read_count=%d wait for the disk", ErrOverloaded, maxDelayedRequestCount)
+	}
+	return nil
+}
+
+// beginCall waits for a free index. Unless it returns ErrOffline, the caller calls endCall.
+func (w *watchdog) beginCall(class callClass, path string) (index int, _ error) {
+	table := &w.classes[class]
+	table.waitingCount.Add(1)
+	select {
+	case index = <-table.freeIndexes:
+	case <-w.stalled:
+	}
+	table.waitingCount.Add(-1)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isStalled() {
+		return 0, ErrOffline
+	}
+	table.calls[index] = runningCall{path: path, startTime: time.Now(), startCheck: w.checkCount}
+	w.runningCount++
+	return index, nil
+}
+
+func (w *watchdog) endCall(class callClass, index int) {
+	table := &w.classes[class]
+	w.mutex.Lock()
+	if time.Since(table.calls[index].startTime) > w.stallTimeout/progressDivisor {
+		table.progressCheck = w.checkCount
+		table.isDelayed.Store(false)
+	}
+	table.calls[index] = runningCall{}
+	w.runningCount--
+	if w.runningCount == 0 {
+		w.idle.Signal()
+	}
+	w.mutex.Unlock()
+	table.freeIndexes <- index
+}
+
+// runCall returns the result of call, which it repeats after EINTR, or ErrOffline once the disk is stalled.
+// call may then still run, so it must write to no memory that the caller uses.
+func runCall[Result any](w *watchdog, class callClass, path string, call func() (Result, error)) (none Result, _ error) {
+	index, err := w.beginCall(class, path)
+	if err != nil {
+		return none, err
+	}
+	var result Result
+	returned := make(chan error, 1)
+	go func() {
+		var err error = syscall.EINTR
+		for errors.Is(err, syscall.EINTR) {
+			result, err = call()
+		}
+		w.endCall(class, index)
+		returned <- err
+	}()
+	select {
+	case err := <-returned:
+		return result, err
+	case <-w.stalled:
+		return none, ErrOffline
+	}
+}
+
+// runWrite is runCall for a writeCall without a result.
+func (w *watchdog) runWrite(path string, call func() error) error {
+	_, err := runCall(w, writeCall, path, func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
+// runClose calls closeFile exactly once: now, or in finish if the disk is stalled.
+func (w *watchdog) runClose(class callClass, path string, closeFile func() error) error {
+	closeOnce := sync.OnceValue(closeFile)
+	closeErr, err := runCall(w, class, path, func() (error, error) { return closeOnce(), nil })
+	if err != nil {
+		w.deferClose(closeOnce)
+	}
+	return closeErr
+}
+
+func (w *watchdog) deferClose(closeFile func() error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.deferredCloses = append(w.deferredCloses, closeFile)
+}
+
+// runChecks returns after a stall or finish.
+func (w *watchdog) runChecks() {
+	for !w.isStalled() {
+		select {
+		case <-w.finished:
+			return
+		case <-time.After(w.stallTimeout / stallCheckCount):
+			w.checkCalls()
+		}
+	}
+}
+
+func (w *watchdog) checkCalls() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.checkCount++
+	for class := range callClassCount {
+		table, isDelayed := &w.classes[class], false
+		for _, call := range &table.calls {
+			if call.startTime.IsZero() {
+				continue
+			}
+			silentCount := w.checkCount - max(call.startCheck, table.progressCheck)
+			if silentCount > stallCheckCount || w.checkCount-call.startCheck > maxCallCheckCount {
+				// The failure precedes the errors of the abandoned calls, so that none of them is taken for damage.
+				_ = w.life.fail(fmt.Errorf("%w: operation=%v path=%q duration=%v",
+					ErrStalled, class, call.path, time.Since(call.startTime).Round(time.Millisecond)))
+				close(w.stalled)
+				return
+			}
+			isDelayed = isDelayed || silentCount >= delayCheckCount
+		}
+		table.isDelayed.Store(isDelayed)
+	}
+}
+
+// finish follows the last call of the device. It blocks while the disk hangs.
+func (w *watchdog) finish() {
+	w.mutex.Lock()
+	for w.runningCount > 0 {
+		w.idle.Wait()
+	}
+	deferredCloses := w.deferredCloses
+	w.mutex.Unlock()
+	for _, closeFile := range deferredCloses {
+		_ = closeFile() // The next Open recovers as from a crash.
+	}
+	close(w.finished)
+}
