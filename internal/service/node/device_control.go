@@ -39,6 +39,7 @@ func (m *deviceManager) changeDevices(names []string, isStop bool) []controlapi.
 	for index, name := range names {
 		group.Go(func() {
 			outcome, err := controlapi.DeviceOutcome{Result: controlapi.DeviceStopped}, error(nil)
+			m.restarts.setStopped(name, isStop)
 			if isStop {
 				err = m.stopDevice(name, func(*device) bool { return true })
 			} else {

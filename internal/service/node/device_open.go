@@ -14,7 +14,7 @@ import (
 	"ringstore/internal/storage"
 )
 
-// diskStallTimeout is the time without a completed disk operation after which a node starts without a device.
+// diskStallTimeout is the time without a completed disk operation after which a node continues without a device.
 const diskStallTimeout = 15 * time.Second
 
 // stallIntervalCount waits make up a stall timeout. A pause of the process ends only one, so it costs no healthy disk.
@@ -31,7 +31,8 @@ type deviceOpener struct {
 }
 
 // openAll fails only if no device opens, so that one dead or hung disk does not keep the others down.
-func (o deviceOpener) openAll(settings []config.Device) (devices []*device, err error) {
+// It passes the openResult.lateClose of each abandoned opening to awaitClose.
+func (o deviceOpener) openAll(settings []config.Device, awaitClose func(string, <-chan struct{})) (devices []*device, err error) {
 	results := make([]openResult, len(settings))
 	var group sync.WaitGroup
 	for index, setting := range settings {
@@ -39,6 +40,9 @@ func (o deviceOpener) openAll(settings []config.Device) (devices []*device, err 
 	}
 	group.Wait()
 	for index, result := range results {
+		if result.lateClose != nil {
+			awaitClose(settings[index].Name, result.lateClose)
+		}
 		if result.err == nil {
 			devices = append(devices, result.device)
 		} else {
@@ -57,12 +61,16 @@ func (o deviceOpener) openAll(settings []config.Device) (devices []*device, err 
 type openResult struct {
 	device *device
 	err    error
+	// lateClose is nil unless the opening was abandoned. It is closed once that holds no file.
+	lateClose <-chan struct{}
 }
 
 // openUnlessStalled cannot interrupt a system call, so it closes a device that opens after the timeout.
 func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 	progress, opened, abandoned := make(chan struct{}, 1), make(chan openResult), make(chan struct{})
+	closed := make(chan struct{})
 	go func() {
+		defer close(closed)
 		d, err := o.openDevice(setting, func() {
 			select {
 			case progress <- struct{}{}:
@@ -74,8 +82,9 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 		case <-abandoned:
 			if err == nil {
 				err = d.store.Close()
+				d.store.WaitUntilClosed()
 			}
-			slog.Warn("a hung disk answers again; run `ringstore device start` to use it", "directory", setting.Directory, "error", err)
+			slog.Warn("a hung disk answers again", "directory", setting.Directory, "error", err)
 		}
 	}()
 	for silentCount := 0; ; {
@@ -94,7 +103,7 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 			if setting.IndexDirectory != "" {
 				paths += fmt.Sprintf(" index_directory=%q", setting.IndexDirectory)
 			}
-			return openResult{err: fmt.Errorf("open device: %s: the disk has not answered for %v", paths, o.stallTimeout)}
+			return openResult{err: fmt.Errorf("open device: %s: the disk has not answered for %v", paths, o.stallTimeout), lateClose: closed}
 		}
 	}
 }
@@ -110,7 +119,7 @@ func (o deviceOpener) openDevice(setting config.Device, observeProgress func()) 
 		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, ClusterID: m.ClusterID, DeviceID: uint32(entry.ID),
 		AllowEmpty:    formatErr == nil || o.allowEmpty,
 		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes,
-		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress,
+		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout,
 	})
 	if errors.Is(err, storage.ErrEmptyDirectory) {
 		return nil, fmt.Errorf("%w; %w", err, formatErr)

@@ -34,7 +34,7 @@ func newTestOpener(stallTimeout time.Duration) deviceOpener {
 func TestHungDiskDoesNotBlockOtherDevices(t *testing.T) {
 	t.Parallel()
 	settings := []config.Device{{Name: "hung", Directory: createHungDirectory(t)}, {Name: "healthy", Directory: t.TempDir()}}
-	devices, err := newTestOpener(5 * time.Second).openAll(settings)
+	devices, err := newTestOpener(5*time.Second).openAll(settings, func(string, <-chan struct{}) {})
 	if err != nil || len(devices) != 1 || devices[0].ID != 2 {
 		t.Fatalf("openAll() = %v, %v, expected only the healthy device", devices, err)
 	}
@@ -43,7 +43,7 @@ func TestHungDiskDoesNotBlockOtherDevices(t *testing.T) {
 
 func TestHungDiskIsNamedByItsPath(t *testing.T) {
 	directory := createHungDirectory(t)
-	_, err := newTestOpener(time.Second).openAll([]config.Device{{Name: "hung", Directory: directory}})
+	_, err := newTestOpener(time.Second).openAll([]config.Device{{Name: "hung", Directory: directory}}, func(string, <-chan struct{}) {})
 	if err == nil || !strings.Contains(err.Error(), directory) || !strings.Contains(err.Error(), "has not answered") {
 		t.Fatalf("openAll() = %v, expected a timeout that names directory=%s", err, directory)
 	}

@@ -55,6 +55,7 @@ type deviceManager struct {
 	// So no incarnation starts while an earlier one can still commit.
 	locks    map[string]*sched.Semaphore
 	isClosed bool
+	restarts restartSet
 }
 
 // openDevices fails only if no device opens. allowEmpty does not apply to later starts.
@@ -74,7 +75,11 @@ func openDevices(connection *member.Connection, settings []config.Device, allowE
 	}
 	initial := m.opener
 	initial.allowEmpty = allowEmpty
-	opened, err := initial.openAll(settings)
+	opened, err := initial.openAll(settings, func(name string, lateClose <-chan struct{}) {
+		// No other task takes a lock yet.
+		unlock, _ := m.lockDevice(name)
+		go m.finishAbandonedOpen(name, lateClose, unlock)
+	})
 	for _, d := range opened {
 		m.running[d.setting.Name] = d
 	}
@@ -129,7 +134,7 @@ func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 		m.removeRunning(d.setting.Name)
 		// No other task takes a lock yet.
 		unlock, _ := m.lockDevice(d.setting.Name)
-		go d.closeStore(unlock)
+		go m.closeStore(d, unlock)
 	}
 	return nil
 }
@@ -142,9 +147,13 @@ func (d *device) acknowledgeLoss() {
 }
 
 // closeStore blocks while the disk hangs.
-func (d *device) closeStore(unlock func()) {
+func (m *deviceManager) closeStore(d *device, unlock func()) {
 	defer unlock()
 	err := d.store.Close()
+	d.store.WaitUntilClosed()
+	if errors.Is(err, storage.ErrStalled) {
+		m.restarts.markDue(d.setting.Name)
+	}
 	slog.Info("device closed", "name", d.setting.Name, "directory", d.setting.Directory, "error", err)
 }
 
@@ -176,7 +185,7 @@ func (m *deviceManager) stopDevice(name string, isSelected func(*device) bool) e
 	m.removeRunning(name)
 	go func() {
 		m.services.RemoveDisk(m.disks, d.ID)
-		d.closeStore(unlock)
+		m.closeStore(d, unlock)
 	}()
 	return m.waitUntilUnlocked(name)
 }
@@ -191,9 +200,13 @@ func (m *deviceManager) waitUntilUnlocked(name string) error {
 
 func (d *device) hasFailed() bool { return d.store.Status().IsOffline }
 
-// closeFailedDevices lets the operator unmount a disk that an I/O error has taken offline. It returns when ctx ends.
+// closeFailedDevices lets the operator unmount a disk that an I/O error has taken offline, and restarts a hung
+// one that answers again. It returns when ctx ends.
 func (m *deviceManager) closeFailedDevices(ctx context.Context) {
 	for sched.SleepContext(ctx, failureCheckInterval) {
+		for _, name := range m.restarts.takeDue() {
+			go m.restartDevice(name)
+		}
 		for _, d := range m.listRunning() {
 			if !d.hasFailed() {
 				continue
@@ -216,11 +229,21 @@ func (m *deviceManager) startDevice(name string) (outcome controlapi.DeviceOutco
 	if err != nil {
 		return outcome, err
 	}
+	return m.startLockedDevice(name, unlock)
+}
+
+// startLockedDevice calls unlock once the device runs, or else once the node holds none of its files open.
+func (m *deviceManager) startLockedDevice(name string, unlock func()) (outcome controlapi.DeviceOutcome, _ error) {
 	if m.findRunning(name) != nil {
 		unlock()
 		return controlapi.DeviceOutcome{Result: controlapi.DeviceRunning}, nil
 	}
-	d, err := m.openConfiguredDevice(name)
+	opened := m.openConfiguredDevice(name)
+	d, err := opened.device, opened.err
+	if opened.lateClose != nil {
+		go m.finishAbandonedOpen(name, opened.lateClose, unlock)
+		return outcome, err
+	}
 	if err != nil {
 		unlock()
 		return outcome, err
@@ -230,7 +253,7 @@ func (m *deviceManager) startDevice(name string) (outcome controlapi.DeviceOutco
 		err = m.addRunning(d)
 	}
 	if err != nil {
-		go d.closeStore(unlock)
+		go m.closeStore(d, unlock)
 		return outcome, err
 	}
 	defer unlock()
@@ -238,13 +261,13 @@ func (m *deviceManager) startDevice(name string) (outcome controlapi.DeviceOutco
 	return controlapi.DeviceOutcome{Result: controlapi.DeviceStarted, HasLostData: entry.LostIncarnation == entry.Incarnation}, nil
 }
 
-func (m *deviceManager) openConfiguredDevice(name string) (*device, error) {
+func (m *deviceManager) openConfiguredDevice(name string) openResult {
 	setting, isConfigured := findSetting(m.listSettings(), name)
 	if !isConfigured {
-		return nil, errors.New("the node has loaded no [[device]] table with this name; add one to its configuration file and reload the node")
+		err := errors.New("the node has loaded no [[device]] table with this name; add one to its configuration file and reload the node")
+		return openResult{err: err}
 	}
-	result := m.opener.openUnlessStalled(setting)
-	return result.device, result.err
+	return m.opener.openUnlessStalled(setting)
 }
 
 func findSetting(settings []config.Device, name string) (setting config.Device, found bool) {
