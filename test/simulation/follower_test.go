@@ -23,6 +23,7 @@ type follower struct {
 	referenceOffset time.Duration
 	leaderID        uint32
 	isFetching      bool
+	isConnected     bool
 	lease           controlapi.CatalogLease
 }
 
@@ -33,9 +34,9 @@ func (c *cluster) startFollower(peer rpc.Peer, run func(*follower)) *follower {
 	f.endpoint = c.network.NewEndpoint(f.Process, peer, nil)
 	f.controller = controlapi.NewClient(f.Process, f.endpoint, controllerCount)
 	f.Go(func() {
-		for isStarted, isConnected := false, false; ; {
-			isConnected = f.pollLeader(!isConnected)
-			if !isConnected {
+		for isStarted := false; ; {
+			f.isConnected = f.pollLeader(!f.isConnected)
+			if !f.isConnected {
 				f.Sleep(200 * time.Millisecond)
 			} else if !isStarted {
 				isStarted = true
@@ -116,6 +117,7 @@ func (f *follower) ProjectedClusterTime() time.Time {
 	return f.ClusterTime().Add(f.Now().Sub(f.advancedAt))
 }
 
+func (f *follower) IsConnected() bool        { return f.isConnected }
 func (f *follower) Current() *catalog.Map    { return f.current }
 func (f *follower) ClusterTime() time.Time   { return time.UnixMilli(f.clusterTime) }
 func (f *follower) ReferenceTime() time.Time { return f.Now().Add(f.referenceOffset) }

@@ -19,6 +19,8 @@ type Source interface {
 	// HoldsCatalogLease reports whether Current is known to contain every restricting change that
 	// returned before the call. Only nodes hold the lease.
 	HoldsCatalogLease() bool
+	// IsConnected reports whether the latest poll reached a leader of the controllers.
+	IsConnected() bool
 	// ClusterTime returns a lower bound of cluster time. Ages and expiry use it.
 	ClusterTime() time.Time
 	// ProjectedClusterTime returns ClusterTime plus the time since it last advanced. Whatever the controllers'
@@ -38,7 +40,17 @@ type Environment struct {
 
 // IsReachable reports whether neither the controller nor the transport suspects device.
 func (e Environment) IsReachable(m *Map, device ring.DeviceID) bool {
-	return !m.IsDeviceDown(device) && !e.Transport.IsSuspected(m.DevicePeer(device))
+	return !e.IsKnownDown(m, device) && !e.Transport.IsSuspected(m.DevicePeer(device))
+}
+
+// IsKnownDown is Map.IsDeviceDown, but without a leader it ignores the down mark of a node, because only a leader clears that.
+// An offline device cannot start without a leader, so its mark always applies.
+func (e Environment) IsKnownDown(m *Map, device ring.DeviceID) bool {
+	if !m.IsDeviceDown(device) {
+		return false
+	}
+	entry := m.FindDevice(device)
+	return entry == nil || entry.IsOffline || e.Maps.IsConnected()
 }
 
 // LearnFromError starts to fetch a newer Map if err shows that peer has one.

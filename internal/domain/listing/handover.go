@@ -61,7 +61,7 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 			}
 		}
 		m := s.server.Maps.Current()
-		if m.IsDeviceDown(device) || s.getFailure() != nil {
+		if s.server.IsKnownDown(m, device) || s.getFailure() != nil {
 			break
 		}
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}

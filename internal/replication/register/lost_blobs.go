@@ -38,7 +38,8 @@ func (c *coordinator) omitLostBlobs(key catalog.Key, record Record) (proposal, e
 // checkBlobIsLost requires every device of the placement that is not marked down to show that it has no intact copy.
 func (c *coordinator) checkBlobIsLost(name blob.Name) error {
 	environment, query := c.server.environment, blob.Query{Blobs: []blob.Name{name}, Verify: true}
-	devices := slices.DeleteFunc(slices.Clone(c.placement.Devices()), environment.Maps.Current().IsDeviceDown)
+	m := environment.Maps.Current()
+	devices := slices.DeleteFunc(slices.Clone(c.placement.Devices()), func(id ring.DeviceID) bool { return environment.IsKnownDown(m, id) })
 	return sched.TryEach(environment.Runtime, len(devices), len(devices), func(index int) error {
 		page, err := c.server.blobs.ListCopies(c.placement, devices[index], query, nil, environment.Runtime.Now().Add(pollTimeout))
 		if err == nil && slices.ContainsFunc(page.Copies, func(info blob.CopyInfo) bool { return !info.IsCorrupt }) {

@@ -44,6 +44,8 @@ type Source struct {
 	KeepsCatalogLease bool
 	// IsFrozen means that the Source learns no further revision.
 	IsFrozen bool
+	// IsDisconnected means that the Source reaches no leader of the controllers.
+	IsDisconnected bool
 
 	publisher *Publisher
 	process   *Process
@@ -82,6 +84,9 @@ func (s *Source) scheduleUpdate(next *catalog.Map, delay time.Duration) {
 func (s *Source) HoldsCatalogLease() bool {
 	return s.KeepsCatalogLease || s.current.Revision == s.publisher.latest.Revision
 }
+
+// IsConnected implements catalog.Source.
+func (s *Source) IsConnected() bool { return !s.IsDisconnected }
 
 // ClusterTime implements catalog.Source.
 func (s *Source) ClusterTime() time.Time { return s.publisher.world.Now() }

@@ -34,6 +34,9 @@ func (s FixedSource) Current() *catalog.Map { return s.Map }
 // RequestRevision implements catalog.Source.
 func (FixedSource) RequestRevision(catalog.Revision, rpc.Peer) {}
 
+// IsConnected implements catalog.Source. The down marks of the Map apply.
+func (FixedSource) IsConnected() bool { return true }
+
 // HoldsCatalogLease implements catalog.Source.
 func (FixedSource) HoldsCatalogLease() bool { return false }
 
