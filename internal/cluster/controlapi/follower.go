@@ -37,13 +37,15 @@ type Follower struct {
 	published atomic.Pointer[publication]
 	clock     atomic.Pointer[clockSample]
 	// isConnected means that the latest poll reached a leader.
-	isConnected atomic.Bool
+	isConnected    atomic.Bool
+	hasStateFailed atomic.Bool
 
 	// publishMutex orders publications, and guards the fields below it.
 	publishMutex sync.Mutex
 	file         catalogFile
 	subscribers  []func(previous, current *catalog.Map)
-	isClosed     bool
+	// stopSaveCheck is nil unless the latest write to the state directory runs or has failed.
+	stopSaveCheck func() (hasFailed bool)
 
 	syncs            *Coalescer
 	revisionRequests chan revisionRequest
@@ -117,13 +119,15 @@ func IsControllerBusy(err error) bool {
 	return code == rpc.CodeUnavailable || code == rpc.CodeOverloaded
 }
 
-// Close stops the Follower. After it returns, no revision is persisted or published.
+// Close stops the Follower. After it returns, no revision is published. It does not wait for a state directory that hangs.
 func (f *Follower) Close() {
 	f.cancel()
-	f.publishMutex.Lock()
-	defer f.publishMutex.Unlock()
-	f.isClosed = true
-	f.file.close()
+	_ = f.runUnlessStateFails(func() error { // The failure has been logged.
+		f.publishMutex.Lock()
+		defer f.publishMutex.Unlock()
+		f.file.close()
+		return nil
+	})
 }
 
 // Client returns the Client that Start created.
@@ -203,6 +207,11 @@ func (f *Follower) WaitUntil(ctx context.Context, isReady func(*catalog.Map) boo
 func (f *Follower) RunHeartbeat(collect func() Heartbeat) {
 	var clock LeaderClock
 	for isAnswered := true; ; {
+		for f.hasStateFailed.Load() {
+			if !sched.SleepContext(f.lifetime, HeartbeatInterval) {
+				return
+			}
+		}
 		startedAt, leaseStart := time.Now(), f.runtime.BootNow()
 		heartbeat := collect()
 		heartbeat.Revision, heartbeat.CollectedAt = f.Current().Revision, clock.ComputeTime(startedAt)
@@ -256,13 +265,15 @@ func (f *Follower) applyDeltas(reply *PollReply) error {
 }
 
 func (f *Follower) publishLocked(m *catalog.Map, deltas [][]byte) error {
-	if f.isClosed {
-		return rpc.Errorf(rpc.CodeUnavailable, "the follower is closed")
-	}
-	if f.config.StateDirectory != "" {
+	if f.config.StateDirectory != "" && f.lifetime.Err() == nil {
+		f.startSaveCheckLocked()
 		if err := f.file.save(m, deltas); err != nil {
 			return err
 		}
+		f.recordSaveLocked()
+	}
+	if f.lifetime.Err() != nil {
+		return rpc.Errorf(rpc.CodeUnavailable, "the follower is closed")
 	}
 	previous := f.published.Swap(&publication{m, make(chan struct{})})
 	close(previous.superseded)

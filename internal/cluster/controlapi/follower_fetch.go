@@ -34,10 +34,13 @@ type revisionRequest struct {
 func (f *Follower) Sync() error { return f.syncs.Run() }
 
 func (f *Follower) syncOnce() error {
+	if err := f.CheckStateDirectory(); err != nil {
+		return err
+	}
 	if !f.isConnected.Load() {
 		return rpc.Errorf(rpc.CodeUnavailable, "sync the catalog: no controller leader is reachable")
 	}
-	err := f.pollLeader(true, syncAttemptTimeout)
+	err := f.runUnlessStateFails(func() error { return f.pollLeader(true, syncAttemptTimeout) })
 	if rpc.GetCode(err) == rpc.CodeUnavailable {
 		f.isConnected.Store(false)
 	}
@@ -219,6 +222,7 @@ func (f *Follower) fetchSnapshot() error {
 	}
 	// A restore may have omitted the changes of held, and this node may have their last copy.
 	if f.config.StateDirectory != "" && held > 0 && !m.CanVerify(held) {
+		f.startSaveCheckLocked()
 		if err := f.file.preserveCopy(held); err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -145,13 +144,8 @@ func (p *progressStore) saveEntries(entries []Progress, token, sequence uint64) 
 		}
 		batch.Set(key, value)
 	}
-	disks := p.disks.ListValues()
-	errs := make([]error, len(disks))
-	sched.ForEach(p.runtime, len(disks), len(disks), func(index int) {
-		errs[index] = storage.CommitAndWait(p.runtime, disks[index].Store, new(batch))
-	})
-	if !slices.Contains(errs, nil) {
-		return fmt.Errorf("save repair progress: %w", cmp.Or(cmp.Or(errs...), storage.ErrOffline))
+	if err := p.commitToDisks(batch); err != nil {
+		return fmt.Errorf("save repair progress: %w", err)
 	}
 	for _, entry := range entries {
 		p.setEntry(entry)

@@ -108,6 +108,11 @@ func (s *Server) queueAccept(caller rpc.Peer, request *acceptRequest, done func(
 			return err
 		}
 	}
+	acceptCount := d.device.acceptCount.Add(1)
+	defer d.device.acceptCount.Add(-1)
+	if err := d.device.checkAcceptCount(acceptCount); err != nil {
+		return err
+	}
 	return d.accept(request, func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
 }
 

@@ -1,6 +1,8 @@
 package register
 
 import (
+	"sync"
+
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/version"
 )
@@ -13,12 +15,24 @@ type ChangedReplica struct {
 	Checkpoint, Highest version.Version
 }
 
-// ListChangedReplicas reads no disk.
+// changeBounds is a copy of the CompleteThrough and the highest version of a replica.
+type changeBounds struct {
+	mutex               sync.Mutex
+	checkpoint, highest version.Version
+}
+
+func (r *replica) publishChangeBoundsLocked() {
+	r.changeBounds.mutex.Lock()
+	defer r.changeBounds.mutex.Unlock()
+	r.changeBounds.checkpoint, r.changeBounds.highest = r.state.Markers.CompleteThrough, r.highest
+}
+
+// ListChangedReplicas waits for no disk, and so not for replica.mutex.
 func (s *Server) ListChangedReplicas() (changed []ChangedReplica) {
 	for _, r := range s.listReplicas(func(*replica) bool { return true }) {
-		r.mutex.Lock()
-		checkpoint, highest := r.state.Markers.CompleteThrough, r.highest
-		r.mutex.Unlock()
+		r.changeBounds.mutex.Lock()
+		checkpoint, highest := r.changeBounds.checkpoint, r.changeBounds.highest
+		r.changeBounds.mutex.Unlock()
 		if checkpoint.Less(highest) {
 			changed = append(changed, ChangedReplica{Device: r.device.ID, Partition: r.partition, Checkpoint: checkpoint, Highest: highest})
 		}

@@ -43,6 +43,8 @@ type device struct {
 
 	// isWatched means that Server.watchCommits runs, and isStalled that it sees no commit finish.
 	isWatched, isStalled atomic.Bool
+	// acceptCount counts the calls of replica.accept in progress.
+	acceptCount atomic.Int32
 	// isAdded and isRemoved are set by Server.LoadDisk and Server.RemoveDisk.
 	isAdded   bool
 	isRemoved atomic.Bool
@@ -66,6 +68,9 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 	err = errors.Join(err, d.loadChangeBounds())
 	if err != nil {
 		return nil, fmt.Errorf("load replicas: device=%d: %w", disk.ID, err)
+	}
+	for _, r := range d.replicas {
+		r.publishChangeBoundsLocked()
 	}
 	if disk.IsNew {
 		return d, nil

@@ -74,6 +74,8 @@ func (s *Server) checkCandidate(d destination, needsSpace bool) error {
 		return rpc.Errorf(rpc.CodeNotLeader, "device=%d has finished no commit for timeout=%v", d.device.ID, stallTimeout)
 	case status.IsOffline:
 		return storage.ErrOffline
+	case status.HasDelayedReads:
+		return rpc.Errorf(rpc.CodeNotLeader, "the reads of device=%d make no progress", d.device.ID)
 	case status.IsFull && needsSpace:
 		return storage.ErrNoSpace
 	}

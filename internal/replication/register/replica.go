@@ -46,6 +46,7 @@ type replica struct {
 	recovery atomic.Pointer[recoveryMark]
 	// settledRevision is the highest catalog.Revision that a coordinator has reported as settled. Its writer holds mutex.
 	settledRevision atomic.Uint64
+	changeBounds    changeBounds
 
 	mutex    sync.Mutex
 	state    replicaState
@@ -263,6 +264,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 			r.trackInstallLocked(entry)
 		}
 	}
+	r.publishChangeBoundsLocked()
 	return nil
 }
 

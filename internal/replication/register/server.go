@@ -16,6 +16,8 @@ type Server struct {
 	// OnRetirement, if set before the first request, receives the Outcome.Retired and
 	// Outcome.RetiresUnlisted of each chosen update that has either. It must not block.
 	OnRetirement func(partition ring.PartitionID, key catalog.Key, retired []blob.ID, retiresUnlisted bool)
+	// CheckCatalog, if set before the first request, returns an error while the node cannot adopt a newer Map. It must not block.
+	CheckCatalog func() error
 
 	environment catalog.Environment
 	client      *Client
@@ -129,6 +131,12 @@ type destination struct {
 // checkRoute verifies that route names a current placement and a local voter of it.
 func (s *Server) checkRoute(caller rpc.Peer, route catalog.Route) (destination, error) {
 	m := s.environment.LearnFromRoute(caller, route)
+	if route.Revision > m.Revision && s.CheckCatalog != nil {
+		// After rpc.CodeStaleMap the caller would wait for this node, instead of turning to another.
+		if err := s.CheckCatalog(); err != nil {
+			return destination{}, rpc.Errorf(rpc.CodeUnreachable, "catalog revision=%d is below %d: %v", m.Revision, route.Revision, err)
+		}
+	}
 	placement, err := m.CheckRoute(route)
 	if err != nil {
 		return destination{}, err

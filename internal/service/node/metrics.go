@@ -55,7 +55,7 @@ func (m monitor) checkReadiness() error {
 	if count := m.records.CountInitialRecoveries(); count > 0 {
 		return fmt.Errorf("recovering_partitions=%d", count)
 	}
-	return nil
+	return m.connection.Follower.CheckStateDirectory()
 }
 
 func (m monitor) reportActivity() *activity.Report {

@@ -81,6 +81,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	}
 	defer services.Close()
 	records := services.Records
+	records.CheckCatalog = connection.Follower.CheckStateDirectory
 	devices.services = services
 	controlapi.ControlDevicesMethod.Handle(mux, devices.handleControl)
 	controlapi.ReserveStopMethod.Handle(mux, devices.reservations.handleReserve)
