@@ -185,7 +185,8 @@ func (r *Report) assessNodes() {
 	}
 	r.addNames(outageSeverity, "nodes_down", "nodes down", down, "restart each, or run `ringstore node remove NAME` if it will not return")
 	r.addNames(outageSeverity, "devices_offline", "devices offline", offline,
-		"read the node's log; replace the disk, create the file allow-empty on it and run `ringstore device start NODE DEVICE`, "+
+		"read the node's log: a device whose disk hangs restarts when the disk answers; otherwise "+
+			"replace the disk, create the file allow-empty on it and run `ringstore device start NODE DEVICE`, "+
 			"or run `ringstore device remove NODE DEVICE`")
 	r.addNames(HealthAttention, "no_heartbeat", "counts are incomplete; nodes that have not reported yet", silent,
 		"run `ringstore status` again in a few seconds")

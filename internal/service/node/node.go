@@ -88,9 +88,8 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	connection.Follower.RegisterHandlers(mux)
 	disks.Register(mux)
 	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)
-	defer monitor{
-		connection: connection, devices: devices, records: records, repairs: services.Repairs, feeder: services.Feeder,
-	}.start(ctx, mux)()
+	health := monitor{connection: connection, devices: devices, records: records, repairs: services.Repairs, feeder: services.Feeder}
+	defer health.start(ctx, mux)()
 
 	connection.Endpoint.Serve(listener, mux)
 	records.Start()
@@ -118,5 +117,5 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		<-ctx.Done()
 		return nil
 	}
-	return c.serveS3(ctx, settings.S3, func() bool { return records.CountInitialRecoveries() == 0 })
+	return c.serveS3(ctx, settings.S3, func() bool { return health.checkReadiness() == nil })
 }

@@ -1,0 +1,12 @@
+# Old down marks failed every PUT without a controller majority
+
+**Found.** A model tester paused three nodes until they were marked down, killed two controllers, and resumed the nodes.
+
+**Cause.** Only a leader clears a mark, and coordinators refused a write without trying the marked voters.
+
+**Fix.** A process that reaches no leader ignores the marks of nodes and relies on its transport. The mark of an offline device still
+applies, because that cannot start without a leader.
+
+**Cost.** During such an outage each process finds the dead nodes again by a failed call.
+
+**Tests.** `TestDownMarksDoNotRefuseWritesWithoutControllers`.
