@@ -20,6 +20,12 @@ var startGroups = []mutationGroup{
 		{"format-needs-mount", "service/node/device_format.go", "isKnown && len(", "isKnown && false && len("},
 		{"reload-keeps-needed-device", "service/node/device_control.go", "entry.IsDrained && entry.IsRemoved", "entry != nil"},
 	}},
+	{packages: []string{"internal/replication/register"}, mutations: []mutation{
+		{"reproposal-keeps-content-version", "replication/register/resolve.go", "c.markRepeated(proposals[position].Record)", ""},
+		{"reinstated-record-descends", "replication/register/forgotten_writes.go", " || !record.descendsFrom(&current)", ""},
+		{"reinstated-write-has-authority", "replication/register/forgotten_writes.go", " || predatesRestriction(m, key, record)", ""},
+		{"redundant-delete-supersedes", "replication/register/update.go", " || outcome.IsRedundantDelete && d.mayLackWrites", " || false"},
+	}},
 	{packages: []string{"internal/domain/removal"}, mutations: []mutation{
 		{"jobs-keep-their-incarnation", "domain/removal/server.go", " && d.Incarnation == disk.Incarnation", ""},
 	}},

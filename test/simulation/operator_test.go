@@ -50,6 +50,7 @@ var procedures = []procedure{
 	{name: "suspend_daemons", run: (*operator).suspendDaemons},
 	{name: "clone_node", run: (*operator).cloneNode},
 	{name: "roll_back_disk", run: (*operator).rollBackDisk},
+	{name: "revert_to_recent_image", run: (*operator).revertToRecentImage},
 	{name: "restore_controllers", run: (*operator).restoreControllers},
 	{name: "restore_trash", run: (*operator).restoreTrash},
 	{name: lastProcedure, run: (*operator).recoverLostQuorum},

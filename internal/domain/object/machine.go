@@ -79,6 +79,7 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	}
 	return register.Outcome{
 		Next: next, Result: encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted, FreesSpace: u.freesSpace,
+		IsRedundantDelete: next == nil && u.command.Delete != nil,
 	}, nil
 }
 

@@ -166,7 +166,7 @@ func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) 
 			ID: request.ID, Version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 			AppliedAt: uint32(environment.Maps.ReferenceTime().Unix()), Class: request.Origin.Class, Result: abandonedResult,
 		}, environment.Maps.Current().Settings.OrphanAge)
-		p.Record.History, isAbandoned = history, true
+		p.Record.History, p.Record.ContentVersion, isAbandoned = history, nil, true
 		return c.proposeAll([]proposal{p}, true, true)
 	})
 	return isAbandoned && err == nil, err

@@ -49,6 +49,8 @@ type Outcome struct {
 	RetiresUnlisted bool
 	// FreesSpace lets the command enlarge the record on a full device, because it leads to the removal of blobs.
 	FreesSpace bool
+	// IsRedundantDelete means that Next is nil because the command has deleted something that is absent.
+	IsRedundantDelete bool
 }
 
 // Feed receives the changes of the partitions that a node coordinates. No method but WaitUntilFed blocks.

@@ -22,7 +22,7 @@ var mergeBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 2 * time.Se
 // survey is the combined status of some replicas that have promised a ballot.
 type survey struct {
 	members ring.List
-	// added holds the members from addMembers. Only the incarnation in their status may answer.
+	// added holds the voters from addMembers, members or not. Only the incarnation in their status may answer.
 	added quorum.Votes[*statusReply]
 	// checkpoint is the highest CompleteThrough, and source is a member that has it.
 	checkpoint version.Version
@@ -51,10 +51,22 @@ func makeSurvey(statuses quorum.Votes[*statusReply]) (survey, error) {
 // addMembers makes scanChanges list the changes of further voters, unless their floor is above the checkpoint.
 func (s *survey) addMembers(statuses quorum.Votes[*statusReply]) {
 	for _, status := range statuses {
-		if !slices.Contains(s.members, status.Device) && !s.checkpoint.Less(status.Reply.Markers.Floor) {
-			s.members, s.added = append(s.members, status.Device), append(s.added, status)
+		if slices.Contains(s.members, status.Device) {
+			continue
+		}
+		s.added = append(s.added, status)
+		if !s.checkpoint.Less(status.Reply.Markers.Floor) {
+			s.members = append(s.members, status.Device)
 		}
 	}
+}
+
+// addIncarnation lets a voter from addMembers answer the request with h while it is recovering.
+func (s *survey) addIncarnation(h header) header {
+	if added := s.added.Find(h.Route.Device); added != nil {
+		h.Incarnation = added.Reply.Incarnation
+	}
+	return h
 }
 
 // heldChange is an entry of the change index, with the devices that have it.
@@ -83,10 +95,7 @@ func stripHolders(held []heldChange) []change {
 func (c *coordinator) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
 	for cursor := version.Max(after, surveyed.checkpoint); surveyed.hasChanges && cursor.Less(through); {
 		replies, err := callDevices(c, changesMethod, surveyed.members, func(h header) *changesRequest {
-			if added := surveyed.added.Find(h.Route.Device); added != nil {
-				h.Incarnation = added.Reply.Incarnation
-			}
-			return &changesRequest{h, cursor, through}
+			return &changesRequest{surveyed.addIncarnation(h), cursor, through}
 		})
 		if err != nil {
 			return err
@@ -100,7 +109,12 @@ func (c *coordinator) scanChanges(surveyed survey, after, through version.Versio
 				end = version.Min(end, v.Reply.Changes[len(v.Reply.Changes)-1].Version)
 			}
 		}
-		if err := visit(combineChanges(replies, end)); err != nil {
+		page := combineChanges(replies, end)
+		// Only a checkpoint scans through version.Highest.
+		if err := c.reinstateScanned(surveyed, page, through == version.Highest); err != nil {
+			return err
+		}
+		if err := visit(page); err != nil {
 			return err
 		}
 		cursor = end

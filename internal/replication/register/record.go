@@ -37,6 +37,8 @@ type Record struct {
 	History *History
 	// Stage is zero below cluster version 3.
 	Stage Stage
+	// ContentVersion is the version whose contents this record repeats, or nil for a new change. It is nil below cluster version 3.
+	ContentVersion *version.Version
 }
 
 // Stage is the role of a record in an internal update. The values are part of the disk and wire formats.

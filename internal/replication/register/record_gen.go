@@ -4,6 +4,7 @@ package register
 
 import (
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -310,8 +311,8 @@ func (z *History) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -346,6 +347,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Stage))
+	if z.ContentVersion == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ContentVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ContentVersion")
+			return
+		}
+	}
 	return
 }
 
@@ -442,6 +452,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ContentVersion = nil
+		} else {
+			if z.ContentVersion == nil {
+				z.ContentVersion = new(version.Version)
+			}
+			bts, err = z.ContentVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ContentVersion")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -467,6 +496,11 @@ func (z *Record) Msgsize() (s int) {
 		s += z.History.Msgsize()
 	}
 	s += msgp.Uint8Size
+	if z.ContentVersion == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ContentVersion.Msgsize()
+	}
 	return
 }
 

@@ -202,6 +202,12 @@ func (s *Server) recoverVoters(d destination) error {
 	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)
 	}
+	// Read rule 1 does not apply, because the targets are no quorum.
+	if returned, _ := makeSurvey(targets); surveyed.checkpoint.Less(returned.checkpoint) {
+		// The local replica may be an image from before that checkpoint, which the next merge or checkpoint installs.
+		c.retire()
+		d.setNeedsCheckpoint(true)
+	}
 	s.counters.recoveries.Add(1)
 	return err
 }

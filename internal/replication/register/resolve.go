@@ -145,6 +145,7 @@ func (c *coordinator) repropose(changes []change, indexes []int, views []view) e
 		if errs[position] != nil {
 			return errs[position]
 		}
+		c.markRepeated(proposals[position].Record)
 		views[index].record, views[index].isChosen = proposals[position].Record, true
 	}
 	c.server.counters.reproposals.Add(uint64(len(proposals)))
@@ -321,6 +322,9 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 			c.retire()
 			return nil, c.makeEndedError()
 		}
+	}
+	if err := c.reinstateReported(request.Changes); err != nil {
+		return nil, err
 	}
 	views, err := c.resolve(request.Changes)
 	if err != nil {

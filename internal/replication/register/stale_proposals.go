@@ -97,7 +97,10 @@ func (c *coordinator) mayHaveLostAuthority(key catalog.Key, record *Record) bool
 	if record.Revision == 0 || record.Stage == StageExecution || !maps.HoldsCatalogLease() {
 		return true
 	}
-	m := maps.Current()
+	return predatesRestriction(maps.Current(), key, record)
+}
+
+func predatesRestriction(m *catalog.Map, key catalog.Key, record *Record) bool {
 	bucket := m.FindBucket(key.Bucket())
 	return bucket != nil && record.Revision < max(bucket.Revision, m.LatestTenantRevision())
 }

@@ -123,6 +123,8 @@ type draft struct {
 	isRequired bool
 	// hasIntent means that the proposal replaces a record with StageIntent.
 	hasIntent bool
+	// mayLackWrites means that a write which the record lacks may be reinstated, unless a proposal supersedes it.
+	mayLackWrites bool
 
 	retired         []blob.ID
 	retiresUnlisted bool
@@ -132,10 +134,11 @@ type draft struct {
 
 func (c *coordinator) newDraft(current view) *draft {
 	d := &draft{
-		record: current.getContents(), hasIntent: current.record.isIntent(),
+		record: current.getContents(), hasIntent: current.record.isIntent(), mayLackWrites: c.mayLackWrites(),
 		version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 	}
 	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.clone()
+	d.record.ContentVersion = nil
 	if current.record == nil {
 		// A retry proposes this tombstone although its command has changed nothing.
 		d.record.WrittenAt = c.server.environment.GetStampTime()
@@ -291,6 +294,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 		err = rpc.Errorf(rpc.CodeInvalid, "apply command to key=%v: %v", input.Key, err)
 	}
 	update.reply.Result = outcome.Result
+	d.isRequired = d.isRequired || outcome.IsRedundantDelete && d.mayLackWrites
 	if err != nil || outcome.Next == nil {
 		return err
 	}
@@ -346,7 +350,7 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*rpc.
 		if err != nil {
 			return err
 		}
-		p.Record.History = p.Record.History.clone()
+		p.Record.History, p.Record.ContentVersion = p.Record.History.clone(), nil
 		// The bound keeps an upload start version from the future from fencing later writes.
 		bound := version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}
 		p.Record.History.raiseFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))

@@ -1,0 +1,299 @@
+package register
+
+import (
+	"bytes"
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// A disk that starts uncleanly may be an image that no reported position exposes. If the other holders of a write are absent,
+// a quorum then forgets it. Once a holder answers again, this file reinstates the write: it proposes that record again.
+//
+// Invariants:
+//   - A reinstated record is not void, and descends from the latest chosen record of its key.
+//   - It was chosen, or else is a client's write with an unknown outcome that no retry and no restricting change has followed.
+
+// getContentVersion returns the version at which the contents of r were first proposed.
+func (r *Record) getContentVersion() version.Version {
+	if r != nil && r.ContentVersion != nil {
+		return *r.ContentVersion
+	}
+	return r.GetVersion()
+}
+
+// descendsFrom reports whether the contents of r are later than those of other, and include all its writes.
+func (r *Record) descendsFrom(other *Record) bool {
+	omittedThrough := version.Max(r.History.DiscardedThrough, r.History.AcknowledgedThrough)
+	return other.getContentVersion().Less(r.getContentVersion()) && !slices.ContainsFunc(other.History.Writes, func(write AppliedWrite) bool {
+		return r.History.findWrite(write.ID) == nil && omittedThrough.Less(write.Version)
+	})
+}
+
+// markRepeated precedes the proposal of record under a new version.
+func (c *coordinator) markRepeated(record *Record) {
+	if c.server.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
+		record.ContentVersion = new(record.getContentVersion())
+	}
+}
+
+// mayLackWrites is false once a checkpoint of the ballot has compared all primaries, or if no voter has ever started uncleanly.
+func (c *coordinator) mayLackWrites() bool {
+	if c.replica.visible.Load().markers.CompleteThrough.Ballot == c.ballot {
+		return false
+	}
+	m := c.server.environment.Maps.Current()
+	return m.ClusterVersion >= rpc.ClusterVersion3 && m.FindRebuildOrder(c.placement) == nil &&
+		slices.ContainsFunc(c.placement.Voters(), func(device ring.DeviceID) bool { return m.FindDevice(device).UncleanRevision > 0 })
+}
+
+// reinstateScanned reinstates the forgotten writes of the keys in page. isFinal means that the caller then voids all others.
+func (c *coordinator) reinstateScanned(surveyed survey, page []heldChange, isFinal bool) error {
+	if !c.mayLackWrites() {
+		return nil
+	}
+	sources := slices.Concat(surveyed.members, surveyed.added.ListDevices())
+	slices.Sort(sources)
+	sources = slices.Compact(sources)
+	keys, err := c.listDivergentKeys(page, len(sources))
+	if err != nil {
+		return err
+	}
+	return forEachBatch(c, keys, func(batch []catalog.Key) error {
+		replies, err := callDevices(c, fetchMethod, sources, func(h header) *readRequest {
+			return &readRequest{Header: surveyed.addIncarnation(h), Keys: batch, WithHistory: true}
+		})
+		if err != nil {
+			return err
+		}
+		return sched.TryEach(c.server.environment.Runtime, len(batch), blobFetchConcurrency, func(index int) error {
+			held, err := decodeVoterRecords(replies, index)
+			if err != nil || c.selectForgotten(batch[index], held) == nil {
+				return err
+			}
+			return c.reinstateKey(batch[index], held, isFinal)
+		})
+	})
+}
+
+// listDivergentKeys returns the keys of page for which one of sourceCount devices may hold a forgotten write.
+func (c *coordinator) listDivergentKeys(page []heldChange, sourceCount int) (keys []catalog.Key, _ error) {
+	known := c.replica.learnProgress(nil)
+	for _, changed := range page {
+		// The records of a listing shard depend on each other, so none can be reinstated by itself.
+		if len(changed.holders) == sourceCount || changed.Key.Kind() == catalog.KindIndex {
+			continue
+		}
+		local, _, err := c.replica.readLatest(changed.Key)
+		if err != nil {
+			return nil, err
+		}
+		isDivergent := local.GetVersion().Less(changed.Version)
+		if isMerged, _ := c.findUncertain(changed.Key); !isMerged {
+			isDivergent = !changed.Version.Less(local.GetVersion()) && !known.isChosen(changed.Version) && !c.placement.HasQuorum(changed.isHeldBy)
+		}
+		if isDivergent || local != nil && local.ContentVersion != nil {
+			keys = append(keys, changed.Key)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
+}
+
+// reinstateReported reinstates the forgotten writes among changes, which a reader has seen.
+func (c *coordinator) reinstateReported(changes []change) error {
+	if !c.mayLackWrites() {
+		return nil
+	}
+	return sched.TryEach(c.server.environment.Runtime, len(changes), blobFetchConcurrency, func(index int) error {
+		key, reported := changes[index].Key, changes[index].Version
+		isMerged, uncertain := c.findUncertain(key)
+		isUnexpected := isMerged && uncertain.Less(reported) || isObsolete(c.obsoleteRanges, reported)
+		if !isUnexpected || reported.Ballot == c.ballot || key.Kind() == catalog.KindIndex {
+			return nil
+		}
+		local, _, err := c.replica.readLatest(key)
+		if err != nil || isMerged && !local.getContentVersion().Less(reported) {
+			return err
+		}
+		return c.reinstateKey(key, nil, false)
+	})
+}
+
+// voterRecord is what one voter holds of a key.
+type voterRecord struct {
+	record  *Record
+	markers markers
+}
+
+// isVoid applies read rule 2.
+func (v voterRecord) isVoid(highest markers) bool {
+	checkpoint := version.Max(highest.Floor, highest.CompleteThrough)
+	return v.record == nil || !checkpoint.Less(v.record.Version) && v.markers.CompleteThrough.Less(checkpoint)
+}
+
+func decodeVoterRecords(replies quorum.Votes[*readReply], keyIndex int) (held quorum.Votes[voterRecord], _ error) {
+	for _, v := range replies {
+		if keyIndex >= len(v.Reply.Records) {
+			return nil, rpc.Errorf(rpc.CodeInternal, "device=%d returned no record for key_index=%d", v.Device, keyIndex)
+		}
+		record, err := v.Reply.Records[keyIndex].decode()
+		if err != nil {
+			return nil, err
+		}
+		held = append(held, quorum.Vote[voterRecord]{Device: v.Device, Reply: voterRecord{record: record, markers: v.Reply.Markers}})
+	}
+	return held, nil
+}
+
+// selectForgotten returns the record with the latest contents in held, if a quorum may have chosen and then forgotten it.
+func (c *coordinator) selectForgotten(key catalog.Key, held quorum.Votes[voterRecord]) *voterRecord {
+	var highest markers
+	for _, v := range held {
+		highest = mergeMarkers(highest, v.Reply.markers)
+	}
+	var latest voterRecord
+	for _, v := range held {
+		if !v.Reply.isVoid(highest) && latest.record.getContentVersion().Less(v.Reply.record.getContentVersion()) {
+			latest = v.Reply
+		}
+	}
+	record, m := latest.record, c.server.environment.Maps.Current()
+	isHolder := func(device ring.DeviceID) bool {
+		return held.Contains(device) && held.Find(device).Reply.record.getContentVersion() == record.getContentVersion()
+	}
+	mayHaveForgotten := func(device ring.DeviceID) bool {
+		return held.Contains(device) && !isHolder(device) && m.FindDevice(device).UncleanRevision > record.Revision
+	}
+	mayHaveAccepted := func(device ring.DeviceID) bool {
+		return !held.Contains(device) || isHolder(device) || mayHaveForgotten(device)
+	}
+	switch {
+	case record == nil || c.placement.HasQuorum(isHolder) || !slices.ContainsFunc(c.placement.Voters(), mayHaveForgotten):
+		return nil
+	case !latest.markers.CompleteThrough.Less(record.Version):
+		return &latest
+	case record.Revision == 0 || record.Stage != 0 || predatesRestriction(m, key, record) || !c.placement.HasQuorum(mayHaveAccepted):
+		return nil
+	}
+	return &latest
+}
+
+// fetchFromOthers returns the records of key on the reachable voters that held lacks.
+func (c *coordinator) fetchFromOthers(key catalog.Key, held quorum.Votes[voterRecord]) (quorum.Votes[voterRecord], error) {
+	environment, voters := c.server.environment, c.placement.Voters()
+	m, replies := environment.Maps.Current(), make(quorum.Votes[*readReply], len(voters))
+	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
+		if device := voters[index]; !held.Contains(device) && environment.IsReachable(m, device) {
+			// A voter that fails counts as one that may have accepted any record.
+			if reply, err := c.fetchVote(m, device, key, dropAwaitsIntact); err == nil {
+				replies[index] = quorum.Vote[*readReply]{Device: device, Reply: reply}
+			}
+		}
+	})
+	return decodeVoterRecords(slices.DeleteFunc(replies, func(v quorum.Vote[*readReply]) bool { return v.Reply == nil }), 0)
+}
+
+// reinstateKey decides with the records of all reachable voters, some of which are in held.
+func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecord], isFinal bool) error {
+	others, err := c.fetchFromOthers(key, held)
+	if err != nil {
+		return err
+	}
+	forgotten := c.selectForgotten(key, append(others, held...))
+	if forgotten == nil || c.isBucketFinished(key) {
+		return nil
+	}
+	return c.withKeysLocked([]catalog.Key{key}, c.server.environment.Runtime.Now().Add(callTimeout), func() error {
+		views, err := c.loadChosen([]change{{Key: key}})
+		if err != nil {
+			return err
+		}
+		current, record := views[0].getContents(), *forgotten.record
+		isUnchanged := current.State.IsTombstone && record.State.IsTombstone || bytes.Equal(current.State.Value, record.State.Value)
+		if isUnchanged || forgotten.isVoid(views[0].markers) || !record.descendsFrom(&current) {
+			return nil
+		}
+		inline, isReadable, err := c.collectAddedBlobs(key, current.State, &record)
+		if err != nil && isFinal {
+			return err
+		} else if !isReadable {
+			return nil
+		}
+		if forgotten.markers.CompleteThrough.Less(record.Version) {
+			if err := c.confirmRevision(key, record.Revision); err != nil {
+				return err
+			}
+		}
+		record.History = record.History.clone()
+		record.History.DiscardedThrough = version.Max(record.History.DiscardedThrough, current.History.DiscardedThrough)
+		for class, fence := range current.History.BlobFences {
+			record.History.raiseFence(blob.Class(class), fence)
+		}
+		record.Stage = 0
+		c.markRepeated(&record)
+		c.server.counters.reproposals.Add(1)
+		return c.proposeAll([]proposal{{Key: key, Record: &record, Blobs: inline}}, true, c.participants == nil)
+	})
+}
+
+// confirmRevision fails if a quorum knows of a restricting change of the bucket of key after revision, and the node may not.
+func (c *coordinator) confirmRevision(key catalog.Key, revision catalog.Revision) error {
+	maps := c.server.environment.Maps
+	bucket := maps.Current().FindBucket(key.Bucket())
+	if bucket == nil || maps.HoldsCatalogLease() {
+		return nil
+	}
+	return c.confirmAccesses(key, []catalog.Access{{Tenant: bucket.Tenant, Revision: revision}})
+}
+
+// collectAddedBlobs returns the inline blobs of record, and whether every blob that it adds to current is readable.
+// After an error that is unknown.
+func (c *coordinator) collectAddedBlobs(key catalog.Key, current State, record *Record) (inline []*blob.Copy, isReadable bool, _ error) {
+	references, err := c.listAddedBlobs(key, current, record.State)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, status := range c.server.blobs.Survey(c.placement, references, blob.SurveyOptions{PageTimeout: pollTimeout}) {
+		if status.ComputeMargin() >= 0 {
+			continue
+		}
+		if len(status.SilentDevices) > 0 {
+			err = rpc.Errorf(rpc.CodeUnreachable, "silent_devices=%v may hold a blob of version=%v of key=%v", status.SilentDevices,
+				record.Version, key)
+		}
+		return nil, false, err
+	}
+	for _, id := range record.Attached {
+		copies, err := c.fetchInlineBlobs(key, []blob.ID{id})
+		if err != nil {
+			return nil, false, c.checkBlobIsLost(blob.Name{Owner: key.Owner(), ID: id})
+		}
+		inline = append(inline, copies...)
+	}
+	return inline, true, nil
+}
+
+func (c *coordinator) listAddedBlobs(key catalog.Key, current, next State) (references []blob.Reference, _ error) {
+	machine, hasBlobs := c.server.machine.(ProposalMachine)
+	if !hasBlobs {
+		return nil, nil
+	}
+	existing, err := machine.ListBlobs(key, current)
+	if err != nil {
+		return nil, err
+	}
+	refs, err := machine.ListBlobs(key, next)
+	for _, ref := range refs {
+		if ref.Size > 0 && !slices.ContainsFunc(existing, func(other blob.Ref) bool { return other.ID == ref.ID }) {
+			references = append(references, blob.Reference{Owner: key.Owner(), Ref: ref})
+		}
+	}
+	return references, err
+}

@@ -1,0 +1,160 @@
+package register_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/storage/memstore"
+	"ringstore/internal/testing/testutil"
+)
+
+var createdKey = catalog.MakeObjectKey(catalogtest.HotBucket, "created")
+
+// imageSchedule reverts some primaries to images that lack one write of each key, while the other primaries are absent.
+type imageSchedule struct {
+	reverted, absent []ring.NodeID
+	// isCheckpointedBefore and isCheckpointedAfter refer to the writes before and after the images.
+	isCheckpointedBefore, isCheckpointedAfter bool
+	// isPaused means that the absent primaries return without a restart.
+	isPaused bool
+}
+
+// deletingMachine is a swapMachine that, like the machine of objects, does not write to delete an absent value.
+var deletingMachine = machineFunc(func(input register.Input) (register.Outcome, error) {
+	if input.Current.IsTombstone && decodeValue(input.Command) == 0 {
+		return register.Outcome{IsRedundantDelete: true}, nil
+	}
+	return swapMachine{}.Apply(input)
+})
+
+func (s imageSchedule) forgetWrites(t *testing.T) *scriptedCluster {
+	c, images := newScriptedCluster(t, deletingMachine), map[ring.NodeID]*memstore.Snapshot{}
+	c.writeValue(firstKey, 1)
+	c.writeValue(secondKey, 1)
+	if s.isCheckpointedBefore {
+		c.requireNoError(c.takeCheckpoint())
+	}
+	for _, id := range s.reverted {
+		images[id] = c.Node(id).Store.Snapshot()
+	}
+	c.dropRequests("register.accept", 4, 5)
+	c.writeValue(firstKey, 2)
+	c.writeValue(secondKey, 0)
+	c.writeValue(createdKey, 2)
+	c.dropRequests("")
+	if s.isCheckpointedAfter {
+		c.requireNoError(c.takeCheckpoint())
+	}
+	for _, id := range s.absent {
+		if s.isPaused {
+			c.Node(id).Process.Pause()
+		} else {
+			c.Kill(id)
+		}
+		c.SetDown(id, true)
+	}
+	for _, id := range s.reverted {
+		c.RestartUnclean(id, images[id])
+	}
+	c.requireActive()
+	c.World.RunFor(10 * time.Second)
+	// The attempt proposes the old contents again, under versions above those of the forgotten writes.
+	if c.takeCheckpoint() == nil {
+		t.Fatal("a checkpoint succeeded without all primaries")
+	}
+	return c
+}
+
+func (s imageSchedule) returnPrimaries(c *scriptedCluster) {
+	for _, id := range s.absent {
+		if s.isPaused {
+			c.Node(id).Process.Resume()
+			c.SetDown(id, false)
+		} else {
+			c.RestartUnclean(id, c.Node(id).Store.Snapshot())
+		}
+		c.requireActive()
+	}
+	c.World.RunFor(10 * time.Second)
+}
+
+func TestWritesThatAnImageLacksAreReinstated(t *testing.T) {
+	for _, s := range []imageSchedule{
+		{reverted: []ring.NodeID{1}, absent: []ring.NodeID{2, 3}},
+		{reverted: []ring.NodeID{3}, absent: []ring.NodeID{1, 2}},
+		{reverted: []ring.NodeID{1, 2}, absent: []ring.NodeID{3}},
+		{reverted: []ring.NodeID{2, 3}, absent: []ring.NodeID{1}},
+	} {
+		for flags := range 16 {
+			s.isCheckpointedBefore, s.isCheckpointedAfter, s.isPaused = flags&1 != 0, flags&2 != 0, flags&4 != 0
+			isReadEarly := flags&8 != 0
+			t.Run(fmt.Sprintf("%+v is_read_early=%t", s, isReadEarly), func(t *testing.T) {
+				c := s.forgetWrites(t)
+				s.returnPrimaries(c)
+				for _, key := range []catalog.Key{firstKey, secondKey, createdKey} {
+					if isReadEarly {
+						c.readValue(key)
+					}
+				}
+				// A coordinator that was paused learns from the first attempt that its ballot has ended.
+				if c.takeCheckpoint() != nil {
+					c.requireNoError(c.takeCheckpoint())
+				}
+				c.requireValueOnEveryPrimary(firstKey, 2)
+				c.requireValueOnEveryPrimary(secondKey, 0)
+				c.requireValueOnEveryPrimary(createdKey, 2)
+			})
+		}
+	}
+}
+
+func (c *scriptedCluster) readValue(key catalog.Key) (value uint64) {
+	c.t.Helper()
+	c.requireNoError(c.runTask(c.gateway, func() (err error) {
+		value, err = executeOperation(c.gateway, key, operation{})
+		return err
+	}))
+	return value
+}
+
+var oneImageSchedule = imageSchedule{reverted: []ring.NodeID{1}, absent: []ring.NodeID{2, 3}}
+
+func TestRecoveryOfOneHolderReinstatesItsWrites(t *testing.T) {
+	c := oneImageSchedule.forgetWrites(t)
+	imageSchedule{absent: []ring.NodeID{2}}.returnPrimaries(c)
+	c.requireValue(firstKey, 2)
+	c.requireValue(secondKey, 0)
+	c.requireValue(createdKey, 2)
+}
+
+func TestForgottenWriteDoesNotReplaceALaterOne(t *testing.T) {
+	c := oneImageSchedule.forgetWrites(t)
+	c.writeValue(firstKey, 3)
+	c.writeValue(secondKey, 3)
+	c.writeValue(createdKey, 0)
+	oneImageSchedule.returnPrimaries(c)
+	c.requireNoError(c.takeCheckpoint())
+	c.requireValue(firstKey, 3)
+	c.requireValue(secondKey, 3)
+	c.requireValue(createdKey, 0)
+}
+
+// The disks equal those after an unacknowledged write that the first primary has not synced before its crash.
+func TestWriteIsNotReinstatedAfterARestrictingChange(t *testing.T) {
+	c := oneImageSchedule.forgetWrites(t)
+	c.Publisher.Publish(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}))
+	seen := c.readValue(firstKey)
+	oneImageSchedule.returnPrimaries(c)
+	c.requireNoError(c.takeCheckpoint())
+	c.requireValue(firstKey, seen)
+}
+
+func TestReadFromRecentImageWhileOtherHoldersAreDown(t *testing.T) {
+	value := oneImageSchedule.forgetWrites(t).readValue(firstKey)
+	testutil.ExpectFailure(t, "a read returns the value of an unrecognized disk image", value == 1)
+}
