@@ -39,6 +39,7 @@ type Device struct {
 	plainCopies *plainCopyCache
 	// quarantine holds the copies that inventories report as corrupt.
 	quarantine quarantine
+	announced  announcedBytes
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
 	stateMutex          sync.Mutex

@@ -81,9 +81,9 @@ func (s *Server) handlePut(caller rpc.Peer, request *putRequest, respond func(*p
 		respond(nil, err)
 	case request.IsBulk():
 		// Store.PrepareBlob blocks for a copy that has its own file.
-		s.environment.Runtime.Go(func() { storeCopy(device, request, respond) })
+		s.environment.Runtime.Go(func() { s.storeCopy(device, request, respond) })
 	default:
-		storeCopy(device, request, respond)
+		s.storeCopy(device, request, respond)
 	}
 }
 
@@ -98,8 +98,12 @@ func checkFollowingBytes(device *Device, followingBytes uint64) error {
 	return nil
 }
 
-func storeCopy(device *Device, request *putRequest, respond func(*putReply, error)) {
-	if err := checkFollowingBytes(device, request.FollowingBytes); err != nil {
+func (s *Server) storeCopy(device *Device, request *putRequest, respond func(*putReply, error)) {
+	extent := announcement{blob: request.Header.ID, followingBytes: request.FollowingBytes, receivedAt: s.environment.Runtime.Now()}
+	if bucket := s.environment.Maps.Current().FindBucket(request.Owner.Bucket()); bucket != nil {
+		extent.tenant = bucket.Tenant
+	}
+	if err := device.announced.admitExtent(device, extent); err != nil {
 		respond(nil, err)
 		return
 	}
