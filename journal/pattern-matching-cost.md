@@ -11,7 +11,7 @@ each value of the policy.
 the request. CORS patterns are converted when they are loaded. What remains expensive, and the validation of a new policy, runs one at a time for each
 tenant. A match is skipped if its client has left.
 
-**Cost.** An automaton takes 4.5 bytes for each byte of its patterns. All unsigned requests share one processor for expensive matches. No stored
+**Cost.** An automaton takes 4.5 bytes for each byte of its patterns. The unsigned requests to one tenant's buckets share one processor for expensive matches. No stored
 document is refused.
 
 **Test.** `TestCostOfRepeatedDecisions`, `TestWildcardSetMatchesLikeMatchWildcard`, `TestCORSMatchConvertsNoPattern`, `TestGateway/expensive-matches`.

@@ -16,6 +16,17 @@ var gatewayGroups = []mutationGroup{
 		{"acl-is-checked-at-commit", "service/s3/write_constraints.go", "if w.setsACL {", "if false {"},
 		{"upload-acl-is-checked", "service/s3/write_constraints.go", "len(attributes.ACL) == 0", "true"},
 		{"quota-is-checked-at-commit", "service/s3/write_constraints.go", "w.quotas.checkQuotasUnder(m, w.size)", "nil"},
+		{"catalog-answer-is-confirmed", "service/s3/call.go", "c.request.operation.isAnsweredFromCatalog()", "false"},
+		{"purge-is-confirmed", "service/s3/auth.go", "bucket.State == catalog.BucketPurging", "false"},
+		{"comparison-needs-read", "service/s3/condition_access.go", "return a.requireAction(action)", "return nil"},
+		{"absence-is-hidden-from-owner", "service/s3/authorizer.go", "sharing.Policy != nil && !a.mayListKey(&sharing.Rules)", "false"},
+		{"presigned-payload-is-unsigned", "service/s3/condition_keys.go", "value = sigv4.UnsignedPayload", ""},
+		{"form-expansion-is-bounded", "service/s3/form_filename.go", "totalSize > maxFormPrefixSize", "false"},
+		{"connections-are-limited", "service/s3/http1/connection_limit.go", "s.MaxConnections == 0", "true"},
+		{"unknown-usage-refuses-write", "service/s3/quota.go", "err = cmp.Or(err, estimate.fetchErr)", ""},
+		{"append-only-key-keeps-parts", "domain/object/append_only.go", "found && authorizer.IsAppendOnly()", "found && authorizer == nil"},
+		{"unsigned-account-for-each-owner", "service/s3/auth.go", "return ^bucket.Tenant", "return tenant"},
+		{"copy-refuses-invalid-condition", "service/s3/uploader.go", "u.request.checkCopyConditions()", "nil"},
 	}},
 	{[]string{"internal/service/s3/access"}, []mutation{
 		{"wildcards-do-not-backtrack", "service/s3/access/wildcard_set.go",
@@ -26,8 +37,16 @@ var gatewayGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/listing"}, []mutation{
 		{"version-expansion-is-bounded", "domain/listing/expansion.go", "rowCount > int64(page.freeCount)", "rowCount < 0"},
+		{"empty-page-is-authorized", "domain/listing/pages.go", "Authorizer: query.Authorizer, Prefix:", "Prefix:"},
 	}},
 	{[]string{"internal/service/s3/admission"}, []mutation{
 		{"trickle-counts-as-stall", "service/s3/admission/memory.go", "p.client.progressBytes >= minProgressBytes", "true"},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"machine-keeps-part", "domain/object/machine_uploads.go", "u.command.checkKeptPart(&u.input.Current)", "error(nil)"},
+		{"edited-page-is-split", "domain/object/paging.go", "h.splitEditedPage(value, m.command.Edit)", "error(nil)"},
+	}},
+	{[]string{"internal/replication/blob"}, []mutation{
+		{"uploads-must-fit-together", "replication/blob/announced_bytes.go", "other.tenant == added.tenant", "other.blob == added.blob"},
 	}},
 }

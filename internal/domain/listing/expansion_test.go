@@ -3,6 +3,7 @@ package listing
 import (
 	"testing"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 )
 
@@ -30,4 +31,23 @@ func TestVersionPageReadsFewExcessVersions(t *testing.T) {
 		}
 		return err
 	})
+}
+
+type refusingAuthorizer struct{}
+
+func (refusingAuthorizer) Authorize(*catalog.Map) (catalog.Access, error) {
+	return catalog.Access{}, &object.Error{Code: object.CodeAccessDenied}
+}
+
+func TestEmptyRangeIsAuthorized(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	for _, query := range []Query{{}, {MaxKeys: 1, Prefix: "a", Marker: "b"}, {MaxKeys: 1, Prefix: endOfNames}} {
+		query.Bucket, query.Authorizer = testBucket, refusingAuthorizer{}
+		c.runTask(func() error {
+			if _, err := c.client.ListObjects(query); object.GetCode(err) != object.CodeAccessDenied {
+				t.Errorf("prefix=%q: error=%v, expected AccessDenied", query.Prefix, err)
+			}
+			return nil
+		})
+	}
 }

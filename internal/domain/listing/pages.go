@@ -198,12 +198,14 @@ func listPage[Row any](
 	c *Client, query Query, v view, includesMarker bool, concurrency int, appendRows rowAppender[Row],
 ) (pageBuilder, []Row, error) {
 	page := pageBuilder{freeCount: min(query.MaxKeys, MaxPageSize)}
-	if page.freeCount <= 0 {
-		return page, nil, nil
+	t, from := c.startTraversal(query.Bucket), findStart(query.Prefix, query.Delimiter, query.Marker, includesMarker)
+	if page.freeCount <= 0 || from >= min(query.Prefix+endOfNames, endOfNames) {
+		// The page is empty, but a shard must still refuse a request that a stale catalog has authorized.
+		_, err := t.scanItems(Query{Bucket: query.Bucket, Authorizer: query.Authorizer, Prefix: getSuccessor("")}, v, "", 1)
+		return page, nil, err
 	}
 	var rows []Row
-	t := c.startTraversal(query.Bucket)
-	for from := findStart(query.Prefix, query.Delimiter, query.Marker, includesMarker); ; {
+	for {
 		limit := page.freeCount + 1
 		items, err := t.scanItems(query, v, from, limit)
 		if err != nil {

@@ -45,6 +45,8 @@ type command struct {
 	RepageUploads *repageUploadsCommand
 	// Only a node may issue DropLost, from rpc.ClusterVersion3.
 	DropLost *dropLostCommand
+	// KeepsPart refuses a PutPart that would change a part. Earlier releases skip it.
+	KeepsPart bool
 }
 
 // selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -163,6 +165,8 @@ type repageCommand struct {
 	Added    *pageRef
 	// Spilled holds the versions of the record that Added contains, as its writer read them.
 	Spilled []descriptor
+	// Following, from rpc.ClusterVersion3, holds the pages after Added into which the one of Replaced is split.
+	Following []pageRef
 }
 
 // repageUploadsCommand stores the remaining uploads of Replaced, followed by Spilled, in the page Added.

@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -197,6 +197,7 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendInt64(o, z.DropLost.Deadline)
 	}
+	o = msgp.AppendBool(o, z.KeepsPart)
 	return
 }
 
@@ -710,6 +711,14 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsPart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsPart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -816,6 +825,7 @@ func (z *command) Msgsize() (s int) {
 		}
 		s += msgp.Int64Size
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1843,8 +1853,8 @@ func (z *removeCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *repageCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced)))
 	for za0001 := range z.Replaced {
 		o, err = z.Replaced[za0001].MarshalMsg(o)
@@ -1867,6 +1877,14 @@ func (z *repageCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Spilled[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Spilled", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Following)))
+	for za0003 := range z.Following {
+		o, err = z.Following[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Following", za0003)
 			return
 		}
 	}
@@ -1951,6 +1969,31 @@ func (z *repageCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Following")
+			return
+		}
+		if zb0004 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Following) >= int(zb0004) {
+			z.Following = (z.Following)[:zb0004]
+		} else {
+			z.Following = make([]pageRef, zb0004)
+		}
+		for za0003 := range z.Following {
+			bts, err = z.Following[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Following", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1977,6 +2020,10 @@ func (z *repageCommand) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Spilled {
 		s += z.Spilled[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Following {
+		s += z.Following[za0003].Msgsize()
 	}
 	return
 }

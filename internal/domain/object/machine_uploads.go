@@ -171,6 +171,9 @@ func (u *update) putPart() (*register.State, error) {
 	if _, partNumber := u.input.Key.Part(); stored.Number != int(partNumber) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "part_number=%d does not match key=%v", stored.Number, u.input.Key)
 	}
+	if err := u.command.checkKeptPart(&u.input.Current); err != nil {
+		return nil, err
+	}
 	stored.Timestamp = u.issueTimestamp()
 	return &register.State{Value: encode(&stored)}, nil
 }

@@ -292,6 +292,9 @@ func (u *update) exchangePages(pages *[]pageRef, request *repageCommand) error {
 		destinationCount += request.Added.VersionCount
 		*pages = append(*pages, *request.Added)
 	}
+	for _, ref := range request.Following {
+		destinationCount, *pages = destinationCount+ref.VersionCount, append(*pages, ref)
+	}
 	switch {
 	case sourceCount < destinationCount && len(request.Replaced) > 0:
 		// A version of a replaced page has been removed since the issuer read it.

@@ -26,6 +26,11 @@ func readMetadataBlob[T any, P interface {
 	if message, found := decoded.Find(ref.ID); found {
 		return message, nil
 	}
+	release, err := h.admitMetadataRead(ref)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	encoded, err := h.blobs.ReadAll(h.key, ref, nil)
 	if err != nil {
 		return nil, convertError(err, CodeServiceUnavailable)

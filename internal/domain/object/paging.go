@@ -42,7 +42,7 @@ func isPagingRefusal(err error) bool {
 
 // retryWithPaging takes the lock of the key from the first attempt that writes a page.
 func (h *objectRequest) retryWithPaging(m *mutation, refusal error) (applied result, err error) {
-	lock, isLocked := h.pagingLocks[xxh3.HashString(string(h.key))%pagingLockCount], false
+	lock, isLocked := h.getTenantLimits().pagingLocks[xxh3.HashString(string(h.key))%pagingLockCount], false
 	defer func() {
 		if isLocked {
 			lock.Release(1)
@@ -117,6 +117,9 @@ func (h *objectRequest) attachPagedVersion(m *mutation, value *objectValue) erro
 		s = m.command.Delete.Selector
 	case m.command.Edit != nil:
 		s = m.command.Edit.Selector
+		if err := h.splitEditedPage(value, m.command.Edit); err != nil {
+			return err
+		}
 	case m.command.Remove != nil:
 		s = m.command.Remove.Selector
 	}

@@ -7,6 +7,7 @@ package object
 
 import (
 	"errors"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -50,9 +51,9 @@ type Service struct {
 	pages          *lru.Cache[blob.ID, *page]
 	uploadPages    *lru.Cache[blob.ID, *uploadPage]
 	manifests      *lru.Cache[blob.ID, *manifest]
-	// pagingLocks, selected by a hash of the key, keep local requests from rewriting one page at once.
-	pagingLocks [pagingLockCount]*sched.Semaphore
-	minPartSize uint64
+	// limitsByTenant maps catalog.TenantID to *tenantLimits.
+	limitsByTenant sync.Map
+	minPartSize    uint64
 	// streamingThreshold is the size above which a body of known length is streamed.
 	streamingThreshold int64
 }
@@ -66,9 +67,6 @@ func NewService(environment catalog.Environment, records Records, blobs *blob.Cl
 	s.pages = lru.New[blob.ID, *page](metadataCacheCapacity, nil)
 	s.uploadPages = lru.New[blob.ID, *uploadPage](metadataCacheCapacity, nil)
 	s.manifests = lru.New[blob.ID, *manifest](metadataCacheCapacity, nil)
-	for index := range s.pagingLocks {
-		s.pagingLocks[index] = sched.NewSemaphore(s.runtime, 1)
-	}
 	return s
 }
 

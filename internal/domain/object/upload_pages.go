@@ -17,13 +17,18 @@ func (s *Service) ListUploads(target Target) ([]UploadInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	uploads, err := h.readAllUploads(&value)
-	if err != nil {
-		return nil, err
-	}
-	infos := make([]UploadInfo, len(uploads))
-	for index := range uploads {
-		infos[index] = uploads[index].makeInfo()
+	// The attributes of all pages together can occupy 100 MiB, so only one page is held at a time.
+	var infos []UploadInfo
+	for pageIndex := range len(value.UploadPages) + 1 {
+		uploads := value.Uploads
+		if pageIndex < len(value.UploadPages) {
+			if uploads, err = h.readUploadPage(&value.UploadPages[pageIndex]); err != nil {
+				return nil, err
+			}
+		}
+		for index := range uploads {
+			infos = append(infos, uploads[index].makeInfo())
+		}
 	}
 	return infos, nil
 }

@@ -147,6 +147,9 @@ func (h *objectRequest) countPart(m *mutation) error {
 	if stored == nil || stored.Blob.Size == 0 || m.isPartCounted {
 		return nil
 	}
+	if err := h.precheckKeptPart(m); err != nil {
+		return err
+	}
 	id, _ := m.key.Part()
 	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{id, int64(stored.Blob.Size)}}})
 	m.isPartCounted = err == nil
@@ -164,12 +167,15 @@ func (h *objectRequest) putPart(upload *openUpload, partNumber int, payload Payl
 			upload.ChecksumAlgorithm)
 	}
 	stored := &part{Number: partNumber}
+	if err := h.checkAppendedPart(); err != nil {
+		return nil, err
+	}
 	payload.Reader = &partReader{source: payload.Reader, objectRequest: h, upload: upload.ID}
 	if upload.ChecksumAlgorithm == checksum.None {
 		payload.Reader = newCRCReader(payload.Reader, stored)
 	}
 	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))
-	m := &mutation{key: key, command: command{PutPart: stored}, blobRef: &stored.Blob}
+	m := &mutation{key: key, command: command{PutPart: stored, KeepsPart: h.isAppendOnly()}, blobRef: &stored.Blob}
 	applied, err := h.commitPayload(m, &payload)
 	if err != nil && m.isPartCounted {
 		// The usage has grown, so the code must not be one that rules out an effect.

@@ -46,6 +46,9 @@ func (r *request) parseTagsAndLock() error {
 		return newArgumentError("x-amz-tagging", r.header("x-amz-tagging"), "URL query parameters")
 	}
 	for _, tag := range tags {
+		if !isXMLText(tag.Name) || !isXMLText(tag.Value) {
+			return newError(object.CodeInvalidTag, "The tag with key=%.64q has a character that XML cannot hold.", tag.Name)
+		}
 		r.tags = append(r.tags, object.Tag{Key: tag.Name, Value: tag.Value})
 	}
 	r.lock, err = r.parseLockHeaders()

@@ -84,10 +84,21 @@ func (r *requester) checkCredential(m *catalog.Map) error {
 	return nil
 }
 
+// selectAccount returns the ID under which admission control counts a request of tenant. The unsigned requests to each owner's
+// buckets have their own, so that they exclude neither the owner nor those to other owners.
+func (r *requester) selectAccount(tenant catalog.TenantID) catalog.TenantID {
+	if tenant == access.Anonymous {
+		if bucket := r.catalog.FindBucketByName(r.request.bucketName); bucket != nil {
+			return ^bucket.Tenant
+		}
+	}
+	return tenant
+}
+
 // runAnonymously subjects work that precedes authentication to admission control.
 func (r *requester) runAnonymously(work func() error) error {
 	var permit admission.Permit
-	if !r.handler.admission.Admit(&permit, access.Anonymous, r.request.exchange, r.request.startedAt) {
+	if !r.handler.admission.Admit(&permit, r.selectAccount(access.Anonymous), r.request.exchange, r.request.startedAt) {
 		return errSlowDown
 	}
 	defer permit.Release()
@@ -115,6 +126,13 @@ func validateBucketName(name string) error {
 // owner that the header ownerHeader expects.
 func (r *requester) findBucket(name, ownerHeader string) (*catalog.Bucket, error) {
 	bucket := r.catalog.FindBucketByName(name)
+	// A preflight request has no credential, and ignores the bucket's state.
+	if bucket != nil && bucket.State == catalog.BucketPurging && r.credential != nil {
+		if err := r.confirmPurge(bucket); err != nil {
+			return nil, err
+		}
+		bucket = r.catalog.FindBucketByName(name)
+	}
 	if bucket == nil {
 		// The catalog holds only valid names, so a name that is found needs no validation.
 		if err := validateBucketName(name); err != nil {

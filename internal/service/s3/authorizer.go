@@ -23,6 +23,8 @@ type authorizer struct {
 	// bucket is the entry under which start ran.
 	bucket *catalog.Bucket
 	key    string
+	// entryETag is the condition of an entry of DeleteObjects, which stands for If-Match.
+	entryETag string
 	// isProvisional leaves the policy to a later decision that knows the request's document.
 	isProvisional bool
 
@@ -42,7 +44,8 @@ func (a *authorizer) start() error {
 	}
 	a.sharing = sharing
 	tenant := a.requester.tenant()
-	a.needsVersion = tenant != a.bucket.Tenant && a.action.UsesVersion() || sharing.DependsOnVersion(tenant, a.action)
+	a.needsVersion = sharing.DependsOnVersion(tenant, a.action) ||
+		a.action.UsesVersion() && (tenant != a.bucket.Tenant || sharing.Policy != nil && !a.mayListKey(&sharing.Rules))
 	_, err = a.Authorize(a.requester.catalog)
 	return err
 }
@@ -147,6 +150,9 @@ func (a *authorizer) checkKeyScope(bucket *catalog.Bucket) error {
 	return err
 }
 
+// IsAppendOnly implements object.AppendOnlyAuthorizer.
+func (a *authorizer) IsAppendOnly() bool { return a.requester.credential.IsAppendOnly }
+
 func (a *authorizer) NeedsVersion() bool { return a.needsVersion }
 
 func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
@@ -208,7 +214,12 @@ func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
 		IsRootKey:   a.requester.credential.IsRoot,
 		IsNewTenant: dereference(a.requester.catalog.FindTenant(a.requester.tenant())).CreationRevision > 0,
 		Conditions:  &a.requester.conditions,
-		FindValue:   func(key access.Key) (string, bool) { return a.requester.findConditionValue(key, existingTags) },
+		FindValue: func(key access.Key) (string, bool) {
+			if a.entryETag != "" && key.Name == "s3:if-match" {
+				return a.entryETag, true
+			}
+			return a.requester.findConditionValue(key, existingTags)
+		},
 	}
 }
 

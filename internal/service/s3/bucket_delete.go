@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/transport/rpc"
 )
@@ -18,9 +19,9 @@ const (
 var errBucketNotEmpty = newError("BucketNotEmpty", "The bucket is not empty.")
 
 // deleteBucket blocks writes, checks that the bucket is empty, and then deletes or reactivates it.
-// If the gateway fails in between, the controller reactivates the bucket.
+// If the gateway fails in between, another request or the controller reactivates the bucket.
 func (h bucketHandler) deleteBucket() error {
-	if h.hasListedVersion() {
+	if h.requester.handler.hasListedVersion(h.target.makeListQuery()) {
 		return errBucketNotEmpty
 	}
 	marked, err := h.setBucketState(h.target.bucket.Revision, catalog.BucketDeleting)
@@ -52,17 +53,13 @@ func (h bucketHandler) deleteBucket() error {
 
 // hasListedVersion reports whether the first key in the index has a version. It lets DeleteBucket
 // refuse a bucket that is in use without blocking its writers.
-func (h bucketHandler) hasListedVersion() bool {
-	query := h.target.makeListQuery()
+func (h *Handler) hasListedVersion(query listing.Query) bool {
 	query.MaxKeys = 1
 	page, err := h.listings.ListVersions(query, "")
 	if err != nil || len(page.Versions) == 0 {
 		return false
 	}
-	list, err := h.objects.ListVersions(object.Target{
-		Bucket: h.target.bucket.ID, Name: page.Versions[0].Name, Authorizer: &h.target.authorizer,
-	}, "", 1)
-	return err == nil && len(list.Versions) > 0
+	return h.hasVersion(object.Target{Bucket: query.Bucket, Name: page.Versions[0].Name, Authorizer: query.Authorizer})
 }
 
 // setBucketState returns a reply whenever the change is known to be committed, also with an error.

@@ -87,11 +87,13 @@ func (c *call) run() error {
 		return err
 	}
 	// A refusal must be cheap, so it precedes the verification. A forged request holds its permit only until that fails.
-	if !c.handler.admission.Admit(&c.permit, c.requester.tenant(), c.request.exchange, c.request.startedAt) {
+	if !c.handler.admission.Admit(&c.permit, c.requester.selectAccount(c.requester.tenant()), c.request.exchange, c.request.startedAt) {
 		_ = c.request.route() // It only names the operation for the metrics and the access log.
 		return errSlowDown
 	}
 	defer c.permit.Release()
+	c.request.exchange.SetProtected(true)
+	defer c.request.exchange.SetProtected(false)
 	c.requester.throttle = c.permit.Tenant()
 	if err := c.requester.verifySignature(); err != nil {
 		return err
@@ -105,13 +107,21 @@ func (c *call) run() error {
 	if err := c.target.authorize(); err != nil {
 		return err
 	}
+	if c.request.operation.isAnsweredFromCatalog() {
+		if err := c.requester.confirmCatalog(c.target.bucket); err != nil {
+			return err
+		}
+		if err := c.target.authorize(); err != nil {
+			return err
+		}
+	}
 	if !c.request.operation.streamsBody {
 		if err := c.request.readDocument(&c.permit, c.target.estimateResponseMemory); err != nil {
 			return err
 		}
 		c.permit.AcquireSlots(classifyOperation(c.request.operation.name), int64(len(c.request.document)))
 	}
-	err := c.request.operation.handle(c)
+	err := c.handleOperation()
 	c.permit.ReleaseSlots(object.GetCode(err) == object.CodeNoSuchKey)
 	return c.requester.explainImplicitCondition(err)
 }

@@ -38,6 +38,18 @@ var conditionReaders = func() map[string]conditionReader {
 			}
 			return "AWS4-HMAC-SHA256", r.request.signature.Scheme != sigv4.Anonymous
 		},
+		"s3:x-amz-content-sha256": func(r *requester) (string, bool) {
+			value, scheme := r.request.header("x-amz-content-sha256"), r.request.signature.Scheme
+			if value == "" && (scheme == sigv4.PresignedV4 || scheme == sigv4.PresignedV2) {
+				value = sigv4.UnsignedPayload
+			}
+			// Nothing verifies that header of a form.
+			return value, value != "" && r.request.form == nil
+		},
+		"s3:max-keys": func(r *requester) (string, bool) {
+			count, err := parseCount(r.request.Query, "max-keys", -1)
+			return strconv.Itoa(count), err == nil && count >= 0
+		},
 		// The source is decoded, so that no other spelling of it escapes a denial.
 		"s3:" + copySourceHeader: func(r *requester) (string, bool) {
 			bucketName, key, _, err := parseCopySource(r.request.header(copySourceHeader))
@@ -64,11 +76,11 @@ var conditionReaders = func() map[string]conditionReader {
 			return legalHoldNames[r.request.lock.LegalHold], r.request.lock.LegalHold != object.LegalHoldUnset
 		},
 	}
-	for _, name := range []string{"prefix", "delimiter", "max-keys"} {
+	for _, name := range []string{"prefix", "delimiter"} {
 		readers["s3:"+name] = readParameter(name)
 	}
 	for _, name := range append([]string{
-		"if-match", "if-none-match", "x-amz-content-sha256", "x-amz-metadata-directive", "x-amz-storage-class",
+		"if-match", "if-none-match", "x-amz-metadata-directive", "x-amz-storage-class",
 	}, aclHeaders...) {
 		readers["s3:"+name] = readHeader(name)
 	}

@@ -75,7 +75,10 @@ func (r *request) readForm() error {
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			source.N, r.form.file = math.MaxInt64, part
-			r.key = strings.ReplaceAll(r.form.fields.Get("key"), "${filename}", part.FileName())
+			if err := r.form.expandFilename(part.FileName()); err != nil {
+				return err
+			}
+			r.key = r.form.fields.Get("key")
 			if r.key == "" {
 				return newError(object.CodeInvalidArgument, "The form has no key before its file.")
 			}
@@ -97,7 +100,8 @@ func (r *requester) authenticateForm() error {
 	if r.request.Headers.Has("authorization") {
 		return newError(object.CodeInvalidArgument, "A POST upload is signed in its form, and not in the Authorization header.")
 	}
-	if err := r.runAnonymously(r.request.readForm); err != nil {
+	// The fields name the tenant. Like headers they precede admission, so that no unsigned request can exclude a signed one.
+	if err := r.request.readForm(); err != nil {
 		return err
 	}
 	if err := r.request.signature.ParseForm(r.request.form.fields); err != nil {
@@ -113,7 +117,7 @@ func (r *requester) authenticateForm() error {
 		}
 	}
 	if encodedPolicy != "" {
-		if err := r.request.checkFormPolicy(encodedPolicy); err != nil {
+		if err := r.evaluateFormPolicy(encodedPolicy); err != nil {
 			return err
 		}
 	}

@@ -71,6 +71,13 @@ func TestGateway(t *testing.T) {
 		"prefix-encoding": testPrefixEncoding, "part-gaps": testPartNumberGaps, "character-references": testCharacterReferences,
 		"unread-responses": testUnreadResponses, "unread-document": testUnauthorizedDocumentIsNotRead, "expensive-matches": testExpensiveMatches,
 		"commit-acls": testACLSettingsAtCommit, "commit-quotas": testQuotasAtCommit,
+		"condition-values": testConditionValues, "owner-absence": testAbsenceIsHiddenFromOwner, "compared-reads": testComparisonNeedsRead,
+		"entry-etags": testEntryETagIsConditionValue, "stale-revocation": testRevocationAtStaleGateway, "stale-purge": testPurgeCancelAtStaleGateway,
+		"abandoned-deletion": testAbandonedBucketDeletion, "idle-forms": testIdleFormsHoldNoPermit, "form-filename": testFormFilename,
+		"connection-limit": testConnectionLimit, "usage-failures": testUsageFailures, "header-tabs": testSignedTab, "listed-time": testListedTime,
+		"control-characters": testControlCharactersOutsideKeys, "append-only-parts": testAppendOnlyParts,
+		"unsigned-accounts": testUnsignedRequestsOfTwoOwners, "copy-conditions": testInvalidCopyConditions,
+		"policy-variable": testEscapedPolicyVariable,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -136,9 +136,9 @@ func testAppendOnlyKey(f *fixture) {
 	client.send("PUT", "/key", "original", "x-amz-tagging: a=b").expect("200")
 	client.send("PUT", "/source", "other", "x-amz-tagging: a=b").expect("200")
 	client.send("PUT", "/copy", "", source).expect("200")
-	for _, key := range []string{"/key", "/parts"} {
+	for key, partWriter := range map[string]*fixture{"/key": f, "/parts": client} {
 		upload := client.createUpload(key)
-		parts := formatPartList(client.send("PUT", upload+"&partNumber=1", "other").expect("200").header.Get("etag"))
+		parts := formatPartList(partWriter.send("PUT", upload+"&partNumber=1", "other").expect("200").header.Get("etag"))
 		client.send("POST", upload, parts).expect(map[string]string{"/key": denied, "/parts": "200"}[key])
 	}
 	client.send("DELETE", client.createUpload("/key"), "").expect("204")

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"strings"
-	"unicode/utf8"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
@@ -81,7 +81,7 @@ func (w *listWriter) encodeVersion1Prefix() string {
 	}
 	var encoded []byte
 	for text := range strings.SplitSeq(w.query.Prefix, "") {
-		if !utf8.ValidString(text) || strings.ContainsAny(text, "%+\ufffe\uffff") || text < " " && !strings.ContainsAny(text, "\t\n\r") {
+		if !isXMLText(text) || text == "%" || text == "+" {
 			encoded = sigv4.AppendEscapedPath(encoded, text)
 		} else {
 			encoded = append(encoded, text...)
@@ -123,7 +123,8 @@ func (h listingHandler) sendObjects(writer *listWriter, page *listing.ObjectPage
 		entry := &page.Objects[index]
 		writer.openElement("Contents")
 		writer.addKey("Key", entry.Name)
-		writer.addTime("LastModified", entry.LastModified)
+		// The AWS CLI compares this time with that of a downloaded file, which has whole seconds.
+		writer.addTime("LastModified", entry.LastModified.Truncate(time.Second))
 		writer.addVersionContents(&entry.CurrentVersion)
 		if includesOwner {
 			writer.addTenant("Owner", owner)

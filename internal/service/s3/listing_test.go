@@ -76,3 +76,9 @@ func testPrefixEncoding(f *fixture) {
 		checkEqual(f, "decoded Prefix", testutil.MustSucceed(url.QueryUnescape(result.Prefix)), prefix)
 	}
 }
+
+func testListedTime(f *fixture) {
+	f.send("PUT", "/key", "").expect("200")
+	modifiedAt := parseHTTPTime(f.send("HEAD", "/key", "").header.Get("Last-Modified"))
+	checkEqual(f, "LastModified", f.send("GET", "?list-type=2", "").joinElements("LastModified"), formatXMLTime(modifiedAt))
+}

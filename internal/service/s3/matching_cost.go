@@ -24,7 +24,7 @@ func (r *request) measureInput() int {
 // computeAnonymously admits expensive work that precedes authentication.
 func (r *requester) computeAnonymously(work func()) error {
 	return r.runAnonymously(func() error {
-		return r.runComputation(r.handler.admission.FindTenant(access.Anonymous), work)
+		return r.runComputation(r.handler.admission.FindTenant(r.selectAccount(access.Anonymous)), work)
 	})
 }
 
@@ -36,6 +36,18 @@ func (r *requester) runComputation(tenant *admission.Tenant, work func()) (err e
 		}
 	})
 	return err
+}
+
+// evaluateFormPolicy is checkFormPolicy, which can compare each condition with each element of Content-Type, with admission.
+func (r *requester) evaluateFormPolicy(encoded string) (policyErr error) {
+	const costFactor = 16
+	if costFactor*len(encoded)*len(r.request.form.fields.Get("content-type")) <= maxSharedMatchCost {
+		return r.request.checkFormPolicy(encoded)
+	}
+	if err := r.computeAnonymously(func() { policyErr = r.request.checkFormPolicy(encoded) }); err != nil {
+		return err
+	}
+	return policyErr
 }
 
 // evaluateRules is rules.Allows with a bound on the processors that the requester's tenant uses.

@@ -124,7 +124,7 @@ func (h multipartHandler) completeUpload() error {
 	input := object.CompleteUploadInput{Target: h.target.makeObjectTarget(), UploadID: h.request.parameter("uploadId")}
 	var errs [5]error
 	input.Parts, errs[0] = parseCompletedParts(h.request.document)
-	input.Conditions, errs[1] = h.requester.parseWriteConditions()
+	input.Conditions, errs[1] = h.parseAuthorizedConditions()
 	input.Checksum, errs[2] = h.request.parseChecksumHeaders()
 	input.ChecksumType, errs[3] = h.request.parseChecksumType()
 	input.Size, errs[4] = parseOptionalSize(h.request.Headers, "x-amz-mp-object-size")

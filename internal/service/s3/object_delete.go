@@ -45,9 +45,12 @@ func (h objectHandler) deleteObject() error {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
+	if err := h.target.authorizer.authorizeDeleteConditions(&input); err != nil {
+		return err
+	}
 	output, err := h.objects.Delete(input)
 	if err != nil {
-		return err
+		return h.target.authorizer.hideAbsence(err)
 	}
 	h.response.setHeader(versionIDHeader, string(output.VersionID))
 	if output.IsDeleteMarker {
@@ -100,8 +103,12 @@ func (h objectHandler) deleteObjects() error {
 func (h objectHandler) authorizeDeletion(input *object.DeleteInput) (err error) {
 	entry := &authorizer{
 		requester: h.requester, action: access.DeleteObject.ForVersion(string(input.VersionID)), bucket: h.target.bucket, key: input.Name,
+		entryETag: input.Conditions.IfMatch,
 	}
 	if err = entry.start(); err != nil {
+		return err
+	}
+	if err = entry.authorizeDeleteConditions(input); err != nil {
 		return err
 	}
 	input.Target = entry.makeTarget()
@@ -110,6 +117,9 @@ func (h objectHandler) authorizeDeletion(input *object.DeleteInput) (err error) 
 }
 
 func (h objectHandler) addDeletionResult(writer *xmlWriter, entry *object.Deletion) {
+	if entryAuthorizer, found := entry.Input.Authorizer.(*authorizer); found {
+		entry.Err = entryAuthorizer.hideAbsence(entry.Err)
+	}
 	if entry.Err != nil {
 		writer.openElement("Error")
 	} else {

@@ -25,7 +25,7 @@ func (h writeHandler) putObject() error {
 // storeObject executes PutObject or PostObject and sets the response headers.
 func (h writeHandler) storeObject() (output object.PutOutput, err error) {
 	attributes, attributesErr := h.parseAttributes()
-	conditions, conditionsErr := h.requester.parseWriteConditions()
+	conditions, conditionsErr := h.parseAuthorizedConditions()
 	if err := cmp.Or(attributesErr, conditionsErr); err != nil {
 		return output, err
 	}
@@ -60,7 +60,7 @@ func (h writeHandler) copyObject() (err error) {
 	input := object.CopyInput{Target: h.target.makeObjectTarget(), SetsStorageClass: h.request.header(storageClassHeader) != ""}
 	var errs [5]error
 	input.Attributes, errs[0] = h.parseAttributes()
-	input.Conditions, errs[1] = h.requester.parseWriteConditions()
+	input.Conditions, errs[1] = h.parseAuthorizedConditions()
 	input.ReplacesHeaders, errs[2] = h.request.parseDirective("x-amz-metadata-directive")
 	input.ReplacesTags, errs[3] = h.request.parseDirective(taggingDirectiveHeader)
 	input.ChecksumAlgorithm, errs[4] = h.request.parseChecksumAlgorithm()

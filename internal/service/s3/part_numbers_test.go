@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 )
 
@@ -24,4 +25,19 @@ func testPartNumberGaps(f *fixture) {
 		checkEqual(f, "bytes of part_number="+number, f.send("GET", "/key?partNumber="+number, "").expect("206").body, content)
 		marker = page.joinElements("NextPartNumberMarker")
 	}
+}
+
+func testAppendOnlyParts(f *fixture) {
+	client := f.withNewKey(catalog.AccessKey{IsAppendOnly: true})
+	f.send("PUT", "/source", "copied").expect("200")
+	upload := "/key?uploadId=" + f.send("POST", "/key?uploads", "").expect("200").joinElements("UploadId")
+	etag := f.send("PUT", upload+"&partNumber=1", "original").expect("200").header.Get("ETag")
+	client.send("PUT", upload+"&partNumber=1", "replaced").expect(denied)
+	client.send("PUT", upload+"&partNumber=1", "", copySourceHeader+": "+f.bucket+"/source").expect(denied)
+	client.send("PUT", upload+"&partNumber=1", "original").expect("200")
+	client.send("PUT", upload+"&partNumber=2", "added").expect("200")
+	f.send("PUT", "/key", "current").expect("200")
+	client.send("PUT", upload+"&partNumber=3", "added").expect(denied)
+	f.send("POST", upload, formatPartList(etag)).expect("200")
+	checkEqual(f, "body", f.send("GET", "/key", "").body, "original")
 }

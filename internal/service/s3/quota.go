@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -44,6 +45,8 @@ type usageEstimate struct {
 	mutex     sync.Mutex
 	usage     quotaUsage
 	fetchedAt time.Time
+	// fetchErr is the failure of the read at fetchedAt, which leaves usage unknown.
+	fetchErr error
 	// hasLocalWrites means that usage may count an overwritten key twice.
 	hasLocalWrites bool
 }
@@ -95,6 +98,10 @@ func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Us
 	for index, bucket := range buckets {
 		group.Go(func() (err error) {
 			usages[index], err = c.listings.GetUsage(bucket.ID)
+			if rpc.GetCode(err) == rpc.CodeNotFound {
+				// The bucket has been deleted since it was listed.
+				return nil
+			}
 			return err
 		})
 	}
@@ -138,8 +145,9 @@ func (q quotaChecker) checkQuotasUnder(m *catalog.Map, size int64) (err error) {
 		added := q.target.request.computeAddedUsage(size)
 		isOutdated := q.target.request.startedAt.Sub(estimate.fetchedAt) > usageLifetime
 		if err == nil && (isOutdated || estimate.hasLocalWrites && exceedsQuota(estimate.usage, added, quota)) {
-			err = q.refreshUsage(m, scope, estimate)
+			estimate.fetchErr = q.refreshUsage(m, scope, estimate)
 		}
+		err = cmp.Or(err, estimate.fetchErr)
 		if err == nil && exceedsQuota(estimate.usage, added, quota) {
 			err = newError("QuotaExceeded", "The write exceeds a quota: byte_count=%d max_byte_count=%d object_count=%d max_object_count=%d.",
 				estimate.usage.byteCount, quota.MaxByteCount, estimate.usage.objectCount, quota.MaxObjectCount)
@@ -167,7 +175,7 @@ func (r *quotaReader) Read(destination []byte) (int, error) {
 	return byteCount, err
 }
 
-// refreshUsage keeps the previous estimate for another usageLifetime after a failure, so that
+// refreshUsage sets fetchedAt also after a failure, so that
 // requests do not queue behind an unavailable index.
 func (q quotaChecker) refreshUsage(m *catalog.Map, scope quotaScope, estimate *usageEstimate) error {
 	buckets := []*catalog.Bucket{q.target.bucket}

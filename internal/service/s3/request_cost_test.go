@@ -8,7 +8,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
-	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/testing/testutil"
 )
@@ -63,7 +62,7 @@ func testExpensiveMatches(f *fixture) {
 	referer := "referer: " + strings.Repeat("a", 18000)
 	anonymous.send("GET", "/key", "").expect(denied)
 	var waiting []*rawExchange
-	f.handler.admission.FindTenant(access.Anonymous).RunExclusively(func() {
+	f.handler.admission.FindTenant(^f.key.Tenant).RunExclusively(func() {
 		for _, headers := range [][]string{{referer}, {headerList, "origin: a"}, {referer}} {
 			waiting = append(waiting, anonymous.sendHeaders("GET", "/key", "Content-Length: 0", headers...))
 		}
@@ -80,4 +79,18 @@ func testExpensiveMatches(f *fixture) {
 	waiting[2].readReply().expect("400 RequestTimeout")
 	waiting[0].readReply().expect(denied)
 	waiting[1].readReply().expect(denied).expectHeader("Access-Control-Allow-Origin", "*")
+}
+
+func testUnsignedRequestsOfTwoOwners(f *fixture) {
+	other := f.withNewTenant("other").withBucket(f.bucket + "-other")
+	other.send("PUT", "", "", "x-amz-acl: public-read").expect("200")
+	f.send("PUT", "?acl", "", "x-amz-acl: public-read-write").expect("200")
+	f.dependencies.Limits = admission.Limits{MaxRequests: 4}
+	f.startServer(ServerOptions{})
+	anonymous := f.withKey(catalog.AccessKey{})
+	for range 3 {
+		anonymous.startUpload("/key", 1)
+	}
+	anonymous.send("GET", "", "").expect("503 SlowDown")
+	anonymous.withBucket(other.bucket).send("GET", "", "").expect("200")
 }

@@ -19,6 +19,8 @@ type ServerOptions struct {
 	StallTimeout time.Duration
 	// MaxRequestAge is the time without data on its connection after which a request commits nothing. The default is 25 s.
 	MaxRequestAge time.Duration
+	// MaxConnections bounds the open connections. The default is 8,192, twice the requests that a Handler admits.
+	MaxConnections int
 }
 
 // Server serves a Handler over HTTP/1.1, the only version that S3 offers.
@@ -28,6 +30,7 @@ type Server = http1.Server
 func NewServer(handler *Handler, options ServerOptions) (*Server, error) {
 	s := &Server{Handle: handler.serve, StallTimeout: cmp.Or(options.StallTimeout, defaultStallTimeout), Logger: handler.failures.logger}
 	s.MaxRequestAge = cmp.Or(options.MaxRequestAge, defaultMaxRequestAge)
+	s.MaxConnections = cmp.Or(options.MaxConnections, 8192)
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		loader, err := newCertificateLoader(options.CertificateFile, options.KeyFile, handler.failures.logger)
 		if err != nil {

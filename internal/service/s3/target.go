@@ -34,8 +34,12 @@ func (t *target) authorize() (err error) {
 		requester: t.requester, action: action, bucket: t.bucket, key: t.request.key, isProvisional: t.request.operation.authorizesDocument,
 	}
 	if err = t.authorizer.start(); errors.Is(err, errBucketDeleting) ||
-		err == nil && t.request.key != "" && t.bucket.State == catalog.BucketDeleting {
+		err == nil && (t.request.key != "" || action == "ListBucketVersions") && t.bucket.State == catalog.BucketDeleting {
+		t.bucket = t.requester.cancelDeletionIfNotEmpty(t.bucket, t.request.key)
 		t.waitForDeletion(time.Now().Add(deletionWaitTimeout))
+		if t.bucket.State == catalog.BucketDeleting && action == access.PutObject {
+			t.bucket = t.requester.cancelDeletion(t.bucket)
+		}
 		t.authorizer.bucket = t.bucket
 		err = t.authorizer.start()
 	}

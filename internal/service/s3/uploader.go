@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strings"
@@ -91,7 +92,7 @@ func parseCopySource(text string) (bucketName, key string, versionID object.Vers
 // byteRange is nil for the whole source.
 func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySource, err error) {
 	bucketName, key, versionID, err := parseCopySource(u.request.header(copySourceHeader))
-	if err != nil {
+	if err = cmp.Or(err, u.request.checkCopyConditions()); err != nil {
 		return source, err
 	}
 	bucket, err := u.requester.findBucket(bucketName, "x-amz-source-expected-bucket-owner")
@@ -102,6 +103,7 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 	if err := sourceAuthorizer.start(); err != nil {
 		return source, err
 	}
+	sourceAuthorizer.bucket = u.requester.cancelDeletionIfNotEmpty(bucket, key)
 	source = object.CopySource{
 		Target:    sourceAuthorizer.makeTarget(),
 		VersionID: versionID, Conditions: u.request.parseReadConditions(copySourceHeader + "-"),

@@ -36,7 +36,7 @@ func formatXMLTime(moment time.Time) string { return moment.UTC().Format(xmlTime
 // parseHTTPTime returns the zero Time if text is in none of HTTP's formats.
 func parseHTTPTime(text string) time.Time {
 	if text != "" {
-		for _, layout := range [...]string{time.RFC1123, time.RFC1123Z, time.RFC850, time.ANSIC} {
+		for _, layout := range [...]string{"Mon, 2 Jan 2006 15:04:05 MST", time.RFC1123Z, time.RFC850, time.ANSIC} {
 			if parsed, err := time.Parse(layout, text); err == nil {
 				return parsed
 			}
@@ -155,6 +155,17 @@ func (r *request) parseReadConditions(prefix string) object.ReadConditions {
 		}
 	}
 	return conditions
+}
+
+// checkCopyConditions refuses the conditions that parseReadConditions would drop, because a copy overwrites its destination.
+func (r *request) checkCopyConditions() error {
+	for _, header := range r.Headers {
+		if strings.HasPrefix(header.Name, copySourceHeader+"-if-") &&
+			(header.Value == "" || strings.HasSuffix(header.Name, "-since") && parseHTTPTime(header.Value).IsZero()) {
+			return newArgumentError(header.Name, header.Value, "an ETag or an HTTP date")
+		}
+	}
+	return nil
 }
 
 // parseWriteConditions refuses an empty condition, which would otherwise make the write unconditional.

@@ -161,6 +161,8 @@ func (s *shape) checkCompleteness(parsed *element, counts []int) error {
 	switch {
 	case s.isValidText != nil && !s.isValidText(parsed.text):
 		return newMalformedXMLError("%s is %.64q, expected %s.", parsed.name, parsed.text, s.expectedText)
+	case s != keyShape && !isXMLText(parsed.text):
+		return newMalformedXMLError("%s is %.64q, expected only characters of XML 1.0.", parsed.name, parsed.text)
 	case s.requiresMember && len(parsed.children) == 0:
 		return newMalformedXMLError("There is no element in %s, expected for example %s.", parsed.name, s.members[0].name)
 	case s.isChoice && len(parsed.children) > 1:

@@ -9,6 +9,13 @@ import (
 // xmlTextReplacer decodes the predefined entities and the line ends of XML 1.0.
 var xmlTextReplacer = strings.NewReplacer("&lt;", "<", "&gt;", ">", "&amp;", "&", "&apos;", "'", "&quot;", `"`, "\r\n", "\n", "\r", "\n")
 
+// isXMLText reports whether a well-formed XML 1.0 document can hold text.
+func isXMLText(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool {
+		return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xfffe || character == 0xffff
+	})
+}
+
 // decodeXMLText decodes the source of a text whose named entities encoding/xml has checked. That package turns a reference to
 // a surrogate into U+FFFD, which names another key, and refuses characters that keys contain and xmlWriter writes.
 func decodeXMLText(source string) ([]byte, error) {

@@ -22,3 +22,8 @@ func testCharacterReferences(f *fixture) {
 	f.send("POST", "?delete", formatDeletion("&#38;lt;\r\n<![CDATA[&#xD800;é]]><!-- &#xD800; -->&#x1F600;")).
 		expect("200", "<Key>&amp;lt;&#xa;&amp;#xD800;é\U0001F600<")
 }
+
+func testControlCharactersOutsideKeys(f *fixture) {
+	f.send("PUT", "/key", "", "x-amz-tagging: name=a%1B").expect("400 InvalidTag")
+	f.send("PUT", "?tagging", "<Tagging><TagSet><Tag><Key>&#x1;</Key><Value/></Tag></TagSet></Tagging>").expect("400 MalformedXML")
+}

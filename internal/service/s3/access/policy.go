@@ -28,6 +28,8 @@ type Policy struct {
 	bucketName       string
 	size             int
 	usesExistingTags bool
+	// hasEscapedVariable is left to Validate, because earlier releases stored such policies.
+	hasEscapedVariable bool
 	// isUnvalidated means that the policy may name tenants that did not exist when it was stored.
 	isUnvalidated bool
 }
@@ -132,7 +134,7 @@ func ParsePolicy(text []byte, bucketName string, isKnownKey func(name string) bo
 	case bytes.Contains(text, []byte("${")):
 		return nil, errors.New("policy variables are not implemented")
 	}
-	policy := &Policy{bucketName: bucketName, size: len(text)}
+	policy := &Policy{bucketName: bucketName, size: len(text), hasEscapedVariable: strings.Contains(fmt.Sprint(document.Statement), "${")}
 	for index := range document.Statement {
 		parsed, err := document.Statement[index].parse(bucketName, isKnownKey)
 		if err != nil {

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,6 +39,9 @@ var keyActions = func() map[string][]string {
 // Validate refuses what Amazon S3 refuses because it can never apply, or would apply to whoever
 // later gets an ID. principalExists takes an empty accessKeyID for a tenant.
 func (p *Policy) Validate(principalExists func(tenant catalog.TenantID, accessKeyID string) bool) error {
+	if p.hasEscapedVariable {
+		return errors.New("policy variables are not implemented")
+	}
 	for index := range p.statements {
 		if err := p.statements[index].validate(p.bucketName, principalExists); err != nil {
 			return fmt.Errorf("statement_index=%d: %w", index, err)

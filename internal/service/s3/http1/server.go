@@ -39,7 +39,9 @@ type Server struct {
 	StallTimeout time.Duration
 	// MaxRequestAge is the time without data on its connection after which a request counts as abandoned. 0 means no limit.
 	MaxRequestAge time.Duration
-	Logger        *slog.Logger
+	// MaxConnections is the number of connections from which each new one ends an old one. 0 means no limit.
+	MaxConnections int
+	Logger         *slog.Logger
 
 	isDraining atomic.Bool
 	// isClosing is set under mutex.
@@ -86,6 +88,8 @@ func (s *Server) startConnection(accepted net.Conn) error {
 	if s.connections == nil {
 		s.connections = map[*connection]struct{}{}
 	}
+	s.enforceConnectionLimitLocked()
+	c.unprotectedSince.Store(time.Now().UnixNano())
 	s.connections[c] = struct{}{}
 	go c.run()
 	return nil
@@ -139,6 +143,8 @@ type connection struct {
 	// isBusy is set during a request.
 	isBusy   atomic.Bool
 	exchange Exchange
+	// unprotectedSince is in Unix nanoseconds, or 0 during Exchange.SetProtected.
+	unprotectedSince atomic.Int64
 	// expiryMutex guards exchange.isExpired.
 	expiryMutex sync.Mutex
 }

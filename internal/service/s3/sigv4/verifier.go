@@ -2,6 +2,7 @@ package sigv4
 
 import (
 	"crypto/subtle"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -25,7 +26,7 @@ type keyName struct{ secret, date, region string }
 func (v *Verifier) Verify(signature *Signature, request *Request, secret string) error {
 	switch signature.Scheme {
 	case HeaderV4, PresignedV4:
-		return v.verifyWithKey(signature, secret, func() bool { return signature.matchesV4(request) })
+		return v.verifyWithKey(signature, secret, func() bool { return signature.matchesV4(request) || signature.matchesV4WithoutTabs(request) })
 	case HeaderV2, PresignedV2:
 		if signature.matchesV2(request, secret) {
 			return nil
@@ -67,6 +68,16 @@ func (s *Signature) matchesV4(request *Request) bool {
 	}
 	return string(path) != request.RawPath &&
 		areEqual(s.value, s.scope.signRequest(request, []byte(request.RawPath), s.signedHeaders, s.payloadText))
+}
+
+// matchesV4WithoutTabs accepts signers such as botocore, which collapse tabs like spaces.
+func (s *Signature) matchesV4WithoutTabs(request *Request) bool {
+	normalized := *request
+	normalized.Headers = slices.Clone(request.Headers)
+	for index := range normalized.Headers {
+		normalized.Headers[index].Value = strings.ReplaceAll(normalized.Headers[index].Value, "\t", " ")
+	}
+	return !slices.Equal(normalized.Headers, request.Headers) && s.matchesV4(&normalized)
 }
 
 func areEqual(a, b digest) bool { return subtle.ConstantTimeCompare(a[:], b[:]) == 1 }

@@ -1,0 +1,15 @@
+# An interrupted DeleteBucket made objects unreadable for 2 minutes
+
+A model tester killed a node during DeleteBucket of a bucket that was never empty. Every GET got 503 until the controllers' timeout.
+
+**Cause.** Only the deleting gateway or that timeout ended the state `deleting`, in which reads of existing objects are refused.
+
+**Fix.** A request that meets the state cancels the deletion if its key or the first listed key has a version, and an upload does so after 5 s. A read
+that the state overtakes is repeated.
+
+**Cost.** DeleteBucket gets 409 if its check takes over 5 s beside an upload.
+
+**Test.** `TestGateway/abandoned-deletion`.
+
+Still open: the cancellation needs the controllers. Serving the read without it was rejected, because an unacknowledged write can be chosen after the
+bucket was found empty, and would be read and then vanish.
