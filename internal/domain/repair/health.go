@@ -74,18 +74,11 @@ func computeBlobHealth(m *catalog.Map, status *blob.Status) Health {
 	if status.IsFullyRedundant() {
 		return Misplaced
 	}
-	margin := status.ComputeMargin()
-	if margin >= 0 {
+	if status.ComputeMargin() >= 0 {
 		return Degraded
 	}
-	for _, id := range status.SilentDevices {
-		// Only an administrator's removal of a dead device rules out its return.
-		if device := m.FindDevice(id); device != nil && (!device.IsRemoved || !m.IsDeviceDown(id)) {
-			margin++
-		}
+	if status.IsLost(m) {
+		return Lost
 	}
-	if margin >= 0 {
-		return Unavailable
-	}
-	return Lost
+	return Unavailable
 }

@@ -29,8 +29,8 @@ type SurveyOptions struct {
 
 // Survey returns the Status of each of references, which belong to the partition of placement. It asks
 // the primaries of the target list, and only for incomplete blobs also the handoffs, the old list and
-// the devices of the upload. For unreadable blobs it then asks the draining devices. One request to a
-// device covers MaxQueryLength blobs.
+// the devices of the upload. For unreadable blobs it then asks the draining devices, and all devices before it
+// reports a blob as lost. One request to a device covers MaxQueryLength blobs.
 func (c *Client) Survey(placement ring.Placement, references []Reference, options SurveyOptions) []*Status {
 	statuses, names, byName := makeStatuses(placement, references)
 	primaries := placement.Target()[:placement.Partition.Policy().CopyCount()]
@@ -53,13 +53,26 @@ func (c *Client) Survey(placement ring.Placement, references []Reference, option
 		if unreadable := slices.DeleteFunc(slices.Clone(batch), func(name Name) bool {
 			return byName[name].ComputeMargin() >= 0
 		}); len(unreadable) > 0 {
-			c.surveyDevices(placement, c.listDrainingDevices(slices.Concat(primaries, others)), unreadable, byName, options)
+			mayBeLost := slices.ContainsFunc(unreadable, func(name Name) bool { return byName[name].IsLost(c.environment.Maps.Current()) })
+			c.surveyDevices(placement, c.listDrainingDevices(slices.Concat(primaries, others), mayBeLost), unreadable, byName, options)
 		}
 	}
 	for _, name := range names {
 		byName[name].checkBlobDigest()
 	}
 	return statuses
+}
+
+// IsLost reports whether the blob stays unreadable even if every silent device that may return holds a copy.
+func (s *Status) IsLost(m *catalog.Map) bool {
+	margin := s.ComputeMargin()
+	for _, id := range s.SilentDevices {
+		// Only an administrator's removal of a dead device rules out its return.
+		if device := m.FindDevice(id); device != nil && (!device.IsRemoved || !m.IsDeviceDown(id)) {
+			margin++
+		}
+	}
+	return margin < 0
 }
 
 // makeStatuses also returns the ordered names of the blobs that have copies. References to one blob share their Status.
@@ -128,10 +141,11 @@ func (c *Client) EstimateMove(placement ring.Placement, references []Reference, 
 
 // listDrainingDevices returns the reachable ones, except for excluded. A move does not wait for a removed
 // device that is down, so one that returns may hold the last copy of a blob although it is on no list.
-func (c *Client) listDrainingDevices(excluded ring.List) (devices ring.List) {
+// The catalog does not record a canceled drain, so includesCanceled selects every reachable device.
+func (c *Client) listDrainingDevices(excluded ring.List, includesCanceled bool) (devices ring.List) {
 	m := c.environment.Maps.Current()
 	for device := range m.AllDevices() {
-		if device.IsDraining() && c.environment.IsReachable(m, device.ID) && !slices.Contains(excluded, device.ID) {
+		if (includesCanceled || device.IsDraining()) && c.environment.IsReachable(m, device.ID) && !slices.Contains(excluded, device.ID) {
 			devices = append(devices, device.ID)
 		}
 	}

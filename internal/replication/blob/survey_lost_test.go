@@ -1,0 +1,27 @@
+package blob
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+)
+
+func TestSurveyFindsLastCopyOnDeviceWhoseDrainWasCanceled(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot, 5)
+	upload, _ := c.uploadBlob(100)
+	c.deleteCopy(upload.Ref, 1)
+	c.deleteCopy(upload.Ref, 2)
+	partition := c.placement.Partition
+	c.publisher.Publish(catalogtest.CommitMove(catalogtest.StartReplacement(c.publisher.Latest(), partition, 0, 6), partition))
+	c.world.RunFor(time.Minute)
+	// The holder has received its copy by a move, so the record does not name it.
+	upload.Ref.Devices = nil
+	if margin := c.surveyBlob(upload.Ref).ComputeMargin(); margin != 0 {
+		t.Fatalf("margin=%d, expected one copy", margin)
+	}
+	if !c.repairBlob(upload.Ref, false, 3).IsComplete() {
+		t.Error("the blob is incomplete after its repair")
+	}
+}
