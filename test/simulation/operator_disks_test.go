@@ -39,6 +39,7 @@ func (d *disk) stopDevice() (isStopped bool) {
 		return false
 	}
 	h.Tracef("stop device=%d", d.device)
+	d.recordServiceEnd()
 	if h.world.DrawBool(0.5) {
 		store.Close()
 	}
