@@ -34,6 +34,13 @@ func Connect(ctx context.Context, settings config.Cluster, role rpc.Role, stateD
 	if err != nil {
 		return nil, err
 	}
+	return ConnectWithCredentials(ctx, settings, credentials, stateDirectory)
+}
+
+// ConnectWithCredentials is Connect for credentials that the caller uses too. The connection renews them.
+func ConnectWithCredentials(
+	ctx context.Context, settings config.Cluster, credentials *pki.Credentials, stateDirectory string,
+) (*Connection, error) {
 	follower, err := controlapi.NewFollower(controlapi.FollowerConfig{
 		ControllerAddresses: settings.Controllers, StateDirectory: stateDirectory, Logger: slog.Default(),
 	})
@@ -59,7 +66,7 @@ func Connect(ctx context.Context, settings config.Cluster, role rpc.Role, stateD
 		connection.Close()
 		return nil, err
 	}
-	if role != rpc.RoleAdmin {
+	if credentials.Peer().Role != rpc.RoleAdmin {
 		follower.Subscribe(logEpochChange)
 	}
 	connection.Client = follower.Client()

@@ -114,7 +114,7 @@ func (c *Client) openConnection(ctx context.Context) (_ *member.Connection, isNe
 	defer c.mutex.Unlock()
 	isNew = c.connection == nil
 	if isNew {
-		c.connection, err = member.Connect(ctx, c.configuration.Cluster, rpc.RoleAdmin, "")
+		c.connection, err = member.ConnectWithCredentials(ctx, c.configuration.Cluster, c.credentials, "")
 	}
 	return c.connection, isNew, err
 }
