@@ -29,7 +29,7 @@ var restrictedNames = map[string][]string{
 	"ExecuteRecordRemoval":   {"domain/removal/records.go:commitRecordRemoval"},
 	"ExecuteRemoval":         {"domain/removal/versions.go:executeVersion"},
 	"DropPages":              {"domain/removal/lost_pages.go:handleLostPages"},
-	"RaiseFence":             {"domain/removal/blob_removal.go:raiseFences"},
+	"RaiseFence":             {"domain/removal/blob_removal.go:raiseFenceBatch"},
 	"OperationDelete":        {"storage/"},
 	"OperationDeleteBlob":    {"storage/"},
 	"OperationSetBlobHeader": {"storage/"},

@@ -7,7 +7,7 @@ var controllerGroups = []mutationGroup{
 		{"permit-not-paused", "service/controller/state/permits.go", "s.current.AreRemovalsPaused", "false"},
 		{"permit-revision", "service/controller/state/permits.go", "removal.Revision < bucket.Revision", "false"},
 		{"permit-purge-is-due", "service/controller/state/permits.go", "!s.isPurgeDue(bucket)", "false"},
-		{"permit-breaker", "service/controller/state/permits.go", "t.chargeBreakers(request.Removals)", "nil"},
+		{"permit-breaker", "service/controller/state/permits.go", "t.chargeBreakers(request)", "nil"},
 		{"mistake-gets-one-limit", "service/controller/state/breaker.go", "total.add(scheduled.lower(overdue), 1)", "total.add(scheduled.lower(overdue), 0)"},
 		{"breaker-latches", "service/controller/state/breaker.go", "if t.current.IsBreakerTripped(tenant) {\n\t\t\t\treturn", "if false {\n\t\t\t\treturn"},
 		{"breaker-counts-bytes", "service/controller/state/breaker.go", "total.ByteCount > limit.ByteCount", "false"},

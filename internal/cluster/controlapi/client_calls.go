@@ -130,12 +130,12 @@ type Permit struct {
 // RequestPermit asks a quorum of the controllers for a permit. A stale epoch or bucket revision gives
 // rpc.CodeStaleMap; a dead lease, a pause, a tripped breaker or a purge that is not due gives
 // rpc.CodeConflict. The controller counts those as refused removals. rpc.CodeOverloaded means that a
-// ring epoch is about to be committed.
+// ring epoch is about to be committed. After an error, the Permit has only its ID, for a PermitRefund.
 func (c *Client) RequestPermit(request PermitRequest) (Permit, error) {
 	request.ID = c.makeRequestID()
 	deadline := c.runtime.BootNow().Add(PermitDuration)
 	if _, err := callLeader(c.WithTimeout(PermitDuration), RequestPermitMethod, &request, queryAttemptTimeout); err != nil {
-		return Permit{}, err
+		return Permit{ID: request.ID}, err
 	}
 	return Permit{request.ID, deadline}, nil
 }

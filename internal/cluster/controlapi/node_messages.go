@@ -156,6 +156,8 @@ type Report struct {
 	// RefusedRemovalCount is the number of removal requests that the node has refused since its last
 	// report, without those for which the controller refused the permit.
 	RefusedRemovalCount uint32 `msg:",omitempty"`
+	// Refund requires rpc.ClusterVersion3.
+	Refund *PermitRefund `msg:",omitempty"`
 }
 
 // DrainReport states that a device of the node holds nothing that the cluster needs at a ring epoch.
@@ -172,8 +174,8 @@ type PurgeReport struct {
 	Partitions []PartitionEpoch
 }
 
-// ObjectCounts replaces the node's earlier counts, from which the breakers' limits follow. The
-// controller sums the counts of all nodes, so only one node reports each object.
+// ObjectCounts holds the counts from which the breakers' limits follow. Each replaces the earlier count of its
+// bucket. Before rpc.ClusterVersion3, they replace those of the node, and the controller sums all nodes.
 type ObjectCounts struct{ Buckets []BucketObjectCount }
 
 // BucketObjectCount is the number and size of the versions and uploads of one bucket.

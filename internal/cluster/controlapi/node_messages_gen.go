@@ -1457,8 +1457,8 @@ func (z *PurgeReport) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.FinishedMoves == nil {
 		zb0001Len--
@@ -1483,6 +1483,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RefusedRemovalCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Refund == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1595,6 +1599,19 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "RefusedRemovalCount"
 			o = append(o, 0xb3, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendUint32(o, z.RefusedRemovalCount)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Refund"
+			o = append(o, 0xa6, 0x52, 0x65, 0x66, 0x75, 0x6e, 0x64)
+			if z.Refund == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Refund.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Refund")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -1906,6 +1923,23 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RefusedRemovalCount")
 				return
 			}
+		case "Refund":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Refund = nil
+			} else {
+				if z.Refund == nil {
+					z.Refund = new(PermitRefund)
+				}
+				bts, err = z.Refund.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refund")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1945,7 +1979,12 @@ func (z *Report) Msgsize() (s int) {
 			s += 1 + z.ObjectCounts.Buckets[za0005].Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 		}
 	}
-	s += 20 + msgp.Uint32Size
+	s += 20 + msgp.Uint32Size + 7
+	if z.Refund == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refund.Msgsize()
+	}
 	return
 }
 

@@ -55,6 +55,9 @@ const (
 	RemovalScheduledExpiry
 	// RemovalTrash drops trashed versions. It counts against no limit.
 	RemovalTrash
+	// RemovalPacedOrphan collects orphans that a delete may have left, such as those of a returning node. It is
+	// deferred at half of the hourly limit, and trips no breaker. It requires rpc.ClusterVersion3.
+	RemovalPacedOrphan
 )
 
 // IsExpiry reports whether c applies a lifecycle rule.
@@ -83,3 +86,10 @@ type PermitRequest struct {
 
 // PermitReturn releases the permit of the PermitRequest with this ID.
 type PermitReturn struct{ ID RequestID }
+
+// PermitRefund states which removals of the PermitRequest with this ID have had no effect, and never will.
+type PermitRefund struct {
+	ID RequestID
+	// Unused sets only Bucket, ObjectCount and ByteCount.
+	Unused []BucketRemoval
+}

@@ -89,8 +89,8 @@ func (u *update) expireVersion() error {
 	if target.isPaged {
 		newerCount += u.value.Pages[target.index].countRemainingBefore(u.command.Page.Index)
 	}
-	subject := target.version.makeLifecycleVersion(u.input.Key.Name(), newerCount, u.value.hasOneVersion())
-	if err := u.checkDue(u.getClock().checkVersionAge(u.configuration.Lifecycle, subject)); err != nil {
+	check := u.getClock().checkExpiry(u.configuration.Lifecycle, u.input.Key.Name(), &u.value, target.version, newerCount)
+	if err := u.checkDue(check); err != nil {
 		return err
 	}
 	if newerCount == 0 && !target.version.IsDeleteMarker {

@@ -112,8 +112,7 @@ func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
 	if p.isPurging {
 		isDue = !isLocked && (!isCurrent || p.plannedCount == p.visitedCount)
 	} else {
-		subject := version.makeLifecycleVersion(p.key.Name(), newerCount, p.value.hasOneVersion())
-		check := p.clock.checkVersionAge(p.configuration.Lifecycle, subject)
+		check := p.clock.checkExpiry(p.configuration.Lifecycle, p.key.Name(), &p.value, version, newerCount)
 		// The expiry of a locked current version only adds a delete marker.
 		isDue = check.isDue && (!isLocked || isCurrent)
 		removal.Kind, removal.RuleID, removal.DueAt = ExpireVersion, check.RuleID, check.DueAt.UnixMilli()

@@ -44,6 +44,8 @@ type candidate struct {
 	recordVersion version.Version
 	ref           blob.Ref
 	detail        string
+	// isPaced selects controlapi.RemovalPacedOrphan for the fence of an orphan.
+	isPaced bool
 }
 
 func (c *candidate) isTrashed() bool { return c.headers[0].TrashedAt != 0 }
@@ -192,7 +194,7 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 			if _, isReferenced := references.FindBlob(c.ID); isReferenced || err == nil {
 				i.classifyCandidate(c, entries[index].Record, &references)
 			}
-			if entries[index].Record == nil && c.finding == findingKeep {
+			if entries[index].Record == nil && (c.finding == findingKeep || c.finding == findingNeedsFence && c.reason == ReasonOrphan) {
 				absent = append(absent, c)
 			}
 		}
@@ -241,11 +243,16 @@ func (i *inspection) findFencedOrphans(absent []*candidate) {
 	reclaimedThrough, err := i.Records.FindReclaimed(i.placement)
 	if err != nil {
 		i.markUnsettled(i.placement.Partition)
+		for _, c := range absent {
+			if c.finding == findingNeedsFence {
+				c.finding = findingUnknown
+			}
+		}
 		return
 	}
 	for _, c := range absent {
 		if c.headers[0].Origin.UploadStartVersion.Less(reclaimedThrough) {
-			c.finding, c.reason = findingNeedsFence, ReasonOrphan
+			c.finding, c.reason, c.isPaced = findingNeedsFence, ReasonOrphan, i.mayPace(c)
 		}
 	}
 }

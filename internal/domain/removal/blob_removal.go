@@ -32,8 +32,9 @@ func (r *removal) removeBlobs() error {
 		}
 	})
 	inspections = slices.DeleteFunc(inspections, func(i *inspection) bool { return i == nil })
-	r.raiseFences(inspections, ReasonGarbage, controlapi.RemovalRedundant)
-	r.raiseFences(inspections, ReasonOrphan, controlapi.RemovalOrphan)
+	r.raiseFences(inspections, controlapi.RemovalRedundant)
+	r.raiseFences(inspections, controlapi.RemovalOrphan)
+	r.raiseFences(inspections, controlapi.RemovalPacedOrphan)
 	volumes := bucketVolumes{}
 	for _, i := range inspections {
 		i.restoreCandidates()
@@ -64,32 +65,44 @@ func (r *removal) commitEach(count int, commit func(index int) error) error {
 	return err
 }
 
-// raiseFences turns the candidates that need a fence for reason into garbage, under a permit of class.
+// raiseFences turns the candidates that need a fence under a permit of class into garbage.
 // After any failure they keep their finding, and so stay.
-func (r *removal) raiseFences(inspections []*inspection, reason Reason, class controlapi.RemovalClass) {
-	selections, volumes := make([][]*candidate, len(inspections)), bucketVolumes{}
+func (r *removal) raiseFences(inspections []*inspection, class controlapi.RemovalClass) {
+	selections := make([][]*candidate, len(inspections))
 	var fences []*candidate
 	for index, i := range inspections {
-		selections[index] = slices.DeleteFunc(i.selectCandidates(findingNeedsFence), func(c *candidate) bool { return c.reason != reason })
+		selections[index] = slices.DeleteFunc(i.selectCandidates(findingNeedsFence), func(c *candidate) bool { return c.classifyFence() != class })
 		fences = append(fences, selectLatestUploads(selections[index])...)
 	}
+	var wasPermitted bool
+	if class == controlapi.RemovalPacedOrphan {
+		wasPermitted = r.raisePacedFences(fences)
+	} else {
+		wasPermitted = len(fences) > 0 && r.raiseFenceBatch(class, fences) == nil
+	}
+	if wasPermitted {
+		sched.ForEach(r.Runtime, len(inspections), evidenceConcurrency, func(index int) {
+			inspections[index].classifyCandidates(selections[index])
+		})
+	}
+}
+
+// raiseFenceBatch raises fences under one permit of class.
+func (r *removal) raiseFenceBatch(class controlapi.RemovalClass, fences []*candidate) error {
+	volumes := bucketVolumes{}
 	for _, c := range fences {
 		volumes.addObject(c.Owner.Bucket(), c.sumExtentSizes())
 	}
-	err := r.withPermit(class, volumes, func(permit controlapi.Permit) error {
+	return r.withPermit(class, volumes, func(permit controlapi.Permit) error {
 		sched.ForEach(r.Runtime, len(fences), 2*commitConcurrency, func(index int) {
 			if c := fences[index]; r.checkCommit(permit) == nil {
+				r.markUsed(c.Owner.Bucket(), c.sumExtentSizes())
 				// The read that follows shows whether the update was applied.
 				_ = r.Records.RaiseFence(c.Owner, c.headers[0].Origin)
 			}
 		})
 		return nil
 	})
-	if err == nil && len(fences) > 0 {
-		sched.ForEach(r.Runtime, len(inspections), evidenceConcurrency, func(index int) {
-			inspections[index].classifyCandidates(selections[index])
-		})
-	}
 }
 
 // selectLatestUploads returns one candidate for each owner and class, whose fence excludes the others too.

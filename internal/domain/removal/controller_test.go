@@ -1,6 +1,7 @@
 package removal_test
 
 import (
+	"crypto/rand"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -67,7 +68,8 @@ func (c controllerClient) sendCommand(command state.Command) (state.Result, erro
 }
 
 func (c controllerClient) RequestPermit(request controlapi.PermitRequest) (controlapi.Permit, error) {
-	permit := controlapi.Permit{Deadline: c.process.Now().Add(controlapi.PermitDuration)}
+	copy(request.ID[:], rand.Text())
+	permit := controlapi.Permit{ID: request.ID, Deadline: c.process.Now().Add(controlapi.PermitDuration)}
 	if _, err := c.sendCommand(state.Command{Permit: &request}); err != nil {
 		return controlapi.Permit{}, err
 	}

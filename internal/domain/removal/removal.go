@@ -46,6 +46,8 @@ type removal struct {
 	// unsettled and failedBuckets are those of the Outcome.
 	unsettled     map[ring.PartitionID]bool
 	failedBuckets map[catalog.BucketID]bool
+	// used holds the removals under the current permit that may have an effect.
+	used bucketVolumes
 }
 
 func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error) {
@@ -131,7 +133,8 @@ func (v bucketVolumes) addObject(bucket catalog.BucketID, size int64) {
 	v[bucket] = controlapi.BucketRemoval{ObjectCount: v[bucket].ObjectCount + 1, ByteCount: v[bucket].ByteCount + uint64(max(size, 0))}
 }
 
-// withPermit runs commit under a permit for volumes, unless that is empty.
+// withPermit runs commit under a permit for volumes, unless that is empty. Unless class is exempt from the breakers' limits,
+// commit must call markUsed.
 func (r *removal) withPermit(class controlapi.RemovalClass, volumes bucketVolumes, commit func(controlapi.Permit) error) error {
 	if len(volumes) == 0 {
 		return nil
@@ -143,6 +146,11 @@ func (r *removal) withPermit(class controlapi.RemovalClass, volumes bucketVolume
 		request.Removals = append(request.Removals, removed)
 	}
 	permit, err := r.requestPermit(request)
+	r.used = bucketVolumes{}
+	// A request that has timed out may have been granted.
+	if !isRefusal(err) {
+		defer r.refundUnused(permit.ID, request.Removals)
+	}
 	if err != nil {
 		return err
 	}

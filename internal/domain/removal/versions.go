@@ -177,7 +177,11 @@ func (r *removal) executeVersion(planned object.Removal, permit controlapi.Permi
 	err := r.Objects.ExecuteRemoval(planned, terms)
 	if code := object.GetCode(err); code != "" && code.HTTPStatus() < 500 {
 		return r.refuse(entry, err)
-	} else if err != nil {
+	}
+	if object.GetCode(err) != object.CodeSlowDown {
+		r.markUsed(planned.Key.Bucket(), planned.Size)
+	}
+	if err != nil {
 		entry.Action, entry.Detail = ActionUnknown, entry.Detail+": "+err.Error()
 	}
 	r.addEntry(entry)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/removal"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/scenario/history"
 )
@@ -64,9 +67,10 @@ type absence struct {
 	host host
 	name string
 	// leavesRing means that the node is down, and must be moved out before a checkpoint can pass it.
-	leavesRing bool
-	begin, end func() error
-	fixture    *fixture
+	leavesRing   bool
+	begin, end   func() error
+	fixture      *fixture
+	hasAllowance bool
 }
 
 func (a *absence) writeObjects() (err error) {
@@ -183,13 +187,34 @@ func (a *absence) readDeletedObjects() error {
 	return a.fixture.sendRequests(a.checkDeleted)
 }
 
-// waitForCollection grants the allowance that an operator would, because the stale blobs are orphans and count against the breakers.
+// checkBreakers reports a tripped breaker as a violation. Only once the node's log shows that the collection is paced,
+// and so would take hours, it grants an allowance for the rest.
+func (a *absence) checkBreakers() error {
+	if tripped := a.getMap().ListTrippedBreakers(); len(tripped) > 0 {
+		a.addViolation("tripped-breaker", fmt.Sprintf("the returning node has tripped the breakers of tenant_ids=%v", tripped))
+	}
+	if a.hasAllowance {
+		return nil
+	}
+	page, err := removal.Client(a.makeJobsClient(a.host)).QueryLog(removal.LogQuery{Action: removal.ActionRefused, Limit: removal.MaxLogLimit})
+	if err != nil || !slices.ContainsFunc(page.Entries, func(entry removal.Entry) bool {
+		return strings.Contains(entry.Detail, controlapi.PacingMessage)
+	}) {
+		return err
+	}
+	if err := a.cluster.Admin.ResetBreaker(a.ctx, devcluster.TenantName, int64(4*len(a.fixture.objects))); err != nil {
+		return err
+	}
+	a.hasAllowance = true
+	a.addCount("paced_collections", 1)
+	a.logEvent("%s: the collection is paced; an allowance lets it finish at once", a.name)
+	return nil
+}
+
 func (a *absence) waitForCollection() error {
 	return a.runSteps(func() error {
-		return a.cluster.Admin.ResetBreaker(a.ctx, devcluster.TenantName, int64(4*len(a.fixture.objects)))
-	}, func() error {
 		return a.waitForHoldings("the stale bytes are collected", []host{a.host}, func(held holdings) bool {
-			return held.recordCount+held.copyCount == 0
+			return a.checkBreakers() == nil && held.recordCount+held.copyCount == 0
 		})
 	}, func() error {
 		a.addCount("collected_objects", len(a.fixture.objects))

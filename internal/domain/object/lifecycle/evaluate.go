@@ -28,6 +28,8 @@ type ObjectVersion struct {
 type Expiration struct {
 	RuleID string
 	DueAt  time.Time
+	// NewerNoncurrentVersions is that of the rule.
+	NewerNoncurrentVersions int
 }
 
 // FindExpiration returns the earliest expiration of version, if a rule applies to it. day is the
@@ -61,7 +63,7 @@ func (c *Configuration) findEarliest(findDueTime func(rule *Rule) (time.Time, bo
 			continue
 		}
 		if dueAt, applies := findDueTime(rule); applies && (!found || dueAt.Before(earliest.DueAt)) {
-			earliest, found = Expiration{rule.ID, dueAt}, true
+			earliest, found = Expiration{rule.ID, dueAt, int(rule.NewerNoncurrentVersions)}, true
 		}
 	}
 	return earliest, found

@@ -50,6 +50,8 @@ type breaker struct {
 	Interval           int64
 	// Overdue is the expiry in Counts, and Scheduled the expiry that is not. Both are indexed like Counts.
 	Overdue, Scheduled [breakerIntervalCount]volume
+	// Paced holds the removals of controlapi.RemovalPacedOrphan, which are not in Counts. It is indexed like Counts.
+	Paced [breakerIntervalCount]volume
 
 	// Days holds all scheduled expiry by age in lifecycle days. Days[0] began at the cluster time DayStart.
 	Days     [breakerDayCount]volume
@@ -58,30 +60,51 @@ type breaker struct {
 	Today volume
 }
 
-// addHourly counts added at clusterTime and returns the total of the window. A wrong rule expires both overdue and
-// scheduled versions, and must not get two limits. So scheduled expiry counts too, up to the volume of the overdue one.
-func (b *breaker) addHourly(clusterTime int64, class controlapi.RemovalClass, added volume) (total volume) {
-	interval := max(clusterTime/breakerInterval.Milliseconds(), b.Interval)
+// advanceWindow drops the intervals that have left the window at windowTime.
+func (b *breaker) advanceWindow(windowTime int64) {
+	interval := max(windowTime/breakerInterval.Milliseconds(), b.Interval)
 	for age := range min(interval-b.Interval, breakerIntervalCount) {
 		index := (interval - age) % breakerIntervalCount
-		b.Counts[index], b.ByteCounts[index], b.Overdue[index], b.Scheduled[index] = 0, 0, volume{}, volume{}
+		b.Counts[index], b.ByteCounts[index], b.Overdue[index], b.Scheduled[index], b.Paced[index] = 0, 0, volume{}, volume{}, volume{}
 	}
 	b.Interval = interval
-	newest := interval % breakerIntervalCount
-	if class == controlapi.RemovalScheduledExpiry {
-		b.Scheduled[newest] = b.Scheduled[newest].add(added, 1)
-	} else {
-		b.Counts[newest] += added.ObjectCount
-		b.ByteCounts[newest] += added.ByteCount
+}
+
+// addHourly counts added in interval, which must be in the window.
+func (b *breaker) addHourly(interval int64, class controlapi.RemovalClass, added volume) {
+	index := interval % breakerIntervalCount
+	switch class {
+	case controlapi.RemovalScheduledExpiry:
+		b.Scheduled[index] = b.Scheduled[index].add(added, 1)
+	case controlapi.RemovalPacedOrphan:
+		b.Paced[index] = b.Paced[index].add(added, 1)
+	default:
+		b.Counts[index] += added.ObjectCount
+		b.ByteCounts[index] += added.ByteCount
 	}
 	if class == controlapi.RemovalExpiry {
-		b.Overdue[newest] = b.Overdue[newest].add(added, 1)
+		b.Overdue[index] = b.Overdue[index].add(added, 1)
 	}
-	var overdue, scheduled volume
+}
+
+func sumVolumes(volumes []volume) (total volume) {
+	for _, added := range volumes {
+		total = total.add(added, 1)
+	}
+	return total
+}
+
+func (b *breaker) sumCounts() (total volume) {
 	for index := range b.Counts {
 		total = total.add(volume{ObjectCount: b.Counts[index], ByteCount: b.ByteCounts[index]}, 1)
-		overdue, scheduled = overdue.add(b.Overdue[index], 1), scheduled.add(b.Scheduled[index], 1)
 	}
+	return total
+}
+
+// sumHourly returns what counts against the hourly limit. A wrong rule expires both overdue and scheduled versions, and
+// must not get the higher daily limit for its backlog. So scheduled expiry counts too, up to the volume of the overdue one.
+func (b *breaker) sumHourly() volume {
+	total, overdue, scheduled := b.sumCounts(), sumVolumes(b.Overdue[:]), sumVolumes(b.Scheduled[:])
 	return total.add(scheduled.lower(overdue), 1)
 }
 
@@ -113,16 +136,31 @@ func (s *State) getBreakerLimit(tenant catalog.TenantID, minPercent int64) volum
 // chargeBreaker adds charged, the part of removal that no allowance covers, to b. It returns the limit that b
 // then exceeds, or "".
 func (s *State) chargeBreaker(b *breaker, tenant catalog.TenantID, removal controlapi.BucketRemoval, charged volume) string {
-	hourlyTotal := b.addHourly(s.persistent.ClusterTime, removal.Class, charged)
-	exceeded := describeExceededLimit("hourly", charged, hourlyTotal, s.getBreakerLimit(tenant, 0))
-	if removal.Class != controlapi.RemovalScheduledExpiry {
+	b.advanceWindow(s.persistent.ClusterTime - s.persistent.SkippedTime)
+	b.addHourly(b.Interval, removal.Class, charged)
+	if removal.Class == controlapi.RemovalPacedOrphan {
+		return ""
+	}
+	hourlyLimit := s.getBreakerLimit(tenant, 0)
+	exceeded := describeExceededLimit("hourly", charged, b.sumHourly(), hourlyLimit)
+	isScheduled, hasCombinedLimit := removal.Class == controlapi.RemovalScheduledExpiry, s.current.ClusterVersion >= rpc.ClusterVersion3
+	if !isScheduled && !hasCombinedLimit {
 		return exceeded
 	}
 	settings := &s.current.Settings
 	peak := b.advanceDay(s.persistent.ClusterTime, settings.LifecycleDay)
-	b.Days[0], b.Today = b.Days[0].add(measureRemoval(removal), 1), b.Today.add(charged, 1)
 	dailyLimit := s.getBreakerLimit(tenant, settings.DailyExpiryPercent).raise(volume{}.add(peak, peakFactor))
-	return cmp.Or(describeExceededLimit("daily", charged, b.Today, dailyLimit), exceeded)
+	if isScheduled {
+		b.Days[0], b.Today = b.Days[0].add(measureRemoval(removal), 1), b.Today.add(charged, 1)
+		exceeded = cmp.Or(describeExceededLimit("daily", charged, b.Today, dailyLimit), exceeded)
+	}
+	if !hasCombinedLimit {
+		return exceeded
+	}
+	// The limits do not add up: a window has the hourly one, or what was left of the daily one when it began.
+	recent := sumVolumes(b.Scheduled[:]).lower(b.Today)
+	combinedLimit := hourlyLimit.raise(dailyLimit.add(b.Today, -1).add(recent, 1))
+	return cmp.Or(exceeded, describeExceededLimit("combined", charged, b.sumCounts().add(recent, 1), combinedLimit))
 }
 
 func describeExceededLimit(period string, charged, total, limit volume) string {
@@ -149,18 +187,22 @@ func (b *breaker) spendAllowance(charged volume) volume {
 	return charged.add(volume{ObjectCount: 1, ByteCount: charged.ByteCount / charged.ObjectCount}, -exemptCount)
 }
 
-// chargeBreakers counts all of removals, or none of them if a breaker is tripped or would exceed its limit.
-func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error {
+// chargeBreakers counts all removals of request, or none of them if a breaker is tripped or would exceed its limit.
+func (t *transaction) chargeBreakers(request *controlapi.PermitRequest) error {
 	updated := map[catalog.TenantID]breaker{}
-	for _, removal := range removals {
+	_, isRepeated := t.persistent.PermitCharges[request.ID]
+	var charges []bucketCharge
+	for _, removal := range request.Removals {
 		if removal.Class == controlapi.RemovalRedundant {
 			continue
 		}
 		charged, tenants := measureRemoval(removal), [...]catalog.TenantID{t.current.FindBucket(removal.Bucket).Tenant, allTenants}
-		if removal.Class == controlapi.RemovalTrash || removal.Class == controlapi.RemovalPurge && t.persistent.AllowedPurges[removal.Bucket] {
+		if isRepeated || removal.Class == controlapi.RemovalTrash ||
+			removal.Class == controlapi.RemovalPurge && t.persistent.AllowedPurges[removal.Bucket] {
 			charged = volume{}
 		}
 		var breakers [len(tenants)]breaker
+		charge := bucketCharge{Bucket: removal.Bucket, Class: removal.Class, Granted: charged}
 		for index, tenant := range tenants {
 			if t.current.IsBreakerTripped(tenant) {
 				return rpc.Errorf(rpc.CodeConflict, "the circuit breaker of %s is tripped", t.describeBreakerOwner(tenant))
@@ -169,6 +211,7 @@ func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error 
 			if !found {
 				b = t.persistent.Breakers[tenant]
 			}
+			charge.Allowances[index] = min(b.Allowance, charged.ObjectCount)
 			charged = b.spendAllowance(charged)
 			breakers[index] = b
 		}
@@ -178,7 +221,14 @@ func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error 
 				t.commitsDespiteError = true
 				return rpc.Errorf(rpc.CodeConflict, "the circuit breaker of %s has tripped: %s", t.describeBreakerOwner(tenant), limit)
 			}
+			if err := t.checkPace(&breakers[index], tenant, removal.Class, charged); err != nil {
+				return err
+			}
 			updated[tenant] = breakers[index]
+			charge.Intervals[index], charge.DayStarts[index] = breakers[index].Interval, breakers[index].DayStart
+		}
+		if charge.Granted != (volume{}) {
+			charges = append(charges, charge)
 		}
 	}
 	for tenant, b := range updated {
@@ -188,6 +238,7 @@ func (t *transaction) chargeBreakers(removals []controlapi.BucketRemoval) error 
 		}
 	}
 	maps.Copy(t.persistent.Breakers, updated)
+	t.recordCharges(request.ID, charges)
 	return nil
 }
 
@@ -220,6 +271,7 @@ func (t *transaction) resetBreaker(reset *controlapi.BreakerReset) error {
 			cleared.Allowance = reset.Allowance
 		}
 		t.persistent.Breakers[tenant] = cleared
+		t.discardCharges(tenant)
 		if t.current.IsBreakerTripped(tenant) {
 			t.toggleBreaker(tenant)
 		}
@@ -234,4 +286,5 @@ func (l *persistentState) revokeAllowances() {
 		l.Breakers[tenant] = b
 	}
 	clear(l.AllowedPurges)
+	clear(l.PermitCharges)
 }

@@ -27,10 +27,7 @@ type breakerFixture struct {
 func newBreakerFixture(t *testing.T, objectCount, objectSize uint64) breakerFixture {
 	d := statetest.NewDriver(t, 5, 4)
 	f := breakerFixture{Driver: d, t: t, bucket: d.CreateBucket(1, "masters")}
-	counts := []controlapi.BucketObjectCount{{Bucket: f.bucket, Count: objectCount, ByteCount: objectCount * objectSize}}
-	d.Execute(state.Command{
-		Node: 1, Report: d.ReduceReport(1, &controlapi.Report{ObjectCounts: &controlapi.ObjectCounts{Buckets: counts}}),
-	}, 0)
+	f.reportCounts(1, objectCount, objectSize)
 	return f
 }
 

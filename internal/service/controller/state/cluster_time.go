@@ -38,6 +38,9 @@ func (t *transaction) recordTimeGap(stepSize int64) {
 	}
 	gap := catalog.TimeGap{Start: t.persistent.ClusterTime - size, End: t.persistent.ClusterTime}
 	delta.TimeGaps, t.persistent.UnrecordedSlew = t.current.TimeGaps.WithGap(gap), 0
+	if t.current.ClusterVersion >= rpc.ClusterVersion3 {
+		t.persistent.SkippedTime += size
+	}
 	for bucket := range t.current.AllBucketsByName() {
 		if bucket.State == catalog.BucketPurging && bucket.PurgeAfter > max(gap.Start, bucket.StateSince) {
 			extended := *bucket
@@ -45,4 +48,13 @@ func (t *transaction) recordTimeGap(stepSize int64) {
 			t.putBucket(&extended)
 		}
 	}
+}
+
+// hasElapsed reports whether duration has passed since the cluster time start. From rpc.ClusterVersion3, time gaps do not count.
+func (e *membershipEditor) hasElapsed(start int64, duration time.Duration) bool {
+	elapsed := e.clusterTime - start
+	if e.ClusterVersion >= rpc.ClusterVersion3 {
+		elapsed = max(elapsed-e.TimeGaps.SumSince(time.UnixMilli(start)).Milliseconds(), 0)
+	}
+	return elapsed >= duration.Milliseconds()
 }

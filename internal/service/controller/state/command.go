@@ -87,6 +87,9 @@ type Report struct {
 	HasObjectCounts     bool
 	ObjectCounts        []TenantObjectCount
 	RefusedRemovalCount uint32
+	// BucketCounts, which holds only changed counts, and Refund are set from rpc.ClusterVersion3.
+	BucketCounts []controlapi.BucketObjectCount `msg:",omitempty"`
+	Refund       *controlapi.PermitRefund       `msg:",omitempty"`
 }
 
 // TenantObjectCount is the number of objects of one tenant that one node has counted.

@@ -1047,57 +1047,99 @@ func (z *Initialization) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "FinishedRebuilds"
-	o = append(o, 0x86, 0xb0, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedRebuilds)))
-	for za0001 := range z.FinishedRebuilds {
-		o, err = z.FinishedRebuilds[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "FinishedRebuilds", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.BucketCounts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Refund == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "FinishedRebuilds"
+		o = append(o, 0xb0, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedRebuilds)))
+		for za0001 := range z.FinishedRebuilds {
+			o, err = z.FinishedRebuilds[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "FinishedRebuilds", za0001)
+				return
+			}
+		}
+		// string "Drained"
+		o = append(o, 0xa7, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Drained)))
+		for za0002 := range z.Drained {
+			o, err = z.Drained[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Drained", za0002)
+				return
+			}
+		}
+		// string "Purged"
+		o = append(o, 0xa6, 0x50, 0x75, 0x72, 0x67, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Purged)))
+		for za0003 := range z.Purged {
+			o, err = z.Purged[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Purged", za0003)
+				return
+			}
+		}
+		// string "HasObjectCounts"
+		o = append(o, 0xaf, 0x48, 0x61, 0x73, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+		o = msgp.AppendBool(o, z.HasObjectCounts)
+		// string "ObjectCounts"
+		o = append(o, 0xac, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectCounts)))
+		for za0004 := range z.ObjectCounts {
+			// array header, size 3
+			o = append(o, 0x93)
+			o, err = z.ObjectCounts[za0004].Tenant.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ObjectCounts", za0004, "Tenant")
+				return
+			}
+			o = msgp.AppendInt64(o, z.ObjectCounts[za0004].Count)
+			o = msgp.AppendInt64(o, z.ObjectCounts[za0004].ByteCount)
+		}
+		// string "RefusedRemovalCount"
+		o = append(o, 0xb3, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint32(o, z.RefusedRemovalCount)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "BucketCounts"
+			o = append(o, 0xac, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.BucketCounts)))
+			for za0005 := range z.BucketCounts {
+				o, err = z.BucketCounts[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "BucketCounts", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Refund"
+			o = append(o, 0xa6, 0x52, 0x65, 0x66, 0x75, 0x6e, 0x64)
+			if z.Refund == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Refund.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Refund")
+					return
+				}
+			}
 		}
 	}
-	// string "Drained"
-	o = append(o, 0xa7, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Drained)))
-	for za0002 := range z.Drained {
-		o, err = z.Drained[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Drained", za0002)
-			return
-		}
-	}
-	// string "Purged"
-	o = append(o, 0xa6, 0x50, 0x75, 0x72, 0x67, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Purged)))
-	for za0003 := range z.Purged {
-		o, err = z.Purged[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Purged", za0003)
-			return
-		}
-	}
-	// string "HasObjectCounts"
-	o = append(o, 0xaf, 0x48, 0x61, 0x73, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.HasObjectCounts)
-	// string "ObjectCounts"
-	o = append(o, 0xac, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectCounts)))
-	for za0004 := range z.ObjectCounts {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.ObjectCounts[za0004].Tenant.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ObjectCounts", za0004, "Tenant")
-			return
-		}
-		o = msgp.AppendInt64(o, z.ObjectCounts[za0004].Count)
-		o = msgp.AppendInt64(o, z.ObjectCounts[za0004].ByteCount)
-	}
-	// string "RefusedRemovalCount"
-	o = append(o, 0xb3, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendUint32(o, z.RefusedRemovalCount)
 	return
 }
 
@@ -1241,6 +1283,42 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RefusedRemovalCount")
 				return
 			}
+		case "BucketCounts":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BucketCounts")
+				return
+			}
+			if cap(z.BucketCounts) >= int(zb0007) {
+				z.BucketCounts = (z.BucketCounts)[:zb0007]
+			} else {
+				z.BucketCounts = make([]controlapi.BucketObjectCount, zb0007)
+			}
+			for za0005 := range z.BucketCounts {
+				bts, err = z.BucketCounts[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BucketCounts", za0005)
+					return
+				}
+			}
+		case "Refund":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Refund = nil
+			} else {
+				if z.Refund == nil {
+					z.Refund = new(controlapi.PermitRefund)
+				}
+				bts, err = z.Refund.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refund")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1271,7 +1349,16 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.ObjectCounts {
 		s += 1 + z.ObjectCounts[za0004].Tenant.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	}
-	s += 20 + msgp.Uint32Size
+	s += 20 + msgp.Uint32Size + 13 + msgp.ArrayHeaderSize
+	for za0005 := range z.BucketCounts {
+		s += z.BucketCounts[za0005].Msgsize()
+	}
+	s += 7
+	if z.Refund == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refund.Msgsize()
+	}
 	return
 }
 

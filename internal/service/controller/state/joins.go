@@ -110,7 +110,7 @@ func (t *transaction) revokeRetiredNodes(e *membershipEditor) {
 			delete(t.persistent.RetirementTimes, node.ID)
 		case !isRetired:
 			t.persistent.RetirementTimes[node.ID] = e.clusterTime
-		case e.clusterTime-retiredAt >= e.Settings.RevokeAfter.Milliseconds():
+		case e.hasElapsed(retiredAt, e.Settings.RevokeAfter):
 			e.setRevoked(node.ID, true)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
 )
 
 // These limits keep the breakers' arithmetic from overflowing.
@@ -29,12 +30,20 @@ func (s *State) ReduceReport(node ring.NodeID, report *controlapi.Report) *Repor
 		FinishedRebuilds: report.FinishedRebuilds, Drained: report.Drained, Purged: report.Purged,
 		RefusedRemovalCount: report.RefusedRemovalCount,
 	}
+	isVersion3 := s.current.ClusterVersion >= rpc.ClusterVersion3
+	if isVersion3 {
+		reduced.Refund = report.Refund
+	}
 	if report.ObjectCounts != nil {
-		reduced.ObjectCounts = s.sumByTenant(report.ObjectCounts.Buckets)
+		if isVersion3 {
+			reduced.BucketCounts = s.selectChangedCounts(report.ObjectCounts.Buckets)
+		} else {
+			reduced.ObjectCounts = s.sumByTenant(report.ObjectCounts.Buckets)
+		}
 		reduced.HasObjectCounts = !slices.Equal(reduced.ObjectCounts, s.persistent.ObjectCounts[node])
 	}
 	if len(report.FinishedRebuilds)+len(report.Drained)+len(report.Purged) == 0 && report.RefusedRemovalCount == 0 &&
-		!reduced.HasObjectCounts {
+		!reduced.HasObjectCounts && len(reduced.BucketCounts) == 0 && reduced.Refund == nil {
 		return nil
 	}
 	return reduced
@@ -44,10 +53,7 @@ func (s *State) sumByTenant(entries []controlapi.BucketObjectCount) (counts []Te
 	sums := map[catalog.TenantID]volume{}
 	for _, entry := range entries {
 		if bucket := s.current.FindBucket(entry.Bucket); bucket != nil && !bucket.IsFinished() {
-			stored := volume{
-				ObjectCount: int64(min(entry.Count, maxReportedObjectCount)), ByteCount: int64(min(entry.ByteCount, maxReportedByteCount)),
-			}
-			sums[bucket.Tenant] = sums[bucket.Tenant].add(stored, 1)
+			sums[bucket.Tenant] = sums[bucket.Tenant].add(measureBucket(entry), 1)
 		}
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(sums)) {
@@ -66,6 +72,10 @@ func (t *transaction) applyReport(report *Report) error {
 		t.addObjectCounts(t.persistent.ObjectCounts[node], -1)
 		t.addObjectCounts(report.ObjectCounts, 1)
 		t.persistent.ObjectCounts[node] = report.ObjectCounts
+	}
+	t.recordBucketCounts(report.BucketCounts)
+	if report.Refund != nil {
+		t.refundPermit(report.Refund)
 	}
 	for _, reported := range report.FinishedRebuilds {
 		t.finishRebuild(reported)

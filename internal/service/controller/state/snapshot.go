@@ -20,7 +20,7 @@ type Snapshot struct {
 	catalog    *catalog.Map
 }
 
-// Snapshot copies s in a time that is independent of the numbers of partitions and buckets.
+// Snapshot copies the persistent state of s, and shares its immutable catalog.
 func (s *State) Snapshot() Snapshot {
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(&s.persistent); err != nil {
@@ -64,6 +64,7 @@ func Decode(encoded []byte) (*State, error) {
 	for _, counts := range s.persistent.ObjectCounts {
 		s.addObjectCounts(counts, 1)
 	}
+	s.indexBucketVolumes()
 	if encoded[0] == format1Version && s.IsInitialized() {
 		t := transaction{State: s, command: new(Command)}
 		t.migrateFormat1()

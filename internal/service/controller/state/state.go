@@ -58,13 +58,19 @@ type persistentState struct {
 	Leases              map[ring.NodeID][]controlapi.Lease
 	RefusedRemovalCount uint64
 	// Breakers holds the cluster's breaker under allTenants.
-	Breakers     map[catalog.TenantID]breaker
-	ObjectCounts map[ring.NodeID][]TenantObjectCount
-	Purges       map[catalog.BucketID]*purgeProgress
+	Breakers map[catalog.TenantID]breaker
+	// ObjectCounts holds the reports from before rpc.ClusterVersion3, and BucketVolumes the later ones.
+	ObjectCounts  map[ring.NodeID][]TenantObjectCount
+	BucketVolumes map[catalog.BucketID]volume
+	// PermitCharges holds what recent permits have cost, from rpc.ClusterVersion3.
+	PermitCharges map[controlapi.RequestID]permitCharge
+	Purges        map[catalog.BucketID]*purgeProgress
 	// AllowedPurges holds the purging buckets whose purge counts against no breaker.
 	AllowedPurges map[catalog.BucketID]bool
 	// UnrecordedSlew is what cluster time has gained on the monotonic clock since the catalog's last time gap.
 	UnrecordedSlew time.Duration
+	// SkippedTime is the size of all time gaps since rpc.ClusterVersion3, in milliseconds. The breakers' windows exclude it.
+	SkippedTime int64
 
 	Surveys SurveyTable
 
@@ -107,6 +113,8 @@ func New() *State {
 			Leases:          map[ring.NodeID][]controlapi.Lease{},
 			Breakers:        map[catalog.TenantID]breaker{},
 			ObjectCounts:    map[ring.NodeID][]TenantObjectCount{},
+			BucketVolumes:   map[catalog.BucketID]volume{},
+			PermitCharges:   map[controlapi.RequestID]permitCharge{},
 			RevokedKeys:     map[string]bool{},
 			Purges:          map[catalog.BucketID]*purgeProgress{},
 			AllowedPurges:   map[catalog.BucketID]bool{},
@@ -244,6 +252,7 @@ func (s *State) commit(delta *catalog.Delta) error {
 	}
 	s.current = next
 	s.indexBuckets(delta.Buckets...)
+	s.dropFinishedVolumes(delta.Buckets)
 	s.countCatalogUsage(previous, delta.Buckets)
 	s.updateEvidence(previous, delta)
 	if delta.Epoch != 0 {

@@ -23,6 +23,7 @@ func (t *transaction) applyTick(tick *Tick) {
 			func(other controlapi.Lease) bool { return other == lease })
 	}
 	t.cancelAbandonedDeletions()
+	t.dropExpiredCharges()
 
 	e := t.newMembershipEditor()
 	t.markRevealedLosses(e, tick.Positions)
@@ -105,5 +106,5 @@ func (e *membershipEditor) isOverdue(device *catalog.Device) bool {
 	if device.Incarnation == 0 {
 		timeout = max(timeout, FirstStartTimeout)
 	}
-	return e.clusterTime-downSince >= timeout.Milliseconds()
+	return e.hasElapsed(downSince, timeout)
 }

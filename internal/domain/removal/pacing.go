@@ -1,0 +1,61 @@
+package removal
+
+import (
+	"maps"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
+)
+
+// mayPace reports whether a delete explains the absent key of c, whose upload started below a reclaimed tombstone. A later
+// rebuild of the partition may have lost the record instead, so its orphans must trip the breakers.
+func (i *inspection) mayPace(c *candidate) bool {
+	return i.m.ClusterVersion >= rpc.ClusterVersion3 && !slices.ContainsFunc(i.m.RebuildOrders, func(order *catalog.RebuildOrder) bool {
+		return order.Partition == i.placement.Partition && order.Epoch > c.headers[0].Origin.UploadStartVersion.Ballot.Epoch
+	})
+}
+
+// classifyFence returns the class of the permit under which the fence of c is raised.
+func (c *candidate) classifyFence() controlapi.RemovalClass {
+	switch {
+	case c.reason != ReasonOrphan:
+		return controlapi.RemovalRedundant
+	case c.isPaced:
+		return controlapi.RemovalPacedOrphan
+	}
+	return controlapi.RemovalOrphan
+}
+
+// raisePacedFences raises the fences of each tenant until a permit is refused. It reports whether any was granted.
+func (r *removal) raisePacedFences(fences []*candidate) (wasPermitted bool) {
+	fencesByTenant := map[catalog.TenantID][]*candidate{}
+	for _, c := range fences {
+		tenant := r.m.FindBucket(c.Owner.Bucket()).Tenant
+		fencesByTenant[tenant] = append(fencesByTenant[tenant], c)
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(fencesByTenant)) {
+		for remaining := fencesByTenant[tenant]; len(remaining) > 0; {
+			length := measurePacedBatch(&r.m.Settings, remaining)
+			if r.raiseFenceBatch(controlapi.RemovalPacedOrphan, remaining[:length]) != nil {
+				break
+			}
+			remaining, wasPermitted = remaining[length:], true
+		}
+	}
+	return wasPermitted
+}
+
+// measurePacedBatch returns how many of fences, at least one, fit the lowest paced limit. A larger batch might never be granted.
+func measurePacedBatch(settings *catalog.Settings, fences []*candidate) int {
+	maxCount := min(VersionBatchSize, min(settings.TenantBreakerMinimum, settings.ClusterBreakerMinimum)/controlapi.PacedLimitDivisor)
+	remainingByteCount := min(settings.TenantBreakerMinimumGiB, settings.ClusterBreakerMinimumGiB) << 30 / controlapi.PacedLimitDivisor
+	for index, c := range fences {
+		remainingByteCount -= c.sumExtentSizes()
+		if int64(index) >= maxCount || remainingByteCount < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(fences)
+}

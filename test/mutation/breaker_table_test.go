@@ -1,0 +1,27 @@
+package mutation_test
+
+var breakerGroups = []mutationGroup{
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"limits-do-not-add-up", "service/controller/state/breaker.go", "b.sumCounts().add(recent, 1)", "b.sumCounts()"},
+		{"window-excludes-time-gaps", "service/controller/state/breaker.go", " - s.persistent.SkippedTime", ""},
+		{"node-timeouts-exclude-time-gaps", "service/controller/state/cluster_time.go", "e.ClusterVersion >= rpc.ClusterVersion3", "false"},
+		{"bucket-counts-once", "service/controller/state/reports.go", "if isVersion3 {\n\t\t\treduced.BucketCounts", "if false {\n\t\t\treduced.BucketCounts"},
+		{"sum-of-down-node-is-dropped", "service/controller/state/bucket_volumes.go", " || node.IsDown", ""},
+		{"finished-bucket-does-not-count", "service/controller/state/state.go", "s.dropFinishedVolumes(delta.Buckets)", ""},
+		{"repeated-permit-is-charged-once", "service/controller/state/breaker.go", "if isRepeated ||", "if isRepeated && false ||"},
+		{"refund-is-idempotent", "service/controller/state/refunds.go", "charge.Buckets = nil", ""},
+		{"refund-checks-node", "service/controller/state/refunds.go", " || charge.Node != t.command.Node", ""},
+		{"reset-ends-refunds", "service/controller/state/breaker.go", "t.discardCharges(tenant)", ""},
+		{"paced-orphans-count", "service/controller/state/pacing.go", "sumVolumes(b.Paced[:]), 1", "sumVolumes(b.Paced[:]), 0"},
+		{"deferred-mistake-trips", "service/controller/state/pacing.go", "stored.moveCountsToNewestInterval()", ""},
+	}},
+	{[]string{"internal/domain/removal"}, []mutation{
+		{"unused-permit-is-refunded", "domain/removal/removal.go", "defer r.refundUnused(permit.ID, request.Removals)", ""},
+		{"used-permit-is-not-refunded", "domain/removal/versions.go", "r.markUsed(planned.Key.Bucket(), planned.Size)", ""},
+		{"returning-node-is-paced", "domain/removal/pacing.go", "case c.isPaced:", "case false:"},
+		{"orphans-of-rebuild-are-not-paced", "domain/removal/pacing.go", "order.Partition == i.placement.Partition", "false"},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"version-is-due-when-removable", "domain/object/due_time.go", "check.DueAt = time.UnixMilli(dueAt)", "_ = time.UnixMilli(dueAt)"},
+	}},
+}
