@@ -45,13 +45,15 @@ type objectCounter struct {
 	// countedAt is when the latest pass began. No change through revision needs another.
 	countedAt time.Time
 	revision  catalog.Revision
+	epoch     ring.Epoch
 	remaining []catalog.BucketID
 	counts    map[catalog.BucketID]listing.Usage
 	// mayHaveReported means that the controller may hold counts of this node.
 	mayHaveReported bool
 }
 
-// IsDue also holds as soon as a bucket has a new purge order or lifecycle configuration.
+// IsDue also holds as soon as a bucket has a new purge order or lifecycle configuration, or a move has passed it to or from the node.
+// The controllers add the counts of all nodes, and would otherwise count that bucket twice or not at all.
 func (c *objectCounter) IsDue(m *catalog.Map) bool {
 	if len(c.remaining) > 0 || c.Runtime.Now().Sub(c.countedAt) >= countRetryDelayCount*jobs.GetRetryDelay(m) {
 		return true
@@ -63,17 +65,24 @@ func (c *objectCounter) IsDue(m *catalog.Map) bool {
 		if bucket.Revision > c.revision && (bucket.State == catalog.BucketPurging || object.HasLifecycle(bucket)) {
 			return true
 		}
+		if _, isCounted := c.counts[bucket.ID]; m.Epoch != c.epoch && isCounted != c.isResponsible(m, bucket.ID) {
+			return true
+		}
 	}
-	c.revision = m.Revision
+	c.revision, c.epoch = m.Revision, m.Epoch
 	return false
+}
+
+func (c *objectCounter) isResponsible(m *catalog.Map, bucket catalog.BucketID) bool {
+	placement, _ := m.Locate(catalog.MakeIndexKey(bucket, 0, ""))
+	return m.FindDevice(placement.Current[0]).Node == c.node
 }
 
 func (c *objectCounter) startPass(m *catalog.Map) {
 	previous := c.counts
-	c.countedAt, c.revision, c.counts = c.Runtime.Now(), m.Revision, map[catalog.BucketID]listing.Usage{}
+	c.countedAt, c.revision, c.epoch, c.counts = c.Runtime.Now(), m.Revision, m.Epoch, map[catalog.BucketID]listing.Usage{}
 	for bucket := range m.AllBucketsByName() {
-		placement, _ := m.Locate(catalog.MakeIndexKey(bucket.ID, 0, ""))
-		if m.FindDevice(placement.Current[0]).Node == c.node {
+		if c.isResponsible(m, bucket.ID) {
 			c.remaining, c.counts[bucket.ID] = append(c.remaining, bucket.ID), previous[bucket.ID]
 		}
 	}
