@@ -39,6 +39,12 @@ var requestGroups = []mutationGroup{
 	{[]string{"internal/transport/rpc"}, []mutation{
 		{"caller-role", "transport/rpc/mux.go", "handler.Method.Callers&caller.Role == 0", "false"},
 	}},
+	{[]string{"internal/replication/register"}, []mutation{
+		{"listing-repeats-dropped-while-joint", "replication/register/monitor.go", "s.feedDroppedChanges(m)", ""},
+	}},
+	{[]string{"internal/domain/usage"}, []mutation{
+		{"usage-follows-move", "domain/usage/counter.go", "m.Epoch != c.epoch", "false"},
+	}},
 	{[]string{"internal/domain/listing"}, []mutation{
 		{"listing-refuses-old-observation", "domain/listing/shard_feed.go", " && !observed.Less(r.MinObserved)", ""},
 		{"listing-remembers-dropped-tombstones", "domain/listing/shard_feed.go", "case !s.isDeletedLocked(change):", "default:"},
@@ -48,7 +54,18 @@ var requestGroups = []mutationGroup{
 		{"listing-retired-shard-refuses", "domain/listing/merge.go", "case !s.header.IsRetired:", "case true:"},
 		{"listing-feeds-repeated-delete", "replication/register/update.go", "current.Record == nil ||", "true ||"},
 		{"listing-collects-handovers", "domain/listing/shard.go", "s.collectHandovers,", ""},
-		{"listing-asks-former-coordinator", "domain/listing/handover.go", "former != 0 &&", "false &&"},
+		{"listing-asks-former-coordinator", "domain/listing/handover.go", "!slices.Contains(devices, former)", "false"},
+		{"listing-asks-joint-primaries", "replication/register/succession.go", "if placement.IsJoint() {", "if false {"},
+		{"listing-waits-for-silent-primary", "domain/listing/handover.go", "s.runtime.Now().Before(deadline);", "s.runtime.Now().Before(deadline) && retryCount < 5;"},
+		{"listing-drains-before-stop", "domain/listing/drain.go", "return s.waitForCommit(contents.sequence)", "return s.waitForCommit(0 * contents.sequence)"},
+		{"listing-is-fed-while-joint", "replication/register/monitor.go", "isUnsettled = isUnsettled &&", "isUnsettled = isUnsettled && !placement.IsJoint() &&"},
+		{"listing-supersedes-lost-writes", "domain/listing/feeder_read.go", "Epoch: order.Epoch", ""},
+		{"listing-rereads-lost-writes", "domain/listing/feeder_stream.go", " || queued.value.source().Less(findMinSource(m, queued.partition))", ""},
+		{"listing-feeds-repeated-complete", "domain/object/complete.go", "output, h.waitUntilListed(id)", "output, nil"},
+		{"listing-commits-shown-record", "domain/listing/pages.go", "source.Less(list.RecordVersion)", "false"},
+		{"listing-splits-by-size", "domain/listing/split.go", " || s.directory.byteCount >= factor*splitByteThreshold", ""},
+		{"listing-overload-is-no-failure", "domain/listing/feeder_stream.go", "err == nil || rpc.GetCode(err) == rpc.CodeOverloaded", "err == nil"},
+		{"listing-overload-refuses-writes", "replication/register/update.go", " || c.server.feed.IsShardOverloaded(request.Key)", ""},
 		{"listing-reads-after-observation", "domain/listing/feeder_stream.go", " || queued.since.Before(s.observed.time)", ""},
 		{"listing-keeps-highest-version", "domain/listing/entry.go", "return order > 0", "return true"},
 	}},

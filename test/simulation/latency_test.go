@@ -144,6 +144,7 @@ func (r *latencyRun) cutLinks(isInbound bool) {
 func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
 	// maxIncrease is two round trips, and far below a hedge delay.
 	const maxIncrease, maxOnsetLatency = 2 * time.Millisecond, 600 * time.Millisecond
+	const handoverTimeout = 5 * time.Second
 	clientMethods := strings.Fields(
 		"register.probe register.update register.accept register.status blob.put blob.read listing.feed listing.scan",
 	)
@@ -152,15 +153,17 @@ func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
 		injectFault func(*latencyRun)
 		// absentMethods are those that the faulty node no longer receives.
 		absentMethods []string
+		// isSilent means that pages wait handoverTimeout for the updates that the faulty node has acknowledged.
+		isSilent bool
 	}{
-		{name: "pause", injectFault: func(r *latencyRun) { r.faulty.node.Pause() }, absentMethods: clientMethods},
+		{name: "pause", injectFault: func(r *latencyRun) { r.faulty.node.Pause() }, absentMethods: clientMethods, isSilent: true},
 		{name: "slow_disk", injectFault: func(r *latencyRun) { r.faulty.store.SetCommitDelay(100 * time.Millisecond) }},
 		{
 			name: "hung_disk", injectFault: func(r *latencyRun) { r.faulty.store.SetCommitDelay(time.Hour) },
 			absentMethods: []string{"register.update", "listing.feed", "listing.scan"},
 		},
-		{name: "inbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(true) }},
-		{name: "outbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(false) }},
+		{name: "inbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(true) }, isSilent: true},
+		{name: "outbound_cut", injectFault: func(r *latencyRun) { r.cutLinks(false) }, isSilent: true},
 	} {
 		for _, policy := range []ring.Policy{ring.Hot, ring.Cold} {
 			t.Run(fmt.Sprint(test.name, "_", policy), func(t *testing.T) {
@@ -169,12 +172,21 @@ func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
 				healthy := r.measurePhase(2 * time.Second)
 				test.injectFault(r)
 				onset, impaired := r.measurePhase(2*time.Second), r.measurePhase(2*time.Second)
+				handover, afterHandover := newLatencyProfile(), newLatencyProfile()
+				if test.isSilent {
+					handover, afterHandover = r.measurePhase(handoverTimeout-2*time.Second), r.measurePhase(2*time.Second)
+				}
 				r.measurePhase(maxOnsetLatency)
 				t.Logf("healthy: %v\nonset: %v\nimpaired: %v", healthy, onset, impaired)
-				if errorCount := healthy.errorCount + onset.errorCount + impaired.errorCount; errorCount > 0 || r.violation != nil {
+				errorCount := healthy.errorCount + onset.errorCount + impaired.errorCount + handover.errorCount + afterHandover.errorCount
+				if errorCount > 0 || r.violation != nil {
 					t.Errorf("error_count=%d violation=%v", errorCount, r.violation)
 				}
 				for name := range healthy.latencies {
+					impaired, maxOnsetLatency := impaired, maxOnsetLatency
+					if test.isSilent && name == "list" {
+						impaired, maxOnsetLatency = afterHandover, maxOnsetLatency+handoverTimeout
+					}
 					if latency, limit := impaired.getPercentile(name, 95), healthy.getPercentile(name, 95)+maxIncrease; latency > limit {
 						t.Errorf("operation=%s has p95=%v, expected at most %v", name, latency, limit)
 					}

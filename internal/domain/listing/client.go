@@ -48,6 +48,8 @@ type traversal struct {
 	missCount int
 	// successor is the shard that the last reply has named, and missingSuccessor the last such shard that has failed.
 	successor, missingSuccessor uint64
+	// refreshedName, unless it is empty, is a name whose record the shard must read before it scans.
+	refreshedName string
 }
 
 func (c *Client) startTraversal(bucket catalog.BucketID) *traversal {
@@ -162,7 +164,11 @@ func appendItems(items, following []item) []item {
 }
 
 func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*scanReply, error) {
-	return callShard(t.caller, scanMethod, shardKey{t.bucket, start.Shard}, t.deadline,
+	method := scanMethod
+	if t.refreshedName != "" && t.refreshedName == start.Name {
+		method = refreshMethod
+	}
+	return callShard(t.caller, method, shardKey{t.bucket, start.Shard}, t.deadline,
 		func(m *catalog.Map, address shardAddress) (request *scanRequest, err error) {
 			request = &scanRequest{
 				Address: address, View: v, Prefix: query.Prefix, Delimiter: query.Delimiter, From: start.Name, Limit: min(limit, maxListLength),

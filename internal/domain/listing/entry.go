@@ -100,6 +100,16 @@ func parseEntry(value []byte) (entry, error) {
 
 func (e entry) source() version.Version { return version.ParseOrdered(e[sourceOffset:]) }
 
+// raiseSource returns e, or a copy with the source version minSource if that is higher. e may be nil.
+func (e entry) raiseSource(minSource version.Version) entry {
+	if e == nil || !e.source().Less(minSource) {
+		return e
+	}
+	raised := bytes.Clone(e)
+	minSource.AppendOrdered(raised[:sourceOffset])
+	return raised
+}
+
 // getViews returns 0 for a nil entry.
 func (e entry) getViews() byte {
 	if e == nil {

@@ -35,6 +35,8 @@ type change struct {
 	done func()
 	// isRecovered means that the change comes from a repair or a new ballot, not from a client.
 	isRecovered bool
+	// stream is nil while the change waits for its hint or for a read of its record.
+	stream *stream
 }
 
 // fedWaiter is a call of WaitUntilFed.
@@ -64,6 +66,8 @@ type Feeder struct {
 	recordReader
 	// changeCount is written under mutex.
 	changeCount atomic.Int64
+	// overloadedShards is nil unless a shard that answers has kept a client waiting for maxClientDelay. It is replaced under mutex.
+	overloadedShards atomic.Pointer[map[shardKey]bool]
 
 	mutex    sync.Mutex
 	sequence uint64
@@ -124,6 +128,12 @@ func (f *Feeder) Backlog() int { return int(f.changeCount.Load()) }
 // in bursts that say nothing about the health of the index.
 func (f *Feeder) IsBacklogged() bool {
 	return f.changeCount.Load()-f.recoveredCount.Load() >= backlogLimit
+}
+
+// IsShardOverloaded implements register.Feed.
+func (f *Feeder) IsShardOverloaded(key catalog.Key) bool {
+	overloaded := f.overloadedShards.Load()
+	return overloaded != nil && key.Kind() == catalog.KindObject && (*overloaded)[f.findShardKey(key)]
 }
 
 // PublishRecord implements register.Feed. It ignores all but object keys. done is nil if no client

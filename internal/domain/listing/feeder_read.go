@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/version"
 )
 
 // maxReaderCount is the limit of partitions whose records a Feeder reads at a time.
@@ -34,7 +35,7 @@ func (r recordReader) encodeRecord(published register.Entry) entry {
 // scheduleReadLocked arranges for unread to receive the latest record of its key.
 func (f *Feeder) scheduleReadLocked(unread *change) {
 	origin := f.sources[unread.partition]
-	origin.unread = append(origin.unread, unread)
+	origin.unread, unread.stream = append(origin.unread, unread), nil
 	if origin.isReadScheduled {
 		return
 	}
@@ -52,7 +53,7 @@ func (f *Feeder) runReader() {
 		if batch == nil {
 			return
 		}
-		err := f.readValues(f.Runtime, partition, batch)
+		err := f.readValues(f.Environment, partition, batch)
 		if err != nil {
 			f.Runtime.Sleep(sched.Jitter(f.Runtime, retryBackoff.Max/4))
 		}
@@ -78,14 +79,23 @@ func (f *Feeder) takeUnread() (ring.PartitionID, []*change) {
 	return partition, batch
 }
 
+// findMinSource returns a version above those of the writes that the latest rebuild of partition may have lost, and below those of all
+// later writes. The entry of a record that was read under m has at least that source version, and so supersedes that of a lost write.
+func findMinSource(m *catalog.Map, partition ring.PartitionID) version.Version {
+	if order := m.FindLatestRebuildOrder(partition); order != nil {
+		return version.Version{Ballot: version.Ballot{Epoch: order.Epoch}}
+	}
+	return version.Version{}
+}
+
 // readValues replaces the value of each change. It is nil afterwards if the key needs no entry.
-func (r recordReader) readValues(runtime sched.Runtime, partition ring.PartitionID, batch []*change) error {
+func (r recordReader) readValues(environment catalog.Environment, partition ring.PartitionID, batch []*change) error {
 	keys := make([]catalog.Key, len(batch))
 	for index, unread := range batch {
 		keys[index] = unread.key
 	}
 	slices.Sort(keys)
-	since := runtime.Now()
+	since, minSource := environment.Runtime.Now(), findMinSource(environment.Maps.Current(), partition)
 	results, err := r.records.ReadBatch(partition, slices.Compact(keys), register.ReadOptions{})
 	if err != nil {
 		return err
@@ -101,12 +111,11 @@ func (r recordReader) readValues(runtime sched.Runtime, partition ring.Partition
 		if !exists && unread.value != nil {
 			// The key was deleted after that version, and its tombstone has been reclaimed.
 			value = makeTombstone(unread.value.source())
-		} else if value != nil && unread.value != nil && value.source().Less(unread.value.source()) {
+		} else if unread.value != nil {
 			// Only a partition that was rebuilt from a minority returns to an older record.
-			value = slices.Clone(value)
-			unread.value.source().AppendOrdered(value[:sourceOffset])
+			value = value.raiseSource(unread.value.source())
 		}
-		unread.value, unread.since = value, since
+		unread.value, unread.since = value.raiseSource(minSource), since
 	}
 	return nil
 }

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxClientDelay is the wait of a write for its shard after which the shard counts as failed.
+	// maxClientDelay is the wait of a write after which its shard counts as failed if it is silent, and otherwise as overloaded.
 	maxClientDelay = 5 * time.Second
+	// abandonedClientDelay is the further wait after which the answer to a write reaches no client.
+	abandonedClientDelay = register.UpdateTimeout
 	// feedTimeout bounds a request. It doubles after a failure.
 	feedTimeout = 2 * time.Second
 	// pollInterval is the time without a request after which a stream asks for the commit progress.
@@ -85,6 +87,8 @@ type stream struct {
 	isBusy, isActive bool
 	// hasFailed means that the shard has been unavailable since its last reply. No client waits for it.
 	hasFailed bool
+	// silentSince is the time of the last activation, reply or refusal for overload.
+	silentSince time.Time
 	// missingAt is the time at which the shard first reported a missing record since its last reply, or zero.
 	// isCorrupt means that its predecessor has named it after that, so it has not been dropped.
 	missingAt       time.Time
@@ -111,6 +115,20 @@ func (s *stream) queueRecovered() {
 	if len(s.recovered) > 0 && len(s.queue) < commitThreshold && (!s.isCongested || len(s.acknowledged) == 0) {
 		count := min(len(s.recovered), commitThreshold)
 		s.queue, s.recovered = append(s.queue, s.recovered[:count]...), s.recovered[count:]
+	}
+}
+
+// prioritizeWaitingClients keeps the backlog of an earlier failure from delaying the writes of clients.
+func (s *stream) prioritizeWaitingClients() {
+	if len(s.queue) <= register.MaxBatchSize {
+		return
+	}
+	waitingCount := 0
+	for index, queued := range s.queue {
+		if queued.done != nil {
+			s.queue[waitingCount], s.queue[index] = queued, s.queue[waitingCount]
+			waitingCount++
+		}
 	}
 }
 
@@ -142,7 +160,7 @@ func (f *Feeder) activateStreamLocked(key shardKey) *stream {
 		f.streams[key] = target
 	}
 	if !target.isActive {
-		target.isActive, f.activeStreams = true, append(f.activeStreams, target)
+		target.isActive, target.silentSince, f.activeStreams = true, f.Runtime.Now(), append(f.activeStreams, target)
 	}
 	if !f.isTimerRunning {
 		f.isTimerRunning = true
@@ -153,6 +171,7 @@ func (f *Feeder) activateStreamLocked(key shardKey) *stream {
 
 func (f *Feeder) routeChangeLocked(routed *change) *stream {
 	target := f.activateStreamLocked(f.findShardKey(routed.key))
+	routed.stream = target
 	if target.hasFailed {
 		f.releaseClientLocked(routed)
 	}
@@ -240,13 +259,15 @@ func (f *Feeder) delayRetryLocked(s *stream) {
 }
 
 // takeBatchLocked removes the changes of one request from the queue. It diverts those that were
-// not read after the observation, because the shard may have dropped a newer tombstone.
+// not read after the observation, because the shard may have dropped a newer tombstone, and those that a rebuild may have lost.
 func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
+	m := f.Maps.Current()
+	s.prioritizeWaitingClients()
 	for len(batch) == 0 && len(s.queue) > 0 {
 		count := countBatch(len(s.queue), func(index int) int { return len(s.queue[index].value) })
 		batch = s.queue[:0:count]
 		for _, queued := range s.queue[:count] {
-			if queued.value == nil || queued.since.Before(s.observed.time) {
+			if queued.value == nil || queued.since.Before(s.observed.time) || queued.value.source().Less(findMinSource(m, queued.partition)) {
 				f.scheduleReadLocked(queued)
 			} else {
 				batch = append(batch, queued)
@@ -302,6 +323,9 @@ func (a *feedAttempt) makeRequest(address shardAddress) *feedRequest {
 func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
 	now, attempt := f.Runtime.Now(), s.attempt
 	s.isBusy, s.attempt = false, nil
+	if err == nil || rpc.GetCode(err) == rpc.CodeOverloaded {
+		s.silentSince = now
+	}
 	if err != nil {
 		s.queue = append(s.queue, attempt.batch...)
 		f.applyErrorLocked(s, err)

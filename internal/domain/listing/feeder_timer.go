@@ -37,17 +37,37 @@ func (f *Feeder) runTimer() {
 	}
 }
 
+// expireClientsLocked answers the clients of silent shards. Those of an overloaded shard wait until they have given up, and so
+// get no success, and their changes make the node refuse further writes to that shard.
 func (f *Feeder) expireClientsLocked(now time.Time) {
+	overloaded := map[shardKey]bool{}
 	for _, client := range f.waitingClients {
 		if now.Before(client.deadline) {
 			break
 		}
-		if client.change.done != nil {
+		if client.change.done == nil {
+			continue
+		}
+		s := client.change.stream
+		if s != nil && now.Sub(s.silentSince) >= maxClientDelay {
 			f.releaseClientLocked(client.change)
-			if s := f.streams[f.findShardKey(client.change.key)]; s != nil && (s.isBusy || s.failureCount > 0) {
+			if s.isBusy || s.failureCount > 0 {
 				f.markFailedLocked(s)
 			}
+			continue
 		}
+		if s != nil {
+			overloaded[s.key] = true
+		}
+		if now.Sub(client.deadline) >= abandonedClientDelay {
+			f.releaseClientLocked(client.change)
+			client.change.done = func() {}
+		}
+	}
+	if len(overloaded) > 0 {
+		f.overloadedShards.Store(&overloaded)
+	} else {
+		f.overloadedShards.Store(nil)
 	}
 	f.waitingClients = slices.DeleteFunc(f.waitingClients, func(client waitingClient) bool { return client.change.done == nil })
 }

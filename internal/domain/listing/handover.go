@@ -13,24 +13,22 @@ import (
 // A coordinator also changes without a failure, for example after a false suspicion. Its session may then
 // hold acknowledged updates that are not in the log. The next session collects them before it serves a scan.
 
-const (
-	// A primary counts as failed once it has stayed suspected during maxSilentAttemptCount attempts, each
-	// followed by roundsPerAttempt round trips to a quorum. So the wait grows with the latency of the cluster.
-	maxSilentAttemptCount = 4
-	roundsPerAttempt      = 16
-	// handoverRetention is long enough for the Feeders to send the updates of an ended session again.
-	handoverRetention = time.Minute
-)
+// handoverRetention is long enough for the Feeders to send the updates of an ended session again.
+const handoverRetention = time.Minute
 
-// collectHandovers asks the other primaries, and a coordinator that a move has just taken off the list.
+var handoverBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 50 * time.Millisecond}
+
+// collectHandovers asks the other primaries, and those that a move has just taken off the list.
 func (s *shard) collectHandovers() error {
 	placement, err := s.server.Maps.Current().Locate(s.key.makeHeaderKey())
 	if err != nil {
 		return err
 	}
 	devices := placement.Primaries()
-	if former := s.coordinator.FormerCoordinator(); former != 0 && !slices.Contains(devices, former) {
-		devices = append(slices.Clip(devices), former)
+	for _, former := range s.coordinator.FormerPrimaries() {
+		if !slices.Contains(devices, former) {
+			devices = append(slices.Clip(devices), former)
+		}
 	}
 	return sched.TryEach(s.runtime, len(devices), len(devices), func(index int) error {
 		for offset := 0; devices[index] != s.ballot.Device; {
@@ -49,16 +47,13 @@ func (s *shard) collectHandovers() error {
 	})
 }
 
-// fetchHandover returns no updates if device has failed. The Feeders then send them again.
+// fetchHandover returns no updates if device is down, or has been silent for maxClientDelay. The Feeders then send them again.
+// A refused connection counts as silence, because the transport also reports one while it dials again after a reset.
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int) []update {
-	silentCount := 0
-	for deadline := s.server.makeDeadline(callTimeout); silentCount <= maxSilentAttemptCount &&
-		s.runtime.Now().Before(deadline); s.runtime.Sleep(retryBackoff.Initial) {
-		for range min(silentCount, 1) * roundsPerAttempt {
-			if err := s.confirmBallot(); err != nil {
-				s.closeWithError(err)
-				return nil
-			}
+	deadline := s.server.makeDeadline(maxClientDelay)
+	for retryCount := 0; s.runtime.Now().Before(deadline); retryCount++ {
+		if !s.coordinator.IsCurrent() {
+			s.closeWithError(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of %v has ended", s.ballot, s.key))
 		}
 		m := s.server.Maps.Current()
 		if s.server.IsKnownDown(m, device) || s.getFailure() != nil {
@@ -67,16 +62,13 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
 		reply, err := quorum.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request,
 			s.server.makeDeadline(attemptTimeout))
-		switch {
-		case err == nil:
+		if err == nil {
 			return reply.Updates
-		case rpc.GetCode(err) == rpc.CodeUnreachable:
-			return nil
-		case s.server.IsReachable(m, device):
-			silentCount = 0
-		default:
-			silentCount++
 		}
+		if rpc.GetCode(err) == rpc.CodeOverloaded && s.server.IsReachable(m, device) {
+			deadline = s.server.makeDeadline(maxClientDelay)
+		}
+		handoverBackoff.Sleep(s.runtime, retryCount)
 	}
 	return nil
 }

@@ -35,6 +35,9 @@ var (
 	listShardsMethod     = rpc.NewMethod[shardRequest, shardList](rpc.ListingMethods+9, "listing.list_shards", writerRoles)
 	removeBoundaryMethod = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+10, "listing.remove_boundary", writerRoles)
 	absorbMethod         = rpc.NewMethod[absorbRequest, absorbReply](rpc.ListingMethods+11, "listing.absorb", rpc.RoleNode)
+
+	// The remaining methods need rpc.ClusterVersion3.
+	refreshMethod = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+12, "listing.refresh", readerRoles)
 )
 
 // shardAddress addresses a request to the coordinator of one shard.

@@ -59,7 +59,8 @@ func (a modelAccess) waitForQuorum() {
 func (modelAccess) ForgetCoordinator(ring.PartitionID, ring.DeviceID) {}
 
 func (a modelAccess) FindCoordinator(partition ring.PartitionID, _ time.Time) (catalog.Route, error) {
-	return catalog.Route{Partition: partition, Epoch: 1, Device: a.cluster.partitions[partition.Index()].latest.Ballot.Device}, nil
+	ballot := a.cluster.partitions[partition.Index()].latest.Ballot
+	return catalog.Route{Partition: partition, Epoch: ballot.Epoch, Device: ballot.Device}, nil
 }
 
 func (a modelAccess) FindLocalCoordinator(_ rpc.Peer, route catalog.Route) (register.Coordinator, error) {
@@ -106,7 +107,7 @@ type modelCoordinator struct {
 
 func (l modelCoordinator) IsCurrent() bool { return l.partition.latest.Ballot == l.ballot }
 
-func (l modelCoordinator) FormerCoordinator() ring.DeviceID { return 0 }
+func (l modelCoordinator) FormerPrimaries() ring.List { return nil }
 
 func (l modelCoordinator) checkBallot() error {
 	if !l.IsCurrent() {

@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/version"
 )
 
 // MaxPageSize is the limit of entries and common prefixes in one page.
@@ -87,7 +88,7 @@ type UploadPage struct {
 // ListObjects returns one page of the keys whose current version is not a delete marker.
 func (c *Client) ListObjects(query Query) (ObjectPage, error) {
 	page, objects, err := listPage(c, query, objectView, false, 0,
-		func(rows []Object, name string, summary object.Summary, _ int) ([]Object, error) {
+		func(rows []Object, name string, _ version.Version, summary object.Summary, _ int) ([]Object, error) {
 			if summary.Current == nil {
 				return rows, nil
 			}
@@ -100,7 +101,7 @@ func (c *Client) ListObjects(query Query) (ObjectPage, error) {
 // starts with the older versions of the key query.Marker.
 func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (VersionPage, error) {
 	page, versions, err := listPage(c, query, versionView, versionMarker != "", expansionCount,
-		func(rows []ObjectVersion, name string, summary object.Summary, limit int) ([]ObjectVersion, error) {
+		func(rows []ObjectVersion, name string, source version.Version, summary object.Summary, limit int) ([]ObjectVersion, error) {
 			var marker object.VersionID
 			if name == query.Marker {
 				marker = versionMarker
@@ -108,7 +109,7 @@ func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (Vers
 			if !summary.HasOtherVersions && summary.Current != nil && marker == "" {
 				return append(rows, ObjectVersion{Name: name, IsLatest: true, CurrentVersion: *summary.Current}), nil
 			}
-			return c.appendVersions(rows, object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}, marker, limit)
+			return c.appendVersions(rows, object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}, source, marker, limit)
 		})
 	result := VersionPage{Page: page.Page, Versions: versions}
 	if page.isTruncatedAtRow {
@@ -118,10 +119,15 @@ func (c *Client) ListVersions(query Query, versionMarker object.VersionID) (Vers
 	return result, err
 }
 
-// appendVersions appends at most limit versions that are older than marker.
-func (c *Client) appendVersions(rows []ObjectVersion, target object.Target, marker object.VersionID, limit int) ([]ObjectVersion, error) {
+// appendVersions appends at most limit versions that are older than marker. source is the version of the entry of target.
+func (c *Client) appendVersions(
+	rows []ObjectVersion, target object.Target, source version.Version, marker object.VersionID, limit int,
+) ([]ObjectVersion, error) {
 	for end := len(rows) + limit; len(rows) < end; {
 		list, err := c.versions.ListBareVersions(target, marker, min(end-len(rows), object.MaxPageSize))
+		if err == nil && source.Less(list.RecordVersion) {
+			err = c.refreshEntry(target)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -144,11 +150,16 @@ func (c *Client) appendVersions(rows []ObjectVersion, target object.Target, mark
 // later uploads of the key query.Marker.
 func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, error) {
 	page, uploads, err := listPage(c, query, uploadView, uploadMarker != "", 0,
-		func(rows []Upload, name string, summary object.Summary, limit int) ([]Upload, error) {
+		func(rows []Upload, name string, _ version.Version, summary object.Summary, limit int) ([]Upload, error) {
 			open := summary.Uploads
 			if summary.Hidden.UploadCount > int64(len(open)) {
 				var err error
-				if open, err = c.versions.ListUploads(object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}); err != nil {
+				target := object.Target{Bucket: query.Bucket, Name: name, Authorizer: query.Authorizer}
+				open, err = c.versions.ListUploads(target)
+				if err == nil {
+					err = c.refreshEntry(target)
+				}
+				if err != nil {
 					return nil, err
 				}
 			}
@@ -169,7 +180,7 @@ func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, erro
 }
 
 // rowAppender appends the rows of one key. It may stop after limit of them.
-type rowAppender[Row any] func(rows []Row, name string, summary object.Summary, limit int) ([]Row, error)
+type rowAppender[Row any] func(rows []Row, name string, source version.Version, summary object.Summary, limit int) ([]Row, error)
 
 // pageBuilder fills a page, and marks it truncated when it is offered one element too many.
 type pageBuilder struct {
@@ -257,7 +268,7 @@ func expandItem[Row any](rows []Row, source item, limit int, appendRows rowAppen
 	if err != nil {
 		return nil, wrapCorruption(source.Name, err)
 	}
-	return appendRows(rows, source.Name, summary, limit)
+	return appendRows(rows, source.Name, entry(source.Value).source(), summary, limit)
 }
 
 // admitItem adds source if it is a common prefix, and returns how many of its rowCount rows fit.

@@ -42,6 +42,8 @@ type Server struct {
 	splitThreshold int
 	// memoryBytes is the estimated memory of all sessions.
 	memoryBytes atomic.Int64
+	// isDraining means that the sessions acknowledge no further update.
+	isDraining atomic.Bool
 
 	mutex  sync.Mutex
 	shards map[shardKey]*list.Element
@@ -83,6 +85,7 @@ func NewServer(
 	absorbMethod.Handle(mux, s.handleAbsorb)
 	repairMethod.Handle(mux, s.handleRepair)
 	listShardsMethod.Handle(mux, s.handleListShards)
+	refreshMethod.Handle(mux, s.handleRefresh)
 	return s
 }
 

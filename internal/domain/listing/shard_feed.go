@@ -71,7 +71,7 @@ func (s *shard) acceptUpdates(call feedCall) {
 
 // acceptUpdatesLocked returns neither a reply nor an error if it has queued call.
 func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
-	if err := cmp.Or(s.checkCapacityLocked(), s.checkRetiredLocked()); err != nil {
+	if err := cmp.Or(s.server.checkDraining(), s.checkCapacityLocked(), s.checkRetiredLocked()); err != nil {
 		return nil, err
 	}
 	if !s.feed.isAccepting {

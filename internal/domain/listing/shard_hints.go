@@ -131,12 +131,14 @@ func (s *shard) readHinted(hints []update) error {
 
 func (s *shard) applyRecords(partition ring.PartitionID, batch []*change) error {
 	observed := s.observeVersion()
-	err := s.server.readValues(s.runtime, partition, batch)
+	err := s.server.readValues(s.server.Environment, partition, batch)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
 	case s.failure != nil:
 		return s.failure
+	case s.header.IsRetired:
+		return s.checkRetiredLocked()
 	case err != nil:
 		s.hints.refusedUntil = s.server.makeDeadline(hintLifetime)
 		return rpc.Errorf(rpc.CodeOverloaded, "%v cannot read the hinted records of partition=%v: %v", s.key, partition, err)

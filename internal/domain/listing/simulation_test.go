@@ -169,8 +169,9 @@ func TestListingFailsOverFromPausedCoordinatorBeforeTimeout(t *testing.T) {
 		c.Node(c.client.Maps.Current().FindDevice(route.Device).Node).Process.Pause()
 		pausedAt := c.World.Now()
 		runTask(t, c.gateway.Process, func() error { return checkIndex(c.client, expected) })
-		if elapsed := c.World.Now().Sub(pausedAt); elapsed >= attemptTimeout {
-			t.Errorf("simulated elapsed=%v, expected less than attempt_timeout=%v", elapsed, attemptTimeout)
+		// The next coordinator must wait maxClientDelay for the handover of the paused one.
+		if elapsed := c.World.Now().Sub(pausedAt) - maxClientDelay; elapsed < 0 || elapsed >= attemptTimeout {
+			t.Errorf("simulated elapsed=%v besides the handover, expected less than attempt_timeout=%v", elapsed, attemptTimeout)
 		}
 	})
 }

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// splitByteThreshold is the size of the blocks at which a shard splits. It bounds the duration of a compaction.
+	splitByteThreshold = 24 << 20
 	// maxCapturedCount bounds the changes that wait for their copy. A split that exceeds it is abandoned.
 	maxCapturedCount = 1 << 18
 	// maxCatchUpCount bounds the rounds that copy changes before the freeze.
@@ -64,18 +66,19 @@ func (s *shard) findSplitStepLocked() func() error {
 		return s.dropAbsorbed
 	case !s.split.hasNoPredecessor && (s.header.IsRetired || s.header.isSettled() && s.isEmptiedLocked()):
 		return s.mergeRange
-	case s.split.isPublished && !s.header.hasMovedEntries() && s.directory.entryCount >= s.getSplitThresholdLocked():
+	case s.split.isPublished && !s.header.hasMovedEntries() && s.isSplitDueLocked():
 		return s.splitRange
 	}
 	return nil
 }
 
-// getSplitThresholdLocked gives headroom to a shard that its last split left almost full.
-func (s *shard) getSplitThresholdLocked() int {
+// isSplitDueLocked gives headroom to a shard that its last split left almost full.
+func (s *shard) isSplitDueLocked() bool {
+	factor := 1
 	if s.header.WasLeftFull {
-		return 2 * s.server.splitThreshold
+		factor = 2
 	}
-	return s.server.splitThreshold
+	return s.directory.entryCount >= factor*s.server.splitThreshold || s.directory.byteCount >= factor*splitByteThreshold
 }
 
 func (s *shard) scheduleSplitLocked() {

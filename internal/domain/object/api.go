@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/version"
 )
 
 // S3's limits.
@@ -279,6 +280,8 @@ type ListPartsOutput struct {
 type VersionList struct {
 	Versions    []Info
 	IsTruncated bool
+	// RecordVersion is that of the record that was read, or zero if the key has none.
+	RecordVersion version.Version
 	// nullMarker holds the timestamp and nonce of the null version in Versions, in the form of a version ID.
 	nullMarker VersionID
 }

@@ -44,7 +44,21 @@ func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
 	if GetCode(err) != CodeNoSuchUpload {
 		return PutOutput{}, err
 	}
-	return h.findCompletedVersion(&value, id, input.Parts)
+	output, err := h.findCompletedVersion(&value, id, input.Parts)
+	if err != nil {
+		return PutOutput{}, err
+	}
+	return output, h.waitUntilListed(id)
+}
+
+// waitUntilListed precedes the answer to a repeated completion, because the first may still wait for the listing index.
+// The coordinator refuses a command for the closed upload, and answers once the index has the current record.
+func (h *objectRequest) waitUntilListed(closed catalog.UploadID) error {
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{Upload: closed}}})
+	if GetCode(err) == CodeNoSuchUpload {
+		return nil
+	}
+	return err
 }
 
 func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.UploadID, requested []CompletedPart) (PutOutput, error) {

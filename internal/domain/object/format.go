@@ -4,6 +4,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
@@ -36,6 +37,9 @@ type objectValue struct {
 	DeletedRanges []timestampRange
 	// UploadPages holds the open uploads that are older than Uploads, oldest first.
 	UploadPages []uploadPageRef
+
+	// recordVersion is that of the record from which the value was decoded.
+	recordVersion version.Version `msg:"-"`
 }
 
 // timestampRange includes both ends.

@@ -49,6 +49,7 @@ func (v *objectValue) decodeRecord(record *register.Record) error {
 	if err := v.decodeState(&record.State); err != nil {
 		return err
 	}
+	v.recordVersion = record.Version
 	if v.hasTrash() && hasFormatVersion1(record) {
 		v.markTrashUnverified()
 	}

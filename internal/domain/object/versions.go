@@ -128,7 +128,7 @@ func (s *Service) listVersions(target Target, marker VersionID, maxCount int, wi
 	if err != nil {
 		return VersionList{}, err
 	}
-	list := VersionList{IsTruncated: len(versions) > maxCount}
+	list := VersionList{IsTruncated: len(versions) > maxCount, RecordVersion: value.recordVersion}
 	for index := range min(len(versions), maxCount) {
 		list.Versions = append(list.Versions, versions[index].makeInfo())
 		if versions[index].IsNull {

@@ -59,7 +59,7 @@ type Feed interface {
 	AnnounceProposal(key catalog.Key, proposed version.Version)
 	// PublishRecord reports a chosen record that was the latest of its key at some time after the
 	// local time since. Clients are answered when the Feed calls done, which it does within a bound.
-	// done is nil if no client waits.
+	// Unless the index has the record or has failed, that is later than UpdateTimeout. done is nil if no client waits.
 	PublishRecord(partition ring.PartitionID, entry Entry, since time.Time, done func())
 	// PublishKeys reports keys whose latest change may never have been fed. The Feed reads them.
 	PublishKeys(partition ring.PartitionID, keys []catalog.Key)
@@ -71,6 +71,8 @@ type Feed interface {
 	HasDropped(partition ring.PartitionID) bool
 	// IsBacklogged reports whether client writes must be refused until the Feed catches up.
 	IsBacklogged() bool
+	// IsShardOverloaded reports whether client writes to key must be refused until its part of the index catches up.
+	IsShardOverloaded(key catalog.Key) bool
 }
 
 // Authorizer keeps the authorization of a client request current. It is nil for internal work.
@@ -162,9 +164,9 @@ type Coordinator interface {
 	Observe() version.Version
 	// IsCurrent reports whether the ballot is not known to have ended. It never blocks.
 	IsCurrent() bool
-	// FormerCoordinator returns the last coordinator of an earlier placement epoch if this device has succeeded it
-	// recently, and otherwise 0. It may have left the list. FormerCoordinator never blocks.
-	FormerCoordinator() ring.DeviceID
+	// FormerPrimaries returns the devices that may have coordinated the partition before or during a recent move.
+	// They may have left the list. FormerPrimaries never blocks.
+	FormerPrimaries() ring.List
 	// Modify updates at most MaxBatchSize distinct keys with one round of proposals, each key on
 	// its own. modify receives the latest chosen record of keys[index], where an absent key is a
 	// tombstone with the zero Version and inherited History bounds, and returns the next state or

@@ -209,6 +209,8 @@ func (*boundedFeed) AnnounceProposal(catalog.Key, version.Version) {}
 
 func (*boundedFeed) IsBacklogged() bool { return false }
 
+func (*boundedFeed) IsShardOverloaded(catalog.Key) bool { return false }
+
 type fedCluster struct {
 	*scriptedCluster
 	capacity int

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -13,14 +12,6 @@ import (
 
 // Observe implements Coordinator.
 func (c *coordinator) Observe() version.Version { return c.observeVersion() }
-
-// FormerCoordinator implements Coordinator.
-func (c *coordinator) FormerCoordinator() ring.DeviceID {
-	if latest := c.replica.succession.Load(); latest != nil && c.server.environment.Runtime.Now().Before(latest.expiresAt) {
-		return latest.formerCoordinator
-	}
-	return 0
-}
 
 // Modify implements Coordinator.
 func (c *coordinator) Modify(

@@ -19,15 +19,7 @@ const (
 	// handBackDelay is the minimum duration of a ballot that is not held by the first primary.
 	handBackDelay    = 10 * time.Second
 	electionAttempts = 3
-	// successionRetention is long enough for the Feeders to leave a former coordinator.
-	successionRetention = time.Minute
 )
-
-// succession names the coordinator from which a replica took over across a change of the placement epoch.
-type succession struct {
-	formerCoordinator ring.DeviceID
-	expiresAt         time.Time
-}
 
 func (r *replica) recordBallot(ballot version.Ballot) {
 	r.mutex.Lock()
@@ -228,7 +220,7 @@ func (s *Server) prepareBallot(
 	if highest := d.findHighestBallot(); highest.Epoch == ballot.Epoch {
 		ballot.Counter = highest.Counter + 1
 	} else if highest.Device != 0 {
-		d.succession.Store(&succession{formerCoordinator: highest.Device, expiresAt: s.environment.Runtime.Now().Add(successionRetention)})
+		d.recordFormerPrimaries(highest.Device)
 	}
 	d.recordBallot(ballot)
 	c := &coordinator{

@@ -1,9 +1,13 @@
 package register
 
 import (
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
+
+// UpdateTimeout is the time after which a Client has stopped waiting for an attempt of a write, whose outcome is then unknown.
+const UpdateTimeout = callTimeout
 
 // feedCheckInterval is the number of proposals between two attempts to raise progress.FedThrough.
 const feedCheckInterval = 64
@@ -24,6 +28,23 @@ func (c *coordinator) scheduleFeedCheck(proposalCount int) {
 		// Later proposals or the checkpoint repeat a failed attempt.
 		_ = c.waitUntilFed()
 	})
+}
+
+// feedDroppedChanges repeats the changes that the Feed has dropped in joint partitions. In the others a checkpoint does so.
+func (s *Server) feedDroppedChanges(m *catalog.Map) {
+	for _, r := range s.listReplicas(holdsBallot) {
+		placement, _ := m.FindPlacement(r.partition)
+		c := r.findCoordinator(placement)
+		if c == nil || !placement.IsJoint() {
+			continue
+		}
+		r.mutex.Lock()
+		fedThrough := r.progress.FedThrough
+		r.mutex.Unlock()
+		if c.hasDroppedChange(fedThrough) {
+			c.scheduleFeedCheck(feedCheckInterval)
+		}
+	}
 }
 
 // waitUntilFed succeeds once the listing index holds every change that was chosen before the call, and

@@ -25,6 +25,7 @@ func (s *Server) runMonitor() {
 		m = s.environment.Maps.Current()
 		s.suspendOrderedReplicas(m)
 		s.recordDeviceEvents(previous, m)
+		s.feedDroppedChanges(m)
 		previous = m
 		now := runtime.Now()
 		due := slices.DeleteFunc(s.listReplicas(func(r *replica) bool { return r.hasUnsettledChanges(m, now) }), func(r *replica) bool {
@@ -51,6 +52,7 @@ func (s *Server) recordDeviceEvents(previous, m *catalog.Map) {
 // hasUnsettledChanges reports whether the replica waits for a checkpoint. It also frees expired state.
 func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettled bool) {
 	placement, _ := m.FindPlacement(r.partition)
+	r.recordJointPrimaries(placement)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.install != nil && now.After(r.install.expiresAt) {
@@ -65,7 +67,7 @@ func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettle
 	} else {
 		isUnsettled = held.Floor.Less(r.highest) || !held.CompleteThrough.IsZero() && !held.CompleteThrough.Less(held.Floor)
 	}
-	isUnsettled = isUnsettled && !placement.IsJoint() && !r.isRecovering.Load() && r.coordinator.Load() == nil
+	isUnsettled = isUnsettled && !r.isRecovering.Load() && r.coordinator.Load() == nil
 	if !isUnsettled {
 		r.reportAt = time.Time{}
 	}
@@ -97,20 +99,23 @@ func (s *Server) isReportDue(r *replica, m *catalog.Map, now time.Time) bool {
 
 // reportChanges requests a checkpoint. A replica that is not a primary first raises its floor to
 // the checkpoint that all primaries have committed. The monitor repeats a failed report.
+// A joint partition takes no checkpoint, but needs a coordinator, whose merge feeds the changes.
 func (s *Server) reportChanges(r *replica) {
 	m := s.environment.Maps.Current()
 	placement, _ := m.FindPlacement(r.partition)
-	if !slices.Contains(placement.Primaries(), r.device.ID) {
+	if !placement.IsJoint() && !slices.Contains(placement.Primaries(), r.device.ID) {
 		checkpoint, err := s.client.FindCheckpoint(r.partition)
 		if err != nil || r.raiseFloor(checkpoint) != nil || !r.hasUnsettledChanges(m, s.environment.Runtime.Now()) {
 			return
 		}
 	}
-	observed, err := s.client.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: true},
+	observed, err := s.client.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: !placement.IsJoint()},
 		s.environment.Runtime.Now().Add(callTimeout))
 	if err == nil && observed.Ballot.Device != r.device.ID {
 		r.recordBallot(observed.Ballot)
-		r.setNeedsCheckpoint(false)
+		if !placement.IsJoint() {
+			r.setNeedsCheckpoint(false)
+		}
 	}
 }
 

@@ -153,6 +153,7 @@ func (s *Server) checkRoute(caller rpc.Peer, route catalog.Route) (destination, 
 	}
 	r := d.getReplica(route.Partition)
 	s.suspendForRebuild(m, placement, r)
+	r.recordJointPrimaries(placement)
 	return destination{replica: r, m: m, placement: placement}, nil
 }
 

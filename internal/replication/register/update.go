@@ -65,7 +65,7 @@ func (c *coordinator) checkUpdate(caller rpc.Peer, request *updateRequest) error
 	case request.Observed.Ballot != c.ballot || c.observeVersion().Less(request.Observed):
 		return rpc.Errorf(rpc.CodeNotLeader, "attempt names version=%v, but partition=%v has ballot=%v", request.Observed,
 			c.placement.Partition, c.ballot)
-	case isClient && request.RetryBound.IsZero() && c.server.feed.IsBacklogged():
+	case isClient && request.RetryBound.IsZero() && (c.server.feed.IsBacklogged() || c.server.feed.IsShardOverloaded(request.Key)):
 		return rpc.Errorf(rpc.CodeOverloaded, "the listing index is too far behind")
 	}
 	return nil

@@ -95,6 +95,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	records.Start()
 	// Other primaries take over while the node still votes and finishes its S3 requests.
 	resign := sync.OnceFunc(func() {
+		services.shards.Drain()
 		records.Resign()
 		time.Sleep(replyFlushDelay)
 	})

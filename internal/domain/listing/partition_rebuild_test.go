@@ -1,0 +1,63 @@
+package listing
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+)
+
+// rebuildPartition declares the current records of a model partition to be the result of a rebuild order.
+func (c *testCluster) rebuildPartition(id ring.PartitionID) {
+	c.publisher.Publish(catalogtest.OrderRebuild(c.publisher.Latest(), id))
+	c.partitions[id.Index()].latest.Ballot.Epoch = c.publisher.Latest().Epoch
+	c.world.RunFor(time.Second)
+}
+
+// loseWrite writes summary, and then rebuilds the partition of name with the previous record.
+func (c *testCluster) loseWrite(name string, summary object.Summary) {
+	key := catalog.MakeObjectKey(testBucket, name)
+	id, partition, _ := c.locateKey(key)
+	previous, exists := partition.records.Get(key)
+	previousSize := c.sizes[name]
+	c.writeConcurrently(1, func(int) { c.writeSummary(name, summary) })
+	c.world.RunFor(time.Second)
+	partition.records.Delete(key)
+	delete(c.sizes, name)
+	if exists {
+		partition.records.Set(key, previous)
+		c.sizes[name] = previousSize
+	}
+	c.rebuildPartition(id)
+}
+
+func TestRebuildListsRevivedObject(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(20)
+	c.loseWrite(formatName(0), object.Summary{})
+	c.rebuildIndex()
+	c.checkIndex()
+	c.writeConcurrently(1, func(int) { c.writeSummary(formatName(0), object.Summary{}) })
+	c.checkIndex()
+}
+
+func TestFeederDoesNotDeliverLostWrite(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(20)
+	c.network.Intercept = dropFeedRequests
+	c.loseWrite("lost", makeObjectSummary(1))
+	_, _, node := c.locateKey(catalog.MakeObjectKey(testBucket, "lost"))
+	// The Feeder repeats its request only after the index has been rebuilt.
+	stream := node.feeder.streams[shardKey{testBucket, rootShard}]
+	stream.attempt, stream.isBusy, stream.retryAt = nil, false, node.process.Now().Add(time.Minute)
+	c.network.Intercept = nil
+	c.rebuildIndex()
+	if len(stream.queue) != 1 {
+		t.Fatalf("queued_count=%d, expected the lost write", len(stream.queue))
+	}
+	c.world.RunFor(2 * time.Minute)
+	c.checkIndex()
+}
