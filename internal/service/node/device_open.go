@@ -114,6 +114,17 @@ func (o deviceOpener) openDevice(setting config.Device, observeProgress func()) 
 	if entry == nil {
 		return nil, fmt.Errorf("node_id=%d has no such device in the cluster; run `ringstore device add` first", o.node)
 	}
+	opened, err := o.openEntry(m, entry, setting, observeProgress)
+	for _, earlier := range m.ListNodeDevices(o.node) {
+		// A removed device holds partitions until it is drained, even if a new one has taken its name.
+		if errors.Is(err, storage.ErrWrongIdentity) && earlier != entry && earlier.Name == entry.Name && !earlier.IsDrained {
+			opened, err = o.openEntry(m, earlier, setting, observeProgress)
+		}
+	}
+	return opened, err
+}
+
+func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting config.Device, observeProgress func()) (*device, error) {
 	formatErr := o.checkMayFormat(setting)
 	store, err := storage.Open(storage.Options{
 		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, ClusterID: m.ClusterID, DeviceID: uint32(entry.ID),
