@@ -10,6 +10,9 @@ var startGroups = []mutationGroup{
 		{"start-awaits-witnesses", "service/controller/monitor/positions.go", "!hasReported && !node.IsDown", "!hasReported && false"},
 		{"restore-awaits-witnesses", "service/controller/monitor/positions.go", "now.Sub(m.listeningSince)", "now.Sub(m.electedAt)"},
 		{"start-consults-witnesses", "service/controller/monitor/positions.go", "range m.witnessed[node.ID] {", "range m.witnessed[0] {"},
+		{"returned-disk-is-no-image", "service/controller/state/replaced_disks.go", " && found.Sequence >= disk.Position.Sequence", ""},
+		{"disk-returns-once", "service/controller/state/replaced_disks.go", "disks = nil", ""},
+		{"running-device-keeps-name", "service/controller/state/membership.go", "holder.Incarnation > 0", "false"},
 		{"rebuild-starts-epoch", "service/controller/state/rebuilds.go", "if policyChanges != nil {", "if false {"},
 	}},
 	{packages: []string{"internal/service/node"}, mutations: []mutation{
@@ -24,6 +27,9 @@ var startGroups = []mutationGroup{
 		{"reproposal-keeps-content-version", "replication/register/resolve.go", "c.markRepeated(proposals[position].Record)", ""},
 		{"reinstated-record-descends", "replication/register/forgotten_writes.go", " || !record.descendsFrom(&current)", ""},
 		{"reinstated-write-has-authority", "replication/register/forgotten_writes.go", " || predatesRestriction(m, key, record)", ""},
+		{"returned-disk-needs-idle-replacement", "replication/register/returned_disks.go", "> disk.LastIncarnation", "> 1<<30"},
+		{"returned-disk-needs-same-placement", "replication/register/returned_disks.go", "placement.Epoch > disk.Epoch", "false"},
+		{"returned-disk-was-refilled", "replication/register/returned_disks.go", "< disk.LostIncarnation", "> 1<<30"},
 		{"redundant-delete-supersedes", "replication/register/update.go", " || outcome.IsRedundantDelete && d.mayLackWrites", " || false"},
 	}},
 	{packages: []string{"internal/domain/removal"}, mutations: []mutation{

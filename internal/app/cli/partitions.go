@@ -92,6 +92,9 @@ missing, have older content, or exist again. A silent voter that returns afterwa
   recent_changes (%d partitions): only changes since the last checkpoint that an intact voter saw
   any_record (%d partitions): any object, because no intact voter holds that checkpoint
 `, lossCounts[register.LossRecentChanges], lossCounts[register.LossAnyRecord])
+	if count := lossCounts[register.LossAfterMove]; count > 0 {
+		fmt.Fprintf(writer, "  after_move (%d partitions): any object, if the partition has completed a move since the restored backup\n", count)
+	}
 }
 
 func orderRebuilds(in *invocation) error {

@@ -67,6 +67,18 @@ type Device struct {
 	IsDrained bool
 	// OfflineSince is the cluster time, in Unix milliseconds, at which IsOffline was set.
 	OfflineSince int64
+	// ReturnedDisk is nil unless the latest start with a loss was that of a disk that had been replaced.
+	ReturnedDisk *ReturnedDisk `msg:",omitempty"`
+}
+
+// ReturnedDisk describes a disk that lacks only what its replacements have acknowledged. It needs cluster version 3.
+type ReturnedDisk struct {
+	// StartIncarnation is that of the return. The description is void unless it is Device.LostIncarnation.
+	StartIncarnation Incarnation
+	// LastIncarnation and LostIncarnation are those of the device before the first replacement.
+	LastIncarnation, LostIncarnation Incarnation
+	// Epoch is the ring epoch at which the first replacement started.
+	Epoch ring.Epoch
 }
 
 // GetSurveyIncarnation returns the lowest incarnation whose receipts and inventories still describe the disk.

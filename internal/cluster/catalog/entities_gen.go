@@ -472,57 +472,83 @@ func (z BucketState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
-	// string "ID"
-	o = append(o, 0x8e, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
+	_ = zb0001Mask
+	if z.ReturnedDisk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
-	// string "Node"
-	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Weight"
+		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendUint32(o, z.Weight)
+		// string "Incarnation"
+		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint32(o, uint32(z.Incarnation))
+		// string "LostIncarnation"
+		o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint32(o, uint32(z.LostIncarnation))
+		// string "UncleanIncarnation"
+		o = append(o, 0xb2, 0x55, 0x6e, 0x63, 0x6c, 0x65, 0x61, 0x6e, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint32(o, uint32(z.UncleanIncarnation))
+		// string "UncleanRevision"
+		o = append(o, 0xaf, 0x55, 0x6e, 0x63, 0x6c, 0x65, 0x61, 0x6e, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.UncleanRevision))
+		// string "IsOffline"
+		o = append(o, 0xa9, 0x49, 0x73, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65)
+		o = msgp.AppendBool(o, z.IsOffline)
+		// string "IsOut"
+		o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x75, 0x74)
+		o = msgp.AppendBool(o, z.IsOut)
+		// string "IsRemoved"
+		o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsRemoved)
+		// string "AwaitsApproval"
+		o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
+		o = msgp.AppendBool(o, z.AwaitsApproval)
+		// string "IsDrained"
+		o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsDrained)
+		// string "OfflineSince"
+		o = append(o, 0xac, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o = msgp.AppendInt64(o, z.OfflineSince)
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "ReturnedDisk"
+			o = append(o, 0xac, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x65, 0x64, 0x44, 0x69, 0x73, 0x6b)
+			if z.ReturnedDisk == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ReturnedDisk.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ReturnedDisk")
+					return
+				}
+			}
+		}
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Weight"
-	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendUint32(o, z.Weight)
-	// string "Incarnation"
-	o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint32(o, uint32(z.Incarnation))
-	// string "LostIncarnation"
-	o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint32(o, uint32(z.LostIncarnation))
-	// string "UncleanIncarnation"
-	o = append(o, 0xb2, 0x55, 0x6e, 0x63, 0x6c, 0x65, 0x61, 0x6e, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint32(o, uint32(z.UncleanIncarnation))
-	// string "UncleanRevision"
-	o = append(o, 0xaf, 0x55, 0x6e, 0x63, 0x6c, 0x65, 0x61, 0x6e, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.UncleanRevision))
-	// string "IsOffline"
-	o = append(o, 0xa9, 0x49, 0x73, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65)
-	o = msgp.AppendBool(o, z.IsOffline)
-	// string "IsOut"
-	o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x75, 0x74)
-	o = msgp.AppendBool(o, z.IsOut)
-	// string "IsRemoved"
-	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsRemoved)
-	// string "AwaitsApproval"
-	o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
-	o = msgp.AppendBool(o, z.AwaitsApproval)
-	// string "IsDrained"
-	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsDrained)
-	// string "OfflineSince"
-	o = append(o, 0xac, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o = msgp.AppendInt64(o, z.OfflineSince)
 	return
 }
 
@@ -644,6 +670,23 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OfflineSince")
 				return
 			}
+		case "ReturnedDisk":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ReturnedDisk = nil
+			} else {
+				if z.ReturnedDisk == nil {
+					z.ReturnedDisk = new(ReturnedDisk)
+				}
+				bts, err = z.ReturnedDisk.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReturnedDisk")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -658,7 +701,12 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Device) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size
+	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size + 13
+	if z.ReturnedDisk == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReturnedDisk.Msgsize()
+	}
 	return
 }
 
@@ -1061,6 +1109,101 @@ func (z *RebuildOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RebuildOrder) Msgsize() (s int) {
 	s = 1 + 9 + msgp.Uint64Size + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 10 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Reason) + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReturnedDisk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "StartIncarnation"
+	o = append(o, 0x84, 0xb0, 0x53, 0x74, 0x61, 0x72, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, uint32(z.StartIncarnation))
+	// string "LastIncarnation"
+	o = append(o, 0xaf, 0x4c, 0x61, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, uint32(z.LastIncarnation))
+	// string "LostIncarnation"
+	o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, uint32(z.LostIncarnation))
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReturnedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "StartIncarnation":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StartIncarnation")
+					return
+				}
+				z.StartIncarnation = Incarnation(zb0002)
+			}
+		case "LastIncarnation":
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastIncarnation")
+					return
+				}
+				z.LastIncarnation = Incarnation(zb0003)
+			}
+		case "LostIncarnation":
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostIncarnation")
+					return
+				}
+				z.LostIncarnation = Incarnation(zb0004)
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReturnedDisk) Msgsize() (s int) {
+	s = 1 + 17 + msgp.Uint32Size + 16 + msgp.Uint32Size + 16 + msgp.Uint32Size + 6 + z.Epoch.Msgsize()
 	return
 }
 

@@ -88,6 +88,8 @@ type Statistics struct {
 	LostObjectCount          int64 `json:"lost_objects"`
 	// ScanningPartitionCount counts the partitions whose degraded objects repair has not all found yet.
 	ScanningPartitionCount int64 `json:"scanning_partitions"`
+	// DiscardedEpochCount counts the recovering replicas that have promised a ballot of a placement that a restore has discarded.
+	DiscardedEpochCount int64 `json:"-" msg:",omitempty"`
 }
 
 // Add adds every gauge of other to s.
@@ -96,6 +98,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.DegradedObjectCount += other.DegradedObjectCount
 	s.LostObjectCount += other.LostObjectCount
 	s.ScanningPartitionCount += other.ScanningPartitionCount
+	s.DiscardedEpochCount += other.DiscardedEpochCount
 }
 
 // PeerProbe is the result of a node's recent probes of another.

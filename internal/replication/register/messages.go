@@ -120,6 +120,8 @@ type statusReply struct {
 	RepairedThrough version.Version
 	IsCoordinating  bool
 	ObsoleteRanges  []versionRange
+	// ActiveIncarnation is the latest one that was activated in the partition on this disk, or 0.
+	ActiveIncarnation catalog.Incarnation
 }
 
 // versionRange excludes both ends.

@@ -3583,8 +3583,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -3670,6 +3670,11 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
 			return
 		}
+	}
+	o, err = z.ActiveIncarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ActiveIncarnation")
+		return
 	}
 	return
 }
@@ -3942,6 +3947,14 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ActiveIncarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ActiveIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3968,6 +3981,7 @@ func (z *statusReply) Msgsize() (s int) {
 	for za0003 := range z.ObsoleteRanges {
 		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize()
 	}
+	s += z.ActiveIncarnation.Msgsize()
 	return
 }
 

@@ -220,6 +220,10 @@ func (s *Server) prepareRecovery(
 	if hasActiveQuorum {
 		err = d.checkActive(header{})
 	} else {
+		returned := markReturnedDisks(d.m, d.placement, statuses)
+		announced = slices.DeleteFunc(slices.Clone(announced), func(entry deviceIncarnation) bool {
+			return slices.Contains(returned, entry.Device)
+		})
 		err = checkParticipants(d, statuses)
 	}
 	if err != nil {
@@ -238,6 +242,7 @@ func (s *Server) prepareRecovery(
 	case d.m.FindRebuildOrder(d.placement) != nil:
 		promises, err = c.rebuildPartition(promises)
 	default:
+		markReturnedDisks(d.m, d.placement, promises)
 		// Unlike a status, a promise follows every loss that the start of any participant has revealed.
 		err = checkParticipants(d, promises)
 	}

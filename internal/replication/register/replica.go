@@ -444,7 +444,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
-		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges,
+		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: r.state.ActiveIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
 	}, nil
 }

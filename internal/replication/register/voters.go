@@ -24,7 +24,7 @@ const (
 // LossExtent is an upper bound of the records that a rebuild from the intact voters loses.
 type LossExtent string
 
-// The loss extents, in rising order.
+// The loss extents.
 const (
 	// LossNone means that a quorum is intact, so no rebuild is needed.
 	LossNone LossExtent = "none"
@@ -32,6 +32,8 @@ const (
 	LossRecentChanges LossExtent = "recent_changes"
 	// LossAnyRecord means that none does.
 	LossAnyRecord LossExtent = "any_record"
+	// LossAfterMove means that a restore of the controllers has discarded placements, so other devices may hold the latest records.
+	LossAfterMove LossExtent = "after_move"
 )
 
 // QuorumState is the condition of the voters of one placement.
@@ -44,6 +46,7 @@ type QuorumState struct {
 // InspectQuorum asks every voter of placement. The caller is a node or an administrator.
 func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ring.Placement) QuorumState {
 	statuses := fetchStatuses(environment, m, placement)
+	markReturnedDisks(m, placement, statuses)
 	state := QuorumState{
 		Voters: map[ring.DeviceID]VoterState{}, PossibleLoss: LossAnyRecord,
 		HasActiveQuorum: placement.HasQuorum(makeActiveTest(statuses)), HasAnsweringQuorum: placement.HasQuorum(statuses.Contains),
@@ -61,6 +64,12 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 		}
 	}
 	if len(statuses) == 0 {
+		return state
+	}
+	if !state.HasActiveQuorum && slices.ContainsFunc(statuses, func(status quorum.Vote[*statusReply]) bool {
+		return isEpochDiscarded(m, placement, status.Reply.Promise)
+	}) {
+		state.PossibleLoss = LossAfterMove
 		return state
 	}
 	// After a rebuild that omitted primaries, a quorum can be intact and still lack the checkpoint.

@@ -77,6 +77,8 @@ func (p Partition) DescribeQuorum() string {
 	switch {
 	case p.PossibleLoss == register.LossNone:
 		return "a quorum is up"
+	case p.PossibleLoss == register.LossAfterMove:
+		return "NO quorum votes, because the disks know a placement that a restore of the controllers has discarded"
 	case p.isUndecided():
 		return "the quorum is UNKNOWN, because a voter that is not marked down has not answered"
 	}
@@ -101,7 +103,7 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 	for placement := range m.AllPlacements() {
 		// The only primary that took part in a rebuild may have lost its data before the others returned.
 		wasRebuilt := m.FindLatestRebuildOrder(placement.Partition) != nil
-		if (wasRebuilt || !placement.HasQuorum(isCertainlyIntact)) && m.HasQuorum(placement) {
+		if (wasRebuilt || status.Statistics.DiscardedEpochCount > 0 || !placement.HasQuorum(isCertainlyIntact)) && m.HasQuorum(placement) {
 			candidates = append(candidates, placement)
 		}
 	}
@@ -113,11 +115,14 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 }
 
 func (r *Report) addLostQuorums(partitions []Partition) {
-	var names, undecided []string
+	var names, undecided, discarded []string
 	for _, partition := range partitions {
-		if partition.isUndecided() {
+		switch {
+		case partition.PossibleLoss == register.LossAfterMove:
+			discarded = append(discarded, partition.Name)
+		case partition.isUndecided():
 			undecided = append(undecided, partition.Name)
-		} else {
+		default:
 			names = append(names, partition.Name)
 		}
 	}
@@ -125,5 +130,7 @@ func (r *Report) addLostQuorums(partitions []Partition) {
 		"run `ringstore partition show PARTITION`, and resume or restart the nodes of its silent voters")
 	r.addNames(HealthCritical, "quorum_lost", "partitions that answer 503 because too many voters have lost their data", names,
 		"bring back any missing node or original disk; only if there is none, run `ringstore partition rebuild --all --dry-run`")
+	r.addNames(HealthCritical, "placement_lost", "partitions that answer 503 because a restore has discarded their moves", discarded,
+		"start every node of the restored catalog, and then run `ringstore partition rebuild --all --dry-run`")
 	r.sortFindings()
 }

@@ -250,14 +250,19 @@ func (r *restoration) encodeState(caller rpc.Peer, backupCount int, isForced boo
 	if err := cmp.Or(state.CheckNotRevoked(selected, caller), r.checkUploadedLocked()); err != nil {
 		return nil, err
 	}
-	if err := r.checkCompleteLocked(selected); err != nil && !isForced {
-		return nil, err
-	} else if err != nil {
-		logger.Warn("forcing the restore", "ignored_error", err)
+	incompleteErr := r.checkCompleteLocked(selected)
+	if incompleteErr != nil && !isForced {
+		return nil, incompleteErr
+	} else if incompleteErr != nil {
+		logger.Warn("forcing the restore", "ignored_error", incompleteErr)
 	}
 	backup, err := state.Decode(r.backup)
 	if err != nil {
 		return nil, err
+	}
+	backup.SkipIssuedIDs(time.Now())
+	if incompleteErr != nil || r.nodeCatalog == nil {
+		backup.SkipDeviceIDs(selected)
 	}
 	// With the backup's time, what is trashed next would age by the backup's age at the next step.
 	for _, offer := range r.offers {

@@ -160,6 +160,7 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat.Repair = s.Repairs.DescribeRepair()
 	heartbeat.Statistics = s.Repairs.Statistics()
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
+	heartbeat.Statistics.DiscardedEpochCount = int64(s.Records.CountDiscardedEpochs())
 	return heartbeat
 }
 

@@ -61,7 +61,8 @@ func (t *transaction) startDevices(start *Start) error {
 	for _, found := range start.Found {
 		device := *e.Devices[found.Device]
 		started := t.issueIncarnation(&device, found.Position)
-		started.HasLostData = started.HasLostData || !started.IsFirst && slices.Contains(start.Damaged, device.ID)
+		isDamaged := slices.Contains(start.Damaged, device.ID)
+		started.HasLostData = started.HasLostData || !started.IsFirst && isDamaged
 		device.Incarnation, device.IsOffline, device.OfflineSince = started.Incarnation, false, 0
 		// Positions are reported once a second, so only a recorded stop shows that the disk has all that it acknowledged.
 		if started.HasLostData || !started.IsFirst && !slices.Contains(start.Stopped, device.ID) {
@@ -69,6 +70,7 @@ func (t *transaction) startDevices(start *Start) error {
 			t.persistent.UncleanStarts[device.ID] = uncleanStart{Found: found.Position, Incarnation: started.Incarnation}
 		}
 		if started.HasLostData {
+			device.ReturnedDisk = t.recordReplacement(&device, found.Position, isDamaged)
 			device.LostIncarnation = started.Incarnation
 			delete(t.persistent.UncleanStarts, device.ID)
 		}

@@ -88,6 +88,8 @@ func TestMembershipChangeIsAtomic(t *testing.T) {
 		t.Fatal("a refused change altered the catalog")
 	}
 
+	// Only a device that is down gives up its name before it is drained.
+	d.AdvanceTime(0, 2)
 	disk := controlapi.DeviceSelector{Node: "node-2", Device: "disk"}
 	d.ChangeMembership(controlapi.MembershipChange{
 		Remove: []controlapi.DeviceSelector{first, disk}, AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(1)},

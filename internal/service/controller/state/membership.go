@@ -17,11 +17,12 @@ const maxAddressLength = 300
 // change sees the steps before it.
 type membershipEditor struct {
 	catalog.Map
-	clusterTime int64
+	clusterTime   int64
+	deviceIDFloor ring.DeviceID
 }
 
 func (s *State) newMembershipEditor() *membershipEditor {
-	e := &membershipEditor{*s.current, s.persistent.ClusterTime}
+	e := &membershipEditor{*s.current, s.persistent.ClusterTime, s.persistent.DeviceIDFloor}
 	e.Nodes, e.Devices = slices.Clone(e.Nodes), slices.Clone(e.Devices)
 	return e
 }
@@ -181,12 +182,16 @@ func (e *membershipEditor) addDevice(node *catalog.Node, spec controlapi.DeviceS
 	if err := checkName("device", spec.Name); err != nil {
 		return err
 	}
-	if holder := e.FindDeviceByName(node.ID, spec.Name); holder != nil && !holder.IsRemoved {
+	switch holder := e.FindDeviceByName(node.ID, spec.Name); {
+	case holder == nil:
+	case !holder.IsRemoved:
 		return rpc.Errorf(rpc.CodeConflict, "node=%q already has device=%q", node.Name, spec.Name)
+	case !holder.IsDrained && holder.Incarnation > 0 && !e.IsDeviceDown(holder.ID) && e.ClusterVersion >= rpc.ClusterVersion3:
+		// A node serves only one device of each name.
+		return rpc.Errorf(rpc.CodeConflict, "device=%q of node=%q runs until it is drained; give the new device another name",
+			spec.Name, node.Name)
 	}
-	if len(e.Devices) == 0 {
-		e.Devices = append(e.Devices, nil)
-	}
+	e.Devices = append(e.Devices, make([]*catalog.Device, max(0, max(1, int(e.deviceIDFloor))-len(e.Devices)))...)
 	if len(e.Devices) > catalog.MaxMemberID {
 		return rpc.Errorf(rpc.CodeConflict, "all %d device IDs have been issued", catalog.MaxMemberID)
 	}

@@ -23,7 +23,7 @@ const (
 func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map) ([]byte, error) {
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
-	snapshot.Epoch += epochGap
+	snapshot.Epoch = max(snapshot.Epoch, backup.skippedEpoch) + epochGap
 	snapshot.Hashes = nil
 	backup.discardForeignPositions(newest)
 	for index, device := range snapshot.Devices {
@@ -62,6 +62,7 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 func (l *persistentState) discardOutdatedGrants(revision catalog.Revision) {
 	l.LastLeaseToken = max(l.LastLeaseToken, uint64(revision)<<leaseTokenShift)
 	l.Surveys = SurveyTable{}
+	l.ReplacedDisks = nil
 	clear(l.Leases)
 	clear(l.Purges)
 	l.revokeAllowances()

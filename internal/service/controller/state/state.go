@@ -30,6 +30,8 @@ type State struct {
 	// deviceRevision is at or above the revision of the last change of a node or device, or 0 before the first commit
 	// of this process. It may differ between controllers, and no command depends on it.
 	deviceRevision catalog.Revision
+	// skippedEpoch is set only in a backup, by SkipIssuedIDs.
+	skippedEpoch ring.Epoch
 }
 
 // persistentState is the state outside the catalog. Its field names are part of the disk format.
@@ -42,11 +44,15 @@ type persistentState struct {
 	LastLeaseToken uint64
 	// IncarnationFloor is above every incarnation that was issued before a restore.
 	IncarnationFloor catalog.Incarnation
+	// DeviceIDFloor is above the IDs of the devices that a forced restore may have dropped.
+	DeviceIDFloor ring.DeviceID
 
 	// Positions holds the highest position that each device has reported as durable.
 	Positions map[ring.DeviceID]controlapi.Position
 	// UncleanStarts holds the latest start of each device that followed a crash and has shown no loss.
 	UncleanStarts map[ring.DeviceID]uncleanStart
+	// ReplacedDisks holds, oldest first, the disks of each device that a start with a loss has replaced. It may be nil.
+	ReplacedDisks map[ring.DeviceID][]replacedDisk
 	// UnlistedEpochs holds the ring epoch at which each device last left its last list.
 	UnlistedEpochs map[ring.DeviceID]ring.Epoch
 	Holds          Holds

@@ -1,0 +1,34 @@
+package state
+
+import (
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// maxBackupAge keeps a wrong clock from exhausting the ring epochs.
+	maxBackupAge = 5 * 365 * 24 * time.Hour
+	// minEpochInterval is the shortest time between two epochs of the scheduler.
+	minEpochInterval = 500 * time.Millisecond
+	// deviceIDGap is small because device IDs index slices.
+	deviceIDGap = 1 << 12
+)
+
+// SkipIssuedIDs precedes RaiseClusterTime and PrepareRestore. It skips the ring epochs, tenant IDs and bucket IDs that
+// controllers may have issued between the backup s and now, also after an earlier restore of s that no catalog shows.
+func (s *State) SkipIssuedIDs(now time.Time) {
+	age := min(max(now.Sub(time.UnixMilli(s.persistent.ClusterTime)), 0), maxBackupAge)
+	s.persistent.LastTenant += catalog.TenantID(age.Milliseconds())
+	s.persistent.LastBucket += catalog.BucketID(age.Milliseconds())
+	s.skippedEpoch = s.current.Epoch + ring.Epoch(age/minEpochInterval)
+}
+
+// SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack devices, so that no new device accepts one of their disks.
+func (s *State) SkipDeviceIDs(selected *catalog.Map) {
+	if selected.ClusterVersion >= rpc.ClusterVersion3 {
+		s.persistent.DeviceIDFloor = max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
+	}
+}

@@ -1,0 +1,48 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/service/admin"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/testing/testutil"
+)
+
+func TestPlacementThatARestoreHasDiscardedIsReportedAndRebuilt(t *testing.T) {
+	runForPolicies(t, func(s *scenario) {
+		backup := testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
+		placement := testutil.MustSucceed(s.getMap().Locate(s.key))
+		order := controlapi.AdminChange{OrderRebuild: &controlapi.RebuildRequest{
+			Partitions: []controlapi.PartitionEpoch{{Partition: placement.Partition, Epoch: placement.Epoch}}, Reason: "test",
+		}}
+		// Like an aborted move, the order gives the same list a later placement epoch.
+		s.applyChange(order)
+		s.world.RunFor(10 * time.Second)
+		var put *operation
+		s.runTask(func() { put = s.putObject(s.key, 100, object.PutInput{}) })
+		s.restoreWithoutNodeCatalogs(backup)
+
+		observer := startObserver(s.cluster)
+		s.runUntil(time.Minute, func() error {
+			if report := observer.report; report == nil || report.Health != admin.HealthCritical ||
+				!slices.ContainsFunc(report.Findings, func(finding admin.Finding) bool { return finding.Code == "placement_lost" }) {
+				return fmt.Errorf("report=%+v, expected the critical finding placement_lost", report)
+			}
+			return nil
+		})
+		var lost []admin.Partition
+		s.admin.Run(time.Minute, func() { lost = admin.FindLostQuorums(s.admin.getEnvironment(), observer.report.Status) })
+		if len(lost) != 1 || lost[0].ID != placement.Partition || lost[0].PossibleLoss != register.LossAfterMove {
+			s.t.Fatalf("partitions=%+v, expected only partition=%v", lost, placement.Partition)
+		}
+		s.applyChange(order)
+		s.runUntil(time.Minute, observer.expectSafeReport())
+		s.requireETag(s.key, put.added.etag)
+	})
+}
