@@ -18,6 +18,7 @@ var breakerGroups = []mutationGroup{
 	{[]string{"internal/domain/removal"}, []mutation{
 		{"unused-permit-is-refunded", "domain/removal/removal.go", "defer r.refundUnused(permit.ID, request.Removals)", ""},
 		{"used-permit-is-not-refunded", "domain/removal/versions.go", "r.markUsed(planned.Key.Bucket(), planned.Size)", ""},
+		{"orphan-is-charged-once", "domain/removal/blob_removal.go", "if !wasAlreadyRaised {", "if !wasAlreadyRaised || true {"},
 		{"returning-node-is-paced", "domain/removal/pacing.go", "case c.isPaced:", "case false:"},
 		{"orphans-of-rebuild-are-not-paced", "domain/removal/pacing.go", "order.Partition == i.placement.Partition", "false"},
 	}},

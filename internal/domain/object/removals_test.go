@@ -145,7 +145,8 @@ func TestBlobOfRefusedWriteNeedsFence(t *testing.T) {
 		f.runtime.Sleep(orphanAge)
 		checkEqual(t, "verdicts", f.classifyBlobs(), verdictCounts{NeedsFence: 1})
 		for _, origin := range f.listStoredBlobs() {
-			checkCode(t, f.nodeRecords.RaiseFence(f.key, origin), "")
+			_, err := f.nodeRecords.RaiseFence(f.key, origin)
+			checkCode(t, err, "")
 		}
 		checkEqual(t, "verdicts", f.classifyBlobs(), verdictCounts{Garbage: 1})
 		f.putObject([]byte("replaced"))

@@ -75,8 +75,8 @@ func (r *removal) raiseFences(inspections []*inspection, class controlapi.Remova
 		fences = append(fences, selectLatestUploads(selections[index])...)
 	}
 	var wasPermitted bool
-	if class == controlapi.RemovalPacedOrphan {
-		wasPermitted = r.raisePacedFences(fences)
+	if class != controlapi.RemovalRedundant {
+		wasPermitted = r.raiseOrphanFences(class, fences)
 	} else {
 		wasPermitted = len(fences) > 0 && r.raiseFenceBatch(class, fences) == nil
 	}
@@ -95,10 +95,14 @@ func (r *removal) raiseFenceBatch(class controlapi.RemovalClass, fences []*candi
 	}
 	return r.withPermit(class, volumes, func(permit controlapi.Permit) error {
 		sched.ForEach(r.Runtime, len(fences), 2*commitConcurrency, func(index int) {
-			if c := fences[index]; r.checkCommit(permit) == nil {
+			c := fences[index]
+			if r.checkCommit(permit) != nil {
+				return
+			}
+			// The read that follows shows whether the update was applied. Only the first holder of a blob is charged.
+			wasAlreadyRaised, _ := r.Records.RaiseFence(c.Owner, c.headers[0].Origin)
+			if !wasAlreadyRaised {
 				r.markUsed(c.Owner.Bucket(), c.sumExtentSizes())
-				// The read that follows shows whether the update was applied.
-				_ = r.Records.RaiseFence(c.Owner, c.headers[0].Origin)
 			}
 		})
 		return nil

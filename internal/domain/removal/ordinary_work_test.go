@@ -67,14 +67,33 @@ func TestOrphansOfAReturningNodeArePaced(t *testing.T) {
 	}
 }
 
+func (c *testCluster) uploadOrphan(name string) {
+	key := catalog.MakeObjectKey(c.bucket, name)
+	write := callGateway(c, func() (register.Write, error) { return c.gateway.Records.Begin(key, blob.Streamed) })
+	callGateway(c, func() (*blob.Upload, error) {
+		return c.gateway.Blobs.UploadBytes(key, write.ID, write.Origin, make([]byte, 100_000))
+	})
+}
+
+func TestOrphanIsChargedOnceForAllItsHolders(t *testing.T) {
+	runForPolicies(t, func(c *testCluster) {
+		c.changeSettings("trash-retention=1s", "orphan-age=10s", "tenant-breaker-minimum=13")
+		c.putObjects(12)
+		c.uploadOrphan("orphan")
+		// Every holder reads the record before the first raises the fence.
+		c.onPermit = func(node *sim.Process) { node.Sleep(2 * time.Second) }
+		c.startDaemons()
+		c.waitForInventory(c.makeInventory(12, 0, 13))
+		requireEqual(c, "has_several_holders", len(c.queryLog(removal.ActionTrashed, removal.ReasonOrphan)) > 1, true)
+		c.applyAdminChange(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: c.bucket}})
+		c.waitUntil("all versions are purged", func() bool { return c.countTrashedVersions(object.PurgeVersion) == 12 })
+	})
+}
+
 func TestOrphansFromBeforeARebuildTripTheBreaker(t *testing.T) {
 	runForPolicies(t, func(c *testCluster) {
 		c.changeSettings("tombstone-retention=1s", "trash-retention=1s", "tenant-breaker-minimum=0")
-		key := catalog.MakeObjectKey(c.bucket, "orphan")
-		write := callGateway(c, func() (register.Write, error) { return c.gateway.Records.Begin(key, blob.Streamed) })
-		callGateway(c, func() (*blob.Upload, error) {
-			return c.gateway.Blobs.UploadBytes(key, write.ID, write.Origin, make([]byte, 100_000))
-		})
+		c.uploadOrphan("orphan")
 		c.putObjects(1)
 		c.deleteObjects()
 		c.startDaemons()

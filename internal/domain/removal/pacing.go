@@ -28,8 +28,8 @@ func (c *candidate) classifyFence() controlapi.RemovalClass {
 	return controlapi.RemovalOrphan
 }
 
-// raisePacedFences raises the fences of each tenant until a permit is refused. It reports whether any was granted.
-func (r *removal) raisePacedFences(fences []*candidate) (wasPermitted bool) {
+// raiseOrphanFences raises the fences of each tenant until a permit is refused. It reports whether any was granted.
+func (r *removal) raiseOrphanFences(class controlapi.RemovalClass, fences []*candidate) (wasPermitted bool) {
 	fencesByTenant := map[catalog.TenantID][]*candidate{}
 	for _, c := range fences {
 		tenant := r.m.FindBucket(c.Owner.Bucket()).Tenant
@@ -37,8 +37,8 @@ func (r *removal) raisePacedFences(fences []*candidate) (wasPermitted bool) {
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(fencesByTenant)) {
 		for remaining := fencesByTenant[tenant]; len(remaining) > 0; {
-			length := measurePacedBatch(&r.m.Settings, remaining)
-			if r.raiseFenceBatch(controlapi.RemovalPacedOrphan, remaining[:length]) != nil {
+			length := measureOrphanBatch(&r.m.Settings, remaining)
+			if r.raiseFenceBatch(class, remaining[:length]) != nil {
 				break
 			}
 			remaining, wasPermitted = remaining[length:], true
@@ -47,8 +47,8 @@ func (r *removal) raisePacedFences(fences []*candidate) (wasPermitted bool) {
 	return wasPermitted
 }
 
-// measurePacedBatch returns how many of fences, at least one, fit the lowest paced limit. A larger batch might never be granted.
-func measurePacedBatch(settings *catalog.Settings, fences []*candidate) int {
+// measureOrphanBatch returns how many of fences, at least one, fit the lowest paced limit. A larger batch might never be granted.
+func measureOrphanBatch(settings *catalog.Settings, fences []*candidate) int {
 	maxCount := min(VersionBatchSize, min(settings.TenantBreakerMinimum, settings.ClusterBreakerMinimum)/controlapi.PacedLimitDivisor)
 	remainingByteCount := min(settings.TenantBreakerMinimumGiB, settings.ClusterBreakerMinimumGiB) << 30 / controlapi.PacedLimitDivisor
 	for index, c := range fences {

@@ -47,7 +47,8 @@ type objectCounter struct {
 	revision  catalog.Revision
 	epoch     ring.Epoch
 	remaining []catalog.BucketID
-	counts    map[catalog.BucketID]listing.Usage
+	// counts holds nil for a bucket that the node has not yet counted.
+	counts map[catalog.BucketID]*listing.Usage
 	// mayHaveReported means that the controller may hold counts of this node.
 	mayHaveReported bool
 }
@@ -80,7 +81,7 @@ func (c *objectCounter) isResponsible(m *catalog.Map, bucket catalog.BucketID) b
 
 func (c *objectCounter) startPass(m *catalog.Map) {
 	previous := c.counts
-	c.countedAt, c.revision, c.epoch, c.counts = c.Runtime.Now(), m.Revision, m.Epoch, map[catalog.BucketID]listing.Usage{}
+	c.countedAt, c.revision, c.epoch, c.counts = c.Runtime.Now(), m.Revision, m.Epoch, map[catalog.BucketID]*listing.Usage{}
 	for bucket := range m.AllBucketsByName() {
 		if c.isResponsible(m, bucket.ID) {
 			c.remaining, c.counts[bucket.ID] = append(c.remaining, bucket.ID), previous[bucket.ID]
@@ -103,7 +104,7 @@ func (c *objectCounter) RunStep(m *catalog.Map) (cost int, firstErr error) {
 		c.Runtime.Now().Before(deadline); c.remaining = c.remaining[1:] {
 		usage, err := c.GetUsage(c.remaining[0])
 		if err == nil {
-			c.counts[c.remaining[0]] = usage
+			c.counts[c.remaining[0]] = &usage
 			exportUsage(m, c.remaining[0], &usage)
 		}
 		cost, firstErr = cost+jobs.UpdateCost, cmp.Or(firstErr, err)
@@ -114,6 +115,9 @@ func (c *objectCounter) RunStep(m *catalog.Map) (cost int, firstErr error) {
 	report := &controlapi.ObjectCounts{}
 	for _, bucket := range slices.Sorted(maps.Keys(c.counts)) {
 		usage := c.counts[bucket]
+		if usage == nil {
+			continue
+		}
 		report.Buckets = append(report.Buckets, controlapi.BucketObjectCount{
 			Bucket: bucket, Count: uint64(max(usage.ObjectCount+usage.NoncurrentCount+usage.UploadCount, 0)),
 			ByteCount: uint64(max(usage.ByteCount+usage.NoncurrentByteCount+usage.PartByteCount, 0)),

@@ -139,12 +139,18 @@ func (c *Client) ProbeChosen(placement ring.Placement, keys []catalog.Key) map[c
 // RaiseFence updates the record of key so that it excludes every blob with the class of origin and
 // an upload start version no higher than that of origin. The caller reads the record again as its evidence. Only a
 // node may call it.
-func (c *Client) RaiseFence(key catalog.Key, origin blob.Origin) error {
+//
+// wasAlreadyRaised means that the key had a record with such a fence.
+func (c *Client) RaiseFence(key catalog.Key, origin blob.Origin) (wasAlreadyRaised bool, err error) {
 	placement, err := c.environment.Maps.Current().Locate(key)
-	if err == nil {
-		_, err = callPlacement(c, fenceMethod, placement, callTimeout, func(route catalog.Route) *fenceRequest {
-			return &fenceRequest{route, key, origin}
-		})
+	if err != nil {
+		return false, err
 	}
-	return err
+	attemptCount := 0
+	reply, err := callPlacement(c, fenceMethod, placement, callTimeout, func(route catalog.Route) *fenceRequest {
+		attemptCount++
+		return &fenceRequest{route, key, origin}
+	})
+	// An earlier attempt of this call may have raised it.
+	return err == nil && reply.WasAlreadyRaised && attemptCount == 1, err
 }

@@ -13,7 +13,7 @@ import (
 //msgp:vartuple header markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
 //msgp:vartuple scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
-//msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest rewriteRequest
+//msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest fenceReply rewriteRequest
 //msgp:vartuple sealRequest listChangesRequest ConfirmedRange Work workReply ChangePage bucketRequest bucketReply devicePartitions
 //msgp:vartuple versionRange settlementRequest
 
@@ -54,7 +54,7 @@ var (
 	updateMethod      = rpc.NewMethod[updateRequest, updateReply](rpc.RegisterMethods+33, "register.update", clientRoles)
 	resolveMethod     = rpc.NewMethod[resolveRequest, resolveReply](rpc.RegisterMethods+34, "register.resolve", readerRoles)
 	recoverMethod     = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+35, "register.recover", rpc.RoleNode)
-	fenceMethod       = rpc.NewMethod[fenceRequest, rpc.Empty](rpc.RegisterMethods+36, "register.raise_fence", rpc.RoleNode)
+	fenceMethod       = rpc.NewMethod[fenceRequest, fenceReply](rpc.RegisterMethods+36, "register.raise_fence", rpc.RoleNode)
 	listChangesMethod = rpc.NewMethod[listChangesRequest, ChangePage](rpc.RegisterMethods+37, "register.list_changes",
 		maintenanceRoles|rpc.RoleAdmin)
 	checkpointMethod = rpc.NewMethod[sealRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
@@ -356,6 +356,9 @@ type fenceRequest struct {
 	Key    catalog.Key
 	Origin blob.Origin
 }
+
+// fenceReply is empty from a node below rpc.ClusterVersion3, which also ignores its field.
+type fenceReply struct{ WasAlreadyRaised bool }
 
 type rewriteRequest struct {
 	Route catalog.Route

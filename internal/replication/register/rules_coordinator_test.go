@@ -65,7 +65,7 @@ func TestMinorityProposalWithUnreadableBlobIsSuperseded(t *testing.T) {
 func TestUploadThatStartedBelowFenceIsRefused(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	write, node := c.beginWrite(firstKey), &c.Node(2).Client
-	c.requireNoError(c.runTask(node, func() error { return node.Records.RaiseFence(firstKey, write.Origin) }))
+	c.requireNoError(c.runTask(node, func() error { _, err := node.Records.RaiseFence(firstKey, write.Origin); return err }))
 	c.requireFenced(write)
 }
 

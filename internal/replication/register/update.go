@@ -330,7 +330,7 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 }
 
 // handleRaiseFence makes the record of a key exclude every blob of the given class and upload start version.
-func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*rpc.Empty, error) {
+func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenceReply, error) {
 	c, err := s.findCoordinator(caller, request.Route)
 	if err == nil {
 		err = s.environment.Maps.Current().CheckKey(request.Route, request.Key, catalog.Access{})
@@ -341,7 +341,8 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*rpc.
 	if request.Origin.Class >= blob.ClassCount {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "unknown blob class=%d", request.Origin.Class)
 	}
-	return &rpc.Empty{}, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
+	reply := &fenceReply{}
+	return reply, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
 		views, err := c.loadChosen([]change{{Key: request.Key}})
 		if err != nil {
 			return err
@@ -350,6 +351,8 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*rpc.
 		if err != nil {
 			return err
 		}
+		reply.WasAlreadyRaised = views[0].record != nil &&
+			request.Origin.UploadStartVersion.Less(p.Record.History.BlobFences[request.Origin.Class])
 		p.Record.History, p.Record.ContentVersion = p.Record.History.clone(), nil
 		// The bound keeps an upload start version from the future from fencing later writes.
 		bound := version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}

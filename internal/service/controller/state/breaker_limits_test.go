@@ -181,3 +181,11 @@ func TestPacedOrphansTripNoBreakerAndRaiseNoLimit(t *testing.T) {
 	f.requestPermit(controlapi.RemovalPacedOrphan, 1, 0, rpc.CodeConflict)
 	f.requireTripAfter(controlapi.RemovalExpiry, 5000)
 }
+
+func TestRuleWithABacklogDoesNotGetTheHigherDailyLimit(t *testing.T) {
+	const objectCount = 30_000_000
+	f := newBreakerFixture(t, objectCount, 0)
+	f.requestPermit(controlapi.RemovalExpiry, objectCount/100, 0, 0)
+	f.requestPermit(controlapi.RemovalScheduledExpiry, objectCount/100, 0, 0)
+	f.requestPermit(controlapi.RemovalExpiry, 1, 0, rpc.CodeConflict)
+}
