@@ -27,6 +27,10 @@ func buildUncompactedDevice(t *testing.T, isClosed bool) *faultFS {
 		if i == len(workloadBatches)/2 {
 			testutil.RequireNoError(t, device.flusher.flushBuffer())
 		}
+		// If the background has not freed the ring, the last frame goes straight to its segment, and its loss looks like a torn write.
+		if i == len(workloadBatches)-2 && !device.log.wal.hasSpaceFor(2*blockBytes, device.log.getShareBytes(ordinaryShare)) {
+			testutil.RequireNoError(t, device.log.writeBehind())
+		}
 	}
 	image := filesystem
 	if !isClosed {

@@ -48,7 +48,8 @@ func TestReadWithoutCachesSkipsPendingFramesAndWriteBuffer(t *testing.T) {
 		expectDamageBelowCachesIsRead(t, device, size, func(stored []byte) {
 			filesystem.runLocked(func() {
 				filesystem.root.visitFiles("", func(_ string, file *inode) {
-					file.data = bytes.ReplaceAll(file.data, stored, make([]byte, size))
+					// The compression of a table can merge the first and last bytes with their neighbors.
+					file.data = bytes.ReplaceAll(file.data, stored[size/4:][:size/2], make([]byte, size/2))
 				})
 			})
 		})
