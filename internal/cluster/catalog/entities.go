@@ -196,6 +196,9 @@ type RebuildOrder struct {
 	Reason    string
 	// IsFinished means that the partition was rebuilt or has a later order, so this one permits nothing more.
 	IsFinished bool
+	// LastBucket is the highest bucket ID at the time of the order, or 0 before rpc.ClusterVersion3.
+	// The listing indexes of the buckets through it need a rebuild.
+	LastBucket BucketID `msg:",omitempty"`
 }
 
 // Identity holds the properties of a cluster that never change.

@@ -1006,33 +1006,51 @@ func (z Quota) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RebuildOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Revision"
-	o = append(o, 0x86, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Revision))
-	// string "Partition"
-	o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Partition.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Partition")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.LastBucket == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Epoch"
-	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
-	o, err = z.Epoch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Revision"
+		o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Revision))
+		// string "Partition"
+		o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Partition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		// string "Epoch"
+		o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o, err = z.Epoch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		// string "OrderedAt"
+		o = append(o, 0xa9, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x65, 0x64, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.OrderedAt)
+		// string "Reason"
+		o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+		o = msgp.AppendString(o, z.Reason)
+		// string "IsFinished"
+		o = append(o, 0xaa, 0x49, 0x73, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsFinished)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "LastBucket"
+			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.LastBucket))
+		}
 	}
-	// string "OrderedAt"
-	o = append(o, 0xa9, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x65, 0x64, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.OrderedAt)
-	// string "Reason"
-	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Reason)
-	// string "IsFinished"
-	o = append(o, 0xaa, 0x49, 0x73, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsFinished)
 	return
 }
 
@@ -1094,6 +1112,16 @@ func (z *RebuildOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsFinished")
 				return
 			}
+		case "LastBucket":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastBucket")
+					return
+				}
+				z.LastBucket = BucketID(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1108,7 +1136,7 @@ func (z *RebuildOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RebuildOrder) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint64Size + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 10 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Reason) + 11 + msgp.BoolSize
+	s = 1 + 9 + msgp.Uint64Size + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 10 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Reason) + 11 + msgp.BoolSize + 11 + msgp.Uint64Size
 	return
 }
 

@@ -3,6 +3,7 @@ package listing
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -32,6 +33,8 @@ type Client struct {
 	caller
 	versions VersionLister
 	shardMapCache
+	// rebuiltEpochs maps a bucket ID to an epoch that its rebuiltState has reached.
+	rebuiltEpochs sync.Map
 }
 
 // NewClient returns a Client.
@@ -50,6 +53,8 @@ type traversal struct {
 	successor, missingSuccessor uint64
 	// refreshedName, unless it is empty, is a name whose record the shard must read before it scans.
 	refreshedName string
+	// acceptsStaleIndex is set for the scans of a rebuild.
+	acceptsStaleIndex bool
 }
 
 func (c *Client) startTraversal(bucket catalog.BucketID) *traversal {
@@ -175,6 +180,9 @@ func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*
 			}
 			if query.Authorizer != nil {
 				request.Access, err = query.Authorizer.Authorize(m)
+			}
+			if err == nil {
+				err = t.waitUntilRebuilt(m)
 			}
 			return request, err
 		})

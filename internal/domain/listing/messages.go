@@ -2,6 +2,7 @@ package listing
 
 import (
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -11,6 +12,7 @@ import (
 //msgp:vartuple shardAddress boundary header update feedRequest feedReply scanRequest scanReply item
 //msgp:vartuple createRequest createReply boundaryRequest boundaryReply Usage shardRequest usageReply
 //msgp:vartuple compactedState blockReference handoverRequest handoverReply repairRequest repairReply shardList absorbRequest absorbReply
+//msgp:vartuple rebuiltRequest rebuiltState
 
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleDaemon
@@ -37,7 +39,9 @@ var (
 	absorbMethod         = rpc.NewMethod[absorbRequest, absorbReply](rpc.ListingMethods+11, "listing.absorb", rpc.RoleNode)
 
 	// The remaining methods need rpc.ClusterVersion3.
-	refreshMethod = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+12, "listing.refresh", readerRoles)
+	refreshMethod      = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+12, "listing.refresh", readerRoles)
+	checkRebuiltMethod = rpc.NewMethod[rebuiltRequest, rpc.Empty](rpc.ListingMethods+13, "listing.check_rebuilt", readerRoles)
+	markRebuiltMethod  = rpc.NewMethod[rebuiltRequest, rpc.Empty](rpc.ListingMethods+14, "listing.mark_rebuilt", writerRoles)
 )
 
 // shardAddress addresses a request to the coordinator of one shard.
@@ -241,4 +245,13 @@ type absorbRequest struct {
 type absorbReply struct {
 	Next      boundary
 	IsSettled bool
+}
+
+// rebuiltState states that a complete rebuild of the index began after the rebuild order of Epoch.
+type rebuiltState struct{ Epoch ring.Epoch }
+
+// rebuiltRequest checks or raises the rebuiltState of a root shard.
+type rebuiltRequest struct {
+	Address shardAddress
+	Epoch   ring.Epoch
 }

@@ -1800,6 +1800,157 @@ func (z *item) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *rebuiltRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Address.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Route")
+		return
+	}
+	o, err = z.Address.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address", "Bucket")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Address.Shard)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *rebuiltRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Address.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Route")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Address.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Bucket")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Address.Shard, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Shard")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *rebuiltRequest) Msgsize() (s int) {
+	s = 1 + 1 + z.Address.Route.Msgsize() + z.Address.Bucket.Msgsize() + msgp.Uint64Size + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *rebuiltState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *rebuiltState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *rebuiltState) Msgsize() (s int) {
+	s = 1 + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *repairReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

@@ -28,6 +28,7 @@ const (
 	headerTag    = "h"
 	logTag       = "l"
 	boundaryTag  = "m"
+	rebuiltTag   = "r"
 )
 
 // shardKey identifies a shard.

@@ -1,6 +1,8 @@
 package listing
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +10,8 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // rebuildPartition declares the current records of a model partition to be the result of a rebuild order.
@@ -60,4 +64,63 @@ func TestFeederDoesNotDeliverLostWrite(t *testing.T) {
 	}
 	c.world.RunFor(2 * time.Minute)
 	c.checkIndex()
+}
+
+func TestListingIsExactAfterPartitionRebuild(t *testing.T) {
+	for name, loseRecords := range map[string]func(c *testCluster){
+		"write":  func(c *testCluster) { c.loseWrite("lost", makeObjectSummary(1)) },
+		"delete": func(c *testCluster) { c.loseWrite(slices.Min(slices.Collect(maps.Keys(c.sizes))), object.Summary{}) },
+		"root shard": func(c *testCluster) {
+			root := shardKey{testBucket, rootShard}.makeHeaderKey().Owner()
+			id, _, _ := c.locateKey(root)
+			c.deleteRecords(root)
+			c.rebuildPartition(id)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 40)
+			c.writeSequence(200)
+			for range 2 {
+				c.world.RunFor(5 * time.Second)
+				loseRecords(c)
+				c.checkIndex()
+			}
+		})
+	}
+}
+
+func TestListingFailsWhileIndexIsStaleAfterPartitionRebuild(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(20)
+	c.loseWrite("lost", makeObjectSummary(1))
+	c.readErr = rpc.Errorf(rpc.CodeUnavailable, "injected failure")
+	c.runTask(func() error {
+		if _, err := listSizes(c.client, MaxPageSize); rpc.GetCode(err) != rpc.CodeUnavailable {
+			t.Errorf("error=%v, expected CodeUnavailable", err)
+		}
+		return nil
+	})
+	c.readErr = nil
+	c.checkIndex()
+	if epoch := findStaleEpoch(c.publisher.Latest(), testBucket); epoch == 0 {
+		t.Error("stale_epoch=0 for a bucket from before the order")
+	}
+	if epoch := findStaleEpoch(catalogtest.AddBucket(c.publisher.Latest(), 1, "later", ring.Hot)); epoch != 0 {
+		t.Errorf("stale_epoch=%d for a bucket from after the order, expected 0", epoch)
+	}
+}
+
+func TestUsageConvergesAfterPartitionRebuild(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(20)
+	c.loseWrite("lost", makeObjectSummary(1))
+	c.runTask(func() error {
+		testutil.MustSucceed(c.client.GetUsage(testBucket))
+		c.gateway.Sleep(callTimeout)
+		usage, err := c.client.GetUsage(testBucket)
+		if usage.ObjectCount != 20 {
+			t.Errorf("object_count=%d, expected 20", usage.ObjectCount)
+		}
+		return err
+	})
 }

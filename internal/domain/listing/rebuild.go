@@ -46,12 +46,20 @@ func (r rebuild) runSteps() error {
 		func() error { return r.verifyEntries(uploadView) },
 		func() error { return r.visitPartitions(described.Policy, partitionCount, r.feedPartition) },
 		func() error { return r.visitPartitions(described.Policy, partitionCount, r.waitForPartition) },
+		func() error { return r.markRebuilt(findStaleEpoch(m, bucket)) },
 	} {
 		if err := step(); err != nil {
 			return fmt.Errorf("rebuild index of bucket_id=%d: %w", bucket, err)
 		}
 	}
 	return nil
+}
+
+func (r rebuild) markRebuilt(staleEpoch ring.Epoch) error {
+	if staleEpoch == 0 {
+		return nil
+	}
+	return r.sendRebuiltEpoch(markRebuiltMethod, r.bucket, staleEpoch, r.makeDeadline(callTimeout))
 }
 
 // visitPartitions stops at the first error.
@@ -72,7 +80,9 @@ func (r rebuild) visitPartitions(policy ring.Policy, partitionCount int, visit f
 // verifyEntries publishes each entry of v without a read time, so that the Feeder reads its record.
 func (r rebuild) verifyEntries(v view) error {
 	for from := ""; ; {
-		items, err := r.startTraversal(r.bucket).scanItems(Query{}, v, from, MaxPageSize)
+		t := r.startTraversal(r.bucket)
+		t.acceptsStaleIndex = true
+		items, err := t.scanItems(Query{}, v, from, MaxPageSize)
 		if err != nil || len(items) == 0 {
 			return err
 		}

@@ -44,6 +44,8 @@ type Server struct {
 	memoryBytes atomic.Int64
 	// isDraining means that the sessions acknowledge no further update.
 	isDraining atomic.Bool
+	// The rebuilds for which pages wait do not queue behind those that the usage counts of all buckets start.
+	pageRebuilds, usageRebuilds *rebuildQueue
 
 	mutex  sync.Mutex
 	shards map[shardKey]*list.Element
@@ -68,7 +70,8 @@ func NewServer(
 		caller: caller{environment, records}, recordReader: recordReader{records: records, summarize: object.Summarize},
 		coordinators: coordinators, client: NewClient(environment, records, nil),
 		splitThreshold: defaultSplitThreshold,
-		shards:         map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
+		pageRebuilds:   newRebuildQueue(environment.Runtime), usageRebuilds: newRebuildQueue(environment.Runtime),
+		shards: map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
 	}
 	if options.SplitThreshold > 0 {
 		s.splitThreshold = max(options.SplitThreshold, 2)
@@ -86,6 +89,8 @@ func NewServer(
 	repairMethod.Handle(mux, s.handleRepair)
 	listShardsMethod.Handle(mux, s.handleListShards)
 	refreshMethod.Handle(mux, s.handleRefresh)
+	checkRebuiltMethod.Handle(mux, s.handleCheckRebuilt)
+	markRebuiltMethod.Handle(mux, s.handleMarkRebuilt)
 	return s
 }
 
@@ -209,6 +214,7 @@ func (s *Server) handleUsage(peer rpc.Peer, request *shardRequest) (*usageReply,
 	if err != nil {
 		return nil, err
 	}
+	s.scheduleRebuild(s.usageRebuilds, target.shardStore)
 	return target.readUsage()
 }
 

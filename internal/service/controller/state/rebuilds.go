@@ -25,6 +25,10 @@ func (t *transaction) orderRebuild(request *controlapi.RebuildRequest) error {
 	})
 	delta := t.editCatalog()
 	delta.Epoch = t.current.Epoch + 1
+	var lastBucket catalog.BucketID
+	if t.current.ClusterVersion >= rpc.ClusterVersion3 {
+		lastBucket = t.persistent.LastBucket
+	}
 	var changes [ring.PolicyCount][]ring.Change
 	for index, entry := range requested {
 		placement, err := t.getPlacement(entry.Partition)
@@ -44,7 +48,7 @@ func (t *transaction) orderRebuild(request *controlapi.RebuildRequest) error {
 		}
 		delta.RebuildOrders = append(delta.RebuildOrders, &catalog.RebuildOrder{
 			Revision: delta.Revision, Partition: entry.Partition, Epoch: delta.Epoch,
-			OrderedAt: t.persistent.ClusterTime, Reason: request.Reason,
+			OrderedAt: t.persistent.ClusterTime, Reason: request.Reason, LastBucket: lastBucket,
 		})
 		policy := entry.Partition.Policy()
 		unchanged := ring.Change{Index: entry.Partition.Index(), Current: placement.Current, Next: placement.Next}
