@@ -88,7 +88,7 @@ func newEnvironment(options Options) *environment {
 		life:    lifecycle{logger: options.Logger, unused: make(chan struct{}, 1), stopped: make(chan struct{})},
 	}
 	e.disk.life, e.watchdog = &e.life, newWatchdog(&e.life, options.StallTimeout)
-	e.fs = watchedFS{FS: cmp.Or(options.FS, systemFS), watchdog: e.watchdog}
+	e.fs = watchedFS{FS: cmp.Or[vfs.FS](options.FS, &pinnedFS{FS: systemFS, life: &e.life}), watchdog: e.watchdog}
 	e.paths = layout{fs: e.fs, directory: options.Directory, indexDirectory: options.IndexDirectory}
 	return e
 }
