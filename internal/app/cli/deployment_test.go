@@ -187,6 +187,7 @@ func testMembership(s *shell) {
 	d.createToken("node --existing n0")
 	d.requireFailure(d.formatNodeJoin(1), 1, `the token is for node="n0"`)
 	d.requireJSON(d.formatNodeJoin(0), "name=n0")
+	d.checkRepeatedJoinPermitsNoFormat()
 	d.startRole("n0", "node")
 
 	created := d.runJSON("token create admin --uses 2", 0)
@@ -198,6 +199,18 @@ func testMembership(s *shell) {
 	d.waitUntilHealthy()
 	d.requireNoError(d.checkObject(client, "footage"))
 	d.checkIdentityRevocation(client)
+}
+
+// checkRepeatedJoinPermitsNoFormat joins the stopped node n0 without its configuration, while one of its disks is not mounted.
+func (d *deployment) checkRepeatedJoinPermitsNoFormat() {
+	mountPoint := filepath.Join(d.directory, "n0/a")
+	d.requireNoError(os.Remove(filepath.Join(d.directory, "n0/node.toml")))
+	d.requireNoError(os.Rename(mountPoint, mountPoint+".unmounted"))
+	d.createToken("node --existing n0")
+	d.requireJSON(d.formatNodeJoin(0), "name=n0")
+	// Remove fails if the directory has the file allow-empty.
+	d.requireNoError(os.Remove(mountPoint))
+	d.requireNoError(os.Rename(mountPoint+".unmounted", mountPoint))
 }
 
 // checkIdentityRevocation revokes the administrator "laptop" and the gateway that client uses.

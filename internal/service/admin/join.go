@@ -177,7 +177,7 @@ func (h *Host) writeFiles(membership *enrollment.Membership) (*JoinResult, error
 		file.SetCluster(config.Cluster{CredentialsPath: role.String() + ".pem", Controllers: membership.Controllers})
 		err := credentials.Save(prefix + ".pem")
 		if _, statErr := os.Stat(prefix + ".toml"); err == nil && statErr != nil {
-			err = saveNewConfiguration(prefix+".toml", file)
+			err = saveNewConfiguration(prefix+".toml", file, membership)
 		}
 		if err != nil {
 			return nil, err
@@ -187,9 +187,13 @@ func (h *Host) writeFiles(membership *enrollment.Membership) (*JoinResult, error
 	return result, nil
 }
 
-// saveNewConfiguration also permits the first start on the empty data directories of file.
-func saveNewConfiguration(path string, file config.File) error {
-	for _, directory := range listDataDirectories(file) {
+// saveNewConfiguration also permits the first start on the unused data directories of file.
+func saveNewConfiguration(path string, file config.File, membership *enrollment.Membership) error {
+	directories, err := listUnusedDirectories(membership, file)
+	if err != nil {
+		return err
+	}
+	for _, directory := range directories {
 		if err := config.CreateEmptyMarker(directory); err != nil {
 			return err
 		}
