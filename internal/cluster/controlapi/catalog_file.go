@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"ringstore/internal/base/atomicfile"
 	"ringstore/internal/base/storageerr"
 	"ringstore/internal/cluster/catalog"
@@ -102,12 +100,15 @@ func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
 	var err error
 	f.appendBudget -= len(frames)
 	if f.file == nil || len(frames) == 0 || f.appendBudget < 0 {
-		err = f.rewrite(m)
+		err = f.rewrite(m, atomicfile.Replace)
 		if storageerr.IsOutOfSpace(err) && len(frames) > 0 && f.intactSize > 0 {
 			err = f.resumeFile(frames)
 		}
 	} else {
 		err = f.appendFrames(frames)
+	}
+	if storageerr.IsOutOfSpace(err) {
+		err = f.rewrite(m, replaceWithSpare)
 	}
 	if err != nil {
 		f.close()
@@ -131,9 +132,8 @@ func (f *catalogFile) appendFrames(frames []byte) error {
 func (f *catalogFile) setIntactSize(size int) {
 	const stepSize = headroomSize / 8
 	if f.intactSize == 0 || size/stepSize != f.intactSize/stepSize {
-		if file, err := vfs.Default.OpenReadWrite(filepath.Join(f.directory, catalogFileName), vfs.WriteCategoryUnspecified); err == nil {
-			_ = errors.Join(file.Preallocate(int64(size), headroomSize), file.Close())
-		}
+		f.preallocateFile(catalogFileName, size+headroomSize)
+		f.preallocateFile(spareFileName, getSpareSize(size))
 	}
 	f.intactSize = size
 }
@@ -170,7 +170,7 @@ func (f *catalogFile) preserveCopy(revision catalog.Revision) error {
 }
 
 // rewrite replaces the file with a snapshot of m.
-func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
+func (f *catalogFile) rewrite(m *catalog.Map, replaceFile replaceFunc) (err error) {
 	f.close()
 	if err := os.MkdirAll(f.directory, 0o700); err != nil {
 		return err
@@ -178,7 +178,7 @@ func (f *catalogFile) rewrite(m *catalog.Map) (err error) {
 	body := m.Snapshot().Append(nil)
 	header := appendFrameHeader([]byte{catalogFileVersion, ^byte(catalogFileVersion)}, body)
 	size := len(header) + len(body)
-	f.file, err = atomicfile.Replace(filepath.Join(f.directory, catalogFileName), syncFile, func(file *os.File) error {
+	f.file, err = replaceFile(filepath.Join(f.directory, catalogFileName), syncFile, func(file *os.File) error {
 		_, err := (&net.Buffers{header, body}).WriteTo(file)
 		return err
 	})

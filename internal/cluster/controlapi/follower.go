@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/base/storageerr"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
@@ -102,6 +103,9 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 		if time.Since(startedAt) > warningDelay {
 			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.ControllerAddresses, "error", err)
 			warningDelay *= 2
+		}
+		if storageerr.IsOutOfSpace(err) && sched.SleepContext(ctx, outOfSpaceRetryDelay) {
+			continue
 		}
 		if !IsControllerBusy(err) || !leaderBackoff.SleepContext(ctx, retryCount) {
 			return fmt.Errorf("fetch the catalog: %w", err)

@@ -16,7 +16,7 @@ func TestUndrainedDiskOpensAfterItsNameWasReused(t *testing.T) {
 	opener, original := newTestOpener(time.Minute), t.TempDir()
 	requireDeviceID := func(directory string, expected ring.DeviceID) {
 		t.Helper()
-		devices, err := opener.openAll([]config.Device{{Name: "healthy", Directory: directory}}, nil)
+		devices, err := opener.openAll(t.Context(), []config.Device{{Name: "healthy", Directory: directory}}, nil)
 		if err != nil || devices[0].ID != expected {
 			t.Fatalf("openAll() = %v, %v, expected device_id=%d", devices, err, expected)
 		}
@@ -28,7 +28,8 @@ func TestUndrainedDiskOpensAfterItsNameWasReused(t *testing.T) {
 	requireDeviceID(original, 2)
 	requireDeviceID(t.TempDir(), 3)
 	m.Devices[2].IsDrained = true
-	if _, err := opener.openAll([]config.Device{{Name: "healthy", Directory: original}}, nil); !errors.Is(err, storage.ErrWrongIdentity) {
+	_, err := opener.openAll(t.Context(), []config.Device{{Name: "healthy", Directory: original}}, nil)
+	if !errors.Is(err, storage.ErrWrongIdentity) {
 		t.Errorf("error=%v, expected the refusal of the drained disk", err)
 	}
 }

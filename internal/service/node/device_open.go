@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -28,15 +30,24 @@ type deviceOpener struct {
 	stallTimeout time.Duration
 	// mountPoints maps each directory that has opened to its mount point at that time.
 	mountPoints *sync.Map
+	// mustWait, unless it is nil, reports whether an opening continues after stallTimeout.
+	mustWait func() bool
 }
 
 // openAll fails only if no device opens, so that one dead or hung disk does not keep the others down.
-// It passes the openResult.lateClose of each abandoned opening to awaitClose.
-func (o deviceOpener) openAll(settings []config.Device, awaitClose func(string, <-chan struct{})) (devices []*device, err error) {
+// It passes the openResult.lateClose of each abandoned opening to awaitClose. It abandons none until a device opens or ctx ends.
+func (o deviceOpener) openAll(
+	ctx context.Context, settings []config.Device, awaitClose func(string, <-chan struct{}),
+) (devices []*device, err error) {
+	var hasDevice atomic.Bool
+	o.mustWait = func() bool { return !hasDevice.Load() && ctx.Err() == nil }
 	results := make([]openResult, len(settings))
 	var group sync.WaitGroup
 	for index, setting := range settings {
-		group.Go(func() { results[index] = o.openUnlessStalled(setting) })
+		group.Go(func() {
+			results[index] = o.openUnlessStalled(setting)
+			hasDevice.CompareAndSwap(false, results[index].err == nil)
+		})
 	}
 	group.Wait()
 	for index, result := range results {
@@ -96,6 +107,12 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 		case <-time.After(o.stallTimeout / stallIntervalCount):
 			silentCount++
 			if silentCount < stallIntervalCount {
+				continue
+			}
+			if o.mustWait != nil && o.mustWait() {
+				if silentCount%stallIntervalCount == 0 {
+					slog.Warn("waiting for a disk that does not answer", "directories", setting.ListDirectories())
+				}
 				continue
 			}
 			close(abandoned)

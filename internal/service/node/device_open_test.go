@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,7 +35,7 @@ func newTestOpener(stallTimeout time.Duration) deviceOpener {
 func TestHungDiskDoesNotBlockOtherDevices(t *testing.T) {
 	t.Parallel()
 	settings := []config.Device{{Name: "hung", Directory: createHungDirectory(t)}, {Name: "healthy", Directory: t.TempDir()}}
-	devices, err := newTestOpener(5*time.Second).openAll(settings, func(string, <-chan struct{}) {})
+	devices, err := newTestOpener(5*time.Second).openAll(t.Context(), settings, func(string, <-chan struct{}) {})
 	if err != nil || len(devices) != 1 || devices[0].ID != 2 {
 		t.Fatalf("openAll() = %v, %v, expected only the healthy device", devices, err)
 	}
@@ -43,8 +44,27 @@ func TestHungDiskDoesNotBlockOtherDevices(t *testing.T) {
 
 func TestHungDiskIsNamedByItsPath(t *testing.T) {
 	directory := createHungDirectory(t)
-	_, err := newTestOpener(time.Second).openAll([]config.Device{{Name: "hung", Directory: directory}}, func(string, <-chan struct{}) {})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := newTestOpener(time.Second).openAll(ctx, []config.Device{{Name: "hung", Directory: directory}}, func(string, <-chan struct{}) {})
 	if err == nil || !strings.Contains(err.Error(), directory) || !strings.Contains(err.Error(), "has not answered") {
 		t.Fatalf("openAll() = %v, expected a timeout that names directory=%s", err, directory)
 	}
+}
+
+func TestNodeWaitsForItsOnlyDisk(t *testing.T) {
+	t.Parallel()
+	opener := newTestOpener(time.Second)
+	m := opener.getMap()
+	opener.getMap = func() *catalog.Map {
+		time.Sleep(3 * opener.stallTimeout)
+		return m
+	}
+	devices, err := opener.openAll(t.Context(), []config.Device{{Name: "healthy", Directory: t.TempDir()}},
+		func(_ string, lateClose <-chan struct{}) { <-lateClose })
+	if err != nil || len(devices) != 1 {
+		t.Fatalf("openAll() = %v, %v, expected the device", devices, err)
+	}
+	_ = devices[0].store.Close() // A busy disk may exceed the short stallTimeout.
+	devices[0].store.WaitUntilClosed()
 }

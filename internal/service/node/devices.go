@@ -59,7 +59,7 @@ type deviceManager struct {
 }
 
 // openDevices fails only if no device opens. allowEmpty does not apply to later starts.
-func openDevices(connection *member.Connection, settings []config.Device, allowEmpty bool) (*deviceManager, error) {
+func openDevices(ctx context.Context, connection *member.Connection, settings []config.Device, allowEmpty bool) (*deviceManager, error) {
 	m := &deviceManager{connection: connection, settings: settings, running: map[string]*device{}, locks: map[string]*sched.Semaphore{}}
 	m.opener = deviceOpener{
 		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
@@ -75,7 +75,7 @@ func openDevices(connection *member.Connection, settings []config.Device, allowE
 	}
 	initial := m.opener
 	initial.allowEmpty = allowEmpty
-	opened, err := initial.openAll(settings, func(name string, lateClose <-chan struct{}) {
+	opened, err := initial.openAll(ctx, settings, func(name string, lateClose <-chan struct{}) {
 		// No other task takes a lock yet.
 		unlock, _ := m.lockDevice(name)
 		go m.finishAbandonedOpen(name, lateClose, unlock)

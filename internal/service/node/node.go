@@ -48,7 +48,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	}
 	closeConnection := sync.OnceFunc(connection.Close)
 	defer closeConnection()
-	devices, err := openDevices(connection, settings.Devices, allowEmpty)
+	devices, err := openDevices(ctx, connection, settings.Devices, allowEmpty)
 	if err != nil {
 		return err
 	}
