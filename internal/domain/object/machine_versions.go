@@ -193,7 +193,9 @@ func (u *update) deleteVersion() error {
 		return checkReadable(nil, request.Selector)
 	}
 	u.noteClientDeletion(request, target.version != nil)
-	u.freesSpace = request.Selector != selector{} || u.configuration.Versioning == Unversioned
+	// A marker lets the version that it hides expire. Other markers have no bound, and could use up the reserve.
+	hidesVersion := target.version != nil && !target.version.IsDeleteMarker
+	u.freesSpace = request.Selector != selector{} || u.configuration.Versioning == Unversioned || hidesVersion
 	switch {
 	case request.Selector == selector{} && (target.version != nil || request.Conditions.isEmpty()):
 		return u.deleteCurrent()

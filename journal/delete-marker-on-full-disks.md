@@ -1,0 +1,14 @@
+# A delete marker was refused on full disks
+
+**Found by** a model's reading of the code. A DELETE in a versioned bucket got `SlowDown` on full devices, although deletes are promised to work there.
+
+**Cause.** A marker enlarges the record and frees nothing at once, so it could not use the reserve. But it is the step after which a lifecycle rule frees the version.
+
+**Fix.** A marker that hides a version uses the reserve. Other markers are still refused, because a client could add them without bound.
+
+**Cost.** At most one marker for each stored object is taken from the reserve.
+
+**Open.** A page of versions or of the trash is an ordinary blob, so on full devices the expiry of one key stops at 16 KiB of trash until `trash-retention` has emptied it.
+A fix needs blob writes that may use the reserve. `TestExpiryOfManyVersionsOnFullDevices` shows it.
+
+**Test.** `TestDeleteMarkerHidesVersionOnFullDevices`.
