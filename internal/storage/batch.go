@@ -45,6 +45,8 @@ type Batch struct {
 	Operations []Operation
 	// UsesReserve lets a batch that is needed to keep reading or to free space commit on a full device.
 	UsesReserve bool
+	// RestoresReads gives a batch with UsesReserve space that deletes cannot take, because an election or a recovery waits for it.
+	RestoresReads bool
 	// memory is the chunk from which Allocate takes its results.
 	memory []byte
 }

@@ -16,6 +16,8 @@ const (
 	maxGroupBytes = 4 << 20
 	// maxDeferredBytes of background batches are worth a disk write of their own.
 	maxDeferredBytes = 64 << 10
+	// lastShareDelay lets the elections of many partitions share one of the last blocks of the write-ahead log.
+	lastShareDelay = 20 * time.Millisecond
 )
 
 // maxCommitDelays has the time after a client's batch during which a batch of each priority waits for the next one.
@@ -63,6 +65,9 @@ func (c *committer) commit(batch *Batch, priority Priority, done func(error)) er
 	}
 	if batch.UsesReserve {
 		queued.share = reserveShare
+		if batch.RestoresReads {
+			queued.share = electionShare
+		}
 		if queued.dataBytes > 0 && int64(queued.size) > c.space.getReserveQuota(c.space.measure()) {
 			return ErrNoSpace
 		}
@@ -86,7 +91,7 @@ func (c *committer) commitInternal(operations []Operation, priority Priority) er
 func (c *committer) admitBatch(batch queuedBatch) (err error) {
 	size := int64(batch.size)
 	var estimate spaceEstimate
-	if batch.share == reserveShare {
+	if batch.share >= reserveShare {
 		estimate = c.space.measure()
 		c.space.reservedBytes.Add(size)
 	} else if size > 0 {
@@ -97,7 +102,7 @@ func (c *committer) admitBatch(batch queuedBatch) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isFirstBatch := !batch.isInternal && size > 0 && !c.hasAdmittedBatch
-	if isFirstBatch && batch.share == reserveShare {
+	if isFirstBatch && batch.share >= reserveShare {
 		batch.share = startupShare
 	}
 	if size > 0 && batch.share != ordinaryShare && size > c.getWritableBytesLocked(estimate, batch.share) {
@@ -220,6 +225,9 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 	// Runnable goroutines add their batches first, so that one tick of the processor governor makes one group.
 	c.mutex.Unlock()
 	runtime.Gosched()
+	if c.log.isReserveShareUsed() {
+		c.life.sleep(lastShareDelay)
+	}
 	c.mutex.Lock()
 	count, groupBytes, limitBytes := 0, 0, int(c.segments.limitToDevice(maxGroupBytes))
 	for count < len(c.batches) && groupBytes < limitBytes {

@@ -11,14 +11,17 @@ const (
 	firstSegmentID = 1
 	// largeFrameBurstBytes is the size of the largest frame that takes the write-ahead log while the filesystem has space.
 	largeFrameBurstBytes = 2 << 20
+	// Records are padded, a segment may end, and a record skips at most its own size at the end of the ring.
+	overheadBytes = 8 * blockBytes
 )
 
 // The shares of the write-ahead log, in sixteenths. The segments normally catch up long before
 // ordinaryShare is used, so the rest is still free when the filesystem fills.
 const (
-	writeBehindShare = 4
-	ordinaryShare    = 8
-	reserveShare     = 15
+	writeBehindShare = 2
+	ordinaryShare    = 4
+	reserveShare     = 11
+	electionShare    = 15
 	startupShare     = 16
 )
 
@@ -58,11 +61,13 @@ func (w *logWriter) fitsWAL(frameBytes int, class frameClass) bool {
 		(class.ordinaryBytes == 0 || w.wal.hasSpaceFor(class.ordinaryBytes, w.getShareBytes(ordinaryShare)))
 }
 
+func (w *logWriter) isReserveShareUsed() bool {
+	return w.wal.getUsedBytes() > w.getShareBytes(reserveShare)
+}
+
 // getWritableBytes returns the size of the batches that the log can take in share without waiting for space.
 // uncommittedBytes belongs to batches that were admitted before.
 func (w *logWriter) getWritableBytes(estimate spaceEstimate, share, uncommittedBytes int64) int64 {
-	// Records are padded, a segment may end, and a record skips at most its own size at the end of the ring.
-	const overheadBytes = 8 * blockBytes
 	walBytes := (w.getShareBytes(share)-w.wal.getUsedBytes()-overheadBytes)/2 - uncommittedBytes
 	if w.wal.getUsedBytes() > w.getShareBytes(ordinaryShare) {
 		// The segments are not catching up, so another program may be taking what the reserve releases.

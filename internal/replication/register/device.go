@@ -99,7 +99,7 @@ func (d *device) loadLoss(current deviceLoss) error {
 		err = decodeState("device loss", encoded, &loss)
 	}
 	if err == nil && loss.Incarnation < current.Incarnation {
-		batch := &storage.Batch{UsesReserve: true}
+		batch := &storage.Batch{UsesReserve: true, RestoresReads: true}
 		batch.Set(lossKey, encodeState(&current))
 		loss, err = current, d.Store.Commit(batch, func(error) {})
 	}

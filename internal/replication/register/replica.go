@@ -61,6 +61,8 @@ type replica struct {
 	mayHoldTombstones bool
 	prunedThrough     version.Version
 	install           *stagedInstall
+	// resolutionBudget is the number of internal proposals that may still set storage.Batch.RestoresReads under the promise.
+	resolutionBudget int
 	// highestBallot is the highest ballot that the node has started or heard of.
 	highestBallot version.Ballot
 	// needsCheckpoint is set at a primary on behalf of another replica.
@@ -162,6 +164,7 @@ func (r *replica) voteLocked(batch *replicaBatch, h header) error {
 	}
 	if r.state.Promise.Less(h.Ballot) {
 		r.editStateLocked(batch).Promise = h.Ballot
+		batch.RestoresReads, r.resolutionBudget = true, resolutionsPerBallot
 	}
 	return nil
 }
@@ -230,6 +233,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 		next.isSwitching = next.isSwitching || batch.isSwitch
 		r.visible.Store(&next)
 	}
+	batch.RestoresReads = batch.RestoresReads || r.isRecovering.Load()
 	batch.blobBuffer.Retain()
 	batch.replica, batch.done = r, done
 	if batch.finish == nil {
@@ -356,6 +360,7 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 	if err := r.voteLocked(batch, request.Header); err != nil {
 		return err
 	}
+	r.chargeResolutionLocked(batch, request)
 	r.progress.recordAccept(request)
 	r.raiseSettledRevisionLocked(request.SettledRevision)
 	for _, p := range request.Proposals {

@@ -63,7 +63,7 @@ func (r *replica) completeCheckpoint(request *checkpointRequest, priority storag
 		if err := check(); err != nil {
 			return err
 		}
-		batch.priority = priority
+		batch.priority, batch.RestoresReads = priority, priority == storage.PriorityClient
 		next := &r.editStateLocked(batch).Markers
 		next.CompleteThrough, next.Floor = version.Max(next.CompleteThrough, request.Through), version.Max(next.Floor, request.Through)
 		return nil

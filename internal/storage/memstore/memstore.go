@@ -39,10 +39,12 @@ type Store struct {
 	queue        []queuedBatch
 	isCommitting bool
 	isFull       bool
-	isOffline    bool
-	isCrashed    bool
-	isClosed     bool
-	commitDelay  time.Duration
+	// isReserveExhausted leaves only the share of storage.Batch.RestoresReads.
+	isReserveExhausted bool
+	isOffline          bool
+	isCrashed          bool
+	isClosed           bool
+	commitDelay        time.Duration
 }
 
 // New returns an empty Store.
@@ -76,6 +78,13 @@ func (s *Store) Crash() {
 		s.mutex.Unlock()
 		s.reportDurable(&queued.batch)
 	}
+}
+
+// ExhaustReserve makes the Store refuse every further batch without RestoresReads.
+func (s *Store) ExhaustReserve() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFull, s.isReserveExhausted = true, true
 }
 
 // SetFull selects whether batches that do not use the reserve are refused with storage.ErrNoSpace.
@@ -149,7 +158,8 @@ func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
 		return err
 	}
 	s.mutex.Lock()
-	if err := s.checkWritableLocked(batch.UsesReserve || len(batch.Operations) == 0); err != nil {
+	usesReserve := batch.UsesReserve && (batch.RestoresReads || !s.isReserveExhausted)
+	if err := s.checkWritableLocked(usesReserve || len(batch.Operations) == 0); err != nil {
 		s.mutex.Unlock()
 		return err
 	}

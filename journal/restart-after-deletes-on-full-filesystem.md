@@ -1,0 +1,15 @@
+# A restart ended all reads after deletes on full filesystems
+
+**Found by** a model tester. Another program kept five filesystems full. After 3,000 deletes and one restart, no replica finished its recovery.
+
+**Cause.** Only the batch with the incarnation had a share of the write-ahead ring that deletes could not take. Promises and activations had not.
+
+**Fix.** `Batch.RestoresReads` has a quarter of the ring. It is set for promises, for the batches of a recovering replica, and for the first internal proposals of a ballot, which resolve uncertain keys.
+In that share a group waits 20 ms, because each group takes a whole block. Deletes keep their 7/16.
+
+**Cost.** Ordinary writes have a quarter of the ring instead of half, so the segments are synced twice as often under load.
+
+**Limit.** The ring is finite. While another program takes every freed byte, deletes end, and after about 500 more commits so do elections. Two options were considered and not built: packing several frames into a block
+changes the format, and blocks that are preallocated behind a segment are released by the truncation in recovery. Both only raise the bound.
+
+**Tests.** `TestElectionsCommitAfterDeletesHaveUsedTheirShare`, which also shows the limit, and `TestReadsResumeAfterRestartWithExhaustedReserve`.
