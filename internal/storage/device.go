@@ -54,6 +54,7 @@ func newDevice(e *environment) *Device {
 	d.handles = &handleCache{environment: e}
 	d.index = &index{environment: e, space: d.space, segments: d.segments}
 	d.index.buffers.Store(&bufferSet{active: newWriteBuffer()})
+	d.space.countBufferBytes = d.index.countBufferBytes
 	d.index.cache.initialize(e.options.CacheBytes)
 	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
 	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles}
@@ -198,6 +199,7 @@ func (d *Device) startMaintenance() {
 	notify(d.segments.flushSignal)
 	d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, d.newCompactor().runStep) })
 	d.workers.Go(d.blobFiles.runCollection)
+	d.workers.Go(d.flusher.runReclamation)
 	if d.options.StallTimeout > 0 {
 		d.workers.Go(d.runProbes)
 	}

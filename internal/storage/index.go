@@ -80,6 +80,7 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = i.handleError(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = i.handleError(info.Details) },
+			CompactionEnd:   i.handleCompactionEnd,
 			FlushEnd:        func(pebble.FlushInfo) { i.segments.notifyChange() },
 			TableDeleted:    func(pebble.TableDeleteInfo) { i.segments.notifyChange() },
 		},
@@ -129,13 +130,14 @@ func (i *index) open(isNew bool) error {
 func (i *index) measure() {
 	metrics := i.database.Metrics()
 	i.space.indexBytes.Store(int64(metrics.DiskSpaceUsage()))
+	i.space.tableBytes.Store(metrics.Total().TablesSize)
 	i.blocks.fitToIndex(metrics.Total().TablesSize)
 	i.sublevelCount.Store(metrics.Levels[0].Sublevels)
 }
 
-// getCompactionPriority rises as unmerged flushes make lookups slower.
+// getCompactionPriority rises as unmerged flushes make lookups slower, or take the space that their compaction needs.
 func (i *index) getCompactionPriority() Priority {
-	if i.sublevelCount.Load() > maxPacedSublevelCount {
+	if i.sublevelCount.Load() > maxPacedSublevelCount || i.space.measure().isUnderPressure() {
 		return PriorityUrgent
 	}
 	return PriorityMaintenance

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -16,7 +17,7 @@ import (
 const tableWriteBytes = 128 << 10
 
 // indexFS is the filesystem that Pebble sees. Pebble answers a write error with an endless retry
-// or a panic, so it never gets one. A write that lacks space waits. Any other error takes the
+// or a panic, so it never gets one. A write that lacks space waits, or cancels its compaction. Any other error takes the
 // device offline, and from then on writes are discarded: the disk keeps the state of a crash at
 // the failed call, from which Pebble can recover.
 type indexFS struct {
@@ -92,7 +93,7 @@ const (
 	metadataWrite indexWriteKind = iota
 	// flushWrite draws on the reserve file, because no segment can be removed without it.
 	flushWrite
-	// compactionWrite only waits. It could use up the reserve file before it frees its inputs.
+	// compactionWrite cancels its compaction, which would otherwise keep its partial output while it waits.
 	compactionWrite
 )
 
@@ -106,13 +107,13 @@ func classifyIndexFile(name string, category vfs.DiskWriteCategory) indexWriteKi
 	return compactionWrite
 }
 
-// runWrite may return before a metadataWrite has run.
-func (i *index) runWrite(kind indexWriteKind, write func() error) {
+// runWrite may return before a metadataWrite has run. Only a compactionWrite can be cancelled.
+func (i *index) runWrite(kind indexWriteKind, write func() error) (isCancelled bool) {
 	if kind != metadataWrite {
 		i.completeDeferredWrites()
 	}
 	if i.options.ReadOnly || i.life.getFailure() != nil {
-		return
+		return false
 	}
 	var isHandled bool
 	var err error
@@ -120,11 +121,15 @@ func (i *index) runWrite(kind indexWriteKind, write func() error) {
 		isHandled, err = i.deferred.deferWrite(write)
 	}
 	if kind == compactionWrite {
-		err = i.space.retryWhileExhausted(write)
+		err = i.runCompactionWrite(write)
 	} else if !isHandled {
 		err = i.space.retryWithReserve(write)
 	}
+	if errors.Is(err, errCompactionLacksSpace) {
+		return true
+	}
 	i.recordWriteError(err)
+	return false
 }
 
 // Stat reports progress, because Pebble calls it for each table while it opens.
@@ -135,7 +140,7 @@ func (f indexFS) Stat(name string) (vfs.FileInfo, error) {
 
 func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	result := &indexFile{File: vfs.NewMemFile(nil), index: f.index, name: name, kind: classifyIndexFile(name, category)}
-	f.index.runWrite(result.kind, func() error {
+	result.runWrite(func() error {
 		// Pebble creates a manifest and the marker that names it with no directory sync in between.
 		if strings.HasPrefix(f.PathBase(name), "marker.") {
 			if err := f.index.paths.syncDirectory(f.PathDir(name)); err != nil {
@@ -189,6 +194,17 @@ type indexFile struct {
 	// unwritten is the end of a table. Pebble syncs a table before it reads or names it.
 	unwritten []byte
 	slicer    timeSlicer
+	// cancelErr is set once a write of a compaction was skipped. Every later Write and Sync returns it, so Pebble discards the table.
+	cancelErr error
+}
+
+func (f *indexFile) runWrite(write func() error) {
+	if f.cancelErr != nil {
+		return
+	}
+	if isCancelled := f.index.runWrite(f.kind, write); isCancelled {
+		f.cancelErr = errCompactionLacksSpace
+	}
 }
 
 // Write collects the blocks of a table, which Pebble writes one at a time, and divides its flush or compaction into time slices.
@@ -202,7 +218,7 @@ func (f *indexFile) Write(data []byte) (int, error) {
 		f.writeUnwritten()
 	}
 	f.slicer.yieldIfDue()
-	return len(data), nil
+	return len(data), f.cancelErr
 }
 
 func (f *indexFile) writeUnwritten() {
@@ -213,7 +229,7 @@ func (f *indexFile) writeUnwritten() {
 }
 
 func (f *indexFile) writeBytes(remaining []byte) {
-	f.index.runWrite(f.kind, func() error {
+	f.runWrite(func() error {
 		writtenBytes, err := f.File.Write(remaining)
 		remaining = remaining[writtenBytes:]
 		return err
@@ -223,13 +239,13 @@ func (f *indexFile) writeBytes(remaining []byte) {
 // runSync is where the bytes of a table reach the disk, so the ioScheduler paces a compaction here.
 func (f *indexFile) runSync(syncFile func(vfs.File) error) error {
 	f.writeUnwritten()
-	f.index.runWrite(f.kind, func() error {
+	f.runWrite(func() error {
 		if f.kind == compactionWrite {
 			defer f.index.disk.endOperation(f.index.disk.beginOperation(f.index.getCompactionPriority(), 0))
 		}
 		return wrapSyncError(syncFile(f.File), f.name)
 	})
-	return nil
+	return f.cancelErr
 }
 
 func (f *indexFile) Sync() error     { return f.runSync(vfs.File.Sync) }

@@ -1,18 +1,25 @@
 package storage
 
 import (
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// maxPauseDoublingCount bounds the growth of the pause after compactions that are cancelled in a row.
+const maxPauseDoublingCount = 5
+
 // indexScheduler starts no compaction until enableCompactions, because one that lacks space would make Open fail.
 type indexScheduler struct {
 	pebble.CompactionScheduler
-	mutex     sync.Mutex
-	isEnabled bool
-	// unusedGrants holds the grants of refused compactions. Pebble asks again only when one is returned.
-	unusedGrants []pebble.CompactionGrantHandle
+	isEnabled atomic.Bool
+
+	mutex sync.Mutex
+	// pauseCount is the number of pauses since a compaction last succeeded.
+	pauseCount int
 }
 
 func newIndexScheduler() *indexScheduler {
@@ -20,23 +27,45 @@ func newIndexScheduler() *indexScheduler {
 	return &indexScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 }
 
-func (s *indexScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	isGranted, grant := s.CompactionScheduler.TrySchedule()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isGranted && !s.isEnabled {
-		s.unusedGrants = append(s.unusedGrants, grant)
-		return false, nil
+// pausableDatabase has a limit of zero compactions unless isEnabled is set.
+type pausableDatabase struct {
+	pebble.DBForCompaction
+	isEnabled *atomic.Bool
+}
+
+func (d pausableDatabase) GetAllowedWithoutPermission() int {
+	if !d.isEnabled.Load() {
+		return 0
 	}
-	return isGranted, grant
+	return d.DBForCompaction.GetAllowedWithoutPermission()
+}
+
+func (s *indexScheduler) Register(goroutineCount int, database pebble.DBForCompaction) {
+	s.CompactionScheduler.Register(goroutineCount, pausableDatabase{DBForCompaction: database, isEnabled: &s.isEnabled})
 }
 
 func (s *indexScheduler) enableCompactions() {
-	s.mutex.Lock()
-	grants := s.unusedGrants
-	s.isEnabled, s.unusedGrants = true, nil
-	s.mutex.Unlock()
-	for _, grant := range grants {
+	s.isEnabled.Store(true)
+	// Pebble repeats a refused compaction only when a grant is returned.
+	if isGranted, grant := s.TrySchedule(); isGranted {
 		grant.Done()
 	}
+}
+
+// pauseCompactions keeps Pebble from repeating a cancelled compaction for at least minDuration.
+func (s *indexScheduler) pauseCompactions(minDuration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if wasEnabled := s.isEnabled.Swap(false); wasEnabled {
+		duration := minDuration << min(s.pauseCount, maxPauseDoublingCount)
+		s.pauseCount++
+		// The jitter separates the devices of one filesystem.
+		time.AfterFunc(duration+rand.N(duration), s.enableCompactions)
+	}
+}
+
+func (s *indexScheduler) resetBackoff() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pauseCount = 0
 }

@@ -62,11 +62,14 @@ func TestReplacedDirectoryTakesDeviceOffline(t *testing.T) {
 				testutil.RequireNoError(t, os.CopyFS(replacement, os.DirFS(replaced)))
 			}
 			device = openDevice(t, options)
+			// A background task may notice first, and the index must stay open for useDevice.
+			device.life.beginUse()
 			testutil.RequireNoError(t, errors.Join(os.Rename(replaced, moved), os.Rename(replacement, replaced)))
 			expectedPaths := listPathsRecursively(t, replaced)
 			if err := testCase.useDevice(device); !errors.Is(err, ErrOffline) {
 				t.Errorf("error=%v, expected ErrOffline", err)
 			}
+			device.life.endUse()
 			if device.Close() == nil {
 				t.Error("Close() = nil, expected the cause of the failure")
 			}

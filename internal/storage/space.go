@@ -29,6 +29,10 @@ type spaceAccount struct {
 	reservedBytes atomic.Int64
 	blobFileBytes atomic.Int64
 	indexBytes    atomic.Int64
+	// tableBytes is the part of indexBytes that a compaction may rewrite.
+	tableBytes atomic.Int64
+	// countBufferBytes returns the size of the index's write buffers.
+	countBufferBytes func() int64
 	// pendingBytes is the size of the frames that the segments' files do not hold yet.
 	pendingBytes atomic.Int64
 	// openedBytes is the used space at the end of Open.
@@ -39,6 +43,8 @@ type spaceAccount struct {
 	sampleTime                 time.Time
 	totalBytes, availableBytes int64
 	sampleBytes                int64
+	// indexUsage is the sample of the index's filesystem, if that has a directory of its own.
+	indexUsage vfs.DiskUsage
 	// outOfSpaceTime is that of the last write that lacked space, which a sample misses under a quota.
 	outOfSpaceTime time.Time
 	// sampled is nil unless a sample is in progress, whose end closes it.
@@ -50,13 +56,22 @@ type spaceEstimate struct {
 	// availableBytes is free in the filesystem, and quotaBytes is free below Options.CapacityBytes.
 	availableBytes, quotaBytes int64
 	reserveFileBytes           int64
+	// indexFreeBytes is free in the index's filesystem above its reserve and the headroom of the index.
+	indexFreeBytes int64
+	// compactionBytes is what compactions of the index may still write.
+	compactionBytes  int64
+	hasSeparateIndex bool
 }
 
 func getReserveBytes(totalBytes int64) int64 { return min(totalBytes/8, maxReserveBytes) }
 
-// getFreeBytes returns the space above the reserve, which is negative once the reserve is in use.
+// getFreeBytes returns the space above the reserve and the headroom of the index, which is negative once those are in use.
 func (e spaceEstimate) getFreeBytes() int64 {
-	return min(e.availableBytes+e.reserveFileBytes, e.quotaBytes) - getReserveBytes(e.totalBytes)
+	freeBytes := min(e.availableBytes+e.reserveFileBytes, e.quotaBytes) - getReserveBytes(e.totalBytes)
+	if e.hasSeparateIndex && e.indexFreeBytes > 0 {
+		return freeBytes
+	}
+	return min(freeBytes, e.indexFreeBytes)
 }
 
 func (e spaceEstimate) isUnderPressure() bool { return e.getFreeBytes() < e.totalBytes/10 }
@@ -76,6 +91,7 @@ func (s *spaceAccount) measure() spaceEstimate {
 	if capacity := int64(s.options.CapacityBytes); capacity > 0 {
 		estimate.totalBytes, estimate.quotaBytes = min(s.totalBytes, capacity), capacity-usedBytes
 	}
+	s.estimateIndexSpaceLocked(&estimate)
 	if isNewSample {
 		s.segments.deviceBytes.Store(estimate.totalBytes)
 	}
@@ -95,24 +111,20 @@ func (s *spaceAccount) adjustReserve() {
 }
 
 // sampleFilesystems reports a filesystem that cannot be measured as full, and takes the device offline if
-// the filesystem has failed or is gone. A nearly full filesystem of the index limits the device too.
-func (s *spaceAccount) sampleFilesystems() (totalBytes, availableBytes int64) {
+// the filesystem has failed or is gone.
+func (s *spaceAccount) sampleFilesystems() (totalBytes, availableBytes int64, indexUsage vfs.DiskUsage) {
 	usage, err := s.fs.GetDiskUsage(s.options.Directory)
 	totalBytes = getUsableBytes(usage)
-	if err == nil && s.options.IndexDirectory != s.options.Directory {
-		var indexUsage vfs.DiskUsage
+	if err == nil && s.hasSeparateIndex() {
 		indexUsage, err = s.fs.GetDiskUsage(s.options.IndexDirectory)
-		if int64(indexUsage.AvailBytes) < getReserveBytes(getUsableBytes(indexUsage)) {
-			usage.AvailBytes = min(usage.AvailBytes, indexUsage.AvailBytes, uint64(getReserveBytes(totalBytes)))
-		}
 	}
 	if (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOENT)) && s.life.isOpen.Load() && !s.life.isStopped() {
 		_ = s.life.fail(fmt.Errorf("measure the free space: %w", err)) // Status reports the failure.
 	}
 	if err != nil {
-		return s.totalBytes, 0
+		return s.totalBytes, 0, vfs.DiskUsage{}
 	}
-	return totalBytes, int64(usage.AvailBytes)
+	return totalBytes, int64(usage.AvailBytes), indexUsage
 }
 
 // getUsableBytes excludes the blocks that the filesystem reserves, as df does for its percentage.

@@ -32,10 +32,10 @@ func (s *spaceAccount) refreshSampleLocked() (isNewSample bool) {
 
 func (s *spaceAccount) takeSample() {
 	sampleBytes := s.getWrittenBytes() - s.pendingBytes.Load()
-	totalBytes, availableBytes := s.sampleFilesystems()
+	totalBytes, availableBytes, indexUsage := s.sampleFilesystems()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sampleBytes, s.totalBytes, s.availableBytes = sampleBytes, totalBytes, availableBytes
+	s.sampleBytes, s.totalBytes, s.availableBytes, s.indexUsage = sampleBytes, totalBytes, availableBytes, indexUsage
 	if time.Since(s.outOfSpaceTime) < s.options.tuning.maintenanceInterval {
 		s.availableBytes = 0
 	}

@@ -1,0 +1,158 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A deletion frees space in the index only through a compaction, which writes its output before it removes its input.
+//   - Ordinary writes leave a headroom for that output.
+//   - A compaction that still does not fit is cancelled before it uses up the reserve, and its output is removed.
+//   - A full device compacts its deletions at once, because no further write would make Pebble do it.
+
+const (
+	// maxIndexHeadroomBytes covers three concurrent compactions of 25 tables, beyond which Pebble expands none, and their flushes.
+	maxIndexHeadroomBytes = 1 << 30
+	// A compaction leaves one part in compactionFloorDivisor of the reserve.
+	compactionFloorDivisor = 4
+	// The index is worth a reclamation from one part in minIndexShareDivisor of the used space.
+	minIndexShareDivisor = 16
+	// It is due once one entry in unmergedEntryDivisor is above the last level. A deletion's size does not show what it frees.
+	unmergedEntryDivisor = 32
+	// minBufferEntryBytes is a lower bound of the size of an entry in the write buffer.
+	minBufferEntryBytes = 16
+	// reclamationIntervalCount maintenance intervals lie between two checks.
+	reclamationIntervalCount = 10
+	// reclamationPauseFactor times its duration passes after a reclamation.
+	reclamationPauseFactor = 3
+)
+
+var errCompactionLacksSpace = fmt.Errorf("the filesystem of the index is full: %w", pebble.ErrCancelledCompaction)
+
+// getIndexHeadroomBytes returns the space that the index needs to flush its write buffers and then compact.
+func (s *spaceAccount) getIndexHeadroomBytes() int64 {
+	bufferBytes := s.countBufferBytes()
+	if s.hasSeparateIndex() {
+		// On one filesystem, a flush is paid for by the segments that it frees.
+		bufferBytes *= 2
+	}
+	return min(s.tableBytes.Load()+bufferBytes, maxIndexHeadroomBytes)
+}
+
+// estimateIndexSpaceLocked completes estimate.
+func (s *spaceAccount) estimateIndexSpaceLocked(estimate *spaceEstimate) {
+	availableBytes, reserveFileBytes, reserveBytes := estimate.availableBytes, estimate.reserveFileBytes, getReserveBytes(estimate.totalBytes)
+	estimate.hasSeparateIndex = s.hasSeparateIndex()
+	if estimate.hasSeparateIndex {
+		availableBytes, reserveFileBytes, reserveBytes = int64(s.indexUsage.AvailBytes), 0, getReserveBytes(getUsableBytes(s.indexUsage))
+	}
+	estimate.indexFreeBytes = availableBytes + reserveFileBytes - reserveBytes - s.getIndexHeadroomBytes()
+	estimate.compactionBytes = availableBytes - max(reserveBytes/compactionFloorDivisor-reserveFileBytes, s.options.tuning.reserveStepBytes)
+}
+
+func (s *spaceAccount) hasSeparateIndex() bool {
+	return s.options.IndexDirectory != s.options.Directory
+}
+
+func (i *index) countBufferBytes() int64 {
+	buffers := i.buffers.Load()
+	if buffers.flushing == nil {
+		return buffers.active.byteCount.Load()
+	}
+	return buffers.active.byteCount.Load() + buffers.flushing.byteCount.Load()
+}
+
+// runCompactionWrite returns errCompactionLacksSpace instead of waiting for space.
+func (i *index) runCompactionWrite(write func() error) error {
+	if i.space.measure().compactionBytes <= 0 {
+		return errCompactionLacksSpace
+	}
+	if err := write(); !isResourceExhausted(err) {
+		return err
+	}
+	return errCompactionLacksSpace
+}
+
+func (i *index) handleCompactionEnd(info pebble.CompactionInfo) {
+	if info.Err == nil {
+		i.scheduler.resetBackoff()
+	} else if errors.Is(info.Err, errCompactionLacksSpace) {
+		// A new sample of the free space follows the removal of the output.
+		i.scheduler.pauseCompactions(5 * i.options.tuning.maintenanceInterval)
+	}
+}
+
+// runReclamation frees the space of deleted index entries while the device is full. It returns once the device stops.
+func (f *flusher) runReclamation() {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		<-f.life.stopped
+		cancel()
+	}()
+	interval := reclamationIntervalCount * f.options.tuning.maintenanceInterval
+	for pause := interval; f.life.sleep(pause); {
+		startTime := time.Now()
+		if err := f.reclaimIndexSpace(ctx); !f.life.isStopped() {
+			_ = f.index.handleError(err) // Status reports a failure.
+		}
+		pause = interval + reclamationPauseFactor*time.Since(startTime)
+	}
+}
+
+func (f *flusher) reclaimIndexSpace(ctx context.Context) error {
+	estimate, indexBytes := f.space.measure(), f.space.tableBytes.Load()+f.index.countBufferBytes()
+	if estimate.getFreeBytes() > 0 || estimate.indexFreeBytes > 0 && indexBytes < estimate.usedBytes/minIndexShareDivisor {
+		return nil
+	}
+	// On a filesystem that another program has filled, a flush would only use up the reserve file.
+	if estimate.compactionBytes <= 0 || indexBytes < f.options.tuning.reserveStepBytes {
+		return nil
+	}
+	levels, err := f.index.database.SSTables(pebble.WithProperties())
+	if err != nil {
+		return err
+	}
+	minEntryCount := countEntries(levels)/unmergedEntryDivisor + 1
+	switch {
+	case countEntries(levels[:len(levels)-1]) >= minEntryCount:
+		return f.index.compactByRanges(ctx, levels)
+	case f.index.countBufferBytes() >= minEntryCount*minBufferEntryBytes:
+		return f.flushBuffer()
+	}
+	return nil
+}
+
+func countEntries(levels [][]pebble.SSTableInfo) (entryCount int64) {
+	for _, table := range slices.Concat(levels...) {
+		entryCount += int64(table.Properties.NumEntries)
+	}
+	return entryCount
+}
+
+// compactByRanges merges all levels into the last. It takes one table of that level at a time, so that each step needs little space.
+func (i *index) compactByRanges(ctx context.Context, levels [][]pebble.SSTableInfo) error {
+	var limits []string
+	for _, table := range levels[len(levels)-1] {
+		limits = append(limits, string(table.Largest.UserKey))
+	}
+	last := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int {
+		return cmp.Compare(string(a.Largest.UserKey), string(b.Largest.UserKey))
+	})
+	start := "\x00"
+	for _, limit := range append(limits, string(last.Largest.UserKey)+"\x00\x00") {
+		if start >= limit {
+			continue
+		}
+		if err := i.database.Compact(ctx, []byte(start), []byte(limit), false); err != nil {
+			return err
+		}
+		start = limit + "\x00"
+	}
+	return nil
+}
