@@ -64,6 +64,7 @@ var requestGroups = []mutationGroup{
 		{"listing-feeds-repeated-complete", "domain/object/complete.go", "output, h.waitUntilListed(id)", "output, nil"},
 		{"listing-commits-shown-record", "domain/listing/pages.go", "source.Less(list.RecordVersion)", "false"},
 		{"listing-refuses-stale-index", "domain/listing/client.go", "err = t.waitUntilRebuilt(m)", ""},
+		{"listing-overload-has-unknown-outcome", "replication/register/client_write.go", "if reply.Status == statusUnlisted {", "if false {"},
 		{"listing-splits-by-size", "domain/listing/split.go", " || s.directory.byteCount >= factor*splitByteThreshold", ""},
 		{"listing-overload-is-no-failure", "domain/listing/feeder_stream.go", "err == nil || rpc.GetCode(err) == rpc.CodeOverloaded", "err == nil"},
 		{"listing-overload-refuses-writes", "replication/register/update.go", " || c.server.feed.IsShardOverloaded(request.Key)", ""},

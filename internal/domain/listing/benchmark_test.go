@@ -17,7 +17,7 @@ func BenchmarkFeedEntry(b *testing.B) {
 	b.ReportAllocs()
 	for index := 100; b.Loop(); index++ {
 		node.feeder.PublishRecord(0, register.Entry{Key: catalog.MakeObjectKey(testBucket, formatName(index)), Record: record},
-			node.process.Now(), func() {})
+			node.process.Now(), func(bool) {})
 		if index%8 == 0 {
 			c.world.RunFor(5 * time.Millisecond)
 		}

@@ -206,7 +206,7 @@ func (c *testCluster) writeSummary(name string, summary object.Summary) time.Dur
 	}
 	var isAnswered sched.Event
 	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: partition.storeState(key, encodeTestState(summary))},
-		node.process.Now(), isAnswered.Set)
+		node.process.Now(), func(bool) { isAnswered.Set() })
 	isAnswered.Wait(c.gateway, c.gateway.Now().Add(4*maxClientDelay))
 	return c.world.Now().Sub(start)
 }

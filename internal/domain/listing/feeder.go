@@ -32,7 +32,7 @@ type change struct {
 	value entry
 	since time.Time
 	// done answers the client. It is nil once it has been scheduled.
-	done func()
+	done func(isOverloaded bool)
 	// isRecovered means that the change comes from a repair or a new ballot, not from a client.
 	isRecovered bool
 	// stream is nil while the change waits for its hint or for a read of its record.
@@ -138,7 +138,7 @@ func (f *Feeder) IsShardOverloaded(key catalog.Key) bool {
 
 // PublishRecord implements register.Feed. It ignores all but object keys. done is nil if no client
 // waits, and may be called before PublishRecord returns.
-func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.Entry, since time.Time, done func()) {
+func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.Entry, since time.Time, done func(isOverloaded bool)) {
 	var value entry
 	if published.Record != nil && published.Key.Kind() == catalog.KindObject {
 		value = f.encodeRecord(published)
@@ -146,7 +146,7 @@ func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.En
 	if value != nil {
 		f.publishChange(&change{key: published.Key, partition: partition, value: value, since: since, done: done, isRecovered: done == nil})
 	} else if done != nil {
-		done()
+		done(false)
 	}
 }
 
@@ -228,8 +228,8 @@ func (f *Feeder) finishChangesLocked(changes ...*change) {
 }
 
 func (f *Feeder) releaseClientLocked(released *change) {
-	if released.done != nil {
-		f.callbacks, released.done = append(f.callbacks, released.done), nil
+	if done := released.done; done != nil {
+		f.callbacks, released.done = append(f.callbacks, func() { done(false) }), nil
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 const (
 	// maxClientDelay is the wait of a write after which its shard counts as failed if it is silent, and otherwise as overloaded.
 	maxClientDelay = 5 * time.Second
-	// abandonedClientDelay is the further wait after which the answer to a write reaches no client.
-	abandonedClientDelay = register.UpdateTimeout
+	// overloadDelay is the further wait after which the write fails. It ends before the attempt of the gateway times out.
+	overloadDelay = time.Second
 	// feedTimeout bounds a request. It doubles after a failure.
 	feedTimeout = 2 * time.Second
 	// pollInterval is the time without a request after which a stream asks for the commit progress.

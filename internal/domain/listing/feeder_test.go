@@ -193,7 +193,7 @@ func TestBacklogThrottlesAndIsBounded(t *testing.T) {
 		if node.feeder.HasDropped(id) {
 			t.Fatalf("HasDropped() = true at backlog=%d", count)
 		}
-		node.feeder.PublishRecord(id, published, node.process.Now(), func() {})
+		node.feeder.PublishRecord(id, published, node.process.Now(), func(bool) {})
 	}
 	if node.feeder.Backlog() != maxChangeCount || !node.feeder.HasDropped(id) {
 		t.Fatalf("backlog=%d has_dropped=%t, expected %d and true", node.feeder.Backlog(), node.feeder.HasDropped(id), maxChangeCount)

@@ -37,8 +37,8 @@ func (f *Feeder) runTimer() {
 	}
 }
 
-// expireClientsLocked answers the clients of silent shards. Those of an overloaded shard wait until they have given up, and so
-// get no success, and their changes make the node refuse further writes to that shard.
+// expireClientsLocked answers the clients of silent shards. The writes to an overloaded shard fail, and their changes
+// make the node refuse further ones until that shard has acknowledged them.
 func (f *Feeder) expireClientsLocked(now time.Time) {
 	overloaded := map[shardKey]bool{}
 	for _, client := range f.waitingClients {
@@ -59,9 +59,9 @@ func (f *Feeder) expireClientsLocked(now time.Time) {
 		if s != nil {
 			overloaded[s.key] = true
 		}
-		if now.Sub(client.deadline) >= abandonedClientDelay {
-			f.releaseClientLocked(client.change)
-			client.change.done = func() {}
+		if now.Sub(client.deadline) >= overloadDelay {
+			done := client.change.done
+			f.callbacks, client.change.done = append(f.callbacks, func() { done(true) }), func(bool) {}
 		}
 	}
 	if len(overloaded) > 0 {

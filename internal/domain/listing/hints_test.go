@@ -30,7 +30,7 @@ func (c *testCluster) writeAnnounced(name string, size int64, acceptDelay time.D
 	partition.records.Set(key, record)
 	var isAnswered sched.Event
 	chosenAt := c.world.Now()
-	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: record}, since, isAnswered.Set)
+	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: record}, since, func(bool) { isAnswered.Set() })
 	isAnswered.Wait(c.gateway, time.Time{})
 	return c.world.Now().Sub(chosenAt)
 }

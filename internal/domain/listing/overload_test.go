@@ -25,12 +25,19 @@ func TestShardWithLongNamesSplitsBySize(t *testing.T) {
 
 func TestOverloadedShardAcknowledgesNoWrite(t *testing.T) {
 	c := newObjectCluster(t, 1)
-	c.putObject("first")
+	c.putObject("key")
 	setOverloaded := func(isOverloaded bool) {
 		for _, device := range catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries() {
 			c.servers[c.Node(ring.NodeID(device))].isDraining.Store(isOverloaded)
 		}
 	}
+	countBallots := func() (ballotCount uint64) {
+		for _, node := range c.Nodes {
+			ballotCount += node.Server.Statistics().BallotCount
+		}
+		return ballotCount
+	}
+	previousBallotCount := countBallots()
 	setOverloaded(true)
 	runTask(t, c.gateway.Process, func() error {
 		for _, expected := range []object.Code{object.CodeServiceUnavailable, object.CodeSlowDown} {
@@ -41,6 +48,9 @@ func TestOverloadedShardAcknowledgesNoWrite(t *testing.T) {
 		}
 		return nil
 	})
+	if ballotCount := countBallots(); ballotCount != previousBallotCount {
+		t.Errorf("ballot_count=%d, expected %d: an election restarts the sessions of overloaded shards", ballotCount, previousBallotCount)
+	}
 	setOverloaded(false)
 	c.World.RunFor(maxClientDelay)
 	c.putObject("key")

@@ -59,8 +59,8 @@ type Feed interface {
 	AnnounceProposal(key catalog.Key, proposed version.Version)
 	// PublishRecord reports a chosen record that was the latest of its key at some time after the
 	// local time since. Clients are answered when the Feed calls done, which it does within a bound.
-	// Unless the index has the record or has failed, that is later than UpdateTimeout. done is nil if no client waits.
-	PublishRecord(partition ring.PartitionID, entry Entry, since time.Time, done func())
+	// isOverloaded means that the index lacks the record although it has not failed. done is nil if no client waits.
+	PublishRecord(partition ring.PartitionID, entry Entry, since time.Time, done func(isOverloaded bool))
 	// PublishKeys reports keys whose latest change may never have been fed. The Feed reads them.
 	PublishKeys(partition ring.PartitionID, keys []catalog.Key)
 	// WaitUntilFed reports whether all that was published for partition before the call became

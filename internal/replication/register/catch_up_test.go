@@ -182,10 +182,10 @@ type boundedFeed struct {
 	keyCount   int
 }
 
-func (f *boundedFeed) PublishRecord(partition ring.PartitionID, entry register.Entry, _ time.Time, done func()) {
+func (f *boundedFeed) PublishRecord(partition ring.PartitionID, entry register.Entry, _ time.Time, done func(isOverloaded bool)) {
 	f.PublishKeys(partition, []catalog.Key{entry.Key})
 	if done != nil {
-		done()
+		done(false)
 	}
 }
 

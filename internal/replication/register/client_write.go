@@ -120,6 +120,8 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 		case reply.Status == statusMissingCopies:
 			w.copies.Receipts = nil
 			err = rpc.Errorf(rpc.CodeConflict, "the copies of a blob do not meet the write rule")
+		case reply.Status == statusUnlisted:
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the listing index is overloaded, and lacks write_id=%x", w.template.ID)
 		default:
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "the record no longer shows whether write_id=%x was applied", w.template.ID)
 		}
@@ -160,7 +162,9 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
 		}
 		c.recordSequence(observed.Ballot.Device, reply.Sequence, c.environment.Runtime.Now())
-		if reply.Status != statusForgotten {
+		if reply.Status == statusUnlisted {
+			w.template.RetryBound = observed
+		} else if reply.Status != statusForgotten {
 			w.template.RetryBound = version.Version{}
 		}
 		return reply, nil

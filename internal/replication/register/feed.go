@@ -1,16 +1,28 @@
 package register
 
 import (
+	"cmp"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
-// UpdateTimeout is the time after which a Client has stopped waiting for an attempt of a write, whose outcome is then unknown.
-const UpdateTimeout = callTimeout
-
 // feedCheckInterval is the number of proposals between two attempts to raise progress.FedThrough.
 const feedCheckInterval = 64
+
+// makeFeedCallback returns the done of Feed.PublishRecord that answers updates. An overload is a status, because
+// after an error with an unknown outcome the Client would end the ballot.
+func (c *coordinator) makeFeedCallback(updates []*queuedUpdate) func(isOverloaded bool) {
+	return func(isOverloaded bool) {
+		if isOverloaded && c.server.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
+			for _, update := range updates {
+				update.reply.Status = cmp.Or(update.reply.Status, statusUnlisted)
+			}
+		}
+		c.answerUpdates(updates, nil)
+	}
+}
 
 // scheduleFeedCheck counts proposals, and raises progress.FedThrough in the background when that is due.
 // So the changes that the next coordinator feeds again depend neither on a daemon nor on an absent primary.

@@ -321,6 +321,8 @@ const (
 	statusMissingCopies
 	// statusForgotten is not definite: the record no longer shows whether an earlier attempt applied.
 	statusForgotten
+	// statusUnlisted, from rpc.ClusterVersion3, is not definite: the command was evaluated, but a listing may not show its record.
+	statusUnlisted
 )
 
 type updateReply struct {

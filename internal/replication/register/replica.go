@@ -34,7 +34,7 @@ type replica struct {
 	coordinator atomic.Pointer[coordinator]
 	// lastMerged is the ballot of this replica that has merged last.
 	lastMerged atomic.Pointer[coordinator]
-	// succession is set by the first ballot of this replica in a placement epoch.
+	// succession is nil until the partition moves.
 	succession atomic.Pointer[succession]
 	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
 	isMaintaining atomic.Bool

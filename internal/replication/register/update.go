@@ -186,7 +186,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
 				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
 			}
-			s.feed.PublishRecord(c.placement.Partition, Entry{key, &d.record}, since, func() { c.answerUpdates(evaluated, nil) })
+			s.feed.PublishRecord(c.placement.Partition, Entry{key, &d.record}, since, c.makeFeedCallback(evaluated))
 		})
 		if err != nil {
 			c.answerUpdates(evaluated, err)
@@ -223,7 +223,7 @@ func (c *coordinator) answerWithoutChange(current Entry, updates []*queuedUpdate
 		c.answerUpdates(updates, err)
 		return
 	}
-	c.server.feed.PublishRecord(c.placement.Partition, current, since, func() { c.answerUpdates(updates, nil) })
+	c.server.feed.PublishRecord(c.placement.Partition, current, since, c.makeFeedCallback(updates))
 }
 
 // confirmAccesses fails if a restricting change that returned before the call voids one of accesses. The

@@ -209,9 +209,9 @@ func (Authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 
 type discardingFeed struct{}
 
-func (discardingFeed) PublishRecord(_ ring.PartitionID, _ register.Entry, _ time.Time, done func()) {
+func (discardingFeed) PublishRecord(_ ring.PartitionID, _ register.Entry, _ time.Time, done func(isOverloaded bool)) {
 	if done != nil {
-		done()
+		done(false)
 	}
 }
 func (discardingFeed) AnnounceProposal(catalog.Key, version.Version)         {}
