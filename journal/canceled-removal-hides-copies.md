@@ -7,6 +7,9 @@ on intact disks. 54 of 600 cold objects stayed "lost", and `status` advised dele
 
 **Cause.** For an unreadable blob, a survey asked only the listed devices, those of the upload and the draining ones. The cancellation ended the drain.
 
-**Fix.** Before a survey calls a blob lost, it asks every reachable device. Cost: one request to each device for each batch that holds such a blob.
+**Fix.** A survey asks every reachable device about an unreadable blob. The operator's commands also count each unreachable one as a holder. Cost: one request to each device for each batch that holds such a blob.
+
+**Failed attempt.** The first fix asked only reachable devices, and only about blobs that were otherwise lost. A second model tester showed that one unrelated
+silent node then hid the copies, and that `drop-lost-pages` dropped pages whose holders were merely down.
 
 **Test.** `TestSurveyFindsLastCopyOnDeviceWhoseDrainWasCanceled`.

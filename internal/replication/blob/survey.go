@@ -23,14 +23,15 @@ type SurveyOptions struct {
 	Verify bool
 	// UnverifiedFragments is the bit set of the fragments that Verify omits.
 	UnverifiedFragments uint16
-	// IsExhaustive asks all devices even for a blob whose primaries hold every copy.
+	// IsExhaustive asks all devices even for a blob whose primaries hold every copy. For an unreadable blob, every
+	// unreachable device of the cluster then counts as silent.
 	IsExhaustive bool
 }
 
 // Survey returns the Status of each of references, which belong to the partition of placement. It asks
 // the primaries of the target list, and only for incomplete blobs also the handoffs, the old list and
-// the devices of the upload. For unreadable blobs it then asks the draining devices, and all devices before it
-// reports a blob as lost. One request to a device covers MaxQueryLength blobs.
+// the devices of the upload. For unreadable blobs it then asks all other devices. One request to a
+// device covers MaxQueryLength blobs.
 func (c *Client) Survey(placement ring.Placement, references []Reference, options SurveyOptions) []*Status {
 	statuses, names, byName := makeStatuses(placement, references)
 	primaries := placement.Target()[:placement.Partition.Policy().CopyCount()]
@@ -53,8 +54,7 @@ func (c *Client) Survey(placement ring.Placement, references []Reference, option
 		if unreadable := slices.DeleteFunc(slices.Clone(batch), func(name Name) bool {
 			return byName[name].ComputeMargin() >= 0
 		}); len(unreadable) > 0 {
-			mayBeLost := slices.ContainsFunc(unreadable, func(name Name) bool { return byName[name].IsLost(c.environment.Maps.Current()) })
-			c.surveyDevices(placement, c.listDrainingDevices(slices.Concat(primaries, others), mayBeLost), unreadable, byName, options)
+			c.surveyDevices(placement, c.listPossibleHolders(slices.Concat(primaries, others), options.IsExhaustive), unreadable, byName, options)
 		}
 	}
 	for _, name := range names {
@@ -139,13 +139,13 @@ func (c *Client) EstimateMove(placement ring.Placement, references []Reference, 
 	return statuses, true
 }
 
-// listDrainingDevices returns the reachable ones, except for excluded. A move does not wait for a removed
-// device that is down, so one that returns may hold the last copy of a blob although it is on no list.
-// The catalog does not record a canceled drain, so includesCanceled selects every reachable device.
-func (c *Client) listDrainingDevices(excluded ring.List, includesCanceled bool) (devices ring.List) {
+// listPossibleHolders returns the devices that may hold a copy, except for excluded. A move does not wait for a removed
+// device that is down, and its removal can be canceled. So any device may hold the last copy of a blob although it is on no list.
+func (c *Client) listPossibleHolders(excluded ring.List, includesUnreachable bool) (devices ring.List) {
 	m := c.environment.Maps.Current()
 	for device := range m.AllDevices() {
-		if (includesCanceled || device.IsDraining()) && c.environment.IsReachable(m, device.ID) && !slices.Contains(excluded, device.ID) {
+		isSelected := c.environment.IsReachable(m, device.ID) || includesUnreachable && !device.IsRemoved
+		if isSelected && device.Incarnation > 0 && !device.IsDrained && !slices.Contains(excluded, device.ID) {
 			devices = append(devices, device.ID)
 		}
 	}

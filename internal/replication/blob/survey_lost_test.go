@@ -18,8 +18,24 @@ func TestSurveyFindsLastCopyOnDeviceWhoseDrainWasCanceled(t *testing.T) {
 	c.world.RunFor(time.Minute)
 	// The holder has received its copy by a move, so the record does not name it.
 	upload.Ref.Devices = nil
+	setDown := func(position int, isDown bool) {
+		c.publisher.Publish(catalogtest.SetNodeDown(c.publisher.Latest(), ring.NodeID(c.placement.Current[position]), isDown))
+		c.world.RunFor(time.Minute)
+	}
+	setDown(0, true)
+	var status *Status
+	c.requireSuccess(func() error {
+		options := SurveyOptions{PageTimeout: time.Second, IsExhaustive: true}
+		status = c.client.Survey(c.getLatestPlacement(), []Reference{{c.owner, upload.Ref}}, options)[0]
+		return nil
+	})
+	if status.IsLost(c.publisher.Latest()) {
+		t.Error("the blob counts as lost while its holder is down")
+	}
+	setDown(0, false)
+	setDown(4, true)
 	if margin := c.surveyBlob(upload.Ref).ComputeMargin(); margin != 0 {
-		t.Fatalf("margin=%d, expected one copy", margin)
+		t.Fatalf("margin=%d beside a silent handoff, expected one copy", margin)
 	}
 	if !c.repairBlob(upload.Ref, false, 3).IsComplete() {
 		t.Error("the blob is incomplete after its repair")
