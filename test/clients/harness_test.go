@@ -109,8 +109,6 @@ func (f *fixture) writeInputFiles(clientName string) {
 		content := make([]byte, size)
 		rand.Read(content)
 		writeFile(f.T, filepath.Join(f.directory, inputDirectory, name), content)
-		// Listings have whole seconds, as Amazon's do, so a file from the second of its upload would look newer than its object.
-		testutil.RequireNoError(f.T, os.Chtimes(filepath.Join(f.directory, inputDirectory, name), time.Time{}, time.Now().Add(-2*time.Second)))
 	}
 }
 

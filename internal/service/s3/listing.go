@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/base64"
 	"strings"
-	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
@@ -123,8 +122,8 @@ func (h listingHandler) sendObjects(writer *listWriter, page *listing.ObjectPage
 		entry := &page.Objects[index]
 		writer.openElement("Contents")
 		writer.addKey("Key", entry.Name)
-		// The AWS CLI compares this time with that of a downloaded file, which has whole seconds.
-		writer.addTime("LastModified", entry.LastModified.Truncate(time.Second))
+		// Without the milliseconds, sync tools miss an overwrite within one second.
+		writer.addTime("LastModified", entry.LastModified)
 		writer.addVersionContents(&entry.CurrentVersion)
 		if includesOwner {
 			writer.addTenant("Owner", owner)

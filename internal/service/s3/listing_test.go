@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
 	"ringstore/internal/testing/testutil"
 )
@@ -78,7 +79,15 @@ func testPrefixEncoding(f *fixture) {
 }
 
 func testListedTime(f *fixture) {
-	f.send("PUT", "/key", "").expect("200")
-	modifiedAt := parseHTTPTime(f.send("HEAD", "/key", "").header.Get("Last-Modified"))
-	checkEqual(f, "LastModified", f.send("GET", "?list-type=2", "").joinElements("LastModified"), formatXMLTime(modifiedAt))
+	// One write in a thousand falls on a whole second.
+	var differs bool
+	for range 5 {
+		f.send("PUT", "/key", "").expect("200")
+		modifiedAt := parseHTTPTime(f.send("HEAD", "/key", "").header.Get("Last-Modified"))
+		listedAt := testutil.MustSucceed(time.Parse(time.RFC3339, f.send("GET", "?list-type=2", "").joinElements("LastModified")))
+		checkEqual(f, "listed second", listedAt.Unix(), modifiedAt.Unix())
+		differs = differs || !listedAt.Equal(modifiedAt)
+		time.Sleep(time.Millisecond)
+	}
+	testutil.ExpectFailure(f, "listings have milliseconds that HEAD lacks", differs)
 }
