@@ -7,14 +7,19 @@ would have made Pebble compact the deletions. A full `index_directory` did not s
 
 **Fix.** Free space now has one order, in which each class stops before it takes what the next one needs: ordinary writes, index compactions, deletes, elections, starts. `indexspace.go` holds the index's part.
 
-- Ordinary writes leave the size of the index, at most 1 GiB, in addition to the reserve.
+- Ordinary writes leave twice the size of the index, at most 2 GiB, in addition to the reserve.
+- Deletes that have used half of that are refused while a compaction runs. Within 2 GiB of the limit, compactions are not paced.
 - A compaction that reaches the last quarter of the reserve gets `pebble.ErrCancelledCompaction`, so Pebble removes its output. The scheduler pauses before it repeats it.
 - A full device flushes and compacts its deletions, one table of the last level at a time.
 
-**Failed attempt.** The reclamation first waited for deletions of 1/256 of the index's bytes. Under load the test found 8 KB of deletions that covered all of 3.4 MB, so it now counts entries.
+**Failed attempts.** With a headroom of one index and no limit on deletes, the tester's script still failed in one of three runs. A trace showed that deletes enlarged the index by half,
+and that a paced compaction waited 15 s for the disk while level 0 grew to 89 MiB.
 
-**Cost.** A device holds up to 1 GiB less. One whose data is all in a small index holds about half as much. Near that limit a running compaction makes the device count as full for a moment.
+The reclamation first waited for deletions of 1/256 of the index's bytes. Under load the test found 8 KB of deletions that covered all of 3.4 MB, so it now counts entries.
+
+**Cost.** A device holds up to 2 GiB less. An index below 1 GiB can take only a third of the space that blobs and the reserve leave. Near that limit a running compaction makes the device count as full for a moment.
 
 **Limit.** A device that an earlier release has filled beyond the new limit may need a larger filesystem before its compaction fits.
 
-**Tests.** `TestIndexCompactionThatDoesNotFitReturnsItsSpace` and `TestWritesResumeAfterIndexHasFilledFilesystem`. A first version of the former passed without the fix, because the reserve file paid for all its commits.
+**Tests.** `TestIndexCompactionThatDoesNotFitReturnsItsSpace`, `TestDeletesLeaveSpaceOfRunningIndexCompaction`, `TestIndexCompactionIsUrgentOnSmallFilesystem` and
+`TestWritesResumeAfterIndexHasFilledFilesystem`. An early version of the first passed without the fix, because the reserve file paid for all its commits.

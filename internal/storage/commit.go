@@ -105,7 +105,8 @@ func (c *committer) admitBatch(batch queuedBatch) (err error) {
 	if isFirstBatch && batch.share >= reserveShare {
 		batch.share = startupShare
 	}
-	if size > 0 && batch.share != ordinaryShare && size > c.getWritableBytesLocked(estimate, batch.share) {
+	mustYield := batch.share == reserveShare && !batch.isInternal && c.index.mustYieldToCompaction(estimate)
+	if size > 0 && batch.share != ordinaryShare && (mustYield || size > c.getWritableBytesLocked(estimate, batch.share)) {
 		err = ErrNoSpace
 	} else {
 		err = c.enqueueLocked(batch)

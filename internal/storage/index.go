@@ -48,6 +48,8 @@ type index struct {
 	// buffers is replaced only by the flusher, and its active buffer only under applyMutex.
 	buffers  atomic.Pointer[bufferSet]
 	sequence atomic.Uint64
+	// compactionCount is the number of running compactions.
+	compactionCount atomic.Int32
 	// sublevelCount is the number of overlapping tables in level 0.
 	sublevelCount atomic.Int32
 	cache         valueCache
@@ -80,6 +82,7 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = i.handleError(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = i.handleError(info.Details) },
+			CompactionBegin: func(pebble.CompactionInfo) { i.compactionCount.Add(1) },
 			CompactionEnd:   i.handleCompactionEnd,
 			FlushEnd:        func(pebble.FlushInfo) { i.segments.notifyChange() },
 			TableDeleted:    func(pebble.TableDeleteInfo) { i.segments.notifyChange() },
@@ -135,9 +138,10 @@ func (i *index) measure() {
 	i.sublevelCount.Store(metrics.Levels[0].Sublevels)
 }
 
-// getCompactionPriority rises as unmerged flushes make lookups slower, or take the space that their compaction needs.
+// getCompactionPriority rises as unmerged flushes make lookups slower. It also rises long before the index lacks space,
+// because a compaction keeps its priority while it waits for a busy disk.
 func (i *index) getCompactionPriority() Priority {
-	if i.sublevelCount.Load() > maxPacedSublevelCount || i.space.measure().isUnderPressure() {
+	if i.sublevelCount.Load() > maxPacedSublevelCount || i.space.measure().indexFreeBytes < maxIndexHeadroomBytes {
 		return PriorityUrgent
 	}
 	return PriorityMaintenance

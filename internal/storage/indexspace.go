@@ -12,13 +12,14 @@ import (
 )
 
 // A deletion frees space in the index only through a compaction, which writes its output before it removes its input.
-//   - Ordinary writes leave a headroom for that output.
+//   - Ordinary writes leave a headroom for that output, and for the entries that deletes add.
+//   - Deletes that have used half of the headroom are refused while a compaction runs, so that they do not outgrow the next one.
 //   - A compaction that still does not fit is cancelled before it uses up the reserve, and its output is removed.
 //   - A full device compacts its deletions at once, because no further write would make Pebble do it.
 
 const (
-	// maxIndexHeadroomBytes covers three concurrent compactions of 25 tables, beyond which Pebble expands none, and their flushes.
-	maxIndexHeadroomBytes = 1 << 30
+	// Half of maxIndexHeadroomBytes covers three concurrent compactions of 25 tables, beyond which Pebble expands none.
+	maxIndexHeadroomBytes = 2 << 30
 	// A compaction leaves one part in compactionFloorDivisor of the reserve.
 	compactionFloorDivisor = 4
 	// The index is worth a reclamation from one part in minIndexShareDivisor of the used space.
@@ -35,14 +36,15 @@ const (
 
 var errCompactionLacksSpace = fmt.Errorf("the filesystem of the index is full: %w", pebble.ErrCancelledCompaction)
 
-// getIndexHeadroomBytes returns the space that the index needs to flush its write buffers and then compact.
+// getIndexHeadroomBytes returns the size of the index once for a compaction, and once for the deletion of all its entries.
 func (s *spaceAccount) getIndexHeadroomBytes() int64 {
-	bufferBytes := s.countBufferBytes()
-	if s.hasSeparateIndex() {
-		// On one filesystem, a flush is paid for by the segments that it frees.
-		bufferBytes *= 2
-	}
-	return min(s.tableBytes.Load()+bufferBytes, maxIndexHeadroomBytes)
+	return min(2*(s.tableBytes.Load()+s.countBufferBytes()), maxIndexHeadroomBytes)
+}
+
+// mustYieldToCompaction reports whether batches that use the reserve are refused for now. The reserve alone suffices for a small index.
+func (i *index) mustYieldToCompaction(estimate spaceEstimate) bool {
+	return i.compactionCount.Load() > 0 && i.space.tableBytes.Load() > estimate.indexReserveBytes/2 &&
+		estimate.indexFreeBytes < -i.space.getIndexHeadroomBytes()/2
 }
 
 // estimateIndexSpaceLocked completes estimate.
@@ -52,6 +54,7 @@ func (s *spaceAccount) estimateIndexSpaceLocked(estimate *spaceEstimate) {
 	if estimate.hasSeparateIndex {
 		availableBytes, reserveFileBytes, reserveBytes = int64(s.indexUsage.AvailBytes), 0, getReserveBytes(getUsableBytes(s.indexUsage))
 	}
+	estimate.indexReserveBytes = reserveBytes
 	estimate.indexFreeBytes = availableBytes + reserveFileBytes - reserveBytes - s.getIndexHeadroomBytes()
 	estimate.compactionBytes = availableBytes - max(reserveBytes/compactionFloorDivisor-reserveFileBytes, s.options.tuning.reserveStepBytes)
 }
@@ -80,6 +83,7 @@ func (i *index) runCompactionWrite(write func() error) error {
 }
 
 func (i *index) handleCompactionEnd(info pebble.CompactionInfo) {
+	i.compactionCount.Add(-1)
 	if info.Err == nil {
 		i.scheduler.resetBackoff()
 	} else if errors.Is(info.Err, errCompactionLacksSpace) {

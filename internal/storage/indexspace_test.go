@@ -27,8 +27,10 @@ func generateIncompressibleValue(size int) []byte {
 // makeScatteredKey makes all flushes overlap, as the keys of objects do.
 func makeScatteredKey(index int) []byte { return fmt.Appendf(nil, "key%08x", uint32(index)*2654435761) }
 
-func TestIndexCompactionThatDoesNotFitReturnsItsSpace(t *testing.T) {
-	const flushCount, valuesPerFlush, valueBytes = 20, 50, 4 << 10
+const flushCount, valuesPerFlush, unmergedValueBytes = 20, 50, 4 << 10
+
+// buildUnmergedIndex returns a closed device whose next compaction rewrites its whole index.
+func buildUnmergedIndex(t *testing.T) (*faultFS, Options) {
 	filesystem := newFaultFS()
 	options := buildFaultOptions(filesystem)
 	options.tuning.walBytes, options.tuning.minSegmentBytes = 256<<10, 64<<10
@@ -39,15 +41,64 @@ func TestIndexCompactionThatDoesNotFitReturnsItsSpace(t *testing.T) {
 		DisableAutomaticCompactions: true, L0StopWritesThreshold: 2 * flushCount,
 	}))
 	for index := range flushCount * valuesPerFlush {
-		testutil.RequireNoError(t, database.Set(makeScatteredKey(index), generateIncompressibleValue(valueBytes), pebble.NoSync))
+		testutil.RequireNoError(t, database.Set(makeScatteredKey(index), generateIncompressibleValue(unmergedValueBytes), pebble.NoSync))
 		if (index+1)%valuesPerFlush == 0 {
 			testutil.RequireNoError(t, database.Flush())
 		}
 	}
 	testutil.RequireNoError(t, database.Close())
+	return filesystem, options
+}
 
+type delayedCompactionFS struct {
+	vfs.FS
+	resumed chan struct{}
+}
+
+func (f delayedCompactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if classifyIndexFile(name, category) == compactionWrite {
+		<-f.resumed
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestDeletesLeaveSpaceOfRunningIndexCompaction(t *testing.T) {
+	filesystem, options := buildUnmergedIndex(t)
+	filesystem.capacityBytes = filesystem.countUsedBytes() + 6<<20
+	resumed := make(chan struct{})
+	options.FS = delayedCompactionFS{filesystem, resumed}
+	device := openDevice(t, options)
+	// A delete of an object first adds entries to the index.
+	var err error
+	for index := 0; err == nil; index++ {
+		err = setValueWithReserve(device, fmt.Sprint("tombstone", index), generateIncompressibleValue(unmergedValueBytes))
+	}
+	close(resumed)
+	if !errors.Is(err, ErrNoSpace) {
+		t.Errorf("setValueWithReserve() = %v, expected ErrNoSpace", err)
+	}
+	if availableBytes := device.space.measure().availableBytes; availableBytes < flushCount*valuesPerFlush*unmergedValueBytes {
+		t.Errorf("available_bytes=%d are too few for the compaction", availableBytes)
+	}
+	closeFullDevice(t, device)
+}
+
+func TestIndexCompactionIsUrgentOnSmallFilesystem(t *testing.T) {
+	for capacityBytes, expected := range map[int]Priority{1 << 30: PriorityUrgent, 1 << 40: PriorityMaintenance} {
+		filesystem := newFaultFS()
+		filesystem.capacityBytes = capacityBytes
+		device := openDevice(t, buildFaultOptions(filesystem))
+		if priority := device.index.getCompactionPriority(); priority != expected {
+			t.Errorf("capacity_bytes=%d: priority=%v, expected %v", capacityBytes, priority, expected)
+		}
+		testutil.RequireNoError(t, device.Close())
+	}
+}
+
+func TestIndexCompactionThatDoesNotFitReturnsItsSpace(t *testing.T) {
+	filesystem, options := buildUnmergedIndex(t)
 	filesystem.capacityBytes = filesystem.countUsedBytes() + 1<<20
-	device = openDevice(t, options)
+	device := openDevice(t, options)
 	testutil.RequireNoError(t, waitUntil("the compaction lacks space", func() bool {
 		usage, _ := filesystem.GetDiskUsage(testDirectory)
 		return usage.AvailBytes < tableWriteBytes/2 || device.index.database.Metrics().Compact.CancelledCount > 0
@@ -67,8 +118,8 @@ func TestIndexCompactionThatDoesNotFitReturnsItsSpace(t *testing.T) {
 	testutil.RequireNoError(t, device.Close())
 	device = openDevice(t, buildFaultOptions(filesystem.cloneAfterPowerLoss(selectNone)))
 	for index := range flushCount * valuesPerFlush {
-		if value, err := device.Get(makeScatteredKey(index)); len(value) != valueBytes {
-			t.Fatalf("index=%d: value_size=%d error=%v, expected %d bytes", index, len(value), err, valueBytes)
+		if value, err := device.Get(makeScatteredKey(index)); len(value) != unmergedValueBytes {
+			t.Fatalf("index=%d: value_size=%d error=%v, expected %d bytes", index, len(value), err, unmergedValueBytes)
 		}
 	}
 	testutil.RequireNoError(t, device.Close())
@@ -138,6 +189,9 @@ func TestWritesResumeAfterIndexHasFilledFilesystem(t *testing.T) {
 				}
 			}
 			deletedCount := keyCount
+			if deletedCount*valueBytes < capacityBytes/5 {
+				t.Fatalf("the device is full at key_count=%d", deletedCount)
+			}
 			for index := range deletedCount {
 				testutil.RequireNoError(t, waitUntil("a delete commits", func() bool {
 					batch := Batch{UsesReserve: true}
@@ -145,8 +199,8 @@ func TestWritesResumeAfterIndexHasFilledFilesystem(t *testing.T) {
 					return CommitAndWait(sched.System{}, device, &batch) == nil
 				}))
 			}
-			testutil.RequireNoError(t, waitUntil("new values take a quarter of the filesystem", func() bool {
-				return addValue() == nil && (keyCount-deletedCount)*valueBytes >= capacityBytes/4
+			testutil.RequireNoError(t, waitUntil("three quarters of the deleted values are replaced", func() bool {
+				return addValue() == nil && keyCount-deletedCount >= deletedCount*3/4
 			}))
 			closeFullDevice(t, device)
 		})

@@ -56,8 +56,8 @@ type spaceEstimate struct {
 	// availableBytes is free in the filesystem, and quotaBytes is free below Options.CapacityBytes.
 	availableBytes, quotaBytes int64
 	reserveFileBytes           int64
-	// indexFreeBytes is free in the index's filesystem above its reserve and the headroom of the index.
-	indexFreeBytes int64
+	// indexFreeBytes is free in the index's filesystem above indexReserveBytes and the headroom of the index.
+	indexFreeBytes, indexReserveBytes int64
 	// compactionBytes is what compactions of the index may still write.
 	compactionBytes  int64
 	hasSeparateIndex bool

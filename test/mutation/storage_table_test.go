@@ -55,6 +55,7 @@ var storageGroups = []mutationGroup{
 		{"directory-check-precedes-change", "storage/pinnedfs.go", "class == writeCall", "false"},
 		{"cancelled-compaction-is-discarded", "storage/indexfs.go", "f.cancelErr = errCompactionLacksSpace", ""},
 		{"index-keeps-headroom", "storage/indexspace.go", " - s.getIndexHeadroomBytes()", ""},
+		{"deletes-yield-to-compaction", "storage/indexspace.go", "i.compactionCount.Load() > 0", "false"},
 		{"full-device-compacts-index", "storage/device.go", "d.workers.Go(d.flusher.runReclamation)", ""},
 		{"wal-keeps-share-for-elections", "storage/logwriter.go", "reserveShare     = 11", "reserveShare     = 15"},
 		{"deferred-index-writes-keep-order", "storage/indexfs.go", "if len(w.writes) == 0 {", "if true {"},
