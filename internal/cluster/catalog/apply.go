@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -62,6 +63,7 @@ func (m *Map) applyProperties(delta *Delta) {
 	}
 	m.ClusterVersion = max(m.ClusterVersion, rpc.ClusterVersion(delta.ClusterVersion))
 	m.LastDroppedBucket = max(m.LastDroppedBucket, BucketID(delta.LastDroppedBucket))
+	m.NodeIDFloor = max(m.NodeIDFloor, ring.NodeID(delta.NodeIDFloor))
 	if delta.Settings != nil {
 		m.Settings = *delta.Settings
 	}

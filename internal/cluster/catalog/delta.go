@@ -48,6 +48,8 @@ type Delta struct {
 
 	// LastDroppedBucket is a BucketID, or 0 if it does not change. msgp would not omit the named type.
 	LastDroppedBucket uint64 `msg:",omitempty"`
+	// NodeIDFloor is a ring.NodeID, or 0 if it does not change.
+	NodeIDFloor uint32 `msg:",omitempty"`
 
 	// RevokedIdentities adds gateways and administrators, in the form ROLE-ID, to those already revoked.
 	RevokedIdentities []string `msg:",omitempty"`
@@ -127,6 +129,7 @@ func (m *Map) Snapshot() *Delta {
 		AccessKeys:        slices.Collect(m.AllAccessKeys()),
 		Buckets:           slices.Collect(m.AllBuckets()),
 		LastDroppedBucket: uint64(m.LastDroppedBucket),
+		NodeIDFloor:       uint32(m.NodeIDFloor),
 		RevokedIdentities: m.listRevokedIdentities(),
 	}
 }

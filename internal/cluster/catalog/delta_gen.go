@@ -17,8 +17,8 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -88,9 +88,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.RevokedIdentities == nil {
+	if z.NodeIDFloor == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -334,6 +338,11 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.LastDroppedBucket)
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "NodeIDFloor"
+			o = append(o, 0xab, 0x4e, 0x6f, 0x64, 0x65, 0x49, 0x44, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
+			o = msgp.AppendUint32(o, z.NodeIDFloor)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
@@ -837,6 +846,12 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastDroppedBucket")
 				return
 			}
+		case "NodeIDFloor":
+			z.NodeIDFloor, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NodeIDFloor")
+				return
+			}
 		case "RevokedIdentities":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -967,7 +982,7 @@ func (z *Delta) Msgsize() (s int) {
 			s += z.Buckets[za0013].Msgsize()
 		}
 	}
-	s += 18 + msgp.Uint64Size + 18 + msgp.ArrayHeaderSize
+	s += 18 + msgp.Uint64Size + 12 + msgp.Uint32Size + 18 + msgp.ArrayHeaderSize
 	for za0014 := range z.RevokedIdentities {
 		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0014])
 	}

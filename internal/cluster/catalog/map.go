@@ -41,6 +41,8 @@ type Map struct {
 	TrashFreezes []TrashFreeze
 	// LastDroppedBucket is the highest bucket ID that a restore of the controllers has skipped, from rpc.ClusterVersion3.
 	LastDroppedBucket BucketID
+	// NodeIDFloor is above the IDs of the nodes that a forced restore may have dropped, from rpc.ClusterVersion3.
+	NodeIDFloor ring.NodeID
 
 	// hashes holds the chain hashes of the latest consecutive revisions.
 	hashes        *btree.Map[Revision, uint64]
@@ -251,3 +253,6 @@ func iterateTree[K cmp.Ordered, V any](tree *btree.Map[K, V]) iter.Seq[V] {
 		tree.Scan(func(_ K, value V) bool { return yield(value) })
 	}
 }
+
+// GetNextNodeID returns the ID for a new node.
+func (m *Map) GetNextNodeID() ring.NodeID { return max(1, ring.NodeID(len(m.Nodes)), m.NodeIDFloor) }

@@ -26,6 +26,6 @@ func DescribeNode(m *catalog.Map, name string) (controlapi.NodeSpec, error) {
 // change has taken one, so credentials that are issued for them never name another node.
 func AssignNodeIDs(m *catalog.Map, specs []controlapi.NodeSpec) {
 	for index := range specs {
-		specs[index].ID = ring.NodeID(max(len(m.Nodes), 1) + index)
+		specs[index].ID = m.GetNextNodeID() + ring.NodeID(index)
 	}
 }

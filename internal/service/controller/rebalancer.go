@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -45,7 +46,8 @@ func (l *leader) runRebalancer() {
 			l.logger.Error("could not change the rings", "revision", input.Map.Revision, "error", err)
 			fallthrough
 		case hasChanged:
-			delay = max(minEpochInterval, time.Duration(len(input.Map.Nodes))*epochIntervalPerNode)
+			nodeCount := len(slices.Collect(input.Map.AllNodes()))
+			delay = max(minEpochInterval, time.Duration(nodeCount)*epochIntervalPerNode)
 			if err == nil {
 				delay, nextEpochAt = rebalancePollInterval, time.Now().Add(delay)
 			}

@@ -144,7 +144,7 @@ func (e *membershipEditor) checkAddress(id ring.NodeID, address string) error {
 }
 
 func (e *membershipEditor) addNode(spec controlapi.NodeSpec) error {
-	id := cmp.Or(spec.ID, ring.NodeID(max(1, len(e.Nodes))))
+	id := cmp.Or(spec.ID, e.GetNextNodeID())
 	if err := cmp.Or(checkName("node", spec.Name), checkName("zone", cmp.Or(spec.Zone, "default"))); err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
 	snapshot.Epoch = max(snapshot.Epoch, backup.skippedEpoch) + epochGap
+	snapshot.NodeIDFloor = max(snapshot.NodeIDFloor, uint32(backup.nodeIDFloor))
 	snapshot.Hashes = nil
 	backup.discardForeignPositions(newest)
 	for index, device := range snapshot.Devices {

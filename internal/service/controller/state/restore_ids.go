@@ -13,8 +13,9 @@ const (
 	maxBackupAge = 5 * 365 * 24 * time.Hour
 	// minEpochInterval is the shortest time between two epochs of the scheduler.
 	minEpochInterval = 500 * time.Millisecond
-	// deviceIDGap is small because device IDs index slices.
+	// These gaps are small because the IDs index slices.
 	deviceIDGap = 1 << 12
+	nodeIDGap   = 1 << 10
 )
 
 // SkipIssuedIDs precedes RaiseClusterTime and PrepareRestore. It skips the ring epochs, tenant IDs and bucket IDs that
@@ -27,8 +28,10 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 }
 
 // SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack devices, so that no new device accepts one of their disks.
+// It also skips node IDs, for which the certificates of dropped nodes are valid.
 func (s *State) SkipDeviceIDs(selected *catalog.Map) {
 	if selected.ClusterVersion >= rpc.ClusterVersion3 {
 		s.persistent.DeviceIDFloor = max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
+		s.nodeIDFloor = max(s.current.GetNextNodeID(), selected.GetNextNodeID()) + nodeIDGap
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
@@ -39,5 +40,19 @@ func TestForcedRestoreSkipsTheIDsOfDroppedDevices(t *testing.T) {
 	if added.ID <= dropped.ID {
 		t.Errorf("device_id=%d, expected one above %d", added.ID, dropped.ID)
 	}
-	testutil.ExpectFailure(t, "a forced restore reuses the ID of a dropped node", added.Node == dropped.Node)
+	if added.Node <= dropped.Node {
+		t.Errorf("node_id=%d, expected one above %d", added.Node, dropped.Node)
+	}
+}
+
+func TestTwoForcedRestoresOfOneBackupIssueDifferentNodeIDs(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	backup := d.Snapshot().Encode()
+	restoreAndAddNode := func(age time.Duration) ring.NodeID {
+		restoreAt(d, backup, age)
+		d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}, 0)
+		return d.Map().FindNodeByName("node-6").ID
+	}
+	testutil.ExpectFailure(t, "two forced restores of one backup issue the same node ID",
+		restoreAndAddNode(time.Hour) == restoreAndAddNode(2*time.Hour))
 }

@@ -32,6 +32,8 @@ type State struct {
 	deviceRevision catalog.Revision
 	// skippedEpoch is set only in a backup, by SkipIssuedIDs.
 	skippedEpoch ring.Epoch
+	// nodeIDFloor is set only in a backup, by SkipDeviceIDs.
+	nodeIDFloor ring.NodeID
 }
 
 // persistentState is the state outside the catalog. Its field names are part of the disk format.
