@@ -12,18 +12,19 @@ import (
 const historyTimeout = followerTimeoutFactor * defaultElectionTimeout
 
 // checkHistoryConfirmed refuses the changes of clients and administrators while all controllers may have been rolled
-// back, because the restore that follows would lose them. It permits those that recover from a loss of most nodes.
+// back, because the restore that follows would lose them. Those that recover from a loss of most nodes need only one node.
 func (l *leader) checkHistoryConfirmed(command *state.Command) error {
 	change := command.Administer
-	needsHistory := command.ChangeBucket != nil ||
-		change != nil && change.ChangeMembership == nil && change.OrderRebuild == nil && !change.PauseRemovals
+	needsHistory := command.ChangeBucket != nil || change != nil && !change.PauseRemovals
 	if !needsHistory || l.isHistoryConfirmed.Load() {
 		return nil
 	}
+	isRecovery := change != nil && (change.ChangeMembership != nil || change.OrderRebuild != nil)
 	var finder monitor.QuorumFinder
 	if !l.waitUntil(historyTimeout, func() bool {
 		m := l.machine.getMap()
-		return l.checkTrusted() != nil || l.followers.isMajority(m) || !finder.ContainsQuorum(m, l.followers.listSilentDevices(m))
+		return l.checkTrusted() != nil || l.followers.isMajority(m) || isRecovery && !l.followers.isEmpty() ||
+			!finder.ContainsQuorum(m, l.followers.listSilentDevices(m))
 	}) {
 		return rpc.Errorf(rpc.CodeUnavailable,
 			"all controllers have restarted, and most nodes have not confirmed their catalog since: start the nodes, and try again")
@@ -41,4 +42,10 @@ func (f *followerSet) listSilentDevices(m *catalog.Map) (devices []ring.DeviceID
 		}
 	}
 	return devices
+}
+
+func (f *followerSet) isEmpty() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.nodes) == 0
 }

@@ -23,6 +23,8 @@ const (
 	breakerDayCount = 8
 	// A day's scheduled expiry may reach peakFactor times that of the largest day of the week before.
 	peakFactor = 2
+	// revisionsPerLimit is the number of catalog revisions that the removals of one hourly limit take.
+	revisionsPerLimit = 16
 )
 
 // volume is an amount of data. A breaker limits both of its fields.
@@ -187,11 +189,19 @@ func (b *breaker) spendAllowance(charged volume) volume {
 	return charged.add(volume{ObjectCount: 1, ByteCount: charged.ByteCount / charged.ObjectCount}, -exemptCount)
 }
 
+// hasCrossedRevisionStep reports whether charged, which b includes, has taken its counts past a multiple of limit/revisionsPerLimit.
+func (b *breaker) hasCrossedRevisionStep(charged, limit volume) bool {
+	total := b.sumCounts().add(b.Today, 1).add(sumVolumes(b.Paced[:]), 1)
+	return total.ObjectCount%max(1, limit.ObjectCount/revisionsPerLimit) < charged.ObjectCount ||
+		total.ByteCount%max(1, limit.ByteCount/revisionsPerLimit) < charged.ByteCount
+}
+
 // chargeBreakers counts all removals of request, or none of them if a breaker is tripped or would exceed its limit.
 func (t *transaction) chargeBreakers(request *controlapi.PermitRequest) error {
 	updated := map[catalog.TenantID]breaker{}
 	_, isRepeated := t.persistent.PermitCharges[request.ID]
 	var charges []bucketCharge
+	needsRevision := false
 	for _, removal := range request.Removals {
 		if removal.Class == controlapi.RemovalRedundant {
 			continue
@@ -225,6 +235,7 @@ func (t *transaction) chargeBreakers(request *controlapi.PermitRequest) error {
 				return err
 			}
 			updated[tenant] = breakers[index]
+			needsRevision = needsRevision || breakers[index].hasCrossedRevisionStep(charged, t.getBreakerLimit(tenant, 0))
 			charge.Intervals[index], charge.DayStarts[index] = breakers[index].Interval, breakers[index].DayStart
 		}
 		if charge.Granted != (volume{}) {
@@ -232,10 +243,11 @@ func (t *transaction) chargeBreakers(request *controlapi.PermitRequest) error {
 		}
 	}
 	for tenant, b := range updated {
-		// With a revision, the nodes detect a rollback that would renew the allowance.
-		if b.Allowance < t.persistent.Breakers[tenant].Allowance && t.current.ClusterVersion >= rpc.ClusterVersion3 {
-			t.editCatalog()
-		}
+		needsRevision = needsRevision || b.Allowance < t.persistent.Breakers[tenant].Allowance
+	}
+	// With a revision, the nodes detect a rollback that would renew an allowance or lower the counts.
+	if needsRevision && t.current.ClusterVersion >= rpc.ClusterVersion3 {
+		t.editCatalog()
 	}
 	maps.Copy(t.persistent.Breakers, updated)
 	t.recordCharges(request.ID, charges)
