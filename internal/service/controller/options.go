@@ -40,6 +40,8 @@ type Options struct {
 	snapshotThreshold uint64
 	// followerTimeout defaults to followerTimeoutFactor times ElectionTimeout.
 	followerTimeout time.Duration
+	// transferTimeout defaults to transferTimeoutFactor times ElectionTimeout.
+	transferTimeout time.Duration
 	// stallTimeout defaults to defaultStallTimeout.
 	stallTimeout time.Duration
 	// syncFile, if set, replaces os.File.Sync for the Raft log.
