@@ -43,13 +43,21 @@ func (w *worker) readObject(kind operation, target key) error {
 		}
 		return nil
 	case w.hasErrorStatus():
-		return w.newStatusError()
+		return w.newReadError()
 	}
 	value, err := keyHistory.observeWrite(start, parseSequence(w.response.Peek(sequenceHeader)), w.hashResponseETag())
 	if err != nil {
 		return err
 	}
 	return w.verifyBody(value, requested)
+}
+
+// newReadError converts an error status for which isObjectAbsent is false. No run deletes a bucket.
+func (w *worker) newReadError() error {
+	if w.response.StatusCode() == http.StatusNotFound {
+		return newWrongAnswer(wrongLost, "the bucket does not exist")
+	}
+	return w.newStatusError()
 }
 
 // verifyBody compares the length, the range and every byte of the response with value.
@@ -88,7 +96,7 @@ func (w *worker) getVersion(version objectVersion) error {
 	case w.isObjectAbsent():
 		return newWrongAnswer(wrongLost, "version_id=%s does not exist", version.id)
 	case w.hasErrorStatus():
-		return w.newStatusError()
+		return w.newReadError()
 	}
 	if sequence := parseSequence(w.response.Peek(sequenceHeader)); sequence != version.value.Sequence {
 		return newWrongAnswer(wrongVersion, "version_id=%s returned write=%d, expected %d", version.id, sequence, version.value.Sequence)
@@ -110,7 +118,10 @@ func (w *worker) getTagging(target key) error {
 	if w.isObjectAbsent() {
 		return newWrongAnswer(wrongLost, "the tagged object does not exist")
 	}
-	if err := w.readSuccess(); err != nil {
+	if w.hasErrorStatus() {
+		return w.newReadError()
+	}
+	if err := w.readDocument(); err != nil {
 		return err
 	}
 	tagValue := findElement(w.document, "Value")

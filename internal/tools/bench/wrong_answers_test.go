@@ -80,6 +80,12 @@ func TestEveryCheckDetectsItsFault(t *testing.T) {
 			}
 		}}
 	}
+	loseBucket := faults{interceptRequest: func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.Method == http.MethodGet {
+			writeError(writer, http.StatusNotFound, "NoSuchBucket", "")
+		}
+		return request.Method == http.MethodGet
+	}}
 	repeatBody := editBody(func(body []byte) []byte { return slices.Concat(body, body) })
 	testCases := []struct {
 		name, workload string
@@ -92,6 +98,9 @@ func TestEveryCheckDetectsItsFault(t *testing.T) {
 		{"lost copy", "get,copy", faults{selectVersion: selectOldest}, wrongStale},
 		{"lost multipart upload", "get,multipart", faults{selectVersion: selectOldest}, wrongStale},
 		{"lost object", "get", faults{selectVersion: selectNone}, wrongLost},
+		{"lost bucket", "get,put", loseBucket, wrongLost},
+		{"lost bucket of a version", "get-version,put", loseBucket, wrongLost},
+		{"lost bucket of tags", "get-tagging", loseBucket, wrongLost},
 		{"revived delete", "get,put,delete", faults{selectVersion: selectLastPut}, wrongRevived},
 		{"revived batch delete", "head,delete-objects", faults{selectVersion: selectLastPut}, wrongRevived},
 		{"applied rejected write", "get,put", rejectAppliedPuts(http.StatusBadRequest, "BadDigest"), wrongStale},
