@@ -149,6 +149,7 @@ func (d *Device) load() error {
 		return err
 	}
 	if !d.options.ReadOnly {
+		d.preserveSuspects()
 		if err := d.blobFiles.load(d.applier.appliedState.maxBlobFileID); err != nil {
 			return err
 		}

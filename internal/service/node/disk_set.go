@@ -230,6 +230,9 @@ func findCorruptCopies(runtime sched.Runtime, disk register.Disk) (bool, error) 
 	if err := blobs.SaveQuarantine(runtime); err != nil {
 		return false, fmt.Errorf("quarantine corrupt copies: %w", err)
 	}
+	if err := storage.AcknowledgeSuspectBlobs(disk.Store); err != nil {
+		return false, err
+	}
 	quarantined, err := blobs.ListQuarantinedCopies(nil, 1)
 	return len(quarantined) > 0, err
 }
