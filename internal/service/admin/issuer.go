@@ -49,6 +49,8 @@ func (c *Client) OpenIssuer(directory string) (*Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The administrator's certificate has the controllers' certificate_lifetime, because they issue and renew it.
+	authority.InheritLifetime(c.credentials)
 	return &Issuer{authority, c.configuration.Controllers, directory}, os.MkdirAll(directory, 0o700)
 }
 

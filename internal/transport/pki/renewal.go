@@ -33,6 +33,11 @@ func (c *Credentials) getLifetime() time.Duration {
 	return c.ExpiresAt().Sub(time.Unix(issuedAt, 0))
 }
 
+// InheritLifetime gives the certificates of a the lifetime of that of credentials, but at most DefaultLifetime.
+func (a *Authority) InheritLifetime(credentials *Credentials) {
+	a.Lifetime = min(credentials.getLifetime(), DefaultLifetime)
+}
+
 // IsRenewalDue reports whether a third of the certificate's lifetime has passed at now.
 func (c *Credentials) IsRenewalDue(now time.Time) bool {
 	lifetime := c.getLifetime()
