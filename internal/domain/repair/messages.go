@@ -65,6 +65,8 @@ type Progress struct {
 	SurveyDigest uint64
 	// Writer identifies the daemon process that has stored the entry.
 	Writer uint64
+	// IsComparisonDue means that no comparison of the records has succeeded since their slot, from rpc.ClusterVersion3.
+	IsComparisonDue bool
 }
 
 type progressList struct {

@@ -119,6 +119,10 @@ func makeExclusive[Request any](handle func(Request) error) func(Request) (*rpc.
 func (s *Server) handleSaveProgress(request *progressList) (*rpc.Empty, error) {
 	m := s.environment.Maps.Current()
 	for _, entry := range request.Entries {
+		if policy := entry.Partition.Policy(); policy < ring.PolicyCount && !m.HasRing(policy) {
+			// A daemon may receive a new ring before its node.
+			return nil, rpc.Errorf(rpc.CodeStaleMap, "partition=%v is unknown at revision=%d", entry.Partition, m.Revision)
+		}
 		if _, found := m.FindPlacement(entry.Partition); !found || len(entry.Cursor) > 2*catalog.MaxNameLength {
 			return nil, rpc.Errorf(rpc.CodeInvalid, "invalid progress: partition=%v cursor_length=%d", entry.Partition, len(entry.Cursor))
 		}

@@ -159,6 +159,9 @@ func (b *backlog) load() error {
 			entry.Incomplete, entry.availability = mergeCounts(entry.Incomplete, progress.Incomplete), 0
 			b.startScanLocked(entry)
 		}
+		if isForeign && progress.IsComparisonDue {
+			b.entries[progress.Partition].IsComparisonDue = true
+		}
 		b.entries[progress.Partition].stored = &progress
 	}
 	return nil
@@ -202,6 +205,9 @@ func (b *backlog) saveLocked() error {
 	signed := slices.Clone(changed)
 	for index := range signed {
 		signed[index].Writer = b.writer
+		if signed[index].IsComparisonDue && b.node.Environment.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
+			signed[index].IsComparisonDue = false
+		}
 	}
 	if err := b.node.SaveProgress(signed, b.token, &b.saveSequence); err != nil {
 		b.token = 0
@@ -223,7 +229,7 @@ func (b *backlog) collectChanges() (changed []repair.Progress) {
 		} else if !entry.isUnfinished() {
 			delete(b.unsettled, partition)
 			entry.keys = nil
-			if entry.FaultDigest == 0 && entry.SurveyDigest == 0 {
+			if entry.FaultDigest == 0 && entry.SurveyDigest == 0 && !entry.IsComparisonDue {
 				delete(b.entries, partition)
 			}
 		}

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,35 +23,51 @@ type comparisonJob struct {
 	*repairRole
 	// lastSlot is the slot of the previous pass, or 0 before the first.
 	lastSlot int64
-	// due holds the partitions whose slot has passed, until their comparison has succeeded. Each later slot tries them again.
-	due []ring.PartitionID
 }
 
+// runPass marks the partitions whose slot has passed as due, and tries all due ones once in each slot.
 func (j *comparisonJob) runPass() (hasMore bool, err error) {
 	m := j.environment.Maps.Current()
-	previous, slot := j.lastSlot, j.environment.Maps.ClusterTime().UnixMilli()/comparisonSlotDuration.Milliseconds()
-	j.lastSlot = slot
-	if previous == 0 || slot == previous || m.Rings[j.policy] == nil {
+	slot := j.environment.Maps.ClusterTime().UnixMilli() / comparisonSlotDuration.Milliseconds()
+	j.lastSlot = cmp.Or(j.lastSlot, slot)
+	previous := j.lastSlot
+	if slot <= previous || m.Rings[j.policy] == nil {
 		return false, nil
 	}
+	if err := j.backlog.load(); err != nil {
+		return false, err
+	}
+	j.lastSlot = slot
 	for _, placement := range j.listOwnedPlacements(m) {
-		elapsedSlotCount := (slot - int64(placement.Partition.Index())) % comparisonSlotCount
-		if elapsedSlotCount < slot-previous && !slices.Contains(j.due, placement.Partition) {
-			j.due = append(j.due, placement.Partition)
+		if elapsedSlotCount := (slot - int64(placement.Partition.Index())) % comparisonSlotCount; elapsedSlotCount < slot-previous {
+			j.backlog.setComparisonDue(placement.Partition, true)
 		}
 	}
-	j.due = slices.DeleteFunc(j.due, func(partition ring.PartitionID) bool {
+	err = j.backlog.save()
+	for _, partition := range j.backlog.listDueComparisons() {
 		placement, _ := m.FindPlacement(partition)
 		if placement.IsJoint() || slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
-			return false
+			continue
 		}
-		compareErr := j.comparePartition(placement)
-		if compareErr != nil {
+		if compareErr := j.comparePartition(placement); compareErr != nil {
 			err = cmp.Or(err, fmt.Errorf("partition=%v: %w", partition, compareErr))
+		} else {
+			j.backlog.setComparisonDue(partition, false)
 		}
-		return compareErr == nil
+	}
+	return false, cmp.Or(err, j.backlog.save())
+}
+
+func (b *backlog) setComparisonDue(partition ring.PartitionID, isDue bool) {
+	b.editEntry(partition, func(entry *backlogEntry) { entry.IsComparisonDue = isDue })
+}
+
+func (b *backlog) listDueComparisons() []ring.PartitionID {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.entries)), func(partition ring.PartitionID) bool {
+		return !b.entries[partition].IsComparisonDue
 	})
-	return false, err
 }
 
 func (j *comparisonJob) comparePartition(placement ring.Placement) error {

@@ -22,7 +22,10 @@ type shiftedSource struct {
 func (s shiftedSource) ClusterTime() time.Time { return s.Source.ClusterTime().Add(s.offset) }
 
 // runComparisonSlot replaces the daemons with one whose cluster time enters the slot of partition 0.
-func (c *testCluster) runComparisonSlot() {
+func (c *testCluster) runComparisonSlot() { c.runDaemonAt(-time.Second) }
+
+// runDaemonAt replaces the daemons with one whose cluster time starts at offset from the slot of partition 0.
+func (c *testCluster) runDaemonAt(offset time.Duration) {
 	const cycle = comparisonSlotDuration * time.Duration(comparisonSlotCount)
 	c.killDaemons()
 	// The step of cluster time must not make the periodic surveys due.
@@ -31,7 +34,7 @@ func (c *testCluster) runComparisonSlot() {
 	}
 	id := c.getNodeID(0)
 	peer := c.NewPeer(rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(id)}, nil)
-	peer.Environment.Maps = shiftedSource{peer.Source, cycle - time.Duration(c.World.Now().UnixNano())%cycle - time.Second}
+	peer.Environment.Maps = shiftedSource{peer.Source, cycle - time.Duration(c.World.Now().UnixNano())%cycle + offset}
 	Start(peer.Environment, Options{
 		Node: id, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -75,4 +78,31 @@ func TestComparisonRestoresRecordThatAnIndexHasLost(t *testing.T) {
 		}
 		c.checkContents()
 	})
+}
+
+func TestOverdueComparisonSurvivesRestartOfDaemon(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putObjects(3)
+	c.waitForCheckpoint()
+	c.SetDown(c.getNodeID(2), true)
+	c.runComparisonSlot()
+	c.SetDown(c.getNodeID(2), false)
+	c.World.RunFor(time.Minute)
+	for index, expected := range []bool{true, false} {
+		counts := c.countDaemonRequests()
+		c.runDaemonAt(time.Duration(index+1)*time.Hour - time.Second)
+		if hasCompared := counts["register.scan"] > 0; hasCompared != expected {
+			t.Errorf("restart_index=%d has_compared=%t, expected %t", index, hasCompared, expected)
+		}
+	}
+}
+
+func TestDaemonThatStartsWithinSlotCompares(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putObjects(3)
+	c.waitForCheckpoint()
+	counts := c.countDaemonRequests()
+	c.runDaemonAt(time.Second)
+	c.World.RunFor(comparisonSlotDuration)
+	testutil.ExpectFailure(t, "a slot that begins while no daemon runs is skipped", counts["register.scan"] == 0)
 }
