@@ -11,7 +11,7 @@ import (
 const (
 	revisionGap    = 1 << 20
 	epochGap       = 1 << 10
-	entityIDGap    = 1 << 16
+	entityIDGap    = MaxIDStep << 20
 	incarnationGap = 1 << 10
 	// leaseTokenShift derives the lease counter from the revision, which also exceeds the tokens
 	// issued after an earlier restore of the same backup.

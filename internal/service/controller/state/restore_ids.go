@@ -8,7 +8,12 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
+// MaxIDStep is the largest difference between the IDs of two consecutive tenants or buckets.
+const MaxIDStep = 1 << 24
+
 const (
+	// idsPerMillisecond covers the random ID steps of about 30 new tenants or buckets per second.
+	idsPerMillisecond = MaxIDStep / 64
 	// maxBackupAge keeps a wrong clock from exhausting the ring epochs.
 	maxBackupAge = 5 * 365 * 24 * time.Hour
 	// minEpochInterval is the shortest time between two epochs of the scheduler.
@@ -22,8 +27,8 @@ const (
 // controllers may have issued between the backup s and now, also after an earlier restore of s that no catalog shows.
 func (s *State) SkipIssuedIDs(now time.Time) {
 	age := min(max(now.Sub(time.UnixMilli(s.persistent.ClusterTime)), 0), maxBackupAge)
-	s.persistent.LastTenant += catalog.TenantID(age.Milliseconds())
-	s.persistent.LastBucket += catalog.BucketID(age.Milliseconds())
+	s.persistent.LastTenant += catalog.TenantID(age.Milliseconds() * idsPerMillisecond)
+	s.persistent.LastBucket += catalog.BucketID(age.Milliseconds() * idsPerMillisecond)
 	s.skippedEpoch = s.current.Epoch + ring.Epoch(age/minEpochInterval)
 }
 

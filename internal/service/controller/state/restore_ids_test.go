@@ -29,6 +29,17 @@ func TestTwoRestoresOfOneBackupIssueDifferentIDs(t *testing.T) {
 	}
 }
 
+func TestSecondRestoreSkipsRandomIDSteps(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	backup := d.Snapshot().Encode()
+	restoreAt(d, backup, time.Hour)
+	highest := d.CreateBucket(1, "earlier") + 10*state.MaxIDStep
+	restoreAt(d, backup, time.Hour+time.Second)
+	if bucket := d.CreateBucket(1, "later"); bucket <= highest {
+		t.Errorf("bucket_id=%d, expected one above %d", bucket, highest)
+	}
+}
+
 func TestForcedRestoreSkipsTheIDsOfDroppedDevices(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	backup, addition := d.Snapshot().Encode(), controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}
