@@ -80,14 +80,22 @@ func (i *Inspector) WithThrottle(throttle *Throttle) *Inspector {
 	return &paced
 }
 
-// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys and dropped buckets.
+// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys. The objects of dropped buckets are absent.
 func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, depth Depth, visit func([]Object)) error {
 	var owners []catalog.Key
+	var dropped []Object
 	m := i.environment.Maps.Current()
 	for _, key := range keys {
-		if kind := key.Kind(); (kind == catalog.KindObject || kind == catalog.KindPart) && !m.IsBucketDropped(key.Bucket()) {
+		switch kind := key.Kind(); {
+		case kind != catalog.KindObject && kind != catalog.KindPart:
+		case m.IsBucketDropped(key.Bucket()):
+			dropped = append(dropped, Object{Key: key.Owner()})
+		default:
 			owners = append(owners, key.Owner())
 		}
+	}
+	if len(dropped) > 0 {
+		visit(dropped)
 	}
 	slices.Sort(owners)
 	for batch := range slices.Chunk(slices.Compact(owners), PageLength) {
