@@ -9,6 +9,10 @@
 **Fix.** Both collect the keys. The node verifies those of the replay and stores the corrupt ones before it starts the device, which is then surveyed.
 It verifies those of compaction at the daemon's next poll.
 
-**Cost.** The blobs of a damaged frame are read once more. The keys are in memory until then, so a crash in between can leave the copy to the audit.
+**Cost.** The blobs of a damaged frame are read once more.
 
-**Tests.** `TestCorruptionFoundByLogReplayIsRepaired` and `TestBlobThatCompactionCannotReadIsSuspect`.
+**A crash in between.** A model's reading showed that a flush of the index and a crash lost the keys of the replay. `Open` now writes them to `suspects.json`
+before any flush, and the node deletes that once the quarantine is stored. A loss flag would not do: its survey reads no blob bytes. If the file cannot be
+written, the device opens all the same. A crash then leaves the copy to the audit, as it does with the keys of compaction.
+
+**Tests.** `TestSuspectsOfReplaySurviveUntilAcknowledged`, `TestCorruptionFoundByLogReplayIsRepaired` and `TestBlobThatCompactionCannotReadIsSuspect`.

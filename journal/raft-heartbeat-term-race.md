@@ -5,7 +5,7 @@
 **Cause.** The library handles heartbeats on the connections' goroutines, and compares and stores the term there without a lock.
 
 **Fix.** Every heartbeat goes through Raft's main loop. The transport answers one of the current term at once, so a follower's slow
-disk still deposes no leader. Leadership transfers can still time out under I/O pressure; an ordinary election then follows.
+disk still deposes no leader.
 
 **Cost.** A heartbeat of a new term waits for the main loop.
 

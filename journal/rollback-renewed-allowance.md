@@ -5,11 +5,15 @@ it again.
 
 **Cause.** Spending made no catalog revision, so restarted nodes had no evidence of it.
 
-**Fix.** From cluster version 3 on it makes one, and such a rollback is a fork. The breakers' counts still take no revision.
+**Fix.** From cluster version 3 on it makes one, and such a rollback is a fork. So does each 1/16 of a breaker's hourly limit, which
+a rollback renewed in the same way.
 
 **Cost.** One revision for each permit under an allowance, and a restore after such a rollback.
 
-**Rejected.** Storing cluster time on the nodes: they learn it only every 3 s.
+**Rejected.** Storing cluster time on the nodes: they learn it only every 3 s. A revision for every permit: each costs a sync on all nodes, and a day's
+expiry would push the other revisions out of the chain of 8,192 hashes. Taking every unverifiable catalog for a fork: each restore and long outage would cause one.
 
-**Tests.** `TestRollbackOfSpentAllowanceIsFoundByRestartedNode`. `TestRollbackWithinOneRevisionRenewsNoAllowance` now runs at cluster
+**Still open.** Cluster time and smaller counts roll back, and a fork below the chain is missed (`TestRollbackThatNoCatalogShows`).
+
+**Tests.** `TestRollbackOfBreakerCountsIsAFork`, `TestRollbackOfSpentAllowanceIsFoundByRestartedNode`. `TestRollbackWithinOneRevisionRenewsNoAllowance` now runs at cluster
 version 2, where its premise holds.

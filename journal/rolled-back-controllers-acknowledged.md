@@ -4,10 +4,13 @@
 
 **Cause.** Restarted controllers waited only 3 s for the nodes, which alone can show a rollback.
 
-**Fix.** Changes are refused until most nodes have shown the catalog, or the silent ones hold no quorum. Membership changes, rebuild
-orders and pauses are excepted, because they recover from a loss of most nodes.
+**Fix.** Changes are refused until most nodes have shown the catalog, or the silent ones hold no quorum. Membership changes and rebuild
+orders recover from a loss of most nodes, so they need only one. Pauses and joins need none.
 
-**Cost.** After a restart of all controllers, buckets, keys and settings cannot change while most nodes are down.
+**Still open.** If every running node has missed the lost changes too, the controllers see exactly what they see after a loss of the other nodes.
+Refusing then would make that loss unrecoverable (`TestRolledBackControllersWithOnlyAnOutdatedNode`).
 
-**Tests.** `TestRestartedControllersAcknowledgeNoChangeWithoutNodes`. `TestRolledBackControllersRefuseChangesUntilRestored` relied on
+**Cost.** After a restart of all controllers, buckets, keys and settings cannot change while most nodes are down, nor the membership while all are.
+
+**Tests.** `TestRolledBackControllersAcceptNoRecoveryWithoutNodes`, `TestRestartedControllersAcknowledgeNoChangeWithoutNodes`. `TestRolledBackControllersRefuseChangesUntilRestored` relied on
 the bug to advance the forked revision, and now does so with pauses.

@@ -11,7 +11,7 @@ was moving or lacked a primary in its slot, and did not see different values und
 
 **Cost.** An uncached GET takes about 3.5 disk reads instead of 1.9, which halved the disk-bound rate in the earlier measurement. It was not measured again.
 
-**Not fixed.** A daemon that restarts forgets its overdue comparisons. A coordinator applies a write to its own record without a vote, and a read does not
-compare values, so those rely on the comparison.
+**Limit.** A read does not compare values, so those rely on the comparison. [Writes](write-on-older-record.md) and
+[overdue comparisons](overdue-comparisons.md) have their own entries.
 
 **Tests.** `TestReadOutvotesSilentlyOlderRecord`, `TestComparisonRestoresContentsOfMajority` and `TestComparisonFollowsOutageInItsSlot`.

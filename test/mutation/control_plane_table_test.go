@@ -15,10 +15,14 @@ var controlPlaneGroups = []mutationGroup{
 		{"ids-have-random-gaps", "service/controller/leader.go", "uint32(sched.System{}.Uint64())", "0"},
 		{"changes-need-confirmed-history", "service/controller/history_confirmation.go", "!needsHistory ||", "true || !needsHistory ||"},
 		{"spent-allowance-takes-revision", "service/controller/state/breaker.go", "b.Allowance < t.persistent.Breakers[tenant].Allowance", "b.Allowance > t.persistent.Breakers[tenant].Allowance"},
+		{"recovery-needs-one-node", "service/controller/history_confirmation.go", " && !l.followers.isEmpty()", ""},
+		{"restore-gap-covers-id-steps", "service/controller/state/restore.go", "MaxIDStep << 20", "1 << 16"},
 		{"bootstrap-needs-authority", "service/controller/credentials.go", "authority.VerifyPossession(caller, proof)", "true"},
 		{"restore-checks-catalog-of-nodes", "service/controller/restore.go", "state.CheckNotRevoked(r.nodeCatalog, caller)", "nil"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
+		{"restore-skips-node-ids", "service/controller/state/restore_ids.go", " + nodeIDGap", ""},
+		{"breaker-counts-take-revision", "service/controller/state/breaker.go", "revisionsPerLimit = 16", "revisionsPerLimit = 1"},
 		{"restore-keeps-forked-starts", "service/controller/state/restore_starts.go", "return &merged", "return device"},
 	}},
 	{[]string{"internal/service/node"}, []mutation{

@@ -11,6 +11,8 @@ var healthGroups = []mutationGroup{
 		{"abort-ends-evidence", "service/controller/state/surveys.go", "slices.Equal(placement.Current, former.Next) && ", ""},
 	}},
 	{[]string{"internal/service/daemon"}, []mutation{
+		{"overdue-comparison-is-stored", "service/daemon/repair_backlog.go", "< rpc.ClusterVersion3", ">= rpc.ClusterVersion3"},
+		{"dropped-key-leaves-backlog", "domain/repair/inspector.go", "len(dropped) > 0", "false"},
 		{"survey-waits-for-scan", "service/daemon/repair_surveys.go", ` && progress.Cursor == ""`, ""},
 		{"foreign-count-needs-survey", "service/daemon/repair_surveys.go", " || hasForeignCounts", " || false && hasForeignCounts"},
 		{"survey-ignores-earlier-page", "service/daemon/repair_backlog.go", "if entry.isRestarted {", "if false {"},
