@@ -71,6 +71,7 @@ func TestPausedGatewayCountsAsStalled(t *testing.T) {
 	t.Parallel()
 	f := startKeyFixture(t, true)
 	f.requireNoError(f.Nodes()[0].Pause())
+	f.waitUntil("SIGSTOP has taken effect", func() bool { return !isProcessBusy(f.Nodes()[0].PID()) })
 	isPausedStalled, isRunningStalled := hasStalled(f.Nodes()[0]), hasStalled(f.Nodes()[1])
 	f.requireNoError(f.Nodes()[0].Resume())
 	if !isPausedStalled || isRunningStalled {
