@@ -75,6 +75,9 @@ func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *o
 	input.Payload, o.added.etag = g.makePayload(size)
 	input.Target = g.beginOperation(o)
 	output, err := g.objects.Put(input)
+	if err == nil {
+		g.disks.checkStoredContents(key, g.contents[o.added.etag])
+	}
 	return g.finishWrite(o, output, err)
 }
 

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -47,7 +49,10 @@ func (o *diskOracle) checkWriteRule(change register.Change, startedAt, chosenAt 
 		return
 	}
 	if change.Upload.Inline != nil {
-		// Its copies are the votes for its record.
+		// Its copies are the votes for its record. It has none if a later write of the same proposal has replaced it.
+		if b := o.blobs[change.Upload.Ref.ID]; b == nil || !b.wasReferenced {
+			return
+		}
 		since = startedAt
 	}
 	o.checkRecentCopies(change.Upload.Ref, since)
@@ -55,8 +60,10 @@ func (o *diskOracle) checkWriteRule(change register.Change, startedAt, chosenAt 
 
 func (o *diskOracle) checkRecentCopies(ref blob.Ref, since time.Time) {
 	b := o.blobs[ref.ID]
-	if b == nil || !b.isReferenced {
-		// A later write has replaced the blob.
+	if b == nil {
+		if ref.Size > 0 {
+			o.reportViolation("write rule: a write has succeeded although no device has stored blob=%x", ref.ID[:4])
+		}
 		return
 	}
 	o.Counts["put.write_rule_checked"]++
@@ -74,5 +81,30 @@ func (o *diskOracle) checkRecentCopies(ref blob.Ref, since time.Time) {
 		if count := e.matchCopies(listHolders); lacksData || count < dataCount+ring.MinParityCount {
 			o.reportViolation("write rule: a write has succeeded with copy_count=%d lacks_data=%t on running devices: %v", count, lacksData, b)
 		}
+	}
+}
+
+// listPastHolders returns every device that has ever stored f.
+func (f *storedFragment) listPastHolders() deviceSet {
+	holders := f.listStoredCopies()
+	for device := range f.servedUntil {
+		holders |= makeDeviceSet(device)
+	}
+	return holders
+}
+
+// checkStoredContents follows the success of a PUT of contents to key. It covers the cold objects whose fragments have one block.
+func (o *diskOracle) checkStoredContents(key catalog.Key, contents []byte) {
+	if o.options.policy != ring.Cold || len(contents) == 0 || len(contents) > blob.MaxInlineSize {
+		return
+	}
+	if !slices.ContainsFunc(o.getKey(key).blobs, func(b *storedBlob) bool {
+		e := b.extents[0]
+		return !slices.ContainsFunc(e.fragments[:ring.DataFragmentCount], func(f storedFragment) bool { return f.listPastHolders() == 0 }) &&
+			bytes.HasPrefix(b.readSmallContents(), contents) &&
+			e.matchCopies((*storedFragment).listPastHolders) >= ring.DataFragmentCount+ring.MinParityCount
+	}) {
+		o.reportViolation("write rule: a PUT of size=%d to key=%v has succeeded without its bytes in 8 data and 2 parity fragments",
+			len(contents), key)
 	}
 }
