@@ -30,7 +30,11 @@ var writeGroups = []mutationGroup{
 	{[]string{"internal/service/daemon"}, []mutation{
 		{"can-stop-inspects-recent-writes", "service/admin/can_stop_changes.go", "status.ComputeMargin() < 0", "false"},
 	}},
+	{[]string{"internal/service/s3/http1"}, []mutation{
+		{"pause-expires-request", "service/s3/http1/abandonment.go", "c.server.countPauses() != e.initialPauseCount", "false"},
+	}},
 	{[]string{"internal/service/s3"}, []mutation{
+		{"long-work-does-not-expire", "service/s3/cancellation.go", "(r.mayRunLong())", "(false)"},
 		{"closed-request-is-refused", "service/s3/http1/abandonment.go", "case state.isClosed:", "case false:"},
 		{"expired-request-is-refused", "service/s3/http1/abandonment.go", "case e.isExpired:", "case false:"},
 		{"write-checks-cancellation", "replication/register/client_write.go", "if w.checkCanceled != nil {", "if false {"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/http1"
 )
 
@@ -18,11 +19,19 @@ func (a *authorizer) CheckCanceled() error { return a.requester.request.checkCan
 
 // checkCanceled directly precedes each commit.
 func (r *request) checkCanceled() error {
-	switch err := r.exchange.CheckAbandoned(); {
+	switch err := r.exchange.CheckAbandoned(r.mayRunLong()); {
 	case errors.Is(err, http1.ErrClientClosed):
 		return newError("RequestTimeout", "The client closed its side of the connection before the request was committed.")
 	case err != nil:
 		return newError(object.CodeSlowDown, "The request waited too long in the gateway, and was not committed. Retry it.")
 	}
 	return nil
+}
+
+// mayRunLong reports whether the work between the body and the last commit grows with the amount of data: CompleteMultipartUpload,
+// DeleteObjects, DeleteBucket, and the replacement of the lost copies of a large upload.
+func (r *request) mayRunLong() bool {
+	const largeBodySize = 8 << 20
+	size := r.exchange.ContentLength
+	return r.exchange.Method == "POST" || size < 0 || size > largeBodySize || r.operation != nil && r.operation.action == access.DeleteBucket
 }

@@ -21,7 +21,7 @@ func TestDelayedRequests(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 5, PartitionCount: 16, AreDaemonsStopped: true})
 	dependencies := connectGateway(t, cluster)
 	for name, run := range map[string]func(*fixture){
-		"closed-connection": testClosedConnection, "expired-request": testExpiredRequest,
+		"closed-connection": testClosedConnection, "expired-request": testExpiredRequest, "long-work": testLongWork,
 		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,4 +123,21 @@ func testLongCopyVersionHeader(f *fixture) {
 	copied := f.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key").expect("200", "<VersionId>")
 	f.send("HEAD", "/copy", "").expectHeader(versionIDHeader, copied.joinElements("VersionId"))
 	testutil.ExpectFailure(f, "the response to a long copy lacks x-amz-version-id", copied.header.Get(versionIDHeader) == "")
+}
+
+func testLongWork(f *fixture) {
+	const maxRequestAge = 2 * time.Second
+	sendSlowly := func(method, target, body, expected string) {
+		delayed := *f
+		delayed.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, sync.OnceFunc(func() { time.Sleep(maxRequestAge * 5 / 4) })}
+		delayed.startServer(ServerOptions{MaxRequestAge: maxRequestAge})
+		delayed.send(method, target, body).expect(expected)
+	}
+	upload := f.createUpload("/key")
+	etag := f.send("PUT", upload+"&partNumber=1", "part").expect("200").header.Get("etag")
+	part := "<Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part>"
+	sendSlowly("POST", upload, "<CompleteMultipartUpload>"+part+"</CompleteMultipartUpload>", "200")
+	sendSlowly("POST", "?delete", "<Delete><Object><Key>key</Key></Object></Delete>", "200")
+	f.send("GET", "/key", "").expect("404 NoSuchKey")
+	sendSlowly("DELETE", "", "", "204")
 }

@@ -31,6 +31,8 @@ type Exchange struct {
 	isLast bool
 	// isExpired means that the request has exceeded Server.MaxRequestAge.
 	isExpired bool
+	// initialPauseCount is the result of Server.countPauses at the start of a request that may write.
+	initialPauseCount int
 	requestBody
 	response
 }

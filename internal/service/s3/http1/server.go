@@ -43,6 +43,7 @@ type Server struct {
 	MaxConnections int
 	Logger         *slog.Logger
 
+	pauses     pauseDetector
 	isDraining atomic.Bool
 	// isClosing is set under mutex.
 	isClosing   atomic.Bool
@@ -57,6 +58,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
+	go s.samplePauses()
 	for !s.isClosing.Load() {
 		accepted, err := listener.Accept()
 		if err == nil {
@@ -215,7 +217,8 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	c.socket.limitReads(c.server.StallTimeout, true)
-	if e.Method != "GET" && e.Method != "HEAD" {
+	if e.mayWrite() {
+		e.initialPauseCount = c.server.countPauses()
 		e.RecordExpiry()
 	}
 	c.server.Handle(e)
