@@ -69,6 +69,13 @@ func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.Uplo
 	digest := combineMD5(parts)
 	for index := range value.Versions {
 		if version := &value.Versions[index]; version.Upload != nil && *version.Upload == id && version.MD5 == digest {
+			stored, err := h.readVersionParts(version)
+			if err != nil {
+				return PutOutput{}, err
+			}
+			if !slices.EqualFunc(stored, requested, func(a part, b CompletedPart) bool { return a.Number == b.Number }) {
+				break
+			}
 			if version.IsNull {
 				return h.makePutOutput(version, ""), nil
 			}
