@@ -17,6 +17,8 @@ const (
 	// ensurePageTimeout is the time after which EnsureWriteRule replaces a silent device.
 	ensurePageTimeout = time.Second
 	ensureConcurrency = 4
+	// ensureSurveyInterval is the time after which EnsureWriteRule asks the silent devices again.
+	ensureSurveyInterval = 5 * time.Second
 	// fetchConcurrency applies to the blobs of one Repair whose batched reads have failed.
 	fetchConcurrency = 32
 )
@@ -235,7 +237,7 @@ func (c *Client) fetchCopies(status *Status, extent int, fragments fragmentSet, 
 }
 
 // EnsureWriteRule adds copies until every extent of refs meets the write rule on the current target
-// list, and returns the distinct Receipts.
+// list, and returns the distinct Receipts. It continues after deadline while it makes progress.
 func (c *Client) EnsureWriteRule(owner catalog.Key, refs []Ref, deadline time.Time) ([]Receipts, error) {
 	references := makeReferences(owner, refs)
 	for retryCount := 0; ; retryCount++ {
@@ -244,30 +246,44 @@ func (c *Client) EnsureWriteRule(owner catalog.Key, refs []Ref, deadline time.Ti
 			return nil, err
 		}
 		statuses := c.Survey(placement, references, SurveyOptions{PageTimeout: min(ensurePageTimeout, deadline.Sub(c.environment.Runtime.Now()))})
-		receipts, err := c.ensureStatuses(statuses, deadline)
-		hasSilentDevice := slices.ContainsFunc(statuses, func(status *Status) bool { return len(status.SilentDevices) > 0 })
-		if err == nil || !hasSilentDevice || !c.waitBeforeRetry(retryCount, deadline) {
+		receipts, err := c.ensureStatuses(references, statuses, deadline)
+		if err == nil || !slices.ContainsFunc(statuses, hasSilentDevice) || !c.waitBeforeRetry(retryCount, deadline) {
 			return receipts, err
 		}
 	}
 }
 
-func (c *Client) ensureStatuses(statuses []*Status, deadline time.Time) ([]Receipts, error) {
-	var all []Receipts
-	for batch := range slices.Chunk(statuses, ensureConcurrency) {
-		receipts, errs := make([][]Receipts, len(batch)), make([]error, len(batch))
-		sched.ForEach(c.environment.Runtime, len(batch), len(batch), func(index int) {
-			for extent := 0; extent < len(batch[index].Extents) && errs[index] == nil; extent++ {
-				var extentReceipts Receipts
-				extentReceipts, errs[index] = c.ensureExtent(batch[index], extent, deadline)
-				receipts[index] = appendDistinctReceipts(receipts[index], extentReceipts)
-			}
+func hasSilentDevice(status *Status) bool { return len(status.SilentDevices) > 0 }
+
+// ensureStatuses takes the survey of references. It repeats that while devices are silent, because a holder may return.
+func (c *Client) ensureStatuses(references []Reference, statuses []*Status, deadline time.Time) (all []Receipts, _ error) {
+	type extentIndex struct{ blob, extent int }
+	var indexes []extentIndex
+	for blob, status := range statuses {
+		for extent := range status.Extents {
+			indexes = append(indexes, extentIndex{blob, extent})
+		}
+	}
+	runtime := c.environment.Runtime
+	surveyedAt := runtime.Now()
+	for batch := range slices.Chunk(indexes, ensureConcurrency) {
+		remaining := statuses[batch[0].blob:]
+		if runtime.Now().Sub(surveyedAt) > ensureSurveyInterval && slices.ContainsFunc(remaining, hasSilentDevice) {
+			copy(remaining, c.Survey(remaining[0].Placement, references[batch[0].blob:], SurveyOptions{PageTimeout: ensurePageTimeout}))
+			surveyedAt = runtime.Now()
+		}
+		receipts, errs := make([]Receipts, len(batch)), make([]error, len(batch))
+		sched.ForEach(runtime, len(batch), len(batch), func(index int) {
+			receipts[index], errs[index] = c.ensureExtent(statuses[batch[index].blob], batch[index].extent, deadline)
 		})
 		if err := errors.Join(errs...); err != nil {
 			return nil, err
 		}
-		for _, extentReceipts := range slices.Concat(receipts...) {
+		for _, extentReceipts := range receipts {
 			all = appendDistinctReceipts(all, extentReceipts)
+		}
+		if renewed := c.makeExtentDeadline(); renewed.After(deadline) {
+			deadline = renewed
 		}
 	}
 	return all, nil

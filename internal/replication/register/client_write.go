@@ -12,7 +12,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// writeTimeout is the time after the start of Commit within which a write may start.
+// writeTimeout is the time after the first confirmation of its receipts within which a write may start.
 const writeTimeout = 20 * time.Second
 
 // Begin implements Records.
@@ -64,9 +64,7 @@ type writeState struct {
 func (c *Client) Commit(write Write, change Change) ([]byte, error) {
 	w := writeState{authorization: authorization{authorizer: change.Authorizer}, checkCanceled: change.CheckCanceled}
 	w.copies = change.makeReceiptSet(write.Key)
-	w.template = updateRequest{
-		Key: write.Key, ID: write.ID, Command: change.Command, Deadline: c.environment.Maps.ReferenceTime().Add(writeTimeout).UnixMilli(),
-	}
+	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command}
 	result, err := c.runAttempts(&w, change)
 	switch {
 	case err == nil:
@@ -105,6 +103,10 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 		if err := c.blobs.RefreshReceipts(&w.copies, retry.deadline); err != nil {
 			w.err = fmt.Errorf("%w: %w", ErrMissingCopies, toOverloaded(err))
 			return nil, w.err
+		}
+		if w.template.Deadline == 0 {
+			// The time to replace lost copies depends on the size of the blobs, and belongs to their upload.
+			retry, w.template.Deadline = c.makeRetryState(writeTimeout), c.environment.Maps.ReferenceTime().Add(writeTimeout).UnixMilli()
 		}
 		w.template.Receipts = w.copies.Receipts
 		reply, err := c.attemptWrite(w, retry.makeAttemptDeadline())

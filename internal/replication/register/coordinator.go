@@ -58,6 +58,12 @@ type coordinator struct {
 	// coversAllPrimaries means that every unchosen proposal of an earlier ballot on a primary is superseded, belongs to an
 	// uncertain key, or lies in an obsolete range that a quorum has stored.
 	coversAllPrimaries bool
+	// confirmedRevision is the highest revision that the node knew before a round that a quorum has accepted under the ballot.
+	confirmedRevision catalog.Revision
+	// undecided holds, for each key, the last proposal whose resolution has needed a silent voter.
+	undecided map[catalog.Key]version.Version
+	// declaredRanges covers the undecided proposals that a settlement of the ballot has skipped.
+	declaredRanges obsoleteRanges
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
 	uncertain     map[catalog.Key]version.Version
 	confirmations confirmations

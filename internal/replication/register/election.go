@@ -224,7 +224,7 @@ func (s *Server) prepareBallot(
 	}
 	d.recordBallot(ballot)
 	c := &coordinator{
-		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants,
+		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants, confirmedRevision: d.m.Revision,
 		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{}, startedAt: s.environment.Runtime.Now(),
 	}
 	// The offset spreads the feed checks of partitions whose ballots start together.

@@ -307,7 +307,8 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 
 // finishMerge follows a comparison with members, which has skipped the changes that inherited had settled.
 func (c *coordinator) finishMerge(uncertain map[catalog.Key]version.Version, members quorum.Votes[*statusReply], inherited *coordinator) {
-	coversAllPrimaries := containsAllPrimaries(c.placement, members.Contains) && inherited.hasCoveredAllPrimaries()
+	isCrashSettled := findLatestCrash(c.server.environment.Maps.Current(), c.placement) <= catalog.Revision(c.replica.settledRevision.Load())
+	coversAllPrimaries := containsAllPrimaries(c.placement, members.Contains) && isCrashSettled && inherited.hasCoveredAllPrimaries()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isMerged, c.uncertain, c.coversAllPrimaries = true, uncertain, coversAllPrimaries

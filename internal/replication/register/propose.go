@@ -91,7 +91,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	if evidence != nil {
 		s.feed.AnnounceProposal(request.Proposals[0].Key, request.Proposals[0].Record.Version)
 	}
-	votes, err := accepts.Run(accepts.addressRequest)
+	votes, err := accepts.runAndConfirm()
 	if err != nil {
 		c.end()
 		c.mutex.Lock()
@@ -106,6 +106,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		evidence = nil
 	}
 	c.mutex.Lock()
+	c.confirmedRevision = max(c.confirmedRevision, r.revision)
 	if slices.ContainsFunc(c.placement.Primaries(), func(device ring.DeviceID) bool { return !votes.Contains(device) }) {
 		c.confirmations.missedSequence = max(c.confirmations.missedSequence, r.last)
 	}

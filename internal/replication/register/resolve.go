@@ -173,7 +173,8 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 		if v.isChosen || c.isBucketFinished(key) {
 			record.Attached = nil
 		}
-		if v.record == nil {
+		if record.State.IsTombstone {
+			// Reclaiming the new version early would fence the uploads to all absent keys.
 			record.WrittenAt = c.server.environment.GetStampTime()
 		}
 		blobs, err := c.fetchInlineBlobs(key, record.Attached)
@@ -272,6 +273,11 @@ func forEachBatch[Change any](c *coordinator, changes []Change, process func([]C
 
 // resolveUncertain returns once the local replica holds or has queued the latest record of every key.
 func (c *coordinator) resolveUncertain(deadline time.Time) error {
+	return c.resolveUncertainExcept(func(catalog.Key) bool { return false }, deadline)
+}
+
+// resolveUncertainExcept is resolveUncertain without the keys for which isSkipped holds.
+func (c *coordinator) resolveUncertainExcept(isSkipped func(catalog.Key) bool, deadline time.Time) error {
 	runtime := c.server.environment.Runtime
 	c.mergeFinished.Wait(runtime, deadline)
 	c.mutex.Lock()
@@ -286,6 +292,7 @@ func (c *coordinator) resolveUncertain(deadline time.Time) error {
 	if !isMerged {
 		return makeTimeoutError()
 	}
+	keys = slices.DeleteFunc(keys, isSkipped)
 	slices.Sort(keys)
 	return forEachBatch(c, makeChanges(keys), func(batch []change) error {
 		if runtime.Now().After(deadline) {

@@ -14,13 +14,14 @@ import (
 // A primary that is absent may hold proposals that were never chosen. A later coordinator that finds one while other voters
 // are down cannot tell it from an acknowledged write. A settlement stores on a quorum which versions are obsolete, so that it can.
 //
-// A partition is settled through a catalog revision if every proposal that a primary has accepted under an earlier
+// A partition is settled through a catalog revision if every proposal that a voter has accepted under an earlier
 // revision is chosen, is superseded, or lies in an obsolete range that a quorum has stored.
 
 // maxObsoleteRangeCount bounds the ranges of one replica.
 const maxObsoleteRangeCount = 64
 
-// obsoleteRanges is ordered and disjoint. No version in it is, or will ever be, the latest chosen one of its key.
+// obsoleteRanges is ordered and disjoint. No version in it is, or will ever be, the latest chosen one of its key,
+// except for the keys that resolveDecidable skips.
 type obsoleteRanges = []versionRange
 
 func isObsolete(ranges obsoleteRanges, v version.Version) bool {
@@ -56,10 +57,21 @@ func containsAllPrimaries(placement ring.Placement, contains func(ring.DeviceID)
 	return !slices.ContainsFunc(placement.Primaries(), func(device ring.DeviceID) bool { return !contains(device) })
 }
 
-// settleIfRequired is read rule 5: a client's read without some primary requires that the partition is settled through
-// the latest restricting change. If it has requested that, the caller must probe again.
+// findLatestCrash returns the revision of the latest unclean start of a primary, or 0. That primary may have lost
+// proposals of its own, which then only handoffs hold.
+func findLatestCrash(m *catalog.Map, placement ring.Placement) (revision catalog.Revision) {
+	for _, id := range placement.Primaries() {
+		if device := m.FindDevice(id); device != nil {
+			revision = max(revision, device.UncleanRevision)
+		}
+	}
+	return revision
+}
+
+// settleIfRequired is read rule 5: a client's read requires that the partition is settled through the latest restricting change
+// or, if all primaries have replied, through their latest crash. If it has requested that, the caller must probe again.
 func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*readReply]) (hasSettled bool, err error) {
-	if a.access == (catalog.Access{}) || containsAllPrimaries(a.placement, replies.Contains) {
+	if a.access == (catalog.Access{}) {
 		return false, nil
 	}
 	m := a.client.environment.Maps.Current()
@@ -67,6 +79,9 @@ func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*re
 	required := m.LatestTenantRevision()
 	if bucket := m.FindBucket(key.Bucket()); bucket != nil {
 		required = max(required, bucket.Revision)
+	}
+	if containsAllPrimaries(a.placement, replies.Contains) {
+		required = min(required, findLatestCrash(m, a.placement))
 	}
 	if m.ClusterVersion < rpc.ClusterVersion3 || required <= a.settledRevision ||
 		slices.ContainsFunc(replies, func(v quorum.Vote[*readReply]) bool { return required <= v.Reply.SettledRevision }) {
@@ -109,16 +124,17 @@ func (r *replica) raiseSettledRevisionLocked(revision catalog.Revision) {
 	r.settledRevision.Store(max(r.settledRevision.Load(), uint64(revision)))
 }
 
-// getSettledRevisionLocked returns 0 while earlier ballots are not settled.
+// getSettledRevisionLocked returns 0 while earlier ballots are not settled. A higher ballot, of which c knows nothing, may
+// have made proposals since confirmedRevision.
 func (c *coordinator) getSettledRevisionLocked() catalog.Revision {
 	m := c.server.environment.Maps.Current()
 	switch {
 	case m.ClusterVersion < rpc.ClusterVersion3 || !c.coversAllPrimaries || len(c.uncertain) > 0 || c.isEnded.Load():
 		return 0
 	case len(c.rounds) > 0:
-		return c.rounds[0].revision
+		return min(c.confirmedRevision, c.rounds[0].revision)
 	}
-	return m.Revision
+	return c.confirmedRevision
 }
 
 // hasCoveredAllPrimaries is true for the nil coordinator, whose merge lets a later one skip no change.
@@ -158,22 +174,23 @@ func (s *Server) handleSettle(caller rpc.Peer, request *header) (*rpc.Empty, err
 // listObsoleteRanges returns the versions of earlier ballots that the local change index lacks once it has the latest
 // chosen record of every key. On success, every proposal of the ballot that began before the call is chosen.
 func (c *coordinator) listObsoleteRanges() (obsoleteRanges, error) {
-	if err := c.resolveUncertain(c.server.environment.Runtime.Now().Add(callTimeout)); err != nil {
+	ranges, coveredThrough, err := c.resolveDecidable()
+	if err != nil {
 		return nil, err
 	}
 	if c.hasCoveredAllPrimaries() {
-		return c.obsoleteRanges, c.waitForRounds()
+		return ranges, c.waitForRounds()
 	}
-	known, ranges := c.replica.learnProgress(nil), slices.Clone(c.obsoleteRanges)
+	known := c.replica.learnProgress(nil)
 	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
-	previous := checkpoint
+	previous := version.Max(checkpoint, coveredThrough)
 	addRange := func(next version.Version) {
 		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
 			ranges = append(ranges, versionRange{After: previous, Before: next})
 		}
 		previous = next
 	}
-	err := c.replica.iterateChanges(checkpoint, end, func(entry change, _ int64) bool {
+	err = c.replica.iterateChanges(previous, end, func(entry change, _ int64) bool {
 		addRange(entry.Version)
 		return true
 	})
@@ -202,4 +219,21 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 	defer d.mutex.Unlock()
 	d.raiseSettledRevisionLocked(request.Revision)
 	return &rpc.Empty{}, nil
+}
+
+// checkQueuedProposals refuses a client's probe while a write to one of its keys from an earlier revision is not durable.
+// The reply would hide that proposal from read rule 5.
+func (r *replica) checkQueuedProposals(request *readRequest) error {
+	if request.Access == (catalog.Access{}) {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, key := range request.Keys {
+		entry := r.pending[key]
+		if entry != nil && entry.Record != nil && entry.Record.Revision != 0 && entry.Record.Revision < request.Access.Revision {
+			return rpc.Errorf(rpc.CodeOverloaded, "key=%v has an unsynced proposal of revision=%d", key, entry.Record.Revision)
+		}
+	}
+	return nil
 }

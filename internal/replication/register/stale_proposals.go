@@ -55,6 +55,7 @@ func (c *coordinator) dropStaleProposals(key catalog.Key, v view) (view, error) 
 		if !c.placement.HasQuorum(below.Contains) {
 			if policy >= dropAwaitsSilent &&
 				c.placement.HasQuorum(func(device ring.DeviceID) bool { return below.Contains(device) || slices.Contains(silent, device) }) {
+				c.recordUndecided(key, v.record.Version)
 				err = rpc.Errorf(rpc.CodeUnreachable, "only silent_devices=%v can show whether version=%v of key=%v was chosen",
 					silent, v.record.Version, key)
 			}
@@ -74,7 +75,7 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, err
 	if key.Kind() == catalog.KindIndex || v.record.isIntent() {
 		return dropNever, nil
 	}
-	if isObsolete(c.obsoleteRanges, v.record.Version) {
+	if isObsolete(c.obsoleteRanges, v.record.Version) || c.hasDeclaredObsolete(v.record.Version) {
 		return dropAwaitsIntact, nil
 	}
 	// The usual case after the failure of a coordinator needs no request.

@@ -1,0 +1,176 @@
+package object
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/storage/memstore"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
+)
+
+// restrictTenant publishes a change such as the revocation of a key.
+func (f *fixture) restrictTenant() {
+	m := f.cluster.Map()
+	f.cluster.Publisher.Publish(catalogtest.Apply(m, catalog.Delta{Tenants: []*catalog.Tenant{{ID: 7, Name: "writer", Revision: m.Revision + 1}}}))
+	f.runtime.Sleep(10 * f.cluster.Publisher.MaxDelay)
+}
+
+func (f *fixture) pauseNodes(ids ...ring.NodeID) {
+	for _, id := range ids {
+		f.cluster.Node(id).Process.Pause()
+		f.cluster.SetDown(id, true)
+	}
+}
+
+// findNeighborKey returns another key of the partition.
+func (f *fixture) findNeighborKey() catalog.Key {
+	for name := "n"; ; name += "n" {
+		if key := catalog.MakeObjectKey(f.target.Bucket, name); testutil.MustSucceed(f.cluster.Map().Locate(key)).Partition == f.partition {
+			return key
+		}
+	}
+}
+
+func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		update := f.prepareUpdate("put")
+		o := f.prepareOutage(1)
+		o.startDuring(update)
+		f.restrictTenant()
+		expected := testutil.MustSucceed(f.readAsClient())
+		down := f.listVoters()[1:f.partition.Policy().QuorumSize()]
+		f.pauseNodes(down...)
+		o.endOutage()
+		f.restrictTenant()
+		_, err := f.gateway.records.Read(f.findNeighborKey(), register.ReadOptions{Authorizer: registertest.Authorizer{}})
+		testutil.RequireNoError(t, err)
+		// Its chosen record is only on the voters that are down.
+		_, err = f.readAsClient()
+		testutil.ExpectFailure(t, "the key of a failed write is unreadable although a quorum runs", rpc.GetCode(err) == rpc.CodeUnavailable)
+
+		// One further voter suffices, unless the second settlement has declared the chosen record obsolete.
+		f.cluster.Node(down[0]).Process.Resume()
+		f.cluster.SetDown(down[0], false)
+		f.runtime.Sleep(time.Minute)
+		if actual, err := f.readAsClient(); !bytes.Equal(actual, expected) {
+			t.Errorf("the value has changed, or error=%v", err)
+		}
+	})
+}
+
+func TestReplacedCoordinatorDoesNotReportSettlement(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		update, voters := f.prepareUpdate("put"), f.listVoters()
+		o := f.prepareOutage(1)
+		// The first primary misses the takeover by the second, which is then cut off during its own proposal.
+		neighbor := f.target
+		neighbor.Name = f.findNeighborKey().Name()
+		o.holders, o.process = voters[1:2], f.cluster.Node(voters[1])
+		o.issuer = NewService(o.process.Environment, o.process.Records, o.process.Blobs)
+		f.cluster.Network.SetLinkCut(rpc.NodePeer(voters[1]), rpc.NodePeer(voters[0]), true)
+		testutil.MustSucceed(o.issuer.Put(PutInput{Target: neighbor, Payload: makePayload(nil)}))
+		o.startDuring(update)
+		f.restrictTenant()
+		expected := testutil.MustSucceed(f.readAsClient())
+		f.pauseNodes(voters[0], voters[2])
+		o.endOutage()
+		if actual, err := f.readAsClient(); err == nil && !bytes.Equal(actual, expected) {
+			t.Error("the write has taken effect after the restriction and a read")
+		}
+	})
+}
+
+func TestRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T) {
+	for _, name := range []string{"expire-version", "purge-version", "purge-upload", "empty-trash", "restore", "put"} {
+		t.Run(name, func(t *testing.T) {
+			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+				update := f.prepareUpdate(name)
+				o := f.prepareOutage(1)
+				o.startDuring(update)
+				f.updateBucket(withdrawRemovals)
+				expected := testutil.MustSucceed(f.readAsClient())
+				for _, id := range f.listVoters() {
+					f.cluster.Kill(id)
+				}
+				o.endOutage()
+				f.restartNodes(f.listVoters())
+				f.runtime.Sleep(time.Minute)
+				if actual, err := f.readAsClient(); !bytes.Equal(actual, expected) {
+					t.Errorf("the value has changed, or error=%v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestProposalThatOnlyHandoffHolds(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		update, voters := f.prepareUpdate("put"), f.listVoters()
+		o := f.prepareOutage(1)
+		o.holders = []ring.NodeID{voters[0], voters[4]}
+		// The coordinator crashes before it has synced its proposal.
+		image := o.process.Store.Snapshot()
+		o.startDuring(update)
+		f.cluster.Kill(voters[0])
+		o.process.Store = memstore.Open(f.runtime, image, memstore.Options{})
+		o.endOutage()
+		f.restartNodes(voters[:1])
+		m := f.cluster.Map()
+		f.cluster.Publisher.Publish(catalogtest.UpdateDevice(m, ring.DeviceID(voters[0]), func(device *catalog.Device) {
+			device.UncleanIncarnation, device.UncleanRevision = device.Incarnation, m.Revision+1
+		}))
+		f.runtime.Sleep(time.Minute)
+		f.restrictTenant()
+		expected := testutil.MustSucceed(f.readAsClient())
+		f.pauseNodes(voters[:2]...)
+		f.runtime.Sleep(time.Minute)
+		if actual, err := f.readAsClient(); err == nil && !bytes.Equal(actual, expected) {
+			t.Error("the write has taken effect after the restriction and a read")
+		}
+	})
+}
+
+func TestProposalInQueueOfHungDisk(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		update, voters := f.prepareUpdate("put"), f.listVoters()
+		o := f.prepareOutage(1)
+		o.process.Store.SetCommitDelay(3 * time.Minute)
+		o.startDuring(update)
+		o.endOutage()
+		f.restrictTenant()
+		expected := testutil.MustSucceed(f.readAsClient())
+		f.pauseNodes(voters[1:3]...)
+		o.process.Store.SetCommitDelay(0)
+		f.runtime.Sleep(10 * time.Minute)
+		if actual, err := f.readAsClient(); err == nil && !bytes.Equal(actual, expected) {
+			t.Error("the write has taken effect after the restriction and a read")
+		}
+	})
+}
+
+func TestProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T) {
+	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
+		expected := f.makeData(100)
+		f.putObject(expected)
+		o := f.prepareOutage(1)
+		o.startDuring(f.makePut(128 << 10))
+		down := f.listVoters()[1:5]
+		down = append(down, ring.NodeID(f.locateKey().Current[11]))
+		f.pauseNodes(down...)
+		o.endOutage()
+		f.restrictTenant()
+		_, err := f.gateway.records.Read(f.findNeighborKey(), register.ReadOptions{Authorizer: registertest.Authorizer{}})
+		testutil.RequireNoError(t, err)
+		f.checkHead("", CodeServiceUnavailable)
+		f.restartNodes(down)
+		f.runtime.Sleep(time.Minute)
+		f.checkContents(GetInput{}, expected)
+	})
+}

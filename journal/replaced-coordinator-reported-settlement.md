@@ -1,0 +1,14 @@
+# A replaced coordinator reported its partition as settled
+
+**Found by** a model's reading of the code.
+
+**Symptom.** In a simulated cluster, its successor's failed PUT took effect after a revocation and a read, once two voters were down.
+
+**Cause.** An idle coordinator reported its current catalog revision, without evidence that it still held the highest ballot.
+
+**Fix.** It reports only a revision that it knew before a round that a quorum has accepted.
+
+**Cost.** After a restricting change, the first read of an idle partition that lacks a primary waits for one sync.
+
+**Tests.** `TestReplacedCoordinatorDoesNotReportSettlement`.
+`TestRestartOfAllNodesDoesNotAlterWhatWasRead` refutes a related suspicion: a recovery after a power loss changes nothing that has been read.
