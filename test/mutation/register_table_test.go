@@ -5,6 +5,7 @@ var registerGroups = []mutationGroup{
 		{"read-rule-1", "replication/register/readrule.go", "if highest.CompleteThrough.Less(highest.Floor) {", "if false {"},
 		{"read-rule-2", "replication/register/readrule.go", "&& isVoid {", "&& isVoid && false {"},
 		{"rewrite-follows-majority", "replication/register/comparison.go", "2*holderCount > len(records)", "holderCount > 0"},
+		{"write-outvotes-older-record", "replication/register/update.go", "c.loadForUpdate(key)", "c.loadChosen([]change{{Key: key}})"},
 		{"read-rule-3", "replication/register/client_read.go", "!v.isChosen ||", "false ||"},
 		{"read-rule-4", "replication/register/recovered_voters.go", "if v.Reply.Recovery == nil {", "if true {"},
 		{"version-needs-record", "replication/register/layout.go", "if h.Version.IsZero() {", "if len(h.Encoded) == 0 {"},

@@ -140,7 +140,7 @@ func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire f
 func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) (isAbandoned bool, err error) {
 	environment := c.server.environment
 	err = c.withKeysLocked([]catalog.Key{key}, environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := c.loadChosen([]change{{Key: key}})
+		views, err := c.loadForUpdate(key)
 		if err != nil {
 			return err
 		}

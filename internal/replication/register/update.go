@@ -150,7 +150,7 @@ func (c *coordinator) newDraft(current view) *draft {
 // applyUpdates evaluates updates in order, with at most one proposal, and answers them.
 func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	s := c.server
-	views, err := c.loadChosen([]change{{Key: key}})
+	views, err := c.loadForUpdate(key)
 	if err == nil {
 		err = c.proposeIntent(key, &views[0], updates)
 	}
@@ -343,7 +343,7 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 	}
 	reply := &fenceReply{}
 	return reply, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := c.loadChosen([]change{{Key: request.Key}})
+		views, err := c.loadForUpdate(request.Key)
 		if err != nil {
 			return err
 		}
