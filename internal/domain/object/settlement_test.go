@@ -42,6 +42,11 @@ func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		update := f.prepareUpdate("put")
 		o := f.prepareOutage(1)
+		// No checkpoint covers the chosen record. The next write shows that it is chosen, so that no handoff gets it.
+		f.putObject(f.makeData(100))
+		neighbor := f.target
+		neighbor.Name = f.findNeighborKey().Name()
+		testutil.MustSucceed(f.gateway.Put(PutInput{Target: neighbor, Payload: makePayload(nil)}))
 		o.startDuring(update)
 		f.restrictTenant()
 		expected := testutil.MustSucceed(f.readAsClient())

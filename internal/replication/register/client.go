@@ -151,8 +151,8 @@ func (c *Client) claimBallotList(device ring.DeviceID) bool {
 	return true
 }
 
-func (c *Client) recordObservation(partition ring.PartitionID, reply *observeReply) {
-	c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence, c.environment.Runtime.Now())
+func (c *Client) recordObservation(partition ring.PartitionID, reply *observeReply, sentAt time.Time) {
+	c.recordSequence(reply.Observed.Ballot.Device, reply.Observed.Sequence, sentAt)
 	c.updateBallot(partition, func(version.Ballot) version.Ballot { return reply.Observed.Ballot })
 	for _, listed := range reply.Ballots {
 		c.updateBallot(listed.Partition, func(known version.Ballot) version.Ballot {
@@ -190,9 +190,10 @@ func (c *Client) observePrimaries(
 		if !slices.Contains(suspected, primary) {
 			request.Suspected = suspected
 		}
+		sentAt := c.environment.Runtime.Now()
 		reply, callErr := quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		if callErr == nil {
-			c.recordObservation(placement.Partition, reply)
+			c.recordObservation(placement.Partition, reply, sentAt)
 			return reply.Observed, nil
 		}
 		if rpc.GetCode(callErr) == rpc.CodeStaleMap {

@@ -158,12 +158,13 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	request.BucketRevision = m.FindBucket(request.Key.Bucket()).Revision
 	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
 	overdue := overdueWrite{client: c, placement: placement, ballot: observed.Ballot}
+	sentAt := c.environment.Runtime.Now()
 	reply, err := quorum.CallDeviceUnless(c.environment, updateMethod, request.Route, &request, deadline, overdue.isSuperseded)
 	if err == nil {
 		if reply.NeedsAcknowledgment {
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
 		}
-		c.recordSequence(observed.Ballot.Device, reply.Sequence, c.environment.Runtime.Now())
+		c.recordSequence(observed.Ballot.Device, reply.Sequence, sentAt)
 		if reply.Status == statusUnlisted {
 			w.template.RetryBound = observed
 		} else if reply.Status != statusForgotten {

@@ -60,6 +60,8 @@ type coordinator struct {
 	coversAllPrimaries bool
 	// confirmedRevision is the highest revision that the node knew before a round that a quorum has accepted under the ballot.
 	confirmedRevision catalog.Revision
+	// confirmedAt is the start of the last chosen proposal, or zero.
+	confirmedAt time.Time
 	// undecided holds, for each key, the last proposal whose resolution has needed a silent voter.
 	undecided map[catalog.Key]version.Version
 	// declaredRanges covers the undecided proposals that a settlement of the ballot has skipped.
@@ -261,4 +263,15 @@ func makeStatusRequest(h header) *header { return &h }
 func (c *coordinator) confirmBallot() error {
 	_, err := callDevices(c, statusMethod, nil, makeStatusRequest)
 	return err
+}
+
+// confirmIfIdle precedes the proposal of a write. Under a ballot that was replaced over historyAge ago, its outcome would stay unknown.
+func (c *coordinator) confirmIfIdle(now time.Time) error {
+	c.mutex.Lock()
+	idleDuration := min(now.Sub(c.startedAt), now.Sub(c.confirmedAt))
+	c.mutex.Unlock()
+	if idleDuration < historyAge/2 {
+		return nil
+	}
+	return toRefusal(c.confirmBallot())
 }

@@ -72,6 +72,12 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	if err := s.checkQuorum(m, c.placement, !request.UsesReserve); err != nil {
 		return err
 	}
+	startedAt := s.environment.Runtime.Now()
+	if evidence != nil {
+		if err := c.confirmIfIdle(startedAt); err != nil {
+			return err
+		}
+	}
 	r, err := c.beginRound(request.Proposals)
 	if err != nil {
 		return err
@@ -106,7 +112,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		evidence = nil
 	}
 	c.mutex.Lock()
-	c.confirmedRevision = max(c.confirmedRevision, r.revision)
+	c.confirmedRevision, c.confirmedAt = max(c.confirmedRevision, r.revision), startedAt
 	if slices.ContainsFunc(c.placement.Primaries(), func(device ring.DeviceID) bool { return !votes.Contains(device) }) {
 		c.confirmations.missedSequence = max(c.confirmations.missedSequence, r.last)
 	}
