@@ -167,7 +167,7 @@ func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, erro
 			if name == query.Marker {
 				marker = uploadMarker
 			}
-			for _, upload := range selectUploadsAfter(open, marker, limit, c.Runtime.Now()) {
+			for _, upload := range c.selectUploads(open, marker, limit) {
 				rows = append(rows, Upload{name, upload})
 			}
 			return rows, nil
