@@ -1,0 +1,10 @@
+# A large listing backlog converges after more than 60 s (open)
+
+- **Found by** a model tester, in one of three runs: 720,000 random names of 1,000 bytes were written while the three primaries of the root shard were dead.
+  With a load average above 100 on 32 cores, it repeated in every run that reached its listings, with and without the split by size.
+- **Cause.** Each node may hold 131,072 changes for one shard, whatever their size and the speed of that shard. Its compactions rewrite the whole shard, and
+  a split can time out while the backlog arrives. The restarted nodes also took 100 s and more to become ready, against 31 s in one run of the previous release.
+- **Failed attempts.** Splitting at 24 MiB did not suffice. Sending the backlog in batches of 64 KiB while a shard is congested or splits kept its memtable
+  below the limit, but under half of the keys were listed after a minute, and the simulation was slower. It was reverted.
+- **Not tried.** A limit of bytes for each shard, divided among the nodes. Writes would then stop soon after a shard loses its quorum.
+- **Test.** `TestLargeBacklogConvergesWithinOneMinute` is expected to fail. It models busy disks with 500 ms for each index write.
