@@ -122,7 +122,8 @@ func (c *coordinator) reinstateReported(changes []change) error {
 		if err != nil || isMerged && !local.getContentVersion().Less(reported) {
 			return err
 		}
-		return c.reinstateKey(key, nil, false)
+		// The caller then proposes the chosen record again, which replaces the forgotten one on its holders.
+		return c.reinstateKey(key, nil, true)
 	})
 }
 
