@@ -40,6 +40,9 @@ type uncachedView struct {
 	*deviceView
 	// tables holds, by path, the tables of earlier reads, so that adjacent inline blobs share the read of a block.
 	tables map[string]*openTable
+	// confirmedEnd is the position up to which confirmLog has read the log. isLogUnreadable means that it has failed there.
+	confirmedEnd    logPosition
+	isLogUnreadable bool
 }
 
 type openTable struct {
@@ -67,6 +70,9 @@ func (v *uncachedView) ReadBlob(key []byte, offset int, allocate func(size int) 
 			data = allocate(int(address.size))
 		}
 		err = v.readEntry(indexKey, entry, offset, data)
+		if errors.Is(err, errNotPersisted) && v.space.isWriteWaiting() && v.confirmLog() {
+			err = nil
+		}
 		// The blob may have been relocated, replaced or deleted since the lookup.
 		mayHaveMoved := errors.Is(err, fs.ErrNotExist) && !bytes.Equal(entry, previous)
 		if !mayHaveMoved && !errors.Is(err, errNotPersisted) {
@@ -80,7 +86,8 @@ func (v *uncachedView) ReadBlob(key []byte, offset int, allocate func(size int) 
 	return nil, 0, fmt.Errorf("%w: key=%x timeout=%v: %w", ErrOverloaded, key, persistTimeout, errNotPersisted)
 }
 
-// readEntry fills data from offset of the blob that entry describes. With errNotPersisted it has requested the missing write.
+// readEntry fills data from offset of the blob that entry describes. With errNotPersisted it has filled data from memory,
+// and has requested the missing write.
 func (v *uncachedView) readEntry(indexKey, entry []byte, offset int, data []byte) error {
 	address, inlineData, _ := splitBlobEntry(entry)
 	switch {
@@ -92,7 +99,8 @@ func (v *uncachedView) readEntry(indexKey, entry []byte, offset int, data []byte
 		copy(data, inlineData[offset:])
 		return v.confirmIndexEntry(indexKey, entry)
 	case address.isInSegment():
-		if _, memory := v.segmentFiles.acquirePending(logPosition{segmentID: address.id, offset: int64(address.offset)}); memory != nil {
+		if pending, memory := v.segmentFiles.acquirePending(logPosition{segmentID: address.id, offset: int64(address.offset)}); memory != nil {
+			copy(data, pending[offset:])
 			memory.Release()
 			notify(v.log.writeBehindSignal)
 			return errNotPersisted

@@ -28,6 +28,7 @@ var storageGroups = []mutationGroup{
 		{"old-index-is-refused", "storage/recovery.go", "appliedState.segmentID < flushedID", "false"},
 		{"lost-blob-is-loss", "storage/blobcheck.go", "c.committer.log.wal.addLossFlag(lostBlobsFlag)", "error(nil)"},
 		{"lost-blob-keeps-loss-of-batches", "storage/wal.go", "w.lossFlags.Load() | flag", "flag"},
+		{"full-device-reads-log", "storage/uncached.go", "v.confirmLog()", "true"},
 		{"evidence-reads-table", "storage/uncached.go", "return v.confirmIndexEntry(indexKey, entry)", "return nil"},
 		{"segment-size-is-checked", "storage/blobcheck.go", " && c.segments.hasRequiredBytes(c.segmentBytes)", ""},
 		{"blob-file-size-is-checked", "storage/blobcheck.go", "paddedFileBytes == c.applier.appliedState.paddedFileBytes && ", ""},
