@@ -6,11 +6,11 @@ var accessGroups = []mutationGroup{
 		{"key-scope-is-consistent", "service/controller/state/tenants.go", "accessKey.CheckScope()", "error(nil)"},
 	}},
 	{[]string{"internal/service/s3/admission"}, []mutation{
-		{"tenant-leaves-capacity-free", "service/s3/admission/controller.go", "a.used < shareFactor*free", "true"},
+		{"tenant-leaves-capacity-free", "service/s3/admission/controller.go", "usage < shareFactor*free", "true"},
 		{"overload-is-refused", "service/s3/admission/controller.go", "c.slots.isOverloadedBy(&t.slots, now)", "false"},
 		{"pieces-are-limited", "service/s3/admission/pieces.go", "p.capacity = p.getLimit(now)", ""},
 		{"only-stalled-transfer-is-aborted", "service/s3/admission/memory.go", "if isStalled &&", "if (isStalled || true) &&"},
-		{"only-larger-tenant-is-aborted", "service/s3/admission/memory.go", "entry.account.used-entry.amount >= neediest.used", "true"},
+		{"only-larger-tenant-is-aborted", "service/s3/admission/memory.go", "usage-entry.amount >= neediest.getTenantUsage()", "true"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"bucket-change-is-reauthorized", "service/s3/target.go", "err := t.authorizeChange()", "err := error(nil)"},

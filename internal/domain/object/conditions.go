@@ -6,13 +6,14 @@ import (
 )
 
 //go:generate go tool msgp -file conditions.go -io=false -tests=false
-//msgp:vartuple WriteConditions DeleteConditions
+//msgp:vartuple WriteConditions DeleteConditions AccessCondition
 
 // WriteConditions holds conditions on the current version, in the form of ReadConditions. They are
 // evaluated at the commit point.
 type WriteConditions struct {
 	IfMatch     string
 	IfNoneMatch string
+	Access      *AccessCondition
 }
 
 // DeleteConditions holds conditions on the version to delete. Zero fields are absent.
@@ -21,6 +22,25 @@ type DeleteConditions struct {
 	IfMatchSize *int64
 	// IfMatchLastModified is in Unix seconds.
 	IfMatchLastModified *int64
+	Access              *AccessCondition
+}
+
+// AccessCondition, from rpc.ClusterVersion3, requires that the requester may still read the version that the other conditions compare.
+type AccessCondition struct {
+	// Authorized holds the tags and the ACL that permitted the read. It is nil if the version was absent or a delete marker.
+	Authorized *Attributes
+}
+
+// check accepts a nil c. compared may be nil or a delete marker.
+func (c *AccessCondition) check(compared *descriptor) error {
+	if c == nil {
+		return nil
+	}
+	exists := compared != nil && !compared.IsDeleteMarker
+	if exists != (c.Authorized != nil) || exists && !c.Authorized.grantsSameAccess(&compared.Attributes) {
+		return newError(CodeSlowDown, "the version that the conditions compare changed during the request")
+	}
+	return nil
 }
 
 func newPreconditionError(condition string) *Error {
@@ -57,6 +77,9 @@ func (c *ReadConditions) evaluate(etag string, lastModified time.Time) (isNotMod
 
 // check takes the current version, which may be nil or a delete marker.
 func (c *WriteConditions) check(current *descriptor) error {
+	if err := c.Access.check(current); err != nil {
+		return err
+	}
 	exists := current != nil && !current.IsDeleteMarker
 	switch {
 	case c.IfMatch != "" && !exists:
@@ -72,6 +95,9 @@ func (c *WriteConditions) check(current *descriptor) error {
 func (c *DeleteConditions) isEmpty() bool { return *c == DeleteConditions{} }
 
 func (c *DeleteConditions) check(target *descriptor) error {
+	if err := c.Access.check(target); err != nil {
+		return err
+	}
 	switch {
 	case c.IfMatch != "" && (target.IsDeleteMarker || !matchesETag(c.IfMatch, target.formatETag(), false)):
 		return newPreconditionError("If-Match")

@@ -7,10 +7,78 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AccessCondition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	if z.Authorized == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Authorized.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Authorized")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccessCondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Authorized = nil
+		} else {
+			if z.Authorized == nil {
+				z.Authorized = new(Attributes)
+			}
+			bts, err = z.Authorized.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Authorized")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccessCondition) Msgsize() (s int) {
+	s = 1
+	if z.Authorized == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Authorized.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DeleteConditions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.IfMatch)
 	if z.IfMatchSize == nil {
 		o = msgp.AppendNil(o)
@@ -21,6 +89,21 @@ func (z *DeleteConditions) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendInt64(o, *z.IfMatchLastModified)
+	}
+	if z.Access == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		if z.Access.Authorized == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Access.Authorized.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Access", "Authorized")
+				return
+			}
+		}
 	}
 	return
 }
@@ -80,6 +163,54 @@ func (z *DeleteConditions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Access = nil
+		} else {
+			if z.Access == nil {
+				z.Access = new(AccessCondition)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Access")
+				return
+			}
+			for zb0002 > 0 {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Access.Authorized = nil
+				} else {
+					if z.Access.Authorized == nil {
+						z.Access.Authorized = new(Attributes)
+					}
+					bts, err = z.Access.Authorized.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Access", "Authorized")
+						return
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -105,16 +236,41 @@ func (z *DeleteConditions) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
+	if z.Access == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1
+		if z.Access.Authorized == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Access.Authorized.Msgsize()
+		}
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z WriteConditions) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *WriteConditions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.IfMatch)
 	o = msgp.AppendString(o, z.IfNoneMatch)
+	if z.Access == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		if z.Access.Authorized == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Access.Authorized.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Access", "Authorized")
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -143,6 +299,54 @@ func (z *WriteConditions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Access = nil
+		} else {
+			if z.Access == nil {
+				z.Access = new(AccessCondition)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Access")
+				return
+			}
+			for zb0002 > 0 {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Access.Authorized = nil
+				} else {
+					if z.Access.Authorized == nil {
+						z.Access.Authorized = new(Attributes)
+					}
+					bts, err = z.Access.Authorized.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Access", "Authorized")
+						return
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,7 +360,17 @@ func (z *WriteConditions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z WriteConditions) Msgsize() (s int) {
+func (z *WriteConditions) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.IfMatch) + msgp.StringPrefixSize + len(z.IfNoneMatch)
+	if z.Access == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1
+		if z.Access.Authorized == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Access.Authorized.Msgsize()
+		}
+	}
 	return
 }

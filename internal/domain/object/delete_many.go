@@ -100,6 +100,8 @@ func (h *objectRequest) planPagedDeletion(value *objectValue, input *DeleteInput
 	// The other attributes would only enlarge the command.
 	version.Attributes, paged.Version = Attributes{Lock: version.Attributes.Lock}, &version
 	request := deleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
+	// The page is immutable, so the check above holds at the commit.
+	request.Conditions.Access = nil
 	return &pagedDeletion{Delete: request, Page: *paged}
 }
 

@@ -24,11 +24,15 @@ type requester struct {
 	credential *catalog.AccessKey
 	// catalog is the Map under which the request was authorized.
 	catalog *catalog.Map
+	// hadCatalogLease is the result of HoldsCatalogLease before the first Map of the request was read.
+	hadCatalogLease bool
 	// throttle paces the large transfers and computations of the tenant. It is set when the request is admitted.
 	throttle   *admission.Tenant
 	conditions access.ConditionCache
 	// evaluationErr is set once evaluateRules has returned false without an evaluation.
 	evaluationErr atomic.Pointer[error]
+	// denyingBucket is the entry whose policy or ACL has last denied an action, or nil.
+	denyingBucket atomic.Pointer[catalog.Bucket]
 }
 
 func (r *requester) tenant() catalog.TenantID { return r.credential.Tenant }
@@ -89,7 +93,7 @@ func (r *requester) checkCredential(m *catalog.Map) error {
 func (r *requester) selectAccount(tenant catalog.TenantID) catalog.TenantID {
 	if tenant == access.Anonymous {
 		if bucket := r.catalog.FindBucketByName(r.request.bucketName); bucket != nil {
-			return ^bucket.Tenant
+			return admission.MakeUnsignedID(bucket.Tenant)
 		}
 	}
 	return tenant

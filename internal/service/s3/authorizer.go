@@ -31,6 +31,8 @@ type authorizer struct {
 	// extraActions holds the permissions that headers of the request require besides action.
 	extraActions []access.Action
 	needsVersion bool
+	// comparisonReader, if set, authorizes the read of the version that a conditional write compares.
+	comparisonReader *authorizer
 	// sharing holds the documents under which start ran.
 	sharing     *sharing
 	constraints writeConstraints
@@ -84,7 +86,7 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	if err := a.requester.checkCredential(m); err != nil {
 		return err
 	}
-	bucket := m.FindBucket(a.bucket.ID)
+	bucket := findEntry(m, a.bucket)
 	switch {
 	case bucket.IsFinished() && m.FindBucketByName(bucket.Name) != nil:
 		// The name now belongs to a new bucket, which a retry reaches.
@@ -111,6 +113,12 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	case bucket.Revision != a.bucket.Revision:
 		// AuthorizeVersion decides under a.bucket.
 		err = errAccessChanged
+	}
+	if err == nil && a.comparisonReader != nil {
+		err = a.comparisonReader.checkCatalog(m)
+	}
+	if object.GetCode(err) == object.CodeAccessDenied {
+		a.requester.denyingBucket.Store(bucket)
 	}
 	if err != nil {
 		return err
@@ -172,7 +180,7 @@ func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
 // mayRead reports whether the requester may also perform action on version, which it has just read.
 func (a *authorizer) mayRead(action access.Action, version *object.Attributes) bool {
 	other := authorizer{
-		requester: a.requester, action: action, bucket: a.requester.handler.catalog.Current().FindBucket(a.bucket.ID), key: a.key,
+		requester: a.requester, action: action, bucket: findEntry(a.requester.handler.catalog.Current(), a.bucket), key: a.key,
 	}
 	return other.AuthorizeVersion(version) == nil
 }
@@ -227,6 +235,7 @@ func (a *authorizer) newDenial(action access.Action) error {
 	if err := a.requester.evaluationErr.Load(); err != nil {
 		return *err
 	}
+	a.requester.denyingBucket.Store(a.bucket)
 	return newError(object.CodeAccessDenied, "The requester may not perform s3:%s on bucket=%q key=%q.", action, a.bucket.Name, a.key)
 }
 

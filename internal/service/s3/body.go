@@ -185,7 +185,7 @@ func (r *request) openPayload(permit *admission.Permit) (payload object.Payload,
 func (r *request) readDocument(permit *admission.Permit, estimateResponseMemory func(documentSize int64) int64) error {
 	limit := r.operation.maxDocumentSize
 	if limit == 0 && r.exchange.ContentLength == 0 {
-		return reserveMemory(permit, estimateResponseMemory(0))
+		return reserveDocumentMemory(permit, estimateResponseMemory(0))
 	}
 	payload, err := r.openPayload(permit)
 	if err != nil {
@@ -195,7 +195,7 @@ func (r *request) readDocument(permit *admission.Permit, estimateResponseMemory 
 		if payload.Size != object.UnknownSize {
 			limit = payload.Size
 		}
-		if err := reserveMemory(permit, documentMemoryFactor*limit+estimateResponseMemory(limit)); err != nil {
+		if err := reserveDocumentMemory(permit, documentMemoryFactor*limit+estimateResponseMemory(limit)); err != nil {
 			return err
 		}
 		if r.document, err = io.ReadAll(io.LimitReader(payload.Reader, limit+1)); err != nil {
@@ -209,6 +209,13 @@ func (r *request) readDocument(permit *admission.Permit, estimateResponseMemory 
 		return newError(object.CodeIncompleteBody, "The body does not have the declared length of %d bytes.", payload.Size)
 	}
 	return verifyDocument(r.document, payload)
+}
+
+func reserveDocumentMemory(permit *admission.Permit, size int64) error {
+	if !permit.ReserveDocumentMemory(size) {
+		return errSlowDown
+	}
+	return nil
 }
 
 func verifyDocument(document []byte, payload object.Payload) (err error) {

@@ -93,6 +93,9 @@ func (h bucketHandler) createBucket() error {
 	}
 	creation := &controlapi.BucketCreation{Tenant: h.requester.tenant(), Name: h.request.bucketName, Policy: policy, Configurations: documents}
 	_, err := h.target.changeBucket(controlapi.BucketChange{Create: creation})
+	if rpc.GetCode(err) == rpc.CodeConflict {
+		h.requester.settleOwnDeletion(h.request.bucketName)
+	}
 	switch existing := h.requester.catalog.FindBucketByName(h.request.bucketName); {
 	case err == nil:
 	case rpc.GetCode(err) != rpc.CodeConflict:

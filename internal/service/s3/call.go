@@ -74,6 +74,7 @@ func (c *call) run() error {
 	if err := c.request.parseTarget(c.handler.domains); err != nil {
 		return err
 	}
+	c.requester.hadCatalogLease = c.handler.catalog.HoldsCatalogLease()
 	c.requester.catalog = c.handler.catalog.Current()
 	cors := corsHandler{request: &c.request, requester: &c.requester, response: &c.response}
 	if c.request.Method == "OPTIONS" {
@@ -105,7 +106,7 @@ func (c *call) run() error {
 		return err
 	}
 	if err := c.target.authorize(); err != nil {
-		return err
+		return c.requester.confirmDenial(err)
 	}
 	if c.request.operation.isAnsweredFromCatalog() {
 		if err := c.requester.confirmCatalog(c.target.bucket); err != nil {
@@ -123,7 +124,7 @@ func (c *call) run() error {
 	}
 	err := c.handleOperation()
 	c.permit.ReleaseSlots(object.GetCode(err) == object.CodeNoSuchKey)
-	return c.requester.explainImplicitCondition(err)
+	return c.requester.explainImplicitCondition(c.requester.confirmDenial(err))
 }
 
 // reserveMemory admits a request that buffers size bytes.

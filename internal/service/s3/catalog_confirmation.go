@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/rand"
 	"time"
 
@@ -56,6 +57,29 @@ func (r *requester) confirmCatalog(bucket *catalog.Bucket) error {
 	return nil
 }
 
+// confirmDenial returns err, unless that is a denial by a policy or ACL that may have been replaced.
+func (r *requester) confirmDenial(err error) error {
+	if object.GetCode(err) != object.CodeAccessDenied {
+		return err
+	}
+	return cmp.Or(r.confirmDenyingBucket(), err)
+}
+
+// confirmDenyingBucket fails unless r.denyingBucket is nil or current. A denied request reaches no node that would check its revision.
+func (r *requester) confirmDenyingBucket() error {
+	bucket := r.denyingBucket.Load()
+	if bucket == nil || r.hadCatalogLease {
+		return nil
+	}
+	if err := r.confirmCatalog(bucket); err != nil {
+		return err
+	}
+	if findEntry(r.catalog, bucket).Revision != bucket.Revision {
+		return errAccessChanged
+	}
+	return nil
+}
+
 // confirmPurge refreshes r.catalog before bucket counts as absent, because no process waits for the cancellation of a purge.
 // Nodes can show a cancellation, and only the controllers can rule one out.
 func (r *requester) confirmPurge(bucket *catalog.Bucket) error {
@@ -64,7 +88,7 @@ func (r *requester) confirmPurge(bucket *catalog.Bucket) error {
 		return syncErr
 	}
 	r.catalog = r.handler.catalog.Current()
-	if r.catalog.FindBucket(bucket.ID).State == catalog.BucketPurging {
+	if findEntry(r.catalog, bucket).State == catalog.BucketPurging {
 		return syncErr
 	}
 	return nil

@@ -21,6 +21,8 @@ type staleCatalog struct {
 
 func (c *staleCatalog) Current() *catalog.Map { return c.cached.Load() }
 
+func (c *staleCatalog) HoldsCatalogLease() bool { return false }
+
 func (c *staleCatalog) Sync() error { return errors.New("no controller is reachable") }
 
 func (c *staleCatalog) Read(key catalog.Key, options register.ReadOptions) (result register.ReadResult, _ error) {

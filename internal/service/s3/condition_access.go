@@ -3,41 +3,51 @@ package s3
 import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/transport/rpc"
 )
 
 // authorizeComparison requires the permission to read the version that a conditional write compares, because the result
 // discloses its ETag, size or time. failsIfAbsent means that the write gets NoSuchKey without that version.
-func (a *authorizer) authorizeComparison(versionID object.VersionID, failsIfAbsent bool) error {
+// The result is nil unless the permission depends on the version.
+func (a *authorizer) authorizeComparison(versionID object.VersionID, failsIfAbsent bool) (*object.AccessCondition, error) {
 	action := access.GetObject.ForVersion(string(versionID))
-	if !a.sharing.DependsOnVersion(a.requester.tenant(), action) {
-		return a.requireAction(action)
-	}
 	reader := &authorizer{requester: a.requester, action: action, bucket: a.bucket, key: a.key, entryETag: a.entryETag}
 	if err := reader.start(); err != nil {
-		return err
+		return nil, err
 	}
-	_, err := a.requester.handler.objects.Head(object.GetInput{Target: reader.makeTarget(), VersionID: versionID})
-	if code := object.GetCode(err); code == object.CodeNoSuchKey && !failsIfAbsent || code == object.CodeNoSuchVersion ||
-		code == object.CodeMethodNotAllowed {
-		return nil
+	a.comparisonReader = reader
+	if !a.sharing.DependsOnVersion(a.requester.tenant(), action) {
+		return nil, a.requireAction(action)
 	}
-	return err
+	output, err := a.requester.handler.objects.Head(object.GetInput{Target: reader.makeTarget(), VersionID: versionID})
+	code := object.GetCode(err)
+	isAbsent := code == object.CodeNoSuchKey && !failsIfAbsent || code == object.CodeNoSuchVersion || code == object.CodeMethodNotAllowed
+	switch {
+	case err != nil && !isAbsent:
+		return nil, err
+	case a.requester.catalog.ClusterVersion < rpc.ClusterVersion3:
+		return nil, nil //nolint:nilnil // Older coordinators do not evaluate the condition.
+	case isAbsent:
+		return &object.AccessCondition{}, nil
+	}
+	return &object.AccessCondition{Authorized: &object.Attributes{Tags: output.Tags, ACL: output.ACL}}, nil
 }
 
 // authorizeDeleteConditions exempts If-Match=*, as Amazon S3 does.
-func (a *authorizer) authorizeDeleteConditions(input *object.DeleteInput) error {
+func (a *authorizer) authorizeDeleteConditions(input *object.DeleteInput) (err error) {
 	conditions := &input.Conditions
 	if (conditions.IfMatch == "" || conditions.IfMatch == "*") && conditions.IfMatchSize == nil && conditions.IfMatchLastModified == nil {
 		return nil
 	}
-	return a.authorizeComparison(input.VersionID, conditions.IfMatch != "")
+	conditions.Access, err = a.authorizeComparison(input.VersionID, conditions.IfMatch != "")
+	return err
 }
 
 // parseAuthorizedConditions returns the conditions of an operation that creates an object.
 func (u uploader) parseAuthorizedConditions() (object.WriteConditions, error) {
 	conditions, err := u.requester.parseWriteConditions()
 	if err == nil && conditions.IfMatch != "" {
-		err = u.target.authorizer.authorizeComparison("", true)
+		conditions.Access, err = u.target.authorizer.authorizeComparison("", true)
 	}
 	return conditions, err
 }

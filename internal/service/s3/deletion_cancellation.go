@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"time"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/listing"
@@ -31,6 +33,18 @@ func (r *requester) cancelDeletionIfNotEmpty(bucket *catalog.Bucket, key string)
 	return bucket
 }
 
+// settleOwnDeletion waits for a DeleteBucket of the requester's bucket called name, and cancels it after deletionWaitTimeout.
+func (r *requester) settleOwnDeletion(name string) {
+	waiter := target{requester: r, bucket: r.catalog.FindBucketByName(name)}
+	if waiter.bucket == nil || waiter.bucket.Tenant != r.tenant() {
+		return
+	}
+	waiter.waitForDeletion(time.Now().Add(deletionWaitTimeout))
+	if waiter.bucket.State == catalog.BucketDeleting {
+		r.cancelDeletion(waiter.bucket)
+	}
+}
+
 func (h *Handler) hasVersion(key object.Target) bool {
 	list, err := h.objects.ListBareVersions(key, "", 1)
 	return err == nil && len(list.Versions) > 0
@@ -45,7 +59,7 @@ func (c *call) handleOperation() error {
 			return err
 		}
 		c.requester.catalog = c.handler.catalog.Current()
-		if c.requester.catalog.FindBucket(c.target.bucket.ID).Revision == c.target.bucket.Revision {
+		if findEntry(c.requester.catalog, c.target.bucket).Revision == c.target.bucket.Revision {
 			return err
 		}
 		c.response.headers = c.response.headers[:c.response.commonHeaderCount]

@@ -78,6 +78,8 @@ func TestGateway(t *testing.T) {
 		"control-characters": testControlCharactersOutsideKeys, "append-only-parts": testAppendOnlyParts,
 		"unsigned-accounts": testUnsignedRequestsOfTwoOwners, "copy-conditions": testInvalidCopyConditions,
 		"policy-variable": testEscapedPolicyVariable,
+		"commit-compared": testComparisonIsAuthorizedAtCommit, "stale-denial": testDenialAtStaleGateway, "query-limit": testQueryParameterLimit,
+		"resumed-deletion": testRequestsAfterAbandonedDeletion, "transfer-limit": testListingAtTransferLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,8 @@ type Catalog interface {
 	Current() *catalog.Map
 	// Sync returns once Current reflects every change that was committed before the call.
 	Sync() error
+	// HoldsCatalogLease reports whether Current reflects every change of a bucket's configuration that has returned.
+	HoldsCatalogLease() bool
 }
 
 // Controller changes buckets. controlapi.Client implements it.

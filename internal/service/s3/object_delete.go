@@ -89,6 +89,9 @@ func (h objectHandler) deleteObjects() error {
 			entry.Err = h.authorizeDeletion(&entry.Input)
 		}
 	}
+	if err := h.requester.confirmDenyingBucket(); err != nil {
+		return err
+	}
 	h.objects.DeleteMany(deletions)
 	writer := newResultWriter("DeleteResult")
 	for index := range deletions {

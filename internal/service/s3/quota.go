@@ -114,7 +114,7 @@ func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Us
 
 // listQuotas returns the quotas that m has for the owner of q.target.bucket and for that bucket.
 func (q quotaChecker) listQuotas(m *catalog.Map) [2]catalog.Quota {
-	return [...]catalog.Quota{m.FindTenant(q.target.bucket.Tenant).Quota, m.FindBucket(q.target.bucket.ID).Quota}
+	return [...]catalog.Quota{dereference(m.FindTenant(q.target.bucket.Tenant)).Quota, findEntry(m, q.target.bucket).Quota}
 }
 
 // visitQuotas calls visit, with the estimate locked, for each quota of m that applies to q.target.bucket.

@@ -37,7 +37,7 @@ func (t *target) authorize() (err error) {
 		err == nil && (t.request.key != "" || action == "ListBucketVersions") && t.bucket.State == catalog.BucketDeleting {
 		t.bucket = t.requester.cancelDeletionIfNotEmpty(t.bucket, t.request.key)
 		t.waitForDeletion(time.Now().Add(deletionWaitTimeout))
-		if t.bucket.State == catalog.BucketDeleting && action == access.PutObject {
+		if t.bucket.State == catalog.BucketDeleting && errors.Is(err, errBucketDeleting) {
 			t.bucket = t.requester.cancelDeletion(t.bucket)
 		}
 		t.authorizer.bucket = t.bucket
@@ -103,7 +103,7 @@ func (t *target) commitBucketChange(change controlapi.BucketChange) (*controlapi
 		}
 	}
 	if t.bucket != nil {
-		t.bucket = t.requester.catalog.FindBucket(t.bucket.ID)
+		t.bucket = findEntry(t.requester.catalog, t.bucket)
 	}
 	return reply, err
 }
@@ -144,6 +144,6 @@ func (t *target) waitForDeletion(deadline time.Time) {
 	for t.bucket.State == catalog.BucketDeleting && time.Now().Before(deadline) {
 		time.Sleep(deletionPollInterval)
 		t.requester.catalog = t.requester.handler.catalog.Current()
-		t.bucket = t.requester.catalog.FindBucket(t.bucket.ID)
+		t.bucket = findEntry(t.requester.catalog, t.bucket)
 	}
 }

@@ -8,6 +8,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"sync"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	// shareFactor limits a tenant to this multiple of the free requests or memory. One busy tenant therefore
 	// leaves a quarter of the capacity free, and n of them leave 1/(3n+1).
 	shareFactor = 3
+	// All unsigned requests together leave 1/signedReserveDivisor of the capacity that signed requests do not hold. One of their
+	// accounts is limited to unsignedShareFactor times what is free above that reserve, which alone is also three quarters.
+	signedReserveDivisor = 8
+	unsignedShareFactor  = 6
 	// timerInterval is the period of the checks for timeouts while requests wait.
 	timerInterval = 100 * time.Millisecond
 
@@ -63,8 +68,10 @@ type Controller struct {
 type Tenant struct {
 	controller                      *Controller
 	requests, memory, slots, pieces account
-	refusalDebt                     int
-	computationMutex                sync.Mutex
+	// documents is the sibling of memory for documents and responses, which therefore do not queue behind transfers.
+	documents        account
+	refusalDebt      int
+	computationMutex sync.Mutex
 }
 
 // NewController returns a Controller without requests.
@@ -79,10 +86,24 @@ func NewController(limits Limits) *Controller {
 	}
 }
 
-// fitsShare reports whether a pool of fixed capacity has amount for the tenant of a.
-func (p *pool) fitsShare(a *account, amount int64) bool {
+// MakeUnsignedID returns the ID under which the unsigned requests to the buckets of owner are admitted. Other unsigned requests use 0.
+func MakeUnsignedID(owner catalog.TenantID) catalog.TenantID { return ^owner }
+
+func (c *Controller) newTenant(id catalog.TenantID) *Tenant {
+	t, isUnsigned := &Tenant{controller: c}, id == 0 || id > math.MaxInt64
+	t.requests.isUnsigned = isUnsigned
+	t.memory = account{sibling: &t.documents, isUnsigned: isUnsigned}
+	t.documents = account{sibling: &t.memory, isUnsigned: isUnsigned}
+	return t
+}
+
+// fitsShare reports whether a pool of fixed capacity has amount for the tenant of a, which is charged for usage.
+func (p *pool) fitsShare(a *account, usage, amount int64) bool {
 	free := p.capacity - p.used
-	return amount <= free && a.used < shareFactor*free
+	if a.isUnsigned && usage >= unsignedShareFactor*(free-(free+p.unsignedUsed)/signedReserveDivisor) {
+		return false
+	}
+	return amount <= free && usage < shareFactor*free
 }
 
 // Permit is the capacity that one request holds. Only the goroutine of the request calls its methods.
@@ -100,11 +121,11 @@ func (c *Controller) Admit(permit *Permit, id catalog.TenantID, connection Conne
 	c.mutex.Lock()
 	t := c.tenants[id]
 	if t == nil {
-		t = &Tenant{controller: c}
+		t = c.newTenant(id)
 		c.tenants[id] = t
 	}
 	switch {
-	case !c.requests.fitsShare(&t.requests, 1):
+	case !c.requests.fitsShare(&t.requests, t.requests.used, 1):
 		return t.refuseAndUnlock(&c.requests)
 	case c.slots.isOverloadedBy(&t.slots, now):
 		return t.refuseAndUnlock(&c.slots.pool)

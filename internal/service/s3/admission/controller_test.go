@@ -174,6 +174,12 @@ func TestBriefClientCallIsNotAborted(t *testing.T) {
 			time.Sleep(4 * time.Second)
 			slow.EndClientCall(minProgressBytes)
 		}
+		go startRequest(c, quietTenant+1, mebibyte)
+		for range 16 {
+			slow.BeginClientCall()
+			time.Sleep(time.Second)
+			slow.EndClientCall(minProgressBytes / 4)
+		}
 		slow.Release()
 		checkEqual(t, "is aborted", slow.isAborted.Load(), false)
 	})

@@ -13,6 +13,8 @@ const (
 	refusalDivisor   = 2
 	stallDivisor     = 4
 	minProgressBytes = 1 << 20
+	// Whatever the transfers of a tenant hold, its documents and responses may hold 1/documentShareDivisor of the free memory.
+	documentShareDivisor = 8
 )
 
 // Connection is the connection of a request to its client.
@@ -32,11 +34,25 @@ type clientState struct {
 	wasRefused    bool
 }
 
-func canGrantMemory(p *pool, entry *claim) bool { return p.fitsShare(entry.account, entry.amount) }
+func canGrantMemory(p *pool, entry *claim) bool {
+	a := entry.account
+	usage := a.getTenantUsage()
+	if a == &entry.permit.tenant.documents {
+		usage = min(usage, documentShareDivisor*shareFactor*a.used)
+	}
+	return p.fitsShare(a, usage, entry.amount)
+}
 
 // ReserveMemory reports whether the request may buffer size bytes. It replaces an earlier reservation. A request that
 // holds slots is charged for the bytes. It gives its slots up if it must wait, or if size exceeds MaxSlotBytes.
-func (p *Permit) ReserveMemory(size int64) bool {
+func (p *Permit) ReserveMemory(size int64) bool { return p.reserveInAccount(&p.tenant.memory, size) }
+
+// ReserveDocumentMemory is ReserveMemory for the document and the response of a request that transfers no object.
+func (p *Permit) ReserveDocumentMemory(size int64) bool {
+	return p.reserveInAccount(&p.tenant.documents, size)
+}
+
+func (p *Permit) reserveInAccount(a *account, size int64) bool {
 	if size <= maxUnreservedSize && !p.hasMemory {
 		return true
 	}
@@ -47,7 +63,7 @@ func (p *Permit) ReserveMemory(size int64) bool {
 		c.mutex.Unlock()
 		return true
 	}
-	p.memory = claim{account: &t.memory, amount: min(size, c.memory.capacity), permit: p}
+	p.memory = claim{account: a, amount: min(size, c.memory.capacity), permit: p}
 	isAvailable := c.memory.mayBypassQueue(&p.memory)
 	switch {
 	case !p.hasSlots:
@@ -62,7 +78,7 @@ func (p *Permit) ReserveMemory(size int64) bool {
 		c.memory.grant(&p.memory, now)
 		c.mutex.Unlock()
 		p.hasMemory = true
-	case c.isMemoryDelayedLocked(&t.memory, now):
+	case c.isMemoryDelayedLocked(a, now):
 		t.refuseAndUnlock(&c.memory)
 	default:
 		p.hasMemory = c.waitAndUnlock(&c.memory, &p.memory, now)
@@ -140,7 +156,7 @@ func (c *Controller) applyMemoryTimeoutsLocked(now time.Time) {
 func (c *Controller) findVictimLocked(now time.Time) (victim *claim) {
 	var neediest *account
 	for _, a := range c.memory.backlogged {
-		if neediest == nil || a.used < neediest.used {
+		if neediest == nil || a.getTenantUsage() < neediest.getTenantUsage() {
 			neediest = a
 		}
 	}
@@ -150,7 +166,8 @@ func (c *Controller) findVictimLocked(now time.Time) (victim *claim) {
 	for _, entry := range c.memory.holders {
 		blockedAfter := time.Duration(entry.permit.client.blockedAfter.Load())
 		isStalled := blockedAfter > 0 && now.Sub(entry.since)-blockedAfter >= c.maxWait/stallDivisor
-		if isStalled && entry.account.used-entry.amount >= neediest.used && (victim == nil || entry.account.used > victim.account.used) {
+		usage := entry.account.getTenantUsage()
+		if isStalled && usage-entry.amount >= neediest.getTenantUsage() && (victim == nil || usage > victim.account.getTenantUsage()) {
 			victim = entry
 		}
 	}

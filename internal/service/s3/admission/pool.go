@@ -23,7 +23,9 @@ type pool struct {
 	canGrant func(p *pool, entry *claim) bool
 
 	used int64
-	// activeCount counts the accounts whose usage is not zero.
+	// unsignedUsed is the usage of all accounts with isUnsigned.
+	unsignedUsed int64
+	// activeCount counts the tenants whose usage is not zero.
 	activeCount int64
 	holders     []*claim
 	// backlogged holds the accounts whose queues are not empty.
@@ -41,6 +43,18 @@ type account struct {
 	queue []*claim
 	// changedAt is the time of the last grant or release.
 	changedAt time.Time
+	// sibling is the other account of the tenant in the same pool, or nil.
+	sibling *account
+	// isUnsigned is set in the pools of fixed capacity for the accounts of requests without a signature.
+	isUnsigned bool
+}
+
+// getTenantUsage returns the usage of a and its sibling.
+func (a *account) getTenantUsage() int64 {
+	if a.sibling == nil {
+		return a.used
+	}
+	return a.used + a.sibling.used
 }
 
 // claim is an amount that a request holds or waits for.
@@ -62,11 +76,14 @@ type claim struct {
 
 func (p *pool) addUsage(a *account, amount int64, now time.Time) {
 	p.used += max(a.used+amount-p.privateAmount, 0) - max(a.used-p.privateAmount, 0)
-	if a.used == 0 {
+	if a.isUnsigned {
+		p.unsignedUsed += amount
+	}
+	if a.getTenantUsage() == 0 {
 		p.activeCount++
 	}
 	a.used, a.changedAt = a.used+amount, now
-	if a.used == 0 {
+	if a.getTenantUsage() == 0 {
 		p.activeCount--
 	}
 }
@@ -123,7 +140,8 @@ func (p *pool) dequeue(a *account) *claim {
 func (p *pool) dequeueNext() *claim {
 	var next *account
 	for _, a := range p.backlogged {
-		isBetter := next == nil || a.used < next.used || a.used == next.used && a.queue[0].since.Before(next.queue[0].since)
+		isBetter := next == nil || a.getTenantUsage() < next.getTenantUsage() ||
+			a.getTenantUsage() == next.getTenantUsage() && a.queue[0].since.Before(next.queue[0].since)
 		if isBetter && p.canGrant(p, a.queue[0]) {
 			next = a
 		}

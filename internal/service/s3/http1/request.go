@@ -14,6 +14,9 @@ import (
 // MaxHeadSize bounds a request line with its headers, and also the trailers of a chunked body.
 const MaxHeadSize = 20 << 10
 
+// maxFieldCount bounds the parsed headers, each of which takes up to 8 times the bytes of its line.
+const maxFieldCount = 1024
+
 // Exchange is one request and its response. Its strings stay valid after the request, but Headers does not.
 type Exchange struct {
 	// RawPath and RawQuery are exactly what the client sent.
@@ -168,6 +171,9 @@ func appendFields(fields sigv4.Fields, lines string) (sigv4.Fields, error) {
 		field := sigv4.Field{Name: name, Value: trimWhitespace(value)}
 		if !found || !isValidField(field) {
 			return nil, &protocolError{400, "a header is malformed"}
+		}
+		if len(fields) == maxFieldCount {
+			return nil, &protocolError{431, "the request has more than " + strconv.Itoa(maxFieldCount) + " headers"}
 		}
 		fields = append(fields, field)
 	}

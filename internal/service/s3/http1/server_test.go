@@ -156,6 +156,7 @@ var framingTests = map[string]string{
 	putHead + "Host: h\r\n\r\n":                                                  "400",
 	putHead + "Expect: other\r\n\r\n":                                            "200 /|200 /next",
 	putHead + strings.Repeat("A: b\r\n", MaxHeadSize/6) + "\r\n":                 "431",
+	putHead + strings.Repeat("A:\r\n", maxFieldCount) + "\r\n":                   "431",
 
 	"PUT / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n": "501",
 	"GET / HTTP/1.1\r\n\r\n":                               "400",

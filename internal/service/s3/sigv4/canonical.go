@@ -82,9 +82,10 @@ func (s *scope) signRequest(request *Request, canonicalPath []byte, signedHeader
 	text = append(append(text, request.Method...), '\n')
 	text = append(append(text, canonicalPath...), '\n')
 	text = append(appendCanonicalQuery(text, request.Query), '\n')
+	headers := makeHeaderIndex(request.Headers)
 	for name := range strings.SplitSeq(signedHeaders, ";") {
 		text = append(append(text, name...), ':')
-		text = append(appendHeaderValues(text, request.Headers, name, true), '\n')
+		text = append(appendHeaderValues(text, headers.findCandidates(name), name, true), '\n')
 	}
 	text = append(append(text, '\n'), signedHeaders...)
 	text = append(append(text, '\n'), payloadHash...)

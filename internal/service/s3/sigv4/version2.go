@@ -72,9 +72,10 @@ func (s *Signature) buildStringToSignV2(request *Request, path string) []byte {
 	} {
 		text = append(append(text, line...), '\n')
 	}
+	headers := makeHeaderIndex(request.Headers)
 	for _, name := range appendSortedNames(nil, request.Headers, amazonPrefix) {
 		text = append(append(text, name...), ':')
-		text = append(appendHeaderValues(text, request.Headers, name, false), '\n')
+		text = append(appendHeaderValues(text, headers.findCandidates(name), name, false), '\n')
 	}
 	text = append(text, path...)
 	separator := byte('?')
