@@ -127,7 +127,7 @@ type statusReply struct {
 // versionRange excludes both ends.
 type versionRange struct{ After, Before version.Version }
 
-// settlementRequest states that the partition is settled through Revision once a quorum has stored ObsoleteRanges.
+// settlementRequest stores ObsoleteRanges or, once a quorum has done that, states that the partition is settled through Revision.
 type settlementRequest struct {
 	Header         header
 	ObsoleteRanges []versionRange

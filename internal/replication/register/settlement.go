@@ -160,11 +160,19 @@ func (s *Server) handleSettle(caller rpc.Peer, request *header) (*rpc.Empty, err
 	if err != nil {
 		return nil, err
 	}
-	r := newBallotRound(c, storeSettlementMethod, nil)
-	r.Hedge = &s.writeHedge
-	_, err = runBallotRound(c, r, func(h header) *settlementRequest {
-		return &settlementRequest{Header: h, ObsoleteRanges: ranges, Revision: m.Revision}
-	})
+	runRound := func(ranges obsoleteRanges, revision catalog.Revision) error {
+		r := newBallotRound(c, storeSettlementMethod, nil)
+		r.Hedge = &s.writeHedge
+		_, err := runBallotRound(c, r, func(h header) *settlementRequest {
+			return &settlementRequest{Header: h, ObsoleteRanges: ranges, Revision: revision}
+		})
+		return err
+	}
+	// No voter may report the revision before a quorum has stored the ranges.
+	err = runRound(ranges, 0)
+	if err == nil {
+		err = runRound(nil, m.Revision)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.coversAllPrimaries = c.coversAllPrimaries || err == nil
@@ -207,18 +215,17 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 	if err != nil {
 		return nil, err
 	}
-	err = d.update(func(batch *replicaBatch) error {
+	if request.Revision != 0 {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.raiseSettledRevisionLocked(request.Revision)
+		return &rpc.Empty{}, nil
+	}
+	return &rpc.Empty{}, d.update(func(batch *replicaBatch) error {
 		state := d.editStateLocked(batch)
 		state.ObsoleteRanges = mergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
 		return d.voteLocked(batch, request.Header)
 	})
-	if err != nil {
-		return nil, err
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.raiseSettledRevisionLocked(request.Revision)
-	return &rpc.Empty{}, nil
 }
 
 // checkQueuedProposals refuses a client's probe while a write to one of its keys from an earlier revision is not durable.
