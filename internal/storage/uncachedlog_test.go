@@ -14,7 +14,13 @@ func TestReadWithoutCachesOnFullFilesystem(t *testing.T) {
 	for _, testCase := range []struct {
 		size                     int
 		isInSegment, isRestarted bool
-	}{{maxInlineBytes, false, false}, {maxInlineBytes, true, false}, {1000, false, false}, {maxInlineBytes, true, true}, {1000, false, true}} {
+	}{
+		{size: maxInlineBytes},
+		{size: maxInlineBytes, isInSegment: true},
+		{size: maxInlineBytes, isInSegment: true, isRestarted: true},
+		{size: 1000},
+		{size: 1000, isRestarted: true},
+	} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			t.Parallel()
 			filesystem, stored := newFaultFS(), generateIncompressibleBytes(testCase.size)
