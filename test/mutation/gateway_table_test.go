@@ -20,7 +20,7 @@ var gatewayGroups = []mutationGroup{
 		{"purge-is-confirmed", "service/s3/auth.go", "bucket.State == catalog.BucketPurging", "false"},
 		{"comparison-needs-read", "service/s3/condition_access.go", "action: action, bucket", "action: a.action, bucket"},
 		{"comparison-is-reauthorized", "service/s3/condition_access.go", "a.comparisonReader = reader", ""},
-		{"compared-access-is-unchanged", "service/s3/condition_access.go", "a.requester.catalog.ClusterVersion < rpc.ClusterVersion3", "true"},
+		{"compared-access-is-unchanged", "service/s3/condition_access.go", "< rpc.ClusterVersion3", "<= rpc.ClusterVersion3"},
 		{"dropped-bucket-is-deleted", "service/s3/dropped_buckets.go", "return &dropped", "return nil"},
 		{"denial-is-confirmed", "service/s3/catalog_confirmation.go", "bucket == nil || r.hadCatalogLease", "true"},
 		{"denied-entry-is-confirmed", "service/s3/object_delete.go", "h.requester.confirmDenyingBucket()", "error(nil)"},
