@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,51 @@ func TestRollbackWithinOneRevisionRenewsNoAllowance(t *testing.T) {
 	requireCode(t, expireAllowance(), rpc.CodeConflict)
 }
 
+// From cluster version 3, spending an allowance takes a revision, so the same rollback needs a restore.
+func TestRollbackAcrossARevisionRenewsNoAllowance(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16, "node-down-after=1h")
+	nodes, bucket := c.startNodes(5), c.createBucket("footage")
+	removal := controlapi.BucketRemoval{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalExpiry, ObjectCount: 20_000}
+	c.administer(controlapi.AdminChange{ResetBreaker: &controlapi.BreakerReset{Tenant: 1, Allowance: 20_000}})
+	makeRequest := func() controlapi.PermitRequest {
+		return controlapi.PermitRequest{
+			Epoch: nodes[1].Current().Epoch, ClusterTime: c.getStatus().ClusterTime, Removals: []controlapi.BucketRemoval{removal},
+			Lease: testutil.MustSucceed(c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1}).AcquireLease("expirer")),
+		}
+	}
+	request := makeRequest()
+	c.stopControllers(1)
+	revert := c.copyDisks(1)
+	c.startControllers(1)
+	testutil.MustSucceed(c.newClient(rpc.NodePeer(1)).RequestPermit(request))
+	spentAt := time.UnixMilli(c.getStatus().ClusterTime)
+	testutil.WaitUntil(t, testTimeout, "cluster time advanced", func() bool { return nodes[1].ClusterTime().Sub(spentAt) > 3*time.Second })
+
+	revert()
+	seenTime := nodes[1].ClusterTime().UnixMilli()
+	c.startControllers(1)
+	testutil.WaitUntil(t, testTimeout, "the fork was found", func() bool { return c.getStatus().ForkEvidence != "" })
+	_, err := c.newClient(rpc.NodePeer(1)).RequestPermit(request)
+	requireCode(t, err, rpc.CodeUnavailable)
+
+	backup := testutil.MustSucceed(c.admin.Backup())
+	c.eraseControllers(1)
+	c.startControllers(1)
+	testutil.MustSucceed(c.admin.Restore(backup, false))
+	if clusterTime := min(c.getStatus().ClusterTime, nodes[1].ClusterTime().UnixMilli()); clusterTime < seenTime {
+		t.Errorf("cluster_time_ms=%d, expected at least %d", clusterTime, seenTime)
+	}
+	c.administer(controlapi.AdminChange{ResumeRemovals: true})
+	c.syncFollower(nodes[1].Follower)
+	_, err = c.newClient(rpc.NodePeer(1)).RequestPermit(makeRequest())
+	requireCode(t, err, rpc.CodeConflict)
+	if !strings.Contains(err.Error(), "breaker") {
+		t.Errorf("error=%v, expected the refusal of a breaker", err)
+	}
+}
+
 func TestRestartedControllersAcceptNoChangeBeforeTheNodesPoll(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, useShortTimeouts)
@@ -88,10 +134,13 @@ func TestRestartedControllersAcknowledgeNoChangeWithoutNodes(t *testing.T) {
 	c.startControllers(1)
 	_, err := c.admin.CreateTenant("studio")
 	requireCode(t, err, rpc.CodeUnavailable)
+	_, err = c.admin.ChangeBucket(makeBucketCreation("footage"))
+	requireCode(t, err, rpc.CodeUnavailable)
 	for node := range ring.NodeID(3) {
 		c.syncFollower(c.startFollower(rpc.NodePeer(node + 1)))
 	}
 	testutil.MustSucceed(c.admin.CreateTenant("studio"))
+	testutil.MustSucceed(c.admin.ChangeBucket(makeBucketCreation("footage")))
 }
 
 func TestRolledBackAndLaggingControllersElectNoLeader(t *testing.T) {
