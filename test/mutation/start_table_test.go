@@ -27,6 +27,7 @@ var startGroups = []mutationGroup{
 		{"reproposal-keeps-content-version", "replication/register/resolve.go", "c.markRepeated(proposals[position].Record)", ""},
 		{"reinstated-record-descends", "replication/register/forgotten_writes.go", " || !record.descendsFrom(&current)", ""},
 		{"reinstated-write-has-authority", "replication/register/forgotten_writes.go", " || predatesRestriction(m, key, record)", ""},
+		{"discarded-epoch-needs-order", "replication/register/acceptor.go", "err = checkEpochNotDiscarded(d)", ""},
 		{"returned-disk-needs-idle-replacement", "replication/register/returned_disks.go", "> disk.LastIncarnation", "> 1<<30"},
 		{"returned-disk-needs-same-placement", "replication/register/returned_disks.go", "placement.Epoch > disk.Epoch", "false"},
 		{"returned-disk-was-refilled", "replication/register/returned_disks.go", "< disk.LostIncarnation", "> 1<<30"},

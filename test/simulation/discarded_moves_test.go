@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/admin"
@@ -15,6 +16,19 @@ import (
 )
 
 func TestPlacementThatARestoreHasDiscardedIsReportedAndRebuilt(t *testing.T) {
+	checkDiscardedPlacement(t, func(*scenario, ring.Placement) {})
+}
+
+func TestMoveDoesNotRecoverADiscardedPlacement(t *testing.T) {
+	checkDiscardedPlacement(t, func(s *scenario, restored ring.Placement) {
+		s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.findHost(1).makeSelector()}})
+		s.waitForPlacement(func(placement ring.Placement) bool { return placement.Epoch > restored.Epoch })
+		s.world.RunFor(30 * time.Second)
+	})
+}
+
+// checkDiscardedPlacement requires that a partition with a discarded placement still needs a rebuild order after afterRestore.
+func checkDiscardedPlacement(t *testing.T, afterRestore func(*scenario, ring.Placement)) {
 	runForPolicies(t, func(s *scenario) {
 		backup := testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
 		placement := testutil.MustSucceed(s.getMap().Locate(s.key))
@@ -27,6 +41,7 @@ func TestPlacementThatARestoreHasDiscardedIsReportedAndRebuilt(t *testing.T) {
 		var put *operation
 		s.runTask(func() { put = s.putObject(s.key, 100, object.PutInput{}) })
 		s.restoreWithoutNodeCatalogs(backup)
+		afterRestore(s, placement)
 
 		observer := startObserver(s.cluster)
 		s.runUntil(time.Minute, func() error {
@@ -41,6 +56,7 @@ func TestPlacementThatARestoreHasDiscardedIsReportedAndRebuilt(t *testing.T) {
 		if len(lost) != 1 || lost[0].ID != placement.Partition || lost[0].PossibleLoss != register.LossAfterMove {
 			s.t.Fatalf("partitions=%+v, expected only partition=%v", lost, placement.Partition)
 		}
+		order.OrderRebuild.Partitions[0].Epoch = testutil.MustSucceed(s.getMap().Locate(s.key)).Epoch
 		s.applyChange(order)
 		s.runUntil(time.Minute, observer.expectSafeReport())
 		s.requireETag(s.key, put.added.etag)

@@ -50,9 +50,16 @@ type Delta struct {
 	LastDroppedBucket uint64 `msg:",omitempty"`
 	// NodeIDFloor is a ring.NodeID, or 0 if it does not change.
 	NodeIDFloor uint32 `msg:",omitempty"`
+	// SkippedEpochs adds ranges to those of the Map.
+	SkippedEpochs []EpochRange `msg:",omitempty"`
 
 	// RevokedIdentities adds gateways and administrators, in the form ROLE-ID, to those already revoked.
 	RevokedIdentities []string `msg:",omitempty"`
+}
+
+// EpochRange is a range of ring epochs that excludes both ends.
+type EpochRange struct {
+	After, Before ring.Epoch
 }
 
 // RingChanges holds the new placements of one ring.
@@ -130,6 +137,7 @@ func (m *Map) Snapshot() *Delta {
 		Buckets:           slices.Collect(m.AllBuckets()),
 		LastDroppedBucket: uint64(m.LastDroppedBucket),
 		NodeIDFloor:       uint32(m.NodeIDFloor),
+		SkippedEpochs:     m.SkippedEpochs,
 		RevokedIdentities: m.listRevokedIdentities(),
 	}
 }

@@ -17,8 +17,8 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -92,9 +92,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RevokedIdentities == nil {
+	if z.SkippedEpochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -343,11 +347,33 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.NodeIDFloor)
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "SkippedEpochs"
+			o = append(o, 0xad, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedEpochs)))
+			for za0014 := range z.SkippedEpochs {
+				// map header, size 2
+				// string "After"
+				o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+				o, err = z.SkippedEpochs[za0014].After.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedEpochs", za0014, "After")
+					return
+				}
+				// string "Before"
+				o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+				o, err = z.SkippedEpochs[za0014].Before.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedEpochs", za0014, "Before")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
-			for za0014 := range z.RevokedIdentities {
-				o = msgp.AppendString(o, z.RevokedIdentities[za0014])
+			for za0015 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0015])
 			}
 		}
 	}
@@ -852,26 +878,78 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NodeIDFloor")
 				return
 			}
-		case "RevokedIdentities":
+		case "SkippedEpochs":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokedIdentities")
+				err = msgp.WrapError(err, "SkippedEpochs")
 				return
 			}
 			if zb0016 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0016) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0016]
+			if cap(z.SkippedEpochs) >= int(zb0016) {
+				z.SkippedEpochs = (z.SkippedEpochs)[:zb0016]
 			} else {
-				z.RevokedIdentities = make([]string, zb0016)
+				z.SkippedEpochs = make([]EpochRange, zb0016)
 			}
-			for za0014 := range z.RevokedIdentities {
-				z.RevokedIdentities[za0014], bts, err = msgp.ReadStringBytes(bts)
+			for za0014 := range z.SkippedEpochs {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokedIdentities", za0014)
+					err = msgp.WrapError(err, "SkippedEpochs", za0014)
+					return
+				}
+				for zb0017 > 0 {
+					zb0017--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SkippedEpochs", za0014)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "After":
+						bts, err = z.SkippedEpochs[za0014].After.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SkippedEpochs", za0014, "After")
+							return
+						}
+					case "Before":
+						bts, err = z.SkippedEpochs[za0014].Before.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SkippedEpochs", za0014, "Before")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SkippedEpochs", za0014)
+							return
+						}
+					}
+				}
+			}
+		case "RevokedIdentities":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedIdentities")
+				return
+			}
+			if zb0018 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RevokedIdentities) >= int(zb0018) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0018]
+			} else {
+				z.RevokedIdentities = make([]string, zb0018)
+			}
+			for za0015 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0015], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedIdentities", za0015)
 					return
 				}
 			}
@@ -982,10 +1060,83 @@ func (z *Delta) Msgsize() (s int) {
 			s += z.Buckets[za0013].Msgsize()
 		}
 	}
-	s += 18 + msgp.Uint64Size + 12 + msgp.Uint32Size + 18 + msgp.ArrayHeaderSize
-	for za0014 := range z.RevokedIdentities {
-		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0014])
+	s += 18 + msgp.Uint64Size + 12 + msgp.Uint32Size + 14 + msgp.ArrayHeaderSize
+	for za0014 := range z.SkippedEpochs {
+		s += 1 + 6 + z.SkippedEpochs[za0014].After.Msgsize() + 7 + z.SkippedEpochs[za0014].Before.Msgsize()
 	}
+	s += 18 + msgp.ArrayHeaderSize
+	for za0015 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0015])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EpochRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "After"
+	o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	// string "Before"
+	o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+	o, err = z.Before.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EpochRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "After":
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "Before":
+			bts, err = z.Before.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Before")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EpochRange) Msgsize() (s int) {
+	s = 1 + 6 + z.After.Msgsize() + 7 + z.Before.Msgsize()
 	return
 }
 

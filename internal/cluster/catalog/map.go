@@ -43,6 +43,8 @@ type Map struct {
 	LastDroppedBucket BucketID
 	// NodeIDFloor is above the IDs of the nodes that a forced restore may have dropped, from rpc.ClusterVersion3.
 	NodeIDFloor ring.NodeID
+	// SkippedEpochs holds the ring epochs that each restore has skipped, from rpc.ClusterVersion3.
+	SkippedEpochs []EpochRange
 
 	// hashes holds the chain hashes of the latest consecutive revisions.
 	hashes        *btree.Map[Revision, uint64]

@@ -78,6 +78,9 @@ func (s *Server) handlePrepare(caller rpc.Peer, request *prepareRequest) (*statu
 		err = checkRevision(d.m, request.Revision)
 	}
 	if err == nil {
+		err = checkEpochNotDiscarded(d)
+	}
+	if err == nil {
 		err = d.prepare(request, d.placement)
 	}
 	return d.replyWithStatus(err)

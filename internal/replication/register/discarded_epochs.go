@@ -1,24 +1,51 @@
 package register
 
 import (
+	"slices"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
 )
 
-// isEpochDiscarded reports whether promise belongs to a placement that a restore of the controllers has omitted from m.
-// No ballot of placement can exceed it, which keeps the voters of an outdated list from serving.
+// isEpochDiscarded reports whether promise belongs to a placement that a restore of the controllers has omitted from m,
+// and that no rebuild order has followed.
 func isEpochDiscarded(m *catalog.Map, placement ring.Placement, promise version.Ballot) bool {
-	return placement.Epoch < promise.Epoch && promise.Epoch <= m.Epoch
+	if order := m.FindLatestRebuildOrder(placement.Partition); order != nil && promise.Epoch < order.Epoch {
+		return false
+	}
+	return placement.Epoch < promise.Epoch && promise.Epoch <= m.Epoch || slices.ContainsFunc(m.SkippedEpochs, func(r catalog.EpochRange) bool {
+		return r.After < promise.Epoch && promise.Epoch < r.Before
+	})
 }
 
-// CountDiscardedEpochs returns the number of recovering replicas that have promised a ballot of a discarded placement.
-func (s *Server) CountDiscardedEpochs() (count int) {
-	m := s.environment.Maps.Current()
-	for _, r := range s.listRecovering() {
-		if placement, found := m.FindPlacement(r.partition); found && isEpochDiscarded(m, placement, r.visible.Load().promise) {
-			count++
-		}
+// checkEpochNotDiscarded keeps the voters of an outdated list from electing a coordinator, also in the epoch of a later move.
+func checkEpochNotDiscarded(d destination) error {
+	if promise := d.visible.Load().promise; isEpochDiscarded(d.m, d.placement, promise) {
+		return rpc.Errorf(rpc.CodeRecovering, "a restore has discarded the epoch of ballot=%v, so partition=%v needs a rebuild order",
+			promise, d.partition)
 	}
-	return count
+	return nil
+}
+
+// isPlacementLost reports whether a voter has promised a ballot of a discarded placement, and the active others are no quorum.
+func isPlacementLost(m *catalog.Map, placement ring.Placement, statuses quorum.Votes[*statusReply]) bool {
+	others := slices.DeleteFunc(slices.Clone(statuses), func(status quorum.Vote[*statusReply]) bool {
+		return isEpochDiscarded(m, placement, status.Reply.Promise)
+	})
+	return len(others) < len(statuses) && !placement.HasQuorum(makeActiveTest(others))
+}
+
+// CountDiscardedEpochs returns the number of local voters that have promised a ballot of a discarded placement.
+func (s *Server) CountDiscardedEpochs() int {
+	m := s.environment.Maps.Current()
+	if s.isRecovered.Load() && len(m.SkippedEpochs) == 0 {
+		return 0
+	}
+	return len(s.listReplicas(func(r *replica) bool {
+		placement, found := m.FindPlacement(r.partition)
+		return found && isEpochDiscarded(m, placement, r.visible.Load().promise) && slices.Contains(placement.Voters(), r.device.ID)
+	}))
 }

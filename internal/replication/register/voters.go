@@ -66,9 +66,7 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 	if len(statuses) == 0 {
 		return state
 	}
-	if !state.HasActiveQuorum && slices.ContainsFunc(statuses, func(status quorum.Vote[*statusReply]) bool {
-		return isEpochDiscarded(m, placement, status.Reply.Promise)
-	}) {
+	if isPlacementLost(m, placement, statuses) {
 		state.PossibleLoss = LossAfterMove
 		return state
 	}

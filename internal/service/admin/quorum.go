@@ -94,7 +94,7 @@ func KeepLostQuorums(partitions []Partition) []Partition {
 // FindLostQuorums inspects, once, the partitions that may have lost their quorum according to status. The Map of
 // environment must be at least as new as status.
 func FindLostQuorums(environment catalog.Environment, status *controlapi.Status) []Partition {
-	if status.Statistics.RecoveringPartitionCount == 0 {
+	if status.Statistics.RecoveringPartitionCount == 0 && status.Statistics.DiscardedEpochCount == 0 {
 		return nil
 	}
 	m := environment.Maps.Current()

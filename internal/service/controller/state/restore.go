@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
@@ -24,6 +26,9 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
 	snapshot.Epoch = max(snapshot.Epoch, backup.skippedEpoch) + epochGap
+	if newest.ClusterVersion >= rpc.ClusterVersion3 {
+		snapshot.SkippedEpochs = append(slices.Clip(snapshot.SkippedEpochs), catalog.EpochRange{After: newest.Epoch, Before: snapshot.Epoch})
+	}
 	snapshot.NodeIDFloor = max(snapshot.NodeIDFloor, uint32(backup.nodeIDFloor))
 	snapshot.Hashes = nil
 	backup.discardForeignPositions(newest)
