@@ -11,6 +11,7 @@ Versions alone cannot select it, because the old contents are proposed again dur
 
 **Cost.** One byte in each record, and a version in a re-proposal. After an unclean start, scans fetch the keys on which replicas disagree, and a
 DELETE of an absent object writes a tombstone until the ballot has a checkpoint. A write with an unknown outcome takes effect late more often.
+The first version had [four bugs that needed only crashes](reinstatement-after-crashes.md).
 
 **Still open: reads before a holder returns.** Take primaries A, B, C and handoffs D, E, and two runs that end with a crash of all processes.
 

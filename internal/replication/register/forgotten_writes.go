@@ -28,11 +28,21 @@ func (r *Record) getContentVersion() version.Version {
 	return r.GetVersion()
 }
 
-// descendsFrom reports whether the contents of r are later than those of other, and include all its writes.
+// descendsFrom reports whether the contents of r are later than those of other, and include all its writes and fences.
 func (r *Record) descendsFrom(other *Record) bool {
+	for class, fence := range other.History.BlobFences {
+		// The fences of an absent key rise with every reclaimed tombstone of its partition.
+		if r.History.BlobFences[class].Less(fence) && !other.getContentVersion().IsZero() {
+			return false
+		}
+	}
 	omittedThrough := version.Max(r.History.DiscardedThrough, r.History.AcknowledgedThrough)
 	return other.getContentVersion().Less(r.getContentVersion()) && !slices.ContainsFunc(other.History.Writes, func(write AppliedWrite) bool {
-		return r.History.findWrite(write.ID) == nil && omittedThrough.Less(write.Version)
+		if own := r.History.findWrite(write.ID); own != nil {
+			// Another attempt of the same write is no descendant.
+			return own.Version != write.Version
+		}
+		return omittedThrough.Less(write.Version)
 	})
 }
 
@@ -43,19 +53,22 @@ func (c *coordinator) markRepeated(record *Record) {
 	}
 }
 
-// mayLackWrites is false once a checkpoint of the ballot has compared all primaries, or if no voter has ever started uncleanly.
+// mayLackWrites is false once a checkpoint of the ballot has compared all primaries.
 func (c *coordinator) mayLackWrites() bool {
-	if c.replica.visible.Load().markers.CompleteThrough.Ballot == c.ballot {
-		return false
-	}
+	return c.replica.visible.Load().markers.CompleteThrough.Ballot != c.ballot &&
+		c.server.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3
+}
+
+// mayReinstateWrites is also false while no voter has ever started uncleanly.
+func (c *coordinator) mayReinstateWrites() bool {
 	m := c.server.environment.Maps.Current()
-	return m.ClusterVersion >= rpc.ClusterVersion3 && m.FindRebuildOrder(c.placement) == nil &&
+	return c.mayLackWrites() && m.FindRebuildOrder(c.placement) == nil &&
 		slices.ContainsFunc(c.placement.Voters(), func(device ring.DeviceID) bool { return m.FindDevice(device).UncleanRevision > 0 })
 }
 
 // reinstateScanned reinstates the forgotten writes of the keys in page. isFinal means that the caller then voids all others.
 func (c *coordinator) reinstateScanned(surveyed survey, page []heldChange, isFinal bool) error {
-	if !c.mayLackWrites() {
+	if !c.mayReinstateWrites() {
 		return nil
 	}
 	sources := slices.Concat(surveyed.members, surveyed.added.ListDevices())
@@ -108,7 +121,7 @@ func (c *coordinator) listDivergentKeys(page []heldChange, sourceCount int) (key
 
 // reinstateReported reinstates the forgotten writes among changes, which a reader has seen.
 func (c *coordinator) reinstateReported(changes []change) error {
-	if !c.mayLackWrites() {
+	if !c.mayReinstateWrites() {
 		return nil
 	}
 	return sched.TryEach(c.server.environment.Runtime, len(changes), blobFetchConcurrency, func(index int) error {
@@ -228,7 +241,8 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 			return nil
 		}
 		if forgotten.markers.CompleteThrough.Less(record.Version) {
-			if err := c.confirmRevision(key, record.Revision); err != nil {
+			// A restricting change may have returned while the lock or the blobs were awaited.
+			if err := c.confirmRevision(key, record.Revision); err != nil || predatesRestriction(c.server.environment.Maps.Current(), key, &record) {
 				return err
 			}
 		}
@@ -244,14 +258,22 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 	})
 }
 
-// confirmRevision fails if a quorum knows of a restricting change of the bucket of key after revision, and the node may not.
+// confirmRevision fails if a quorum knows of a restricting change after revision, and the node may not.
+// A record does not name the tenant of its writer, so that takes a round for every tenant.
 func (c *coordinator) confirmRevision(key catalog.Key, revision catalog.Revision) error {
 	maps := c.server.environment.Maps
-	bucket := maps.Current().FindBucket(key.Bucket())
-	if bucket == nil || maps.HoldsCatalogLease() {
+	if maps.Current().FindBucket(key.Bucket()) == nil {
 		return nil
 	}
-	return c.confirmAccesses(key, []catalog.Access{{Tenant: bucket.Tenant, Revision: revision}})
+	for tenant := range maps.Current().AllTenants() {
+		if maps.HoldsCatalogLease() {
+			break
+		}
+		if err := c.confirmAccesses(key, []catalog.Access{{Tenant: tenant.ID, Revision: revision}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // collectAddedBlobs returns the inline blobs of record, and whether every blob that it adds to current is readable.
