@@ -95,7 +95,7 @@ func (u *update) movePagedTrash() error {
 func (v *objectValue) computeRestoreDigest() [16]byte {
 	covered := *v
 	covered.LastTimestamp, covered.Uploads, covered.UploadPages = 0, nil, nil
-	return xxh3.Hash128(encode(&covered)).Bytes()
+	return xxh3.Hash128(covered.encodeForDigest()).Bytes()
 }
 
 // sumByteCounts returns the size of all versions, in the trash or not.
