@@ -126,11 +126,12 @@ func TestProposalThatOnlyHandoffHolds(t *testing.T) {
 		f.cluster.Kill(voters[0])
 		o.process.Store = memstore.Open(f.runtime, image, memstore.Options{})
 		o.endOutage()
-		f.restartNodes(voters[:1])
+		// The controller records an unclean start before the device serves.
 		m := f.cluster.Map()
 		f.cluster.Publisher.Publish(catalogtest.UpdateDevice(m, ring.DeviceID(voters[0]), func(device *catalog.Device) {
-			device.UncleanIncarnation, device.UncleanRevision = device.Incarnation, m.Revision+1
+			device.UncleanIncarnation, device.UncleanRevision = device.Incarnation+1, m.Revision+1
 		}))
+		f.restartNodes(voters[:1])
 		f.runtime.Sleep(time.Minute)
 		f.restrictTenant()
 		expected := testutil.MustSucceed(f.readAsClient())
