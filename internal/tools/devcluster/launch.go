@@ -50,6 +50,9 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 			c.revokedNodes = append(c.revokedNodes, node.ID)
 		}
 	}
+	if err := c.readdressNodes(ctx, status); err != nil {
+		return err
+	}
 	if status.Revision > 0 && len(c.options.Settings) > 0 {
 		if err := c.applySettings(ctx); err != nil {
 			return err
@@ -116,7 +119,7 @@ func (c *Cluster) launchNodes(ctx context.Context) error {
 	return writeJSONFile(c.getPath(DescriptionFileName), c.Describe())
 }
 
-// provisionCatalog makes the catalog, whose state is status, match the layout.
+// provisionCatalog creates the catalog, whose state is status, unless that was done.
 func (c *Cluster) provisionCatalog(status *controlapi.Status) error {
 	if c.layout.IsProvisioned && status.Revision == 0 {
 		return fmt.Errorf("the controllers in directory=%q have lost their state", c.options.Directory)
@@ -130,17 +133,27 @@ func (c *Cluster) provisionCatalog(status *controlapi.Status) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// readdressNodes starts the nodes first if their ports have changed, because restarted controllers refuse the change without them.
+func (c *Cluster) readdressNodes(ctx context.Context, status *controlapi.Status) error {
 	var change controlapi.MembershipChange
 	for _, node := range status.Nodes {
 		if address := c.layout.getNodeAddress(int(node.ID)-1, portRPC); int(node.ID) <= c.layout.NodeCount && node.Address != address {
 			change.Readdress = append(change.Readdress, controlapi.NodeAddress{Node: node.Name, Address: address})
 		}
 	}
-	var err error
-	if len(change.Readdress) > 0 {
-		_, err = c.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change})
+	if len(change.Readdress) == 0 {
+		return nil
 	}
-	return err
+	if err := c.addProcesses(&c.nodes, c.layout.NodeCount, c.defineNode); err != nil {
+		return err
+	}
+	return c.waitForSuccess(ctx, func() error {
+		_, err := c.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change})
+		return err
+	})
 }
 
 func ignoreConflict(_ *controlapi.ChangeReply, err error) error {
