@@ -146,3 +146,18 @@ func TestRevocationDuringTheBlobSurveyPreventsReinstatement(t *testing.T) {
 		})
 	}
 }
+
+// The survey would make the key wait for silent devices.
+func TestBlobsOfARestrictedWriteAreNotSurveyed(t *testing.T) {
+	machine := &surveyHookMachine{}
+	c := newScriptedCluster(t, machine)
+	c.writeValue(firstKey, 1)
+	c.crashDuringWrite(1, c.beginWrite(firstKey), 2)
+	c.restartAfterCrash(2, 3, 4, 5)
+	c.Publisher.Publish(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}))
+	c.requireValue(firstKey, 1)
+	machine.onSurvey = func() { t.Error("a coordinator has surveyed the blobs of a write that cannot be reinstated") }
+	c.restartAfterCrash(1)
+	c.requireNoError(c.takeCheckpoint())
+	c.requireValue(firstKey, 1)
+}
