@@ -2,13 +2,14 @@ package storage
 
 import (
 	"cmp"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/base/atomicfile"
 )
 
 // pinnedFS takes the device offline once the path of a directory that it has locked leads elsewhere, as after a lazy unmount,
@@ -25,12 +26,8 @@ type pinnedFS struct {
 // checkDirectories returns nil or ErrOffline.
 func (f *pinnedFS) checkDirectories() error {
 	for path, pinned := range f.directories.Range {
-		current, err := os.Stat(path.(string))
-		if err != nil {
-			return f.life.fail(fmt.Errorf("check that the disk is mounted: %w", err))
-		}
-		if !os.SameFile(pinned.(fs.FileInfo), current) {
-			return f.life.fail(fmt.Errorf("path=%q is no longer the directory that was opened (check that its disk is mounted)", path))
+		if err := atomicfile.CheckSameDirectory(path.(string), pinned.(fs.FileInfo)); err != nil {
+			return f.life.fail(err)
 		}
 	}
 	return nil

@@ -52,7 +52,7 @@ var storageGroups = []mutationGroup{
 		{"sync-index-file", "storage/indexfs.go", "return f.runSync(vfs.File.Sync) }", "return nil }"},
 		{"sync-index-data", "storage/indexfs.go", "return f.runSync(vfs.File.SyncData) }", "return nil }"},
 		{"index-opens-before-compaction", "storage/indexscheduler.go", "!d.isEnabled.Load()", "false"},
-		{"directory-is-pinned", "storage/pinnedfs.go", "!os.SameFile(pinned.(fs.FileInfo), current)", "pinned == nil && current == nil"},
+		{"directory-is-pinned", "base/atomicfile/same_directory.go", "!os.SameFile(pinned, current)", "pinned == nil && current == nil"},
 		{"directory-check-precedes-change", "storage/pinnedfs.go", "class == writeCall", "false"},
 		{"cancelled-compaction-is-discarded", "storage/indexfs.go", "f.cancelErr = errCompactionLacksSpace", ""},
 		{"index-keeps-headroom", "storage/indexspace.go", " - s.getIndexHeadroomBytes()", ""},

@@ -33,6 +33,8 @@ var syncFile = (*os.File).Sync
 // length(4) crc32c(4) body: a snapshot followed by consecutive deltas.
 type catalogFile struct {
 	directory string
+	// pinnedDirectory is nil until directory has existed.
+	pinnedDirectory fs.FileInfo
 	// file is nil unless it is known to end with the frame of the published revision.
 	file *os.File
 	// appendBudget is the number of bytes that may be appended before the file is rewritten.
@@ -46,8 +48,19 @@ func appendFrameHeader(buffer, body []byte) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(body, castagnoliTable))
 }
 
+// checkDirectory fails while the path leads to another directory than it first did.
+func (f *catalogFile) checkDirectory() error {
+	if f.pinnedDirectory == nil {
+		f.pinnedDirectory, _ = os.Stat(f.directory) // The first save creates a missing directory, or fails.
+	}
+	return atomicfile.CheckSameDirectory(f.directory, f.pinnedDirectory)
+}
+
 // load returns the Map of the intact frames. The controllers supply what a torn or corrupt tail held.
 func (f *catalogFile) load() (*catalog.Map, error) {
+	if err := f.checkDirectory(); err != nil {
+		return nil, err
+	}
 	path := filepath.Join(f.directory, catalogFileName)
 	m := catalog.NewMap()
 	data, err := os.ReadFile(path)
@@ -93,6 +106,10 @@ func (f *catalogFile) load() (*catalog.Map, error) {
 
 // save makes m durable. deltas lead from the previously saved Map to m, or are empty.
 func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
+	if err := f.checkDirectory(); err != nil {
+		f.close()
+		return err
+	}
 	var frames []byte
 	for _, delta := range deltas {
 		frames = append(appendFrameHeader(frames, delta), delta...)
@@ -109,6 +126,9 @@ func (f *catalogFile) save(m *catalog.Map, deltas [][]byte) error {
 	}
 	if storageerr.IsOutOfSpace(err) {
 		err = f.rewrite(m, replaceWithSpare)
+	}
+	if checkErr := f.checkDirectory(); checkErr != nil {
+		f.intactSize, err = 0, checkErr
 	}
 	if err != nil {
 		f.close()
@@ -161,6 +181,9 @@ func (f *catalogFile) resumeFile(frames []byte) (err error) {
 
 // preserveCopy gives the file, which holds revision, a second name. The next rewrite makes that name durable.
 func (f *catalogFile) preserveCopy(revision catalog.Revision) error {
+	if err := f.checkDirectory(); err != nil {
+		return err
+	}
 	path := filepath.Join(f.directory, catalogFileName)
 	err := os.Link(path, fmt.Sprintf("%s.revision-%d", path, revision))
 	if err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {

@@ -47,6 +47,8 @@ type Follower struct {
 	subscribers  []func(previous, current *catalog.Map)
 	// stopSaveCheck is nil unless the latest write to the state directory runs or has failed.
 	stopSaveCheck func() (hasFailed bool)
+	// isProbing means that probeStateDirectory runs.
+	isProbing bool
 
 	syncs            *Coalescer
 	revisionRequests chan revisionRequest

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // logFile implements raft.LogStore and raft.StableStore with a checksum over every byte.
 type logFile struct {
 	path string
+	// pinnedDirectory, unless it is nil, is the directory that must hold path.
+	pinnedDirectory os.FileInfo
 	// syncFile is replaced in tests.
 	syncFile func(*os.File) error
 
@@ -69,6 +72,10 @@ type logContents struct {
 
 func newLogFile(path string) *logFile {
 	return &logFile{path: path, syncFile: (*os.File).Sync}
+}
+
+func (l *logFile) checkDirectory() error {
+	return atomicfile.CheckSameDirectory(filepath.Dir(l.path), l.pinnedDirectory)
 }
 
 func encodeEntry(entry *raft.Log) []byte {
@@ -210,6 +217,9 @@ func (l *logFile) appendFrames(bodies ...[]byte) error {
 // writeMutex, or is the only user of l.
 func (l *logFile) replaceContents(values map[string][]byte, entries iter.Seq2[*raft.Log, error]) error {
 	defer l.writes.startWrite()()
+	if err := l.checkDirectory(); err != nil {
+		return err
+	}
 	var contents logContents
 	file, err := atomicfile.Replace(l.path, l.syncFile, func(file *os.File) error {
 		contents = makeLogContents(file)
@@ -225,8 +235,8 @@ func (l *logFile) replaceContents(values map[string][]byte, entries iter.Seq2[*r
 	l.close()
 	l.logContents = contents
 	l.mutex.Unlock()
-	if err := atomicfile.SyncDirectory(filepath.Dir(l.path), l.syncFile); err != nil {
-		// A later append would be acknowledged in a file that a power loss may unlink.
+	if err := cmp.Or(atomicfile.SyncDirectory(filepath.Dir(l.path), l.syncFile), l.checkDirectory()); err != nil {
+		// A later append would be acknowledged in a file that a power loss may unlink, or a mount may hide.
 		return errors.Join(err, file.Close())
 	}
 	return nil

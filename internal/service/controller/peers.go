@@ -160,6 +160,9 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 func (c *controller) watchPeers(ctx context.Context) error {
 	admission := admission{controller: c, startedAt: time.Now()}
 	for interval := time.Duration(0); sched.SleepContext(ctx, interval); {
+		if err := c.store.checkDirectory(); err != nil {
+			return err
+		}
 		c.requestDigests()
 		peers, probeErr := c.probePeers()
 		own, err := c.answerProbe(c.endpoint.Peer(), nil)

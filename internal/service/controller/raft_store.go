@@ -55,12 +55,15 @@ func openRaftStore(options Options, logger *slog.Logger) (*raftStore, error) {
 	if options.syncFile != nil {
 		s.syncFile = options.syncFile
 	}
-	s.snapshots = &snapshotStore{directory: snapshotPath, recordCorruption: s.recordCorruption}
+	s.snapshots = &snapshotStore{directory: snapshotPath, recordCorruption: s.recordCorruption, checkDirectory: s.checkDirectory}
 	s.directory, err = lockDirectory(path)
 	if err != nil {
 		return nil, err
 	}
 	s.snapshots.FileSnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(path, retainedSnapshotCount, newRaftLogger(logger))
+	if err == nil {
+		s.pinnedDirectory, err = s.directory.Stat()
+	}
 	if err == nil {
 		err = s.claimDirectory(options)
 	}
@@ -160,6 +163,9 @@ func (s *raftStore) loadAndVerify() error {
 // quarantine moves the state to a subdirectory, in place of any earlier one, and leaves an empty log that has lost
 // data. Raft is not running. The log never disappears, so a crash meanwhile is not taken for a missing mount.
 func (s *raftStore) quarantine(reason error) error {
+	if err := s.checkDirectory(); err != nil {
+		return err
+	}
 	target := s.getPath(quarantineDirectoryName)
 	s.logger.Error("treating the data directory as a lost disk; catching up from the other controllers",
 		"reason", reason, "moved_to", target)

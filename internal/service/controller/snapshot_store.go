@@ -25,6 +25,7 @@ type snapshotStore struct {
 	*raft.FileSnapshotStore
 	directory        string
 	recordCorruption func(error)
+	checkDirectory   func() error
 }
 
 // snapshotName is the name of a snapshot's directory, which repeats its position.
@@ -70,6 +71,23 @@ func (s *snapshotStore) verifyNewest() (uint64, error) {
 		err = fmt.Errorf("%w: the metadata of an older snapshot in directory=%q is corrupt", errLostDisk, s.directory)
 	}
 	return name.Index, errors.Join(err, reader.Close())
+}
+
+// Create implements raft.SnapshotStore. If the directory is replaced later, the rename that completes the snapshot fails.
+func (s *snapshotStore) Create(
+	version raft.SnapshotVersion, index, term uint64, configuration raft.Configuration, configurationIndex uint64, transport raft.Transport,
+) (raft.SnapshotSink, error) {
+	if err := s.checkDirectory(); err != nil {
+		return nil, err
+	}
+	sink, err := s.FileSnapshotStore.Create(version, index, term, configuration, configurationIndex, transport)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkDirectory(); err != nil {
+		return nil, errors.Join(err, sink.Cancel())
+	}
+	return sink, nil
 }
 
 // Open implements raft.SnapshotStore.
