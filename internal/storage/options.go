@@ -40,6 +40,8 @@ type Options struct {
 	ObserveProgress func()
 	// StallTimeout, unless it is zero, is the time without progress of its reads or writes after which the open device fails with ErrStalled.
 	StallTimeout time.Duration
+	// MustWait, if set, postpones that failure while it returns true, but not beyond Close. It must not block.
+	MustWait func() bool
 
 	tuning tuning
 }
@@ -83,11 +85,14 @@ func newEnvironment(options Options) *environment {
 	if options.ObserveProgress == nil {
 		options.ObserveProgress = func() {}
 	}
+	if options.MustWait == nil {
+		options.MustWait = func() bool { return false }
+	}
 	e := &environment{
 		options: options,
 		life:    lifecycle{logger: options.Logger, unused: make(chan struct{}, 1), stopped: make(chan struct{})},
 	}
-	e.disk.life, e.watchdog = &e.life, newWatchdog(&e.life, options.StallTimeout)
+	e.disk.life, e.watchdog = &e.life, newWatchdog(&e.life, options)
 	e.fs = watchedFS{FS: cmp.Or[vfs.FS](options.FS, &pinnedFS{FS: systemFS, life: &e.life}), watchdog: e.watchdog}
 	e.paths = layout{fs: e.fs, directory: options.Directory, indexDirectory: options.IndexDirectory}
 	return e

@@ -48,9 +48,11 @@ func (c callClass) String() string { return [...]string{"read", "write"}[c] }
 // Invariant: after a stall no call starts, and no file is closed or unlocked until every abandoned call has returned.
 // So a late call reaches neither a reused descriptor nor a later opening of the directory.
 type watchdog struct {
-	life         *lifecycle
-	stallTimeout time.Duration
-	classes      [callClassCount]callTable
+	life            *lifecycle
+	stallTimeout    time.Duration
+	mustWait        func() bool
+	observeProgress func()
+	classes         [callClassCount]callTable
 	// stalled is closed under mutex. finished is closed by finish.
 	stalled, finished chan struct{}
 
@@ -79,8 +81,11 @@ type runningCall struct {
 	startCheck int
 }
 
-func newWatchdog(life *lifecycle, stallTimeout time.Duration) *watchdog {
-	w := &watchdog{life: life, stallTimeout: stallTimeout, stalled: make(chan struct{}), finished: make(chan struct{})}
+func newWatchdog(life *lifecycle, options Options) *watchdog {
+	w := &watchdog{
+		life: life, stallTimeout: options.StallTimeout, mustWait: options.MustWait, observeProgress: options.ObserveProgress,
+		stalled: make(chan struct{}), finished: make(chan struct{}),
+	}
 	w.idle.L = &w.mutex
 	for class := range w.classes {
 		w.classes[class].freeIndexes = make(chan int, maxCallCount)
@@ -135,6 +140,9 @@ func (w *watchdog) endCall(class callClass, index int) {
 	if time.Since(table.calls[index].startTime) > w.stallTimeout/progressDivisor {
 		table.progressCheck = w.checkCount
 		table.isDelayed.Store(false)
+		if !w.life.isOpen.Load() {
+			w.observeProgress()
+		}
 	}
 	table.calls[index] = runningCall{}
 	w.runningCount--
@@ -205,6 +213,7 @@ func (w *watchdog) runChecks() {
 }
 
 func (w *watchdog) checkCalls() {
+	mayStall := w.life.isStopped() || !w.mustWait()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.checkCount++
@@ -215,7 +224,7 @@ func (w *watchdog) checkCalls() {
 				continue
 			}
 			silentCount := w.checkCount - max(call.startCheck, table.progressCheck)
-			if silentCount > stallCheckCount || w.checkCount-call.startCheck > maxCallCheckCount {
+			if mayStall && (silentCount > stallCheckCount || w.checkCount-call.startCheck > maxCallCheckCount) {
 				// The failure precedes the errors of the abandoned calls, so that none of them is taken for damage.
 				_ = w.life.fail(fmt.Errorf("%w: operation=%v path=%q duration=%v",
 					ErrStalled, class, call.path, time.Since(call.startTime).Round(time.Millisecond)))

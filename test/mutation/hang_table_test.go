@@ -5,6 +5,8 @@ var hangGroups = []mutationGroup{
 		{"hang-fails-device", "storage/watchdog.go", "silentCount > stallCheckCount", "false"},
 		{"hang-of-one-call-is-bounded", "storage/watchdog.go", "w.checkCount-call.startCheck > maxCallCheckCount", "false"},
 		{"hang-differs-from-slow-disk", "storage/watchdog.go", "table.progressCheck = w.checkCount", ""},
+		{"hang-waits-for-controllers", "storage/watchdog.go", "!w.mustWait()", "true"},
+		{"hang-spares-close", "storage/watchdog.go", "w.life.isStopped() ||", ""},
 		{"hang-keeps-directory-locked", "storage/watchdog.go", "for w.runningCount > 0 {", "for false {"},
 		{"hang-bounds-reads", "storage/watchdog.go", "if w.isDelayed(readCall) &&", "if false &&"},
 		{"hang-bounds-commits", "storage/commit.go", "len(c.batches) >= maxDelayedRequestCount", "false"},
@@ -23,7 +25,12 @@ var hangGroups = []mutationGroup{
 		{"down-mark-needs-leader", "cluster/catalog/source.go", "e.Maps.IsConnected()", "true"},
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
+		{"state-failure-outlasts-late-save", "cluster/controlapi/state_directory.go", "if !hasFailed {", "if true || hasFailed {"},
+		{"state-directory-is-pinned", "base/atomicfile/same_directory.go", "pinned == nil", "true"},
 		{"state-failure-ends-heartbeats", "cluster/controlapi/follower.go", "for f.hasStateFailed.Load() {", "for false {"},
+	}},
+	{[]string{"internal/service/controller"}, []mutation{
+		{"data-directory-is-pinned", "service/controller/raft_store.go", "s.pinnedDirectory, err =", "_, err ="},
 	}},
 	{[]string{"internal/domain/repair"}, []mutation{
 		{"hang-spares-progress", "domain/repair/progress_commit.go", "p.runtime.Now().Add(laggingDiskTimeout)", "time.Time{}"},

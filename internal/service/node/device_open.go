@@ -32,6 +32,8 @@ type deviceOpener struct {
 	mountPoints *sync.Map
 	// mustWait, unless it is nil, reports whether an opening continues after stallTimeout.
 	mustWait func() bool
+	// mustStayOpen is the storage.Options.MustWait of each device.
+	mustStayOpen func() bool
 }
 
 // openAll fails only if no device opens, so that one dead or hung disk does not keep the others down.
@@ -147,7 +149,7 @@ func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting c
 		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, ClusterID: m.ClusterID, DeviceID: uint32(entry.ID),
 		AllowEmpty:    formatErr == nil || o.allowEmpty,
 		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes,
-		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout,
+		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout, MustWait: o.mustStayOpen,
 	})
 	if errors.Is(err, storage.ErrEmptyDirectory) {
 		return nil, fmt.Errorf("%w; %w", err, formatErr)

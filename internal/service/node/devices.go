@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -43,6 +44,8 @@ type deviceManager struct {
 	// disks and services are set before the first request.
 	disks    *DiskSet
 	services *Services
+	// hasStarted means that startInitialDisks has succeeded.
+	hasStarted atomic.Bool
 	// reloadMutex orders the reloads.
 	reloadMutex  sync.Mutex
 	reservations stopReservations
@@ -64,6 +67,8 @@ func openDevices(ctx context.Context, connection *member.Connection, settings []
 	m.opener = deviceOpener{
 		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
 		mountPoints: new(sync.Map),
+		// A failed device needs a new incarnation, which only a started node with controllers can obtain.
+		mustStayOpen: func() bool { return ctx.Err() == nil && (!m.hasStarted.Load() || !connection.Follower.IsConnected()) },
 	}
 	m.syncCatalog = func() error {
 		// Sync fails at once until the follower has reconnected.
@@ -111,15 +116,15 @@ func (m *deviceManager) listSettings() []config.Device {
 	return m.settings
 }
 
-// startInitialDisks is StartDisks. It waits for the controllers until ctx ends, and closes the devices that do not start.
+// startInitialDisks is StartDisks. It waits for the controllers and one disk until ctx ends, and closes the devices that do not start.
 func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 	var opened []register.Disk
 	for _, d := range m.listRunning() {
 		opened = append(opened, d.Disk)
 	}
 	m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
-	for controlapi.IsControllerBusy(err) && sched.SleepContext(ctx, startRetryDelay) {
-		slog.Warn("waiting for the controllers", "error", err)
+	for isStartRetryable(err) && sched.SleepContext(ctx, startRetryDelay) {
+		slog.Warn("waiting for the controllers or a disk", "error", err)
 		m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
 	}
 	if err != nil {
@@ -136,7 +141,12 @@ func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 		unlock, _ := m.lockDevice(d.setting.Name)
 		go m.closeStore(d, unlock)
 	}
+	m.hasStarted.Store(true)
 	return nil
+}
+
+func isStartRetryable(err error) bool {
+	return controlapi.IsControllerBusy(err) || errors.Is(err, storage.ErrStalled)
 }
 
 // acknowledgeLoss follows the controllers' record of the start. A device that fails here is offline, and reports its loss again.

@@ -190,7 +190,7 @@ func mapDisks[Result any](runtime sched.Runtime, disks []register.Disk, process 
 	for index := range calls {
 		switch c := &calls[index]; {
 		case !waitForCall(c):
-			errs = append(errs, fmt.Errorf("device=%d has not answered for %v", disks[index].ID, diskStallTimeout))
+			errs = append(errs, fmt.Errorf("device=%d timeout=%v: %w", disks[index].ID, diskStallTimeout, storage.ErrStalled))
 		case c.err != nil:
 			errs = append(errs, fmt.Errorf("device=%d: %w", disks[index].ID, c.err))
 		default:
