@@ -70,13 +70,16 @@ func TestListObjectsMatchesReference(t *testing.T) {
 	})
 }
 
-// fixedVersionLister gives every key the versions v3, v2 and v1.
+// fixedVersionLister gives every key but b the versions v3, v2 and v1. The only version of b is in the index.
 type fixedVersionLister struct{}
 
-func (fixedVersionLister) ListBareVersions(_ object.Target, marker object.VersionID, maxCount int) (list object.VersionList, _ error) {
+func (fixedVersionLister) ListBareVersions(target object.Target, marker object.VersionID, maxCount int) (list object.VersionList, _ error) {
 	ids := []object.VersionID{"v3", "v2", "v1"}
-	if marker != "" && !slices.Contains(ids, marker) {
+	if target.Name == "b" && marker == makeObjectSummary(1).Current.FormatMarker() {
 		return list, nil
+	}
+	if target.Name == "b" || marker != "" && !slices.Contains(ids, marker) {
+		return list, fmt.Errorf("name=%q: unexpected marker=%q", target.Name, marker)
 	}
 	ids = ids[slices.Index(ids, marker)+1:]
 	list.IsTruncated, list.Versions = len(ids) > maxCount, slices.Grow(list.Versions, len(ids))[:min(len(ids), maxCount)]
