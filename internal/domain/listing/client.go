@@ -188,7 +188,8 @@ func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*
 		})
 }
 
-// GetUsage returns the sum of the counts of the shards of bucket. It lags as a listing does.
+// GetUsage returns the sum of the counts of the shards of bucket. It lags as a listing does, and may lack
+// the uncommitted updates of a former coordinator that is unreachable.
 func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
 	var total Usage
 	t := c.startTraversal(bucket)

@@ -2,6 +2,8 @@ package listing
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -30,10 +32,19 @@ func (s *shard) collectHandovers() error {
 			devices = append(slices.Clip(devices), former)
 		}
 	}
+	var settledCount atomic.Int64
 	return sched.TryEach(s.runtime, len(devices), len(devices), func(index int) error {
+		releaseUsageReads := sync.OnceFunc(func() {
+			if settledCount.Add(1) == int64(len(devices)) {
+				s.usageReady.Set()
+			}
+		})
 		for offset := 0; devices[index] != s.ballot.Device; {
-			updates := s.fetchHandover(placement, devices[index], offset)
-			if err := validateUpdates(updates); err != nil || len(updates) == 0 {
+			updates := s.fetchHandover(placement, devices[index], offset, releaseUsageReads)
+			if len(updates) == 0 {
+				break
+			}
+			if err := validateUpdates(updates); err != nil {
 				return err
 			}
 			offset += len(updates)
@@ -43,13 +54,15 @@ func (s *shard) collectHandovers() error {
 			}
 			s.mutex.Unlock()
 		}
+		releaseUsageReads()
 		return nil
 	})
 }
 
 // fetchHandover returns no updates if device is down, or has been silent for maxClientDelay. The Feeders then send them again.
 // A refused connection counts as silence, because the transport also reports one while it dials again after a reset.
-func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int) []update {
+// onUnreachable follows each request that fails while device is suspected.
+func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int, onUnreachable func()) []update {
 	deadline := s.server.makeDeadline(maxClientDelay)
 	for retryCount := 0; s.runtime.Now().Before(deadline); retryCount++ {
 		if !s.coordinator.IsCurrent() {
@@ -65,7 +78,9 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 		if err == nil {
 			return reply.Updates
 		}
-		if rpc.GetCode(err) == rpc.CodeOverloaded && s.server.IsReachable(m, device) {
+		if !s.server.IsReachable(m, device) {
+			onUnreachable()
+		} else if rpc.GetCode(err) == rpc.CodeOverloaded {
 			deadline = s.server.makeDeadline(maxClientDelay)
 		}
 		handoverBackoff.Sleep(s.runtime, retryCount)
@@ -91,6 +106,17 @@ func (s *Server) handleHandover(peer rpc.Peer, request *handoverRequest) (*hando
 	updates := previous.getUnappliedLocked()
 	updates = updates[min(request.Offset, len(updates)):]
 	return &handoverReply{updates[:countUpdateBatch(updates)]}, nil
+}
+
+// closeForEviction ends a session that has no task, and reports whether it may be forgotten. A handover may still need its updates.
+func (s *shard) closeForEviction() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.taskCount > 0 {
+		return false
+	}
+	s.closeLocked(rpc.Errorf(rpc.CodeUnavailable, "%v was evicted", s.key))
+	return len(s.getUnappliedLocked()) == 0
 }
 
 // getUnappliedLocked returns the uncommitted updates of an ended session.

@@ -3,6 +3,7 @@ package listing
 import (
 	"runtime"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -17,8 +18,10 @@ type scanner struct {
 	byteCount int
 }
 
-func (s *shard) waitUntilReady() error {
-	if !s.ready.Wait(s.runtime, s.server.makeDeadline(attemptTimeout/2)) {
+func (s *shard) waitUntilReady() error { return s.waitForLoadStage(&s.ready) }
+
+func (s *shard) waitForLoadStage(stage *sched.Event) error {
+	if !stage.Wait(s.runtime, s.server.makeDeadline(attemptTimeout/2)) {
 		return rpc.Errorf(rpc.CodeOverloaded, "%v is loading", s.key)
 	}
 	return nil

@@ -121,8 +121,10 @@ func (s *Server) evictSessionsLocked() {
 		if len(s.shards) < maxOpenShardCount && s.memoryBytes.Load() <= maxMemoryBytes {
 			return
 		}
-		if _, isRemoved := s.removeSessionLocked(s.recentShards.Back(), true); !isRemoved {
-			s.recentShards.MoveToFront(s.recentShards.Back())
+		if oldest := s.recentShards.Back(); oldest.Value.(*shard).closeForEviction() {
+			s.removeSessionLocked(oldest, false)
+		} else {
+			s.recentShards.MoveToFront(oldest)
 		}
 	}
 }

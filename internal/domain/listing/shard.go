@@ -26,6 +26,8 @@ type shard struct {
 	// ready is set when the session can serve scans or has ended, ended when it has ended, and stopped
 	// when it has no task either.
 	ready, ended, stopped sched.Event
+	// usageReady is like ready, but does not wait for the handover of an unreachable primary, because writes under a quota wait for the usage.
+	usageReady sched.Event
 	// headerLock serializes the changes of header.
 	headerLock *sched.Semaphore
 
@@ -127,6 +129,7 @@ func (s *shard) closeLocked(err error) {
 	s.hints.byName = nil
 	s.failure, s.directory, s.memtable, s.feed.dropped, s.log.uncommitted = err, nil, makeMemtable(0), nil, nil
 	s.feed.unappliedExpiresAt = s.server.makeDeadline(handoverRetention)
+	s.usageReady.Set()
 	s.ready.Set()
 	s.ended.Set()
 	s.wakeUp.Notify()

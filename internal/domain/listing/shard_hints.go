@@ -161,6 +161,11 @@ func (s *shard) readConfirmed(from, end string, read func(contents *snapshot) (s
 	if err := s.waitUntilReady(); err != nil {
 		return err
 	}
+	return s.readLoaded(from, end, read)
+}
+
+// readLoaded is readConfirmed for a session that has loaded or ended. It lacks the updates of unfinished handovers.
+func (s *shard) readLoaded(from, end string, read func(contents *snapshot) (stoppedAt string, _ error)) error {
 	// The hints are listed first, so that the snapshot has the entry of each one that has ended.
 	s.mutex.Lock()
 	hints := s.listHintsLocked(from, end)

@@ -117,11 +117,15 @@ func (s *shard) chooseSplitName() (name string, isLeftFull bool, err error) {
 // splitRange moves the upper part of the range to a new shard. Nothing refers to that shard until
 // one write of the header publishes it.
 func (s *shard) splitRange() error {
+	targetID, err := s.drawTargetID()
+	if err != nil {
+		return err
+	}
 	name, isLeftFull, err := s.chooseSplitName()
 	if err != nil {
 		return err
 	}
-	target := boundary{name, max(s.runtime.Uint64(), rootShard+1)}
+	target := boundary{name, targetID}
 	if err := s.updateHeader(func(h *header) { h.Target = target }, nil); err != nil {
 		return err
 	}
@@ -148,6 +152,17 @@ func (s *shard) splitRange() error {
 	return s.updateHeader(func(h *header) {
 		h.Next, h.Target, h.IsNextUnmapped, h.WasLeftFull, h.Compacted.End = target, boundary{}, true, isLeftFull, endOfNames
 	}, nil)
+}
+
+// drawTargetID fails unless the partition of the ID has a quorum, which handleListShards confirms. Once the header
+// names a target, no other split starts until that partition has stored or dropped it.
+func (s *shard) drawTargetID() (uint64, error) {
+	id := max(s.runtime.Uint64(), rootShard+1)
+	_, err := callShard(s.server.caller, listShardsMethod, shardKey{s.key.bucket, id}, s.server.makeDeadline(attemptTimeout),
+		func(_ *catalog.Map, address shardAddress) (*shardRequest, error) {
+			return &shardRequest{address}, s.getFailure()
+		})
+	return id, err
 }
 
 func (s *shard) setCapture(from string) {

@@ -8,7 +8,10 @@ type cachedUsage struct {
 }
 
 func (s *shard) readUsage() (reply *usageReply, _ error) {
-	err := s.readConfirmed("", endOfNames, func(contents *snapshot) (_ string, err error) {
+	if err := s.waitForLoadStage(&s.usageReady); err != nil {
+		return nil, err
+	}
+	err := s.readLoaded("", endOfNames, func(contents *snapshot) (_ string, err error) {
 		reply, err = contents.sumUsage()
 		return endOfNames, err
 	})
