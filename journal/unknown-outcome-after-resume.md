@@ -9,6 +9,6 @@ A coordinator proposed under a ballot that had long been replaced. And a resumed
 
 **Fix.** A coordinator without a chosen proposal for 15 s confirms its ballot before it proposes a write. A sequence number has the time of its request.
 
-**Cost.** One more round trip, without a sync, for a write to a partition that has had none for 15 s. In a large cluster that is most writes.
+**Cost.** One more round trip, without a sync, for a write to a partition that has had none for 15 s. It is the same round in which most writes read their record from a quorum; a separate one failed `TestConfirmedWritesShareCheckpointsAndNeedNoSurvey`.
 
 **Tests.** `TestWriteThroughLongReplacedCoordinatorSucceeds` and `TestReplyFromBeforePauseGivesNoRecentVersion`.

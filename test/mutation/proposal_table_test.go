@@ -28,7 +28,7 @@ var proposalGroups = []mutationGroup{
 		{"slow-round-confirms-voters", "replication/register/inline_replicas.go", "len(p.Blobs) > 0", "false"},
 		{"reproposal-stamps-tombstone", "replication/register/resolve.go", "if record.State.IsTombstone {", "if v.record == nil {"},
 		{"repeated-complete-checks-numbers", "domain/object/complete.go", "a.Number == b.Number", "true"},
-		{"idle-ballot-is-confirmed", "replication/register/propose.go", "c.confirmIfIdle(startedAt)", "error(nil)"},
+		{"idle-ballot-is-confirmed", "replication/register/diverged_coordinator.go", " && !c.isIdle()", ""},
 		{"restore-deadline", "domain/object/machine_trash.go", "request.Deadline != 0", "false"},
 	}},
 }

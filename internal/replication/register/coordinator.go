@@ -265,13 +265,11 @@ func (c *coordinator) confirmBallot() error {
 	return err
 }
 
-// confirmIfIdle precedes the proposal of a write. Under a ballot that was replaced over historyAge ago, its outcome would stay unknown.
-func (c *coordinator) confirmIfIdle(now time.Time) error {
+// isIdle reports whether a write must first confirm the ballot. Under one that was replaced over historyAge ago, its outcome
+// would stay unknown.
+func (c *coordinator) isIdle() bool {
+	now := c.server.environment.Runtime.Now()
 	c.mutex.Lock()
-	idleDuration := min(now.Sub(c.startedAt), now.Sub(c.confirmedAt))
-	c.mutex.Unlock()
-	if idleDuration < historyAge/2 {
-		return nil
-	}
-	return toRefusal(c.confirmBallot())
+	defer c.mutex.Unlock()
+	return min(now.Sub(c.startedAt), now.Sub(c.confirmedAt)) >= historyAge/2
 }

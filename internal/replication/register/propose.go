@@ -73,11 +73,6 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		return err
 	}
 	startedAt := s.environment.Runtime.Now()
-	if evidence != nil {
-		if err := c.confirmIfIdle(startedAt); err != nil {
-			return err
-		}
-	}
 	r, err := c.beginRound(request.Proposals)
 	if err != nil {
 		return err
