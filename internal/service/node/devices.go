@@ -139,7 +139,7 @@ func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 		m.removeRunning(d.setting.Name)
 		// No other task takes a lock yet.
 		unlock, _ := m.lockDevice(d.setting.Name)
-		go m.closeStore(d, unlock)
+		go m.closeStore(d, unlock, !d.hasFailed())
 	}
 	m.hasStarted.Store(true)
 	return nil
@@ -156,12 +156,12 @@ func (d *device) acknowledgeLoss() {
 	}
 }
 
-// closeStore blocks while the disk hangs.
-func (m *deviceManager) closeStore(d *device, unlock func()) {
+// closeStore blocks while the disk hangs. The device then restarts if it had stalled, or if repeatsStart.
+func (m *deviceManager) closeStore(d *device, unlock func(), repeatsStart bool) {
 	defer unlock()
 	err := d.store.Close()
 	d.store.WaitUntilClosed()
-	if errors.Is(err, storage.ErrStalled) {
+	if repeatsStart || errors.Is(err, storage.ErrStalled) {
 		m.restarts.markDue(d.setting.Name)
 	}
 	slog.Info("device closed", "name", d.setting.Name, "directory", d.setting.Directory, "error", err)
@@ -195,7 +195,7 @@ func (m *deviceManager) stopDevice(name string, isSelected func(*device) bool) e
 	m.removeRunning(name)
 	go func() {
 		m.services.RemoveDisk(m.disks, d.ID)
-		m.closeStore(d, unlock)
+		m.closeStore(d, unlock, false)
 	}()
 	return m.waitUntilUnlocked(name)
 }
@@ -263,7 +263,7 @@ func (m *deviceManager) startLockedDevice(name string, unlock func()) (outcome c
 		err = m.addRunning(d)
 	}
 	if err != nil {
-		go m.closeStore(d, unlock)
+		go m.closeStore(d, unlock, errors.Is(err, storage.ErrStalled))
 		return outcome, err
 	}
 	defer unlock()

@@ -1,13 +1,16 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/config"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
+	"ringstore/internal/testing/testutil"
 )
 
 func TestStartIsRetriedForHungDiskButNotForFailedDisk(t *testing.T) {
@@ -23,4 +26,17 @@ func TestStartIsRetriedForHungDiskButNotForFailedDisk(t *testing.T) {
 			time.Sleep(duration)
 		}
 	})
+}
+
+func TestDeviceRestartsAfterTimeoutOfItsStart(t *testing.T) {
+	t.Parallel()
+	for repeatsStart, expected := range map[bool][]string{false: nil, true: {"healthy"}} {
+		var manager deviceManager
+		opened, err := newTestOpener(time.Hour).openDevice(config.Device{Name: "healthy", Directory: t.TempDir()}, nil)
+		testutil.RequireNoError(t, err)
+		manager.closeStore(opened, func() {}, repeatsStart)
+		if due := manager.restarts.takeDue(); !slices.Equal(due, expected) {
+			t.Errorf("repeats_start=%v due=%v, expected %v", repeatsStart, due, expected)
+		}
+	}
 }
