@@ -277,13 +277,17 @@ func (c *coordinator) confirmRevision(key catalog.Key, revision catalog.Revision
 }
 
 // collectAddedBlobs returns the inline blobs of record, and whether every blob that it adds to current is readable.
-// After an error that is unknown.
+// It makes readable blobs meet the write rule, because repair has not covered them. After an error either may be false.
 func (c *coordinator) collectAddedBlobs(key catalog.Key, current State, record *Record) (inline []*blob.Copy, isReadable bool, _ error) {
 	references, err := c.listAddedBlobs(key, current, record.State)
 	if err != nil {
 		return nil, false, err
 	}
+	var degraded []blob.Ref
 	for _, status := range c.server.blobs.Survey(c.placement, references, blob.SurveyOptions{PageTimeout: pollTimeout}) {
+		if !status.IsFullyRedundant() && !slices.Contains(record.Attached, status.Ref.ID) {
+			degraded = append(degraded, status.Ref)
+		}
 		if status.ComputeMargin() >= 0 {
 			continue
 		}
@@ -300,7 +304,10 @@ func (c *coordinator) collectAddedBlobs(key catalog.Key, current State, record *
 		}
 		inline = append(inline, copies...)
 	}
-	return inline, true, nil
+	if len(degraded) > 0 {
+		_, err = c.server.blobs.EnsureWriteRule(key.Owner(), degraded, c.server.environment.Runtime.Now().Add(callTimeout))
+	}
+	return inline, err == nil, err
 }
 
 func (c *coordinator) listAddedBlobs(key catalog.Key, current, next State) (references []blob.Reference, _ error) {
