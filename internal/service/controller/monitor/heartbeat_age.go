@@ -22,3 +22,8 @@ func (m *Monitor) computeAge(collectedAt controlapi.LeaderTime, now time.Time) t
 	}
 	return current.Elapsed - collectedAt.Elapsed
 }
+
+// clampCollectionTime keeps a node whose clock has jumped ahead from dating heartbeat after its arrival at now.
+func (m *Monitor) clampCollectionTime(heartbeat *controlapi.Heartbeat, now time.Time) {
+	heartbeat.CollectedAt.Elapsed = min(heartbeat.CollectedAt.Elapsed, m.readClock(now).Elapsed)
+}

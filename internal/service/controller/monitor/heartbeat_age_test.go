@@ -24,3 +24,15 @@ func TestHeartbeatAgeCountsFromItsCollection(t *testing.T) {
 		t.Errorf("age=%v at the next leader, expected it to be unknown", age)
 	}
 }
+
+func TestHeartbeatAgesAfterAJumpOfTheNodeClock(t *testing.T) {
+	l, clock := newTestLeader(t), controlapi.LeaderClock{}
+	clock.RecordReply(&controlapi.HeartbeatReply{Time: l.monitor.readClock(l.now)}, l.now)
+	heartbeat := &controlapi.Heartbeat{CollectedAt: clock.ComputeTime(l.now.Add(time.Hour))}
+	if _, err := l.monitor.RecordHeartbeat(l.State, 1, heartbeat, l.now); err != nil {
+		t.Fatal(err)
+	}
+	if age := l.monitor.Describe(l.State, l.now.Add(time.Second)).Nodes[0].HeartbeatAge; age != time.Second {
+		t.Errorf("age=%v, expected 1s", age)
+	}
+}

@@ -84,6 +84,7 @@ func (m *Monitor) RecordHeartbeat(
 				device.ID, entry.Position.Incarnation, device.Incarnation)
 		}
 	}
+	m.clampCollectionTime(heartbeat, now)
 	m.nodes[node] = observation{now, m.nodes[node].revision, heartbeat}
 	m.RecordWitnessed(node, heartbeat.Witnessed)
 	m.RecordRevision(node, min(heartbeat.Revision, s.Map().Revision))
