@@ -1,0 +1,35 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/testing/testutil"
+)
+
+func TestMoveOfADiscardedPlacementDelaysNoOtherMove(t *testing.T) {
+	checkDiscardedPlacement(t, func(s *scenario, restored ring.Placement) {
+		getOtherPlacement := func() ring.Placement {
+			return s.getMap().Rings[s.options.policy].Placement(1 - restored.Partition.Index())
+		}
+		s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.findHost(1).makeSelector()}})
+		s.waitForPlacement(func(placement ring.Placement) bool { return placement.Epoch > restored.Epoch })
+		s.world.RunFor(30 * time.Second)
+
+		s.applyChange(controlapi.AdminChange{ChangeSettings: []string{"move-limit=1"}})
+		removed := getOtherPlacement().Current[0]
+		s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.hosts[removed-1].makeSelector()}})
+		s.world.RunFor(30 * time.Second)
+		isDelayed := slices.Contains(getOtherPlacement().Target(), removed)
+
+		s.applyChange(controlapi.AdminChange{ChangeSettings: []string{"move-limit=2"}})
+		s.world.RunFor(30 * time.Second)
+		if placement := getOtherPlacement(); slices.Contains(placement.Current, removed) {
+			s.t.Fatalf("placement=%+v with move-limit=2, expected it to have left device=%d", placement, removed)
+		}
+		testutil.ExpectFailure(s.t, "a move that waits for a rebuild order counts against move-limit", isDelayed)
+	})
+}
