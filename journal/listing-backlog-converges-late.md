@@ -3,7 +3,10 @@
 - **Found by** a model tester, in one of three runs: 720,000 random names of 1,000 bytes were written while the three primaries of the root shard were dead.
   With a load average above 100 on 32 cores, it repeated in every run that reached its listings, with and without the split by size.
 - **Cause.** Each node may hold 131,072 changes for one shard, whatever their size and the speed of that shard. Its compactions rewrite the whole shard, and
-  a split can time out while the backlog arrives. The restarted nodes also took 100 s and more to become ready, against 31 s in one run of the previous release.
+  a split can time out while the backlog arrives.
+- **Slow recovery.** A backlog also holds back checkpoints, and [the search for forgotten writes](recent-disk-image.md) reads one local record for each change since the last one.
+  With 500,000 names on a busy machine, the restarted nodes became ready after 35 to 74 s in two runs, against 4 to 17 s in two runs of the previous release,
+  and 10 to 20 s in one run without that search. It stays, because it prevents a loss of data.
 - **Failed attempts.** Splitting at 24 MiB did not suffice. Sending the backlog in batches of 64 KiB while a shard is congested or splits kept its memtable
   below the limit, but under half of the keys were listed after a minute, and the simulation was slower. It was reverted.
 - **Not tried.** A limit of bytes for each shard, divided among the nodes. Writes would then stop soon after a shard loses its quorum.

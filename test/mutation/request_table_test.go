@@ -57,6 +57,7 @@ var requestGroups = []mutationGroup{
 		{"usage-waits-for-reachable-primaries", "domain/listing/handover.go", "settledCount.Add(1) == int64(len(devices))", "settledCount.Add(1) == 1"},
 		{"eviction-keeps-handover", "domain/listing/handover.go", "return len(s.getUnappliedLocked()) == 0", "return true"},
 		{"split-target-has-quorum", "domain/listing/split.go", "return id, err", "_ = err; return id, nil"},
+		{"third-primary-ends-contention", "replication/register/election_contention.go", "if previous == nil ||", "if true || previous == nil ||"},
 		{"listing-asks-former-coordinator", "domain/listing/handover.go", "!slices.Contains(devices, former)", "false"},
 		{"listing-asks-joint-primaries", "replication/register/succession.go", "if placement.IsJoint() {", "if false {"},
 		{"listing-waits-for-silent-primary", "domain/listing/handover.go", "s.runtime.Now().Before(deadline);", "s.runtime.Now().Before(deadline) && retryCount < 5;"},

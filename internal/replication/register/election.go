@@ -133,8 +133,13 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 		return nil, err
 	}
 	highest := d.findHighestBallot()
-	if highest.Epoch == d.placement.Epoch && request.Above.Less(highest) && highest.Device != d.device.ID &&
-		s.environment.IsReachable(d.m, highest.Device) && !slices.Contains(request.Suspected, highest.Device) {
+	switch {
+	case highest.Epoch != d.placement.Epoch || !request.Above.Less(highest) || highest.Device == d.device.ID:
+	case !s.environment.IsReachable(d.m, highest.Device):
+		if reply := s.delegateContendedElection(d, request, highest); reply != nil {
+			return reply, nil
+		}
+	case !slices.Contains(request.Suspected, highest.Device):
 		relayed := *request
 		relayed.Route, relayed.IsRelayed = d.m.MakeRoute(d.placement, highest.Device), true
 		if reply, err := quorum.CallDevice(s.environment, observeMethod, relayed.Route, &relayed,

@@ -36,6 +36,8 @@ type replica struct {
 	lastMerged atomic.Pointer[coordinator]
 	// succession is nil until the partition moves.
 	succession atomic.Pointer[succession]
+	// lastDeposition is nil until this replica finds the coordinator unreachable.
+	lastDeposition atomic.Pointer[deposition]
 	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
 	isMaintaining atomic.Bool
 	// feedLock guards droppedThrough, which is at or above every change that the Feed has reported dropped.
