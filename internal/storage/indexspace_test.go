@@ -199,8 +199,8 @@ func TestWritesResumeAfterIndexHasFilledFilesystem(t *testing.T) {
 					return CommitAndWait(sched.System{}, device, &batch) == nil
 				}))
 			}
-			testutil.RequireNoError(t, waitUntil("three quarters of the deleted values are replaced", func() bool {
-				return addValue() == nil && keyCount-deletedCount >= deletedCount*3/4
+			testutil.RequireNoError(t, waitUntil("new values take a quarter of the filesystem and 3/4 of the freed space", func() bool {
+				return addValue() == nil && (keyCount-deletedCount)*valueBytes >= capacityBytes/4 && keyCount-deletedCount >= deletedCount*3/4
 			}))
 			closeFullDevice(t, device)
 		})
