@@ -3,6 +3,7 @@ package mutation_test
 var proposalGroups = []mutationGroup{
 	{[]string{"internal/domain/object", "internal/replication/register", "internal/domain/removal"}, []mutation{
 		{"internal-update-has-intent", "replication/register/intent.go", "m.ClusterVersion >= rpc.ClusterVersion3", "false"},
+		{"only-intact-voter-skips-key", "replication/register/partial_recovery.go", "!status.Reply.IsIntact", "false"},
 		{"read-resolves-intent", "replication/register/client_read.go", " || v.record.isIntent()", ""},
 		{"coordinator-replaces-intent", "replication/register/resolve.go", " || v.record.isIntent()", ""},
 		{"resolve-returns-no-intent", "replication/register/resolve.go", " || record.isIntent()", ""},

@@ -38,22 +38,28 @@ func (f *fixture) findNeighborKey() catalog.Key {
 	}
 }
 
+// blockKeyWithObsoleteProposal returns the chosen value of the key, and the paused nodes that alone hold it.
+func (f *fixture) blockKeyWithObsoleteProposal() ([]byte, []ring.NodeID) {
+	update := f.prepareUpdate("put")
+	o := f.prepareOutage(1)
+	// No checkpoint covers the chosen record. The next write shows that it is chosen, so that no handoff gets it.
+	f.putObject(f.makeData(100))
+	neighbor := f.target
+	neighbor.Name = f.findNeighborKey().Name()
+	testutil.MustSucceed(f.gateway.Put(PutInput{Target: neighbor, Payload: makePayload(nil)}))
+	o.startDuring(update)
+	f.restrictTenant()
+	expected := testutil.MustSucceed(f.readAsClient())
+	down := f.listVoters()[1:f.partition.Policy().QuorumSize()]
+	f.pauseNodes(down...)
+	o.endOutage()
+	f.restrictTenant()
+	return expected, down
+}
+
 func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		update := f.prepareUpdate("put")
-		o := f.prepareOutage(1)
-		// No checkpoint covers the chosen record. The next write shows that it is chosen, so that no handoff gets it.
-		f.putObject(f.makeData(100))
-		neighbor := f.target
-		neighbor.Name = f.findNeighborKey().Name()
-		testutil.MustSucceed(f.gateway.Put(PutInput{Target: neighbor, Payload: makePayload(nil)}))
-		o.startDuring(update)
-		f.restrictTenant()
-		expected := testutil.MustSucceed(f.readAsClient())
-		down := f.listVoters()[1:f.partition.Policy().QuorumSize()]
-		f.pauseNodes(down...)
-		o.endOutage()
-		f.restrictTenant()
+		expected, down := f.blockKeyWithObsoleteProposal()
 		_, err := f.gateway.records.Read(f.findNeighborKey(), register.ReadOptions{Authorizer: registertest.Authorizer{}})
 		testutil.RequireNoError(t, err)
 		// Its chosen record is only on the voters that are down.

@@ -226,7 +226,9 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 	}
 	return c.withKeysLocked([]catalog.Key{key}, c.server.environment.Runtime.Now().Add(callTimeout), func() error {
 		views, err := c.loadChosen([]change{{Key: key}})
-		if err != nil {
+		if err != nil && !isFinal && c.listBlockedKeys()[key] {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		current, record := views[0].getContents(), *forgotten.record

@@ -187,7 +187,8 @@ func (s *Server) recoverVoters(d destination) error {
 		// An inherited merge takes two rounds, and saves synchronize a quorum read of each record that it copies.
 		c.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
 	}
-	if err := c.synchronize(promises, targets, statuses); err != nil {
+	targets, err = c.synchronizeRecovering(promises, targets, statuses)
+	if err != nil {
 		return err
 	}
 	// synchronize has applied read rule 1.
@@ -209,6 +210,9 @@ func (s *Server) recoverVoters(d destination) error {
 		d.setNeedsCheckpoint(true)
 	}
 	s.counters.recoveries.Add(1)
+	if err == nil && len(targets) < len(announced) {
+		err = rpc.Errorf(rpc.CodeUnreachable, "the voters of partition=%v that have lost data wait for a silent voter", d.partition)
+	}
 	return err
 }
 

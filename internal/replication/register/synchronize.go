@@ -142,12 +142,15 @@ func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
 // earlier ballot is superseded, held by a quorum, or held by all targets. promises come from a quorum.
 //
 // A recovery passes the status of every voter that answers, and a move passes none. So a recovery skips the
-// changes that all targets still hold, and those that any quorum has accepted in their absence.
-func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*statusReply]) error {
+// changes that all targets still hold, and those that any quorum has accepted in their absence. It ignores skippedKeys.
+func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*statusReply], skippedKeys map[catalog.Key]bool) error {
 	surveyed, err := makeSurvey(promises)
 	voters, _ = countPromises(c.placement, c.incarnations, voters)
 	surveyed.addMembers(voters)
 	isNeeded := func(changed heldChange) bool {
+		if skippedKeys[changed.Key] {
+			return false
+		}
 		if voters != nil && !slices.ContainsFunc(targets, func(target quorum.Vote[*statusReply]) bool {
 			return !changed.isHeldBy(target.Device)
 		}) {
@@ -202,6 +205,6 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		if err != nil {
 			return err
 		}
-		return c.synchronize(promises, targets, nil)
+		return c.synchronize(promises, targets, nil, nil)
 	})
 }
