@@ -3,6 +3,7 @@ package mutation_test
 var breakerGroups = []mutationGroup{
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"limits-do-not-add-up", "service/controller/state/breaker.go", "b.sumCounts().add(recent, 1)", "b.sumCounts()"},
+		{"expiry-raises-no-combined-limit", "service/controller/state/breaker.go", "limitBeforeExpiry.lower(b.AdmittedLimit)", "limitBeforeExpiry"},
 		{"window-excludes-time-gaps", "service/controller/state/breaker.go", " - s.persistent.SkippedTime", ""},
 		{"node-timeouts-exclude-time-gaps", "service/controller/state/cluster_time.go", "e.ClusterVersion >= rpc.ClusterVersion3", "false"},
 		{"bucket-counts-once", "service/controller/state/reports.go", "if isVersion3 {\n\t\t\treduced.BucketCounts", "if false {\n\t\t\treduced.BucketCounts"},

@@ -60,6 +60,8 @@ type breaker struct {
 	DayStart int64
 	// Today is the part of Days[0] that counts against the limit.
 	Today volume
+	// AdmittedLimit is the highest daily limit under which Today was charged. It is zero before rpc.ClusterVersion3.
+	AdmittedLimit volume
 }
 
 // advanceWindow drops the intervals that have left the window at windowTime.
@@ -116,7 +118,7 @@ func (b *breaker) advanceDay(clusterTime int64, day time.Duration) (peak volume)
 	if elapsedCount := min((dayStart-b.DayStart)/day.Milliseconds(), breakerDayCount); elapsedCount > 0 {
 		copy(b.Days[elapsedCount:], b.Days[:])
 		clear(b.Days[:elapsedCount])
-		b.DayStart, b.Today = dayStart, volume{}
+		b.DayStart, b.Today, b.AdmittedLimit = dayStart, volume{}, volume{}
 	}
 	for _, earlier := range b.Days[1:] {
 		peak = peak.raise(earlier)
@@ -126,7 +128,11 @@ func (b *breaker) advanceDay(clusterTime int64, day time.Duration) (peak volume)
 
 // getBreakerLimit returns the hourly limit of tenant, for a share of at least minPercent.
 func (s *State) getBreakerLimit(tenant catalog.TenantID, minPercent int64) volume {
-	settings, stored := &s.current.Settings, s.storedVolumes[tenant]
+	return s.computeBreakerLimit(tenant, minPercent, s.storedVolumes[tenant])
+}
+
+func (s *State) computeBreakerLimit(tenant catalog.TenantID, minPercent int64, stored volume) volume {
+	settings := &s.current.Settings
 	percent, minCount, minGiB := settings.TenantBreakerPercent, settings.TenantBreakerMinimum, settings.TenantBreakerMinimumGiB
 	if tenant == allTenants {
 		percent, minCount, minGiB = settings.ClusterBreakerPercent, settings.ClusterBreakerMinimum, settings.ClusterBreakerMinimumGiB
@@ -159,6 +165,12 @@ func (s *State) chargeBreaker(b *breaker, tenant catalog.TenantID, removal contr
 	if !hasCombinedLimit {
 		return exceeded
 	}
+	if isScheduled {
+		b.AdmittedLimit = b.AdmittedLimit.raise(dailyLimit)
+	}
+	// The day's expiry must not lower the limit that has admitted it. The stored volume may or may not reflect it yet.
+	limitBeforeExpiry := s.computeBreakerLimit(tenant, settings.DailyExpiryPercent, s.storedVolumes[tenant].add(b.Today, 1))
+	dailyLimit = dailyLimit.raise(limitBeforeExpiry.lower(b.AdmittedLimit))
 	// The limits do not add up: a window has the hourly one, or what was left of the daily one when it began.
 	recent := sumVolumes(b.Scheduled[:]).lower(b.Today)
 	combinedLimit := hourlyLimit.raise(dailyLimit.add(b.Today, -1).add(recent, 1))
