@@ -3,7 +3,7 @@
 // Each archive in testdata is a local cluster with throwaway credentials, and the description of its
 // contents as its own release served them. An archive never changes. A release that changes a format adds one:
 //
-//	go test ./test/formats -run Write -archive testdata/formats-3.zip
+//	go test ./test/formats -run Write -archive testdata/formats-4.zip
 package formats_test
 
 import (
@@ -55,13 +55,18 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 			if actual := describeContents(t, newClient(cluster)); actual != string(expected) {
 				t.Errorf("the cluster holds:\n%s\nexpected:\n%s", actual, expected)
 			}
+			if expected, err := os.ReadFile(filepath.Join(directory, recoveriesName)); !os.IsNotExist(err) {
+				if actual := describeRecoveries(t, cluster); actual != string(expected) {
+					t.Errorf("the catalog has:\n%s\nexpected:\n%s", actual, expected)
+				}
+			}
 			var counts map[string]any
 			output := testutil.MustSucceed(exec.Command(executable, "verify", "--json", "--config", cluster.Describe().AdminConfigPath).Output())
 			if err := json.Unmarshal(output, &counts); err != nil || counts["degraded_objects"] != 0.0 || counts["objects"] == 0.0 {
 				t.Errorf("verify printed %s, expected every copy of every object", output)
 			}
 			if strings.Contains(string(expected), "bucket "+trashedBucket) {
-				checkRestore(t, cluster, executable)
+				checkRestore(t, cluster)
 			} else {
 				checkNoRootKey(t, cluster)
 			}
@@ -70,11 +75,8 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 	}
 }
 
-func checkRestore(t *testing.T, cluster *devcluster.Cluster, executable string) {
-	command := exec.Command(executable, "trash", "restore", trashedBucket, "--all", "--config", cluster.Describe().AdminConfigPath)
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", command, err, output)
-	}
+func checkRestore(t *testing.T, cluster *devcluster.Cluster) {
+	runCommand(t, cluster, "trash", "restore", trashedBucket, "--all")
 	object := testutil.MustSucceed(newClient(cluster).GetObject(t.Context(),
 		&s3.GetObjectInput{Bucket: new(trashedBucket), Key: new(trashedKey)}))
 	if !bytes.Equal(testutil.MustSucceed(io.ReadAll(object.Body)), testutil.MustSucceed(io.ReadAll(makeBody(trashedKey, 1000)))) {

@@ -41,14 +41,19 @@ func TestWriteArchive(t *testing.T) {
 		Directory: t.TempDir(), NodeCount: nodeCount, PartitionCount: 16, Settings: []string{"checkpoint-interval=1s", "lifecycle-day=1s"},
 	}
 	cluster := devclustertest.Start(t, options)
+	restoreControllers(t, cluster)
+	rebuildPartitions(t, cluster)
 	createLockedBucket(t, newClient(cluster))
 	createTrashedBucket(t, newClient(cluster))
 	writeObjects(t, newClient(cluster), "indexed/")
 	testutil.RequireNoError(t, cluster.Stop())
 
-	// A crash leaves these objects only in the tails of the logs.
 	cluster = devclustertest.Start(t, options)
+	returnOriginalDisk(t, cluster)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, recoveriesName), []byte(describeRecoveries(t, cluster)), 0o600))
+	// A crash leaves these objects only in the tails of the logs.
 	writeObjects(t, newClient(cluster), "logged/")
+	crashNodeAfterWrites(t, cluster)
 	testutil.RequireNoError(t,
 		os.WriteFile(filepath.Join(options.Directory, descriptionName), []byte(describeContents(t, newClient(cluster))), 0o600))
 	for _, process := range cluster.Processes() {
