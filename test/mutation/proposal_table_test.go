@@ -30,6 +30,7 @@ var proposalGroups = []mutationGroup{
 		{"reproposal-stamps-tombstone", "replication/register/resolve.go", "if record.State.IsTombstone {", "if v.record == nil {"},
 		{"repeated-complete-checks-numbers", "domain/object/complete.go", "a.Number == b.Number", "true"},
 		{"idle-ballot-is-confirmed", "replication/register/diverged_coordinator.go", " && !c.isIdle()", ""},
+		{"idle-ballot-counts-suspension", "replication/register/coordinator.go", "Runtime.BootNow()", "Runtime.Now()"},
 		{"restore-deadline", "domain/object/machine_trash.go", "request.Deadline != 0", "false"},
 	}},
 }

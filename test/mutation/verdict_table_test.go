@@ -9,6 +9,7 @@ var verdictGroups = []mutationGroup{
 		{"verdict-silent-voter", "service/admin/quorum.go", "case partition.isUndecided():", "case false:"},
 	}},
 	{[]string{"internal/service/node"}, []mutation{
+		{"reservation-counts-suspension", "service/node/stop_reservations.go", ".BootNow()", ".Now()"},
 		{"verdict-delayed-stop", "service/node/stop_reservations.go", "else if id != 0 {", "else if false {"},
 		{"verdict-reload-syncs", "service/node/device_control.go", "m.syncCatalog()", "error(nil)"},
 	}},

@@ -19,6 +19,7 @@ var writeGroups = []mutationGroup{
 	{[]string{"internal/replication/blob", "internal/domain/object"}, []mutation{
 		{"receipts-confirmed-before-commit", "replication/register/client_write.go", "c.blobs.RefreshReceipts(&w.copies, retry.deadline)", "error(nil)"},
 		{"receipts-confirmed-before-reply", "replication/register/client_write.go", "c.blobs.RefreshReceipts(&w.copies, c.environment.Runtime.Now().Add(writeTimeout))", "nil"},
+		{"receipts-count-suspension", "replication/blob/receipt_set.go", "BootNow().Sub(", "Now().Sub("},
 		{"receipts-expire", "replication/blob/receipt_set.go", " && c.isRecent(set) &&", " &&"},
 		{"part-counted-before-commit", "domain/object/service.go", "h.countPart(m)", "error(nil)"},
 		{"counted-part-has-unknown-outcome", "domain/object/uploads.go", "err != nil && m.isPartCounted", "false"},
@@ -31,6 +32,7 @@ var writeGroups = []mutationGroup{
 		{"can-stop-inspects-recent-writes", "service/admin/can_stop_changes.go", "status.ComputeMargin() < 0", "false"},
 	}},
 	{[]string{"internal/service/s3/http1"}, []mutation{
+		{"pause-counts-suspension", "service/s3/http1/pauses.go", ".BootNow()", ".Now()"},
 		{"pause-expires-request", "service/s3/http1/abandonment.go", "c.server.countPauses() != e.initialPauseCount", "false"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{

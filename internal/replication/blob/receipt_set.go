@@ -20,7 +20,7 @@ type ReceiptSet struct {
 	Refs  []Ref
 	// Receipts is nil if the holders are unknown.
 	Receipts []Receipts
-	// RequestedAt precedes the requests that returned Receipts.
+	// RequestedAt, on the BootNow clock, precedes the requests that returned Receipts.
 	RequestedAt time.Time
 }
 
@@ -31,8 +31,8 @@ func (c *Client) RefreshReceipts(set *ReceiptSet, deadline time.Time) error {
 		return nil
 	}
 	for timeout := ensurePageTimeout; set.Receipts == nil || !c.confirmReceipts(set, timeout); timeout *= 2 {
-		startedAt := c.environment.Runtime.Now()
-		if !startedAt.Before(deadline) {
+		startedAt := c.environment.Runtime.BootNow()
+		if !c.environment.Runtime.Now().Before(deadline) {
 			return rpc.Errorf(rpc.CodeUnavailable, "the copies of owner=%v were not confirmed before the deadline", set.Owner)
 		}
 		receipts, err := c.EnsureWriteRule(set.Owner, set.Refs, deadline)
@@ -49,7 +49,7 @@ func (c *Client) RefreshReceipts(set *ReceiptSet, deadline time.Time) error {
 }
 
 func (c *Client) isRecent(set *ReceiptSet) bool {
-	return c.environment.Runtime.Now().Sub(set.RequestedAt) <= MaxReceiptAge
+	return c.environment.Runtime.BootNow().Sub(set.RequestedAt) <= MaxReceiptAge
 }
 
 func (c *Client) hasSuspectedHolder(set *ReceiptSet) bool {
@@ -67,7 +67,7 @@ func (c *Client) hasSuspectedHolder(set *ReceiptSet) bool {
 // confirmReceipts asks only the holders, so that a hung device that the upload has avoided causes no delay.
 // It updates set and returns true if their copies meet the write rule.
 func (c *Client) confirmReceipts(set *ReceiptSet, pageTimeout time.Duration) bool {
-	startedAt := c.environment.Runtime.Now()
+	startedAt := c.environment.Runtime.BootNow()
 	placement, err := c.locateOwner(set.Owner)
 	if err != nil {
 		return false
@@ -84,7 +84,7 @@ func (c *Client) confirmReceipts(set *ReceiptSet, pageTimeout time.Duration) boo
 		c.surveyDevices(placement, holders, batch, byName, SurveyOptions{PageTimeout: pageTimeout})
 		expiresAt = expiresAt.Add(pageTimeout)
 	}
-	if c.environment.Runtime.Now().After(expiresAt) {
+	if c.environment.Runtime.BootNow().After(expiresAt) {
 		// This process may have been paused since the answers arrived.
 		return false
 	}

@@ -118,7 +118,7 @@ func (c *Client) uploadExtents(
 			continue
 		}
 		if extent == 0 {
-			upload.RequestedAt = c.environment.Runtime.Now()
+			upload.RequestedAt = c.environment.Runtime.BootNow()
 		}
 		last := writer.throttleStore(options.throttle)()
 		if err := transfers.drainTo(0, upload.addExtent); err != nil {

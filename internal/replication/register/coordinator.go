@@ -60,7 +60,7 @@ type coordinator struct {
 	coversAllPrimaries bool
 	// confirmedRevision is the highest revision that the node knew before a round that a quorum has accepted under the ballot.
 	confirmedRevision catalog.Revision
-	// confirmedAt is the start of the last chosen proposal, or zero.
+	// confirmedAt is the BootNow at the start of the last chosen proposal, or else of the coordinator.
 	confirmedAt time.Time
 	// undecided holds, for each key, the last proposal whose resolution has needed a silent voter.
 	undecided map[catalog.Key]version.Version
@@ -268,8 +268,8 @@ func (c *coordinator) confirmBallot() error {
 // isIdle reports whether a write must first confirm the ballot. Under one that was replaced over historyAge ago, its outcome
 // would stay unknown.
 func (c *coordinator) isIdle() bool {
-	now := c.server.environment.Runtime.Now()
+	now := c.server.environment.Runtime.BootNow()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return min(now.Sub(c.startedAt), now.Sub(c.confirmedAt)) >= historyAge/2
+	return now.Sub(c.confirmedAt) >= historyAge/2
 }

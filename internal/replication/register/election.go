@@ -231,6 +231,7 @@ func (s *Server) prepareBallot(
 	c := &coordinator{
 		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants, confirmedRevision: d.m.Revision,
 		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{}, startedAt: s.environment.Runtime.Now(),
+		confirmedAt: s.environment.Runtime.BootNow(),
 	}
 	// The offset spreads the feed checks of partitions whose ballots start together.
 	c.uncheckedCount.Store(int64(s.environment.Runtime.Uint64() % feedCheckInterval))

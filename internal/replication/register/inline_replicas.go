@@ -17,9 +17,9 @@ func (a *acceptRound) runAndConfirm() (quorum.Votes[*rpc.Empty], error) {
 	c, environment := a.coordinator, a.coordinator.server.environment
 	hasBlobs := slices.ContainsFunc(a.request.Proposals, func(p proposal) bool { return len(p.Blobs) > 0 })
 	for current, roundCount := a, 1; ; current, roundCount = c.newAcceptRound(a.request), roundCount+1 {
-		startedAt := environment.Runtime.Now()
+		startedAt := environment.Runtime.BootNow()
 		votes, err := current.Run(current.addressRequest)
-		if err != nil || !hasBlobs || c.participants != nil || environment.Runtime.Now().Sub(startedAt) <= blob.MaxReceiptAge {
+		if err != nil || !hasBlobs || c.participants != nil || environment.Runtime.BootNow().Sub(startedAt) <= blob.MaxReceiptAge {
 			return votes, err
 		}
 		statuses, err := runStatusRound(newRound(environment, statusMethod, c.placement, votes.ListDevices()), c.placement)

@@ -72,7 +72,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	if err := s.checkQuorum(m, c.placement, !request.UsesReserve); err != nil {
 		return err
 	}
-	startedAt := s.environment.Runtime.Now()
+	startedAt := s.environment.Runtime.BootNow()
 	r, err := c.beginRound(request.Proposals)
 	if err != nil {
 		return err

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
 )
@@ -20,10 +22,16 @@ type stopReservation struct {
 type stopReservations struct {
 	mutex sync.Mutex
 	byID  map[uint64]*stopReservation
+	// runtime defaults to sched.System.
+	runtime sched.Runtime
+}
+
+func (s *stopReservations) readBootClock() time.Time {
+	return cmp.Or[sched.Runtime](s.runtime, sched.System{}).BootNow()
 }
 
 func (s *stopReservations) dropExpiredLocked() {
-	maps.DeleteFunc(s.byID, func(_ uint64, r *stopReservation) bool { return !r.isInUse && time.Now().After(r.expiresAt) })
+	maps.DeleteFunc(s.byID, func(_ uint64, r *stopReservation) bool { return !r.isInUse && s.readBootClock().After(r.expiresAt) })
 }
 
 func (s *stopReservations) handleReserve(_ rpc.Peer, request *controlapi.StopReservation) (*controlapi.ReservedDevices, error) {
@@ -35,7 +43,7 @@ func (s *stopReservations) handleReserve(_ rpc.Peer, request *controlapi.StopRes
 		if s.byID == nil {
 			s.byID = map[uint64]*stopReservation{}
 		}
-		s.byID[request.ID] = &stopReservation{names: request.Names, expiresAt: time.Now().Add(controlapi.StopReservationDuration)}
+		s.byID[request.ID] = &stopReservation{names: request.Names, expiresAt: s.readBootClock().Add(controlapi.StopReservationDuration)}
 	}
 	reply := &controlapi.ReservedDevices{}
 	for _, reservation := range s.byID {

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
@@ -13,7 +14,7 @@ import (
 
 func TestStopReservationExpiresUnlessItsStopHasBegun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var reservations stopReservations
+		reservations := stopReservations{runtime: suspendedRuntime{}}
 		reserveDevices := func(id uint64, names ...string) []string {
 			return testutil.MustSucceed(reservations.handleReserve(rpc.Peer{}, &controlapi.StopReservation{ID: id, Names: names})).Names
 		}
@@ -34,4 +35,20 @@ func TestStopReservationExpiresUnlessItsStopHasBegun(t *testing.T) {
 			t.Errorf("names=%q, expected none", names)
 		}
 	})
+}
+
+type suspendedRuntime struct {
+	sched.System
+	duration time.Duration
+}
+
+func (r suspendedRuntime) BootNow() time.Time { return time.Now().Add(r.duration) }
+
+func TestStopReservationExpiresDuringSuspension(t *testing.T) {
+	reservations := stopReservations{runtime: suspendedRuntime{}}
+	testutil.MustSucceed(reservations.handleReserve(rpc.Peer{}, &controlapi.StopReservation{ID: 1, Names: []string{"delayed"}}))
+	reservations.runtime = suspendedRuntime{duration: 2 * controlapi.StopReservationDuration}
+	if _, err := reservations.useReservation(1); rpc.GetCode(err) != rpc.CodeConflict {
+		t.Errorf("error=%v, expected a refusal of the delayed stop", err)
+	}
 }
