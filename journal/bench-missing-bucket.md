@@ -4,8 +4,8 @@
 
 **Cause.** That code counted as an ordinary error.
 
-**Fix.** On a read of an object, version or tag set it is `lost_object`, as it was for HEAD.
+**Fix.** On a read of an object, version, tag set or listing it is `lost_object`, as it was for HEAD.
 
 **Cost.** A run whose bucket someone else deletes fails.
 
-**Test.** Three cases of `TestEveryCheckDetectsItsFault`.
+**Test.** Four cases of `TestEveryCheckDetectsItsFault`.

@@ -74,7 +74,13 @@ func (w *worker) listObjects(kind operation, member key) error {
 		w.addQuery("start-after", strings.TrimSuffix(directory, "/"))
 		w.addQuery("max-keys", strconv.Itoa(keysPerDirectory))
 	}
-	if err := w.exchangeDocuments(nil); err != nil {
+	if err := w.sendRequest(nil); err != nil {
+		return err
+	}
+	if w.hasErrorStatus() {
+		return w.newReadError()
+	}
+	if err := w.readDocument(); err != nil {
 		return err
 	}
 	if findElement(w.document, "IsTruncated") == nil {

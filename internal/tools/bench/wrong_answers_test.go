@@ -101,6 +101,7 @@ func TestEveryCheckDetectsItsFault(t *testing.T) {
 		{"lost bucket", "get,put", loseBucket, wrongLost},
 		{"lost bucket of a version", "get-version,put", loseBucket, wrongLost},
 		{"lost bucket of tags", "get-tagging", loseBucket, wrongLost},
+		{"lost bucket of a listing", "list,put", loseBucket, wrongLost},
 		{"revived delete", "get,put,delete", faults{selectVersion: selectLastPut}, wrongRevived},
 		{"revived batch delete", "head,delete-objects", faults{selectVersion: selectLastPut}, wrongRevived},
 		{"applied rejected write", "get,put", rejectAppliedPuts(http.StatusBadRequest, "BadDigest"), wrongStale},
