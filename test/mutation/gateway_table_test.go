@@ -22,6 +22,9 @@ var gatewayGroups = []mutationGroup{
 		{"comparison-is-reauthorized", "service/s3/condition_access.go", "a.comparisonReader = reader", ""},
 		{"compared-access-is-unchanged", "service/s3/condition_access.go", "< rpc.ClusterVersion3", "<= rpc.ClusterVersion3"},
 		{"dropped-bucket-is-deleted", "service/s3/dropped_buckets.go", "return &dropped", "return nil"},
+		{"refusal-is-confirmed", "service/s3/catalog_confirmation.go", ", \"AccessControlListNotSupported\", \"AccessForbidden\"", ""},
+		{"exceeded-quota-is-confirmed", "service/s3/catalog_confirmation.go", "quotas != nil &&", "false &&"},
+		{"comparison-is-repeated", "service/s3/condition_access.go", "a.comparedETag == \"\"", "true"},
 		{"denial-is-confirmed", "service/s3/catalog_confirmation.go", "bucket == nil || r.hadCatalogLease", "true"},
 		{"denied-entry-is-confirmed", "service/s3/object_delete.go", "h.requester.confirmDenyingBucket()", "error(nil)"},
 		{"write-cancels-deletion", "service/s3/target.go", "&& errors.Is(err, errBucketDeleting) {", "&& action == access.PutObject {"},
@@ -57,6 +60,7 @@ var gatewayGroups = []mutationGroup{
 		{"empty-page-is-authorized", "domain/listing/pages.go", "Authorizer: query.Authorizer, Prefix:", "Prefix:"},
 	}},
 	{[]string{"internal/service/s3/admission"}, []mutation{
+		{"unsigned-share-has-minimum", "service/s3/admission/controller.go", "fitsMinimumShare := ", "fitsMinimumShare := false && "},
 		{"unsigned-sum-is-limited", "service/s3/admission/pool.go", "p.unsignedUsed += amount", ""},
 		{"trickle-counts-as-stall", "service/s3/admission/memory.go", "p.client.progressBytes >= minProgressBytes", "true"},
 	}},

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"errors"
 	"strings"
 	"time"
 )
@@ -31,6 +32,15 @@ type AccessCondition struct {
 	Authorized *Attributes
 }
 
+// accessChangedMessage identifies the failure of an AccessCondition in a coordinator's reply.
+const accessChangedMessage = "the version that the conditions compare changed during the request"
+
+// IsAccessConditionFailure reports whether err is the failure of an AccessCondition, after which the write has no effect.
+func IsAccessConditionFailure(err error) bool {
+	failure, found := errors.AsType[*Error](err)
+	return found && failure.Code == CodeSlowDown && failure.Message == accessChangedMessage
+}
+
 // check accepts a nil c. compared may be nil or a delete marker.
 func (c *AccessCondition) check(compared *descriptor) error {
 	if c == nil {
@@ -38,7 +48,7 @@ func (c *AccessCondition) check(compared *descriptor) error {
 	}
 	exists := compared != nil && !compared.IsDeleteMarker
 	if exists != (c.Authorized != nil) || exists && !c.Authorized.grantsSameAccess(&compared.Attributes) {
-		return newError(CodeSlowDown, "the version that the conditions compare changed during the request")
+		return newError(CodeSlowDown, accessChangedMessage)
 	}
 	return nil
 }

@@ -124,6 +124,15 @@ func (s *sharing) checkNewACL(acl access.ACL) error {
 	return nil
 }
 
+// checkACLSettings is checkNewACL for the documents of t.bucket, and records a refusal for confirmDenial.
+func (t *target) checkACLSettings(current *sharing, acl access.ACL) error {
+	err := current.checkNewACL(acl)
+	if err != nil {
+		t.requester.denyingBucket.Store(t.bucket)
+	}
+	return err
+}
+
 // prepareVersionACL returns the encoded acl once the bucket is ready for a version that has it.
 func (t *target) prepareVersionACL(acl access.ACL) ([]byte, error) {
 	current, err := t.requester.handler.getSharing(t.bucket)
@@ -131,7 +140,7 @@ func (t *target) prepareVersionACL(acl access.ACL) ([]byte, error) {
 		return nil, err
 	}
 	t.authorizer.constraints.acl, t.authorizer.constraints.setsACL = acl, true
-	if err = current.checkNewACL(acl); err == nil && !current.HasSharedVersions && acl.IsShared(current.Owner) {
+	if err = t.checkACLSettings(current, acl); err == nil && !current.HasSharedVersions && acl.IsShared(current.Owner) {
 		err = t.changeDocument(sharedVersionsDocument, func(*object.Configuration) ([]byte, error) { return []byte("true"), nil })
 		t.authorizer.bucket = t.bucket
 		err = cmp.Or(err, t.authorizer.start())
@@ -159,7 +168,7 @@ func (h configurationHandler) putBucketACL() error {
 		return err
 	}
 	return h.configureSharing(200, aclDocument, func(current *sharing) ([]byte, error) {
-		return acl.Encode(current.Owner), current.checkNewACL(acl)
+		return acl.Encode(current.Owner), h.target.checkACLSettings(current, acl)
 	})
 }
 

@@ -31,8 +31,10 @@ type requester struct {
 	conditions access.ConditionCache
 	// evaluationErr is set once evaluateRules has returned false without an evaluation.
 	evaluationErr atomic.Pointer[error]
-	// denyingBucket is the entry whose policy or ACL has last denied an action, or nil.
+	// denyingBucket is the entry whose configuration has last refused the request, or nil.
 	denyingBucket atomic.Pointer[catalog.Bucket]
+	// exceededQuotas is set if the quotas of denyingBucket have refused the request.
+	exceededQuotas atomic.Pointer[[2]catalog.Quota]
 }
 
 func (r *requester) tenant() catalog.TenantID { return r.credential.Tenant }

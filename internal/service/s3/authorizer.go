@@ -33,6 +33,8 @@ type authorizer struct {
 	needsVersion bool
 	// comparisonReader, if set, authorizes the read of the version that a conditional write compares.
 	comparisonReader *authorizer
+	// comparedETag is the If-Match condition of a write on the current version, or "".
+	comparedETag string
 	// sharing holds the documents under which start ran.
 	sharing     *sharing
 	constraints writeConstraints
@@ -126,7 +128,10 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	if bucket.State == catalog.BucketDeleting && a.action.IsWrite() {
 		return errBucketDeleting
 	}
-	return a.constraints.checkCatalog(m, sharing)
+	if err = a.constraints.checkCatalog(m, sharing); err != nil {
+		a.requester.denyingBucket.Store(bucket)
+	}
+	return err
 }
 
 // checkKeyScope applies the restrictions of the access key, which never change.
@@ -153,6 +158,7 @@ func (a *authorizer) checkKeyScope(bucket *catalog.Bucket) error {
 	}
 	configuration, err := a.requester.handler.objects.GetConfiguration(bucket)
 	if err == nil && configuration.Versioning == object.VersioningSuspended {
+		a.requester.denyingBucket.Store(bucket)
 		return newError(object.CodeAccessDenied, "Versioning is suspended, so a write by an append-only key could replace a noncurrent version.")
 	}
 	return err

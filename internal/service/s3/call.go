@@ -122,7 +122,7 @@ func (c *call) run() error {
 		}
 		c.permit.AcquireSlots(classifyOperation(c.request.operation.name), int64(len(c.request.document)))
 	}
-	err := c.handleOperation()
+	err := c.target.authorizer.repeatComparison(c.handleOperation())
 	c.permit.ReleaseSlots(object.GetCode(err) == object.CodeNoSuchKey)
 	return c.requester.explainImplicitCondition(c.requester.confirmDenial(err))
 }

@@ -43,8 +43,8 @@ func (r *requester) confirmCatalog(bucket *catalog.Bucket) error {
 	if bucket == nil {
 		return r.syncCatalog()
 	}
-	// These goroutines can outlive the request, so they must not use r.
-	handler, tenant, results := r.handler, r.tenant(), make(chan error, 2)
+	// These goroutines can outlive the request, so they must not use r. A preflight request has no credential.
+	handler, tenant, results := r.handler, dereference(r.credential).Tenant, make(chan error, 2)
 	go func() { results <- handler.readQuorum(tenant, bucket.ID) }()
 	hedge := time.AfterFunc(confirmationHedgeDelay, func() { results <- handler.catalog.Sync() })
 	defer hedge.Stop()
@@ -57,12 +57,14 @@ func (r *requester) confirmCatalog(bucket *catalog.Bucket) error {
 	return nil
 }
 
-// confirmDenial returns err, unless that is a denial by a policy or ACL that may have been replaced.
+// confirmDenial returns err, unless that is a refusal by a configuration or quota that may have been replaced.
 func (r *requester) confirmDenial(err error) error {
-	if object.GetCode(err) != object.CodeAccessDenied {
+	switch object.GetCode(err) {
+	case object.CodeAccessDenied, "AccessControlListNotSupported", "AccessForbidden", "QuotaExceeded":
+		return cmp.Or(r.confirmDenyingBucket(), err)
+	default:
 		return err
 	}
-	return cmp.Or(r.confirmDenyingBucket(), err)
 }
 
 // confirmDenyingBucket fails unless r.denyingBucket is nil or current. A denied request reaches no node that would check its revision.
@@ -74,7 +76,8 @@ func (r *requester) confirmDenyingBucket() error {
 	if err := r.confirmCatalog(bucket); err != nil {
 		return err
 	}
-	if findEntry(r.catalog, bucket).Revision != bucket.Revision {
+	quotas := r.exceededQuotas.Load()
+	if findEntry(r.catalog, bucket).Revision != bucket.Revision || quotas != nil && *quotas != listBucketQuotas(r.catalog, bucket) {
 		return errAccessChanged
 	}
 	return nil

@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"errors"
+
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/transport/rpc"
@@ -39,7 +41,12 @@ func (a *authorizer) authorizeDeleteConditions(input *object.DeleteInput) (err e
 	if (conditions.IfMatch == "" || conditions.IfMatch == "*") && conditions.IfMatchSize == nil && conditions.IfMatchLastModified == nil {
 		return nil
 	}
-	conditions.Access, err = a.authorizeComparison(input.VersionID, conditions.IfMatch != "")
+	if input.VersionID == "" {
+		a.comparedETag = conditions.IfMatch
+	}
+	// With an AccessCondition, the coordinator can distinguish an absent key from a delete marker.
+	failsIfAbsent := conditions.IfMatch != "" && rpc.ClusterVersion3 > a.requester.catalog.ClusterVersion
+	conditions.Access, err = a.authorizeComparison(input.VersionID, failsIfAbsent)
 	return err
 }
 
@@ -47,9 +54,28 @@ func (a *authorizer) authorizeDeleteConditions(input *object.DeleteInput) (err e
 func (u uploader) parseAuthorizedConditions() (object.WriteConditions, error) {
 	conditions, err := u.requester.parseWriteConditions()
 	if err == nil && conditions.IfMatch != "" {
+		u.target.authorizer.comparedETag = conditions.IfMatch
 		conditions.Access, err = u.target.authorizer.authorizeComparison("", true)
 	}
 	return conditions, err
+}
+
+// repeatComparison replaces the failure of an AccessCondition with that of If-Match, if the requester may read the new version.
+func (a *authorizer) repeatComparison(err error) error {
+	if a.comparedETag == "" || !object.IsAccessConditionFailure(err) {
+		return err
+	}
+	_, readErr := a.requester.handler.objects.Head(object.GetInput{
+		Target: a.comparisonReader.makeTarget(), Conditions: object.ReadConditions{IfMatch: a.comparedETag},
+	})
+	switch failure, found := errors.AsType[*object.Error](readErr); {
+	case !found:
+	case failure.Code == object.CodeNoSuchKey && failure.DeleteMarker != "" && a.action == access.DeleteObject:
+		return newError(object.CodePreconditionFailed, "the condition If-Match does not hold")
+	case failure.Code == object.CodeNoSuchKey || failure.Code == object.CodePreconditionFailed:
+		return newError(failure.Code, "%s", failure.Message)
+	}
+	return err
 }
 
 // hideAbsence turns the NoSuchKey of a conditional delete into a denial, unless the requester may list the key.

@@ -154,11 +154,14 @@ func (h corsHandler) answerPreflight() error {
 	if h.request.header("origin") == "" || h.request.header(corsMethodHeader) == "" {
 		return newError("BadRequest", "A preflight request requires the headers Origin and Access-Control-Request-Method.")
 	}
-	if _, err := h.requester.findBucket(h.request.bucketName, expectedOwnerHeader); err != nil {
+	bucket, err := h.requester.findBucket(h.request.bucketName, expectedOwnerHeader)
+	if err != nil {
 		return err
 	}
 	if isAllowed, err := h.setCORSHeaders(); !isAllowed {
-		return cmp.Or(err, newError("AccessForbidden", "No CORS rule of the bucket allows the origin, the method and the headers."))
+		h.requester.denyingBucket.Store(bucket)
+		return h.requester.confirmDenial(
+			cmp.Or(err, newError("AccessForbidden", "No CORS rule of the bucket allows the origin, the method and the headers.")))
 	}
 	return h.response.sendEmpty(200)
 }

@@ -78,6 +78,7 @@ func TestGateway(t *testing.T) {
 		"control-characters": testControlCharactersOutsideKeys, "append-only-parts": testAppendOnlyParts,
 		"unsigned-accounts": testUnsignedRequestsOfTwoOwners, "copy-conditions": testInvalidCopyConditions,
 		"policy-variable": testEscapedPolicyVariable,
+		"stale-refusals":  testRefusalsAtStaleGateway, "replaced-comparison": testComparisonWithReplacedVersion,
 		"commit-compared": testComparisonIsAuthorizedAtCommit, "stale-denial": testDenialAtStaleGateway, "query-limit": testQueryParameterLimit,
 		"resumed-deletion": testRequestsAfterAbandonedDeletion, "transfer-limit": testListingAtTransferLimit,
 	} {

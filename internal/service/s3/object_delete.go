@@ -121,7 +121,7 @@ func (h objectHandler) authorizeDeletion(input *object.DeleteInput) (err error) 
 
 func (h objectHandler) addDeletionResult(writer *xmlWriter, entry *object.Deletion) {
 	if entryAuthorizer, found := entry.Input.Authorizer.(*authorizer); found {
-		entry.Err = entryAuthorizer.hideAbsence(entry.Err)
+		entry.Err = entryAuthorizer.hideAbsence(entryAuthorizer.repeatComparison(entry.Err))
 	}
 	if entry.Err != nil {
 		writer.openElement("Error")

@@ -114,7 +114,11 @@ func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Us
 
 // listQuotas returns the quotas that m has for the owner of q.target.bucket and for that bucket.
 func (q quotaChecker) listQuotas(m *catalog.Map) [2]catalog.Quota {
-	return [...]catalog.Quota{dereference(m.FindTenant(q.target.bucket.Tenant)).Quota, findEntry(m, q.target.bucket).Quota}
+	return listBucketQuotas(m, q.target.bucket)
+}
+
+func listBucketQuotas(m *catalog.Map, bucket *catalog.Bucket) [2]catalog.Quota {
+	return [...]catalog.Quota{dereference(m.FindTenant(bucket.Tenant)).Quota, findEntry(m, bucket).Quota}
 }
 
 // visitQuotas calls visit, with the estimate locked, for each quota of m that applies to q.target.bucket.
@@ -149,6 +153,8 @@ func (q quotaChecker) checkQuotasUnder(m *catalog.Map, size int64) (err error) {
 		}
 		err = cmp.Or(err, estimate.fetchErr)
 		if err == nil && exceedsQuota(estimate.usage, added, quota) {
+			q.target.requester.exceededQuotas.Store(new(q.listQuotas(m)))
+			q.target.requester.denyingBucket.Store(findEntry(m, q.target.bucket))
 			err = newError("QuotaExceeded", "The write exceeds a quota: byte_count=%d max_byte_count=%d object_count=%d max_object_count=%d.",
 				estimate.usage.byteCount, quota.MaxByteCount, estimate.usage.objectCount, quota.MaxObjectCount)
 		}

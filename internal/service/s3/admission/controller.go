@@ -24,6 +24,9 @@ const (
 	// accounts is limited to unsignedShareFactor times what is free above that reserve, which alone is also three quarters.
 	signedReserveDivisor = 8
 	unsignedShareFactor  = 6
+	// Signed requests can use all capacity above that reserve. So an unsigned account may always hold 1/minimumShareDivisor
+	// of the free capacity or of the signed usage, whichever is smaller.
+	minimumShareDivisor = 32
 	// timerInterval is the period of the checks for timeouts while requests wait.
 	timerInterval = 100 * time.Millisecond
 
@@ -100,7 +103,8 @@ func (c *Controller) newTenant(id catalog.TenantID) *Tenant {
 // fitsShare reports whether a pool of fixed capacity has amount for the tenant of a, which is charged for usage.
 func (p *pool) fitsShare(a *account, usage, amount int64) bool {
 	free := p.capacity - p.used
-	if a.isUnsigned && usage >= unsignedShareFactor*(free-(free+p.unsignedUsed)/signedReserveDivisor) {
+	fitsMinimumShare := usage+amount <= min(free, p.used-p.unsignedUsed)/minimumShareDivisor
+	if a.isUnsigned && !fitsMinimumShare && usage >= unsignedShareFactor*(free-(free+p.unsignedUsed)/signedReserveDivisor) {
 		return false
 	}
 	return amount <= free && usage < shareFactor*free
