@@ -222,8 +222,11 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 		return &rpc.Empty{}, nil
 	}
 	return &rpc.Empty{}, d.update(func(batch *replicaBatch) error {
-		state := d.editStateLocked(batch)
-		state.ObsoleteRanges = mergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
+		// An empty batch takes no space on a full device.
+		merged := mergeObsoleteRanges(d.state.Markers.Floor, d.state.ObsoleteRanges, request.ObsoleteRanges)
+		if !slices.Equal(merged, d.state.ObsoleteRanges) {
+			d.editStateLocked(batch).ObsoleteRanges, batch.RestoresReads = merged, true
+		}
 		return d.voteLocked(batch, request.Header)
 	})
 }

@@ -1,0 +1,25 @@
+package object
+
+import (
+	"bytes"
+	"testing"
+
+	"ringstore/internal/testing/testutil"
+)
+
+func TestReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.putObject(f.makeData(100))
+		expected := testutil.MustSucceed(f.readAsClient())
+		for _, voter := range f.listVoters() {
+			f.cluster.Node(voter).Store.ExhaustReserve()
+		}
+		f.pauseNodes(f.listVoters()[0])
+		for range 2 {
+			f.restrictTenant()
+			if actual, err := f.readAsClient(); !bytes.Equal(actual, expected) {
+				t.Fatalf("the value has changed, or error=%v", err)
+			}
+		}
+	})
+}
