@@ -162,7 +162,8 @@ func (h *objectRequest) spillIfRequested(applied result) {
 
 // spillVersions moves the oldest versions of the record to the newest page or, unless mayMerge, to a new one.
 func (h *objectRequest) spillVersions(value *objectValue, mayMerge bool) error {
-	if err := h.mergeVersionPages(value); err != nil {
+	// A page that cannot be merged, such as a lost one, does not block a key that has room.
+	if err := h.mergeVersionPages(value); err != nil && len(value.Pages) >= maxPageCount {
 		return err
 	}
 	// A page never spans the null version, so the versions on its two sides move separately.

@@ -95,7 +95,7 @@ func (h *objectRequest) attachPagedUpload(m *mutation, value *objectValue) (err 
 
 // spillUploads moves all uploads of the record to the newest page or, unless mayMerge, to a new one.
 func (h *objectRequest) spillUploads(value *objectValue, mayMerge bool) error {
-	if _, err := h.mergeUploadPages(value); err != nil {
+	if _, err := h.mergeUploadPages(value); err != nil && len(value.UploadPages) >= maxPageCount {
 		return err
 	}
 	var merged *uploadPageRef
