@@ -183,15 +183,16 @@ func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
 					t.Errorf("error_count=%d violation=%v", errorCount, r.violation)
 				}
 				for name := range healthy.latencies {
-					impaired, maxOnsetLatency := impaired, maxOnsetLatency
+					impaired, maxOnsetLatency, onsetLatency := impaired, maxOnsetLatency, onset.getPercentile(name, 100)
 					if test.isSilent && name == "list" {
+						onsetLatency = max(onsetLatency, impaired.getPercentile(name, 100), handover.getPercentile(name, 100))
 						impaired, maxOnsetLatency = afterHandover, maxOnsetLatency+handoverTimeout
 					}
 					if latency, limit := impaired.getPercentile(name, 95), healthy.getPercentile(name, 95)+maxIncrease; latency > limit {
 						t.Errorf("operation=%s has p95=%v, expected at most %v", name, latency, limit)
 					}
-					if latency := onset.getPercentile(name, 100); latency > maxOnsetLatency {
-						t.Errorf("operation=%s took latency=%v after the fault, expected at most %v", name, latency, maxOnsetLatency)
+					if onsetLatency > maxOnsetLatency {
+						t.Errorf("operation=%s took latency=%v after the fault, expected at most %v", name, onsetLatency, maxOnsetLatency)
 					}
 				}
 				for _, method := range test.absentMethods {
