@@ -64,7 +64,9 @@ func (s *shard) collectHandovers() error {
 // onUnreachable follows each request that fails while device is suspected.
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int, onUnreachable func()) []update {
 	deadline := s.server.makeDeadline(maxClientDelay)
-	for retryCount := 0; s.runtime.Now().Before(deadline); retryCount++ {
+	// The last attempt starts after deadline, because device may have returned while an earlier one waited for a lost request.
+	for retryCount, isExpired := 0, false; !isExpired; retryCount++ {
+		isExpired = !s.runtime.Now().Before(deadline)
 		if !s.coordinator.IsCurrent() {
 			s.closeWithError(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of %v has ended", s.ballot, s.key))
 		}
@@ -80,8 +82,11 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 		}
 		if !s.server.IsReachable(m, device) {
 			onUnreachable()
+			if relayed := s.relayHandover(placement, request, retryCount, deadline); relayed != nil {
+				return relayed.Updates
+			}
 		} else if rpc.GetCode(err) == rpc.CodeOverloaded {
-			deadline = s.server.makeDeadline(maxClientDelay)
+			deadline, isExpired = s.server.makeDeadline(maxClientDelay), false
 		}
 		handoverBackoff.Sleep(s.runtime, retryCount)
 	}

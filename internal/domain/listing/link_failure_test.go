@@ -11,14 +11,17 @@ import (
 )
 
 func TestListingContinuesWithCutLinkBetweenPrimaries(t *testing.T) {
-	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.putObject("first")
 		c.checkIndex()
 		primaries := catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries()
-		ends := [2]ring.NodeID{ring.NodeID(primaries[seed%3]), ring.NodeID(primaries[(seed+1)%3])}
-		for index, id := range ends {
-			c.Network.SetLinkCut(rpc.NodePeer(id), rpc.NodePeer(ends[1-index]), true)
+		// One primary loses its links to one or both of the others.
+		isolated, cutCount := rpc.NodePeer(ring.NodeID(primaries[seed%3])), 1+seed/6%2
+		for offset := range cutCount + 1 {
+			id := ring.NodeID(primaries[(seed+offset)%3])
+			c.Network.SetLinkCut(rpc.NodePeer(id), isolated, offset > 0)
+			c.Network.SetLinkCut(isolated, rpc.NodePeer(id), offset > 0)
 			// Each request of a node needs a coordinator that this node can reach.
 			node := c.Node(id)
 			node.Process.Go(func() {
@@ -32,6 +35,13 @@ func TestListingContinuesWithCutLinkBetweenPrimaries(t *testing.T) {
 			c.World.RunFor(2 * time.Second)
 			c.putObject(formatName(index))
 			c.checkIndex()
+		}
+		var ballotCount uint64
+		for _, node := range c.Nodes {
+			ballotCount += node.Server.Statistics().BallotCount
+		}
+		if cutCount == 1 && ballotCount > 60 {
+			t.Errorf("ballot_count=%d, expected at most 60: the third primary must end the contention", ballotCount)
 		}
 	})
 }

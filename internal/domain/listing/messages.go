@@ -42,6 +42,8 @@ var (
 	refreshMethod      = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+12, "listing.refresh", readerRoles)
 	checkRebuiltMethod = rpc.NewMethod[rebuiltRequest, rpc.Empty](rpc.ListingMethods+13, "listing.check_rebuilt", readerRoles)
 	markRebuiltMethod  = rpc.NewMethod[rebuiltRequest, rpc.Empty](rpc.ListingMethods+14, "listing.mark_rebuilt", writerRoles)
+	// relayHandoverMethod makes its receiver call handoverMethod at the device of the request's route.
+	relayHandoverMethod = rpc.NewMethod[handoverRequest, handoverReply](rpc.ListingMethods+15, "listing.relay_handover", rpc.RoleNode)
 )
 
 // shardAddress addresses a request to the coordinator of one shard.

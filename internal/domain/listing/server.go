@@ -85,6 +85,7 @@ func NewServer(
 	getBoundariesMethod.Handle(mux, s.handleGetBoundaries)
 	removeBoundaryMethod.Handle(mux, s.handleRemoveBoundary)
 	handoverMethod.Handle(mux, s.handleHandover)
+	relayHandoverMethod.Handle(mux, s.handleRelayHandover)
 	absorbMethod.Handle(mux, s.handleAbsorb)
 	repairMethod.Handle(mux, s.handleRepair)
 	listShardsMethod.Handle(mux, s.handleListShards)
