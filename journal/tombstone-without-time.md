@@ -9,3 +9,5 @@
 **Fix.** The draft for an absent key gets the current time, as its re-proposal already did. It costs nothing.
 
 **Test.** `TestTombstoneOfRepeatedFailedWriteHasItsTime`.
+
+**Incomplete first fix.** It gave a time only to the tombstone of an absent key. A second model tester showed the same failure with an existing tombstone, so every proposed one now gets the current time.

@@ -21,7 +21,7 @@ var proposalGroups = []mutationGroup{
 		{"restore-needs-seen-state", "domain/object/restore.go", "condition != (RestoreCondition{})", "false"},
 		{"format-1-history-is-complete", "domain/object/trash_format1.go", "return isComplete && ", "return "},
 		{"expiry-keeps-null-version", "domain/object/machine_versions.go", "keepsNullVersion := ", "keepsNullVersion := false && "},
-		{"retry-stamps-tombstone", "replication/register/update.go", "if current.record == nil {", "if false {"},
+		{"retry-stamps-tombstone", "replication/register/update.go", "if d.record.State.IsTombstone {", "if false {"},
 		{"settlement-skips-undecided-key", "replication/register/stale_proposals.go", "c.recordUndecided(key, v.record.Version)", ""},
 		{"settled-revision-needs-quorum", "replication/register/settlement.go", "return c.confirmedRevision", "return m.Revision"},
 		{"read-rule-5-covers-crashes", "replication/register/settlement.go", "max(revision, device.UncleanRevision)", "0"},

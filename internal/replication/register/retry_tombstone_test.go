@@ -18,14 +18,19 @@ func TestTombstoneOfRepeatedFailedWriteHasItsTime(t *testing.T) {
 		updateCount++
 		return 0, updateCount == 1
 	}
-	startedAt := c.World.Now().UnixMilli()
-	c.requireNoError(c.runOperation(failingCondition))
-	var read register.ReadResult
-	c.requireNoError(c.runTask(c.gateway, func() (err error) {
-		read, err = c.gateway.Records.Read(firstKey, register.ReadOptions{})
-		return err
-	}))
-	if read.Record == nil || read.Record.WrittenAt < startedAt {
-		t.Errorf("record=%+v, expected a tombstone with WrittenAt of at least %d", read.Record, startedAt)
+	// The key is absent in the first round, and has an old tombstone in the second.
+	for range 2 {
+		c.World.RunFor(time.Second)
+		updateCount = 0
+		startedAt := c.World.Now().UnixMilli()
+		c.requireNoError(c.runOperation(failingCondition))
+		var read register.ReadResult
+		c.requireNoError(c.runTask(c.gateway, func() (err error) {
+			read, err = c.gateway.Records.Read(firstKey, register.ReadOptions{})
+			return err
+		}))
+		if read.Record == nil || read.Record.WrittenAt < startedAt {
+			t.Errorf("record=%+v, expected a tombstone with WrittenAt of at least %d", read.Record, startedAt)
+		}
 	}
 }

@@ -139,10 +139,6 @@ func (c *coordinator) newDraft(current view) *draft {
 	}
 	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.clone()
 	d.record.ContentVersion = nil
-	if current.record == nil {
-		// A retry proposes this tombstone although its command has changed nothing.
-		d.record.WrittenAt = c.server.environment.GetStampTime()
-	}
 	c.server.acknowledgments.trimHistory(d.record.History)
 	return d
 }
@@ -179,6 +175,10 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	case !d.isRequired:
 		c.answerWithoutChange(Entry{key, views[0].record}, evaluated)
 	default:
+		if d.record.State.IsTombstone {
+			// A retry proposes this tombstone although its command has changed nothing.
+			d.record.WrittenAt = s.environment.GetStampTime()
+		}
 		request, since := d.makeAcceptRequest(key, previousSize), s.environment.Runtime.Now()
 		d.evidence.previous = views[0].record.GetVersion()
 		err := c.propose(request, &d.evidence, func() {
