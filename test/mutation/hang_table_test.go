@@ -20,6 +20,7 @@ var hangGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"hang-of-reads-ends-coordination", "replication/register/election.go", "case status.HasDelayedReads:", "case false:"},
 		{"hang-bounds-accepts", "replication/register/delayed_reads.go", "acceptCount > maxDelayedAcceptCount", "false"},
+		{"hang-bounds-fetches", "replication/register/delayed_reads.go", "fetchCount > maxDelayedFetchCount", "false"},
 		{"hang-spares-heartbeat", "replication/register/changes.go", "if checkpoint.Less", "r.findHighestBallot()\nif checkpoint.Less"},
 		{"state-failure-ends-coordination", "replication/register/server.go", "s.CheckCatalog != nil", "false"},
 		{"down-mark-needs-leader", "cluster/catalog/source.go", "e.Maps.IsConnected()", "true"},

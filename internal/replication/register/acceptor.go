@@ -156,6 +156,12 @@ func checkBatchSize(keyCount int) error {
 }
 
 func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply, error) {
+	if target := s.devices.FindValue(request.Header.Route.Device); target != nil {
+		defer target.fetchCount.Add(-1)
+		if err := target.checkFetchCount(target.fetchCount.Add(1)); err != nil {
+			return nil, err
+		}
+	}
 	if err := checkBatchSize(len(request.Keys)); err != nil {
 		return nil, err
 	}

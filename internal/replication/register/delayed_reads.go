@@ -12,3 +12,14 @@ func (d *device) checkAcceptCount(acceptCount int32) error {
 	}
 	return nil
 }
+
+// maxDelayedFetchCount is the same bound for probes and fetches. It exceeds the number of reads that a delayed Store admits.
+const maxDelayedFetchCount = 1024
+
+// checkFetchCount is checkAcceptCount for probes and fetches. The Store does not count those that wait for replica.mutex.
+func (d *device) checkFetchCount(fetchCount int32) error {
+	if fetchCount > maxDelayedFetchCount && d.Store.Status().HasDelayedReads {
+		return rpc.Errorf(rpc.CodeOverloaded, "fetch_count=%d wait for reads from device=%d", fetchCount, d.ID)
+	}
+	return nil
+}

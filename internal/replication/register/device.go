@@ -45,6 +45,8 @@ type device struct {
 	isWatched, isStalled atomic.Bool
 	// acceptCount counts the calls of replica.accept in progress.
 	acceptCount atomic.Int32
+	// fetchCount counts the calls of Server.handleFetch in progress.
+	fetchCount atomic.Int32
 	// isAdded and isRemoved are set by Server.LoadDisk and Server.RemoveDisk.
 	isAdded   bool
 	isRemoved atomic.Bool
