@@ -130,9 +130,15 @@ func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	acknowledgers := map[ring.DeviceID]func(){}
+	for _, d := range m.listRunning() {
+		acknowledgers[d.ID] = d.acknowledgeLoss
+	}
+	if err := m.disks.acknowledgeLosses(ctx, acknowledgers); err != nil {
+		return err
+	}
 	for _, d := range m.listRunning() {
 		if slices.ContainsFunc(m.disks.ListDisks(), func(disk register.Disk) bool { return disk.ID == d.ID }) {
-			d.acknowledgeLoss()
 			continue
 		}
 		slog.Error("a device did not start", "device", d.ID, "directory", d.setting.Directory)
