@@ -6,7 +6,7 @@ a third voter restarted, and the whole partition answered 503.
 **Cause.** A recovery resolves every key that its targets may lack. One key had an obsolete proposal that [only the silent primary could decide](one-key-blocked-its-partition.md),
 so the recovery activated no voter.
 
-**Fix.** The recovery is repeated without such keys, for the voters with intact disks alone.
+**Fix.** The recovery is repeated without such keys, for the voters with intact disks that [stopped cleanly](disk-image-voted-to-drop-a-proposal.md).
 
 **Cost.** A further scan of the partition's changes in that case.
 

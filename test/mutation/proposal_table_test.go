@@ -4,6 +4,10 @@ var proposalGroups = []mutationGroup{
 	{[]string{"internal/domain/object", "internal/replication/register", "internal/domain/removal"}, []mutation{
 		{"internal-update-has-intent", "replication/register/intent.go", "m.ClusterVersion >= rpc.ClusterVersion3", "false"},
 		{"only-intact-voter-skips-key", "replication/register/partial_recovery.go", "!status.Reply.IsIntact", "false"},
+		{"disk-image-skips-no-key", "replication/register/partial_recovery.go",
+			" || mayBeDiskImage(c.server.environment.Maps.Current(), status.Device, status.Reply)", ""},
+		{"drop-ignores-disk-image", "replication/register/unclean_voters.go", "entry.UncleanIncarnation > status.ActiveIncarnation", "false"},
+		{"drop-needs-predecessor", "replication/register/stale_proposals.go", " && !lacksPredecessor(below, record)", ""},
 		{"read-resolves-intent", "replication/register/client_read.go", " || v.record.isIntent()", ""},
 		{"coordinator-replaces-intent", "replication/register/resolve.go", " || v.record.isIntent()", ""},
 		{"resolve-returns-no-intent", "replication/register/resolve.go", " || record.isIntent()", ""},

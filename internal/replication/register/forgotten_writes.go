@@ -206,7 +206,7 @@ func (c *coordinator) fetchFromOthers(key catalog.Key, held quorum.Votes[voterRe
 	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
 		if device := voters[index]; !held.Contains(device) && environment.IsReachable(m, device) {
 			// A voter that fails counts as one that may have accepted any record.
-			if reply, err := c.fetchVote(m, device, key, dropAwaitsIntact); err == nil {
+			if reply, _, err := c.fetchVote(m, device, key, dropAwaitsIntact); err == nil {
 				replies[index] = quorum.Vote[*readReply]{Device: device, Reply: reply}
 			}
 		}

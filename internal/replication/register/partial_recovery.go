@@ -8,9 +8,11 @@ import (
 )
 
 // An obsolete proposal that is undecided cannot be copied, but need not keep an intact voter from recovering. The decision has already
-// counted that voter, so its activation creates no quorum below the proposal. A voter that has lost data must wait.
+// counted that voter, so its activation creates no quorum below the proposal. A voter that has lost data, or may be a disk image, must wait.
 
-func hasLostData(status quorum.Vote[*statusReply]) bool { return !status.Reply.IsIntact }
+func (c *coordinator) mayHaveLostData(status quorum.Vote[*statusReply]) bool {
+	return !status.Reply.IsIntact || mayBeDiskImage(c.server.environment.Maps.Current(), status.Device, status.Reply)
+}
 
 // listBlockedKeys returns the keys whose undecided proposals are obsolete.
 func (c *coordinator) listBlockedKeys() map[catalog.Key]bool {
@@ -34,7 +36,7 @@ func (c *coordinator) synchronizeRecovering(promises, targets, voters quorum.Vot
 			return targets, nil
 		}
 		previousCount := len(skippedKeys)
-		skippedKeys, targets = c.listBlockedKeys(), slices.DeleteFunc(slices.Clone(targets), hasLostData)
+		skippedKeys, targets = c.listBlockedKeys(), slices.DeleteFunc(slices.Clone(targets), c.mayHaveLostData)
 		if len(skippedKeys) <= previousCount || len(targets) == 0 {
 			return nil, err
 		}

@@ -211,7 +211,7 @@ func (s *Server) recoverVoters(d destination) error {
 	}
 	s.counters.recoveries.Add(1)
 	if err == nil && len(targets) < len(announced) {
-		err = rpc.Errorf(rpc.CodeUnreachable, "the voters of partition=%v that have lost data wait for a silent voter", d.partition)
+		err = rpc.Errorf(rpc.CodeUnreachable, "the voters of partition=%v that may have lost data wait for a silent voter", d.partition)
 	}
 	return err
 }

@@ -151,17 +151,20 @@ func (c *coordinator) isBucketFinished(key catalog.Key) bool {
 
 // pollVoters returns the replies of the voters that hold a lower version of key than record, and the voters that may
 // still give such a reply. Those exclude a device that has lost its data, or is out or removed.
+//
+// A voter that may be a disk image counts only if all voters reply and below has the predecessor of record. It is silent while another is.
 func (c *coordinator) pollVoters(key catalog.Key, record *Record, policy dropPolicy) (below quorum.Votes[*readReply], silent ring.List) {
 	environment, voters := c.server.environment, c.placement.Voters()
 	m := environment.Maps.Current()
 	// A node that has just been reconnected suspects voters that are healthy.
 	isSuspicionTrusted := environment.Runtime.Now().Sub(c.startedAt) > quorum.UnreachableTimeout
 	replies, errs := make([]*readReply, len(voters)), make([]error, len(voters))
+	mayBeImage := make([]bool, len(voters))
 	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
 		device := voters[index]
 		isSkipped := device == record.Version.Ballot.Device || m.IsDeviceDown(device) || isSuspicionTrusted && !environment.IsReachable(m, device)
 		if policy > dropIfProven || !isSkipped {
-			replies[index], errs[index] = c.fetchVote(m, device, key, policy)
+			replies[index], mayBeImage[index], errs[index] = c.fetchVote(m, device, key, policy)
 		}
 	})
 	for index, device := range voters {
@@ -177,13 +180,27 @@ func (c *coordinator) pollVoters(key catalog.Key, record *Record, policy dropPol
 			below = append(below, quorum.Vote[*readReply]{Device: device, Reply: reply})
 		}
 	}
-	return below, silent
+	if !slices.Contains(replies, nil) && !lacksPredecessor(below, record) {
+		return below, silent
+	}
+	var trusted quorum.Votes[*readReply]
+	for _, vote := range below {
+		if !mayBeImage[slices.Index(voters, vote.Device)] {
+			trusted = append(trusted, vote)
+		} else if len(silent) > 0 {
+			silent = append(silent, vote.Device)
+		}
+	}
+	return trusted, silent
 }
 
 // fetchVote reads key from device under the ballot. The reply is nil if that device does not count under policy.
-func (c *coordinator) fetchVote(m *catalog.Map, device ring.DeviceID, key catalog.Key, policy dropPolicy) (reply *readReply, err error) {
-	if participant := c.participants.Find(device); participant != nil && !participant.Reply.IsIntact {
-		return reply, nil
+func (c *coordinator) fetchVote(
+	m *catalog.Map, device ring.DeviceID, key catalog.Key, policy dropPolicy,
+) (reply *readReply, mayBeImage bool, err error) {
+	participant := c.participants.Find(device)
+	if participant != nil && !participant.Reply.IsIntact {
+		return nil, false, nil
 	}
 	environment, h := c.server.environment, c.makeHeader(m, device)
 	deadline := environment.Runtime.Now().Add(pollTimeout)
@@ -196,14 +213,15 @@ func (c *coordinator) fetchVote(m *catalog.Map, device ring.DeviceID, key catalo
 	}
 	reply, err = fetch()
 	if rpc.GetCode(err) != rpc.CodeRecovering {
-		return reply, err
+		return reply, participant != nil && mayBeDiskImage(m, device, participant.Reply), err
 	}
 	status, err := quorum.CallDevice(environment, statusMethod, h.Route, &header{Route: h.Route}, deadline)
 	if err != nil || !status.IsIntact || policy < dropAwaitsIntact {
-		return nil, err
+		return nil, false, err
 	}
 	h.Incarnation = status.Incarnation
-	return fetch()
+	reply, err = fetch()
+	return reply, mayBeDiskImage(m, device, status), err
 }
 
 // postponeExecution lets the periods of an internal update, such as the retention of what it has moved to the trash, start when
