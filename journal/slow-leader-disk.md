@@ -1,11 +1,11 @@
-# A slow disk on the leading controller stopped all changes
+# A slow disk on the leading controller stops all changes
 
 **Found by** a model tester. With syncs of 1.5 s or 4 s on the leader, CreateBucket, `status` and node starts failed, and no controller took over.
 
-**Cause.** Only one write of 10 s counted as a stall, and clients time out earlier.
+**Cause.** Only one write of 10 s counts as a stall, and clients time out earlier.
 
-**Fix.** After 10 s of consecutive writes of at least 1 s, the leader stops its heartbeats, provided that a majority has recently stored an entry within 250 ms. So controllers that are all slow keep their leader.
+**Failed attempt.** After 10 s of writes of at least 1 s, the leader stopped its heartbeats if a majority had stored its last entry within 250 ms.
+A second model tester showed that a working leader with syncs of 0.55 s then resigned to followers that were slow in bursts, which left no leader for
+12 to 17 s, or for as long as the delays lasted. A leader with syncs of 4 s still stayed if one follower took 0.3 s. That trigger is milder than the bug's, so it was undone.
 
-**Cost.** One election. A leader whose writes are only sometimes slow keeps its role.
-
-**Tests.** `TestLeaderWithSlowDiskIsReplaced`, `TestOnlyRecentFastAppendsCount`.
+**Test.** `TestLeaderWithSlowDisk`, which is expected to fail.

@@ -21,21 +21,11 @@ var errDiskStalled = errors.New("a write to the Raft log does not complete: the 
 type writeTimer struct {
 	// startedAt is nil between writes.
 	startedAt atomic.Pointer[time.Time]
-	// slowDuration is the total duration of the writes since the last one below slowWriteDuration.
-	slowDuration atomic.Int64
 }
 
 func (w *writeTimer) startWrite() (finishWrite func()) {
-	startedAt := time.Now()
-	w.startedAt.Store(&startedAt)
-	return func() {
-		w.startedAt.Store(nil)
-		if duration := time.Since(startedAt); duration >= slowWriteDuration {
-			w.slowDuration.Add(int64(duration))
-		} else {
-			w.slowDuration.Store(0)
-		}
-	}
+	w.startedAt.Store(new(time.Now()))
+	return func() { w.startedAt.Store(nil) }
 }
 
 // isDiskStalled reports whether the controller must give up its role until a write completes. It takes no lock.

@@ -151,7 +151,7 @@ func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error
 	config.TrailingLogs = config.SnapshotThreshold / 2
 	config.BatchApplyCh = true
 	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.getGroupID, config.Logger)
-	c.transport.isDiskStalled, c.transport.isSlowerThanFollowers = c.isDiskStalled, c.isSlowerThanFollowers
+	c.transport.isDiskStalled = c.isDiskStalled
 	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.snapshots, c.transport)
 	c.transport.owner.Store(c.raft)
 	return err

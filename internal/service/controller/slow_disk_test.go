@@ -4,13 +4,13 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
-func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
+func TestLeaderWithSlowDisk(t *testing.T) {
 	t.Parallel()
 	var slowID atomic.Uint32
 	c := startCluster(t, 3, func(options *Options) {
@@ -19,7 +19,7 @@ func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
 		options.stallTimeout = 4 * time.Second
 		options.syncFile = func(*os.File) error {
 			if slowID.Load() == id {
-				time.Sleep(slowWriteDuration)
+				time.Sleep(time.Second)
 			}
 			return nil
 		}
@@ -28,24 +28,13 @@ func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
 	c.initialize(5, 16)
 	c.waitForVoters(1, 2, 3)
 	slowID.Store(c.listByRole()[0])
-	testutil.WaitUntil(t, testTimeout, "another controller leads", func() bool {
-		status, err := c.admin.GetStatus()
-		return err == nil && status.LeaderID != slowID.Load()
-	})
+	time.Sleep(10 * time.Second)
+	status, err := c.admin.WithTimeout(5 * time.Second).GetStatus()
+	if err != nil {
+		requireCode(t, err, rpc.CodeUnavailable)
+	}
+	// Raft runs on the real clock here, so a busy machine can cause an election that hides the symptom.
+	testutil.TolerateFailure(t, "no controller takes over from a leader with a slow disk", err != nil || status.LeaderID == slowID.Load())
+	slowID.Store(0)
 	c.createBucket("footage")
-}
-
-func TestOnlyRecentFastAppendsCount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var appends appendTimer
-		appends.recordAppend("expired", time.Now(), true)
-		time.Sleep(time.Minute)
-		appends.recordAppend("fast", time.Now(), true)
-		appends.recordAppend("slow", time.Now().Add(-fastAppendDuration), true)
-		appends.recordAppend("failed", time.Now(), true)
-		appends.recordAppend("failed", time.Now(), false)
-		if followerCount := appends.countFastFollowers(time.Minute); followerCount != 1 {
-			t.Errorf("follower_count=%d, expected 1", followerCount)
-		}
-	})
 }

@@ -60,11 +60,8 @@ type gatedTransport struct {
 	admitted chan raft.RPC
 	// heartbeats holds one heartbeat that has been answered, and that Raft has yet to handle.
 	heartbeats chan raft.RPC
-	// isDiskStalled and isSlowerThanFollowers are set before Raft starts.
-	isDiskStalled, isSlowerThanFollowers func() bool
-	// isResigning is the last result of isSlowerThanFollowers.
-	isResigning atomic.Bool
-	appends     appendTimer
+	// isDiskStalled is set before Raft starts.
+	isDiskStalled func() bool
 }
 
 func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64,
@@ -212,14 +209,7 @@ func (t *gatedTransport) AppendEntries(
 		if t.isDiskStalled() {
 			return errDiskStalled
 		}
-		if t.isSlowerThanFollowers() {
-			return errDiskSlow
-		}
-		startedAt := time.Now()
 		err := t.NetworkTransport.AppendEntries(id, target, request, response)
-		if err != nil || len(request.Entries) > 0 {
-			t.appends.recordAppend(id, startedAt, err == nil && response.Success)
-		}
 		owner := t.owner.Load()
 		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term ||
 			!sched.SleepContext(t.lifetime, replicationRetryDelay) {
