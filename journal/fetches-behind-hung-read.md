@@ -9,3 +9,6 @@
 **Cost.** One device lookup and two atomic additions for each probe.
 
 **Test.** `TestFetchesAreBoundedOnlyBehindHungRead`.
+
+**Still open.** A second model tester reached the same limit in 35 to 60 s with listings, whose `register.status` requests wait for that mutex too.
+No fix was tried. `TestStatusRequestsBehindHungRead` is expected to fail.

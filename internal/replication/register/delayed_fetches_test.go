@@ -45,3 +45,27 @@ func TestFetchesAreBoundedOnlyBehindHungRead(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusRequestsBehindHungRead(t *testing.T) {
+	r, m := newTestReplica(t), catalogtest.NewMap(catalogtest.Options{PartitionCount: 1})
+	r.device.Store = delayedStore{r.device.Store}
+	server := &Server{environment: catalog.Environment{Maps: fixedSource{m: m}}}
+	server.devices.SetValue(1, r.device)
+	request := makeBallotHeader(1)
+	request.Route = m.MakeRoute(testPlacement, 1)
+	results := make(chan error, 2*maxDelayedFetchCount)
+	r.mutex.Lock()
+	for range cap(results) {
+		go func() {
+			_, err := server.handleStatus(rpc.NodePeer(1), &request)
+			results <- err
+		}()
+	}
+	time.Sleep(time.Second)
+	refusalCount := len(results)
+	r.mutex.Unlock()
+	testutil.ExpectFailure(t, "status requests wait without a bound behind a hung read", refusalCount == 0)
+	for range cap(results) {
+		RequireCode(t, <-results, 0)
+	}
+}
