@@ -19,8 +19,8 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
+// This test is not parallel: it gathers the metrics of the whole process, in which other tests restart controllers.
 func TestFollowersReceiveTheCatalog(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 3, useShortTimeouts)
 	firstKey := c.initialize(12, 16)
 	// Both the first snapshot and a later delta exceed one chunk.
