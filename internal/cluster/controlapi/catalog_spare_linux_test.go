@@ -51,6 +51,8 @@ func TestSnapshotIsSavedOnFullFilesystem(t *testing.T) {
 }
 
 func TestStartWaitsForSpaceInStateDirectory(t *testing.T) {
+	// Only the end of the bubble orders the probe's read of syncFile before this write. A sleep does not.
+	defer func() { syncFile = (*os.File).Sync }()
 	synctest.Test(t, func(t *testing.T) {
 		follower, mux, m := openFollower(t, t.TempDir()), rpc.NewMux(), catalogtest.NewMap(catalogtest.Options{})
 		testutil.RequireNoError(t, follower.publishLocked(m, nil))
@@ -59,7 +61,6 @@ func TestStartWaitsForSpaceInStateDirectory(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			return &PollReply{Revision: delta.Revision, Deltas: [][]byte{delta.Encode()}}, nil
 		})
-		defer func() { syncFile = (*os.File).Sync }()
 		faultEnd := time.Now().Add(time.Minute)
 		syncFile = func(*os.File) error {
 			if time.Now().Before(faultEnd) {

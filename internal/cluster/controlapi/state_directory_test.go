@@ -19,6 +19,7 @@ func TestNodeSendsNoHeartbeatWhileStateDirectoryFails(t *testing.T) {
 	const faultDuration = time.Minute
 	for name, isHung := range map[string]bool{"error": false, "hang": true} {
 		t.Run(name, func(t *testing.T) {
+			defer func() { syncFile = (*os.File).Sync }()
 			synctest.Test(t, func(t *testing.T) {
 				follower, mux, m := openFollower(t, t.TempDir()), rpc.NewMux(), catalogtest.NewMap(catalogtest.Options{})
 				testutil.RequireNoError(t, follower.publishLocked(m, nil))
@@ -45,7 +46,6 @@ func TestNodeSendsNoHeartbeatWhileStateDirectoryFails(t *testing.T) {
 				}
 				requireState(false)
 
-				defer func() { syncFile = (*os.File).Sync }()
 				faultEnd := time.Now().Add(faultDuration)
 				syncFile = func(*os.File) error {
 					if isHung {
