@@ -61,6 +61,7 @@ func (s *shard) collectHandovers() error {
 
 // fetchHandover returns no updates if device is down, or has been silent for maxClientDelay. The Feeders then send them again.
 // A refused connection counts as silence, because the transport also reports one while it dials again after a reset.
+// An overloaded device or relay is not silence.
 // onUnreachable follows each request that fails while device is suspected.
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int, onUnreachable func()) []update {
 	deadline := s.server.makeDeadline(maxClientDelay)
@@ -77,15 +78,18 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
 		reply, err := quorum.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request,
 			s.server.makeDeadline(attemptTimeout))
+		if err != nil && !s.server.IsReachable(m, device) {
+			onUnreachable()
+			relayDeadline := s.server.makeDeadline(attemptTimeout)
+			if !isExpired {
+				relayDeadline = sched.Earliest(relayDeadline, deadline)
+			}
+			reply, err = s.relayHandover(placement, request, retryCount, relayDeadline)
+		}
 		if err == nil {
 			return reply.Updates
 		}
-		if !s.server.IsReachable(m, device) {
-			onUnreachable()
-			if relayed := s.relayHandover(placement, request, retryCount, deadline); relayed != nil {
-				return relayed.Updates
-			}
-		} else if rpc.GetCode(err) == rpc.CodeOverloaded {
+		if rpc.GetCode(err) == rpc.CodeOverloaded {
 			deadline, isExpired = s.server.makeDeadline(maxClientDelay), false
 		}
 		handoverBackoff.Sleep(s.runtime, retryCount)

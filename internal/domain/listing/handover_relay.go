@@ -12,24 +12,25 @@ import (
 // A primary without a link to any other primary still wins ballots with the handoffs. The ballots then alternate too
 // quickly for either side to skip the other's handover, which also holds acknowledged updates.
 
-// relayHandover sends request through another voter, which retryCount selects. It returns nil after a failure.
-func (s *shard) relayHandover(placement ring.Placement, request *handoverRequest, retryCount int, deadline time.Time) *handoverReply {
+// relayHandover sends request through another voter, which retryCount selects.
+func (s *shard) relayHandover(placement ring.Placement, request *handoverRequest, retryCount int, deadline time.Time) (*handoverReply, error) {
 	m := s.server.Maps.Current()
 	relays := slices.DeleteFunc(slices.Clone(placement.Voters()), func(device ring.DeviceID) bool {
 		return device == s.ballot.Device || device == request.Address.Route.Device || !s.server.IsReachable(m, device)
 	})
 	if m.ClusterVersion < rpc.ClusterVersion3 || len(relays) == 0 {
-		return nil
+		return nil, rpc.Errorf(rpc.CodeUnreachable, "no voter can relay to device=%d", request.Address.Route.Device)
 	}
 	route := m.MakeRoute(placement, relays[retryCount%len(relays)])
-	reply, err := quorum.CallDevice(s.server.Environment, relayHandoverMethod, route, request, deadline)
-	if err != nil {
-		return nil
-	}
-	return reply
+	return quorum.CallDevice(s.server.Environment, relayHandoverMethod, route, request, deadline)
 }
 
 func (s *Server) handleRelayHandover(peer rpc.Peer, request *handoverRequest) (*handoverReply, error) {
 	s.LearnFromRoute(peer, request.Address.Route)
-	return quorum.CallDevice(s.Environment, handoverMethod, request.Address.Route, new(*request), s.makeDeadline(attemptTimeout))
+	reply, err := quorum.CallDevice(s.Environment, handoverMethod, request.Address.Route, new(*request), s.makeDeadline(attemptTimeout))
+	// A full send queue to a silent device also fails with rpc.CodeOverloaded, which would keep the caller waiting.
+	if device := request.Address.Route.Device; err != nil && !s.IsReachable(s.Maps.Current(), device) {
+		return nil, rpc.Errorf(rpc.CodeNoReply, "device=%d is suspected: %v", device, err)
+	}
+	return reply, err
 }
