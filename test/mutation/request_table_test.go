@@ -56,6 +56,7 @@ var requestGroups = []mutationGroup{
 		{"listing-collects-handovers", "domain/listing/shard.go", "s.collectHandovers,", ""},
 		{"usage-waits-for-reachable-primaries", "domain/listing/handover.go", "settledCount.Add(1) == int64(len(devices))", "settledCount.Add(1) == 1"},
 		{"eviction-keeps-handover", "domain/listing/handover.go", "return len(s.getUnappliedLocked()) == 0", "return true"},
+		{"split-is-still-due", "domain/listing/split.go", " || !s.isSplitDueLocked()", ""},
 		{"split-target-has-quorum", "domain/listing/split.go", "return id, err", "_ = err; return id, nil"},
 		{"third-primary-ends-contention", "replication/register/election_contention.go", "if previous == nil ||", "if true || previous == nil ||"},
 		{"relay-delivers-updates", "domain/listing/handover.go", "reply, err = s.relayHandover(", "reply = &handoverReply{}; _, err = s.relayHandover("},

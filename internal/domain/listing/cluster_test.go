@@ -113,6 +113,8 @@ type testCluster struct {
 	nodes   [testNodeCount + 1]testNode
 	gateway *sim.Process
 	client  *Client
+	// answers holds the events of the writes at each device. A restart sets them, as a connection reset ends the wait of a gateway.
+	answers [testNodeCount + 1][]*sched.Event
 	// sizes holds the size, which is never 0, of each current object.
 	sizes map[string]int64
 
@@ -165,6 +167,9 @@ func (c *testCluster) electDevice(partitionIndex int, device ring.DeviceID) {
 
 func (c *testCluster) restartNode(device ring.DeviceID) {
 	c.nodes[device].process.Kill()
+	for _, answer := range c.answers[device] {
+		answer.Set()
+	}
 	c.startNode(device)
 	for index, partition := range c.partitions {
 		if partition.latest.Ballot.Device == device {
@@ -205,6 +210,8 @@ func (c *testCluster) writeSummary(name string, summary object.Summary) time.Dur
 		c.sizes[name] = summary.Current.Size
 	}
 	var isAnswered sched.Event
+	device := partition.latest.Ballot.Device
+	c.answers[device] = append(c.answers[device], &isAnswered)
 	node.feeder.PublishRecord(id, register.Entry{Key: key, Record: partition.storeState(key, encodeTestState(summary))},
 		node.process.Now(), func(bool) { isAnswered.Set() })
 	isAnswered.Wait(c.gateway, c.gateway.Now().Add(4*maxClientDelay))

@@ -96,11 +96,11 @@ func (s *shard) scheduleSplitLocked() {
 }
 
 // chooseSplitName returns the higher of the median and the latest writes, so that ascending names
-// move almost no entries.
+// move almost no entries. It returns "" if a compaction has shrunk the shard since the split became due.
 func (s *shard) chooseSplitName() (name string, isLeftFull bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failure != nil {
+	if s.failure != nil || !s.isSplitDueLocked() {
 		return "", false, s.failure
 	}
 	// The copy of half of an oversized shard could last until the captured changes reach their limit.
@@ -122,7 +122,7 @@ func (s *shard) splitRange() error {
 		return err
 	}
 	name, isLeftFull, err := s.chooseSplitName()
-	if err != nil {
+	if err != nil || name == "" {
 		return err
 	}
 	target := boundary{name, targetID}
