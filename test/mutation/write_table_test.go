@@ -32,8 +32,12 @@ var writeGroups = []mutationGroup{
 		{"can-stop-inspects-recent-writes", "service/admin/can_stop_changes.go", "status.ComputeMargin() < 0", "false"},
 	}},
 	{[]string{"internal/service/s3/http1"}, []mutation{
-		{"pause-counts-suspension", "service/s3/http1/pauses.go", ".BootNow()", ".Now()"},
-		{"pause-expires-request", "service/s3/http1/abandonment.go", "c.server.countPauses() != e.initialPauseCount", "false"},
+		{"pause-counts-suspension", "service/s3/http1/pauses.go", "getRuntime().BootNow()", "getRuntime().Now()"},
+		{"pause-expires-request", "service/s3/http1/abandonment.go", "c.server.measurePauses()-e.initialPausedDuration > maxAge", "false"},
+		{"pauses-are-summed", "service/s3/http1/pauses.go", "gap > 2*s.MaxRequestAge/pauseSampleCount", "gap > s.MaxRequestAge"},
+		{"suspension-expires-unread-request", "service/s3/http1/abandonment.go", " - c.measureSuspensions()", ""},
+		{"suspension-adds-to-idle-time", "service/s3/http1/abandonment.go", "+c.measureSuspensions()", ""},
+		{"pipelined-request-expires", "service/s3/http1/abandonment.go", ".inputIdleDuration", ".idleDuration"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"long-work-does-not-expire", "service/s3/cancellation.go", "(r.mayRunLong())", "(false)"},

@@ -17,6 +17,8 @@ type peerState struct {
 	isClosed bool
 	// idleDuration is the time since the last data in either direction.
 	idleDuration time.Duration
+	// inputIdleDuration is the time since the last data from the client.
+	inputIdleDuration time.Duration
 }
 
 // CheckAbandoned returns an error if the client may no longer wait for the response. Later data does not renew an expired request.
@@ -26,8 +28,10 @@ func (e *Exchange) CheckAbandoned(mayRunLong bool) error {
 	c.expiryMutex.Lock()
 	defer c.expiryMutex.Unlock()
 	state, maxAge := readPeerState(c.socket.credit.raw), c.server.MaxRequestAge
-	e.isExpired = e.isExpired || !mayRunLong && maxAge > 0 && state.idleDuration > maxAge ||
-		e.mayWrite() && c.server.countPauses() != e.initialPauseCount
+	if maxAge > 0 && !e.isExpired {
+		e.isExpired = !mayRunLong && state.idleDuration+c.measureSuspensions() > maxAge ||
+			e.mayWrite() && c.server.measurePauses()-e.initialPausedDuration > maxAge
+	}
 	switch {
 	case state.isClosed:
 		return ErrClientClosed
@@ -40,6 +44,17 @@ func (e *Exchange) CheckAbandoned(mayRunLong bool) error {
 // RecordExpiry precedes a transfer that would hide from CheckAbandoned how long the connection has been idle.
 func (e *Exchange) RecordExpiry() {
 	_ = e.CheckAbandoned(false) // The next call returns the error again.
+}
+
+// recordStart counts the wait of a request in its socket as a pause, before a transfer hides it.
+func (e *Exchange) recordStart() {
+	c := e.connection
+	e.initialPausedDuration = c.server.measurePauses() - readPeerState(c.socket.credit.raw).inputIdleDuration - c.measureSuspensions()
+}
+
+// measureSuspensions returns the time for which the host has been suspended since c began to wait for the current request.
+func (c *connection) measureSuspensions() time.Duration {
+	return c.server.pauses.measureSuspensions() - c.initialSuspendedDuration
 }
 
 func (e *Exchange) mayWrite() bool { return e.Method != "GET" && e.Method != "HEAD" }

@@ -14,6 +14,7 @@ func readPeerState(raw syscall.RawConn) (state peerState) {
 		if err == nil {
 			state.isClosed = info.State != unix.BPF_TCP_ESTABLISHED
 			state.idleDuration = time.Duration(min(info.Last_data_recv, info.Last_data_sent)) * time.Millisecond
+			state.inputIdleDuration = time.Duration(info.Last_data_recv) * time.Millisecond
 		}
 	})
 	state.isClosed = state.isClosed || controlErr != nil

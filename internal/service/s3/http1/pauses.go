@@ -3,6 +3,7 @@ package http1
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -11,32 +12,48 @@ import (
 // pauseSampleCount is the number of times that a running process samples the clock in each MaxRequestAge.
 const pauseSampleCount = 25
 
-// pauseDetector counts the intervals above MaxRequestAge in which the process did not run, or its host was suspended.
+// pauseDetector sums the intervals in which the process missed a sample, because it did not run or its host was suspended.
 type pauseDetector struct {
-	mutex      sync.Mutex
-	sampledAt  time.Time
-	pauseCount int
+	mutex          sync.Mutex
+	sampledAt      time.Time
+	pausedDuration time.Duration
+	// earlierSuspendedDuration is the result of measureSuspensions at least one sample interval ago. So it excludes a suspension
+	// until the server has had time to start the requests that waited through it in the accept queue or in a pipeline.
+	earlierSuspendedDuration atomic.Int64
 	// runtime defaults to sched.System.
 	runtime sched.Runtime
 }
 
-// countPauses takes a sample itself, because after a pause it may run before samplePauses does.
-func (s *Server) countPauses() int {
+func (d *pauseDetector) getRuntime() sched.Runtime {
+	return cmp.Or[sched.Runtime](d.runtime, sched.System{})
+}
+
+// measureSuspensions returns the time for which the host has been suspended. The durations of a peerState exclude it.
+func (d *pauseDetector) measureSuspensions() time.Duration {
+	runtime := d.getRuntime()
+	return runtime.BootNow().Sub(runtime.Now())
+}
+
+// measurePauses takes a sample itself, because after a pause it may run before samplePauses does.
+func (s *Server) measurePauses() time.Duration {
 	d := &s.pauses
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := cmp.Or[sched.Runtime](d.runtime, sched.System{}).BootNow()
-	if s.MaxRequestAge > 0 && now.Sub(d.sampledAt) > s.MaxRequestAge {
-		d.pauseCount++
+	now := d.getRuntime().BootNow()
+	if gap := now.Sub(d.sampledAt); !d.sampledAt.IsZero() && gap > 2*s.MaxRequestAge/pauseSampleCount {
+		d.pausedDuration += gap
 	}
 	d.sampledAt = now
-	return d.pauseCount
+	return d.pausedDuration
 }
 
 // samplePauses runs until the server is closing and has no connection.
 func (s *Server) samplePauses() {
+	var suspendedDuration time.Duration
 	for isActive := s.MaxRequestAge > 0; isActive; time.Sleep(s.MaxRequestAge / pauseSampleCount) {
-		s.countPauses()
+		s.measurePauses()
+		s.pauses.earlierSuspendedDuration.Store(int64(suspendedDuration))
+		suspendedDuration = s.pauses.measureSuspensions()
 		s.mutex.Lock()
 		isActive = !s.isClosing.Load() || len(s.connections) > 0
 		s.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/service/s3/sigv4"
@@ -34,8 +35,9 @@ type Exchange struct {
 	isLast bool
 	// isExpired means that the request has exceeded Server.MaxRequestAge.
 	isExpired bool
-	// initialPauseCount is the result of Server.countPauses at the start of a request that may write.
-	initialPauseCount int
+	// initialPausedDuration is the result of Server.measurePauses at the start of a request that may write, less the time
+	// for which the request may have waited unread.
+	initialPausedDuration time.Duration
 	requestBody
 	response
 }

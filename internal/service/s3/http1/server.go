@@ -149,6 +149,8 @@ type connection struct {
 	unprotectedSince atomic.Int64
 	// expiryMutex guards exchange.isExpired.
 	expiryMutex sync.Mutex
+	// initialSuspendedDuration covers only suspensions that ended before the current request was sent.
+	initialSuspendedDuration time.Duration
 }
 
 func (c *connection) shouldStopWaiting() bool { return c.server.isClosing.Load() && !c.isBusy.Load() }
@@ -191,6 +193,7 @@ func (c *connection) run() {
 
 // waitForRequest sets isBusy once a request has begun. Its first call runs the TLS handshake.
 func (c *connection) waitForRequest(timeout time.Duration) bool {
+	c.initialSuspendedDuration = time.Duration(c.server.pauses.earlierSuspendedDuration.Load())
 	c.socket.limitReads(timeout, false)
 	_, err := c.reader.Peek(1)
 	if err != nil && c.server.TLSConfig != nil {
@@ -218,8 +221,7 @@ func (c *connection) serveRequest() bool {
 	}
 	c.socket.limitReads(c.server.StallTimeout, true)
 	if e.mayWrite() {
-		e.initialPauseCount = c.server.countPauses()
-		e.RecordExpiry()
+		e.recordStart()
 	}
 	c.server.Handle(e)
 	return e.finishResponse() && !e.isLast && e.discardBody()

@@ -1,21 +1,92 @@
 package http1
 
 import (
+	"bufio"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/testing/testutil"
 )
 
-type suspendedRuntime struct{ sched.System }
+// pausedRuntime has clocks that a test advances. Both count pausedDuration, and only BootNow counts suspendedDuration.
+type pausedRuntime struct {
+	sched.System
+	pausedDuration, suspendedDuration atomic.Int64
+}
 
-func (r suspendedRuntime) BootNow() time.Time { return r.System.BootNow().Add(2 * time.Hour) }
+func (r *pausedRuntime) Now() time.Time {
+	return time.Now().Add(time.Duration(r.pausedDuration.Load()))
+}
+
+func (r *pausedRuntime) BootNow() time.Time {
+	return r.Now().Add(time.Duration(r.suspendedDuration.Load()))
+}
+
+// newPausedServer returns a server that pauses for each duration in the query, and then answers with the result of CheckAbandoned.
+func newPausedServer(maxRequestAge time.Duration) (*Server, *pausedRuntime) {
+	server, runtime := &Server{MaxRequestAge: maxRequestAge}, &pausedRuntime{}
+	server.pauses.runtime = runtime
+	server.Handle = func(e *Exchange) {
+		for text := range strings.SplitSeq(e.RawQuery, ",") {
+			runtime.pausedDuration.Add(int64(testutil.MustSucceed(time.ParseDuration(text))))
+			server.measurePauses()
+		}
+		sendText(e, 200, fmt.Sprint(e.CheckAbandoned(true)))
+	}
+	return server, runtime
+}
+
+func formatPausedWrite(durations string) string {
+	return "PUT /?" + durations + " HTTP/1.1\r\nHost: h\r\n\r\n"
+}
+
+const acceptedResponse = "200 <nil>"
+
+var expiredResponse = "200 " + ErrRequestExpired.Error()
 
 func TestSuspensionCountsAsPause(t *testing.T) {
-	server := &Server{MaxRequestAge: time.Hour}
-	expected := server.countPauses() + 1
-	server.pauses.runtime = suspendedRuntime{}
-	if pauseCount := server.countPauses(); pauseCount != expected {
-		t.Errorf("pause_count=%d, expected %d", pauseCount, expected)
+	server, runtime := newPausedServer(time.Hour)
+	expected := server.measurePauses() + 2*time.Hour
+	runtime.suspendedDuration.Add(int64(2 * time.Hour))
+	if pausedDuration := server.measurePauses(); pausedDuration < expected {
+		t.Errorf("paused_duration=%v, expected at least %v", pausedDuration, expected)
 	}
+}
+
+func TestRepeatedPausesExpireRequest(t *testing.T) {
+	server, _ := newPausedServer(time.Hour)
+	client := startServer(t, server)()
+	expectResponse(t, client, formatPausedWrite("40m,40m"), expiredResponse)
+	expectResponse(t, client, formatPausedWrite("40m"), acceptedResponse)
+	// Sample intervals are no pauses.
+	expectResponse(t, client, formatPausedWrite(strings.Repeat("3m,", 100)+"3m"), acceptedResponse)
+}
+
+func TestSuspensionExpiresUnreadRequest(t *testing.T) {
+	server, runtime := newPausedServer(10 * time.Hour)
+	dial := startServer(t, server)
+	client := dial()
+	expectResponse(t, client, formatPausedWrite("0"), acceptedResponse)
+	runtime.suspendedDuration.Add(int64(6 * time.Hour))
+	expectResponse(t, client, formatPausedWrite("0"), acceptedResponse)
+	expectResponse(t, client, formatPausedWrite("6h"), expiredResponse)
+	runtime.suspendedDuration.Add(int64(6 * time.Hour))
+	expectResponse(t, client, formatPausedWrite("0"), expiredResponse)
+	// This connection may have waited in the accept queue.
+	expectResponse(t, dial(), formatPausedWrite("0"), expiredResponse)
+}
+
+func TestWritesResumeAfterSuspension(t *testing.T) {
+	server, runtime := newPausedServer(time.Second)
+	client := startServer(t, server)()
+	runtime.suspendedDuration.Add(int64(time.Hour))
+	testutil.WaitUntil(t, testTimeout, "a write is accepted", func() bool {
+		testutil.MustSucceed(io.WriteString(client, formatPausedWrite("0")))
+		return readResponse(t, bufio.NewReader(client)) == acceptedResponse
+	})
 }

@@ -1,0 +1,38 @@
+package http1
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"ringstore/internal/testing/testutil"
+)
+
+func TestEarlierResponseDoesNotRenewPipelinedWrite(t *testing.T) {
+	const maxRequestAge = 100 * time.Millisecond
+	client := startServer(t, &Server{MaxRequestAge: maxRequestAge, Handle: func(e *Exchange) {
+		if e.Method == "GET" {
+			time.Sleep(2 * maxRequestAge)
+		}
+		sendText(e, 200, fmt.Sprint(e.CheckAbandoned(false)))
+	}})()
+	testutil.MustSucceed(io.WriteString(client, nextRequest+putHead+"\r\n"))
+	reader := bufio.NewReader(client)
+	readResponse(t, reader)
+	if response := readResponse(t, reader); response != expiredResponse {
+		t.Errorf("response=%q, expected %q", response, expiredResponse)
+	}
+}
+
+func TestSuspensionAddsToIdleDuration(t *testing.T) {
+	const remainingAge = 50 * time.Millisecond
+	server, runtime := newPausedServer(time.Hour)
+	runtime.suspendedDuration.Add(int64(time.Hour - remainingAge))
+	server.Handle = func(e *Exchange) {
+		time.Sleep(2 * remainingAge)
+		sendText(e, 200, fmt.Sprint(e.CheckAbandoned(false)))
+	}
+	expectResponse(t, startServer(t, server)(), putHead+"\r\n", expiredResponse)
+}
