@@ -7,3 +7,4 @@
 **Why it stays.** No change was tried. Refusing sooner worsens the second symptom, and refusing later the first. Neither loses data or gives a wrong answer.
 
 **Tests.** `TestLatencyOfAdmittedRequestsInOverload` and `TestBacklogOfLongStallBelowCapacity` are expected failures, against modelled nodes.
+The first also asserts the documented limit, which holds: each request is refused or started within 5 s. Refusing at the end of that wait would answer no sooner than that.

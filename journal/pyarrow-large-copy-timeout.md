@@ -11,4 +11,4 @@ gets a space every 200 ms. Doing so for all clients was rejected: their copies o
 
 **Cost.** That SDK gets no `x-amz-version-id` for a copy of over 1.5 s. An abandoned copy still transfers its bytes, which are then collected.
 
-**Tests.** `TestDelayedRequests/cpp-keep-alive` and `/closed-connection`.
+**Tests.** `TestCppKeepAliveRepeatsDuringWork`, `TestDelayedRequests/cpp-keep-alive` and `/closed-connection`.

@@ -39,6 +39,9 @@ func TestLatencyOfAdmittedRequestsInOverload(t *testing.T) {
 		c := newModelCluster(1, 4, 50*time.Millisecond, 0)
 		report := c.startClosedLoop(busyTenant, 2*overloadWaiterCount)
 		c.clients.Wait()
+		if limit := maxSlotWait + timerInterval; report.refusalCount == 0 || report.maxAdmissionWait > limit {
+			t.Errorf("refusal_count=%d max_admission_wait=%v, expected refusals and at most %v", report.refusalCount, report.maxAdmissionWait, limit)
+		}
 		testutil.ExpectFailure(t, "an admitted request takes over 5 s instead of being refused", report.maxLatency > 5*time.Second)
 	})
 }

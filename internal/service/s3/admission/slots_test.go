@@ -27,6 +27,8 @@ type modelReport struct {
 	mutex                      sync.Mutex
 	successCount, refusalCount int
 	maxLatency                 time.Duration
+	// maxAdmissionWait is the longest time until a request was refused or started.
+	maxAdmissionWait time.Duration
 }
 
 const modelDuration = probePeriod
@@ -60,8 +62,10 @@ func (c *modelCluster) startClosedLoop(tenant catalog.TenantID, connectionCount 
 func (c *modelCluster) sendRequest(gateway *Controller, tenant catalog.TenantID, report *modelReport) (isAdmitted bool) {
 	startedAt, permit := time.Now(), new(Permit)
 	isAdmitted = gateway.Admit(permit, tenant, nil, startedAt)
+	admissionWait := time.Since(startedAt)
 	if isAdmitted {
 		permit.AcquireSlots(activity.ClassRead, 0)
+		admissionWait = time.Since(startedAt)
 		c.servers <- struct{}{}
 		time.Sleep(c.serviceTime)
 		<-c.servers
@@ -70,6 +74,7 @@ func (c *modelCluster) sendRequest(gateway *Controller, tenant catalog.TenantID,
 	}
 	report.mutex.Lock()
 	defer report.mutex.Unlock()
+	report.maxAdmissionWait = max(report.maxAdmissionWait, admissionWait)
 	if !isAdmitted {
 		report.refusalCount++
 	} else if !startedAt.Before(c.measureAt) {
