@@ -9,6 +9,8 @@ var gatewayGroups = []mutationGroup{
 			"marker > upperBound", "!slices.Contains(markers, marker)"},
 		{"scan-ends-at-last-name", "domain/listing/client.go", "min(query.Prefix+endOfNames, endOfNames)", "query.Prefix + endOfNames"},
 		{"xml-references-are-checked", "service/s3/xml_parser.go", "len(rest) > 0 && rest[0] != '<'", "false"},
+		{"results-are-well-formed", "service/s3/xml_writer.go", "!isXMLText(key)", "false"},
+		{"empty-checksum-is-verified", "service/s3/checksums.go", `r.Query.Has("x-amz-sdk-checksum-algorithm")`, "true"},
 		{"listing-reserves-memory", "service/s3/body.go", "reserveDocumentMemory(permit, estimateResponseMemory(0))", "nil"},
 		{"deletion-result-reserves-memory", "service/s3/body.go", "+estimateResponseMemory(limit)", ""},
 		{"unauthorized-document-is-not-read", "service/s3/authorizer.go", "!sharing.MayAllow(new(a.makeRequest(nil)))", "false"},

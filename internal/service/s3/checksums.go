@@ -64,8 +64,9 @@ func (r *request) parseChecksumHeaders() (result checksum.Value, err error) {
 		if result, err = parseChecksum(algorithm, header.Value); err != nil {
 			return result, err
 		}
-		// The JavaScript SDK presigns uploads with the checksum of an empty body, whatever is sent later.
-		if r.Query.Has(header.Name) && bytes.Equal(result.Digest, algorithm.NewHash().Sum(nil)) {
+		// The JavaScript SDK presigns uploads with the checksum of an empty body, whatever is sent later. It then also names the
+		// algorithm, which it does not for a checksum of its caller.
+		if r.Query.Has(header.Name) && r.Query.Has("x-amz-sdk-checksum-algorithm") && bytes.Equal(result.Digest, algorithm.NewHash().Sum(nil)) {
 			result.Digest = nil
 		}
 	}

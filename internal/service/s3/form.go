@@ -177,7 +177,7 @@ func (h writeHandler) postObject() error {
 		writer := newXMLWriter("PostResponse", "")
 		writer.addText("Location", h.request.formatObjectURL())
 		writer.addText("Bucket", h.request.bucketName)
-		writer.addText("Key", h.request.key)
+		writer.addRequestKey(h.request.key)
 		writer.addETag(output.ETag)
 		return h.response.sendXML(201, writer)
 	}

@@ -23,7 +23,7 @@ func bindMultipart(method func(multipartHandler) error) func(*call) error {
 func (r *request) newUploadWriter(root string) *xmlWriter {
 	writer := newResultWriter(root)
 	writer.addText("Bucket", r.bucketName)
-	writer.addText("Key", r.key)
+	writer.addRequestKey(r.key)
 	return writer
 }
 

@@ -128,7 +128,7 @@ func (h objectHandler) addDeletionResult(writer *xmlWriter, entry *object.Deleti
 	} else {
 		writer.openElement("Deleted")
 	}
-	writer.addText("Key", entry.Input.Name)
+	writer.addRequestKey(entry.Input.Name)
 	writer.addOptionalText("VersionId", string(entry.Input.VersionID))
 	if entry.Err != nil {
 		_, failure := h.response.describeError(entry.Err)

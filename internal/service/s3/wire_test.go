@@ -89,12 +89,17 @@ func testStoredHeaders(f *fixture) {
 // The JavaScript SDK presigns every upload with the checksum of an empty body.
 func testPresignedChecksum(f *fixture) {
 	holder := f.withKey(catalog.AccessKey{})
-	for digest, expected := range map[string]string{"AAAAAA": "200", "NSRBwg": "200", "NSRBxg": "400 BadDigest"} {
-		request := holder.newRequest(http.MethodPut,
-			"/key?X-Amz-Expires=900&x-id=PutObject&x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+digest+"%3D%3D", "")
+	sendPresigned := func(parameters, digest string) *reply {
+		request := holder.newRequest(http.MethodPut, "/key?X-Amz-Expires=900"+parameters+"&x-amz-checksum-crc32="+digest+"%3D%3D", "")
 		signedURL, _, err := v4.NewSigner().PresignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret},
 			request, sigv4.UnsignedPayload, "s3", devcluster.Region, time.Now())
 		testutil.RequireNoError(f, err)
-		holder.send(http.MethodPut, strings.TrimPrefix(signedURL, f.endpoint+"/"+f.bucket), "abc").expect(expected)
+		return holder.send(http.MethodPut, strings.TrimPrefix(signedURL, f.endpoint+"/"+f.bucket), "abc")
 	}
+	const sdkParameters, emptyDigest = "&x-id=PutObject&x-amz-sdk-checksum-algorithm=CRC32", "AAAAAA"
+	sendPresigned(sdkParameters, "NSRBwg").expect("200")
+	sendPresigned(sdkParameters, "NSRBxg").expect("400 BadDigest")
+	sendPresigned("", emptyDigest).expect("400 BadDigest")
+	stored := sendPresigned(sdkParameters, emptyDigest).header.Get("x-amz-checksum-crc32")
+	testutil.ExpectFailure(f, "the checksum of an empty body that an SDK has presigned is not verified", stored == "NSRBwg==")
 }

@@ -81,6 +81,15 @@ func (w *xmlWriter) addText(name, text string) {
 	w.closeElement()
 }
 
+// addRequestKey repeats a key of the request. The element is empty if XML 1.0 cannot hold key: clients could not parse
+// the result of an operation that has taken effect, and any substitute would name another key.
+func (w *xmlWriter) addRequestKey(key string) {
+	if !isXMLText(key) {
+		key = ""
+	}
+	w.addText("Key", key)
+}
+
 // addOptionalText omits an empty text.
 func (w *xmlWriter) addOptionalText(name, text string) {
 	if text != "" {
