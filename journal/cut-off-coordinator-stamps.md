@@ -15,4 +15,8 @@ lengthened by the whole outage, not only by its remainder.
 
 **Rejected.** Trusting the node's wall clock during an outage: one that is years ahead would create COMPLIANCE locks of years.
 
+**A later lead.** If cluster time stands still for 30 s, and a node then restarts and misses a `time step`, it reports a `RetainUntilDate` that is
+30 s early. A model repeated that on real processes. Only the reported dates are early: the step is a gap, and a 50 s rule expired another
+object of that moment after 58 s. The first test below shows the same for a lock.
+
 **Tests.** `TestCoordinatorWithoutControllersShortensNoLockOrAge`, `TestProjectedClusterTimeIgnoresControllerClocks`.
