@@ -57,6 +57,7 @@ var requestGroups = []mutationGroup{
 		{"usage-waits-for-reachable-primaries", "domain/listing/handover.go", "settledCount.Add(1) == int64(len(devices))", "settledCount.Add(1) == 1"},
 		{"eviction-keeps-handover", "domain/listing/handover.go", "return len(s.getUnappliedLocked()) == 0", "return true"},
 		{"split-is-still-due", "domain/listing/split.go", " || !s.isSplitDueLocked()", ""},
+		{"failed-shard-has-bounded-backlog", "domain/listing/feeder_timer.go", "f.isBacklogFullLocked(s)", "false"},
 		{"split-target-has-quorum", "domain/listing/split.go", "return id, err", "_ = err; return id, nil"},
 		{"third-primary-ends-contention", "replication/register/election_contention.go", "if previous == nil ||", "if true || previous == nil ||"},
 		{"relay-delivers-updates", "domain/listing/handover.go", "reply, err = s.relayHandover(", "reply = &handoverReply{}; _, err = s.relayHandover("},

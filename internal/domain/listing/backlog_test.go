@@ -5,30 +5,54 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/testing/testutil"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 )
 
-// writeBacklog writes keyCount random names of 1,000 bytes while the root shard is silent.
+// isWriteRefused is the admission check of a coordinator.
+func (c *testCluster) isWriteRefused(name string) bool {
+	key := catalog.MakeObjectKey(testBucket, name)
+	_, _, node := c.locateKey(key)
+	return node.feeder.IsBacklogged() || node.feeder.IsShardOverloaded(key)
+}
+
+// writeBacklog attempts keyCount writes of random names of 1,000 bytes while the root shard is silent.
 func (c *testCluster) writeBacklog(keyCount int) {
-	c.writeSequence(50)
 	c.network.Intercept = dropFeedRequests
-	c.writeConcurrently(keyCount, func(int) { c.writeSummary(fmt.Sprintf("%-1000x", c.gateway.Uint64()), makeObjectSummary(1)) })
+	c.writeConcurrently(keyCount, func(int) {
+		c.gateway.Sleep(time.Millisecond)
+		if name := fmt.Sprintf("%-1000x", c.gateway.Uint64()); !c.isWriteRefused(name) {
+			c.writeSummary(name, makeObjectSummary(1))
+		}
+	})
 	c.network.Intercept = nil
 }
 
 func TestLargeBacklogConvergesWithinOneMinute(t *testing.T) {
-	c := newTestCluster(t, 1, 0)
-	c.writeBacklog(100_000)
-	c.writeDelay = 500 * time.Millisecond
-	c.world.RunFor(time.Minute)
-	var usage Usage
-	c.runTask(func() (err error) {
-		usage, err = c.client.GetUsage(testBucket)
-		return err
-	})
-	t.Logf("listed_count=%d written_count=%d", usage.ObjectCount, len(c.sizes))
-	testutil.ExpectFailure(t, "a shard on busy disks needs over 60 s for a large backlog", usage.ObjectCount < int64(len(c.sizes)))
-	c.writeDelay = 0
-	c.world.RunFor(time.Minute)
-	c.checkIndex()
+	for _, restartedCount := range []int{0, testNodeCount} {
+		t.Run(fmt.Sprintf("restarted_count=%d", restartedCount), func(t *testing.T) {
+			c := newTestCluster(t, 1, 0)
+			c.writeSequence(50)
+			c.writeBacklog(100_000)
+			if len(c.sizes) < 25_000 {
+				t.Errorf("written_count=%d, expected at least 25000", len(c.sizes))
+			}
+			for index := range restartedCount {
+				c.restartNode(ring.DeviceID(index + 1))
+			}
+			c.writeDelay = 500 * time.Millisecond
+			c.world.RunFor(time.Minute)
+			c.checkIndex()
+			for _, node := range c.nodes[1:] {
+				for _, s := range node.feeder.streams {
+					if s.backlogBytes != 0 {
+						t.Errorf("%v has backlog_bytes=%d, expected 0", s.key, s.backlogBytes)
+					}
+				}
+			}
+			if c.isWriteRefused("0") {
+				t.Error("writes are refused after the shard has recovered")
+			}
+		})
+	}
 }

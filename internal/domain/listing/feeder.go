@@ -37,6 +37,9 @@ type change struct {
 	isRecovered bool
 	// stream is nil while the change waits for its hint or for a read of its record.
 	stream *stream
+	// backlogStream is nil unless the change adds backlogBytes to the backlog of that stream.
+	backlogStream *stream
+	backlogBytes  int
 }
 
 // fedWaiter is a call of WaitUntilFed.
@@ -66,7 +69,8 @@ type Feeder struct {
 	recordReader
 	// changeCount is written under mutex.
 	changeCount atomic.Int64
-	// overloadedShards is nil unless a shard that answers has kept a client waiting for maxClientDelay. It is replaced under mutex.
+	// overloadedShards is nil unless a shard that answers has kept a client waiting for maxClientDelay, or a failed one has a
+	// full backlog. It is replaced under mutex.
 	overloadedShards atomic.Pointer[map[shardKey]bool]
 
 	mutex    sync.Mutex
@@ -213,6 +217,9 @@ func (f *Feeder) countChangeLocked(origin *source, counted *change, sign int) {
 func (f *Feeder) finishChangesLocked(changes ...*change) {
 	for _, finished := range changes {
 		f.releaseClientLocked(finished)
+		if finished.backlogStream != nil {
+			finished.backlogStream.backlogBytes -= finished.backlogBytes
+		}
 		origin := f.sources[finished.partition]
 		f.countChangeLocked(origin, finished, -1)
 		for _, waiter := range origin.waiters {

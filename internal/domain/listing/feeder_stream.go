@@ -87,6 +87,8 @@ type stream struct {
 	isBusy, isActive bool
 	// hasFailed means that the shard has been unavailable since its last reply. No client waits for it.
 	hasFailed bool
+	// backlogBytes is the size of the unfinished changes whose clients were answered because the shard was unavailable.
+	backlogBytes int
 	// silentSince is the time of the last activation, reply or refusal for overload.
 	silentSince time.Time
 	// missingAt is the time at which the shard first reported a missing record since its last reply, or zero.
@@ -173,7 +175,7 @@ func (f *Feeder) routeChangeLocked(routed *change) *stream {
 	target := f.activateStreamLocked(f.findShardKey(routed.key))
 	routed.stream = target
 	if target.hasFailed {
-		f.releaseClientLocked(routed)
+		f.releaseUnlistedLocked(target, routed)
 	}
 	if routed.isRecovered && routed.value != nil {
 		target.recovered = append(target.recovered, routed)

@@ -50,7 +50,7 @@ func (f *Feeder) expireClientsLocked(now time.Time) {
 		}
 		s := client.change.stream
 		if s != nil && now.Sub(s.silentSince) >= maxClientDelay {
-			f.releaseClientLocked(client.change)
+			f.releaseUnlistedLocked(s, client.change)
 			if s.isBusy || s.failureCount > 0 {
 				f.markFailedLocked(s)
 			}
@@ -62,6 +62,11 @@ func (f *Feeder) expireClientsLocked(now time.Time) {
 		if now.Sub(client.deadline) >= overloadDelay {
 			done := client.change.done
 			f.callbacks, client.change.done = append(f.callbacks, func() { done(true) }), func(bool) {}
+		}
+	}
+	for _, s := range f.activeStreams {
+		if f.isBacklogFullLocked(s) {
+			overloaded[s.key] = true
 		}
 	}
 	if len(overloaded) > 0 {
@@ -80,7 +85,7 @@ func (f *Feeder) markFailedLocked(s *stream) {
 	s.hasFailed = true
 	for _, client := range f.waitingClients {
 		if client.change.done != nil && f.findShardKey(client.change.key) == s.key {
-			f.releaseClientLocked(client.change)
+			f.releaseUnlistedLocked(s, client.change)
 		}
 	}
 }
