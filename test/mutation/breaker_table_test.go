@@ -14,6 +14,8 @@ var breakerGroups = []mutationGroup{
 		{"refund-checks-node", "service/controller/state/refunds.go", " || charge.Node != t.command.Node", ""},
 		{"reset-ends-refunds", "service/controller/state/breaker.go", "t.discardCharges(tenant)", ""},
 		{"paced-orphans-count", "service/controller/state/pacing.go", "sumVolumes(b.Paced[:]), 1", "sumVolumes(b.Paced[:]), 0"},
+		{"window-includes-scheduled-expiry", "service/controller/state/pacing.go", "total.add(scheduled, 1)", "total"},
+		{"midnight-raises-no-limit", "service/controller/state/pacing.go", "case scheduled != today:", "case false:"},
 		{"deferred-mistake-trips", "service/controller/state/pacing.go", "stored.moveCountsToNewestInterval()", ""},
 	}},
 	{[]string{"internal/domain/removal"}, []mutation{

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"ringstore/internal/tools/devcluster"
@@ -29,13 +31,14 @@ func runScenario(t *testing.T, executable, removedGuard string, arguments ...str
 func TestScenarios(t *testing.T) {
 	release, unguarded := devclustertest.BuildExecutable(t), devclustertest.BuildExecutable(t, "unguarded")
 	testCases := []struct{ name, expectedCount, guard, expectedViolation string }{
-		{"returning-node", "collected_objects", "old-records", "revived-object"},
+		{"returning-node", "collected_objects paced_collections", "old-records", "revived-object"},
 		{"stale-reconstructor", "refused_stale_requests", "removals", "lost-copy"},
 		{"misrouted-purge", "restored_objects", "purge-orders", "lost-object"},
 	}
 	expectPass := func(t *testing.T, guard, expectedCount string, arguments ...string) {
 		if report, exitCode := runScenario(t, release, guard, arguments...); exitCode != 0 || !report.HasPassed ||
-			report.Counts[expectedCount] == 0 || report.Counts["verified_copies_on_disk"] == 0 {
+			slices.ContainsFunc(strings.Fields(expectedCount), func(name string) bool { return report.Counts[name] == 0 }) ||
+			report.Counts["verified_copies_on_disk"] == 0 {
 			t.Errorf("exit_code=%d violations=%v counts=%v, expected a pass with %s", exitCode, report.Violations, report.Counts, expectedCount)
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	probeInterval    = 10 * time.Millisecond
 	probeTimeout     = 5 * time.Second
 	probesPerListing = 50
+	// minScaledBreakerLimit exceeds the orphans of the writes that the faults interrupt.
+	minScaledBreakerLimit = 150
 )
 
 // shortRetentions makes every kind of removal happen within seconds.
@@ -50,7 +52,9 @@ var ReturningNode = &Scenario{
 				end:   func() error { return errors.Join(paused.node.Resume(), paused.daemon.Resume()) },
 			},
 		}
-		err := r.changeSettings(shortRetentions...)
+		// The limit scales with the object count, so that every run reaches the pacing. At fullObjectCount it is the default.
+		breakerSetting := fmt.Sprint("tenant-breaker-minimum=", max(r.getObjectCount()/4, minScaledBreakerLimit))
+		err := r.changeSettings(append([]string{breakerSetting}, shortRetentions...)...)
 		for _, a := range absences {
 			a.run = r
 			if err == nil {

@@ -112,18 +112,22 @@ func (b *breaker) sumHourly() volume {
 	return total.add(scheduled.lower(overdue), 1)
 }
 
-// advanceDay moves to the day of clusterTime, and returns the largest volume of the days before it.
-func (b *breaker) advanceDay(clusterTime int64, day time.Duration) (peak volume) {
+// advanceDay moves to the day of clusterTime.
+func (b *breaker) advanceDay(clusterTime int64, day time.Duration) {
 	dayStart := clusterTime - clusterTime%day.Milliseconds()
 	if elapsedCount := min((dayStart-b.DayStart)/day.Milliseconds(), breakerDayCount); elapsedCount > 0 {
 		copy(b.Days[elapsedCount:], b.Days[:])
 		clear(b.Days[:elapsedCount])
 		b.DayStart, b.Today, b.AdmittedLimit = dayStart, volume{}, volume{}
 	}
-	for _, earlier := range b.Days[1:] {
-		peak = peak.raise(earlier)
+}
+
+func (s *State) computeDailyLimit(tenant catalog.TenantID, days [breakerDayCount]volume) volume {
+	limit := s.getBreakerLimit(tenant, s.current.Settings.DailyExpiryPercent)
+	for _, earlier := range days[1:] {
+		limit = limit.raise(volume{}.add(earlier, peakFactor))
 	}
-	return peak
+	return limit
 }
 
 // getBreakerLimit returns the hourly limit of tenant, for a share of at least minPercent.
@@ -141,40 +145,44 @@ func (s *State) computeBreakerLimit(tenant catalog.TenantID, minPercent int64, s
 	return volume{ObjectCount: max(minCount, stored.ObjectCount*percent/100), ByteCount: max(minGiB<<30, stored.ByteCount/100*percent)}
 }
 
-// chargeBreaker adds charged, the part of removal that no allowance covers, to b. It returns the limit that b
-// then exceeds, or "".
-func (s *State) chargeBreaker(b *breaker, tenant catalog.TenantID, removal controlapi.BucketRemoval, charged volume) string {
+// chargeBreaker adds charged, the part of removal that no allowance covers, to b. exceeded names the limit that b
+// then exceeds, or is "". combinedLimit is that of all removals in the window, from rpc.ClusterVersion3.
+func (s *State) chargeBreaker(
+	b *breaker, tenant catalog.TenantID, removal controlapi.BucketRemoval, charged volume,
+) (exceeded string, combinedLimit volume) {
 	b.advanceWindow(s.persistent.ClusterTime - s.persistent.SkippedTime)
 	b.addHourly(b.Interval, removal.Class, charged)
-	if removal.Class == controlapi.RemovalPacedOrphan {
-		return ""
-	}
 	hourlyLimit := s.getBreakerLimit(tenant, 0)
-	exceeded := describeExceededLimit("hourly", charged, b.sumHourly(), hourlyLimit)
+	exceeded = describeExceededLimit("hourly", charged, b.sumHourly(), hourlyLimit)
 	isScheduled, hasCombinedLimit := removal.Class == controlapi.RemovalScheduledExpiry, s.current.ClusterVersion >= rpc.ClusterVersion3
 	if !isScheduled && !hasCombinedLimit {
-		return exceeded
+		return exceeded, volume{}
 	}
 	settings := &s.current.Settings
-	peak := b.advanceDay(s.persistent.ClusterTime, settings.LifecycleDay)
-	dailyLimit := s.getBreakerLimit(tenant, settings.DailyExpiryPercent).raise(volume{}.add(peak, peakFactor))
+	b.advanceDay(s.persistent.ClusterTime, settings.LifecycleDay)
+	if removal.Class == controlapi.RemovalPacedOrphan {
+		return "", hourlyLimit
+	}
+	dailyLimit := s.computeDailyLimit(tenant, b.Days)
 	if isScheduled {
 		b.Days[0], b.Today = b.Days[0].add(measureRemoval(removal), 1), b.Today.add(charged, 1)
-		exceeded = cmp.Or(describeExceededLimit("daily", charged, b.Today, dailyLimit), exceeded)
 	}
-	if !hasCombinedLimit {
-		return exceeded
-	}
-	if isScheduled {
+	if isScheduled && hasCombinedLimit {
 		b.AdmittedLimit = b.AdmittedLimit.raise(dailyLimit)
 	}
 	// The day's expiry must not lower the limit that has admitted it. The stored volume may or may not reflect it yet.
 	limitBeforeExpiry := s.computeBreakerLimit(tenant, settings.DailyExpiryPercent, s.storedVolumes[tenant].add(b.Today, 1))
 	dailyLimit = dailyLimit.raise(limitBeforeExpiry.lower(b.AdmittedLimit))
+	if isScheduled {
+		exceeded = cmp.Or(describeExceededLimit("daily", charged, b.Today, dailyLimit), exceeded)
+	}
+	if !hasCombinedLimit {
+		return exceeded, volume{}
+	}
 	// The limits do not add up: a window has the hourly one, or what was left of the daily one when it began.
 	recent := sumVolumes(b.Scheduled[:]).lower(b.Today)
-	combinedLimit := hourlyLimit.raise(dailyLimit.add(b.Today, -1).add(recent, 1))
-	return cmp.Or(exceeded, describeExceededLimit("combined", charged, b.sumCounts().add(recent, 1), combinedLimit))
+	combinedLimit = hourlyLimit.raise(dailyLimit.add(b.Today, -1).add(recent, 1))
+	return cmp.Or(exceeded, describeExceededLimit("combined", charged, b.sumCounts().add(recent, 1), combinedLimit)), combinedLimit
 }
 
 func describeExceededLimit(period string, charged, total, limit volume) string {
@@ -238,12 +246,13 @@ func (t *transaction) chargeBreakers(request *controlapi.PermitRequest) error {
 			breakers[index] = b
 		}
 		for index, tenant := range tenants {
-			if limit := t.chargeBreaker(&breakers[index], tenant, removal, charged); limit != "" {
+			limit, combinedLimit := t.chargeBreaker(&breakers[index], tenant, removal, charged)
+			if limit != "" {
 				t.toggleBreaker(tenant)
 				t.commitsDespiteError = true
 				return rpc.Errorf(rpc.CodeConflict, "the circuit breaker of %s has tripped: %s", t.describeBreakerOwner(tenant), limit)
 			}
-			if err := t.checkPace(&breakers[index], tenant, removal.Class, charged); err != nil {
+			if err := t.checkPace(&breakers[index], tenant, removal.Class, charged, combinedLimit); err != nil {
 				return err
 			}
 			updated[tenant] = breakers[index]

@@ -1,23 +1,45 @@
 package state
 
 import (
+	"cmp"
+	"time"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
 )
 
-// checkPace defers a removal, without a trip, so that paced orphans neither exceed the hourly limit nor make other work trip
-// a breaker. b is the breaker of tenant with charged added. Scheduled expiry has its own limit, and is never deferred.
-func (s *State) checkPace(b *breaker, tenant catalog.TenantID, class controlapi.RemovalClass, charged volume) error {
-	total, limit := b.sumCounts().add(sumVolumes(b.Paced[:]), 1), s.getBreakerLimit(tenant, 0)
-	if class == controlapi.RemovalPacedOrphan {
-		limit = volume{ObjectCount: limit.ObjectCount / controlapi.PacedLimitDivisor, ByteCount: limit.ByteCount / controlapi.PacedLimitDivisor}
-	}
-	exceeded := describeExceededLimit("hourly", charged, total, limit)
-	if exceeded == "" || class == controlapi.RemovalScheduledExpiry {
+// checkPace defers a removal, without a trip, if the window exceeds a limit only because of paced orphans or of the
+// previous day's scheduled expiry. b is the breaker of tenant with charged added.
+func (s *State) checkPace(b *breaker, tenant catalog.TenantID, class controlapi.RemovalClass, charged, combinedLimit volume) error {
+	if s.current.ClusterVersion < rpc.ClusterVersion3 {
 		return nil
 	}
-	if class != controlapi.RemovalPacedOrphan {
+	total, limit := b.sumCounts().add(sumVolumes(b.Paced[:]), 1), s.getBreakerLimit(tenant, 0)
+	scheduled := sumVolumes(b.Scheduled[:])
+	switch today := scheduled.lower(b.Today); {
+	case s.current.Settings.LifecycleDay <= time.Duration(breakerIntervalCount)*breakerInterval:
+		// A window that holds whole lifecycle days must admit the daily limit for each.
+		scheduled = today
+	case scheduled != today:
+		// The previous day's expiry must not raise the limit of a window that it is part of.
+		days := b.Days
+		days[1] = days[1].add(scheduled, -1).add(today, 1)
+		combinedLimit = s.computeDailyLimit(tenant, days)
+	}
+	if class == controlapi.RemovalPacedOrphan {
+		const divisor = controlapi.PacedLimitDivisor
+		combinedLimit = volume{ObjectCount: limit.ObjectCount / divisor, ByteCount: limit.ByteCount / divisor}
+	}
+	exceeded := describeExceededLimit("combined", charged, total.add(scheduled, 1), combinedLimit)
+	hasHourlyLimit := class != controlapi.RemovalPacedOrphan && class != controlapi.RemovalScheduledExpiry
+	if hasHourlyLimit {
+		exceeded = cmp.Or(describeExceededLimit("hourly", charged, total, limit), exceeded)
+	}
+	if exceeded == "" {
+		return nil
+	}
+	if hasHourlyLimit {
 		stored := s.persistent.Breakers[tenant]
 		stored.advanceWindow(b.Interval * breakerInterval.Milliseconds())
 		stored.moveCountsToNewestInterval()
