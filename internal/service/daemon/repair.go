@@ -33,7 +33,7 @@ func newRepairJobs(d *Daemon, policy ring.Policy) []job {
 	return []job{
 		{"changes", time.Second, (&changesJob{repairRole: role}).runPass},
 		{"scans", time.Second, (&scansJob{repairRole: role}).runPass},
-		{"surveys", time.Second, (&surveysJob{repairRole: role}).runPass},
+		{"surveys", time.Second, (&surveysJob{repairRole: role, scheduledAfter: map[ring.PartitionID]int64{}}).runPass},
 		{"moves", movesInterval, (&movesJob{repairRole: role, verifications: verifications}).runPass},
 		{"verifications", movesInterval, verifications.runPass},
 		{"comparison", time.Minute, (&comparisonJob{repairRole: role}).runPass},

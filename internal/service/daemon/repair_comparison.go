@@ -12,38 +12,33 @@ import (
 	"ringstore/internal/domain/repair"
 )
 
-const (
-	// A week has comparisonSlotCount slots. The schedule is a function of cluster time, so it survives restarts.
-	comparisonSlotDuration = 10 * time.Minute
-	comparisonSlotCount    = int64(7 * 24 * time.Hour / comparisonSlotDuration)
-)
+// comparisonRetryDelay follows a pass in which a comparison has failed.
+const comparisonRetryDelay = 10 * time.Minute
 
-// comparisonJob compares all records of the primaries of each partition that the node owns in the slot of the partition.
+// comparisonJob compares all records of the primaries of each partition whose comparison is due.
 type comparisonJob struct {
 	*repairRole
-	// lastSlot is the slot of the previous pass, or 0 before the first.
-	lastSlot int64
+	retryAt time.Time
 }
 
-// runPass marks the partitions whose slot has passed as due, and tries all due ones once in each slot.
+// scheduleComparison makes the comparison of partition due if its weekly slot lies between the recorded survey and clusterTime.
+// The controllers store that survey, so a slot is not lost if no daemon runs during it.
+func (j *surveysJob) scheduleComparison(m *catalog.Map, partition ring.PartitionID, clusterTime time.Time) {
+	survey := j.recorded[partition]
+	if survey.SurveyedAt != 0 && survey.SurveyedAt != j.scheduledAfter[partition] && isSurveyOld(m, partition, survey, clusterTime) {
+		j.scheduledAfter[partition] = survey.SurveyedAt
+		j.backlog.setComparisonDue(partition, true)
+	}
+}
+
 func (j *comparisonJob) runPass() (hasMore bool, err error) {
 	m := j.environment.Maps.Current()
-	slot := j.environment.Maps.ClusterTime().UnixMilli() / comparisonSlotDuration.Milliseconds()
-	j.lastSlot = cmp.Or(j.lastSlot, slot)
-	previous := j.lastSlot
-	if slot <= previous || m.Rings[j.policy] == nil {
+	if len(j.backlog.listDueComparisons()) == 0 || j.environment.Runtime.Now().Before(j.retryAt) || m.Rings[j.policy] == nil {
 		return false, nil
 	}
 	if err := j.backlog.load(); err != nil {
 		return false, err
 	}
-	j.lastSlot = slot
-	for _, placement := range j.listOwnedPlacements(m) {
-		if elapsedSlotCount := (slot - int64(placement.Partition.Index())) % comparisonSlotCount; elapsedSlotCount < slot-previous {
-			j.backlog.setComparisonDue(placement.Partition, true)
-		}
-	}
-	err = j.backlog.save()
 	for _, partition := range j.backlog.listDueComparisons() {
 		placement, _ := m.FindPlacement(partition)
 		if placement.IsJoint() || slices.ContainsFunc(placement.Primaries(), m.IsDeviceDown) {
@@ -51,6 +46,7 @@ func (j *comparisonJob) runPass() (hasMore bool, err error) {
 		}
 		if compareErr := j.comparePartition(placement); compareErr != nil {
 			err = cmp.Or(err, fmt.Errorf("partition=%v: %w", partition, compareErr))
+			j.retryAt = j.environment.Runtime.Now().Add(comparisonRetryDelay)
 		} else {
 			j.backlog.setComparisonDue(partition, false)
 		}

@@ -1,59 +1,47 @@
 package daemon
 
 import (
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
-type shiftedSource struct {
-	catalog.Source
-	offset time.Duration
+// beginComparisonSlot makes the weekly slot of the partition pass, by backdating its survey.
+func (c *testCluster) beginComparisonSlot() {
+	c.surveys[c.policy][0].SurveyedAt -= controlapi.SurveyInterval.Milliseconds()
 }
 
-func (s shiftedSource) ClusterTime() time.Time { return s.Source.ClusterTime().Add(s.offset) }
-
-// runComparisonSlot replaces the daemons with one whose cluster time enters the slot of partition 0.
-func (c *testCluster) runComparisonSlot() { c.runDaemonAt(-time.Second) }
-
-// runDaemonAt replaces the daemons with one whose cluster time starts at offset from the slot of partition 0.
-func (c *testCluster) runDaemonAt(offset time.Duration) {
-	const cycle = comparisonSlotDuration * time.Duration(comparisonSlotCount)
-	c.killDaemons()
-	// The step of cluster time must not make the periodic surveys due.
-	for _, surveys := range c.surveys {
-		surveys[0].SurveyedAt = c.World.Now().Add(cycle).UnixMilli()
-	}
-	id := c.getNodeID(0)
-	peer := c.NewPeer(rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(id)}, nil)
-	peer.Environment.Maps = shiftedSource{peer.Source, cycle - time.Duration(c.World.Now().UnixNano())%cycle + offset}
-	Start(peer.Environment, Options{
-		Node: id, Roles: []string{config.RoleReplicator, config.RoleReconstructor}, Logger: slog.New(slog.DiscardHandler),
-	})
-	c.daemons[id] = peer.Process
-	c.World.RunFor(2 * time.Minute)
+// deleteLastRecord removes a checkpointed record of the first primary without any event. isRestored reports whether it is back.
+func (c *testCluster) deleteLastRecord() (isRestored func() bool) {
+	node := c.Node(c.getNodeID(0))
+	iterator := testutil.MustSucceed(node.Store.NewIterator([]byte{storage.PrefixRecord}, []byte{storage.PrefixRecord + 1}))
+	iterator.Last()
+	lostKey, batch := slices.Clone(iterator.Key()), &storage.Batch{}
+	testutil.MustSucceed(0, iterator.Close())
+	batch.Delete(lostKey)
+	testutil.MustSucceed(0, c.runTask(node.Process, func() error { return storage.CommitAndWait(node.Process, node.Store, batch) }))
+	return func() bool { return testutil.MustSucceed(node.Store.Get(lostKey)) != nil }
 }
 
-func TestComparisonFollowsOutageInItsSlot(t *testing.T) {
-	c := newTestCluster(t, 1, ring.Hot)
-	c.putObjects(3)
-	c.waitForCheckpoint()
-	c.SetDown(c.getNodeID(2), true)
-	c.runComparisonSlot()
-	c.SetDown(c.getNodeID(2), false)
-	c.World.RunFor(time.Minute)
+// requireComparisonWithin checks that one rewrite, which only a comparison requests, restores the record within timeout,
+// and that no scan follows, even after a restart of the daemons.
+func (c *testCluster) requireComparisonWithin(timeout time.Duration, isRestored func() bool) {
+	c.t.Helper()
 	counts := c.countDaemonRequests()
-	c.World.RunFor(2 * comparisonSlotDuration)
-	if counts["register.scan"] < c.policy.QuorumSize() {
-		t.Errorf("requests=%v, expected a comparison", counts)
+	c.World.RunFor(timeout)
+	if !isRestored() || counts["register.rewrite"] != 1 {
+		c.t.Errorf("is_restored=%t requests=%v, expected one rewrite that restores the record", isRestored(), counts)
+	}
+	clear(counts)
+	c.restartDaemons()
+	c.World.RunFor(2 * time.Minute)
+	if counts["register.scan"] > 0 {
+		c.t.Errorf("requests=%v, expected no further comparison", counts)
 	}
 }
 
@@ -61,48 +49,60 @@ func TestComparisonRestoresRecordThatAnIndexHasLost(t *testing.T) {
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(3)
 		c.waitForCheckpoint()
-		node := c.Node(c.getNodeID(0))
-		iterator := testutil.MustSucceed(node.Store.NewIterator([]byte{storage.PrefixRecord}, []byte{storage.PrefixRecord + 1}))
-		iterator.Last()
-		lostKey, batch := slices.Clone(iterator.Key()), &storage.Batch{}
-		testutil.MustSucceed(0, iterator.Close())
-		batch.Delete(lostKey)
-		testutil.MustSucceed(0, c.runTask(node.Process, func() error { return storage.CommitAndWait(node.Process, node.Store, batch) }))
-
-		counts := c.countDaemonRequests()
-		c.runComparisonSlot()
-		c.runComparisonSlot()
-		if testutil.MustSucceed(node.Store.Get(lostKey)) == nil || counts["register.rewrite"] != 1 ||
-			counts["register.scan"] != 2*c.policy.QuorumSize() {
+		isRestored, counts := c.deleteLastRecord(), c.countDaemonRequests()
+		// A survey that is not periodic causes no comparison.
+		c.surveys.ApplyReports(c.Map(), 0, []controlapi.SurveyReport{{Kind: controlapi.SurveyRefuted, Partition: c.partition}}, 0)
+		c.World.RunFor(2 * time.Minute)
+		surveyScanCount := counts["register.scan"]
+		clear(counts)
+		for range 2 {
+			c.beginComparisonSlot()
+			c.World.RunFor(2 * time.Minute)
+		}
+		if !isRestored() || counts["register.rewrite"] != 1 || counts["register.scan"] != 2*(surveyScanCount+c.policy.QuorumSize()) {
 			t.Errorf("requests=%v, expected two comparisons and one rewrite that restores the record", counts)
 		}
 		c.checkContents()
 	})
 }
 
-func TestOverdueComparisonSurvivesRestartOfDaemon(t *testing.T) {
-	c := newTestCluster(t, 1, ring.Hot)
+// missComparisonSlot lets the slot pass while a primary is down.
+func (c *testCluster) missComparisonSlot() (isRestored func() bool) {
 	c.putObjects(3)
 	c.waitForCheckpoint()
 	c.SetDown(c.getNodeID(2), true)
-	c.runComparisonSlot()
-	c.SetDown(c.getNodeID(2), false)
-	c.World.RunFor(time.Minute)
-	for index, expected := range []bool{true, false} {
-		counts := c.countDaemonRequests()
-		c.runDaemonAt(time.Duration(index+1)*time.Hour - time.Second)
-		if hasCompared := counts["register.scan"] > 0; hasCompared != expected {
-			t.Errorf("restart_index=%d has_compared=%t, expected %t", index, hasCompared, expected)
-		}
-	}
+	c.beginComparisonSlot()
+	c.World.RunFor(2 * time.Minute)
+	return c.deleteLastRecord()
 }
 
-func TestDaemonThatStartsWithinSlotCompares(t *testing.T) {
+func TestComparisonFollowsOutageInItsSlot(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Hot)
-	c.putObjects(3)
-	c.waitForCheckpoint()
-	counts := c.countDaemonRequests()
-	c.runDaemonAt(time.Second)
-	c.World.RunFor(comparisonSlotDuration)
-	testutil.ExpectFailure(t, "a slot that begins while no daemon runs is skipped", counts["register.scan"] == 0)
+	isRestored := c.missComparisonSlot()
+	c.SetDown(c.getNodeID(2), false)
+	c.requireComparisonWithin(2*time.Minute, isRestored)
+}
+
+func TestOverdueComparisonSurvivesRestartOfDaemon(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	isRestored := c.missComparisonSlot()
+	// After a survey with another cause, only the node knows that the comparison is due.
+	c.surveys[c.policy][0].SurveyedAt = c.World.Now().UnixMilli()
+	c.restartDaemons()
+	c.SetDown(c.getNodeID(2), false)
+	c.requireComparisonWithin(2*time.Minute, isRestored)
+}
+
+func TestComparisonFollowsSlotWithoutDaemon(t *testing.T) {
+	for _, downtime := range []time.Duration{time.Second, time.Hour} {
+		c := newTestCluster(t, 1, ring.Hot)
+		c.putObjects(3)
+		c.waitForCheckpoint()
+		c.killDaemons()
+		isRestored := c.deleteLastRecord()
+		c.beginComparisonSlot()
+		c.World.RunFor(downtime)
+		c.restartDaemons()
+		c.requireComparisonWithin(2*time.Minute, isRestored)
+	}
 }

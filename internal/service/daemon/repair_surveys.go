@@ -23,6 +23,8 @@ type surveysJob struct {
 	// recorded holds the controllers' surveys of owned.
 	recorded  map[ring.PartitionID]controlapi.Survey
 	refreshAt time.Time
+	// scheduledAfter holds the SurveyedAt of the survey whose age has last made a comparison due.
+	scheduledAfter map[ring.PartitionID]int64
 }
 
 func (j *surveysJob) runPass() (hasMore bool, err error) {
@@ -43,7 +45,7 @@ func (j *surveysJob) runPass() (hasMore bool, err error) {
 	}
 	if isRefreshDue && len(j.owned) == 0 {
 		// An empty exchange still shows whether a substitute has stored progress, which this daemon must load.
-		return false, j.exchangeSurveys(controlapi.SurveyExchange{})
+		return false, j.exchangeSurveys(m, controlapi.SurveyExchange{})
 	}
 	// After a failure the job continues with the surveys that it knows, so that repair does not wait for the controllers.
 	for batch := range slices.Chunk(j.owned, controlapi.MaxSurveyListLength) {
@@ -59,7 +61,7 @@ func (j *surveysJob) runPass() (hasMore bool, err error) {
 			}
 		}
 		if err == nil && len(exchange.Queries) > 0 {
-			err = j.exchangeSurveys(exchange)
+			err = j.exchangeSurveys(m, exchange)
 		}
 	}
 	j.orderScans(m)
@@ -80,9 +82,11 @@ func (j *surveysJob) updateOwned(m *catalog.Map) {
 	j.backlog.retainSurveys(isOwned)
 }
 
-func (j *surveysJob) exchangeSurveys(exchange controlapi.SurveyExchange) error {
+func (j *surveysJob) exchangeSurveys(m *catalog.Map, exchange controlapi.SurveyExchange) error {
 	surveys, err := j.backlog.exchangeSurveys(exchange)
 	for index, survey := range surveys {
+		// A survey with another cause may have ended after the slot, before orderScans saw that slot.
+		j.scheduleComparison(m, exchange.Queries[index], time.UnixMilli(survey.SurveyedAt))
 		j.recorded[exchange.Queries[index]] = survey
 	}
 	return err
@@ -91,6 +95,7 @@ func (j *surveysJob) exchangeSurveys(exchange controlapi.SurveyExchange) error {
 func (j *surveysJob) orderScans(m *catalog.Map) {
 	for _, placement := range j.owned {
 		if survey, isKnown := j.recorded[placement.Partition]; isKnown {
+			j.scheduleComparison(m, placement.Partition, j.environment.Maps.ClusterTime())
 			j.backlog.setSurveyDigest(placement.Partition, j.digestMissingSurvey(m, placement, survey))
 		}
 	}

@@ -44,7 +44,9 @@ func TestSurveyRepairsCopyThatVanishedWithoutEvent(t *testing.T) {
 				c.World.RunFor(5 * time.Second)
 				counts := c.countDaemonRequests()
 				c.World.RunFor(time.Minute)
-				if counts["register.scan"] != 0 {
+				// A periodic survey is followed by the comparison, which scans each primary once.
+				maxScanCount := map[string]int{"period": c.policy.QuorumSize()}[name]
+				if counts["register.scan"] > maxScanCount || counts["blob.inventory"] != 0 {
 					t.Errorf("requests=%v, expected no further survey", counts)
 				}
 			})
