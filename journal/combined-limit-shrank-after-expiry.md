@@ -4,5 +4,5 @@
 - **Cause.** The combined limit compared the hour's expiry with 10% of the count after that expiry.
 - **Fix.** That limit adds the day's expiry back to the count, up to the daily limit that admitted it. Without this bound, an outdated count would allow 11%.
 - **Cost.** A breaker stores one more limit, from cluster version 3.
-- **Limit.** Further scheduled expiry on the same day is still compared with the current count, as in the previous release.
+- **Later.** The daily limit had [the same mistake](breaker-window-exceeded.md).
 - **Test.** `TestScheduledExpiryDoesNotLowerCombinedLimit`.

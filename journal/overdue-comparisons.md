@@ -8,7 +8,7 @@
 
 **Cost.** Two small commits for each partition and week.
 
-**Failed attempt.** A slot that begins while no daemon runs is still skipped (`TestDaemonThatStartsWithinSlotCompares`). Treating the current slot as due at
-each start, whether compared at once or one slot later, failed three or four of the daemon's tests, with extra requests or late checkpoints. Why was not traced.
+**Failed attempt.** A slot that began while no daemon ran was [fixed later](comparison-slot-without-daemon.md). Treating the current slot as due at
+each start, whether compared at once or one slot later, failed three or four of the daemon's tests, with extra requests or late checkpoints.
 
 **Test.** `TestOverdueComparisonSurvivesRestartOfDaemon`.
