@@ -6,7 +6,6 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -103,7 +102,7 @@ func TestBackupOfFormat1IsRestored(t *testing.T) {
 	expected := testutil.MustSucceed(state.Decode(backup))
 	r, restored := new(restoration), state.New()
 	testutil.RequireNoError(t, r.adoptBackupLocked(backup, "test"))
-	_, _, err := restored.Apply(&state.Command{Restore: testutil.MustSucceed(r.encodeState(rpc.Peer{Role: rpc.RoleAdmin}, 1, true, slog.Default()))})
+	_, _, err := restored.Apply(&state.Command{Restore: testutil.MustSucceed(encodeRestore(r, 1, true))})
 	testutil.RequireNoError(t, err)
 	requireSameTenants(t, restored.Map(), expected.Map())
 	if limit := restored.Map().Settings.TenantBucketLimit; limit != catalog.DefaultSettings().TenantBucketLimit {

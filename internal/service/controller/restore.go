@@ -237,29 +237,36 @@ func formatNodes(m *catalog.Map, ids []ring.NodeID) string {
 }
 
 // encodeState checks the offers and selects the catalog in one critical section. backupCount is that at the start of the request.
-func (r *restoration) encodeState(caller rpc.Peer, backupCount int, isForced bool, logger *slog.Logger) ([]byte, error) {
+func (r *restoration) encodeState(
+	caller rpc.Peer, backupCount int, isForced bool, selectVersion versionSelector, logger *slog.Logger,
+) ([]byte, rpc.ClusterVersion, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if backupCount == 0 {
-		return nil, rpc.Errorf(rpc.CodeNotFound, "this leader has not received the backup; try again")
+		return nil, 0, rpc.Errorf(rpc.CodeNotFound, "this leader has not received the backup; try again")
 	}
 	if backupCount != r.backupCount {
-		return nil, rpc.Errorf(rpc.CodeConflict, "a later restore has replaced this one")
+		return nil, 0, rpc.Errorf(rpc.CodeConflict, "a later restore has replaced this one")
 	}
 	selected := r.selectBranchLocked()
 	if err := cmp.Or(state.CheckNotRevoked(selected, caller), r.checkUploadedLocked()); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	incompleteErr := r.checkCompleteLocked(selected)
 	if incompleteErr != nil && !isForced {
-		return nil, incompleteErr
+		return nil, 0, incompleteErr
 	} else if incompleteErr != nil {
 		logger.Warn("forcing the restore", "ignored_error", incompleteErr)
 	}
 	backup, err := state.Decode(r.backup)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	version, err := selectVersion(selected, r.mayLackMovesLocked(selected))
+	if err != nil {
+		return nil, 0, err
+	}
+	backup.SetRestoredVersion(version)
 	backup.SkipIssuedIDs(time.Now())
 	if incompleteErr != nil || r.nodeCatalog == nil {
 		backup.SkipDeviceIDs(selected)
@@ -270,7 +277,8 @@ func (r *restoration) encodeState(caller rpc.Peer, backupCount int, isForced boo
 			backup.RaiseClusterTime(offer.ClusterTime)
 		}
 	}
-	return state.PrepareRestore(backup, selected, r.branches...)
+	encoded, err := state.PrepareRestore(backup, selected, r.branches...)
+	return encoded, version, err
 }
 
 // checkCaller returns unconfirmedErr unless the newest catalog of the nodes shows whether caller is revoked.
@@ -295,14 +303,14 @@ func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreReque
 	if l.lifetime.Err() != nil {
 		return nil, l.makeRedirect()
 	}
-	encoded, err := l.restoration.encodeState(caller, backupCount, request.IsForced, l.logger)
+	encoded, version, err := l.restoration.encodeState(caller, backupCount, request.IsForced, l.selectRestoredVersion, l.logger)
 	err = cmp.Or(err, l.restoration.checkCaller(caller, l.checkMayBootstrap(caller, request.AuthorityProof)))
 	if err != nil && l.machine.getMap().Revision > 0 {
 		return nil, state.ErrInitialized
 	} else if err != nil {
 		return nil, err
 	}
-	result, err := l.propose(state.Command{ID: request.ID, Restore: encoded})
+	result, err := l.propose(state.Command{ID: request.ID, Restore: encoded, ActivateVersion: uint8(version)})
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,12 @@ func offerCatalog(r *restoration, node ring.NodeID, m *catalog.Map) bool {
 	return err == nil
 }
 
+func encodeRestore(r *restoration, backupCount int, isForced bool) ([]byte, error) {
+	keepVersion := func(m *catalog.Map, _ bool) (rpc.ClusterVersion, error) { return m.ClusterVersion, nil }
+	encoded, _, err := r.encodeState(rpc.Peer{Role: rpc.RoleAdmin}, backupCount, isForced, keepVersion, slog.New(slog.DiscardHandler))
+	return encoded, err
+}
+
 func TestForcedRestoreNeedsEveryOfferedCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, r := statetest.NewDriver(t, 5, 16), new(restoration)
@@ -33,7 +39,7 @@ func TestForcedRestoreNeedsEveryOfferedCatalog(t *testing.T) {
 		newest := d.Map()
 		forceRestore := func(backupCount int, expected rpc.Code) []byte {
 			t.Helper()
-			encoded, err := r.encodeState(rpc.Peer{Role: rpc.RoleAdmin}, backupCount, true, slog.New(slog.DiscardHandler))
+			encoded, err := encodeRestore(r, backupCount, true)
 			requireCode(t, err, expected)
 			return encoded
 		}

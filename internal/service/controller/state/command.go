@@ -48,6 +48,7 @@ type Command struct {
 	// SeenClusterTime is a cluster time that Node has received, and that the leader has found to be above its own.
 	SeenClusterTime int64 `msg:",omitempty"`
 	// ActivateVersion is an rpc.ClusterVersion that all processes support. With Initialize, it is the cluster's first version.
+	// With Restore, it becomes active in the same revision.
 	ActivateVersion uint8 `msg:",omitempty"`
 	// ComputeDigest makes each controller hash its state. It is not for State.Apply.
 	ComputeDigest bool `msg:",omitempty"`

@@ -20,13 +20,16 @@ const (
 	leaseTokenShift = 20
 )
 
+// SetRestoredVersion precedes SkipDeviceIDs and PrepareRestore. version is the ActivateVersion of the Command that restores s.
+func (s *State) SetRestoredVersion(version rpc.ClusterVersion) { s.restoredVersion = version }
+
 // PrepareRestore returns the Command.Restore for a backup and the newest catalog that a node holds,
 // or that of the backup. After a fork, branches holds the catalogs of all its sides. It changes backup.
 func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map) ([]byte, error) {
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
 	snapshot.Epoch = max(snapshot.Epoch, backup.skippedEpoch) + epochGap
-	if newest.ClusterVersion >= rpc.ClusterVersion3 {
+	if max(newest.ClusterVersion, backup.restoredVersion) >= rpc.ClusterVersion3 {
 		snapshot.SkippedEpochs = append(slices.Clip(snapshot.SkippedEpochs), catalog.EpochRange{After: newest.Epoch, Before: snapshot.Epoch})
 	}
 	snapshot.NodeIDFloor = max(snapshot.NodeIDFloor, uint32(backup.nodeIDFloor))
@@ -88,5 +91,6 @@ func (t *transaction) restore(encoded []byte) error {
 	if t.current.ClusterVersion == 0 {
 		t.migrateFormat1()
 	}
+	t.activateVersion(t.command.ActivateVersion)
 	return nil
 }

@@ -13,16 +13,19 @@ import (
 
 func TestRestoreRecordsSkippedEpochs(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
-	restoreAtVersion := func(clusterVersion rpc.ClusterVersion) *catalog.Map {
+	for _, clusterVersion := range []rpc.ClusterVersion{0, rpc.BaseClusterVersion, rpc.ClusterVersion3} {
 		backup, snapshot := testutil.MustSucceed(state.Decode(d.Snapshot().Encode())), d.Map().Snapshot()
 		snapshot.ClusterVersion = uint8(clusterVersion)
+		backup.SetRestoredVersion(rpc.ClusterVersion3)
 		encoded := testutil.MustSucceed(state.PrepareRestore(backup, testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot))))
-		return testutil.MustSucceed(state.Decode(encoded)).Map()
+		restored := state.New()
+		_, _, err := restored.Apply(&state.Command{Restore: encoded, ActivateVersion: uint8(rpc.ClusterVersion3)})
+		testutil.RequireNoError(t, err)
+		m := restored.Map()
+		expected := []catalog.EpochRange{{After: d.Map().Epoch, Before: m.Epoch}}
+		if !slices.Equal(m.SkippedEpochs, expected) || m.ClusterVersion != rpc.ClusterVersion3 {
+			t.Errorf("backup_version=%d: skipped_epochs=%v cluster_version=%d, expected %v and 3",
+				clusterVersion, m.SkippedEpochs, m.ClusterVersion, expected)
+		}
 	}
-	m := restoreAtVersion(rpc.ClusterVersion3)
-	if expected := []catalog.EpochRange{{After: d.Map().Epoch, Before: m.Epoch}}; !slices.Equal(m.SkippedEpochs, expected) {
-		t.Errorf("skipped_epochs=%v, expected %v", m.SkippedEpochs, expected)
-	}
-	testutil.ExpectFailure(t, "a restore below cluster version 3 records no skipped epochs, so a move recovers a discarded placement",
-		len(restoreAtVersion(rpc.BaseClusterVersion).SkippedEpochs) == 0)
 }

@@ -35,7 +35,7 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 // SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack devices, so that no new device accepts one of their disks.
 // It also skips node IDs, for which the certificates of dropped nodes are valid.
 func (s *State) SkipDeviceIDs(selected *catalog.Map) {
-	if selected.ClusterVersion >= rpc.ClusterVersion3 {
+	if max(selected.ClusterVersion, s.restoredVersion) >= rpc.ClusterVersion3 {
 		s.persistent.DeviceIDFloor = max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
 		s.nodeIDFloor = max(s.current.GetNextNodeID(), selected.GetNextNodeID()) + nodeIDGap
 	}

@@ -34,6 +34,8 @@ type State struct {
 	skippedEpoch ring.Epoch
 	// nodeIDFloor is set only in a backup, by SkipDeviceIDs.
 	nodeIDFloor ring.NodeID
+	// restoredVersion is set only in a backup, by SetRestoredVersion.
+	restoredVersion rpc.ClusterVersion
 }
 
 // persistentState is the state outside the catalog. Its field names are part of the disk format.
