@@ -7,7 +7,6 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/testing/testutil"
 )
 
 func TestMoveOfADiscardedPlacementDelaysNoOtherMove(t *testing.T) {
@@ -23,13 +22,8 @@ func TestMoveOfADiscardedPlacementDelaysNoOtherMove(t *testing.T) {
 		removed := getOtherPlacement().Current[0]
 		s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.hosts[removed-1].makeSelector()}})
 		s.world.RunFor(30 * time.Second)
-		isDelayed := slices.Contains(getOtherPlacement().Target(), removed)
-
-		s.applyChange(controlapi.AdminChange{ChangeSettings: []string{"move-limit=2"}})
-		s.world.RunFor(30 * time.Second)
 		if placement := getOtherPlacement(); slices.Contains(placement.Current, removed) {
-			s.t.Fatalf("placement=%+v with move-limit=2, expected it to have left device=%d", placement, removed)
+			s.t.Fatalf("placement=%+v with move-limit=1, expected it to have left device=%d", placement, removed)
 		}
-		testutil.ExpectFailure(s.t, "a move that waits for a rebuild order counts against move-limit", isDelayed)
 	})
 }

@@ -127,7 +127,13 @@ type Heartbeat struct {
 	CollectedAt LeaderTime
 	// Witnessed holds the positions that other nodes have announced to this one.
 	Witnessed []DevicePosition
+	// DiscardedPartitions holds, in order, the partitions of the replicas that Statistics.DiscardedEpochCount counts. It only
+	// affects the order of moves, so it needs no cluster version: an earlier release skips it.
+	DiscardedPartitions []ring.PartitionID
 }
+
+// MaxDiscardedPartitionCount bounds Heartbeat.DiscardedPartitions.
+const MaxDiscardedPartitionCount = 1 << 16
 
 // HeartbeatReply grants a CatalogLease, which counts once the node has Revision.
 type HeartbeatReply struct {

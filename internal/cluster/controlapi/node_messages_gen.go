@@ -536,8 +536,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -581,6 +581,14 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Witnessed[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Witnessed", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DiscardedPartitions)))
+	for za0004 := range z.DiscardedPartitions {
+		o, err = z.DiscardedPartitions[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DiscardedPartitions", za0004)
 			return
 		}
 	}
@@ -755,6 +763,31 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiscardedPartitions")
+			return
+		}
+		if zb0007 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DiscardedPartitions) >= int(zb0007) {
+			z.DiscardedPartitions = (z.DiscardedPartitions)[:zb0007]
+		} else {
+			z.DiscardedPartitions = make([]ring.PartitionID, zb0007)
+		}
+		for za0004 := range z.DiscardedPartitions {
+			bts, err = z.DiscardedPartitions[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardedPartitions", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,6 +813,10 @@ func (z *Heartbeat) Msgsize() (s int) {
 	s += z.Repair.Msgsize() + 1 + msgp.Int64Size + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Witnessed {
 		s += z.Witnessed[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.DiscardedPartitions {
+		s += z.DiscardedPartitions[za0004].Msgsize()
 	}
 	return
 }

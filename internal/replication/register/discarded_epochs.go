@@ -38,14 +38,18 @@ func isPlacementLost(m *catalog.Map, placement ring.Placement, statuses quorum.V
 	return len(others) < len(statuses) && !placement.HasQuorum(makeActiveTest(others))
 }
 
-// CountDiscardedEpochs returns the number of local voters that have promised a ballot of a discarded placement.
-func (s *Server) CountDiscardedEpochs() int {
+// ListDiscardedPartitions returns, in order, the partitions whose local voter has promised a ballot of a discarded placement.
+func (s *Server) ListDiscardedPartitions() (partitions []ring.PartitionID) {
 	m := s.environment.Maps.Current()
 	if s.isRecovered.Load() && len(m.SkippedEpochs) == 0 {
-		return 0
+		return nil
 	}
-	return len(s.listReplicas(func(r *replica) bool {
+	for _, r := range s.listReplicas(func(r *replica) bool {
 		placement, found := m.FindPlacement(r.partition)
 		return found && isEpochDiscarded(m, placement, r.visible.Load().promise) && slices.Contains(placement.Voters(), r.device.ID)
-	}))
+	}) {
+		partitions = append(partitions, r.partition)
+	}
+	slices.Sort(partitions)
+	return partitions
 }

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
 )
@@ -31,12 +33,13 @@ type rebalanceProgress struct {
 func (l *leader) runRebalancer() {
 	var planner scheduler.Scheduler
 	var idleRevision catalog.Revision
+	var idleDiscarded map[ring.NodeID][]ring.PartitionID
 	var nextEpochAt time.Time
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
-		if input.Map.Revision == idleRevision && len(input.FinishedMoves) == 0 ||
-			startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
+		isUnchanged := input.Map.Revision == idleRevision && maps.EqualFunc(input.DiscardedPartitions, idleDiscarded, slices.Equal)
+		if isUnchanged && len(input.FinishedMoves) == 0 || startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
 			continue
 		}
 		switch hasChanged, err := l.advanceRings(&planner, input); {
@@ -54,6 +57,7 @@ func (l *leader) runRebalancer() {
 		default:
 			// Unrelated revisions may keep the scheduler busy for at most half of the time.
 			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))
+			idleDiscarded = input.DiscardedPartitions
 		}
 	}
 }
@@ -62,7 +66,7 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 	return accessState(l, func(s *state.State) scheduler.Input {
 		return scheduler.Input{
 			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
-			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()),
+			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()), DiscardedPartitions: l.monitor.ListDiscardedPartitions(),
 		}
 	})
 }

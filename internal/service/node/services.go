@@ -160,7 +160,9 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat.Repair = s.Repairs.DescribeRepair()
 	heartbeat.Statistics = s.Repairs.Statistics()
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
-	heartbeat.Statistics.DiscardedEpochCount = int64(s.Records.CountDiscardedEpochs())
+	discarded := s.Records.ListDiscardedPartitions()
+	heartbeat.Statistics.DiscardedEpochCount = int64(len(discarded))
+	heartbeat.DiscardedPartitions = discarded[:min(len(discarded), controlapi.MaxDiscardedPartitionCount)]
 	return heartbeat
 }
 

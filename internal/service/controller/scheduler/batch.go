@@ -43,7 +43,7 @@ func (b *batch) settleJointMoves() (hasAborted bool) {
 				hasAborted = true
 			case isFinished:
 				b.addChange(placement.Partition, placement.Next, nil)
-			default:
+			case !b.needsRebuildOrder(placement):
 				b.countMove(placement, placement.Next)
 			}
 		}
@@ -57,6 +57,17 @@ func (b *batch) isObsolete(placement ring.Placement) bool {
 	return slices.ContainsFunc(placement.Next, func(device ring.DeviceID) bool {
 		return !b.Map.Devices[device].IsAssignable() && (!isUp(b.Map, device) || !slices.Contains(placement.Current, device))
 	})
+}
+
+// needsRebuildOrder reports whether some voters know a discarded placement, and the running others are no quorum.
+// A move of placement then does no work.
+func (b *batch) needsRebuildOrder(placement ring.Placement) bool {
+	isDiscarded := func(device ring.DeviceID) bool {
+		_, found := slices.BinarySearch(b.DiscardedPartitions[b.Map.Devices[device].Node], placement.Partition)
+		return found
+	}
+	return len(b.DiscardedPartitions) > 0 && slices.ContainsFunc(placement.Voters(), isDiscarded) &&
+		!placement.HasQuorum(func(device ring.DeviceID) bool { return isUp(b.Map, device) && !isDiscarded(device) })
 }
 
 func isUp(m *catalog.Map, device ring.DeviceID) bool {
@@ -91,7 +102,7 @@ func getMargin(placement ring.Placement, isDeviceUp []bool) int {
 // canStart reports whether a move can finish with the devices that are up, within their limits.
 func (b *batch) canStart(placement ring.Placement, target ring.List, isDeviceUp []bool) bool {
 	policy := placement.Partition.Policy()
-	if placement.IsJoint() || b.Holds.Contains(placement.Partition) {
+	if placement.IsJoint() || b.Holds.Contains(placement.Partition) || b.needsRebuildOrder(placement) {
 		return false
 	}
 	for position, device := range target {

@@ -21,6 +21,8 @@ type Input struct {
 	FinishedMoves map[ring.PartitionID]ring.Epoch
 	// LateNodes have missed a heartbeat. The moves off their devices have the priority that they will have once the nodes are down.
 	LateNodes []ring.NodeID
+	// DiscardedPartitions holds, in order, the partitions in which each node gives no vote before a rebuild order.
+	DiscardedPartitions map[ring.NodeID][]ring.PartitionID
 }
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.
