@@ -4,6 +4,7 @@ var controlPlaneGroups = []mutationGroup{
 	{[]string{"internal/service/controller"}, []mutation{
 		{"force-needs-offered-catalogs", "service/controller/restore.go", ", r.checkUploadedLocked())", ")"},
 		{"restore-is-not-replaced", "service/controller/restore.go", "backupCount != r.backupCount", "false"},
+		{"incomplete-restore-activates-version", "service/controller/restore_version.go", "|| !mayLackMoves {", "|| true {"},
 		{"omitted-catalog-is-kept", "cluster/controlapi/follower_fetch.go", "!m.CanVerify(held)", "false"},
 		{"refusal-precedes-raft", "service/controller/bucket_changes.go", "accessState(l, checkChange) != nil", "false"},
 		{"large-changes-are-serial", "service/controller/bucket_changes.go", "size >= largeChangeSize", "false"},
@@ -21,7 +22,8 @@ var controlPlaneGroups = []mutationGroup{
 		{"restore-checks-catalog-of-nodes", "service/controller/restore.go", "state.CheckNotRevoked(r.nodeCatalog, caller)", "nil"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
-		{"restore-skips-node-ids", "service/controller/state/restore_ids.go", " + nodeIDGap", ""},
+		{"restore-skips-node-ids", "service/controller/state/restore_ids.go", "+nodeIDGap", ""},
+		{"member-ids-depend-on-backup-age", "service/controller/state/restore_ids.go", "%rangeSize)", "%rangeSize*0)"},
 		{"breaker-counts-take-revision", "service/controller/state/breaker.go", "revisionsPerLimit = 16", "revisionsPerLimit = 1"},
 		{"restore-keeps-forked-starts", "service/controller/state/restore_starts.go", "return &merged", "return device"},
 	}},

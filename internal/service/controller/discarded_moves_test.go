@@ -23,7 +23,9 @@ func TestMovesStartOnceNoVoterReportsADiscardedPlacement(t *testing.T) {
 	}
 	var senders []func()
 	for device := ring.DeviceID(1); device <= 6; device++ {
-		client := c.newClient(rpc.NodePeer(device))
+		follower := c.startFollower(rpc.NodePeer(device))
+		c.syncFollower(follower)
+		client := follower.Client().WithTimeout(testTimeout)
 		reply := testutil.MustSucceed(client.StartDevices(nil, controlapi.StartRequest{Devices: []controlapi.DevicePosition{{Device: device}}}))
 		entry := controlapi.DeviceHeartbeat{Device: device, Position: controlapi.Position{Incarnation: reply.Devices[0].Incarnation}}
 		endpoint := c.newEndpoint(rpc.NodePeer(device))

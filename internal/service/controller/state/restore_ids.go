@@ -21,6 +21,9 @@ const (
 	// These gaps are small because the IDs index slices.
 	deviceIDGap = 1 << 12
 	nodeIDGap   = 1 << 10
+	// A restore skips one more of each for every memberIDInterval of the backup's age, modulo 1/memberIDRangeDivisor of the unused IDs.
+	memberIDInterval     = 250 * time.Millisecond
+	memberIDRangeDivisor = 32
 )
 
 // SkipIssuedIDs precedes RaiseClusterTime and PrepareRestore. It skips the ring epochs, tenant IDs and bucket IDs that
@@ -30,13 +33,21 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 	s.persistent.LastTenant += catalog.TenantID(age.Milliseconds() * idsPerMillisecond)
 	s.persistent.LastBucket += catalog.BucketID(age.Milliseconds() * idsPerMillisecond)
 	s.skippedEpoch = s.current.Epoch + ring.Epoch(age/minEpochInterval)
+	s.backupAge = now.Sub(time.UnixMilli(s.persistent.ClusterTime)).Abs()
 }
 
 // SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack devices, so that no new device accepts one of their disks.
 // It also skips node IDs, for which the certificates of dropped nodes are valid.
 func (s *State) SkipDeviceIDs(selected *catalog.Map) {
 	if max(selected.ClusterVersion, s.restoredVersion) >= rpc.ClusterVersion3 {
-		s.persistent.DeviceIDFloor = max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
-		s.nodeIDFloor = max(s.current.GetNextNodeID(), selected.GetNextNodeID()) + nodeIDGap
+		deviceIDFloor := max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
+		s.persistent.DeviceIDFloor = addAgeOffset(deviceIDFloor, s.backupAge)
+		s.nodeIDFloor = addAgeOffset(max(s.current.GetNextNodeID(), selected.GetNextNodeID())+nodeIDGap, s.backupAge)
 	}
+}
+
+// addAgeOffset separates the IDs of two restores of one backup. The offset wraps around, because catalog.MaxMemberID bounds them.
+func addAgeOffset[ID ring.NodeID | ring.DeviceID](floor ID, backupAge time.Duration) ID {
+	rangeSize := max(1, (catalog.MaxMemberID-int64(floor))/memberIDRangeDivisor)
+	return floor + ID(int64(backupAge/memberIDInterval)%rangeSize)
 }

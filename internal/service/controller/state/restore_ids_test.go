@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
@@ -45,7 +45,7 @@ func TestForcedRestoreSkipsTheIDsOfDroppedDevices(t *testing.T) {
 	backup, addition := d.Snapshot().Encode(), controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}
 	d.ChangeMembership(addition, 0)
 	dropped := d.Map().Devices[6]
-	restoreAt(d, backup, time.Hour)
+	restoreAt(d, backup, 0)
 	d.ChangeMembership(addition, 0)
 	added := d.Map().ListNodeDevices(d.Map().FindNodeByName("node-6").ID)[0]
 	if added.ID <= dropped.ID {
@@ -56,14 +56,44 @@ func TestForcedRestoreSkipsTheIDsOfDroppedDevices(t *testing.T) {
 	}
 }
 
+// restoreAndAddNodes returns the devices of the nodes that join after a restore.
+func restoreAndAddNodes(d *statetest.Driver, backup []byte, age time.Duration, nodeCount int) (added []*catalog.Device) {
+	restoreAt(d, backup, age)
+	for range nodeCount {
+		spec := statetest.MakeNodeSpec(len(d.Describe().Nodes) + 1)
+		d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{spec}}, 0)
+		added = append(added, d.Map().ListNodeDevices(d.Map().FindNodeByName(spec.Name).ID)...)
+	}
+	return added
+}
+
 func TestTwoForcedRestoresOfOneBackupIssueDifferentNodeIDs(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.Snapshot().Encode()
-	restoreAndAddNode := func(age time.Duration) ring.NodeID {
-		restoreAt(d, backup, age)
-		d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}, 0)
-		return d.Map().FindNodeByName("node-6").ID
+	var issued []*catalog.Device
+	for _, age := range []time.Duration{time.Hour, time.Hour + 4*time.Second, 2 * time.Hour, 24 * time.Hour, 400 * 24 * time.Hour} {
+		for _, added := range restoreAndAddNodes(d, backup, age, 8) {
+			for _, earlier := range issued {
+				if added.ID == earlier.ID || added.Node == earlier.Node {
+					t.Fatalf("age=%v: device_id=%d or node_id=%d was issued before", age, added.ID, added.Node)
+				}
+			}
+			issued = append(issued, added)
+		}
 	}
-	testutil.ExpectFailure(t, "two forced restores of one backup issue the same node ID",
-		restoreAndAddNode(time.Hour) == restoreAndAddNode(2*time.Hour))
+}
+
+func TestSuccessiveForcedRestoresLeaveMemberIDs(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	for range 40 {
+		restoreAndAddNodes(d, d.Snapshot().Encode(), 2*time.Hour, 1)
+	}
+}
+
+func TestMemberIDsOfForcedRestoresWrapAround(t *testing.T) {
+	const period = 32639 * 250 * time.Millisecond
+	d := statetest.NewDriver(t, 5, 8)
+	backup := d.Snapshot().Encode()
+	testutil.ExpectFailure(t, "two forced restores of one backup can issue the same device or node ID",
+		restoreAndAddNodes(d, backup, time.Hour, 1)[0].ID == restoreAndAddNodes(d, backup, time.Hour+period, 1)[0].ID)
 }
