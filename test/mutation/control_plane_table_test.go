@@ -5,6 +5,7 @@ var controlPlaneGroups = []mutationGroup{
 		{"force-needs-offered-catalogs", "service/controller/restore.go", ", r.checkUploadedLocked())", ")"},
 		{"restore-is-not-replaced", "service/controller/restore.go", "backupCount != r.backupCount", "false"},
 		{"incomplete-restore-activates-version", "service/controller/restore_version.go", "|| !mayLackMoves {", "|| true {"},
+		{"catalog-reply-checks-version", "transport/rpc/request.go", "r.handler.Method.IsVersionedQuery", "false"},
 		{"omitted-catalog-is-kept", "cluster/controlapi/follower_fetch.go", "!m.CanVerify(held)", "false"},
 		{"refusal-precedes-raft", "service/controller/bucket_changes.go", "accessState(l, checkChange) != nil", "false"},
 		{"large-changes-are-serial", "service/controller/bucket_changes.go", "size >= largeChangeSize", "false"},

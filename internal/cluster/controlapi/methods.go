@@ -13,12 +13,14 @@ const followerRoles = rpc.RoleNode | rpc.RoleGateway | rpc.RoleDaemon | rpc.Role
 
 // The methods of the controllers. Only the leader serves them.
 var (
-	PollMethod          = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+0, "control.poll", followerRoles).AsLongPoll()
-	FetchSnapshotMethod = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+1, "control.fetch_snapshot", followerRoles)
-	GetStatusMethod     = rpc.NewMethod[rpc.Empty, Status](rpc.ControllerMethods+2, "control.get_status", rpc.RoleAdmin)
-	AdministerMethod    = rpc.NewMethod[AdminChange, ChangeReply](rpc.ControllerMethods+3, "control.administer", rpc.RoleAdmin)
-	PreviewMethod       = rpc.NewMethod[MembershipChange, Preview](rpc.ControllerMethods+4, "control.preview", rpc.RoleAdmin)
-	ChangeBucketMethod  = rpc.NewMethod[BucketChange, ChangeReply](rpc.ControllerMethods+5, "control.change_bucket",
+	PollMethod = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+0, "control.poll", followerRoles).
+			AsLongPoll().AsVersionedQuery()
+	FetchSnapshotMethod = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+1, "control.fetch_snapshot", followerRoles).
+				AsVersionedQuery()
+	GetStatusMethod    = rpc.NewMethod[rpc.Empty, Status](rpc.ControllerMethods+2, "control.get_status", rpc.RoleAdmin)
+	AdministerMethod   = rpc.NewMethod[AdminChange, ChangeReply](rpc.ControllerMethods+3, "control.administer", rpc.RoleAdmin)
+	PreviewMethod      = rpc.NewMethod[MembershipChange, Preview](rpc.ControllerMethods+4, "control.preview", rpc.RoleAdmin)
+	ChangeBucketMethod = rpc.NewMethod[BucketChange, ChangeReply](rpc.ControllerMethods+5, "control.change_bucket",
 		rpc.RoleNode|rpc.RoleGateway|rpc.RoleAdmin)
 	StartDevicesMethod    = rpc.NewMethod[StartRequest, StartReply](rpc.ControllerMethods+6, "control.start_devices", rpc.RoleNode)
 	ConfirmDevicesMethod  = rpc.NewMethod[ConfirmRequest, rpc.Empty](rpc.ControllerMethods+7, "control.confirm_devices", rpc.RoleNode)
@@ -28,10 +30,11 @@ var (
 	RenewLeaseMethod      = rpc.NewMethod[Lease, rpc.Empty](rpc.ControllerMethods+11, "control.renew_lease", rpc.RoleDaemon)
 	RequestPermitMethod   = rpc.NewMethod[PermitRequest, rpc.Empty](rpc.ControllerMethods+12, "control.request_permit", rpc.RoleNode)
 	ReturnPermitMethod    = rpc.NewMethod[PermitReturn, rpc.Empty](rpc.ControllerMethods+13, "control.return_permit", rpc.RoleNode)
-	fetchPeerDeltasMethod = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+14, "control.fetch_peer_deltas", followerRoles)
-	FetchBackupMethod     = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+15, "control.fetch_backup", rpc.RoleAdmin)
-	UploadMethod          = rpc.NewMethod[UploadRequest, rpc.Empty](rpc.ControllerMethods+16, "control.upload", rpc.RoleAdmin|rpc.RoleNode)
-	RestoreMethod         = rpc.NewMethod[RestoreRequest, ChangeReply](rpc.ControllerMethods+17, "control.restore", rpc.RoleAdmin)
+	fetchPeerDeltasMethod = rpc.NewMethod[PollRequest, PollReply](rpc.ControllerMethods+14, "control.fetch_peer_deltas", followerRoles).
+				AsVersionedQuery()
+	FetchBackupMethod = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+15, "control.fetch_backup", rpc.RoleAdmin)
+	UploadMethod      = rpc.NewMethod[UploadRequest, rpc.Empty](rpc.ControllerMethods+16, "control.upload", rpc.RoleAdmin|rpc.RoleNode)
+	RestoreMethod     = rpc.NewMethod[RestoreRequest, ChangeReply](rpc.ControllerMethods+17, "control.restore", rpc.RoleAdmin)
 )
 
 // FirstInternalMethod is the first ID of the methods that controllers call on each other.

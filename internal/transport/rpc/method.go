@@ -93,6 +93,8 @@ type Descriptor struct {
 	Recycle func(request, reply Message)
 	// IsLongPoll means that the handler delays its reply, so silence before the deadline causes no ping.
 	IsLongPoll bool
+	// IsVersionedQuery means that the method has no effect, and that the caller's cluster version is checked again before the reply.
+	IsVersionedQuery bool
 }
 
 // Transport sends requests to other processes, and to its own.
@@ -128,6 +130,12 @@ func NewMethod[Request, Reply any, RequestPointer messagePointer[Request], Reply
 // AsLongPoll sets IsLongPoll and returns m.
 func (m *Method[Request, Reply]) AsLongPoll() *Method[Request, Reply] {
 	m.IsLongPoll = true
+	return m
+}
+
+// AsVersionedQuery sets IsVersionedQuery and returns m.
+func (m *Method[Request, Reply]) AsVersionedQuery() *Method[Request, Reply] {
+	m.IsVersionedQuery = true
 	return m
 }
 

@@ -139,6 +139,7 @@ func (r *frameReader) dispatchFrame(now instant) {
 		if r.isAccepted {
 			request := r.handler.newInboundRequest()
 			request.connection, request.callID, request.message, request.payload = c, r.header.callID, r.message, r.payload
+			request.callerVersion = r.peerVersion
 			c.endpoint.executor.submit(request)
 		}
 	case frameReply, frameError:

@@ -16,6 +16,8 @@ type inboundRequest struct {
 	callID     uint32
 	message    []byte
 	payload    Payload
+
+	callerVersion ClusterVersion
 }
 
 func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
@@ -75,6 +77,9 @@ func (r *inboundRequest) respond(reply Message, err error) {
 	r.markAnswered(r.handler)
 	r.payload.Owner.Release()
 	r.connection.endpoint.releaseRequest(len(r.message) + len(r.payload.Data))
+	if err == nil && r.handler.Method.IsVersionedQuery {
+		err = r.connection.endpoint.checkPeerVersion(r.connection.remote.peer, r.callerVersion)
+	}
 	r.connection.enqueueReply(r, reply, err)
 }
 
