@@ -21,11 +21,19 @@ var errDiskStalled = errors.New("a write to the Raft log does not complete: the 
 type writeTimer struct {
 	// startedAt is nil between writes.
 	startedAt atomic.Pointer[time.Time]
+	// delayedAt is nil, or the end of the last write that took fastWriteDuration.
+	delayedAt atomic.Pointer[time.Time]
+	// slowWriteCount is the number of writes since the last one below slowWriteDuration.
+	slowWriteCount atomic.Int64
 }
 
 func (w *writeTimer) startWrite() (finishWrite func()) {
-	w.startedAt.Store(new(time.Now()))
-	return func() { w.startedAt.Store(nil) }
+	startedAt := time.Now()
+	w.startedAt.Store(&startedAt)
+	return func() {
+		w.recordDuration(time.Since(startedAt))
+		w.startedAt.Store(nil)
+	}
 }
 
 // isDiskStalled reports whether the controller must give up its role until a write completes. It takes no lock.

@@ -112,7 +112,8 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 		CallerAppliedIndex: c.store.getCounter(makeAppliedIndexKey(caller.ID)), IsLeader: l != nil,
 		IsAdmitted:  c.isAdmitted.Load() && !c.isDiskStalled(),
 		HasLostData: c.store.getCounter(dataLossKey) != 0, GroupID: c.store.getGroupID(),
-		IsFollowed: l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
+		IsFollowed:  l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
+		HasFastDisk: c.store.writes.isFast(fastPeriodFactor * c.options.stallTimeout),
 	}, nil
 }
 

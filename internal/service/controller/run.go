@@ -117,6 +117,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	})()
 	tasks.Go(func() { c.watchLeadership(lifetime) })
 	tasks.Go(func() { c.watchClockSkew(lifetime) })
+	tasks.Go(func() { c.watchSlowDisk(lifetime) })
 	tasks.Go(func() { c.computeDigests(lifetime) })
 	tasks.Go(func() { c.limitLogSize(lifetime) })
 	err := c.watchPeers(lifetime)

@@ -4,10 +4,10 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 func TestLeaderWithSlowDisk(t *testing.T) {
@@ -28,13 +28,38 @@ func TestLeaderWithSlowDisk(t *testing.T) {
 	c.initialize(5, 16)
 	c.waitForVoters(1, 2, 3)
 	slowID.Store(c.listByRole()[0])
-	time.Sleep(10 * time.Second)
-	status, err := c.admin.WithTimeout(5 * time.Second).GetStatus()
-	if err != nil {
-		requireCode(t, err, rpc.CodeUnavailable)
-	}
-	// Raft runs on the real clock here, so a busy machine can cause an election that hides the symptom.
-	testutil.TolerateFailure(t, "no controller takes over from a leader with a slow disk", err != nil || status.LeaderID == slowID.Load())
-	slowID.Store(0)
+	testutil.WaitUntil(t, testTimeout, "another controller leads", func() bool {
+		status, err := c.admin.WithTimeout(5 * time.Second).GetStatus()
+		return err == nil && status.LeaderID != slowID.Load()
+	})
 	c.createBucket("footage")
+}
+
+func TestOnlyConsecutiveSlowWritesCauseATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period = 20 * time.Second
+		var writes writeTimer
+		for index, step := range []struct {
+			idleDuration, writeDuration time.Duration
+			isSlow, isFast              bool
+		}{
+			{0, time.Millisecond, false, true},
+			{0, time.Minute, false, false},
+			{0, slowWriteDuration, false, false},
+			{0, slowWriteDuration, true, false},
+			{0, 1100 * time.Millisecond, false, false},
+			{0, slowWriteDuration, false, false},
+			{period / 2, time.Millisecond, false, false},
+			{period / 2, time.Millisecond, false, true},
+		} {
+			time.Sleep(step.idleDuration)
+			finishWrite := writes.startWrite()
+			time.Sleep(step.writeDuration)
+			wasFast := writes.isFast(period)
+			finishWrite()
+			if writes.isSlow() != step.isSlow || wasFast != step.isFast || writes.isFast(period) != step.isFast {
+				t.Errorf("step=%d: is_slow=%t was_fast=%t is_fast=%t, expected %+v", index, writes.isSlow(), wasFast, writes.isFast(period), step)
+			}
+		}
+	})
 }
