@@ -72,6 +72,10 @@ func (c *controller) watchLeadership(ctx context.Context) {
 				hasChanged = true
 			case <-stallChecks.C:
 				hasChanged = c.isDiskStalled() != isStalled
+				// Raft steps down only after its writes. Until then, the nodes' heartbeats would not reach the new leader.
+				if l := c.leader.Load(); l != nil && l.term == c.transport.deposedTerm.Load() {
+					cancel()
+				}
 			case <-ctx.Done():
 			}
 		}

@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// slowWriteDuration is the timeout of a client's query, so a leader with such writes serves no status and no process start.
-	slowWriteDuration = 2 * time.Second
+	// slowWriteDuration makes a leader fail queries, which wait for at least two writes and time out after 2 s.
+	slowWriteDuration = 1200 * time.Millisecond
 	// fastWriteDuration lets the three writes of a vote fit into an average election timeout.
 	fastWriteDuration = defaultElectionTimeout / 2
-	// fastPeriodFactor, times the stall timeout, is the time for which every write of a fast disk has been fast.
-	fastPeriodFactor = 2
+	// fastPeriod excludes disks that are slow in bursts.
+	fastPeriod = 20 * time.Second
 )
 
 func (w *writeTimer) recordDuration(duration time.Duration) {
@@ -34,10 +34,10 @@ func (w *writeTimer) recordDuration(duration time.Duration) {
 // isSlow reports whether each of the last three writes took slowWriteDuration.
 func (w *writeTimer) isSlow() bool { return w.slowWriteCount.Load() >= 3 }
 
-// isFast reports whether no write within period, the current one included, took fastWriteDuration.
-func (w *writeTimer) isFast(period time.Duration) bool {
+// isFast reports whether no write within fastPeriod, the current one included, took fastWriteDuration.
+func (w *writeTimer) isFast() bool {
 	startedAt, delayedAt := w.startedAt.Load(), w.delayedAt.Load()
-	return (startedAt == nil || time.Since(*startedAt) < fastWriteDuration) && (delayedAt == nil || time.Since(*delayedAt) >= period)
+	return (startedAt == nil || time.Since(*startedAt) < fastWriteDuration) && (delayedAt == nil || time.Since(*delayedAt) >= fastPeriod)
 }
 
 // watchSlowDisk transfers the leadership while the disk is slow, and a majority with fast disks can elect another leader.

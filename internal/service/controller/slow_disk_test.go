@@ -2,24 +2,32 @@ package controller
 
 import (
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func TestLeaderWithSlowDisk(t *testing.T) {
 	t.Parallel()
 	var slowID atomic.Uint32
+	var isHung atomic.Bool
 	c := startCluster(t, 3, func(options *Options) {
 		keepWholeLog(options)
 		id := options.Credentials.Peer().ID
-		options.stallTimeout = 4 * time.Second
+		options.stallTimeout = time.Hour
 		options.syncFile = func(*os.File) error {
 			if slowID.Load() == id {
 				time.Sleep(time.Second)
+				for isHung.Load() {
+					time.Sleep(stallPollInterval)
+				}
 			}
 			return nil
 		}
@@ -27,17 +35,26 @@ func TestLeaderWithSlowDisk(t *testing.T) {
 	defer slowID.Store(0)
 	c.initialize(5, 16)
 	c.waitForVoters(1, 2, 3)
-	slowID.Store(c.listByRole()[0])
-	testutil.WaitUntil(t, testTimeout, "another controller leads", func() bool {
-		status, err := c.admin.WithTimeout(5 * time.Second).GetStatus()
-		return err == nil && status.LeaderID != slowID.Load()
-	})
+	ids := c.listByRole()
+	slowID.Store(ids[0])
+	prober := c.newEndpoint(controlapi.ControllerPeer(ids[0]))
+	isLeader := func(id uint32) bool {
+		reply, err := probeMethod.Call(sched.System{}, prober, controlapi.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(testTimeout))
+		return err == nil && reply.IsLeader
+	}
+	testutil.WaitUntil(t, testTimeout, "another controller leads", func() bool { return slices.ContainsFunc(ids[1:], isLeader) })
+	// The former leader must stop answering heartbeats without a write, or the new one marks all nodes down.
+	isHung.Store(true)
+	defer isHung.Store(false)
+	c.waitForProbe(ids[1], ids[0], func(reply *probeReply) bool { return !reply.IsLeader })
+	if status := c.getStatus(); status.LeaderID == ids[0] {
+		t.Errorf("leader_id=%d, expected another one", status.LeaderID)
+	}
 	c.createBucket("footage")
 }
 
 func TestOnlyConsecutiveSlowWritesCauseATransfer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const period = 20 * time.Second
 		var writes writeTimer
 		for index, step := range []struct {
 			idleDuration, writeDuration time.Duration
@@ -49,16 +66,16 @@ func TestOnlyConsecutiveSlowWritesCauseATransfer(t *testing.T) {
 			{0, slowWriteDuration, true, false},
 			{0, 1100 * time.Millisecond, false, false},
 			{0, slowWriteDuration, false, false},
-			{period / 2, time.Millisecond, false, false},
-			{period / 2, time.Millisecond, false, true},
+			{fastPeriod / 2, time.Millisecond, false, false},
+			{fastPeriod / 2, time.Millisecond, false, true},
 		} {
 			time.Sleep(step.idleDuration)
 			finishWrite := writes.startWrite()
 			time.Sleep(step.writeDuration)
-			wasFast := writes.isFast(period)
+			wasFast := writes.isFast()
 			finishWrite()
-			if writes.isSlow() != step.isSlow || wasFast != step.isFast || writes.isFast(period) != step.isFast {
-				t.Errorf("step=%d: is_slow=%t was_fast=%t is_fast=%t, expected %+v", index, writes.isSlow(), wasFast, writes.isFast(period), step)
+			if writes.isSlow() != step.isSlow || wasFast != step.isFast || writes.isFast() != step.isFast {
+				t.Errorf("step=%d: is_slow=%t was_fast=%t is_fast=%t, expected %+v", index, writes.isSlow(), wasFast, writes.isFast(), step)
 			}
 		}
 	})

@@ -62,6 +62,8 @@ type gatedTransport struct {
 	heartbeats chan raft.RPC
 	// isDiskStalled is set before Raft starts.
 	isDiskStalled func() bool
+	// deposedTerm is a term that Raft is certain to end, because a peer has answered its replication with a later one.
+	deposedTerm atomic.Uint64
 }
 
 func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64,
@@ -210,6 +212,10 @@ func (t *gatedTransport) AppendEntries(
 			return errDiskStalled
 		}
 		err := t.NetworkTransport.AppendEntries(id, target, request, response)
+		// Raft ignores the term in the reply to a heartbeat, which has no PrevLogEntry.
+		if err == nil && request.PrevLogEntry != 0 && response.Term > request.Term {
+			t.deposedTerm.Store(request.Term)
+		}
 		owner := t.owner.Load()
 		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term ||
 			!sched.SleepContext(t.lifetime, replicationRetryDelay) {

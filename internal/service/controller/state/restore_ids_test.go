@@ -86,8 +86,9 @@ func TestTwoForcedRestoresOfOneBackupIssueDifferentNodeIDs(t *testing.T) {
 func TestSuccessiveForcedRestoresLeaveMemberIDs(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
 	for range 40 {
-		restoreAndAddNodes(d, d.Snapshot().Encode(), 2*time.Hour, 1)
+		restoreAt(d, d.Snapshot().Encode(), 2*time.Hour)
 	}
+	restoreAndAddNodes(d, d.Snapshot().Encode(), 2*time.Hour, 1)
 }
 
 func TestMemberIDsOfForcedRestoresWrapAround(t *testing.T) {
