@@ -13,3 +13,13 @@ that the state overtakes is repeated.
 
 Still open: the cancellation needs the controllers. Serving the read without it was rejected, because an unacknowledged write can be chosen after the
 bucket was found empty, and would be read and then vanish.
+
+A model examined three narrower rules by reading. Each can serve a version that a successful DeleteBucket then discards:
+
+| Serve the read if | Counterexample |
+|---|---|
+| the record is an original proposal, which voters refuse once they know the state `deleting` | Two of five voters hold it, and the other three show the bucket as empty. A recovery then copies it, with its version, to a third. |
+| the listing has the version | The feed also delivers a record that is completed after the check. |
+| the state is older than the controllers' timeout | The final change may already be in a Raft log, and commit when the controllers return. |
+
+A safe rule needs the check itself to fence every partition's unchosen proposals durably, which is a round for each partition in every DeleteBucket.

@@ -8,8 +8,8 @@ The partitions answered 503 with [`placement_lost`](restore-below-disk-epochs.md
 **Fix.** A restore records the epochs that it skips in the catalog. A voter whose promise lies among them refuses every Prepare
 until the partition has a later rebuild order, whatever has started the move.
 
-**Cost.** One range in the catalog for each restore. The moves of such partitions wait for the order, and count against the move limits meanwhile.
+**Cost.** One range in the catalog for each restore. The moves of such partitions [wait for the order](discarded-moves-used-limits.md).
 
-**Still open.** A catalog below cluster version 3 cannot hold the range, because older controllers would compute another digest.
+A catalog below cluster version 3 cannot hold the range, so [such a restore activates that version](restore-below-version-3.md).
 
 **Tests.** `TestMoveDoesNotRecoverADiscardedPlacement`, `TestActiveVotersOfADiscardedPlacementElectNoCoordinator` and `TestRestoreRecordsSkippedEpochs`.

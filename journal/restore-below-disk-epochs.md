@@ -14,6 +14,6 @@ bucket IDs grow with the age of the backup by the leader's wall clock, up to fiv
 **Rejected.** Raising every placement epoch. A voter's disk can look the same after an aborted move as after one that completed to a node
 that the backup lacks. The former voters would then serve old records without an error.
 
-**Still open.** Two forced restores of one backup skip the same device and [node IDs](reused-node-id.md): both index slices.
+**Still open.** Two forced restores of one backup can rarely issue the same device or [node IDs](reused-node-id.md).
 
 **Tests.** `TestPlacementThatARestoreHasDiscardedIsReportedAndRebuilt`, `TestTwoRestoresOfOneBackupIssueDifferentIDs` and `TestForcedRestoreSkipsTheIDsOfDroppedDevices`.

@@ -7,7 +7,13 @@ and the revoked host displaced it.
 
 **Fix.** From cluster version 3, such a restore skips 1,024 node IDs. The floor is in the catalog, because `node add` chooses IDs before it asks the controllers.
 
-**Cost.** Slices that node IDs index grow by as much. So the gap cannot grow with the age of the backup, and a second forced restore of the same backup
-repeats the IDs of the first (`TestTwoForcedRestoresOfOneBackupIssueDifferentNodeIDs`).
+A second forced restore of the same backup repeated the IDs of the first. So both floors now also rise by 4 for each second of the backup's age, modulo
+1/32 of the unused IDs, which is a period of 2.3 hours. On real processes, two restores 8 s apart gave the node IDs 1179 and 1213.
 
-**Test.** `TestForcedRestoreSkipsTheIDsOfDroppedDevices`.
+**Cost.** Slices that node and device IDs index grow by up to 37,000 entries for each such restore.
+
+**Still open.** The ranges of two restores overlap with a probability of about 1 in 32,000 for each added member (`TestMemberIDsOfForcedRestoresWrapAround`).
+The second restore has only the backup and a clock, and there are 2^20 IDs, so no choice of IDs excludes that. It would take a random identity
+in every node certificate and device directory.
+
+**Tests.** `TestForcedRestoreSkipsTheIDsOfDroppedDevices`, `TestTwoForcedRestoresOfOneBackupIssueDifferentNodeIDs`, `TestSuccessiveForcedRestoresLeaveMemberIDs`.

@@ -1,4 +1,4 @@
-# A slow disk on the leading controller stops all changes
+# A slow disk on the leading controller stopped all changes
 
 **Found by** a model tester. With syncs of 1.5 s or 4 s on the leader, CreateBucket, `status` and node starts failed, and no controller took over.
 
@@ -8,4 +8,12 @@
 A second model tester showed that a working leader with syncs of 0.55 s then resigned to followers that were slow in bursts, which left no leader for
 12 to 17 s, or for as long as the delays lasted. A leader with syncs of 4 s still stayed if one follower took 0.3 s. That trigger is milder than the bug's, so it was undone.
 
-**Test.** `TestLeaderWithSlowDisk`, which is expected to fail.
+**Fix.** After three consecutive writes of 1.2 s, the leader asks Raft for a transfer, if a majority reports no write of 0.5 s in the last 20 s.
+Unlike the failed attempt, it keeps its heartbeats, and judges the followers by their own slowest write and not by their last append.
+
+The first version of this fix marked all nodes down on real processes: Raft needed 15 s to step down, and the former leader answered their heartbeats
+meanwhile. It now stops serving as soon as a peer answers its replication with a later term.
+
+**Limit.** If one of the two followers is slow too, the leader stays. A vote takes six syncs, and an election times out after 1 to 2 s.
+
+**Tests.** `TestLeaderWithSlowDisk`, `TestOnlyConsecutiveSlowWritesCauseATransfer`.

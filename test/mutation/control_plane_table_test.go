@@ -10,6 +10,7 @@ var controlPlaneGroups = []mutationGroup{
 		{"refusal-precedes-raft", "service/controller/bucket_changes.go", "accessState(l, checkChange) != nil", "false"},
 		{"large-changes-are-serial", "service/controller/bucket_changes.go", "size >= largeChangeSize", "false"},
 		{"suspended-leader-grants-no-lease", "service/controller/handlers_node.go", ", max(0, l.leaseLimit.Sub(l.options.readBootClock())))", ")"},
+		{"deposed-leader-stops-serving", "service/controller/transport.go", "t.deposedTerm.Store(request.Term)", ""},
 		{"stalled-leader-is-silent", "service/controller/transport.go", "if t.isDiskStalled() {", "if false {"},
 		{"full-disk-is-awaited", "service/controller/log_file.go", "storageerr.IsOutOfSpace(err)", "storageerr.IsOutOfSpace(nil)"},
 		{"entries-follow-snapshot", "service/controller/transport.go", "\tt.matchSnapshot(call)\n", ""},

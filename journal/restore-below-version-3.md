@@ -1,0 +1,18 @@
+# A backup from before cluster version 3 gave stale reads
+
+**Found.** A model, by reading. On real processes, it restored a backup of b0d198e without the nodes' catalogs after all data had moved and been
+overwritten, and joined a node. 27 of 32 GETs returned overwritten values.
+
+**Cause.** The restored catalog had version 2, which cannot hold the [skipped epochs](move-after-discarded-placement.md) or the floors of IDs.
+
+**Fix.** The restore activates version 3 in its own revision if all processes support it, or if the silent and forked nodes hold a quorum of some
+partition. Without such a quorum no move can have completed unseen. All 32 GETs then got 503 until the rebuild.
+
+**Cost.** In the second case the restore refuses while a server of an earlier release is connected, and absent ones must be upgraded before they return.
+A restore by controllers of b0d198e records nothing. Nor does one during a rolling upgrade in which the nodes offer old copies of their catalogs.
+
+**Rejected.** Storing the range under version 2: earlier controllers compute another digest, and earlier nodes vote regardless. Holding the moves
+that the nodes report: a move can start before their first heartbeats.
+
+**Tests.** `TestRestoreWithoutNodeCatalogsActivatesClusterVersion3`, `TestRestoreWithoutNodeCatalogsNamesOutdatedProcesses` and
+`TestRestoreWithNodeCatalogsActivatesTheCommonVersion`.
