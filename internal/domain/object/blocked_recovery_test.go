@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/testutil"
@@ -13,6 +14,21 @@ import (
 func (f *fixture) readNeighborKey() error {
 	_, err := f.gateway.records.Read(f.findNeighborKey(), register.ReadOptions{Authorizer: registertest.Authorizer{}})
 	return err
+}
+
+func (f *fixture) requireRecovered(id ring.NodeID) {
+	f.t.Helper()
+	node, state := f.cluster.Node(id), register.QuorumState{}
+	node.Process.Go(func() { state = register.InspectQuorum(node.Environment, f.cluster.Map(), f.locateKey()) })
+	f.runtime.Sleep(time.Minute)
+	checkEqual(f.t, "voter_state", state.Voters[ring.DeviceID(id)], register.VoterActive)
+}
+
+func (f *fixture) requireUndecided() {
+	f.t.Helper()
+	if _, err := f.readAsClient(); rpc.GetCode(err) != rpc.CodeUnavailable {
+		f.t.Fatalf("error=%v, expected the key to stay undecided", err)
+	}
 }
 
 func TestObsoleteProposalBlocksNoRecoveryOfAnIntactVoter(t *testing.T) {
@@ -29,7 +45,7 @@ func TestObsoleteProposalBlocksNoRecoveryOfAnIntactVoter(t *testing.T) {
 }
 
 // The empty voter would complete a quorum that lacks the chosen record.
-func TestEmptyVoterWaitsForAnUndecidedKey(t *testing.T) {
+func TestEmptyVoterRecoversWithoutAnUndecidedKey(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		expected, down := f.blockKeyWithObsoleteProposal()
 		voters := f.listVoters()
@@ -37,8 +53,8 @@ func TestEmptyVoterWaitsForAnUndecidedKey(t *testing.T) {
 		f.restartNodes(voters[len(voters)-1:])
 		f.runtime.Sleep(time.Minute)
 		testutil.RequireNoError(t, f.readNeighborKey())
-		isRecovering := f.cluster.Node(down[0]).Server.CountInitialRecoveries() > 0
-		_, err := f.readAsClient()
+		f.requireRecovered(down[0])
+		f.requireUndecided()
 
 		f.cluster.Node(down[1]).Process.Resume()
 		f.cluster.SetDown(down[1], false)
@@ -46,7 +62,5 @@ func TestEmptyVoterWaitsForAnUndecidedKey(t *testing.T) {
 		if actual, err := f.readAsClient(); string(actual) != string(expected) {
 			t.Fatalf("the value has changed, or error=%v", err)
 		}
-		testutil.ExpectFailure(t, "a key and the recovery of an empty voter wait for a silent voter",
-			isRecovering && rpc.GetCode(err) == rpc.CodeUnavailable)
 	})
 }

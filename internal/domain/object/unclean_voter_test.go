@@ -29,7 +29,7 @@ func TestDiskImageDoesNotVoteToDropAProposal(t *testing.T) {
 		if _, err := f.readAsClient(); rpc.GetCode(err) != rpc.CodeUnavailable {
 			t.Errorf("error=%v, expected the key to stay undecided", err)
 		}
-		isRecovering := f.cluster.Node(down[0]).Server.CountInitialRecoveries() > 0
+		f.requireRecovered(down[0])
 
 		restarts = f.prepareUncleanRestarts()
 		for _, id := range down[1:] {
@@ -39,7 +39,6 @@ func TestDiskImageDoesNotVoteToDropAProposal(t *testing.T) {
 		if actual, err := f.readAsClient(); string(actual) != string(expected) {
 			t.Fatalf("the value has changed, or error=%v", err)
 		}
-		testutil.ExpectFailure(t, "the recovery of a voter that started uncleanly waits for a silent voter", isRecovering)
 	})
 }
 

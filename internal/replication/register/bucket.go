@@ -125,7 +125,8 @@ func (d *device) findBucketPartitions(bucket *catalog.Bucket) (partitions []ring
 	for _, r := range d.listReplicas(func(r *replica) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		return r.isRecovering.Load()
+		return r.isRecovering.Load() ||
+			slices.ContainsFunc(r.state.SkippedKeys, func(skipped skippedKey) bool { return skipped.Key.Bucket() == bucket.ID })
 	}) {
 		partitions = append(partitions, r.partition)
 	}

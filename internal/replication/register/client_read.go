@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -121,21 +122,23 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	if err != nil {
 		return nil, nil, err
 	}
-	return views, replies, a.resolveViews(keys, views)
+	return views, replies, a.resolveViews(keys, views, replies)
 }
 
-// resolveViews is read rule 3: it asks the coordinator for each record that is not known to be chosen, or is an intent.
-func (a *readAttempt) resolveViews(keys []catalog.Key, views []view) error {
+// resolveViews is read rule 3: it asks the coordinator for each record that is not known to be chosen, is an intent, or
+// is below a skipped version.
+func (a *readAttempt) resolveViews(keys []catalog.Key, views []view, replies quorum.Votes[*readReply]) error {
 	var unresolved []int
 	for index, v := range views {
-		if !v.isChosen || v.record.isIntent() {
+		if !v.isChosen || v.record.isIntent() || !findSkippedVersion(replies, keys[index], v).IsZero() {
 			unresolved = append(unresolved, index)
 		}
 	}
 	for indexes := range slices.Chunk(unresolved, recordBatchSize) {
 		changes := make([]change, len(indexes))
 		for position, index := range indexes {
-			changes[position] = change{keys[index], views[index].record.Version}
+			skipped := findSkippedVersion(replies, keys[index], views[index])
+			changes[position] = change{keys[index], version.Max(views[index].record.GetVersion(), skipped)}
 		}
 		reply, err := callPlacement(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
 			return &resolveRequest{
@@ -277,7 +280,7 @@ func (c *Client) Scan(
 				return err
 			}
 		}
-		if err := a.resolveViews(keys, views); err != nil {
+		if err := a.resolveViews(keys, views, replies); err != nil {
 			return err
 		}
 		entries = make([]Entry, len(keys))
@@ -309,6 +312,9 @@ func mergeScannedKeys(replies quorum.Votes[*readReply], limit int) (keys []catal
 			if end := keys[len(keys)-1].Next(); next == "" || end < next {
 				next = end
 			}
+		}
+		for _, skipped := range v.Reply.SkippedKeys {
+			keys = append(keys, skipped.Key)
 		}
 	}
 	slices.Sort(keys)

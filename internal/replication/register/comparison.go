@@ -104,7 +104,7 @@ func (s *Server) handleRewrite(caller rpc.Peer, request *rewriteRequest) (*rpc.E
 	}
 	return &rpc.Empty{}, c.withKeysLocked(request.Keys, s.environment.Runtime.Now().Add(callTimeout), func() error {
 		// The local record may be the wrong one. The primaries validate the keys.
-		views, err := c.readQuorum(request.Keys, c.placement.Primaries(), func(*readReply) bool { return true })
+		views, err := c.readQuorum(request.Keys, c.placement.Primaries())
 		if err == nil {
 			err = c.checkNotSuperseded(views)
 		}

@@ -64,7 +64,7 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 		func(key, value []byte) (bool, error) {
 			r := d.getReplica(parsePartition(key))
 			err := decodeState("partition state", value, &r.state)
-			r.visible.Store(&visibleState{markers: r.state.Markers, promise: r.state.Promise})
+			r.visible.Store(new(makeVisibleState(&r.state)))
 			return true, err
 		})
 	err = errors.Join(err, d.loadChangeBounds())
@@ -72,6 +72,7 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 		return nil, fmt.Errorf("load replicas: device=%d: %w", disk.ID, err)
 	}
 	for _, r := range d.replicas {
+		r.includeSkippedKeysLocked()
 		r.publishChangeBoundsLocked()
 	}
 	if disk.IsNew {

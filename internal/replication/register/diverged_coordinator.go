@@ -11,7 +11,7 @@ func (c *coordinator) loadForUpdate(key catalog.Key) ([]view, error) {
 	if err != nil || !views[0].record.GetVersion().Less(views[0].markers.CompleteThrough) && !c.isIdle() {
 		return views, err
 	}
-	remoteViews, err := c.readQuorum([]catalog.Key{key}, nil, func(*readReply) bool { return true })
+	remoteViews, err := c.readQuorum([]catalog.Key{key}, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -226,7 +226,7 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 	}
 	return c.withKeysLocked([]catalog.Key{key}, c.server.environment.Runtime.Now().Add(callTimeout), func() error {
 		views, err := c.loadChosen([]change{{Key: key}})
-		if err != nil && !isFinal && c.listBlockedKeys()[key] {
+		if err != nil && !isFinal && !c.listBlockedKeys()[key].IsZero() {
 			return nil
 		} else if err != nil {
 			return err

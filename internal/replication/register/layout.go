@@ -47,6 +47,8 @@ type replicaState struct {
 	RepairedThrough version.Version
 	// ObsoleteRanges is empty below cluster version 3. Its elements never change.
 	ObsoleteRanges []versionRange
+	// SkippedKeys is empty below cluster version 3. Its elements never change, and are above the floor.
+	SkippedKeys []skippedKey
 }
 
 // deviceLoss lists the partitions in which a device was a voter when it last started with an old or empty disk.

@@ -179,8 +179,8 @@ func (z *encodedReplacement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Promise")
@@ -219,6 +219,14 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.ObsoleteRanges[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
+	for za0003 := range z.SkippedKeys {
+		o, err = z.SkippedKeys[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0003)
 			return
 		}
 	}
@@ -316,6 +324,27 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys")
+			return
+		}
+		if cap(z.SkippedKeys) >= int(zb0004) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0004]
+		} else {
+			z.SkippedKeys = make([]skippedKey, zb0004)
+		}
+		for za0003 := range z.SkippedKeys {
+			bts, err = z.SkippedKeys[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeys", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -337,6 +366,10 @@ func (z *replicaState) Msgsize() (s int) {
 	s += z.ActiveIncarnation.Msgsize() + z.RepairedThrough.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.ObsoleteRanges {
 		s += z.ObsoleteRanges[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.SkippedKeys {
+		s += z.SkippedKeys[za0003].Msgsize()
 	}
 	return
 }

@@ -10,18 +10,20 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// omitLostBlobs returns the proposal of record without those inline blobs of which no device has an intact copy. It fails while a
-// quorum may still prove that record was not chosen. Otherwise record may be an acknowledged write, whose object is lost.
+// selectInlineDropPolicy applies to a proposal whose inline blobs are not all readable.
+func (c *coordinator) selectInlineDropPolicy(key catalog.Key, record *Record) dropPolicy {
+	isLost := func(id blob.ID) bool {
+		return c.checkNoIntactCopy(blob.Name{Owner: key.Owner(), ID: id}, isDownAndOut) == nil
+	}
+	if slices.ContainsFunc(record.Attached, isLost) {
+		return dropLostBlob
+	}
+	return dropAwaitsIntact
+}
+
+// omitLostBlobs returns the proposal of record without those inline blobs of which no device has an intact copy. No quorum can
+// prove that record was not chosen, so it may be an acknowledged write, whose object is lost.
 func (c *coordinator) omitLostBlobs(key catalog.Key, record Record) (proposal, error) {
-	below, silent := c.pollVoters(key, &record, dropAwaitsIntact)
-	if c.participants != nil && c.server.environment.Maps.Current().FindRebuildOrder(c.placement) != nil {
-		// A rebuild voids the votes of the absent devices.
-		silent = slices.DeleteFunc(silent, func(device ring.DeviceID) bool { return !c.participants.Contains(device) })
-	}
-	if c.placement.HasQuorum(func(device ring.DeviceID) bool { return below.Contains(device) || slices.Contains(silent, device) }) {
-		return proposal{}, rpc.Errorf(rpc.CodeUnreachable, "version=%v of key=%v lacks a blob and may not be chosen: silent_devices=%v",
-			record.Version, key, silent)
-	}
 	// The record still refers to an omitted blob, so a copy on a device that is down counts again once that returns.
 	attached, result := record.Attached, proposal{Key: key, Record: &record}
 	record.Attached = nil

@@ -32,6 +32,8 @@ type survey struct {
 	highest version.Version
 	// hasChanges means that a member may hold a record above checkpoint.
 	hasChanges bool
+	// skippedKeys holds the undecided proposals whose keys a recovery does not copy.
+	skippedKeys map[catalog.Key]version.Version
 }
 
 // makeSurvey also applies read rule 1. The survey is filled in even if that fails.
@@ -73,6 +75,8 @@ func (s *survey) addIncarnation(h header) header {
 type heldChange struct {
 	change
 	holders ring.List
+	// wasSkipped means that a member has reported the change as a skippedKey.
+	wasSkipped bool
 }
 
 func (c heldChange) isHeldBy(device ring.DeviceID) bool { return slices.Contains(c.holders, device) }
@@ -109,7 +113,7 @@ func (c *coordinator) scanChanges(surveyed survey, after, through version.Versio
 				end = version.Min(end, v.Reply.Changes[len(v.Reply.Changes)-1].Version)
 			}
 		}
-		page := combineChanges(replies, end)
+		page := addSkippedChanges(combineChanges(replies, end), replies, end)
 		// Only a checkpoint scans through version.Highest.
 		if err := c.reinstateScanned(surveyed, page, through == version.Highest); err != nil {
 			return err
@@ -132,7 +136,7 @@ func combineChanges(replies quorum.Votes[*changesReply], through version.Version
 			index, found := indexes[c.Version]
 			if !found {
 				index, indexes[c.Version] = len(changes), len(changes)
-				changes = append(changes, heldChange{c, make(ring.List, 0, len(replies))})
+				changes = append(changes, heldChange{change: c, holders: make(ring.List, 0, len(replies))})
 			}
 			changes[index].holders = append(changes[index].holders, v.Device)
 		}
@@ -225,7 +229,7 @@ func (c *coordinator) mergePage(changes []heldChange, known progress, uncertain 
 		if known.FedThrough.Less(changed.Version) {
 			unfed = append(unfed, changed.Key)
 		}
-		if !known.isChosen(changed.Version) && !c.placement.HasQuorum(changed.isHeldBy) {
+		if changed.holders == nil || !known.isChosen(changed.Version) && !c.placement.HasQuorum(changed.isHeldBy) {
 			unresolved = append(unresolved, changed)
 		} else if !changed.isHeldBy(c.ballot.Device) {
 			missing = append(missing, changed)

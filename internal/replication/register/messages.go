@@ -15,7 +15,7 @@ import (
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest fenceReply rewriteRequest
 //msgp:vartuple sealRequest listChangesRequest ConfirmedRange Work workReply ChangePage bucketRequest bucketReply devicePartitions
-//msgp:vartuple versionRange settlementRequest
+//msgp:vartuple versionRange settlementRequest skippedKey
 
 const (
 	clientRoles      = rpc.RoleNode | rpc.RoleGateway
@@ -122,10 +122,24 @@ type statusReply struct {
 	ObsoleteRanges  []versionRange
 	// ActiveIncarnation is the latest one that was activated in the partition on this disk, or 0.
 	ActiveIncarnation catalog.Incarnation
+	// HasLostKey means that the replica has a skippedKey with HasLostData.
+	HasLostKey bool
 }
 
 // versionRange excludes both ends.
-type versionRange struct{ After, Before version.Version }
+type versionRange struct {
+	After, Before version.Version
+	// IsUnproven means that the range may include the latest chosen record of a key that its settlement has skipped.
+	IsUnproven bool
+}
+
+// skippedKey states that a replica may lack records of Key, at or below Version, that its device has accepted.
+type skippedKey struct {
+	Key     catalog.Key
+	Version version.Version
+	// HasLostData is false if the device has only started uncleanly.
+	HasLostData bool
+}
 
 // settlementRequest stores ObsoleteRanges or, once a quorum has done that, states that the partition is settled through Revision.
 type settlementRequest struct {
@@ -146,6 +160,8 @@ type prepareRequest struct {
 	Revision catalog.Revision
 	// ObsoleteRanges is set in an activation, so that they survive the loss of disks.
 	ObsoleteRanges []versionRange
+	// SkippedKeys is set in an activation.
+	SkippedKeys []skippedKey
 }
 
 type proposal struct {
@@ -198,6 +214,8 @@ type changesReply struct {
 	Markers markers
 	Changes []change
 	HasMore bool
+	// SkippedKeys holds those above the After of the request.
+	SkippedKeys []skippedKey
 }
 
 // copyRequest carries chosen records.
@@ -254,6 +272,8 @@ type switchRequest struct {
 	Header           header
 	InstallID        uint64
 	ReclaimedThrough version.Version
+	// SkippedKeys holds the keys that the pages have omitted.
+	SkippedKeys []skippedKey
 }
 
 // observeRequest asks a primary for the coordinator, and to take over if there is none.

@@ -805,8 +805,8 @@ func (z *change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *changesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -840,6 +840,22 @@ func (z *changesReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasMore)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
+	for za0002 := range z.SkippedKeys {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.SkippedKeys[za0002].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0002, "Key")
+			return
+		}
+		o, err = z.SkippedKeys[za0002].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0002, "Version")
+			return
+		}
+		o = msgp.AppendBool(o, z.SkippedKeys[za0002].HasLostData)
+	}
 	return
 }
 
@@ -953,6 +969,65 @@ func (z *changesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SkippedKeys) >= int(zb0005) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0005]
+		} else {
+			z.SkippedKeys = make([]skippedKey, zb0005)
+		}
+		for za0002 := range z.SkippedKeys {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeys", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.SkippedKeys[za0002].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0002, "Key")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.SkippedKeys[za0002].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0002, "Version")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.SkippedKeys[za0002].HasLostData, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0002, "HasLostData")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -971,7 +1046,10 @@ func (z *changesReply) Msgsize() (s int) {
 	for za0001 := range z.Changes {
 		s += 1 + z.Changes[za0001].Key.Msgsize() + z.Changes[za0001].Version.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.SkippedKeys {
+		s += 1 + z.SkippedKeys[za0002].Key.Msgsize() + z.SkippedKeys[za0002].Version.Msgsize() + msgp.BoolSize
+	}
 	return
 }
 
@@ -2117,8 +2195,8 @@ func (z *partitionBallot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -2178,8 +2256,8 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
 	for za0003 := range z.ObsoleteRanges {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.ObsoleteRanges[za0003].After.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
@@ -2190,6 +2268,23 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
 			return
 		}
+		o = msgp.AppendBool(o, z.ObsoleteRanges[za0003].IsUnproven)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
+	for za0004 := range z.SkippedKeys {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.SkippedKeys[za0004].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0004, "Key")
+			return
+		}
+		o, err = z.SkippedKeys[za0004].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0004, "Version")
+			return
+		}
+		o = msgp.AppendBool(o, z.SkippedKeys[za0004].HasLostData)
 	}
 	return
 }
@@ -2402,7 +2497,74 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0008--; zb0008 == 0 {
 					break
 				}
+				z.ObsoleteRanges[za0003].IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "IsUnproven")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
 				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys")
+			return
+		}
+		if zb0009 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SkippedKeys) >= int(zb0009) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0009]
+		} else {
+			z.SkippedKeys = make([]skippedKey, zb0009)
+		}
+		for za0004 := range z.SkippedKeys {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeys", za0004)
+				return
+			}
+			for zb0010 > 0 {
+				bts, err = z.SkippedKeys[za0004].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0004, "Key")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				bts, err = z.SkippedKeys[za0004].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0004, "Version")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.SkippedKeys[za0004].HasLostData, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0004, "HasLostData")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -2438,7 +2600,11 @@ func (z *prepareRequest) Msgsize() (s int) {
 	}
 	s += z.Progress.FedThrough.Msgsize() + z.Revision.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.ObsoleteRanges {
-		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize()
+		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize() + msgp.BoolSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.SkippedKeys {
+		s += 1 + z.SkippedKeys[za0004].Key.Msgsize() + z.SkippedKeys[za0004].Version.Msgsize() + msgp.BoolSize
 	}
 	return
 }
@@ -3293,8 +3459,8 @@ func (z *settlementRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
 	for za0001 := range z.ObsoleteRanges {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.ObsoleteRanges[za0001].After.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0001, "After")
@@ -3305,6 +3471,7 @@ func (z *settlementRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0001, "Before")
 			return
 		}
+		o = msgp.AppendBool(o, z.ObsoleteRanges[za0001].IsUnproven)
 	}
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
@@ -3404,6 +3571,14 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
+				z.ObsoleteRanges[za0001].IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0001, "IsUnproven")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
 				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -3440,9 +3615,79 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *settlementRequest) Msgsize() (s int) {
 	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.ObsoleteRanges {
-		s += 1 + z.ObsoleteRanges[za0001].After.Msgsize() + z.ObsoleteRanges[za0001].Before.Msgsize()
+		s += 1 + z.ObsoleteRanges[za0001].After.Msgsize() + z.ObsoleteRanges[za0001].Before.Msgsize() + msgp.BoolSize
 	}
 	s += z.Revision.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *skippedKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasLostData)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *skippedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLostData, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostData")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *skippedKey) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.Version.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -3627,8 +3872,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -3702,8 +3947,8 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsCoordinating)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
 	for za0003 := range z.ObsoleteRanges {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.ObsoleteRanges[za0003].After.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
@@ -3714,12 +3959,14 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
 			return
 		}
+		o = msgp.AppendBool(o, z.ObsoleteRanges[za0003].IsUnproven)
 	}
 	o, err = z.ActiveIncarnation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ActiveIncarnation")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasLostKey)
 	return
 }
 
@@ -3979,6 +4226,14 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0008--; zb0008 == 0 {
 					break
 				}
+				z.ObsoleteRanges[za0003].IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "IsUnproven")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
 				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -3994,6 +4249,14 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.ActiveIncarnation.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ActiveIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLostKey, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostKey")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4023,17 +4286,17 @@ func (z *statusReply) Msgsize() (s int) {
 	}
 	s += z.Progress.FedThrough.Msgsize() + z.RepairedThrough.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.ObsoleteRanges {
-		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize()
+		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize() + msgp.BoolSize
 	}
-	s += z.ActiveIncarnation.Msgsize()
+	s += z.ActiveIncarnation.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *switchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -4056,6 +4319,22 @@ func (z *switchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "ReclaimedThrough")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
+	for za0001 := range z.SkippedKeys {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.SkippedKeys[za0001].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0001, "Key")
+			return
+		}
+		o, err = z.SkippedKeys[za0001].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0001, "Version")
+			return
+		}
+		o = msgp.AppendBool(o, z.SkippedKeys[za0001].HasLostData)
 	}
 	return
 }
@@ -4127,6 +4406,65 @@ func (z *switchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SkippedKeys) >= int(zb0003) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0003]
+		} else {
+			z.SkippedKeys = make([]skippedKey, zb0003)
+		}
+		for za0001 := range z.SkippedKeys {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeys", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.SkippedKeys[za0001].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0001, "Key")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.SkippedKeys[za0001].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0001, "Version")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.SkippedKeys[za0001].HasLostData, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedKeys", za0001, "HasLostData")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4141,7 +4479,10 @@ func (z *switchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *switchRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + msgp.Uint64Size + z.ReclaimedThrough.Msgsize()
+	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + msgp.Uint64Size + z.ReclaimedThrough.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.SkippedKeys {
+		s += 1 + z.SkippedKeys[za0001].Key.Msgsize() + z.SkippedKeys[za0001].Version.Msgsize() + msgp.BoolSize
+	}
 	return
 }
 
@@ -4558,8 +4899,8 @@ func (z updateStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *versionRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.After.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "After")
@@ -4570,6 +4911,7 @@ func (z *versionRange) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Before")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsUnproven)
 	return
 }
 
@@ -4598,6 +4940,14 @@ func (z *versionRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnproven")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4612,7 +4962,7 @@ func (z *versionRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *versionRange) Msgsize() (s int) {
-	s = 1 + z.After.Msgsize() + z.Before.Msgsize()
+	s = 1 + z.After.Msgsize() + z.Before.Msgsize() + msgp.BoolSize
 	return
 }
 

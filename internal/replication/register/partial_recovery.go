@@ -1,44 +1,47 @@
 package register
 
 import (
+	"maps"
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
 )
 
-// An obsolete proposal that is undecided cannot be copied, but need not keep an intact voter from recovering. The decision has already
-// counted that voter, so its activation creates no quorum below the proposal. A voter that has lost data, or may be a disk image, must wait.
+// An undecided key cannot be copied, but need not keep a voter from recovering. A voter that may have lost it stores a skippedKey.
 
 func (c *coordinator) mayHaveLostData(status quorum.Vote[*statusReply]) bool {
 	return !status.Reply.IsIntact || mayBeDiskImage(c.server.environment.Maps.Current(), status.Device, status.Reply)
 }
 
-// listBlockedKeys returns the keys whose undecided proposals are obsolete.
-func (c *coordinator) listBlockedKeys() map[catalog.Key]bool {
+// listBlockedKeys returns the undecided proposals that a recovery may skip.
+func (c *coordinator) listBlockedKeys() map[catalog.Key]version.Version {
+	if c.server.environment.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
+		return nil
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	keys := map[catalog.Key]bool{}
-	for key, proposed := range c.undecided {
-		if isObsolete(c.obsoleteRanges, proposed) {
-			keys[key] = true
-		}
-	}
-	return keys
+	return maps.Clone(c.undecided)
 }
 
-// synchronizeRecovering returns those of targets that may be activated.
-func (c *coordinator) synchronizeRecovering(promises, targets, voters quorum.Votes[*statusReply]) (quorum.Votes[*statusReply], error) {
-	var skippedKeys map[catalog.Key]bool
+// synchronizeRecovering returns the undecided proposals without which targets may be activated.
+func (c *coordinator) synchronizeRecovering(promises, targets, voters quorum.Votes[*statusReply]) (map[catalog.Key]version.Version, error) {
+	var skippedKeys map[catalog.Key]version.Version
 	for {
 		err := c.synchronize(promises, targets, voters, skippedKeys)
-		if err == nil {
-			return targets, nil
+		blockedKeys := c.listBlockedKeys()
+		if err == nil || len(blockedKeys) <= len(skippedKeys) {
+			return skippedKeys, err
 		}
-		previousCount := len(skippedKeys)
-		skippedKeys, targets = c.listBlockedKeys(), slices.DeleteFunc(slices.Clone(targets), c.mayHaveLostData)
-		if len(skippedKeys) <= previousCount || len(targets) == 0 {
-			return nil, err
-		}
+		skippedKeys = blockedKeys
 	}
+}
+
+func makeSkippedKeys(undecided map[catalog.Key]version.Version, hasLostData bool) (keys []skippedKey) {
+	for _, key := range slices.Sorted(maps.Keys(undecided)) {
+		keys = append(keys, skippedKey{Key: key, Version: undecided[key], HasLostData: hasLostData})
+	}
+	return keys
 }

@@ -71,6 +71,8 @@ type readReply struct {
 	Sequence uint64
 	// SettledRevision is a catalog revision through which the partition is settled, or 0. Only the reply to a client has it.
 	SettledRevision catalog.Revision
+	// SkippedKeys holds those among the keys, or in the range, of the request.
+	SkippedKeys []skippedKey
 }
 
 // PayloadField implements rpc.PayloadCarrier.

@@ -203,8 +203,8 @@ func (z *probedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Markers")
@@ -252,6 +252,14 @@ func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "SettledRevision")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
+	for za0002 := range z.SkippedKeys {
+		o, err = z.SkippedKeys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0002)
+			return
+		}
 	}
 	return
 }
@@ -412,6 +420,31 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys")
+			return
+		}
+		if zb0005 > z9cfa8c79limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SkippedKeys) >= int(zb0005) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0005]
+		} else {
+			z.SkippedKeys = make([]skippedKey, zb0005)
+		}
+		for za0002 := range z.SkippedKeys {
+			bts, err = z.SkippedKeys[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeys", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -442,7 +475,10 @@ func (z *readReply) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Recovery.Incarnation.Msgsize() + z.Recovery.Through.Msgsize()
 	}
-	s += msgp.Uint64Size + z.SettledRevision.Msgsize()
+	s += msgp.Uint64Size + z.SettledRevision.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.SkippedKeys {
+		s += z.SkippedKeys[za0002].Msgsize()
+	}
 	return
 }
 

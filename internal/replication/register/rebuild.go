@@ -52,6 +52,10 @@ func hasMissedRebuild(m *catalog.Map, partition ring.PartitionID, checkpoint ver
 	return order != nil && checkpoint.Ballot.Epoch < order.Epoch
 }
 
+func (c *coordinator) isRebuilding() bool {
+	return c.participants != nil && c.server.environment.Maps.Current().FindRebuildOrder(c.placement) != nil
+}
+
 // rebuildPartition declares the records of the most complete primary, and the later changes of all participants, to be
 // the whole partition. It returns the statuses that follow. A repetition under a higher ballot is harmless.
 func (c *coordinator) rebuildPartition(promises quorum.Votes[*statusReply]) (quorum.Votes[*statusReply], error) {

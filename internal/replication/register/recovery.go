@@ -187,7 +187,7 @@ func (s *Server) recoverVoters(d destination) error {
 		// An inherited merge takes two rounds, and saves synchronize a quorum read of each record that it copies.
 		c.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
 	}
-	targets, err = c.synchronizeRecovering(promises, targets, statuses)
+	skippedKeys, err := c.synchronizeRecovering(promises, targets, statuses)
 	if err != nil {
 		return err
 	}
@@ -195,10 +195,14 @@ func (s *Server) recoverVoters(d destination) error {
 	surveyed, _ := makeSurvey(promises)
 	_, err = callDevices(c, activateMethod, targets.ListDevices(), func(h header) *prepareRequest {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
-		return &prepareRequest{
+		request := &prepareRequest{
 			Header: h, Incarnations: c.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
 			ObsoleteRanges: c.obsoleteRanges,
 		}
+		if target := targets.Find(h.Route.Device); c.mayHaveLostData(*target) {
+			request.SkippedKeys = makeSkippedKeys(skippedKeys, !target.Reply.IsIntact)
+		}
+		return request
 	})
 	if hasLoss && surveyed.hasChanges {
 		d.setNeedsCheckpoint(true)
@@ -210,9 +214,6 @@ func (s *Server) recoverVoters(d destination) error {
 		d.setNeedsCheckpoint(true)
 	}
 	s.counters.recoveries.Add(1)
-	if err == nil && len(targets) < len(announced) {
-		err = rpc.Errorf(rpc.CodeUnreachable, "the voters of partition=%v that may have lost data wait for a silent voter", d.partition)
-	}
 	return err
 }
 

@@ -90,6 +90,13 @@ type visibleState struct {
 	promise version.Ballot
 	// isSwitching means that the store may show records of an Install whose markers are not here yet.
 	isSwitching bool
+	skippedKeys []skippedKey
+	// activeIncarnation shows no activation whose skipped keys are not here yet.
+	activeIncarnation catalog.Incarnation
+}
+
+func makeVisibleState(state *replicaState) visibleState {
+	return visibleState{markers: state.Markers, promise: state.Promise, skippedKeys: state.SkippedKeys, activeIncarnation: state.ActiveIncarnation}
 }
 
 // replicaBatch is one atomic change of a replica. It is built and committed under replica.mutex.
@@ -224,6 +231,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 		if next, held := batch.state.Markers, r.state.Markers; next.Floor != held.Floor || next.CompleteThrough != held.CompleteThrough {
 			batch.state.RepairedThrough = version.Version{}
 			batch.state.ObsoleteRanges = mergeObsoleteRanges(next.Floor, batch.state.ObsoleteRanges)
+			batch.state.SkippedKeys = pruneSkippedKeys(batch.state.SkippedKeys, next.Floor)
 		}
 		batch.Set(makePartitionPrefix(storage.PrefixPartitionState, r.partition, 0), encodeState(batch.state))
 	}
@@ -254,6 +262,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	}
 	if batch.state != nil {
 		r.state = *batch.state
+		r.includeSkippedKeysLocked()
 		r.progress.dropThrough(r.state.Markers.Floor)
 		if c := r.coordinator.Load(); c != nil && c.ballot.Less(r.state.Promise) {
 			c.end()
@@ -287,7 +296,8 @@ func (r *replica) finishCommit(batch *replicaBatch) {
 	}
 	if batch.state != nil {
 		previous := r.visible.Load()
-		next := visibleState{batch.state.Markers, batch.state.Promise, previous.isSwitching && !batch.isSwitch}
+		next := makeVisibleState(batch.state)
+		next.isSwitching = previous.isSwitching && !batch.isSwitch
 		next.markers.ReclaimedThrough = version.Max(next.markers.ReclaimedThrough, previous.markers.ReclaimedThrough)
 		r.visible.Store(&next)
 	}
@@ -418,6 +428,7 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 		state.Incarnations = mergeIncarnations(placement, state.Incarnations, request.Incarnations)
 		state.ActiveIncarnation = r.device.Incarnation
 		state.ObsoleteRanges = mergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
+		r.addSkippedKeysLocked(batch, request.SkippedKeys)
 		r.progress.addProgress(request.Progress)
 		return nil
 	})
@@ -451,8 +462,9 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
-		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: r.state.ActiveIncarnation,
+		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: r.visible.Load().activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
+		HasLostKey: slices.ContainsFunc(r.state.SkippedKeys, func(skipped skippedKey) bool { return skipped.HasLostData }),
 	}, nil
 }
 

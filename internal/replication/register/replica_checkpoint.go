@@ -276,6 +276,7 @@ func (r *replica) switchPartLocked(batch *replicaBatch, request *switchRequest) 
 		Floor: install.through, CompleteThrough: install.through,
 		ReclaimedThrough: version.Max(r.state.Markers.ReclaimedThrough, request.ReclaimedThrough),
 	}
+	r.addSkippedKeysLocked(batch, request.SkippedKeys)
 	byteCount := 0
 	for index, d := range install.differences {
 		byteCount += d.measureBytes()

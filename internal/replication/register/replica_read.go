@@ -84,6 +84,7 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	}
 	reply = newReadReply()
 	reply.Records, reply.IsRecovering = slices.Grow(reply.Records, len(request.Keys))[:len(request.Keys)], r.isRecovering.Load()
+	reply.SkippedKeys = r.selectSkippedKeys(func(skipped skippedKey) bool { return slices.Contains(request.Keys, skipped.Key) })
 	var probeBlob blob.ID
 	reply.Markers, err = r.readSnapshot(func() (err error) {
 		for index, key := range request.Keys {
@@ -129,6 +130,9 @@ func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers
 
 func (r *replica) scanRecords(request *scanRequest) (reply *readReply, err error) {
 	reply = &readReply{IsRecovering: r.isRecovering.Load()}
+	reply.SkippedKeys = r.selectSkippedKeys(func(skipped skippedKey) bool {
+		return request.Lower <= skipped.Key && (request.Upper == "" || skipped.Key < request.Upper)
+	})
 	lower, upper := makeRecordBounds(r.partition, request.Lower, request.Upper)
 	reply.Markers, err = r.readSnapshot(func() error {
 		reply.Records, reply.HasMore = nil, false
@@ -165,7 +169,7 @@ func (r *replica) iterateChanges(after, through version.Version, visit func(entr
 }
 
 func (r *replica) listChanges(after, through version.Version, limit int) (*changesReply, error) {
-	reply := &changesReply{}
+	reply := &changesReply{SkippedKeys: r.selectSkippedKeys(func(skipped skippedKey) bool { return after.Less(skipped.Version) })}
 	var err error
 	reply.Markers, err = r.readSnapshot(func() error {
 		reply.Changes, reply.HasMore = nil, false

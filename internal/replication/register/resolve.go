@@ -96,7 +96,7 @@ func (c *coordinator) loadRemoteViews(changes []change, indexes []int, views []v
 	for position, index := range indexes {
 		keys[position] = changes[index].Key
 	}
-	remoteViews, err := c.readQuorum(keys, nil, func(*readReply) bool { return true })
+	remoteViews, err := c.readQuorum(keys, nil)
 	if err != nil {
 		return err
 	}
@@ -117,22 +117,25 @@ func (c *coordinator) loadRemoteViews(changes []change, indexes []int, views []v
 	return nil
 }
 
-// readQuorum evaluates the replies of a quorum that has promised the ballot and satisfies isCounted.
+// readQuorum evaluates the replies of a quorum that has promised the ballot.
 // The quorum consists of targets, unless that is nil.
-func (c *coordinator) readQuorum(keys []catalog.Key, targets ring.List, isCounted func(*readReply) bool) ([]view, error) {
+func (c *coordinator) readQuorum(keys []catalog.Key, targets ring.List) ([]view, error) {
 	r := newBallotRound(c, fetchMethod, targets)
 	r.IsSufficient = func(replies quorum.Votes[*readReply]) bool {
 		return c.placement.HasQuorum(func(device ring.DeviceID) bool {
 			participant := c.participants.Find(device)
-			return replies.Contains(device) && isCounted(replies.Find(device).Reply) && (participant == nil || participant.Reply.IsIntact)
+			return replies.Contains(device) && (participant == nil || participant.Reply.IsIntact)
 		})
 	}
 	replies, err := runBallotRound(c, r, func(h header) *readRequest { return &readRequest{Header: h, Keys: keys, WithHistory: true} })
 	if err != nil {
 		return nil, err
 	}
-	return evaluateKeys(c.placement, slices.DeleteFunc(replies, func(v quorum.Vote[*readReply]) bool { return !isCounted(v.Reply) }),
-		len(keys))
+	views, err := evaluateKeys(c.placement, replies, len(keys))
+	if err != nil {
+		return nil, err
+	}
+	return views, c.rereadSkippedKeys(keys, views, replies)
 }
 
 // repropose proposes the contents of the views at indexes again, and replaces their records.
@@ -181,22 +184,15 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 		if err == nil {
 			return proposal{key, &record, blobs}, nil
 		}
-		v, err = c.readBelow(key, record.Version)
+		var isDropped bool
+		v, isDropped, err = c.dropProposal(key, v, c.selectInlineDropPolicy(key, &record))
 		if err != nil {
+			return proposal{}, err
+		}
+		if !isDropped {
 			return c.omitLostBlobs(key, record)
 		}
 	}
-}
-
-// readBelow reads key from a quorum that holds only versions below bound.
-func (c *coordinator) readBelow(key catalog.Key, bound version.Version) (view, error) {
-	views, err := c.readQuorum([]catalog.Key{key}, nil, func(reply *readReply) bool {
-		return len(reply.Records) == 1 && reply.Records[0].Version.Less(bound)
-	})
-	if err != nil {
-		return view{}, err
-	}
-	return views[0], nil
 }
 
 func (c *coordinator) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []*blob.Copy, err error) {

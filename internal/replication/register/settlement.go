@@ -21,11 +21,20 @@ import (
 const maxObsoleteRangeCount = 64
 
 // obsoleteRanges is ordered and disjoint. No version in it is, or will ever be, the latest chosen one of its key,
-// except for the keys that resolveDecidable skips.
+// unless its range is unproven.
 type obsoleteRanges = []versionRange
 
+func (r versionRange) containsVersion(v version.Version) bool {
+	return r.After.Less(v) && v.Less(r.Before)
+}
+
 func isObsolete(ranges obsoleteRanges, v version.Version) bool {
-	return slices.ContainsFunc(ranges, func(r versionRange) bool { return r.After.Less(v) && v.Less(r.Before) })
+	return slices.ContainsFunc(ranges, func(r versionRange) bool { return r.containsVersion(v) })
+}
+
+// isProvenObsolete reports whether one range that is not unproven contains all versions from first to last.
+func isProvenObsolete(ranges obsoleteRanges, first, last version.Version) bool {
+	return slices.ContainsFunc(ranges, func(r versionRange) bool { return !r.IsUnproven && r.containsVersion(first) && r.containsVersion(last) })
 }
 
 // mergeObsoleteRanges returns the union of lists, without the ranges that floor covers. If there are too many, it keeps
@@ -38,6 +47,7 @@ func mergeObsoleteRanges(floor version.Version, lists ...obsoleteRanges) (merged
 		case !floor.Less(r.Before):
 		case last >= 0 && r.After.Less(merged[last].Before):
 			merged[last].Before = version.Max(merged[last].Before, r.Before)
+			merged[last].IsUnproven = merged[last].IsUnproven || r.IsUnproven
 		default:
 			merged = append(merged, r)
 		}
@@ -192,9 +202,10 @@ func (c *coordinator) listObsoleteRanges() (obsoleteRanges, error) {
 	known := c.replica.learnProgress(nil)
 	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
 	previous := version.Max(checkpoint, coveredThrough)
+	declaredThrough := c.findHighestDeclared()
 	addRange := func(next version.Version) {
 		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
-			ranges = append(ranges, versionRange{After: previous, Before: next})
+			ranges = append(ranges, versionRange{After: previous, Before: next, IsUnproven: previous.Less(declaredThrough)})
 		}
 		previous = next
 	}
@@ -206,6 +217,10 @@ func (c *coordinator) listObsoleteRanges() (obsoleteRanges, error) {
 		return nil, err
 	}
 	addRange(end)
+	// A checkpoint during the scan removes chosen records from the change index.
+	if c.replica.visible.Load().markers.CompleteThrough != checkpoint {
+		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v has passed checkpoint=%v during its settlement", c.placement.Partition, checkpoint)
+	}
 	// A proposal in progress may have hidden the chosen record of its key from the scan.
 	return mergeObsoleteRanges(checkpoint, ranges), c.waitForRounds()
 }

@@ -12,8 +12,8 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// This file decides whether a coordinator completes a proposal of an earlier ballot. It drops one only if a quorum
-// that has promised its ballot holds lower versions, which proves that the proposal was never chosen.
+// This file decides whether a coordinator completes a proposal of an earlier ballot. It drops one if a quorum
+// that has promised its ballot holds lower versions, which proves that the proposal was never chosen. predecessors.go has the other case.
 
 const (
 	// pollTimeout bounds each request of that decision.
@@ -42,6 +42,10 @@ const (
 	dropAwaitsSilent
 	// dropAwaitsIntact also counts recovering voters with intact disks, whose recovery may depend on the key.
 	dropAwaitsIntact
+	// dropObsolete and dropLostBlob have other evidence that the proposal is no acknowledged write: a settlement that
+	// has resolved its key, or the absence of its blob from devices that all answer.
+	dropObsolete
+	dropLostBlob
 )
 
 // dropStaleProposals returns the latest view of key, from v down, that is chosen or is to be completed.
@@ -51,23 +55,32 @@ func (c *coordinator) dropStaleProposals(key catalog.Key, v view) (view, error) 
 		if err != nil || policy == dropNever {
 			return v, err
 		}
-		below, silent := c.pollVoters(key, v.record, policy)
-		if !c.placement.HasQuorum(below.Contains) {
-			if policy >= dropAwaitsSilent &&
-				c.placement.HasQuorum(func(device ring.DeviceID) bool { return below.Contains(device) || slices.Contains(silent, device) }) {
-				c.recordUndecided(key, v.record.Version)
-				err = rpc.Errorf(rpc.CodeUnreachable, "only silent_devices=%v can show whether version=%v of key=%v was chosen",
-					silent, v.record.Version, key)
-			}
+		var isDropped bool
+		v, isDropped, err = c.dropProposal(key, v, policy)
+		if err != nil || !isDropped {
 			return v, err
 		}
-		views, err := evaluateKeys(c.placement, below, 1)
-		if err != nil {
-			return view{}, err
-		}
-		v = views[0]
 	}
 	return v, nil
+}
+
+// dropProposal returns the view that replaces v, or else v, which is then to be completed.
+func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (_ view, isDropped bool, _ error) {
+	below := c.pollVoters(key, v.record.Version.Ballot.Device, policy).selectBelow(v.record.Version)
+	lower, err := below.evaluateVotes(c.placement)
+	if c.placement.HasQuorum(below.isTrusted) {
+		return lower, true, err
+	}
+	if own, isDisproved := c.findOwnWrites(v.record, below, policy); err == nil && isDisproved && isPredecessor(lower, v, own) {
+		lower, err = c.restorePredecessor(key, lower, v.record)
+		return lower, true, err
+	}
+	if policy < dropAwaitsSilent || len(below.silent) == 0 || !c.placement.HasQuorum(below.mayVote) {
+		return v, false, nil
+	}
+	c.recordUndecided(key, v.record.Version)
+	return v, false, rpc.Errorf(rpc.CodeUnreachable, "only silent_devices=%v can show whether version=%v of key=%v was chosen",
+		below.silent, v.record.Version, key)
 }
 
 func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, error) {
@@ -75,8 +88,12 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, err
 	if key.Kind() == catalog.KindIndex || v.record.isIntent() {
 		return dropNever, nil
 	}
+	if isProvenObsolete(c.obsoleteRanges, v.record.Version, v.record.Version) {
+		return dropObsolete, nil
+	}
 	if isObsolete(c.obsoleteRanges, v.record.Version) || c.hasDeclaredObsolete(v.record.Version) {
-		return dropAwaitsIntact, nil
+		policy, err := c.surveyIntroducedBlobs(key, v.record)
+		return max(policy, dropAwaitsIntact), err
 	}
 	// The usual case after the failure of a coordinator needs no request.
 	if !c.placement.HasQuorum(func(device ring.DeviceID) bool {
@@ -133,7 +150,7 @@ func (c *coordinator) surveyIntroducedBlobs(key catalog.Key, record *Record) (dr
 		case len(status.SilentDevices) > 0:
 			policy = dropAwaitsSilent
 		default:
-			return dropAwaitsIntact, nil
+			return dropLostBlob, nil
 		}
 		if !status.IsComplete() && c.participants == nil {
 			policy = max(policy, dropIfProven)
@@ -149,11 +166,14 @@ func (c *coordinator) isBucketFinished(key catalog.Key) bool {
 	return bucket != nil && bucket.IsFinished() || m.IsBucketDropped(key.Bucket())
 }
 
-// pollVoters returns the replies of the voters that hold a lower version of key than record, and the voters that may
-// still give such a reply. Those exclude a device that has lost its data, or is out or removed.
-//
-// A voter that may be a disk image counts only if all voters reply and below has the predecessor of record. It is silent while another is.
-func (c *coordinator) pollVoters(key catalog.Key, record *Record, policy dropPolicy) (below quorum.Votes[*readReply], silent ring.List) {
+// isDownAndOut reports whether no decision waits for the return of a device.
+func isDownAndOut(m *catalog.Map, id ring.DeviceID) bool {
+	device := m.FindDevice(id)
+	return m.IsDeviceDown(id) && (device.IsOut || device.IsRemoved)
+}
+
+// pollVoters reads key from all voters. Under dropIfProven it omits proposer, and the voters that are unreachable.
+func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy dropPolicy) (p poll) {
 	environment, voters := c.server.environment, c.placement.Voters()
 	m := environment.Maps.Current()
 	// A node that has just been reconnected suspects voters that are healthy.
@@ -162,36 +182,29 @@ func (c *coordinator) pollVoters(key catalog.Key, record *Record, policy dropPol
 	mayBeImage := make([]bool, len(voters))
 	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
 		device := voters[index]
-		isSkipped := device == record.Version.Ballot.Device || m.IsDeviceDown(device) || isSuspicionTrusted && !environment.IsReachable(m, device)
+		isSkipped := device == proposer || m.IsDeviceDown(device) || isSuspicionTrusted && !environment.IsReachable(m, device)
 		if policy > dropIfProven || !isSkipped {
 			replies[index], mayBeImage[index], errs[index] = c.fetchVote(m, device, key, policy)
 		}
 	})
 	for index, device := range voters {
-		switch entry, reply := m.FindDevice(device), replies[index]; {
+		switch reply := replies[index]; {
 		case errs[index] != nil:
 			if rpc.GetCode(errs[index]) == rpc.CodeNotLeader {
 				c.end()
 			}
-			if !m.IsDeviceDown(device) || !entry.IsOut && !entry.IsRemoved {
-				silent = append(silent, device)
+			// A rebuild voids the votes of the absent devices.
+			if !isDownAndOut(m, device) && (!c.isRebuilding() || c.participants.Contains(device)) {
+				p.silent = append(p.silent, device)
 			}
-		case reply != nil && len(reply.Records) == 1 && reply.Records[0].Version.Less(record.Version):
-			below = append(below, quorum.Vote[*readReply]{Device: device, Reply: reply})
+		case reply != nil && len(reply.Records) == 1:
+			p.votes = append(p.votes, quorum.Vote[*readReply]{Device: device, Reply: reply})
+			if mayBeImage[index] {
+				p.unclean = append(p.unclean, device)
+			}
 		}
 	}
-	if !slices.Contains(replies, nil) && !lacksPredecessor(below, record) {
-		return below, silent
-	}
-	var trusted quorum.Votes[*readReply]
-	for _, vote := range below {
-		if !mayBeImage[slices.Index(voters, vote.Device)] {
-			trusted = append(trusted, vote)
-		} else if len(silent) > 0 {
-			silent = append(silent, vote.Device)
-		}
-	}
-	return trusted, silent
+	return p
 }
 
 // fetchVote reads key from device under the ballot. The reply is nil if that device does not count under policy.

@@ -53,7 +53,9 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 		}
 	}
 	c.server.counters.installs.Add(1)
-	_, err := callDevices(c, switchMethod, targets, func(h header) *switchRequest { return &switchRequest{h, installID, reclaimedThrough} })
+	_, err := callDevices(c, switchMethod, targets, func(h header) *switchRequest {
+		return &switchRequest{h, installID, reclaimedThrough, makeSkippedKeys(surveyed.skippedKeys, true)}
+	})
 	return err
 }
 
@@ -72,10 +74,15 @@ func (c *coordinator) readInstallPage(
 		return nil, "", err
 	}
 	page := replies[0].Reply
+	keys, upper := mergeScannedKeys(replies, recordBatchSize)
 	var changes []change
-	for _, held := range page.Records {
-		if surveyed.checkpoint.Less(held.Version) {
-			changes = append(changes, change{Key: held.Key})
+	for _, key := range keys {
+		if surveyed.checkpoint.Less(surveyed.skippedKeys[key]) {
+			continue
+		}
+		held := findHeld(page.Records, key)
+		if surveyed.checkpoint.Less(held.Version) || !findSkippedVersion(replies, key, view{}).IsZero() {
+			changes = append(changes, change{Key: key})
 			continue
 		}
 		record, err := held.decode()
@@ -101,9 +108,6 @@ func (c *coordinator) readInstallPage(
 	}
 	*reclaimedThrough = version.Max(*reclaimedThrough, used.ReclaimedThrough)
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
-	if page.HasMore {
-		upper = page.Records[len(page.Records)-1].Key.Next()
-	}
 	return entries, upper, nil
 }
 
@@ -143,13 +147,17 @@ func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
 //
 // A recovery passes the status of every voter that answers, and a move passes none. So a recovery skips the
 // changes that all targets still hold, and those that any quorum has accepted in their absence. It ignores skippedKeys.
-func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*statusReply], skippedKeys map[catalog.Key]bool) error {
+func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*statusReply], skippedKeys map[catalog.Key]version.Version) error {
 	surveyed, err := makeSurvey(promises)
+	surveyed.skippedKeys = skippedKeys
 	voters, _ = countPromises(c.placement, c.incarnations, voters)
 	surveyed.addMembers(voters)
 	isNeeded := func(changed heldChange) bool {
-		if skippedKeys[changed.Key] {
+		if !skippedKeys[changed.Key].IsZero() {
 			return false
+		}
+		if changed.wasSkipped {
+			return true
 		}
 		if voters != nil && !slices.ContainsFunc(targets, func(target quorum.Vote[*statusReply]) bool {
 			return !changed.isHeldBy(target.Device)

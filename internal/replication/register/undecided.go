@@ -23,6 +23,16 @@ func (c *coordinator) hasDeclaredObsolete(proposed version.Version) bool {
 	return isObsolete(c.declaredRanges, proposed)
 }
 
+// findHighestDeclared returns a version above the chosen records of the keys whose proposals the ballot has declared obsolete, or zero.
+func (c *coordinator) findHighestDeclared() version.Version {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.declaredRanges) == 0 {
+		return version.Version{}
+	}
+	return c.declaredRanges[len(c.declaredRanges)-1].Before
+}
+
 // resolveDecidable is resolveUncertain without the keys whose proposals are undecided or obsolete. ranges includes those proposals.
 // An earlier settlement covers all versions up to coveredThrough.
 func (c *coordinator) resolveDecidable() (ranges obsoleteRanges, coveredThrough version.Version, err error) {
@@ -46,7 +56,7 @@ func (c *coordinator) resolveDecidable() (ranges obsoleteRanges, coveredThrough 
 }
 
 func encloseVersion(v version.Version) obsoleteRanges {
-	return obsoleteRanges{{After: version.Version{Ballot: v.Ballot, Sequence: v.Sequence - 1}, Before: v.Next()}}
+	return obsoleteRanges{{After: version.Version{Ballot: v.Ballot, Sequence: v.Sequence - 1}, Before: v.Next(), IsUnproven: true}}
 }
 
 // mayAwaitSilentVoter is false for every key of the listing index.

@@ -74,7 +74,7 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 	if _, err := makeSurvey(statuses); err != nil {
 		return state
 	}
-	intact := slices.DeleteFunc(statuses, func(status quorum.Vote[*statusReply]) bool { return !status.Reply.IsIntact })
+	intact := slices.DeleteFunc(statuses, func(status quorum.Vote[*statusReply]) bool { return !status.Reply.IsIntact || status.Reply.HasLostKey })
 	if placement.HasQuorum(intact.Contains) {
 		state.PossibleLoss = LossNone
 	} else if slices.ContainsFunc(placement.Primaries(), intact.Contains) {

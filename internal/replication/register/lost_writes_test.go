@@ -1,0 +1,76 @@
+package register_test
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
+	"ringstore/internal/testing/testutil"
+)
+
+// In each of these tests, one unrecognized disk image and two absent holders make a quorum forget the acknowledged value 2.
+
+func TestForgottenWriteOfAKeyThatHasChanged(t *testing.T) {
+	c := oneImageSchedule.forgetWrites(t)
+	c.requireNoError(c.runTask(c.gateway, func() error {
+		_, err := executeOperation(c.gateway, firstKey, operation{isWrite: true, isConditional: true, expected: 1, value: 3})
+		return err
+	}))
+	oneImageSchedule.returnPrimaries(c)
+	c.requireNoError(c.takeCheckpoint())
+	testutil.ExpectFailure(t, "a write that builds on the older value displaces a forgotten one", c.readValue(firstKey) == 3)
+}
+
+func TestForgottenWriteBeforeARestrictingChange(t *testing.T) {
+	c := oneImageSchedule.forgetWrites(t)
+	c.restrictBucket()
+	oneImageSchedule.returnPrimaries(c)
+	c.requireNoError(c.takeCheckpoint())
+	testutil.ExpectFailure(t, "a forgotten write stays lost after a restricting change", c.readValue(firstKey) == 1)
+}
+
+func TestForgottenWriteWhoseHoldersHaveLeftTheList(t *testing.T) {
+	c, next := oneImageSchedule.forgetWrites(t), ring.List{1, 6, 7, 4, 5}
+	c.setPlacement(ring.List{1, 2, 3, 4, 5}, next)
+	c.requireNoError(c.runTask(c.daemon, func() error {
+		return c.daemon.Records.SynchronizeMove(catalogtest.GetPlacement(c.Map(), hotPartition))
+	}))
+	c.setPlacement(next, nil)
+	oneImageSchedule.returnPrimaries(c)
+	c.requireNoError(c.takeCheckpoint())
+	testutil.ExpectFailure(t, "a forgotten write stays lost once its holders have left the list", c.readValue(firstKey) == 1)
+}
+
+func TestForgottenWriteThatOnlyHandoffsHold(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	images := c.takeImages()
+	c.dropRequests("register.accept", 2, 3)
+	c.writeValue(firstKey, 2)
+	c.pauseNodes(4, 5)
+	c.RestartUnclean(1, images[1])
+	c.dropRequests("")
+	c.requireActive()
+	c.requireNoError(c.takeCheckpoint())
+	c.restartAfterCrash(4, 5)
+	testutil.ExpectFailure(t, "a checkpoint voids a forgotten write that only absent handoffs hold", c.readValue(firstKey) == 1)
+}
+
+func TestForgottenWriteWhoseBlobWasCollected(t *testing.T) {
+	c, write, images := startBlobWrite(t)
+	c.requireNoError(c.commitWrite(write, 2, nil))
+	for _, id := range oneImageSchedule.absent {
+		var batch storage.Batch
+		batch.DeleteBlob(makeAddress(write).StorageKey())
+		c.requireNoError(c.Node(id).Store.Commit(&batch, func(error) {}))
+	}
+	c.World.RunFor(time.Second)
+	c.pauseNodes(oneImageSchedule.absent...)
+	c.RestartUnclean(1, images[1])
+	c.requireActive()
+	oneImageSchedule.returnPrimaries(c)
+	c.requireNoError(c.takeCheckpoint())
+	testutil.ExpectFailure(t, "a forgotten write stays lost without its blob", c.readValue(firstKey) == 1)
+}

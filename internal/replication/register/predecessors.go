@@ -1,0 +1,59 @@
+package register
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
+)
+
+// A proposal can be disproved by other evidence than a trusted quorum of lower versions. No quorum then vouches for the record
+// that replaces it. So that must be its predecessor, which was chosen: a record with exactly the proposal's earlier writes.
+
+// findOwnWrites returns the version of the writes that record has added, or zero if there may be none. isDisproved is
+// false if record may have been acknowledged, or may repeat a record that was.
+func (c *coordinator) findOwnWrites(record *Record, below poll, policy dropPolicy) (own version.Version, isDisproved bool) {
+	if writes := record.History.Writes; len(writes) > 0 {
+		own = writes[len(writes)-1].Version
+	}
+	if policy == dropLostBlob {
+		return own, c.placement.HasQuorum(below.votes.Contains)
+	}
+	// A retry or a fence adds no write. The version of a chosen record then ends the range between its last write and itself.
+	if !isProvenObsolete(c.obsoleteRanges, own, record.Version) {
+		own = version.Version{}
+	}
+	return own, policy == dropObsolete && record.ContentVersion == nil
+}
+
+// isPredecessor reports whether lower is not void, and has all writes of proposed except those at version own, and no other.
+func isPredecessor(lower, proposed view, own version.Version) bool {
+	history := proposed.record.History
+	required := version.Max(history.DiscardedThrough, history.AcknowledgedThrough)
+	for _, write := range history.Writes {
+		if write.Version != own {
+			required = version.Max(required, write.Version)
+		}
+	}
+	if version.Max(lower.record.GetVersion(), lower.markers.CompleteThrough).Less(proposed.markers.CompleteThrough) {
+		return false
+	}
+	if lower.record.getContentVersion().IsZero() {
+		// The earlier writes are those of a reclaimed tombstone.
+		return !lower.markers.CompleteThrough.Less(required)
+	}
+	return !lower.record.getContentVersion().Less(required) && proposed.record.descendsFrom(lower.record)
+}
+
+// restorePredecessor returns lower as the chosen view. It repeats the changes that may have followed lower without a write.
+func (c *coordinator) restorePredecessor(key catalog.Key, lower view, dropped *Record) (_ view, err error) {
+	record := lower.getContents()
+	record.History = record.History.clone()
+	record.History.DiscardedThrough = version.Max(record.History.DiscardedThrough, dropped.History.DiscardedThrough)
+	for class, fence := range dropped.History.BlobFences {
+		record.History.raiseFence(blob.Class(class), fence)
+	}
+	if !lower.isChosen && record.Stage == StageExecution {
+		err = c.postponeExecution(key, &record)
+	}
+	return view{record: &record, isChosen: true, markers: lower.markers}, err
+}

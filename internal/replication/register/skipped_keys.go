@@ -1,0 +1,102 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// A voter that may have lost data can recover without an undecided key. It stores a skippedKey in the batch of its
+// Install or activation, and reports that in every reply about the key until its floor covers it.
+//
+// Invariant: replies that include such a report decide the key only if one of them has a record or a checkpoint at or above
+// skippedKey.Version. Otherwise that voter counts as if it were still recovering.
+
+// selectSkippedKeys returns the durable skipped keys for which isSelected holds. It must precede the snapshot of the same reply.
+func (r *replica) selectSkippedKeys(isSelected func(skippedKey) bool) (selected []skippedKey) {
+	for _, skipped := range r.visible.Load().skippedKeys {
+		if isSelected(skipped) {
+			selected = append(selected, skipped)
+		}
+	}
+	return selected
+}
+
+func (r *replica) addSkippedKeysLocked(batch *replicaBatch, added []skippedKey) {
+	for _, skipped := range added {
+		if r.state.Markers.Floor.Less(skipped.Version) && !slices.Contains(r.state.SkippedKeys, skipped) {
+			state := r.editStateLocked(batch)
+			state.SkippedKeys = append(slices.Clip(state.SkippedKeys), skipped)
+		}
+	}
+}
+
+// includeSkippedKeysLocked makes merges, recoveries and checkpoints scan the changes of the replica.
+func (r *replica) includeSkippedKeysLocked() {
+	for _, skipped := range r.state.SkippedKeys {
+		r.highest = version.Max(r.highest, skipped.Version)
+	}
+}
+
+func pruneSkippedKeys(keys []skippedKey, floor version.Version) []skippedKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(skipped skippedKey) bool { return !floor.Less(skipped.Version) })
+}
+
+// findSkippedVersion returns the highest skippedKey.Version of key in replies that v does not reach, or zero.
+func findSkippedVersion(replies quorum.Votes[*readReply], key catalog.Key, v view) (highest version.Version) {
+	for _, vote := range replies {
+		for _, skipped := range vote.Reply.SkippedKeys {
+			if skipped.Key == key && version.Max(v.record.GetVersion(), v.markers.CompleteThrough).Less(skipped.Version) {
+				highest = version.Max(highest, skipped.Version)
+			}
+		}
+	}
+	return highest
+}
+
+// addSkippedChanges adds the skipped keys of replies through the given version to changes. Their voters are no holders.
+func addSkippedChanges(changes []heldChange, replies quorum.Votes[*changesReply], through version.Version) []heldChange {
+	for _, vote := range replies {
+		for _, skipped := range vote.Reply.SkippedKeys {
+			switch index := slices.IndexFunc(changes, func(held heldChange) bool { return held.Version == skipped.Version }); {
+			case index >= 0:
+				changes[index].wasSkipped = true
+			case !through.Less(skipped.Version):
+				changes = append(changes, heldChange{change: change{Key: skipped.Key, Version: skipped.Version}, wasSkipped: true})
+			}
+		}
+	}
+	return changes
+}
+
+// rereadSkippedKeys replaces those views that replies, which come from a quorum, cannot decide.
+func (c *coordinator) rereadSkippedKeys(keys []catalog.Key, views []view, replies quorum.Votes[*readReply]) error {
+	var indexes []int
+	for index, key := range keys {
+		if !findSkippedVersion(replies, key, views[index]).IsZero() {
+			indexes = append(indexes, index)
+		}
+	}
+	if indexes == nil || c.isRebuilding() {
+		return nil
+	}
+	return sched.TryEach(c.server.environment.Runtime, len(indexes), blobFetchConcurrency, func(position int) (err error) {
+		index := indexes[position]
+		views[index], err = c.readAllVoters(keys[index], findSkippedVersion(replies, keys[index], views[index]))
+		return err
+	})
+}
+
+// readAllVoters counts the voters that may be disk images only if no voter is silent.
+func (c *coordinator) readAllVoters(key catalog.Key, skippedVersion version.Version) (view, error) {
+	p := c.pollVoters(key, 0, dropAwaitsIntact).selectBelow(version.Highest)
+	if c.placement.HasQuorum(p.isTrusted) || len(p.silent) == 0 && c.placement.HasQuorum(p.votes.Contains) {
+		return p.evaluateVotes(c.placement)
+	}
+	c.recordUndecided(key, skippedVersion)
+	return view{}, rpc.Errorf(rpc.CodeUnreachable, "key=%v has no quorum of voters that have recovered it: silent_devices=%v", key, p.silent)
+}
