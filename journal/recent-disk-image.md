@@ -25,7 +25,9 @@ An attempt confirmed that: counting no uncleanly started disk as intact while a 
 `TestAcknowledgedObjectsSurviveCrashOfAllAndLossOfTwo` fail. `TestReadFromRecentImageWhileOtherHoldersAreDown` shows the open part.
 
 **Still open: some writes are not reinstated.** The protocol lists them. After a restricting change, the disks equal those of a write that was never
-acknowledged and must no longer take effect. That needs no disk fault, so it has precedence.
+acknowledged and must no longer take effect. That needs no disk fault, so it has precedence. A key that has changed has two acknowledged histories, and a collected blob is gone.
+A checkpoint or a move voids what absent handoffs or former voters hold. Accepting a void record could revive an object whose tombstone was reclaimed, and
+waiting for those nodes would let a dead one block its own replacement. `lost_writes_test.go` shows each case.
 
 **Tests.** `TestWritesThatAnImageLacksAreReinstated` (64 schedules), `TestRecoveryOfOneHolderReinstatesItsWrites`,
 `TestForgottenWriteDoesNotReplaceALaterOne`, `TestObjectsThatARecentImageLacksReturnWithTheOtherPrimaries`, and the simulated procedure `revert_to_recent_image`.

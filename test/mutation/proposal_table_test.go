@@ -3,7 +3,7 @@ package mutation_test
 var proposalGroups = []mutationGroup{
 	{[]string{"internal/domain/object", "internal/replication/register", "internal/domain/removal"}, []mutation{
 		{"internal-update-has-intent", "replication/register/intent.go", "m.ClusterVersion >= rpc.ClusterVersion3", "false"},
-		{"empty-voter-stores-skipped-key", "replication/register/partial_recovery.go", "!status.Reply.IsIntact", "false"},
+		{"activation-stores-skipped-key", "replication/register/replica.go", "r.addSkippedKeysLocked(batch, request.SkippedKeys)", ""},
 		{"disk-image-stores-skipped-key", "replication/register/partial_recovery.go",
 			" || mayBeDiskImage(c.server.environment.Maps.Current(), status.Device, status.Reply)", ""},
 		{"drop-ignores-disk-image", "replication/register/unclean_voters.go", "entry.UncleanIncarnation > status.ActiveIncarnation", "false"},
