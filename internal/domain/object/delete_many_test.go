@@ -70,6 +70,21 @@ func TestDeleteManySharesUpdatesAndWritesNoPage(t *testing.T) {
 	})
 }
 
+func TestCanceledDeleteManyKeepsPagedVersions(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		versions := f.putVersions(40, 0)
+		deletions := f.makeDeletions(versions)
+		for index := range deletions {
+			deletions[index].Input.Authorizer = &cancelingAuthorizer{checkCount: 1}
+		}
+		f.gateway.DeleteMany(deletions)
+		for _, deletion := range deletions {
+			checkCode(t, deletion.Err, CodeSlowDown)
+		}
+		f.checkVersions(versions)
+	})
+}
+
 // revokedAuthorizer refuses every request.
 type revokedAuthorizer struct{}
 
