@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"ringstore/internal/domain/object"
@@ -12,6 +13,9 @@ import (
 // defaultMaxRequestAge exceeds the longest wait for admission and the interval of a copy's spaces, which are both 20 s.
 const defaultMaxRequestAge = 25 * time.Second
 
+// ffmpegUserAgent names libavformat, which closes the connection after every upload, without waiting for the response.
+const ffmpegUserAgent = "Lavf/"
+
 var _ object.Cancelable = (*authorizer)(nil)
 
 // CheckCanceled implements object.Cancelable.
@@ -21,6 +25,9 @@ func (a *authorizer) CheckCanceled() error { return a.requester.request.checkCan
 func (r *request) checkCanceled() error {
 	switch err := r.exchange.CheckAbandoned(r.mayRunLong()); {
 	case errors.Is(err, http1.ErrClientClosed):
+		if strings.HasPrefix(r.header("user-agent"), ffmpegUserAgent) && r.exchange.Method == "PUT" {
+			return nil
+		}
 		return newError("RequestTimeout", "The client closed its side of the connection before the request was committed.")
 	case err != nil:
 		return newError(object.CodeSlowDown, "The request waited too long in the gateway, and was not committed. Retry it.")

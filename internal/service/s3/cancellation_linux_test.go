@@ -23,6 +23,7 @@ func TestDelayedRequests(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"closed-connection": testClosedConnection, "expired-request": testExpiredRequest, "long-work": testLongWork,
 		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
+		"ffmpeg-upload": testFFmpegUpload,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -140,4 +141,22 @@ func testLongWork(f *fixture) {
 	sendSlowly("POST", "?delete", "<Delete><Object><Key>key</Key></Object></Delete>", "200")
 	f.send("GET", "/key", "").expect("404 NoSuchKey")
 	sendSlowly("DELETE", "", "", "204")
+}
+
+func testFFmpegUpload(f *fixture) {
+	sendAndClose := func(maxRequestAge time.Duration, expected string) {
+		delayed, closed := *f, make(chan struct{})
+		delayed.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, func() { <-closed }}
+		delayed.startServer(ServerOptions{MaxRequestAge: maxRequestAge})
+		exchange := delayed.sendHeaders("PUT", "/key", "Content-Length: 5", "user-agent: Lavf/62.3.100")
+		exchange.write("video")
+		testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
+		time.Sleep(2 * maxRequestAge)
+		close(closed)
+		exchange.readReply().expect(expected)
+	}
+	sendAndClose(200*time.Millisecond, "503 SlowDown")
+	f.send("GET", "/key", "").expect("200", "original")
+	sendAndClose(0, "200")
+	f.send("GET", "/key", "").expect("200", "video")
 }

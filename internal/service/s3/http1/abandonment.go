@@ -33,10 +33,10 @@ func (e *Exchange) CheckAbandoned(mayRunLong bool) error {
 			e.mayWrite() && c.server.measurePauses()-e.initialPausedDuration > maxAge
 	}
 	switch {
-	case state.isClosed:
-		return ErrClientClosed
 	case e.isExpired:
 		return ErrRequestExpired
+	case state.isClosed:
+		return ErrClientClosed
 	}
 	return nil
 }
