@@ -11,6 +11,6 @@ A model tester found the first case below on a real cluster. Models found the ot
 | A failed write took effect after a revocation. | The check preceded the blob survey. Without a catalog lease, a quorum confirmed only the bucket's owner. | The check is repeated, and covers every tenant. | `TestRevocationDuringTheBlobSurveyPreventsReinstatement` |
 
 **Cost.** Until the first checkpoint of a ballot, a DELETE of an absent object writes a tombstone, also in a cluster that has never crashed.
-A coordinator without a catalog lease needs one round for each tenant to reinstate a write.
+A coordinator without a catalog lease needs [one more round](revision-confirmation-per-tenant.md) to reinstate a write.
 
 **Not bugs.** A read or a refused conditional write that saw the old value stays linearizable: the write with the unknown outcome follows it.

@@ -29,6 +29,9 @@ type Access struct {
 	Revision Revision
 }
 
+// AnyTenant, from rpc.ClusterVersion3, is the Tenant of an Access that a restricting change of any tenant voids.
+const AnyTenant = ^TenantID(0)
+
 // MakeRoute returns the Route to device in placement.
 func (m *Map) MakeRoute(placement ring.Placement, device ring.DeviceID) Route {
 	route := Route{Partition: placement.Partition, Epoch: placement.Epoch, Device: device, Revision: m.Revision}
@@ -94,6 +97,9 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 		return nil
 	}
 	required := bucket.Revision
+	if access.Tenant == AnyTenant {
+		required = max(required, m.LatestTenantRevision())
+	}
 	// The requester's tenant has its keys, and the owner has a quota.
 	for _, id := range [...]TenantID{access.Tenant, bucket.Tenant} {
 		if tenant := m.FindTenant(id); tenant != nil {

@@ -261,21 +261,13 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 }
 
 // confirmRevision fails if a quorum knows of a restricting change after revision, and the node may not.
-// A record does not name the tenant of its writer, so that takes a round for every tenant.
+// A record does not name the tenant of its writer, so the changes of all tenants count.
 func (c *coordinator) confirmRevision(key catalog.Key, revision catalog.Revision) error {
 	maps := c.server.environment.Maps
-	if maps.Current().FindBucket(key.Bucket()) == nil {
+	if maps.Current().FindBucket(key.Bucket()) == nil || maps.HoldsCatalogLease() {
 		return nil
 	}
-	for tenant := range maps.Current().AllTenants() {
-		if maps.HoldsCatalogLease() {
-			break
-		}
-		if err := c.confirmAccesses(key, []catalog.Access{{Tenant: tenant.ID, Revision: revision}}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.confirmAccesses(key, []catalog.Access{{Tenant: catalog.AnyTenant, Revision: revision}})
 }
 
 // collectAddedBlobs returns the inline blobs of record, and whether every blob that it adds to current is readable.

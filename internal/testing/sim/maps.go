@@ -42,6 +42,8 @@ type Source struct {
 	ReferenceOffset time.Duration
 	// KeepsCatalogLease means that the changes which the Source lacks have not returned yet.
 	KeepsCatalogLease bool
+	// LacksCatalogLease means that the lease has lapsed although the Source is current.
+	LacksCatalogLease bool
 	// IsFrozen means that the Source learns no further revision.
 	IsFrozen bool
 	// IsDisconnected means that the Source reaches no leader of the controllers.
@@ -82,7 +84,7 @@ func (s *Source) scheduleUpdate(next *catalog.Map, delay time.Duration) {
 
 // HoldsCatalogLease implements catalog.Source.
 func (s *Source) HoldsCatalogLease() bool {
-	return s.KeepsCatalogLease || s.current.Revision == s.publisher.latest.Revision
+	return s.KeepsCatalogLease || !s.LacksCatalogLease && s.current.Revision == s.publisher.latest.Revision
 }
 
 // IsConnected implements catalog.Source.
