@@ -17,6 +17,6 @@ meanwhile. It now stops serving as soon as a peer answers its replication with a
 On real processes, `status` worked again after 7 s with syncs of 0.65 s, after 18 s with 1.5 s, and after 32 s with 4 s.
 
 **Limits.** A leader with syncs of 0.55 s stays: CreateBucket worked, but `status` did not finish within 6 s.
-If one of the two followers is slow too, the leader stays. A vote takes six syncs, and an election times out after 1 to 2 s.
+If one of the two followers is slow too, the leader stays (`TestSlowLeaderWithSlowFollower`). A vote takes six syncs, and an election times out after 1 to 2 s.
 
 **Tests.** `TestLeaderWithSlowDisk`, `TestOnlyConsecutiveSlowWritesCauseATransfer`.

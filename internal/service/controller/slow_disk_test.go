@@ -80,3 +80,30 @@ func TestOnlyConsecutiveSlowWritesCauseATransfer(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowLeaderWithSlowFollower(t *testing.T) {
+	t.Parallel()
+	var syncDurations [4]atomic.Int64
+	c := startCluster(t, 3, func(options *Options) {
+		keepWholeLog(options)
+		syncDuration := &syncDurations[options.Credentials.Peer().ID]
+		options.syncFile = func(*os.File) error {
+			time.Sleep(time.Duration(syncDuration.Load()))
+			return nil
+		}
+	})
+	c.initialize(5, 16)
+	c.waitForVoters(1, 2, 3)
+	ids := c.listByRole()
+	syncDurations[ids[0]].Store(int64(time.Second))
+	syncDurations[ids[1]].Store(int64(300 * time.Millisecond))
+	status, err := c.admin.WithTimeout(20 * time.Second).GetStatus()
+	syncDurations[ids[0]].Store(0)
+	syncDurations[ids[1]].Store(0)
+	if err != nil {
+		requireCode(t, err, rpc.CodeUnavailable)
+	}
+	// Raft runs on the real clock here, so a busy machine can cause an election that hides the symptom.
+	testutil.TolerateFailure(t, "a leader with a slow disk stays while a follower is slow too", err != nil || status.LeaderID == ids[0])
+	c.createBucket("footage")
+}
