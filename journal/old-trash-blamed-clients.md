@@ -11,6 +11,14 @@
 **Failed attempt.** A full restore would need proof that the last write was the removal. `Record.Revision` is zero after a node's write, but also after a re-proposal,
 or after an `empty-trash` that follows a client's DELETE. Such a record equals one from a lag, so the two cannot be told apart.
 
+A second model checked this against the source of 20e8039, and found no other evidence:
+
+- The removal log has reference times, but stamps an outcome when its batch is stored. A pause makes that late by any amount, which would hide a DELETE.
+- An expiry and a client add a marker through the same `deleteCurrent`, and the next write of a node clears `Revision`. The log names the expired version,
+  not the marker, so it cannot rule out that a client replaced the marker.
+
+Any rule that restores these keys thus also revives some that a client deleted.
+
 **Cost.** The operator must decide.
 
 **Test.** The cases with a lag in `TestRestoreOfFormatVersion1`.
