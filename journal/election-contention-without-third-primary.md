@@ -1,4 +1,4 @@
-# Two primaries without a link still depose each other
+# Two primaries without a link deposed each other
 
 **Found by:** a model tester.
 
@@ -7,6 +7,14 @@ The second release answered with stale pages there.
 
 **Cause.** Contention ends only if a third primary can take over. Few ballots then last until a listing session has loaded.
 
-**Fix.** None was tried. The tester suggests delaying a repeated deposition of one device by about 1 s.
+**Fix.** From its third deposition in a row with gaps under 5 s, a primary waits 1.25 s before it takes over or delegates. A coordinator that is marked down is deposed at once.
 
-**Test.** `TestCutLinkBetweenTheLastTwoPrimaries`, which is expected to fail. It counts ballots, not failed requests.
+**Failed attempt.** Waiting only after a failed delegation starved a primary that was cut from both others, because those delegated to each other at once.
+
+**Result.** On 5 real nodes with two cut links, 2 of 42,566 listings failed before, and none of 64,462 after. With a dead node, neither build failed there; the simulation did before the fix.
+
+**Cost.** During such contention the slowest PUT took 2.7 s instead of 1.1 s, and the same clients completed a quarter fewer requests.
+
+**Still open.** A dead third primary that is not marked down is skipped only after 5 s within one ballot, so pages get 503 until the controllers mark it.
+
+**Tests.** `TestContendingPrimariesServeTheirRequests` and `TestCutLinkBetweenTheLastTwoPrimaries`. `TestContendingPrimariesWaitForSilentThirdPrimary` is expected to fail.
