@@ -58,6 +58,7 @@ var requestGroups = []mutationGroup{
 		{"eviction-keeps-handover", "domain/listing/handover.go", "return len(s.getUnappliedLocked()) == 0", "return true"},
 		{"split-is-still-due", "domain/listing/split.go", " || !s.isSplitDueLocked()", ""},
 		{"failed-shard-has-bounded-backlog", "domain/listing/feeder_timer.go", "f.isBacklogFullLocked(s)", "false"},
+		{"full-shard-refuses-new-keys", "replication/register/update.go", "feed.IsShardFull(input.Key)", "false"},
 		{"split-target-has-quorum", "domain/listing/split.go", "return id, err", "_ = err; return id, nil"},
 		{"third-primary-ends-contention", "replication/register/election_contention.go", "if previous == nil ||", "if true || previous == nil ||"},
 		{"relay-delivers-updates", "domain/listing/handover.go", "reply, err = s.relayHandover(", "reply = &handoverReply{}; _, err = s.relayHandover("},

@@ -97,8 +97,7 @@ func (s *shard) commitGeneration() {
 	if err == nil && s.isCompactionDueLocked() {
 		compacted = s.takeSnapshotLocked()
 	}
-	// Deletes and overwrites must reach the index of a full cluster, because checkpoints wait for them.
-	mayUseReserve := err == nil && (s.log.maxEntryCount == 0 || s.directory.entryCount <= s.log.maxEntryCount)
+	mayUseReserve := s.mayUseReserveLocked()
 	s.mutex.Unlock()
 
 	var isFull bool

@@ -72,6 +72,8 @@ type Feeder struct {
 	// overloadedShards is nil unless a shard that answers has kept a client waiting for maxClientDelay, or a failed one has a
 	// full backlog. It is replaced under mutex.
 	overloadedShards atomic.Pointer[map[shardKey]bool]
+	// fullShards holds the shards whose last reply had IsFull. It is replaced under mutex.
+	fullShards atomic.Pointer[map[shardKey]bool]
 
 	mutex    sync.Mutex
 	sequence uint64
@@ -136,8 +138,12 @@ func (f *Feeder) IsBacklogged() bool {
 
 // IsShardOverloaded implements register.Feed.
 func (f *Feeder) IsShardOverloaded(key catalog.Key) bool {
-	overloaded := f.overloadedShards.Load()
-	return overloaded != nil && key.Kind() == catalog.KindObject && (*overloaded)[f.findShardKey(key)]
+	return f.containsShard(f.overloadedShards.Load(), key)
+}
+
+// containsShard reports whether shards, which may be nil, has the shard of key.
+func (f *Feeder) containsShard(shards *map[shardKey]bool, key catalog.Key) bool {
+	return shards != nil && len(*shards) > 0 && key.Kind() == catalog.KindObject && (*shards)[f.findShardKey(key)]
 }
 
 // PublishRecord implements register.Feed. It ignores all but object keys. done is nil if no client

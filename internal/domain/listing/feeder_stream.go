@@ -81,8 +81,8 @@ type stream struct {
 	flushAt  time.Time
 	// attempt is nil unless a request is in flight.
 	attempt *feedAttempt
-	// isCongested is that of the last reply.
-	isCongested bool
+	// isCongested and isFull are those of the last reply.
+	isCongested, isFull bool
 	// isBusy means that a request or a search for the coordinator is in progress.
 	isBusy, isActive bool
 	// hasFailed means that the shard has been unavailable since its last reply. No client waits for it.
@@ -365,6 +365,7 @@ func (f *Feeder) applyErrorLocked(s *stream, err error) {
 
 func (f *Feeder) applyReplyLocked(s *stream, batch []*change, reply *feedReply, now time.Time) {
 	s.failureCount, s.hasFailed, s.missingAt, s.isCorrupt, s.isCongested = 0, false, time.Time{}, false, reply.IsCongested
+	s.isFull = reply.IsFull
 	var unsent []*change
 	for len(s.acknowledged) > 0 {
 		if oldest := s.acknowledged[0]; oldest.session != reply.Session {

@@ -31,6 +31,7 @@ func (f *Feeder) runTimer() {
 			}
 			return !s.isActive
 		})
+		f.updateFullShardsLocked()
 		isRunning = !f.isClosed && (f.Backlog() > 0 || len(f.activeStreams)+len(f.announcements) > 0)
 		f.isTimerRunning = isRunning
 		f.unlockAndNotify()

@@ -139,6 +139,8 @@ type feedReply struct {
 	IsCongested bool
 	// HoldsHints is false if the shard has ignored the hints of the request.
 	HoldsHints bool
+	// IsFull, from rpc.ClusterVersion3, asks the node to refuse the writes that would add a name to the shard.
+	IsFull bool
 }
 
 // scanRequest asks for at most Limit items of one view from the name From on.

@@ -1037,8 +1037,8 @@ func (z *createRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *feedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Next.Name)
@@ -1058,6 +1058,7 @@ func (z *feedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.CommittedGeneration)
 	o = msgp.AppendBool(o, z.IsCongested)
 	o = msgp.AppendBool(o, z.HoldsHints)
+	o = msgp.AppendBool(o, z.IsFull)
 	return
 }
 
@@ -1160,6 +1161,14 @@ func (z *feedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1174,7 +1183,7 @@ func (z *feedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *feedReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + z.MinObserved.Msgsize() + z.Observed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Next.Name) + msgp.Uint64Size + z.MinObserved.Msgsize() + z.Observed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

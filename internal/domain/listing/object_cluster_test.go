@@ -27,9 +27,13 @@ type objectCluster struct {
 }
 
 func newObjectCluster(t *testing.T, seed uint64) *objectCluster {
+	return newObjectClusterWithCatalog(t, seed, catalogtest.Options{SpareNodeCount: 1, PartitionCount: testPartitionCount})
+}
+
+func newObjectClusterWithCatalog(t *testing.T, seed uint64, options catalogtest.Options) *objectCluster {
 	c := &objectCluster{t: t, sizes: map[string]int64{}, servers: map[*registertest.Node]*Server{}}
 	c.Cluster = registertest.NewCluster(registertest.Options{
-		Seed: seed, Machine: &object.Machine{}, Catalog: catalogtest.Options{SpareNodeCount: 1, PartitionCount: testPartitionCount},
+		Seed: seed, Machine: &object.Machine{}, Catalog: options,
 		NewFeed: func(node *registertest.Node) register.Feed {
 			return NewFeeder(node.Environment, node.Records, node.Records)
 		},

@@ -92,6 +92,7 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 		Next: s.header.Next, MinObserved: s.feed.minObserved, Observed: s.observeVersion(),
 		Session: s.feed.sessionID, Generation: s.log.generation, CommittedGeneration: s.log.committedGeneration,
 		IsCongested: s.exceedsLimitsLocked(congestionDivisor), HoldsHints: call.request.IsSplitCopy || s.acceptsHintsLocked(),
+		IsFull: s.isFullLocked(),
 	}
 	if !reply.HoldsHints {
 		updates = slices.DeleteFunc(slices.Clone(updates), func(change update) bool { return change.isHint() })

@@ -73,6 +73,8 @@ type Feed interface {
 	IsBacklogged() bool
 	// IsShardOverloaded reports whether client writes to key must be refused until its part of the index catches up.
 	IsShardOverloaded(key catalog.Key) bool
+	// IsShardFull reports whether client writes that create key must be refused until its part of the index has space.
+	IsShardFull(key catalog.Key) bool
 }
 
 // Authorizer keeps the authorization of a client request current. It is nil for internal work.

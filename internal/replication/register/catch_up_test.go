@@ -211,6 +211,8 @@ func (*boundedFeed) IsBacklogged() bool { return false }
 
 func (*boundedFeed) IsShardOverloaded(catalog.Key) bool { return false }
 
+func (*boundedFeed) IsShardFull(catalog.Key) bool { return false }
+
 type fedCluster struct {
 	*scriptedCluster
 	capacity int

@@ -275,7 +275,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 			Key: update.Key, Command: update.Command, Current: d.record.State, WrittenAt: d.record.WrittenAt, Version: d.version,
 			Map: m, ClusterTime: clusterTime, ReferenceTime: now, Caller: update.caller,
 		}
-		if err := d.applyCommand(c.server.machine, input, update); err != nil {
+		if err := d.applyCommand(c.server.machine, c.server.feed, input, update); err != nil {
 			return err
 		}
 	}
@@ -288,7 +288,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	return nil
 }
 
-func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate) error {
+func (d *draft) applyCommand(machine Machine, feed Feed, input Input, update *queuedUpdate) error {
 	outcome, err := machine.Apply(input)
 	if rpc.HasUnknownOutcome(err) {
 		err = rpc.Errorf(rpc.CodeInvalid, "apply command to key=%v: %v", input.Key, err)
@@ -301,6 +301,10 @@ func (d *draft) applyCommand(machine Machine, input Input, update *queuedUpdate)
 	if len(outcome.Next.Value) > MaxValueSize || len(outcome.Result) > maxResultSize {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d or result_size=%d exceeds %d or %d bytes",
 			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize, maxResultSize)
+	}
+	createsKey := input.Current.IsTombstone && !outcome.Next.IsTombstone
+	if createsKey && !update.isInternal() && update.RetryBound.IsZero() && feed.IsShardFull(input.Key) {
+		return rpc.Errorf(rpc.CodeOverloaded, "the listing index has no space for key=%v", input.Key)
 	}
 	if update.isInternal() {
 		if err := d.addInternalChange(input.Map); err != nil {

@@ -218,5 +218,6 @@ func (discardingFeed) AnnounceProposal(catalog.Key, version.Version)         {}
 func (discardingFeed) PublishKeys(ring.PartitionID, []catalog.Key)           {}
 func (discardingFeed) WaitUntilFed(ring.PartitionID, time.Time) (bool, bool) { return true, false }
 func (discardingFeed) HasDropped(ring.PartitionID) bool                      { return false }
+func (discardingFeed) IsShardFull(catalog.Key) bool                          { return false }
 func (discardingFeed) IsShardOverloaded(catalog.Key) bool                    { return false }
 func (discardingFeed) IsBacklogged() bool                                    { return false }
