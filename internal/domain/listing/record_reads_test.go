@@ -2,6 +2,7 @@ package listing
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,4 +57,36 @@ func TestChangeInVersionPageStaysVisible(t *testing.T) {
 		return err
 	})
 	runTask(t, c.daemon.Process, func() error { return compareSizes(testutil.MustSucceed(listSizes(c.client, MaxPageSize)), nil) })
+}
+
+func TestChangeInUploadPageStaysVisible(t *testing.T) {
+	// So many uploads with these attributes spill to a page.
+	const uploadCount = 8
+	attributes := object.Attributes{Headers: []object.Header{{Name: "name", Value: strings.Repeat("a", 4000)}}}
+	c, target := newObjectCluster(t, 1), makeTarget("key")
+	runTask(t, c.gateway.Process, func() error {
+		var uploadID string
+		for range uploadCount {
+			uploadID = testutil.MustSucceed(c.objects.CreateUpload(object.CreateUploadInput{Target: target, Attributes: attributes})).UploadID
+		}
+		part := testutil.MustSucceed(c.objects.UploadPart(object.UploadPartInput{
+			Target: target, UploadID: uploadID, PartNumber: 1, Payload: makePayload(),
+		}))
+		c.gateway.Process.Sleep(hintLifetime)
+		c.Network.Intercept = dropFeedRequests
+		_, err := c.objects.CompleteUpload(object.CompleteUploadInput{
+			Target: target, UploadID: uploadID, Parts: []object.CompletedPart{{Number: 1, ETag: part.ETag}},
+		})
+		return err
+	})
+	runTask(t, c.daemon.Process, func() error {
+		page, err := c.client.ListUploads(Query{Bucket: testBucket, MaxKeys: MaxPageSize}, "")
+		if err == nil && len(page.Uploads) != uploadCount-1 {
+			return fmt.Errorf("upload_count=%d, expected %d", len(page.Uploads), uploadCount-1)
+		}
+		return err
+	})
+	runTask(t, c.daemon.Process, func() error {
+		return compareSizes(testutil.MustSucceed(listSizes(c.client, MaxPageSize)), map[string]int64{"key": 1})
+	})
 }
