@@ -107,9 +107,11 @@ func (w *watchdog) isStalled() bool {
 
 func (w *watchdog) isDelayed(class callClass) bool { return w.classes[class].isDelayed.Load() }
 
-// admitRead keeps the requests that wait for a hung disk from using up the request limits of the process.
+// admitRead keeps the requests that wait for a hung disk from using up the request limits of the process. It also
+// counts the uses of the index, because the readers of one block wait inside Pebble for a single system call.
 func (w *watchdog) admitRead() error {
-	if w.isDelayed(readCall) && w.classes[readCall].waitingCount.Load() >= maxDelayedRequestCount {
+	if w.isDelayed(readCall) && (w.classes[readCall].waitingCount.Load() >= maxDelayedRequestCount ||
+		w.life.useCount.Load()&^stoppedBit >= maxCallCount+maxDelayedRequestCount) {
 		return fmt.Errorf("%w: read_count=%d wait for the disk", ErrOverloaded, maxDelayedRequestCount)
 	}
 	return nil

@@ -21,6 +21,7 @@ var hangGroups = []mutationGroup{
 		{"hang-of-reads-ends-coordination", "replication/register/election.go", "case status.HasDelayedReads:", "case false:"},
 		{"hang-bounds-accepts", "replication/register/delayed_reads.go", "acceptCount > maxDelayedAcceptCount", "false"},
 		{"hang-bounds-fetches", "replication/register/delayed_reads.go", "fetchCount > maxDelayedFetchCount", "false"},
+		{"hang-bounds-routed-requests", "replication/register/delayed_reads.go", "blockedCount > maxBlockedCount", "blockedCount < 0"},
 		{"hang-spares-heartbeat", "replication/register/changes.go", "if checkpoint.Less", "r.findHighestBallot()\nif checkpoint.Less"},
 		{"state-failure-ends-coordination", "replication/register/server.go", "s.CheckCatalog != nil", "false"},
 		{"down-mark-needs-leader", "cluster/catalog/source.go", "e.Maps.IsConnected()", "true"},

@@ -108,8 +108,8 @@ func (s *Server) handleFindBucket(caller rpc.Peer, request *bucketRequest) (*buc
 	}
 	reply := &bucketReply{}
 	for _, d := range s.devices.ListValues() {
-		// A device that is superseded or fails gives no answer, and so counts for no quorum.
-		if m.CheckIncarnation(catalog.Route{Device: d.ID}, d.Incarnation) != nil {
+		// A device that is superseded, fails or hangs gives no answer, and so counts for no quorum.
+		if m.CheckIncarnation(catalog.Route{Device: d.ID}, d.Incarnation) != nil || d.Store.Status().HasDelayedReads {
 			continue
 		}
 		if partitions, err := d.findBucketPartitions(bucket); err == nil {

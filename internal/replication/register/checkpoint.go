@@ -40,7 +40,7 @@ func areAllReachable(environment catalog.Environment, m *catalog.Map, devices ri
 
 func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 	m, reply := s.environment.Maps.Current(), &workReply{}
-	for _, r := range s.listReplicas(func(r *replica) bool { return r.coordinator.Load() != nil }) {
+	for _, r := range s.listReplicas(func(r *replica) bool { return holdsBallot(r) && !r.isBlockedByRead() }) {
 		placement, _ := m.FindPlacement(r.partition)
 		r.mutex.Lock()
 		latest, checkpoint, isRequested := r.highest, r.state.Markers.CompleteThrough, r.needsCheckpoint

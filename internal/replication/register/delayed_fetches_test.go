@@ -47,25 +47,34 @@ func TestFetchesAreBoundedOnlyBehindHungRead(t *testing.T) {
 }
 
 func TestStatusRequestsBehindHungRead(t *testing.T) {
+	const refusalCount = 10
 	r, m := newTestReplica(t), catalogtest.NewMap(catalogtest.Options{PartitionCount: 1})
-	r.device.Store = delayedStore{r.device.Store}
-	server := &Server{environment: catalog.Environment{Maps: fixedSource{m: m}}}
+	server, store := &Server{environment: catalog.Environment{Maps: fixedSource{m: m}}}, r.device.Store
 	server.devices.SetValue(1, r.device)
 	request := makeBallotHeader(1)
 	request.Route = m.MakeRoute(testPlacement, 1)
-	results := make(chan error, 2*maxDelayedFetchCount)
-	r.mutex.Lock()
-	for range cap(results) {
-		go func() {
-			_, err := server.handleStatus(rpc.NodePeer(1), &request)
-			results <- err
-		}()
+	results := make(chan error, maxBlockedCount+refusalCount)
+	requestStatus := func() {
+		_, err := server.handleStatus(rpc.NodePeer(1), &request)
+		results <- err
 	}
-	time.Sleep(time.Second)
-	refusalCount := len(results)
-	r.mutex.Unlock()
-	testutil.ExpectFailure(t, "status requests wait without a bound behind a hung read", refusalCount == 0)
-	for range cap(results) {
+	// The second hang has the same bound as the first.
+	for range 2 {
+		r.device.Store = delayedStore{store}
+		r.mutex.Lock()
+		for range cap(results) {
+			go requestStatus()
+		}
+		testutil.WaitUntil(t, 20*time.Second, "the excess is refused", func() bool { return len(results) >= refusalCount })
+		for range refusalCount {
+			RequireCode(t, <-results, rpc.CodeUnreachable)
+		}
+		r.mutex.Unlock()
+		for range maxBlockedCount {
+			RequireCode(t, <-results, 0)
+		}
+		r.device.Store = store
+		requestStatus()
 		RequireCode(t, <-results, 0)
 	}
 }

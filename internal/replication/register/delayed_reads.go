@@ -23,3 +23,29 @@ func (d *device) checkFetchCount(fetchCount int32) error {
 	}
 	return nil
 }
+
+// maxBlockedCount bounds the requests of all methods that one delay of the reads admits to locked replicas.
+const maxBlockedCount = 1024
+
+// isBlockedByRead reports whether r.mutex is held while the reads of the device are delayed. It does not wait for the mutex.
+func (r *replica) isBlockedByRead() bool {
+	if r.mutex.TryLock() {
+		r.mutex.Unlock()
+		return false
+	}
+	return r.device.Store.Status().HasDelayedReads
+}
+
+// checkBlockedCount is checkAcceptCount for every request with a Route. After rpc.CodeUnreachable, the caller uses another device.
+func (r *replica) checkBlockedCount() error {
+	d := r.device
+	if r.isBlockedByRead() {
+		blockedCount := d.blockedCount.Add(1)
+		if blockedCount > maxBlockedCount {
+			return rpc.Errorf(rpc.CodeUnreachable, "partition=%v waits for a read from device=%d", r.partition, d.ID)
+		}
+	} else if d.blockedCount.Load() > 0 && !d.Store.Status().HasDelayedReads {
+		d.blockedCount.Store(0)
+	}
+	return nil
+}

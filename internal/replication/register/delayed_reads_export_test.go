@@ -1,8 +1,12 @@
 package register
 
 import (
+	"errors"
+
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
 )
 
 type delayedStore struct{ storage.Store }
@@ -26,4 +30,11 @@ func (s *Server) LockReplica(device ring.DeviceID, partition ring.PartitionID) (
 	r := d.getReplica(partition)
 	r.mutex.Lock()
 	return r.mutex.Unlock
+}
+
+// ServeNodeRequests calls the handlers that visit the replicas of all devices.
+func (s *Server) ServeNodeRequests(bucket catalog.BucketID) error {
+	_, workErr := s.handleListWork(rpc.NodePeer(s.node), nil)
+	_, bucketErr := s.handleFindBucket(rpc.NodePeer(s.node), &bucketRequest{Bucket: bucket})
+	return errors.Join(workErr, bucketErr)
 }

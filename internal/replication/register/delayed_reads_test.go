@@ -51,3 +51,14 @@ func TestChangedReplicasAreListedDuringHungRead(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeRequestsAreAnsweredDuringHungRead(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.requireCoordinator(1)
+	server, results := c.Node(1).Server, make(chan error, 1)
+	server.DelayReads(1, 0)
+	t.Cleanup(server.LockReplica(1, hotPartition))
+	go func() { results <- server.ServeNodeRequests(firstKey.Bucket()) }()
+	testutil.WaitUntil(t, 20*time.Second, "the handlers return", func() bool { return len(results) > 0 })
+	c.requireNoError(<-results)
+}

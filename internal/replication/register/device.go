@@ -47,6 +47,8 @@ type device struct {
 	acceptCount atomic.Int32
 	// fetchCount counts the calls of Server.handleFetch in progress.
 	fetchCount atomic.Int32
+	// blockedCount counts the requests that have found their replica locked since the reads of the Store became delayed.
+	blockedCount atomic.Int64
 	// isAdded and isRemoved are set by Server.LoadDisk and Server.RemoveDisk.
 	isAdded   bool
 	isRemoved atomic.Bool

@@ -152,6 +152,9 @@ func (s *Server) checkRoute(caller rpc.Peer, route catalog.Route) (destination, 
 		return destination{}, err
 	}
 	r := d.getReplica(route.Partition)
+	if err := r.checkBlockedCount(); err != nil {
+		return destination{}, err
+	}
 	s.suspendForRebuild(m, placement, r)
 	r.recordJointPrimaries(placement)
 	return destination{replica: r, m: m, placement: placement}, nil
