@@ -49,8 +49,11 @@ func (s Samples) addMetric(name, help string, valueType prometheus.ValueType, va
 	s.metrics <- metric
 }
 
-// sourceSet is an unchecked prometheus.Collector. Its keys have the type *func(Samples).
-type sourceSet struct{ sync.Map }
+// sourceSet is an unchecked prometheus.Collector.
+type sourceSet struct {
+	mutex      sync.Mutex
+	collectors []*func(Samples)
+}
 
 var getSources = sync.OnceValue(func() *sourceSet {
 	sources := new(sourceSet)
@@ -61,13 +64,24 @@ var getSources = sync.OnceValue(func() *sourceSet {
 func (*sourceSet) Describe(chan<- *prometheus.Desc) {}
 
 func (s *sourceSet) Collect(metrics chan<- prometheus.Metric) {
-	for collect := range s.Range {
-		(*collect.(*func(Samples)))(Samples{metrics: metrics})
+	// A snapshot never has both a source and its replacement, whose duplicate metrics would fail the scrape.
+	s.mutex.Lock()
+	collectors := slices.Clone(s.collectors)
+	s.mutex.Unlock()
+	for _, collect := range collectors {
+		(*collect)(Samples{metrics: metrics})
 	}
 }
 
 // RegisterSource calls collect at each scrape of the default registry until unregister is called.
 func RegisterSource(collect func(Samples)) (unregister func()) {
-	getSources().Store(&collect, nil)
-	return func() { getSources().Delete(&collect) }
+	s := getSources()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.collectors = append(s.collectors, &collect)
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.collectors = slices.DeleteFunc(s.collectors, func(other *func(Samples)) bool { return other == &collect })
+	}
 }
