@@ -31,12 +31,13 @@ type deviceOpener struct {
 	// mountPoints maps each directory that has opened to its mount point at that time.
 	mountPoints *sync.Map
 	// mustWait, unless it is nil, reports whether an opening continues after stallTimeout.
+	// Once it is false, an opening that makes progress has only stallTimeout left.
 	mustWait func() bool
 	// mustStayOpen is the storage.Options.MustWait of each device.
 	mustStayOpen func() bool
 }
 
-// openAll fails only if no device opens, so that one dead or hung disk does not keep the others down.
+// openAll fails only if no device opens, so that one dead, hung or slow disk does not keep the others down.
 // It passes the openResult.lateClose of each abandoned opening to awaitClose. It abandons none until a device opens or ctx ends.
 func (o deviceOpener) openAll(
 	ctx context.Context, settings []config.Device, awaitClose func(string, <-chan struct{}),
@@ -100,29 +101,39 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 			slog.Warn("a hung disk answers again", "directory", setting.Directory, "error", err)
 		}
 	}()
-	for silentCount := 0; ; {
+	abandon := func(reason string) openResult {
+		close(abandoned)
+		paths := fmt.Sprintf("directory=%q", setting.Directory)
+		if setting.IndexDirectory != "" {
+			paths += fmt.Sprintf(" index_directory=%q", setting.IndexDirectory)
+		}
+		return openResult{err: fmt.Errorf("open device: %s: %s for %v", paths, reason, o.stallTimeout), lateClose: closed}
+	}
+	ticks := time.Tick(o.stallTimeout / stallIntervalCount)
+	for silentCount, delayCount := 0, 0; ; {
 		select {
 		case result := <-opened:
 			return result
 		case <-progress:
 			silentCount = 0
-		case <-time.After(o.stallTimeout / stallIntervalCount):
+		case <-ticks:
 			silentCount++
-			if silentCount < stallIntervalCount {
-				continue
-			}
-			if o.mustWait != nil && o.mustWait() {
-				if silentCount%stallIntervalCount == 0 {
-					slog.Warn("waiting for a disk that does not answer", "directories", setting.ListDirectories())
+			if o.mustWait != nil {
+				if o.mustWait() {
+					if silentCount%stallIntervalCount == 0 {
+						slog.Warn("waiting for a disk that does not answer", "directories", setting.ListDirectories())
+					}
+					continue
 				}
-				continue
+				delayCount++
 			}
-			close(abandoned)
-			paths := fmt.Sprintf("directory=%q", setting.Directory)
-			if setting.IndexDirectory != "" {
-				paths += fmt.Sprintf(" index_directory=%q", setting.IndexDirectory)
+			// The first interval of each count can be incomplete.
+			if silentCount > stallIntervalCount {
+				return abandon("the disk has not answered")
 			}
-			return openResult{err: fmt.Errorf("open device: %s: the disk has not answered for %v", paths, o.stallTimeout), lateClose: closed}
+			if delayCount > stallIntervalCount {
+				return abandon("the device will start later, because it has delayed the node")
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,27 +11,30 @@ import (
 	"ringstore/internal/testing/testutil"
 )
 
-func TestSlowDiskDelaysOtherDevices(t *testing.T) {
+func TestSlowDiskDoesNotBlockOtherDevices(t *testing.T) {
 	t.Parallel()
 	opener, directory := newTestOpener(3*time.Second), createHungDirectory(t)
 	opener.mustStayOpen = func() bool { return true }
 	writer := testutil.MustSucceed(os.OpenFile(filepath.Join(directory, "identity.json"), os.O_RDWR, 0))
+	defer writer.Close()
 	settings := []config.Device{{Name: "hung", Directory: directory}, {Name: "healthy", Directory: t.TempDir()}}
 	var devices []*device
+	var abandoned []string
 	results := make(chan error, 1)
 	go func() {
 		var err error
-		devices, err = opener.openAll(t.Context(), settings, func(string, <-chan struct{}) {})
+		devices, err = opener.openAll(t.Context(), settings, func(name string, _ <-chan struct{}) { abandoned = append(abandoned, name) })
 		results <- err
 	}()
-	// Each byte completes one slow read of the identity file.
-	for range 30 {
+	testutil.WaitUntil(t, time.Minute, "openAll returns while the slow disk makes progress", func() bool {
+		// Each byte completes one slow read of the identity file.
 		time.Sleep(opener.stallTimeout / 10)
 		testutil.MustSucceed(writer.WriteString(" "))
-	}
-	isWaiting := len(results) == 0
-	testutil.RequireNoError(t, writer.Close())
+		return len(results) > 0
+	})
 	testutil.RequireNoError(t, <-results)
 	testutil.RequireNoError(t, devices[0].store.Close())
-	testutil.ExpectFailure(t, "a slow disk delays the start of a healthy device for 3 stall timeouts", isWaiting)
+	if names := strings.Join(abandoned, ","); names != "hung" {
+		t.Errorf("abandoned=%q, expected a later start of the slow device", names)
+	}
 }
