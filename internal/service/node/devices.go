@@ -137,6 +137,13 @@ func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 	if err := m.disks.acknowledgeLosses(ctx, acknowledgers); err != nil {
 		return err
 	}
+	m.closeOmittedDevices()
+	m.hasStarted.Store(true)
+	return nil
+}
+
+// closeOmittedDevices closes the devices that m.disks lacks. The node does not serve requests yet.
+func (m *deviceManager) closeOmittedDevices() {
 	for _, d := range m.listRunning() {
 		if slices.ContainsFunc(m.disks.ListDisks(), func(disk register.Disk) bool { return disk.ID == d.ID }) {
 			continue
@@ -147,8 +154,6 @@ func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
 		unlock, _ := m.lockDevice(d.setting.Name)
 		go m.closeStore(d, unlock, !d.hasFailed())
 	}
-	m.hasStarted.Store(true)
-	return nil
 }
 
 func isStartRetryable(err error) bool {

@@ -15,7 +15,6 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
@@ -71,15 +70,15 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 
 	c, mux := newClients(connection, settings.S3), rpc.NewMux()
 	c.Blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
-	services, err := NewServices(Dependencies{
+	services, err := disks.loadServices(Dependencies{
 		Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
-		Disks: disks.ListDisks(), GetUsage: c.Listings.GetUsage,
-		PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
-	}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, listing.ServerOptions{}, mux)
+		GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
+	}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, mux)
 	if err != nil {
 		return err
 	}
 	defer services.Close()
+	devices.closeOmittedDevices()
 	records := services.Records
 	records.CheckCatalog = connection.Follower.CheckStateDirectory
 	devices.services = services
