@@ -26,3 +26,18 @@ func TestHangInLossAcknowledgementOmitsDisk(t *testing.T) {
 		time.Sleep(time.Hour)
 	})
 }
+
+// The test uses real time, because the clock of synctest does not advance while a goroutine waits in sync.OnceFunc.
+func TestLossAcknowledgementWaitsForOnlyDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test waits for diskStallTimeout")
+	}
+	t.Parallel()
+	environment := catalog.Environment{Runtime: sched.System{}}
+	disks := &DiskSet{environment: environment, witness: newWitness(environment, 1)}
+	disks.addDisk(register.Disk{ID: 1, Store: memstore.New(sched.System{}, memstore.Options{})})
+	err := disks.acknowledgeLosses(t.Context(), map[ring.DeviceID]func(){1: func() { time.Sleep(diskStallTimeout + time.Second) }})
+	if started := disks.ListDisks(); err != nil || len(started) != 1 {
+		t.Errorf("started=%v error=%v, expected device=1", started, err)
+	}
+}
