@@ -10,5 +10,17 @@
 
 **Test.** `TestFetchesAreBoundedOnlyBehindHungRead`.
 
-**Still open.** A second model tester reached the same limit in 35 to 60 s with listings, whose `register.status` requests wait for that mutex too.
-No fix was tried. `TestStatusRequestsBehindHungRead` is expected to fail.
+## Other requests
+
+**Found by** a second model tester, who reached the same limit in 35 to 60 s with listings.
+
+**Cause.** `register.status`, like most handlers, waits for that mutex too. Lookups of one index block wait inside Pebble for a single system call, where the watchdog did not count them.
+
+**Fix.** During one delay, `checkRoute` admits 1,024 requests to locked replicas, and answers the rest as an unreachable device would. `register.list_work` omits such replicas, and
+`register.find_bucket` omits the device. `admitRead` also counts the uses of the index.
+
+**Rerun.** Six nodes, no controllers, hung reads on a FUSE disk, 1,200 listings per second: after 50 s the node had 25,318 active requests before the fix, and 2,114 with it.
+
+**Cost.** One `TryLock` for each request, and one `Status` if that fails.
+
+**Tests.** `TestStatusRequestsBehindHungRead`, `TestNodeRequestsAreAnsweredDuringHungRead`, `TestLookupsOfOneHungIndexBlockAreBounded`.

@@ -9,3 +9,12 @@
 **Cost.** Meanwhile, requests that wait for the disk end only by their deadlines. A device that failed before the node noticed the outage still waits for the controllers, like any start.
 
 **Test.** `TestMustWaitPostponesStall`.
+
+**Still open.** A device whose 15 s ended before the controllers failed stays offline until they return. `TestHungDeviceRestartsWithoutControllers` is expected to fail.
+A model examined three fixes by reading, and built none:
+
+| Option | Why it was rejected |
+|---|---|
+| Reopen with the same incarnation | The start request is where the controllers learn of lost data, and a new incarnation invalidates the votes and receipts of the closed store. The directory was also unlocked, so another process may have started from it |
+| Let the node choose the next incarnation | Peers accept only the one in their catalog, and the controllers may have issued the same number to another process |
+| Never close a hung device | Its waiting requests would never end, nor would the node's tasks that wait for a `replica.mutex`, even with controllers |

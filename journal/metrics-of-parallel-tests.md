@@ -8,4 +8,10 @@
 
 **Fix.** The test runs alone. Its assertions are unchanged.
 
-**Lead.** A second model noted that `sync.Map.Range` is no snapshot. So one scrape that spans a controller's restart after a quarantine could get status 500. That was not reproduced.
+## The same cause in a controller
+
+**Found by** a second model, by reading: `sync.Map.Range` is no snapshot, so a scrape that spans a controller's restart after a quarantine could get status 500.
+
+**Fix.** A scrape copies the list of sources first.
+
+**Test.** `TestScrapeOmitsReplacementOfCollectedSource` got 500 without the fix. It was not reproduced on a real controller.

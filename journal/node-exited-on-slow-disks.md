@@ -8,4 +8,4 @@
 
 **Cost.** A node whose disks all hang stays running without being ready.
 
-**Test.** `TestNodeWaitsForItsOnlyDisk`.
+**Tests.** `TestNodeWaitsForItsOnlyDisk`, and for the later steps of a start `TestInitialStartIsRepeatedUntilOnlyDiskAnswers` and `TestLossAcknowledgementWaitsForOnlyDisk`.

@@ -4,6 +4,20 @@
 
 **Cause.** Only some steps of the opening reported progress, so several syncs in a row counted as 15 s of silence.
 
-**Fix.** During the opening, every slow system call that returns reports progress. A node's start therefore waits for such a disk.
+**Fix.** During the opening, every slow system call that returns reports progress.
 
 **Test.** `TestSlowCallOfOpenShowsProgress`.
+
+## The node then waited for that disk
+
+**Found by** a model tester. With syncs of 10 s on one disk, the whole node stayed down.
+
+**Cause.** An opening that made progress had no timeout.
+
+**Fix.** A node's start abandons an opening 15 s after another device has opened. The device restarts as after a hang, and that opening only needs progress.
+
+**Rerun.** With one such FUSE disk and one healthy disk, the node was ready after 16 s.
+
+**Cost.** A healthy device that needs 15 s more than another opens twice, and is offline meanwhile although its node is ready.
+
+**Test.** `TestSlowDiskDoesNotBlockOtherDevices`.

@@ -1,0 +1,11 @@
+# A device that failed to load ended its node
+
+**Found by** a model, as a lead, and reproduced in the test.
+
+**Cause.** `NewServices` reads the replicas, repair progress and removal log of all devices, and the node exited on its first error. A damaged index block would repeat that at every start.
+
+**Fix.** The node closes the failed device and loads the others again. It exits only if none remains.
+
+**Cost.** The healthy devices are read again for each one that fails.
+
+**Test.** `TestDiskThatFailsToLoadIsOmitted` fails the disk at each iterator of the load.
