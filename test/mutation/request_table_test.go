@@ -60,7 +60,7 @@ var requestGroups = []mutationGroup{
 		{"failed-shard-has-bounded-backlog", "domain/listing/feeder_timer.go", "f.isBacklogFullLocked(s)", "false"},
 		{"full-shard-refuses-new-keys", "replication/register/update.go", "feed.IsShardFull(input.Key)", "false"},
 		{"split-target-has-quorum", "domain/listing/split.go", "return id, err", "_ = err; return id, nil"},
-		{"third-primary-ends-contention", "replication/register/election_contention.go", "if previous == nil ||", "if true || previous == nil ||"},
+		{"third-primary-ends-contention", "replication/register/election_contention.go", "if !isContended ||", "if true || !isContended ||"},
 		{"relay-delivers-updates", "domain/listing/handover.go", "reply, err = s.relayHandover(", "reply = &handoverReply{}; _, err = s.relayHandover("},
 		{"handover-waits-during-overload", "domain/listing/handover.go", "rpc.GetCode(err) == rpc.CodeOverloaded", "false"},
 		{"listing-asks-former-coordinator", "domain/listing/handover.go", "!slices.Contains(devices, former)", "false"},
