@@ -24,6 +24,26 @@ func TestTricklingTransferYieldsToAnotherTenant(t *testing.T) {
 	})
 }
 
+func TestBriefWaitAbortsOnlySilentTransfer(t *testing.T) {
+	for byteCount, isAbortExpected := range map[int]bool{100 << 10: false, 0: true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := NewController(Limits{MaxBufferedBytes: mebibyte})
+			slow, _ := startRequest(c, busyTenant, mebibyte)
+			time.AfterFunc(7*time.Second, func() { startRequest(c, quietTenant, mebibyte) })
+			slow.BeginClientCall()
+			for range 9 {
+				time.Sleep(time.Second)
+				if byteCount > 0 {
+					slow.EndClientCall(byteCount)
+					slow.BeginClientCall()
+				}
+			}
+			slow.Release()
+			checkEqual(t, "is aborted", slow.isAborted.Load(), isAbortExpected)
+		})
+	}
+}
+
 func TestShrinkMemoryAdmitsWaiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController(Limits{MaxBufferedBytes: 4 * mebibyte})
