@@ -114,6 +114,7 @@ func testCppKeepAlive(f *fixture) {
 		copied := delayed.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key", "user-agent: "+userAgent)
 		copied.expect("200", "<CopyObjectResult")
 		checkEqual(f, "has the response started early for "+userAgent, copied.header.Get("content-length") == "", expected)
+		checkEqual(f, "is proxy buffering off for "+userAgent, copied.header.Get("x-accel-buffering") == "no", expected)
 	}
 }
 

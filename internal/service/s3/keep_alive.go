@@ -26,6 +26,7 @@ func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 		if !r.isKeptAlive {
 			r.headers = r.headers[:headerCount]
 			r.setHeader("Content-Type", "application/xml")
+			r.setHeader("X-Accel-Buffering", "no") // By default nginx would hold the spaces back.
 			r.exchange.StartUnsizedResponse(200, r.headers)
 			r.isKeptAlive, data = true, xmlDeclaration
 		}
