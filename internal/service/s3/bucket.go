@@ -92,7 +92,7 @@ func (h bucketHandler) createBucket() error {
 		return err
 	}
 	creation := &controlapi.BucketCreation{Tenant: h.requester.tenant(), Name: h.request.bucketName, Policy: policy, Configurations: documents}
-	_, err := h.target.changeBucket(controlapi.BucketChange{Create: creation})
+	err := h.commitCreation(creation)
 	if rpc.GetCode(err) == rpc.CodeConflict {
 		h.requester.settleOwnDeletion(h.request.bucketName)
 	}
@@ -112,6 +112,18 @@ func (h bucketHandler) createBucket() error {
 	}
 	h.response.setHeader("Location", "/"+h.request.bucketName)
 	return h.response.sendEmpty(200)
+}
+
+// commitCreation needs no controller to find the requester's own bucket, because rclone creates the bucket before each upload.
+func (h bucketHandler) commitCreation(creation *controlapi.BucketCreation) error {
+	r := h.requester
+	if bucket := r.catalog.FindBucketByName(creation.Name); bucket != nil && bucket.Tenant == creation.Tenant && r.confirmCatalog(bucket) == nil {
+		if current := r.catalog.FindBucketByName(creation.Name); current != nil && current.ID == bucket.ID && current.State == catalog.BucketActive {
+			return cmp.Or[error](h.target.authorizeChange(), rpc.Errorf(rpc.CodeConflict, "bucket=%q exists", creation.Name))
+		}
+	}
+	_, err := h.target.changeBucket(controlapi.BucketChange{Create: creation})
+	return err
 }
 
 func (h bucketHandler) headBucket() error {
