@@ -280,17 +280,32 @@ func (c *testCluster) sumStatistics() controlapi.Statistics {
 	return status.Statistics
 }
 
-// waitForCheckpoint waits until the change index lists no key.
+// waitForCheckpoint waits until the change index lists no key. Its timeout runs only once the coordinator forbids a deferral of the
+// checkpoint, or the longest deferral has passed.
 func (c *testCluster) waitForCheckpoint() {
 	c.t.Helper()
 	client := c.NewClient(rpc.RoleDaemon)
-	c.waitUntil("checkpoint", func() (isEmpty bool) {
+	isCheckpointed := func() (isEmpty bool) {
 		return c.runTask(client.Process, func() error {
 			page, err := client.Records.ListChanges(c.partition, version.Version{})
 			isEmpty = err == nil && len(page.Keys) == 0
 			return err
 		}) == nil && isEmpty
-	})
+	}
+	deferralEndAt := c.World.Now().Add(c.Map().Settings.GetCheckpointDeferral())
+	for c.World.Now().Before(deferralEndAt) && c.canDeferCheckpoint(client) {
+		c.World.RunFor(time.Second)
+	}
+	c.waitUntil("checkpoint", isCheckpointed)
+}
+
+// canDeferCheckpoint asks the first primary, because no other coordinator defers a checkpoint.
+func (c *testCluster) canDeferCheckpoint(client *registertest.Client) (canDefer bool) {
+	return c.runTask(client.Process, func() error {
+		work, err := client.Records.ListWork(c.getNodeID(0))
+		canDefer = slices.ContainsFunc(work, func(w register.Work) bool { return w.Partition == c.partition && w.CanDefer })
+		return err
+	}) == nil && canDefer
 }
 
 // countDaemonRequests returns the counts, by method name, of the daemons' later requests.
