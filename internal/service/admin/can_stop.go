@@ -180,7 +180,7 @@ func (j *stopJudge) isDeviceStopping(id ring.DeviceID) bool {
 	return (isSelected || slices.Contains(j.reservedDevices, id)) && !j.m.IsDeviceDown(id)
 }
 
-// staysAvailable also counts stopping handoffs against the copies, while they may stand in for primaries.
+// staysAvailable also counts stopping and down handoffs against the copies, while they may stand in for primaries.
 func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
 	policy := placement.Partition.Policy()
 	isRunning := func(id ring.DeviceID) bool { return !j.m.IsDeviceDown(id) && !j.isDeviceStopping(id) }
@@ -190,11 +190,10 @@ func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
 	}
 	for _, list := range []ring.List{placement.Current, placement.Target()} {
 		holders := list[:policy.CopyCount()]
-		downCount := countMatching(holders, j.m.IsDeviceDown)
-		if downCount > 0 || j.hasMisplacedObjects {
+		if slices.ContainsFunc(holders, j.m.IsDeviceDown) || j.hasMisplacedObjects {
 			holders = list
 		}
-		if downCount+countMatching(holders, j.isDeviceStopping) > policy.FaultTolerance() {
+		if len(holders)-countMatching(holders, isRunning) > policy.FaultTolerance() {
 			return false
 		}
 	}

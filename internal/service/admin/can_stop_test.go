@@ -76,6 +76,11 @@ func TestJudgeStop(t *testing.T) {
 		{"four fragments", cold[:4], nil, ""},
 		{"four fragments and two handoffs", withHandoffs, nil, ""},
 		{"handoffs that hold copies", withHandoffs, func(f *stopFixture) { f.status.Redundancy.MisplacedObjectCount = 1 }, "too_few_devices"},
+		{"four fragments beside a failed handoff", cold[:4], func(f *stopFixture) { f.markDown(coldHandoffs[0]) }, ""},
+		{"failed handoff that holds copies", cold[:4], func(f *stopFixture) {
+			f.status.Redundancy.MisplacedObjectCount = 1
+			f.markDown(coldHandoffs[0])
+		}, "too_few_devices"},
 		{"five fragments", cold[:5], nil, "too_few_devices"},
 		{"two primaries beside a failed one", hot[:2], func(f *stopFixture) { f.markDown(hot[2]) }, "too_few_devices"},
 		{"failure in another partition", hot[:2], func(f *stopFixture) { f.markDown(cold[0]) }, ""},
