@@ -19,13 +19,11 @@ const maxDrainPageSize = 32 << 20
 
 // drainState is the verification that one partition no longer needs one device.
 type drainState struct {
-	placement ring.Placement
-	scope     evidenceScope
+	verification
+	scope evidenceScope
 	// incarnation is that of the drained device, whose next one may hold other copies.
 	incarnation     catalog.Incarnation
 	needsCheckpoint bool
-	// cursor is empty once every local copy is verified.
-	cursor catalog.Key
 }
 
 func (s *Server) finishDrains(*rpc.Empty) (firstErr error) {
@@ -61,7 +59,8 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 		if state := s.drains[key]; state == nil || state.scope != scope || state.incarnation != disk.Incarnation {
 			placement, _ := m.FindPlacement(partition)
 			s.drains[key] = &drainState{
-				placement: placement, scope: scope, incarnation: disk.Incarnation, needsCheckpoint: true, cursor: FirstCursor,
+				verification: verification{placement: placement, cursor: FirstCursor},
+				scope:        scope, incarnation: disk.Incarnation, needsCheckpoint: true,
 			}
 		}
 		states = append(states, s.drains[key])
@@ -77,9 +76,20 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 			}
 		}
 	})
+	var finished []*verification
+	for _, state := range states {
+		if state.cursor != "" {
+			return cmp.Or(errs...)
+		}
+		finished = append(finished, &state.verification)
+	}
+	hasAnswered, now := s.probeHolders(finished), runtime.Now()
+	for index, state := range states {
+		errs[index] = state.confirmHolders(hasAnswered, now)
+	}
 	latest := s.environment.Maps.Current()
-	if slices.ContainsFunc(states, func(state *drainState) bool {
-		return state.cursor != "" || state.scope != makeEvidenceScope(latest, state.placement.Partition)
+	if cmp.Or(errs...) != nil || slices.ContainsFunc(states, func(state *drainState) bool {
+		return state.scope != makeEvidenceScope(latest, state.placement.Partition)
 	}) {
 		return cmp.Or(errs...)
 	}
@@ -133,6 +143,7 @@ func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error
 				objects[index].Blobs = slices.DeleteFunc(objects[index].Blobs, func(status *blob.Status) bool { return !isLocal[status.Ref.ID] })
 			}
 			blockingErr = cmp.Or(blockingErr, s.requireRedundancy(objects))
+			state.recordHolders(objects)
 		})
 	})
 	if err = cmp.Or(err, blockingErr); err == nil {

@@ -19,11 +19,9 @@ var moveBackoff = sched.Backoff{Initial: 250 * time.Millisecond, Max: 2 * time.S
 
 // moveState is the verification of one joint placement.
 type moveState struct {
-	placement      ring.Placement
+	verification
 	scope          evidenceScope
 	isSynchronized bool
-	// cursor is empty once every object is verified.
-	cursor catalog.Key
 	// copyCursor is that of the pass that adds copies while the records cannot be synchronized. It proves nothing.
 	copyCursor catalog.Key
 	// hasIncompleteObjects means that some verified object is lost, or has a copy only on a handoff.
@@ -65,7 +63,8 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 		}
 		if states[move.Partition] == nil {
 			states[move.Partition] = &moveState{
-				placement: placement, scope: makeEvidenceScope(m, move.Partition), cursor: FirstCursor, copyCursor: FirstCursor,
+				verification: verification{placement: placement, cursor: FirstCursor},
+				scope:        makeEvidenceScope(m, move.Partition), copyCursor: FirstCursor,
 			}
 		}
 		if state := states[move.Partition]; !now.Before(state.retryAt) {
@@ -76,11 +75,23 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 	errs := make([]error, len(due))
 	sched.ForEach(runtime, len(due), StepConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
 
+	var finished []*verification
+	for _, state := range due {
+		if state.cursor == "" {
+			finished = append(finished, &state.verification)
+		}
+	}
+	hasAnswered := s.probeHolders(finished)
+
 	var report controlapi.Report
 	var exchange controlapi.SurveyExchange
 	m = s.environment.Maps.Current()
 	for _, state := range due {
 		if state.cursor == "" && state.scope == makeEvidenceScope(m, state.placement.Partition) {
+			if err := state.confirmHolders(hasAnswered, runtime.Now()); err != nil {
+				errs = append(errs, err)
+				continue
+			}
 			report.FinishedMoves = append(report.FinishedMoves, controlapi.PartitionEpoch{
 				Partition: state.placement.Partition, Epoch: state.placement.Epoch,
 			})
@@ -125,6 +136,7 @@ func (s *Server) verifyPage(state *moveState) error {
 		m := s.environment.Maps.Current()
 		// A lost blob does not block a move. Its fragments stay on the old list.
 		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(omitLostBlobs(m, objects)))
+		state.recordHolders(objects)
 		isComplete = isComplete && !slices.ContainsFunc(objects, func(inspected Object) bool { return inspected.ComputeHealth(m) != Complete })
 	})
 	if err = cmp.Or(err, blockingErr); err == nil {

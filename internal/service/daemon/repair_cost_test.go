@@ -30,13 +30,16 @@ func TestRequestCountsOfSmallMove(t *testing.T) {
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
 		isForeignScan := method.Name == "register.scan" &&
 			reflect.ValueOf(request).Elem().FieldByName("Header").FieldByName("Route").Interface().(catalog.Route).Partition != c.partition
-		if expected[method.Name] > 0 && !isForeignScan {
+		if method.Name == "blob.inventory" && len(getInventoryQuery(request).Blobs) == 0 {
+			counts["holder_probe"]++
+		} else if expected[method.Name] > 0 && !isForeignScan {
 			counts[method.Name]++
 		}
 		return 0, false
 	}
 	c.removeDevice(11)
 	c.waitUntil("move", c.isMoveReported)
+	expected["holder_probe"] = 12 * len(c.reports)
 	if !maps.Equal(counts, expected) {
 		t.Errorf("request_counts=%v, expected %v", counts, expected)
 	}
