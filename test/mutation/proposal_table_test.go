@@ -23,6 +23,7 @@ var proposalGroups = []mutationGroup{
 		{"install-resolves-skipped-key", "replication/register/synchronize.go", " || !findSkippedVersion(replies, key, view{}).IsZero()", ""},
 		{"bucket-includes-skipped-key", "replication/register/bucket.go", "skipped.Key.Bucket() == bucket.ID", "false"},
 		{"status-shows-durable-activation", "replication/register/replica.go", "r.visible.Load().activeIncarnation", "r.state.ActiveIncarnation"},
+		{"settlement-stores-skipped-key", "replication/register/settlement.go", "d.addSkippedKeysLocked(batch, request.SkippedKeys)", ""},
 		{"read-resolves-intent", "replication/register/client_read.go", " || v.record.isIntent()", ""},
 		{"coordinator-replaces-intent", "replication/register/resolve.go", " || v.record.isIntent()", ""},
 		{"resolve-returns-no-intent", "replication/register/resolve.go", " || record.isIntent()", ""},

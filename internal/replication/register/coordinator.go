@@ -64,8 +64,6 @@ type coordinator struct {
 	confirmedAt time.Time
 	// undecided holds, for each key, the last proposal whose resolution has needed a silent voter.
 	undecided map[catalog.Key]version.Version
-	// declaredRanges covers the undecided proposals that a settlement of the ballot has skipped.
-	declaredRanges obsoleteRanges
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
 	uncertain     map[catalog.Key]version.Version
 	confirmations confirmations

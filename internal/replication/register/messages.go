@@ -139,13 +139,17 @@ type skippedKey struct {
 	Version version.Version
 	// HasLostData is false if the device has only started uncleanly.
 	HasLostData bool
+	// IsIntact means that a settlement has skipped the key. The replica has lost nothing, but another may hold a proposal of Version.
+	IsIntact bool
 }
 
-// settlementRequest stores ObsoleteRanges or, once a quorum has done that, states that the partition is settled through Revision.
+// settlementRequest stores ObsoleteRanges and SkippedKeys or, once a quorum has done that, states that the partition is
+// settled through Revision.
 type settlementRequest struct {
 	Header         header
 	ObsoleteRanges []versionRange
 	Revision       catalog.Revision
+	SkippedKeys    []skippedKey
 }
 
 // prepareRequest also activates a device.

@@ -842,19 +842,11 @@ func (z *changesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasMore)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
 	for za0002 := range z.SkippedKeys {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.SkippedKeys[za0002].Key.MarshalMsg(o)
+		o, err = z.SkippedKeys[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "SkippedKeys", za0002, "Key")
+			err = msgp.WrapError(err, "SkippedKeys", za0002)
 			return
 		}
-		o, err = z.SkippedKeys[za0002].Version.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "SkippedKeys", za0002, "Version")
-			return
-		}
-		o = msgp.AppendBool(o, z.SkippedKeys[za0002].HasLostData)
 	}
 	return
 }
@@ -985,44 +977,10 @@ func (z *changesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.SkippedKeys = make([]skippedKey, zb0005)
 		}
 		for za0002 := range z.SkippedKeys {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.SkippedKeys[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SkippedKeys", za0002)
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.SkippedKeys[za0002].Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0002, "Key")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				bts, err = z.SkippedKeys[za0002].Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0002, "Version")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.SkippedKeys[za0002].HasLostData, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0002, "HasLostData")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1048,7 +1006,7 @@ func (z *changesReply) Msgsize() (s int) {
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0002 := range z.SkippedKeys {
-		s += 1 + z.SkippedKeys[za0002].Key.Msgsize() + z.SkippedKeys[za0002].Version.Msgsize() + msgp.BoolSize
+		s += z.SkippedKeys[za0002].Msgsize()
 	}
 	return
 }
@@ -2272,19 +2230,11 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
 	for za0004 := range z.SkippedKeys {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.SkippedKeys[za0004].Key.MarshalMsg(o)
+		o, err = z.SkippedKeys[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "SkippedKeys", za0004, "Key")
+			err = msgp.WrapError(err, "SkippedKeys", za0004)
 			return
 		}
-		o, err = z.SkippedKeys[za0004].Version.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "SkippedKeys", za0004, "Version")
-			return
-		}
-		o = msgp.AppendBool(o, z.SkippedKeys[za0004].HasLostData)
 	}
 	return
 }
@@ -2533,44 +2483,10 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.SkippedKeys = make([]skippedKey, zb0009)
 		}
 		for za0004 := range z.SkippedKeys {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.SkippedKeys[za0004].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SkippedKeys", za0004)
 				return
-			}
-			for zb0010 > 0 {
-				bts, err = z.SkippedKeys[za0004].Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0004, "Key")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				bts, err = z.SkippedKeys[za0004].Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0004, "Version")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				z.SkippedKeys[za0004].HasLostData, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0004, "HasLostData")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				for ; zb0010 > 0; zb0010-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2604,7 +2520,7 @@ func (z *prepareRequest) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.SkippedKeys {
-		s += 1 + z.SkippedKeys[za0004].Key.Msgsize() + z.SkippedKeys[za0004].Version.Msgsize() + msgp.BoolSize
+		s += z.SkippedKeys[za0004].Msgsize()
 	}
 	return
 }
@@ -3438,8 +3354,8 @@ func (z *sealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *settlementRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -3477,6 +3393,14 @@ func (z *settlementRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
+	for za0002 := range z.SkippedKeys {
+		o, err = z.SkippedKeys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys", za0002)
+			return
+		}
 	}
 	return
 }
@@ -3599,6 +3523,31 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeys")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SkippedKeys) >= int(zb0005) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0005]
+		} else {
+			z.SkippedKeys = make([]skippedKey, zb0005)
+		}
+		for za0002 := range z.SkippedKeys {
+			bts, err = z.SkippedKeys[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeys", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3617,15 +3566,18 @@ func (z *settlementRequest) Msgsize() (s int) {
 	for za0001 := range z.ObsoleteRanges {
 		s += 1 + z.ObsoleteRanges[za0001].After.Msgsize() + z.ObsoleteRanges[za0001].Before.Msgsize() + msgp.BoolSize
 	}
-	s += z.Revision.Msgsize()
+	s += z.Revision.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.SkippedKeys {
+		s += z.SkippedKeys[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *skippedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -3637,6 +3589,7 @@ func (z *skippedKey) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasLostData)
+	o = msgp.AppendBool(o, z.IsIntact)
 	return
 }
 
@@ -3673,6 +3626,14 @@ func (z *skippedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsIntact, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIntact")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3687,7 +3648,7 @@ func (z *skippedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *skippedKey) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Version.Msgsize() + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + z.Version.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -4322,19 +4283,11 @@ func (z *switchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
 	for za0001 := range z.SkippedKeys {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.SkippedKeys[za0001].Key.MarshalMsg(o)
+		o, err = z.SkippedKeys[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "SkippedKeys", za0001, "Key")
+			err = msgp.WrapError(err, "SkippedKeys", za0001)
 			return
 		}
-		o, err = z.SkippedKeys[za0001].Version.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "SkippedKeys", za0001, "Version")
-			return
-		}
-		o = msgp.AppendBool(o, z.SkippedKeys[za0001].HasLostData)
 	}
 	return
 }
@@ -4422,44 +4375,10 @@ func (z *switchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.SkippedKeys = make([]skippedKey, zb0003)
 		}
 		for za0001 := range z.SkippedKeys {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.SkippedKeys[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SkippedKeys", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.SkippedKeys[za0001].Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0001, "Key")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.SkippedKeys[za0001].Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0001, "Version")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.SkippedKeys[za0001].HasLostData, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedKeys", za0001, "HasLostData")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4481,7 +4400,7 @@ func (z *switchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *switchRequest) Msgsize() (s int) {
 	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + msgp.Uint64Size + z.ReclaimedThrough.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.SkippedKeys {
-		s += 1 + z.SkippedKeys[za0001].Key.Msgsize() + z.SkippedKeys[za0001].Version.Msgsize() + msgp.BoolSize
+		s += z.SkippedKeys[za0001].Msgsize()
 	}
 	return
 }

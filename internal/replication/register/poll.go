@@ -37,6 +37,7 @@ func (p poll) selectBelow(bound version.Version) poll {
 		for _, skipped := range v.Reply.SkippedKeys {
 			switch {
 			case !highest.Less(skipped.Version):
+			case skipped.IsIntact:
 			case skipped.HasLostData:
 				p.votes = slices.Delete(p.votes, index, index+1)
 				return p.selectBelow(bound)

@@ -110,17 +110,21 @@ func TestImageDoesNotVoteToDropAWriteWithAnUnreadableInlineBlob(t *testing.T) {
 	c.requireCheckpointedValue(2)
 }
 
+func (c *scriptedCluster) dropBlobRequests() {
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, strings.HasPrefix(method.Name, "blob.")
+	}
+}
+
 func TestImageDoesNotVoteToDropAWriteWhoseBlobHoldersAreSilent(t *testing.T) {
-	for _, isDeclaredObsolete := range []bool{false, true} {
-		t.Run(fmt.Sprint("is_declared_obsolete=", isDeclaredObsolete), func(t *testing.T) {
+	for _, isSettled := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_settled=", isSettled), func(t *testing.T) {
 			c, write, images := startBlobWrite(t)
 			c.requireNoError(c.commitWrite(write, 2, nil))
 			c.World.RunFor(10 * time.Second)
-			c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-				return 0, strings.HasPrefix(method.Name, "blob.")
-			}
+			c.dropBlobRequests()
 			c.restrictBucket()
-			if isDeclaredObsolete {
+			if isSettled {
 				c.pauseNodes(2, 3)
 				c.restartNodes(1, 4, 5)
 				c.requireActive()

@@ -15,7 +15,7 @@ import (
 // are down cannot tell it from an acknowledged write. A settlement stores on a quorum which versions are obsolete, so that it can.
 //
 // A partition is settled through a catalog revision if every proposal that a voter has accepted under an earlier
-// revision is chosen, is superseded, or lies in an obsolete range that a quorum has stored.
+// revision is chosen, is superseded, or is covered by an obsolete range or a skippedKey that a quorum has stored.
 
 // maxObsoleteRangeCount bounds the ranges of one replica.
 const maxObsoleteRangeCount = 64
@@ -166,7 +166,11 @@ func (s *Server) handleSettle(caller rpc.Peer, request *header) (*rpc.Empty, err
 	if err := checkRevision(m, request.Route.Revision); err != nil {
 		return nil, err
 	}
-	ranges, err := c.listObsoleteRanges()
+	skippedKeys, coveredThrough, err := c.resolveDecidable()
+	if err != nil {
+		return nil, err
+	}
+	ranges, err := c.listObsoleteRanges(skippedKeys, coveredThrough)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +178,7 @@ func (s *Server) handleSettle(caller rpc.Peer, request *header) (*rpc.Empty, err
 		r := newBallotRound(c, storeSettlementMethod, nil)
 		r.Hedge = &s.writeHedge
 		_, err := runBallotRound(c, r, func(h header) *settlementRequest {
-			return &settlementRequest{Header: h, ObsoleteRanges: ranges, Revision: revision}
+			return &settlementRequest{Header: h, ObsoleteRanges: ranges, Revision: revision, SkippedKeys: skippedKeys}
 		})
 		return err
 	}
@@ -190,33 +194,36 @@ func (s *Server) handleSettle(caller rpc.Peer, request *header) (*rpc.Empty, err
 }
 
 // listObsoleteRanges returns the versions of earlier ballots that the local change index lacks once it has the latest
-// chosen record of every key. On success, every proposal of the ballot that began before the call is chosen.
-func (c *coordinator) listObsoleteRanges() (obsoleteRanges, error) {
-	ranges, coveredThrough, err := c.resolveDecidable()
-	if err != nil {
-		return nil, err
-	}
+// chosen record of every key but skippedKeys, whose versions it omits. On success, every proposal of the ballot that began before
+// the call is chosen.
+func (c *coordinator) listObsoleteRanges(skippedKeys []skippedKey, coveredThrough version.Version) (obsoleteRanges, error) {
+	ranges := slices.Clone(c.obsoleteRanges)
 	if c.hasCoveredAllPrimaries() {
 		return ranges, c.waitForRounds()
 	}
 	known := c.replica.learnProgress(nil)
 	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
 	previous := version.Max(checkpoint, coveredThrough)
-	declaredThrough := c.findHighestDeclared()
 	addRange := func(next version.Version) {
 		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
-			ranges = append(ranges, versionRange{After: previous, Before: next, IsUnproven: previous.Less(declaredThrough)})
+			ranges = append(ranges, versionRange{After: previous, Before: next, IsUnproven: len(skippedKeys) > 0})
 		}
-		previous = next
+		previous = version.Max(previous, next)
 	}
-	err = c.replica.iterateChanges(previous, end, func(entry change, _ int64) bool {
-		addRange(entry.Version)
+	addRanges := func(next version.Version) {
+		for ; len(skippedKeys) > 0 && !next.Less(skippedKeys[0].Version); skippedKeys = skippedKeys[1:] {
+			addRange(skippedKeys[0].Version)
+		}
+		addRange(next)
+	}
+	err := c.replica.iterateChanges(previous, end, func(entry change, _ int64) bool {
+		addRanges(entry.Version)
 		return true
 	})
 	if err != nil {
 		return nil, err
 	}
-	addRange(end)
+	addRanges(end)
 	// A checkpoint during the scan removes chosen records from the change index.
 	if c.replica.visible.Load().markers.CompleteThrough != checkpoint {
 		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v has passed checkpoint=%v during its settlement", c.placement.Partition, checkpoint)
@@ -242,6 +249,7 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 		if !slices.Equal(merged, d.state.ObsoleteRanges) {
 			d.editStateLocked(batch).ObsoleteRanges, batch.RestoresReads = merged, true
 		}
+		d.addSkippedKeysLocked(batch, request.SkippedKeys)
 		return d.voteLocked(batch, request.Header)
 	})
 }

@@ -30,7 +30,7 @@ func (r *replica) addSkippedKeysLocked(batch *replicaBatch, added []skippedKey) 
 	for _, skipped := range added {
 		if r.state.Markers.Floor.Less(skipped.Version) && !slices.Contains(r.state.SkippedKeys, skipped) {
 			state := r.editStateLocked(batch)
-			state.SkippedKeys = append(slices.Clip(state.SkippedKeys), skipped)
+			state.SkippedKeys, batch.RestoresReads = append(slices.Clip(state.SkippedKeys), skipped), true
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, err
 	if isProvenObsolete(c.obsoleteRanges, v.record.Version, v.record.Version) {
 		return dropObsolete, nil
 	}
-	if isObsolete(c.obsoleteRanges, v.record.Version) || c.hasDeclaredObsolete(v.record.Version) {
+	if isObsolete(c.obsoleteRanges, v.record.Version) {
 		policy, err := c.surveyIntroducedBlobs(key, v.record)
 		return max(policy, dropAwaitsIntact), err
 	}
@@ -179,12 +179,16 @@ func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy
 	// A node that has just been reconnected suspects voters that are healthy.
 	isSuspicionTrusted := environment.Runtime.Now().Sub(c.startedAt) > quorum.UnreachableTimeout
 	replies, errs := make([]*readReply, len(voters)), make([]error, len(voters))
-	mayBeImage := make([]bool, len(voters))
+	mayBeImage, votePolicy := make([]bool, len(voters)), policy
+	// The voters for which a skipped key has waited are still recovering when its blob becomes readable.
+	if c.replica.selectSkippedKeys(func(skipped skippedKey) bool { return skipped.Key == key }) != nil {
+		votePolicy = dropAwaitsIntact
+	}
 	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
 		device := voters[index]
 		isSkipped := device == proposer || m.IsDeviceDown(device) || isSuspicionTrusted && !environment.IsReachable(m, device)
 		if policy > dropIfProven || !isSkipped {
-			replies[index], mayBeImage[index], errs[index] = c.fetchVote(m, device, key, policy)
+			replies[index], mayBeImage[index], errs[index] = c.fetchVote(m, device, key, votePolicy)
 		}
 	})
 	for index, device := range voters {

@@ -1,12 +1,14 @@
 package register
 
 import (
+	"slices"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/version"
 )
 
 // A proposal is undecided while only silent voters can show whether it was chosen. Every read of the partition may need a
-// settlement, so that skips its key and declares it obsolete. This is safe even if it was chosen: dropping it still needs the proof.
+// settlement, so that skips its key. A quorum stores a skippedKey, so no read returns a lower version without superseding the proposal.
 
 func (c *coordinator) recordUndecided(key catalog.Key, proposed version.Version) {
 	c.mutex.Lock()
@@ -17,25 +19,9 @@ func (c *coordinator) recordUndecided(key catalog.Key, proposed version.Version)
 	c.undecided[key] = proposed
 }
 
-func (c *coordinator) hasDeclaredObsolete(proposed version.Version) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return isObsolete(c.declaredRanges, proposed)
-}
-
-// findHighestDeclared returns a version above the chosen records of the keys whose proposals the ballot has declared obsolete, or zero.
-func (c *coordinator) findHighestDeclared() version.Version {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.declaredRanges) == 0 {
-		return version.Version{}
-	}
-	return c.declaredRanges[len(c.declaredRanges)-1].Before
-}
-
-// resolveDecidable is resolveUncertain without the keys whose proposals are undecided or obsolete. ranges includes those proposals.
+// resolveDecidable is resolveUncertain without the keys whose proposals are obsolete, or else undecided. It returns the latter.
 // An earlier settlement covers all versions up to coveredThrough.
-func (c *coordinator) resolveDecidable() (ranges obsoleteRanges, coveredThrough version.Version, err error) {
+func (c *coordinator) resolveDecidable() (skippedKeys []skippedKey, coveredThrough version.Version, err error) {
 	err = c.resolveUncertainExcept(func(key catalog.Key) bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -47,16 +33,11 @@ func (c *coordinator) resolveDecidable() (ranges obsoleteRanges, coveredThrough 
 		if uncertain.IsZero() || undecided.IsZero() {
 			return false
 		}
-		c.declaredRanges = mergeObsoleteRanges(version.Version{}, c.declaredRanges, encloseVersion(uncertain), encloseVersion(undecided))
+		skippedKeys = append(skippedKeys, skippedKey{Key: key, Version: version.Max(uncertain, undecided), IsIntact: true})
 		return true
 	}, c.server.environment.Runtime.Now().Add(callTimeout))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return mergeObsoleteRanges(version.Version{}, c.obsoleteRanges, c.declaredRanges), coveredThrough, err
-}
-
-func encloseVersion(v version.Version) obsoleteRanges {
-	return obsoleteRanges{{After: version.Version{Ballot: v.Ballot, Sequence: v.Sequence - 1}, Before: v.Next(), IsUnproven: true}}
+	slices.SortFunc(skippedKeys, func(a, b skippedKey) int { return a.Version.Compare(b.Version) })
+	return skippedKeys, coveredThrough, err
 }
 
 // mayAwaitSilentVoter is false for every key of the listing index.
