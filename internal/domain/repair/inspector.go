@@ -62,7 +62,8 @@ type Inspector struct {
 	objects      *object.Service
 	repairMemory *sched.Semaphore
 	// throttle is nil if surveys are not paced.
-	throttle *Throttle
+	throttle    *Throttle
+	readOptions register.ReadOptions
 }
 
 // NewInspector returns an Inspector that starts no task while it is idle.
@@ -78,6 +79,13 @@ func (i *Inspector) WithThrottle(throttle *Throttle) *Inspector {
 	paced := *i
 	paced.throttle = throttle
 	return &paced
+}
+
+// WithUndecidedKeys returns an Inspector that does not fail for a key that waits for a silent voter. Its Object has only an Err.
+func (i *Inspector) WithUndecidedKeys() *Inspector {
+	tolerant := *i
+	tolerant.readOptions.WithUndecided = true
+	return &tolerant
 }
 
 // InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys. The objects of dropped buckets are absent.
@@ -99,7 +107,7 @@ func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, de
 	}
 	slices.Sort(owners)
 	for batch := range slices.Chunk(slices.Compact(owners), PageLength) {
-		entries, err := i.records.ReadBatch(placement.Partition, batch, register.ReadOptions{})
+		entries, err := i.records.ReadBatch(placement.Partition, batch, i.readOptions)
 		if err == nil {
 			err = i.inspectEntries(placement, entries, depth, visit)
 		}
@@ -122,7 +130,7 @@ func (i *Inspector) InspectPage(
 func (i *Inspector) InspectRange(
 	placement ring.Placement, cursor, upper catalog.Key, depth Depth, visit func([]Object),
 ) (next catalog.Key, err error) {
-	entries, next, err := i.records.Scan(placement.Partition, cursor, upper, PageLength, register.ReadOptions{})
+	entries, next, err := i.records.Scan(placement.Partition, cursor, upper, PageLength, i.readOptions)
 	if err == nil {
 		err = i.inspectEntries(placement, i.selectLiveObjects(entries), depth, visit)
 	}
@@ -135,7 +143,7 @@ func (i *Inspector) InspectRange(
 func (i *Inspector) selectLiveObjects(entries []register.Entry) []register.Entry {
 	m := i.environment.Maps.Current()
 	return slices.DeleteFunc(entries, func(entry register.Entry) bool {
-		return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive() || m.IsBucketDropped(entry.Key.Bucket())
+		return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive() && !entry.IsUndecided || m.IsBucketDropped(entry.Key.Bucket())
 	})
 }
 
@@ -179,6 +187,9 @@ func (i *Inspector) inspectPrefix(placement ring.Placement, entries []register.E
 func (i *Inspector) listReferences(entry register.Entry) (object.References, error) {
 	if bucket := i.environment.Maps.Current().FindBucket(entry.Key.Bucket()); bucket != nil && bucket.IsFinished() {
 		return object.References{}, nil
+	}
+	if entry.IsUndecided {
+		return object.References{}, rpc.Errorf(rpc.CodeUnavailable, "the record of key=%v waits for a silent voter", entry.Key)
 	}
 	return i.objects.ListReferences(entry.Key, entry.Record)
 }
@@ -239,7 +250,7 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 	if keys == nil {
 		return nil, nil
 	}
-	entries, err := i.records.ReadBatch(partition, keys, register.ReadOptions{})
+	entries, err := i.records.ReadBatch(partition, keys, i.readOptions)
 	if err != nil {
 		return nil, err
 	}

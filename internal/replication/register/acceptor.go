@@ -101,7 +101,7 @@ func (s *Server) queueAccept(caller rpc.Peer, request *acceptRequest, done func(
 		return err
 	}
 	for _, p := range request.Proposals {
-		if err := checkEntry(d.m, route, Entry{p.Key, p.Record}); err != nil {
+		if err := checkEntry(d.m, route, Entry{Key: p.Key, Record: p.Record}); err != nil {
 			return err
 		}
 		if p.Record.Version.Ballot != request.Header.Ballot || len(p.Blobs) != len(p.Record.Attached) {

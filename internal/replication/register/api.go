@@ -93,6 +93,8 @@ type ReadOptions struct {
 	KnownBlob blob.ID
 	// WithHistory asks for Record.History.
 	WithHistory bool
+	// WithUndecided makes ReadBatch and Scan set Entry.IsUndecided, instead of failing, for a key that waits for a silent voter.
+	WithUndecided bool
 }
 
 // ReadResult is the latest chosen record of a key. Concurrent readers may share its memory.

@@ -130,6 +130,9 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 func (a *readAttempt) resolveViews(keys []catalog.Key, views []view, replies quorum.Votes[*readReply]) error {
 	var unresolved []int
 	for index, v := range views {
+		if v.isUndecided {
+			continue
+		}
 		if !v.isChosen || v.record.isIntent() || !findSkippedVersion(replies, keys[index], v).IsZero() {
 			unresolved = append(unresolved, index)
 		}
@@ -143,10 +146,20 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view, replies quo
 		reply, err := callPlacement(a.client, resolveMethod, a.placement, callTimeout, func(route catalog.Route) *resolveRequest {
 			return &resolveRequest{
 				Route: route, Access: a.access, Changes: changes, WithHistory: a.options.WithHistory, WithBlob: a.options.WithBlob,
+				WithUndecided: a.options.WithUndecided,
 			}
 		})
 		if err != nil {
 			return err
+		}
+		hasUndecided := false
+		for _, index := range indexes {
+			if slices.Contains(reply.UndecidedKeys, keys[index]) {
+				views[index], hasUndecided = view{isUndecided: true}, true
+			}
+		}
+		if hasUndecided {
+			return a.resolveViews(keys, views, replies)
 		}
 		if len(reply.Records) != len(indexes) {
 			return rpc.Errorf(rpc.CodeInternal, "the coordinator returned %d records for %d keys", len(reply.Records), len(indexes))
@@ -161,6 +174,7 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view, replies quo
 
 // Read implements Records.
 func (c *Client) Read(key catalog.Key, options ReadOptions) (ReadResult, error) {
+	options.WithUndecided = false
 	a, m := c.newReadAttempt(options), c.environment.Maps.Current()
 	placement, err := m.Locate(key)
 	if err == nil {
@@ -228,12 +242,12 @@ func (c *Client) ReadBatch(partition ring.PartitionID, keys []catalog.Key, optio
 		return nil, checkBatchSize(len(keys))
 	}
 	options.WithBlob = false
-	records := make(map[catalog.Key]*Record, len(keys))
+	records := make(map[catalog.Key]Entry, len(keys))
 	for batch := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(keys))), recordBatchSize) {
 		err := c.runRead(partition, options, func(a *readAttempt) error {
 			views, _, err := a.probeKeys(batch, &c.scanHedge)
 			for index := 0; err == nil && index < len(views); index++ {
-				records[batch[index]] = views[index].record
+				records[batch[index]] = Entry{Key: batch[index], Record: views[index].record, IsUndecided: views[index].isUndecided}
 			}
 			return err
 		})
@@ -243,7 +257,7 @@ func (c *Client) ReadBatch(partition ring.PartitionID, keys []catalog.Key, optio
 	}
 	entries := make([]Entry, len(keys))
 	for index, key := range keys {
-		entries[index] = Entry{key, records[key]}
+		entries[index] = records[key]
 	}
 	return entries, nil
 }
@@ -285,7 +299,7 @@ func (c *Client) Scan(
 		}
 		entries = make([]Entry, len(keys))
 		for index, key := range keys {
-			entries[index] = Entry{Key: key, Record: views[index].record}
+			entries[index] = Entry{Key: key, Record: views[index].record, IsUndecided: views[index].isUndecided}
 		}
 		return nil
 	})

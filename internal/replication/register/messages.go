@@ -364,12 +364,15 @@ type resolveRequest struct {
 	Changes     []change
 	WithHistory bool
 	// WithBlob asks for the local copy of the State.ProbeBlob of the first key.
-	WithBlob bool
+	WithBlob      bool
+	WithUndecided bool
 }
 
 type resolveReply struct {
 	Records []*Record
 	Copy    probedCopy
+	// UndecidedKeys, after resolveRequest.WithUndecided, replaces an error with the keys that have caused it. There are no Records then.
+	UndecidedKeys []catalog.Key
 }
 
 // PayloadField implements rpc.PayloadCarrier.

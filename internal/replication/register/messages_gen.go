@@ -2750,8 +2750,8 @@ func (z *proposal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *resolveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		if z.Records[za0001] == nil {
@@ -2768,6 +2768,14 @@ func (z *resolveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Copy")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndecidedKeys)))
+	for za0002 := range z.UndecidedKeys {
+		o, err = z.UndecidedKeys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedKeys", za0002)
+			return
+		}
 	}
 	return
 }
@@ -2825,6 +2833,31 @@ func (z *resolveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedKeys")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.UndecidedKeys) >= int(zb0003) {
+			z.UndecidedKeys = (z.UndecidedKeys)[:zb0003]
+		} else {
+			z.UndecidedKeys = make([]catalog.Key, zb0003)
+		}
+		for za0002 := range z.UndecidedKeys {
+			bts, err = z.UndecidedKeys[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UndecidedKeys", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2847,15 +2880,18 @@ func (z *resolveReply) Msgsize() (s int) {
 			s += z.Records[za0001].Msgsize()
 		}
 	}
-	s += z.Copy.Msgsize()
+	s += z.Copy.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.UndecidedKeys {
+		s += z.UndecidedKeys[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *resolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -2883,6 +2919,7 @@ func (z *resolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.WithHistory)
 	o = msgp.AppendBool(o, z.WithBlob)
+	o = msgp.AppendBool(o, z.WithUndecided)
 	return
 }
 
@@ -2978,6 +3015,14 @@ func (z *resolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WithUndecided, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithUndecided")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2996,7 +3041,7 @@ func (z *resolveRequest) Msgsize() (s int) {
 	for za0001 := range z.Changes {
 		s += 1 + z.Changes[za0001].Key.Msgsize() + z.Changes[za0001].Version.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -27,7 +27,7 @@ func ReadStoredCheckpoints(store storage.Store) (map[ring.PartitionID]version.Ve
 func ReadStoredRecords(store storage.Store) (entries []Entry, err error) {
 	err = iterateStore(store, []byte{storage.PrefixRecord}, []byte{storage.PrefixRecord + 1}, func(key, value []byte) (bool, error) {
 		record, err := decodeRecord(bytes.Clone(value), false)
-		entries = append(entries, Entry{catalog.Key(key[partitionPrefixSize:]), record})
+		entries = append(entries, Entry{Key: catalog.Key(key[partitionPrefixSize:]), Record: record})
 		return true, err
 	})
 	return entries, err

@@ -163,7 +163,7 @@ func (c *coordinator) proposeAll(proposals []proposal, usesReserve, isFed bool) 
 		batch, since := proposals[:count], c.server.environment.Runtime.Now()
 		err := c.propose(acceptRequest{Proposals: batch, UsesReserve: usesReserve}, nil, func() {
 			for index := 0; isFed && index < len(batch); index++ {
-				c.server.feed.PublishRecord(c.placement.Partition, Entry{batch[index].Key, batch[index].Record}, since, nil)
+				c.server.feed.PublishRecord(c.placement.Partition, Entry{Key: batch[index].Key, Record: batch[index].Record}, since, nil)
 			}
 		})
 		if err != nil {

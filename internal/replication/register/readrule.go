@@ -13,6 +13,8 @@ type view struct {
 	// record is nil if the key is absent.
 	record   *Record
 	isChosen bool
+	// isUndecided is Entry.IsUndecided.
+	isUndecided bool
 	// markers holds the highest of each marker among the replies.
 	markers markers
 	// holders is a subset of the devices that hold record. It is nil if isChosen is set.

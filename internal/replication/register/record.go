@@ -79,6 +79,8 @@ type AppliedWrite struct {
 type Entry struct {
 	Key    catalog.Key
 	Record *Record
+	// IsUndecided means that Record is unknown. Only a read with ReadOptions.WithUndecided sets it.
+	IsUndecided bool `msg:"-"`
 }
 
 // GetVersion returns the zero version for an absent key.

@@ -326,11 +326,15 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 			return nil, c.makeEndedError()
 		}
 	}
-	if err := c.reinstateReported(request.Changes); err != nil {
-		return nil, err
+	var views []view
+	err = c.reinstateReported(request.Changes)
+	if err == nil {
+		views, err = c.resolve(request.Changes)
 	}
-	views, err := c.resolve(request.Changes)
 	if err != nil {
+		if keys := c.selectUndecided(request.Changes); request.WithUndecided && len(keys) > 0 {
+			return &resolveReply{UndecidedKeys: keys}, nil
+		}
 		return nil, err
 	}
 	reply := &resolveReply{Records: make([]*Record, len(views))}

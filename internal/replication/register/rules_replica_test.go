@@ -34,7 +34,7 @@ func makeVersion(counter uint32, sequence uint64) version.Version {
 func makeBallotHeader(counter uint32) header { return header{Ballot: makeVersion(counter, 0).Ballot} }
 
 func makeEntries(v version.Version) []Entry {
-	return []Entry{{testKey, &Record{Version: v, History: &History{}}}}
+	return []Entry{{Key: testKey, Record: &Record{Version: v, History: &History{}}}}
 }
 
 // testReplica is an acceptor without a network.

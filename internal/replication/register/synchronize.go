@@ -99,7 +99,7 @@ func (c *coordinator) readInstallPage(
 	for index, v := range views {
 		used = mergeMarkers(used, v.markers)
 		if v.record != nil {
-			entries = append(entries, Entry{changes[index].Key, v.record})
+			entries = append(entries, Entry{Key: changes[index].Key, Record: v.record})
 		}
 	}
 	if page.Markers.CompleteThrough != surveyed.checkpoint || used.CompleteThrough != surveyed.checkpoint {
@@ -130,7 +130,7 @@ func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
 	for index, changed := range changes {
 		for _, target := range targets {
 			if record := views[index].record; record.GetVersion() != changed.Version || !changed.isHeldBy(target) {
-				entries[target] = append(entries[target], Entry{changed.Key, record})
+				entries[target] = append(entries[target], Entry{Key: changed.Key, Record: record})
 			}
 		}
 	}

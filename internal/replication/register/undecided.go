@@ -19,6 +19,12 @@ func (c *coordinator) recordUndecided(key catalog.Key, proposed version.Version)
 	c.undecided[key] = proposed
 }
 
+func (c *coordinator) selectUndecided(changes []change) []catalog.Key {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(listKeys(changes), func(key catalog.Key) bool { return c.undecided[key].IsZero() })
+}
+
 // resolveDecidable is resolveUncertain without the keys whose proposals are obsolete, or else undecided. It returns the latter.
 // An earlier settlement covers all versions up to coveredThrough.
 func (c *coordinator) resolveDecidable() (skippedKeys []skippedKey, coveredThrough version.Version, err error) {

@@ -173,7 +173,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	case err != nil:
 		c.answerUpdates(evaluated, toRefusal(err))
 	case !d.isRequired:
-		c.answerWithoutChange(Entry{key, views[0].record}, evaluated)
+		c.answerWithoutChange(Entry{Key: key, Record: views[0].record}, evaluated)
 	default:
 		if d.record.State.IsTombstone {
 			// A retry proposes this tombstone although its command has changed nothing.
@@ -186,7 +186,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
 				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
 			}
-			s.feed.PublishRecord(c.placement.Partition, Entry{key, &d.record}, since, c.makeFeedCallback(evaluated))
+			s.feed.PublishRecord(c.placement.Partition, Entry{Key: key, Record: &d.record}, since, c.makeFeedCallback(evaluated))
 		})
 		if err != nil {
 			c.answerUpdates(evaluated, err)

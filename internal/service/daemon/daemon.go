@@ -79,7 +79,7 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 	options.Logger, options.Roles = cmp.Or(options.Logger, slog.Default()), slices.Compact(slices.Sorted(slices.Values(options.Roles)))
 	stack := client.NewStack(environment)
 	stack.Blobs.LocalNode = options.Node
-	c := clients{environment: environment, blobs: stack.Blobs, records: stack.Records, inspector: stack.Inspector}
+	c := clients{environment: environment, blobs: stack.Blobs, records: stack.Records, inspector: stack.Inspector.WithUndecidedKeys()}
 	c.leases = &leaseHolder{
 		runtime: environment.Runtime, issuer: options.Controller, name: strings.Join(options.Roles, ","),
 		lock: sched.NewSemaphore(environment.Runtime, 1),
