@@ -24,6 +24,7 @@ var proposalGroups = []mutationGroup{
 		{"bucket-includes-skipped-key", "replication/register/bucket.go", "skipped.Key.Bucket() == bucket.ID", "false"},
 		{"status-shows-durable-activation", "replication/register/replica.go", "r.visible.Load().activeIncarnation", "r.state.ActiveIncarnation"},
 		{"settlement-stores-skipped-key", "replication/register/settlement.go", "d.addSkippedKeysLocked(batch, request.SkippedKeys)", ""},
+		{"retained-predecessor-needs-disproof", "replication/register/stale_proposals.go", "retained != nil && isDisproved", "retained != nil"},
 		{"read-resolves-intent", "replication/register/client_read.go", " || v.record.isIntent()", ""},
 		{"coordinator-replaces-intent", "replication/register/resolve.go", " || v.record.isIntent()", ""},
 		{"resolve-returns-no-intent", "replication/register/resolve.go", " || record.isIntent()", ""},

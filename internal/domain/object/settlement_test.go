@@ -40,6 +40,10 @@ func (f *fixture) findNeighborKey() catalog.Key {
 
 // blockKeyWithObsoleteProposal returns the chosen value of the key, and the paused nodes that alone hold it.
 func (f *fixture) blockKeyWithObsoleteProposal() ([]byte, []ring.NodeID) {
+	return f.stopPrimariesAfterOutage((*outage).crashDuring)
+}
+
+func (f *fixture) stopPrimariesAfterOutage(startOutage func(*outage, func(*Service) error)) ([]byte, []ring.NodeID) {
 	update := f.prepareUpdate("put")
 	o := f.prepareOutage(1)
 	// No checkpoint covers the chosen record. The next write shows that it is chosen, so that no handoff gets it.
@@ -47,7 +51,7 @@ func (f *fixture) blockKeyWithObsoleteProposal() ([]byte, []ring.NodeID) {
 	neighbor := f.target
 	neighbor.Name = f.findNeighborKey().Name()
 	testutil.MustSucceed(f.gateway.Put(PutInput{Target: neighbor, Payload: makePayload(nil)}))
-	o.startDuring(update)
+	startOutage(o, update)
 	f.restrictTenant()
 	expected := testutil.MustSucceed(f.readAsClient())
 	down := f.listVoters()[1:f.partition.Policy().QuorumSize()]

@@ -305,20 +305,25 @@ func TestUnchosenPutWithLostBlobDoesNotReplaceVersion(t *testing.T) {
 	})
 }
 
+// loseDiskAfterOutage reports whether a failed write on two primaries takes effect once the third has lost its disk.
+func (f *fixture) loseDiskAfterOutage(startOutage func(*outage, func(*Service) error)) (hasChanged bool) {
+	update := f.prepareUpdate("put")
+	o := f.prepareOutage(2)
+	startOutage(o, update)
+	f.updateBucket(withdrawRemovals)
+	expected := testutil.MustSucceed(f.readAsClient())
+	lost := f.listVoters()[2]
+	f.cluster.World.Schedule(0, func() { f.cluster.RestartWithLoss(lost, nil) })
+	o.endOutage()
+	f.checkHead("", "")
+	checkEqual(f.t, "recovering_count", f.cluster.Node(lost).Server.Statistics().RecoveringCount, 0)
+	return !bytes.Equal(testutil.MustSucceed(f.readAsClient()), expected)
+}
+
 // The lost disk may have held the only other copy of the latest chosen record, so nothing can give the proof any more.
 func TestObsoleteProposalDoesNotBlockRecoveryOfLostDisk(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		update := f.prepareUpdate("put")
-		o := f.prepareOutage(2)
-		o.startDuring(update)
-		f.updateBucket(withdrawRemovals)
-		expected := testutil.MustSucceed(f.readAsClient())
-		lost := f.listVoters()[2]
-		f.cluster.World.Schedule(0, func() { f.cluster.RestartWithLoss(lost, nil) })
-		o.endOutage()
-		f.checkHead("", "")
-		checkEqual(t, "recovering_count", f.cluster.Node(lost).Server.Statistics().RecoveringCount, 0)
 		testutil.ExpectFailure(t, "a failed write is completed late if a lost disk held the last copy of the record before it",
-			!bytes.Equal(testutil.MustSucceed(f.readAsClient()), expected))
+			f.loseDiskAfterOutage((*outage).crashDuring))
 	})
 }

@@ -138,3 +138,19 @@ func TestImageDoesNotVoteToDropAWriteWhoseBlobHoldersAreSilent(t *testing.T) {
 		})
 	}
 }
+
+// All primaries store the write, and a client reads it, although its round fails.
+func TestRetainedPredecessorDoesNotReplaceAChosenWrite(t *testing.T) {
+	c, write, _ := startBlobWrite(t)
+	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, method.Name == "register.prepare" || method.Name == "register.accept" && to.ID > 3
+	}
+	c.Node(3).Store.SetCommitDelay(30 * time.Second)
+	c.requireCode(c.commitWrite(write, 2, nil), rpc.CodeUnavailable)
+	c.Node(3).Store.SetCommitDelay(0)
+	c.World.RunFor(time.Minute)
+	c.requireValue(firstKey, 2)
+	c.settleWithUnreadableBlob()
+	c.dropRequests("")
+	c.requireValue(firstKey, 2)
+}

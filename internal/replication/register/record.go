@@ -63,6 +63,9 @@ type History struct {
 	BlobFences [blob.ClassCount]version.Version
 	// AcknowledgedThrough is the highest version of a write that left Writes because it was acknowledged.
 	AcknowledgedThrough version.Version
+	// Predecessor is the chosen record that a proposal with an unknown outcome has replaced. Only its coordinator
+	// stores that, from cluster version 3. A clone omits it.
+	Predecessor *Record
 }
 
 // AppliedWrite records that a write took effect.

@@ -66,12 +66,17 @@ func (c *coordinator) dropStaleProposals(key catalog.Key, v view) (view, error) 
 
 // dropProposal returns the view that replaces v, or else v, which is then to be completed.
 func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (_ view, isDropped bool, _ error) {
-	below := c.pollVoters(key, v.record.Version.Ballot.Device, policy).selectBelow(v.record.Version)
+	polled := c.pollVoters(key, v.record.Version.Ballot.Device, policy)
+	below := polled.selectBelow(v.record.Version)
 	lower, err := below.evaluateVotes(c.placement)
 	if c.placement.HasQuorum(below.isTrusted) {
 		return lower, true, err
 	}
-	if own, isDisproved := c.findOwnWrites(v.record, below, policy); err == nil && isDisproved && isPredecessor(lower, v, own) {
+	own, isDisproved := c.findOwnWrites(v.record, below, policy)
+	if retained := polled.findRetainedPredecessor(v.record.Version); retained != nil && isDisproved {
+		return view{record: retained, isChosen: true, markers: v.markers}, true, nil
+	}
+	if err == nil && isDisproved && isPredecessor(lower, v, own) {
 		lower, err = c.restorePredecessor(key, lower, v.record)
 		return lower, true, err
 	}

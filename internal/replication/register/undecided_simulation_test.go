@@ -48,6 +48,9 @@ func (s *simulation) strandProposals(holders ring.List) {
 	}
 	s.World.RunFor(300 * time.Millisecond)
 	writer.Process.Kill()
+	if isPredecessorRetained := s.World.DrawBool(0.3); isPredecessorRetained {
+		s.World.RunFor(11 * time.Second)
+	}
 	for _, id := range holders {
 		s.Kill(ring.NodeID(id))
 	}

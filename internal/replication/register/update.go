@@ -188,6 +188,9 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 			}
 			s.feed.PublishRecord(c.placement.Partition, Entry{Key: key, Record: &d.record}, since, c.makeFeedCallback(evaluated))
 		})
+		if rpc.HasUnknownOutcome(err) && s.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
+			c.retainPredecessor(key, d.record, views[0].getContents())
+		}
 		if err != nil {
 			c.answerUpdates(evaluated, err)
 		}
