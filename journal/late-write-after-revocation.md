@@ -20,7 +20,11 @@ or any tenant has changed, and a new ballot also asks suspected ones.
 **Cost.** After a restricting change or a restart, the first read of a partition without one of its primaries can wait for a takeover and one sync.
 A key with an obsolete proposal answers 503 while its holders and the silent voters together form a quorum.
 
-**Limits.** If those voters lose their data or leave the ring, the predecessor may be gone, and the proposal is completed. A listing settles nothing.
+**The predecessor.** The proposal replaces the chosen record on its holders. With the other holders down, the key answered 503, and after their loss the proposal
+was completed. So a coordinator whose round fails now stores that record with the proposal, which costs every other record one byte (`retained_predecessor_test.go`).
+
+**Limits.** Both symptoms remain if the coordinator crashes during the round, if its disk is full, or if the two records exceed 100 KiB. Storing the predecessor in every
+accept would cover a crash. It would also double the records of all overwrites, and those of deletes on full disks, so it was not built. A listing settles nothing.
 
 **Tests.** The `put` cases of `TestProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt`, and `TestObsoleteProposalDoesNotBlockRecoveryOfLostDisk`.
 `TestReadDoesNotReturnVersionThatDeleteBucketMissed` needs a write that is completed late, so it now also drops the requests that would disprove that write.

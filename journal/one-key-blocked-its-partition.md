@@ -7,8 +7,8 @@
 **Cause.** A settlement first resolved every uncertain key, and that key waited for a silent voter. Listing shards did the same.
 
 **Fix.** Both skip such a key. If its proposal is already obsolete, the settlement adds no range below it, because the index may lack the chosen record.
-If it waits because its blob is unreadable, the settlement declares it obsolete. Dropping it still needs a quorum with lower versions.
+If it waits because its blob is unreadable, the settlement [stores it as skipped](acknowledged-write-declared-obsolete.md).
 
-**Cost.** The latter key answers 503 until enough voters return, even if its blob becomes readable sooner. `status` does not name such keys.
+**Cost.** `status` does not name such keys.
 
 **Tests.** `TestObsoleteProposalBlocksOnlyItsKey` and `TestProposalWithUnreadableBlobBlocksOnlyItsKey`.
