@@ -10,3 +10,6 @@ which the deferral does not delay.
 
 **Fix.** The 60 s begin once the coordinator reports that the checkpoint cannot be deferred, or after the longest deferral. So a checkpoint after a fault has the same
 limit as before. None of the six seeds has that timeout now.
+
+**A second cause.** Three tests that count the requests of a move failed in some seeds too. Unlike the controllers, the test cluster let the start of a move
+make the survey obsolete, so a scan raced with the move. They now carry the survey over, and pass with 40 seeds.

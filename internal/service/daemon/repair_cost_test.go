@@ -38,6 +38,7 @@ func TestRequestCountsOfSmallMove(t *testing.T) {
 		return 0, false
 	}
 	c.removeDevice(11)
+	c.carryOverSurvey()
 	c.waitUntil("move", c.isMoveReported)
 	expected["holder_probe"] = 12 * len(c.reports)
 	if !maps.Equal(counts, expected) {

@@ -30,6 +30,9 @@ func (c *testCluster) removeDevice(position int) {
 	c.Publisher.Publish(catalogtest.StartReplacement(m, c.partition, position, spareDevice))
 }
 
+// carryOverSurvey keeps the survey current after the start of a move, as the controllers do. Otherwise a scan races with the move.
+func (c *testCluster) carryOverSurvey() { c.surveys[c.policy][0].Epoch = c.getPlacement().Epoch }
+
 func (c *testCluster) commitMove() { c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.partition)) }
 
 func (c *testCluster) isMoveReported() bool {
@@ -254,6 +257,7 @@ func TestMoveOfHandoffIsInspectedOnlyByTheNode(t *testing.T) {
 		c.waitForCheckpoint()
 		counts := c.countDaemonRequests()
 		c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.partition, c.policy.CopyCount(), spareDevice))
+		c.carryOverSurvey()
 		c.waitUntil("move", c.isMoveReported)
 		if counts["blob.inventory"] != 0 {
 			t.Errorf("daemon_request_counts=%v, expected no inventory", counts)

@@ -155,6 +155,7 @@ func TestRetriesDoNotRepeatTheWorkOfMove(t *testing.T) {
 		c.waitForStatistics(controlapi.Statistics{DegradedObjectCount: 4})
 		counts := c.countDaemonRequests()
 		c.removeDevice(c.policy.CopyCount() - 1)
+		c.carryOverSurvey()
 		c.waitUntil("move", c.isMoveReported)
 		c.World.RunFor(5 * time.Second)
 		if counts[putCopyCount] != 4 || counts["blob.inventory"] != 2+len(c.getPlacement().Current)-c.policy.CopyCount() {
