@@ -16,7 +16,11 @@ meanwhile. It now stops serving as soon as a peer answers its replication with a
 
 On real processes, `status` worked again after 7 s with syncs of 0.65 s, after 18 s with 1.5 s, and after 32 s with 4 s.
 
-**Limits.** A leader with syncs of 0.55 s stays: CreateBucket worked, but `status` did not finish within 6 s.
+**Second fix.** A third model tester showed that syncs of 0.35 to 0.55 s also failed `status` and node starts: a query can wait for four writes, not two.
+Three writes of 0.5 s now cause a transfer too, but only if a majority has had no write of 0.25 s. One threshold for both sides would let the leadership circulate
+among similar disks. On real processes, each of those cases had one transfer, and all commands succeeded. With random syncs of 0.05 to 0.45 s on all three disks, none occurred in 105 s.
+
+**Limits.** A leader with syncs of 0.23 s stays: two `status` commands took 13 s, and a node start 5 s.
 If one of the two followers is slow too, the leader stays (`TestSlowLeaderWithSlowFollower`). A vote takes six syncs, and an election times out after 1 to 2 s.
 
-**Tests.** `TestLeaderWithSlowDisk`, `TestOnlyConsecutiveSlowWritesCauseATransfer`.
+**Tests.** `TestLeaderWithSlowDisk`, `TestLeaderWithModeratelySlowDisk`, `TestTransferRequiresADiskOfTwiceTheSpeed`, `TestOnlyConsecutiveSlowWritesCauseATransfer`.

@@ -20,11 +20,8 @@ var errDiskStalled = errors.New("a write to the Raft log does not complete: the 
 // writeTimer measures one write at a time.
 type writeTimer struct {
 	// startedAt is nil between writes.
-	startedAt atomic.Pointer[time.Time]
-	// delayedAt is nil, or the end of the last write that took fastWriteDuration.
-	delayedAt atomic.Pointer[time.Time]
-	// slowWriteCount is the number of writes since the last one below slowWriteDuration.
-	slowWriteCount atomic.Int64
+	startedAt            atomic.Pointer[time.Time]
+	slow, fast, veryFast writeLimit
 }
 
 func (w *writeTimer) startWrite() (finishWrite func()) {

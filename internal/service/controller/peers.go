@@ -113,7 +113,7 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 		IsAdmitted:  c.isAdmitted.Load() && !c.isDiskStalled(),
 		HasLostData: c.store.getCounter(dataLossKey) != 0, GroupID: c.store.getGroupID(),
 		IsFollowed:  l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
-		HasFastDisk: c.store.writes.isFast(),
+		HasFastDisk: c.store.writes.isFast(), HasVeryFastDisk: c.store.writes.isVeryFast(),
 	}, nil
 }
 

@@ -34,8 +34,8 @@ type probeReply struct {
 	GroupID     uint64
 	// IsFollowed means that the controller leads, and that most nodes hold its catalog.
 	IsFollowed bool
-	// HasFastDisk means that all recent writes to the Raft log were fast. An earlier release omits it.
-	HasFastDisk bool
+	// HasFastDisk and HasVeryFastDisk describe all recent writes to the Raft log. An earlier release omits them.
+	HasFastDisk, HasVeryFastDisk bool
 }
 
 // confirmLeaderMethod returns the position of an entry that the leader committed after the call began.

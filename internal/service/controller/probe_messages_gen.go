@@ -182,9 +182,9 @@ func (z logPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "WallClock"
-	o = append(o, 0x8b, 0xa9, 0x57, 0x61, 0x6c, 0x6c, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+	o = append(o, 0x8c, 0xa9, 0x57, 0x61, 0x6c, 0x6c, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendInt64(o, z.WallClock)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -222,6 +222,9 @@ func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HasFastDisk"
 	o = append(o, 0xab, 0x48, 0x61, 0x73, 0x46, 0x61, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b)
 	o = msgp.AppendBool(o, z.HasFastDisk)
+	// string "HasVeryFastDisk"
+	o = append(o, 0xaf, 0x48, 0x61, 0x73, 0x56, 0x65, 0x72, 0x79, 0x46, 0x61, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b)
+	o = msgp.AppendBool(o, z.HasVeryFastDisk)
 	return
 }
 
@@ -338,6 +341,12 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasFastDisk")
 				return
 			}
+		case "HasVeryFastDisk":
+			z.HasVeryFastDisk, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasVeryFastDisk")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -352,7 +361,7 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 12 + msgp.BoolSize
+	s = 1 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 16 + msgp.BoolSize
 	return
 }
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -14,36 +15,62 @@ import (
 const (
 	// slowWriteDuration makes a leader fail queries, which wait for at least two writes and time out after 2 s.
 	slowWriteDuration = 1200 * time.Millisecond
-	// fastWriteDuration lets the three writes of a vote fit into an average election timeout.
+	// fastWriteDuration lets the three writes of a vote fit into an average election timeout. Above it, a leader
+	// already fails the queries that wait for four writes.
 	fastWriteDuration = defaultElectionTimeout / 2
+	// veryFastWriteDuration is the limit for the successors of a leader below slowWriteDuration. Its distance from
+	// fastWriteDuration keeps the leadership from circulating among disks of similar speed.
+	veryFastWriteDuration = fastWriteDuration / 2
 	// fastPeriod excludes disks that are slow in bursts.
 	fastPeriod = 20 * time.Second
 )
 
-func (w *writeTimer) recordDuration(duration time.Duration) {
-	if duration >= fastWriteDuration {
-		w.delayedAt.Store(new(time.Now()))
-	}
-	if duration >= slowWriteDuration {
-		w.slowWriteCount.Add(1)
+// writeLimit tracks the writes that reach one duration.
+type writeLimit struct {
+	// reachedAt is nil, or the end of the last such write.
+	reachedAt        atomic.Pointer[time.Time]
+	consecutiveCount atomic.Int64
+}
+
+func (l *writeLimit) recordWrite(isReached bool) {
+	if isReached {
+		l.reachedAt.Store(new(time.Now()))
+		l.consecutiveCount.Add(1)
 	} else {
-		w.slowWriteCount.Store(0)
+		l.consecutiveCount.Store(0)
 	}
 }
 
-// isSlow reports whether each of the last three writes took slowWriteDuration.
-func (w *writeTimer) isSlow() bool { return w.slowWriteCount.Load() >= 3 }
+func (l *writeLimit) isReachedRepeatedly() bool { return l.consecutiveCount.Load() >= 3 }
 
-// isFast reports whether no write within fastPeriod, the current one included, took fastWriteDuration.
-func (w *writeTimer) isFast() bool {
-	startedAt, delayedAt := w.startedAt.Load(), w.delayedAt.Load()
-	return (startedAt == nil || time.Since(*startedAt) < fastWriteDuration) && (delayedAt == nil || time.Since(*delayedAt) >= fastPeriod)
+func (w *writeTimer) recordDuration(duration time.Duration) {
+	w.slow.recordWrite(duration >= slowWriteDuration)
+	w.fast.recordWrite(duration >= fastWriteDuration)
+	w.veryFast.recordWrite(duration >= veryFastWriteDuration)
+}
+
+// isSlow reports whether each of the last three writes took slowWriteDuration.
+func (w *writeTimer) isSlow() bool { return w.slow.isReachedRepeatedly() }
+
+func (w *writeTimer) isFast() bool { return w.staysBelow(&w.fast, fastWriteDuration) }
+
+func (w *writeTimer) isVeryFast() bool { return w.staysBelow(&w.veryFast, veryFastWriteDuration) }
+
+// staysBelow reports whether no write within fastPeriod, the current one included, took the duration of limit.
+func (w *writeTimer) staysBelow(limit *writeLimit, duration time.Duration) bool {
+	startedAt, reachedAt := w.startedAt.Load(), limit.reachedAt.Load()
+	return (startedAt == nil || time.Since(*startedAt) < duration) && (reachedAt == nil || time.Since(*reachedAt) >= fastPeriod)
+}
+
+// isSlowerThan reports whether the last three writes make queries fail, and took at least twice as long as any recent one of peer.
+func (w *writeTimer) isSlowerThan(peer *probeReply) bool {
+	return w.isSlow() && peer.HasFastDisk || w.fast.isReachedRepeatedly() && peer.HasVeryFastDisk
 }
 
 // watchSlowDisk transfers the leadership while the disk is slow, and a majority with fast disks can elect another leader.
 func (c *controller) watchSlowDisk(ctx context.Context) {
 	for attemptCount := 0; sched.SleepContext(ctx, transferTimeoutFactor*c.options.ElectionTimeout); {
-		if c.raft.State() != raft.Leader || !c.store.writes.isSlow() {
+		if c.raft.State() != raft.Leader || !c.store.writes.fast.isReachedRepeatedly() {
 			continue
 		}
 		if ids := c.listFastVoters(); len(ids) > c.controllerCount()/2 {
@@ -64,7 +91,7 @@ func (c *controller) listFastVoters() (ids []raft.ServerID) {
 			continue
 		}
 		reply, err := probeMethod.Call(sched.System{}, c.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(probeTimeout))
-		if err == nil && reply.HasFastDisk && reply.IsAdmitted && reply.GroupID == c.store.getGroupID() {
+		if err == nil && c.store.writes.isSlowerThan(reply) && reply.IsAdmitted && reply.GroupID == c.store.getGroupID() {
 			ids = append(ids, formatServerID(id))
 		}
 	}

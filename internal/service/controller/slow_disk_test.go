@@ -14,7 +14,13 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-func TestLeaderWithSlowDisk(t *testing.T) {
+func TestLeaderWithSlowDisk(t *testing.T) { checkSlowLeaderIsReplaced(t, time.Second) }
+
+func TestLeaderWithModeratelySlowDisk(t *testing.T) {
+	checkSlowLeaderIsReplaced(t, 300*time.Millisecond)
+}
+
+func checkSlowLeaderIsReplaced(t *testing.T, syncDuration time.Duration) {
 	t.Parallel()
 	var slowID atomic.Uint32
 	var isHung atomic.Bool
@@ -24,7 +30,7 @@ func TestLeaderWithSlowDisk(t *testing.T) {
 		options.stallTimeout = time.Hour
 		options.syncFile = func(*os.File) error {
 			if slowID.Load() == id {
-				time.Sleep(time.Second)
+				time.Sleep(syncDuration)
 				for isHung.Load() {
 					time.Sleep(stallPollInterval)
 				}
@@ -76,6 +82,38 @@ func TestOnlyConsecutiveSlowWritesCauseATransfer(t *testing.T) {
 			finishWrite()
 			if writes.isSlow() != step.isSlow || wasFast != step.isFast || writes.isFast() != step.isFast {
 				t.Errorf("step=%d: is_slow=%t was_fast=%t is_fast=%t, expected %+v", index, writes.isSlow(), wasFast, writes.isFast(), step)
+			}
+		}
+	})
+}
+
+func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runWrites := func(milliseconds []int) *writeTimer {
+			writes := new(writeTimer)
+			for _, duration := range slices.Repeat(milliseconds, 3) {
+				finishWrite := writes.startWrite()
+				time.Sleep(time.Duration(duration) * time.Millisecond)
+				finishWrite()
+			}
+			return writes
+		}
+		for _, testCase := range []struct {
+			leaderMilliseconds, peerMilliseconds []int
+			isSlower                             bool
+		}{
+			{[]int{499}, []int{1}, false},
+			{[]int{500}, []int{249}, true},
+			{[]int{1, 1100, 1100}, []int{1}, false},
+			{[]int{550}, []int{450}, false},
+			{[]int{1100}, []int{250, 1, 1, 1}, false},
+			{[]int{1200}, []int{499}, true},
+			{[]int{1200}, []int{1200}, false},
+		} {
+			leader, peer := runWrites(testCase.leaderMilliseconds), runWrites(testCase.peerMilliseconds)
+			isSlower := leader.isSlowerThan(&probeReply{HasFastDisk: peer.isFast(), HasVeryFastDisk: peer.isVeryFast()})
+			if isSlower != testCase.isSlower {
+				t.Errorf("is_slower=%t, expected %+v", isSlower, testCase)
 			}
 		}
 	})
