@@ -10,6 +10,9 @@
 **Fix.** A move or drain remembers the devices whose copies it has counted, and probes each before its report. If one stays silent for 10 s, its partitions
 are verified again, which puts its copies on handoffs. `can-stop` now counts down handoffs as well as stopping ones while they may hold copies.
 
+On real processes, all 49 sampled objects of which the removed node had held a copy then had three replicas. Another 8,051 objects, of partitions in which it had held none,
+lacked the dead node's copy and waited for `repair-after`.
+
 **Rejected.** With the down marks in `evidenceScope`, every short outage, also of an empty handoff, would discard hours of work, and a node that is not marked
 down yet would still count. Waiting until no node is down would never end in a large cluster.
 
