@@ -74,6 +74,7 @@ var removalGroups = []mutationGroup{
 		{"drain-checkpoint-without-records", "domain/repair/drains.go", "needsCheckpoint: true", "needsCheckpoint: slices.Contains(withRecords, partition)"},
 		{"report-needs-redundancy", "domain/repair/moves.go", "health > Misplaced", "false"},
 		{"move-synchronizes-records", "domain/repair/moves.go", "if !state.isSynchronized {", "if false {"},
+		{"report-needs-holders", "domain/repair/holders.go", "return !hasAnswered[device]", "return false"},
 		{"drain-reads-contents", "domain/repair/drains.go", "owners, depth", "owners, ReadIndexes"},
 		{"drain-reads-own-fragment", "domain/repair/drains.go", "&^= 1 << info.Header.Fragment", "&^= 2 << info.Header.Fragment"},
 		{"second-outage-is-repaired", "service/daemon/repair_faults.go", "f.countDownPrimaries(placement) > 1 || ", ""},
