@@ -11,4 +11,4 @@ as an unreachable device would. A catalog sync and the shutdown no longer wait f
 
 **Cost.** The node's healthy disks are unused until the directory works again.
 
-**Tests.** `TestNodeSendsNoHeartbeatWhileStateDirectoryFails`, `TestCoordinatorThatCannotPersistCatalogYields`.
+**Tests.** `TestNodeWithFailedStateDirectoryIsNotReady`, `TestNodeSendsNoHeartbeatWhileStateDirectoryFails`, `TestCoordinatorThatCannotPersistCatalogYields`.

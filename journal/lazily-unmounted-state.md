@@ -10,4 +10,4 @@ once a second, and exits on a difference. A node counts as down until the direct
 
 **Cost.** Two `stat` calls for each save. A node whose state directory was deleted or replaced needs a restart.
 
-**Tests.** `TestReplacedDataDirectoryLosesNoEntry`, `TestReplacedStateDirectoryAcceptsNoRevision`.
+**Tests.** `TestControllerExitsAfterItsDirectoryIsReplaced`, `TestReplacedDataDirectoryLosesNoEntry`, `TestReplacedStateDirectoryAcceptsNoRevision`.

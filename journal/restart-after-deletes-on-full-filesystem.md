@@ -12,4 +12,7 @@ In that share a group waits 20 ms, because each group takes a whole block. Delet
 **Limit.** The ring is finite. While another program takes every freed byte, deletes end, and after about 500 more commits so do elections. Two options were considered and not built: packing several frames into a block
 changes the format, and blocks that are preallocated behind a segment are released by the truncation in recovery. Both only raise the bound.
 
-**Tests.** `TestElectionsCommitAfterDeletesHaveUsedTheirShare`, which also shows the limit, and `TestReadsResumeAfterRestartWithExhaustedReserve`.
+**Measured** by a model. The default ring takes 886 small commits after the quarter of ordinary writes, then 511 of elections, and then still opens 100 times. Reads do not last for 100 starts:
+five real nodes with 16 partitions served 32 of 32 objects after each of 6 restarts of all nodes, 31 after the seventh, and none after the eighth.
+
+**Tests.** `TestDefaultRingHoldsDocumentedCommitsAndStarts`, `TestElectionsCommitAfterDeletesHaveUsedTheirShare`, which also shows the limit, and `TestReadsResumeAfterRestartWithExhaustedReserve`.

@@ -16,7 +16,7 @@
 
 **Fix.** A node's start abandons an opening 15 s after another device has opened. The device restarts as after a hang, and that opening only needs progress.
 
-**Rerun.** With one such FUSE disk and one healthy disk, the node was ready after 16 s.
+**Rerun.** With one such FUSE disk and one healthy disk, the node was ready after 16 s, and the slow device started after 260 s. Without the fix, the node was not ready after 90 s.
 
 **Cost.** A healthy device that needs 15 s more than another opens twice, and is offline meanwhile although its node is ready.
 
