@@ -66,14 +66,14 @@ func TestOnlyConsecutiveSlowWritesCauseATransfer(t *testing.T) {
 			idleDuration, writeDuration time.Duration
 			isSlow, isFast              bool
 		}{
-			{0, time.Millisecond, false, true},
-			{0, time.Minute, false, false},
-			{0, slowWriteDuration, false, false},
-			{0, slowWriteDuration, true, false},
-			{0, 1100 * time.Millisecond, false, false},
-			{0, slowWriteDuration, false, false},
-			{fastPeriod / 2, time.Millisecond, false, false},
-			{fastPeriod / 2, time.Millisecond, false, true},
+			{idleDuration: 0, writeDuration: time.Millisecond, isSlow: false, isFast: true},
+			{idleDuration: 0, writeDuration: time.Minute, isSlow: false, isFast: false},
+			{idleDuration: 0, writeDuration: slowWriteDuration, isSlow: false, isFast: false},
+			{idleDuration: 0, writeDuration: slowWriteDuration, isSlow: true, isFast: false},
+			{idleDuration: 0, writeDuration: 1100 * time.Millisecond, isSlow: false, isFast: false},
+			{idleDuration: 0, writeDuration: slowWriteDuration, isSlow: false, isFast: false},
+			{idleDuration: fastPeriod / 2, writeDuration: time.Millisecond, isSlow: false, isFast: false},
+			{idleDuration: fastPeriod / 2, writeDuration: time.Millisecond, isSlow: false, isFast: true},
 		} {
 			time.Sleep(step.idleDuration)
 			finishWrite := writes.startWrite()
@@ -102,13 +102,13 @@ func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
 			leaderMilliseconds, peerMilliseconds []int
 			isSlower                             bool
 		}{
-			{[]int{499}, []int{1}, false},
-			{[]int{500}, []int{249}, true},
-			{[]int{1, 1100, 1100}, []int{1}, false},
-			{[]int{550}, []int{450}, false},
-			{[]int{1100}, []int{250, 1, 1, 1}, false},
-			{[]int{1200}, []int{499}, true},
-			{[]int{1200}, []int{1200}, false},
+			{leaderMilliseconds: []int{499}, peerMilliseconds: []int{1}, isSlower: false},
+			{leaderMilliseconds: []int{500}, peerMilliseconds: []int{249}, isSlower: true},
+			{leaderMilliseconds: []int{1, 1100, 1100}, peerMilliseconds: []int{1}, isSlower: false},
+			{leaderMilliseconds: []int{550}, peerMilliseconds: []int{450}, isSlower: false},
+			{leaderMilliseconds: []int{1100}, peerMilliseconds: []int{250, 1, 1, 1}, isSlower: false},
+			{leaderMilliseconds: []int{1200}, peerMilliseconds: []int{499}, isSlower: true},
+			{leaderMilliseconds: []int{1200}, peerMilliseconds: []int{1200}, isSlower: false},
 		} {
 			leader, peer := runWrites(testCase.leaderMilliseconds), runWrites(testCase.peerMilliseconds)
 			isSlower := leader.isSlowerThan(&probeReply{HasFastDisk: peer.isFast(), HasVeryFastDisk: peer.isVeryFast()})
