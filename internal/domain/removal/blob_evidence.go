@@ -46,11 +46,14 @@ type candidate struct {
 	detail        string
 	// isPaced selects controlapi.RemovalPacedOrphan for the fence of an orphan.
 	isPaced bool
+	// earlierPartsSize is the size of the other parts that the fence of this candidate excludes.
+	earlierPartsSize int64
 }
 
 func (c *candidate) isTrashed() bool { return c.headers[0].TrashedAt != 0 }
 
 func (c *candidate) sumExtentSizes() (size int64) {
+	size = c.earlierPartsSize
 	for index := range c.headers {
 		size += int64(c.headers[index].ExtentSize)
 	}
@@ -155,15 +158,14 @@ func (i *inspection) findExcludedBlobs(candidates []*candidate) {
 			// After an error, as without a record, references classifies no blob as garbage.
 			references, _ = i.Objects.ListReferences(c.Owner, records[c.Owner])
 		}
-		if isGarbage(i.judgeBlob(c, &references)) {
+		if isGarbage(i.judgeBlob(c.ID, c.headers[0].Origin, &references)) {
 			c.finding, c.reason, c.recordVersion = findingRemove, selectGarbageReason(records[c.Owner], c.ID), records[c.Owner].GetVersion()
 		}
 	}
 }
 
-func (i *inspection) judgeBlob(c *candidate, references *object.References) object.Verdict {
-	origin := c.headers[0].Origin
-	return references.Classify(c.ID, origin, i.clusterTime, i.m.Settings.OrphanAge+i.m.TimeGaps.SumSince(time.UnixMilli(origin.CreatedAt)))
+func (i *inspection) judgeBlob(id blob.ID, origin blob.Origin, references *object.References) object.Verdict {
+	return references.Classify(id, origin, i.clusterTime, i.m.Settings.OrphanAge+i.m.TimeGaps.SumSince(time.UnixMilli(origin.CreatedAt)))
 }
 
 func selectGarbageReason(record *register.Record, id blob.ID) Reason {
@@ -204,9 +206,15 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 
 func (i *inspection) classifyCandidate(c *candidate, record *register.Record, references *object.References) {
 	header := &c.headers[0]
-	verdict := i.judgeBlob(c, references)
+	verdict := i.judgeBlob(c.ID, header.Origin, references)
 	_, isRetired := i.retired[c.ID]
 	isPart := header.Origin.Upload != nil
+	if isPart && (record == nil || isGarbage(verdict)) && i.mayHaveLostUpload(c, record) {
+		// Nothing shows that the upload was closed, so only a fence excludes the part, as it does any other blob.
+		origin := header.Origin
+		origin.Upload, isPart = nil, false
+		verdict = i.judgeBlob(c.ID, origin, references)
+	}
 	c.recordVersion = record.GetVersion()
 	switch {
 	case verdict == object.Referenced && isMisplaced(i.placement, i.device.ID, header.Fragment):

@@ -117,7 +117,15 @@ func selectLatestUploads(candidates []*candidate) []*candidate {
 	sorted := slices.SortedFunc(slices.Values(candidates), func(a, b *candidate) int {
 		return cmp.Or(compareFences(a, b), b.headers[0].Origin.UploadStartVersion.Compare(a.headers[0].Origin.UploadStartVersion))
 	})
-	return slices.CompactFunc(sorted, func(a, b *candidate) bool { return compareFences(a, b) == 0 })
+	var selected []*candidate
+	for _, c := range sorted {
+		if len(selected) == 0 || compareFences(selected[len(selected)-1], c) != 0 {
+			c.earlierPartsSize, selected = 0, append(selected, c)
+		} else if c.headers[0].Origin.Upload != nil {
+			selected[len(selected)-1].earlierPartsSize += c.sumExtentSizes()
+		}
+	}
+	return selected
 }
 
 // selectTrashQueue lets only what clients have replaced, deleted or failed to write leave the trash early.

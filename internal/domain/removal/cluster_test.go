@@ -55,6 +55,8 @@ type testCluster struct {
 
 	isControllerDown      bool
 	unreturnedPermitCount int
+	// requestedByteCount is the largest that a request for a permit has stated for one bucket.
+	requestedByteCount uint64
 	// onPermit runs in the node's task between the permit and the commit.
 	onPermit func(node *sim.Process)
 }

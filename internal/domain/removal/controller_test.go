@@ -69,6 +69,9 @@ func (c controllerClient) sendCommand(command state.Command) (state.Result, erro
 
 func (c controllerClient) RequestPermit(request controlapi.PermitRequest) (controlapi.Permit, error) {
 	copy(request.ID[:], rand.Text())
+	for _, removed := range request.Removals {
+		c.requestedByteCount = max(c.requestedByteCount, removed.ByteCount)
+	}
 	permit := controlapi.Permit{ID: request.ID, Deadline: c.process.Now().Add(controlapi.PermitDuration)}
 	if _, err := c.sendCommand(state.Command{Permit: &request}); err != nil {
 		return controlapi.Permit{}, err

@@ -12,7 +12,12 @@ import (
 // mayPace reports whether a delete explains the absent key of c, whose upload started below a reclaimed tombstone. A later
 // rebuild of the partition may have lost the record instead, so its orphans must trip the breakers.
 func (i *inspection) mayPace(c *candidate) bool {
-	return i.m.ClusterVersion >= rpc.ClusterVersion3 && !slices.ContainsFunc(i.m.RebuildOrders, func(order *catalog.RebuildOrder) bool {
+	return i.m.ClusterVersion >= rpc.ClusterVersion3 && !i.precedesRebuild(c)
+}
+
+// precedesRebuild reports whether the upload of c started before a rebuild of its partition.
+func (i *inspection) precedesRebuild(c *candidate) bool {
+	return slices.ContainsFunc(i.m.RebuildOrders, func(order *catalog.RebuildOrder) bool {
 		return order.Partition == i.placement.Partition && order.Epoch > c.headers[0].Origin.UploadStartVersion.Ballot.Epoch
 	})
 }
