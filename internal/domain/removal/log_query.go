@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"ringstore/internal/base/sched"
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/transport/rpc"
 )
@@ -107,17 +106,29 @@ func (s *Server) handleQueryLog(_ rpc.Peer, query *LogQuery) (*LogPage, error) {
 		return nil, errs[0]
 	}
 	merged := &LogPage{}
-	hasStoppedDevice := slices.ContainsFunc(s.Maps.Current().ListNodeDevices(s.Jobs.Node), func(entry *catalog.Device) bool {
-		return entry.Incarnation > 0 && !entry.IsRemoved && !slices.ContainsFunc(devices, func(d *device) bool { return d.ID == entry.ID })
-	})
+	stoppedThrough := s.findLastTimeOfStoppedDevices(devices)
 	for index, page := range pages {
 		merged.Entries = selectNewest(append(merged.Entries, page.Entries...), query.Limit)
 		for log, since := range page.CompleteSince {
-			if errs[index] != nil || hasStoppedDevice {
+			if errs[index] != nil {
 				since = s.Maps.ReferenceTime().UnixMilli()
 			}
-			merged.CompleteSince[log] = max(merged.CompleteSince[log], since)
+			merged.CompleteSince[log] = max(merged.CompleteSince[log], since, stoppedThrough)
 		}
 	}
 	return merged, nil
+}
+
+// findLastTimeOfStoppedDevices returns the time up to which the node's devices outside served may hold entries, or 0.
+func (s *Server) findLastTimeOfStoppedDevices(served []*device) (lastTime int64) {
+	for _, entry := range s.Maps.Current().ListNodeDevices(s.Jobs.Node) {
+		switch {
+		case entry.Incarnation == 0 || slices.ContainsFunc(served, func(d *device) bool { return d.ID == entry.ID }):
+		case entry.IsRemoved && entry.IsOffline:
+			lastTime = max(lastTime, entry.OfflineSince)
+		default:
+			return s.Maps.ReferenceTime().UnixMilli()
+		}
+	}
+	return lastTime
 }

@@ -48,6 +48,9 @@ func (t *logTrimmer) IsDue(m *catalog.Map) (isDue bool) {
 	if t.Runtime.Now().Before(t.nextCheckAt) {
 		return false
 	}
+	if t.hasUnrecordedLoss(m) {
+		return true
+	}
 	for log := range logCount {
 		err := t.iterateExpired(m, log, func([]byte, int64) bool {
 			isDue = true
@@ -62,6 +65,9 @@ func (t *logTrimmer) IsDue(m *catalog.Map) (isDue bool) {
 }
 
 func (t *logTrimmer) RunStep(m *catalog.Map) (cost int, err error) {
+	if err := t.recordLoss(m); err != nil {
+		return 0, err
+	}
 	slotCount := 0
 	for log := range logCount {
 		count, err := t.dropSlots(m, log)
@@ -78,7 +84,7 @@ func (t *logTrimmer) RunStep(m *catalog.Map) (cost int, err error) {
 
 // dropSlots drops up to PlanSize slots, atomically with the time from which log is still complete.
 func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
-	droppedTime, err := t.readDroppedTime(log)
+	droppedTime, err := t.readLogMarker(log)
 	if err != nil {
 		return 0, err
 	}
@@ -96,7 +102,7 @@ func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 	if err != nil || count == 0 {
 		return 0, err
 	}
-	batch.Set(jobs.MakeKey(jobs.LogDroppedTag, byte(log)), msgp.AppendInt64([]byte{jobs.FormatVersion}, droppedTime))
+	setLogMarker(batch, log, droppedTime)
 	if err := storage.CommitAndWait(t.Runtime, storage.WithPriority(t.Store, storage.PriorityMaintenance), batch); err != nil {
 		return 0, err
 	}
@@ -104,8 +110,9 @@ func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 	return count, nil
 }
 
-func (d *device) readDroppedTime(log int) (int64, error) {
-	encoded, err := d.Store.Get(jobs.MakeKey(jobs.LogDroppedTag, byte(log)))
+// readLogMarker returns the dropped time of the log at index, or the value at lossMarkerIndex.
+func (d *device) readLogMarker(index int) (int64, error) {
+	encoded, err := d.Store.Get(jobs.MakeKey(jobs.LogDroppedTag, byte(index)))
 	if encoded == nil || err != nil {
 		return 0, err
 	}
@@ -113,12 +120,15 @@ func (d *device) readDroppedTime(log int) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	droppedTime, _, err := msgp.ReadInt64Bytes(body)
-	return droppedTime, err
+	value, _, err := msgp.ReadInt64Bytes(body)
+	return value, err
 }
 
 // readCompleteSince returns an element of LogPage.CompleteSince.
 func (d *device) readCompleteSince(log int) (since int64, err error) {
+	if d.hasUnrecordedLoss(d.Maps.Current()) {
+		return d.Maps.ReferenceTime().UnixMilli(), nil
+	}
 	// Numbered slots were circular, so nothing is known of the time before the first one.
 	err = d.IterateValues(jobs.MakeKey(jobs.LogTag, byte(log)), makeSlotKey(log, 0), func(_, contents []byte) (_ bool, err error) {
 		since, err = readSlotTime(contents)
@@ -127,6 +137,6 @@ func (d *device) readCompleteSince(log int) (since int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	droppedTime, err := d.readDroppedTime(log)
+	droppedTime, err := d.readLogMarker(log)
 	return max(since, droppedTime), err
 }
