@@ -135,7 +135,7 @@ func (s *Server) verifyPage(state *moveState) error {
 	next, err := s.inspector.InspectPage(state.placement, state.cursor, ReadIndexes, func(objects []Object) {
 		m := s.environment.Maps.Current()
 		// A lost blob does not block a move. Its fragments stay on the old list.
-		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(omitLostBlobs(m, objects)))
+		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(omitLostBlobs(m, objects, s.environment.Maps.ClusterTime())))
 		state.recordHolders(objects)
 		isComplete = isComplete && !slices.ContainsFunc(objects, func(inspected Object) bool { return inspected.ComputeHealth(m) != Complete })
 	})
@@ -161,12 +161,12 @@ func (s *Server) copyStalledPage(state *moveState, synchronizeErr error) (err er
 
 // omitLostBlobs returns copies of objects without their lost blobs. It clears an Err only if every failure has concerned
 // a lost page or manifest, whose blobs stay unknown. Any other failure may hide blobs that must move.
-func omitLostBlobs(m *catalog.Map, objects []Object) []Object {
+func omitLostBlobs(m *catalog.Map, objects []Object, clusterTime time.Time) []Object {
 	objects = slices.Clone(objects)
 	for index := range objects {
 		inspected, isLost := &objects[index], map[blob.ID]bool{}
 		inspected.Blobs = slices.DeleteFunc(slices.Clone(inspected.Blobs), func(status *blob.Status) bool {
-			if computeBlobHealth(m, status) == Lost {
+			if computeBlobHealth(m, status) == Lost && !hasRecentOutage(m, status, clusterTime) {
 				isLost[status.Ref.ID] = true
 			}
 			return isLost[status.Ref.ID]
