@@ -10,7 +10,8 @@ import (
 const bucketEntrySize = 128
 
 // catalogUsage is what the buckets of one tenant cost every process, each of which holds the whole catalog.
-type catalogUsage struct{ bucketCount, byteCount int64 }
+// liveByteCount omits the finished buckets.
+type catalogUsage struct{ bucketCount, byteCount, liveByteCount int64 }
 
 // replaceBucket returns u after updated has replaced previous, which is nil for a new bucket.
 func (u catalogUsage) replaceBucket(previous, updated *catalog.Bucket) catalogUsage {
@@ -23,10 +24,12 @@ func (u *catalogUsage) addBucket(bucket *catalog.Bucket, sign int64) {
 	if bucket == nil {
 		return
 	}
+	size := sign * int64(bucketEntrySize+len(bucket.Name)+measureDocuments(bucket.Configurations))
 	if !bucket.IsFinished() {
 		u.bucketCount += sign
+		u.liveByteCount += size
 	}
-	u.byteCount += sign * int64(bucketEntrySize+len(bucket.Name)+measureDocuments(bucket.Configurations))
+	u.byteCount += size
 }
 
 func measureDocuments(documents map[string][]byte) (size int) {
@@ -50,7 +53,13 @@ func (s *State) countCatalogUsage(previous *catalog.Map, buckets []*catalog.Buck
 // checkCatalogLimits refuses a bucket that would grow its tenant beyond a limit. A tenant above one can always shrink.
 func (s *State) checkCatalogLimits(updated *catalog.Bucket) error {
 	before, settings := s.catalogUsage[updated.Tenant], &s.current.Settings
-	switch after := before.replaceBucket(s.current.FindBucket(updated.ID), updated); {
+	previous := s.current.FindBucket(updated.ID)
+	after := before.replaceBucket(previous, updated)
+	if previous != nil && s.current.ClusterVersion >= rpc.ClusterVersion3 {
+		// A tenant cannot remove the entries of finished buckets, so they limit only the creation of further entries.
+		before.byteCount, after.byteCount = before.liveByteCount, after.liveByteCount
+	}
+	switch {
 	case after.bucketCount > max(before.bucketCount, settings.TenantBucketLimit):
 		return rpc.Errorf(rpc.CodeNoSpace, "the tenant has bucket_count=%d, and the setting tenant-bucket-limit is %d",
 			before.bucketCount, settings.TenantBucketLimit)
