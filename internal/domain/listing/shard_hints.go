@@ -24,6 +24,8 @@ const (
 	maxHintCount = 1024
 	// hintLifetime gives the entry of every answered write maxClientDelay to arrive.
 	hintLifetime = maxHintAge + maxClientDelay
+	// unreadHintLifetime bounds the time for which an unreadable record fails pages while no device is known to have failed.
+	unreadHintLifetime = time.Minute
 	// hintReadAge is the age at which a shard reads the record itself, because the Feeder may have stopped.
 	hintReadAge       = 2 * maxHintAge
 	hintCheckInterval = 500 * time.Millisecond
@@ -32,8 +34,8 @@ const (
 type hint struct {
 	version    version.Version
 	receivedAt time.Time
-	// isRead means that expireHints has started a read.
-	isRead bool
+	// isRead means that expireHints has started a read that has not failed, and isApplied that it has succeeded.
+	isRead, isApplied bool
 }
 
 // hintState is guarded by the mutex of the shard.
@@ -85,7 +87,7 @@ func (s *shard) expireHints() {
 		s.ended.Wait(s.runtime, s.server.makeDeadline(hintCheckInterval))
 		now := s.runtime.Now()
 		s.mutex.Lock()
-		maps.DeleteFunc(s.hints.byName, func(_ string, held hint) bool { return now.Sub(held.receivedAt) >= hintLifetime })
+		maps.DeleteFunc(s.hints.byName, func(name string, held hint) bool { return s.isHintExpired(name, held, now) })
 		unread := slices.DeleteFunc(s.listHintsLocked("", endOfNames), func(listed update) bool {
 			held := s.hints.byName[listed.Name]
 			if held.isRead || now.Sub(held.receivedAt) < hintReadAge {
@@ -101,8 +103,33 @@ func (s *shard) expireHints() {
 		}
 		s.mutex.Unlock()
 		if len(unread) > 0 {
-			// After a failure the next coordinator of the record feeds it. This is no task of the session, which must not wait for it.
-			s.runtime.Go(func() { _ = s.readHinted(unread) })
+			// This is no task of the session, which must not wait for it.
+			s.runtime.Go(func() { s.finishHintRead(unread, now, s.readHinted(unread)) })
+		}
+	}
+}
+
+// isHintExpired keeps a hint whose entry and read are only delayed by overload, because its write may have been answered.
+// After a failure the next coordinator of the record feeds it.
+func (s *shard) isHintExpired(name string, held hint, now time.Time) bool {
+	age := now.Sub(held.receivedAt)
+	if age < hintLifetime {
+		return false
+	}
+	m := s.server.Maps.Current()
+	placement, err := m.Locate(catalog.MakeObjectKey(s.key.bucket, name))
+	return held.isApplied || age >= unreadHintLifetime || err != nil ||
+		slices.ContainsFunc(placement.Voters(), func(device ring.DeviceID) bool { return !s.server.IsReachable(m, device) })
+}
+
+// finishHintRead records the result of the read that began at startedAt, except in the hints that were renewed since.
+func (s *shard) finishHintRead(hints []update, startedAt time.Time, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range hints {
+		if held, exists := s.hints.byName[listed.Name]; exists && startedAt.Sub(held.receivedAt) >= hintReadAge {
+			held.isRead, held.isApplied = err == nil, err == nil
+			s.hints.byName[listed.Name] = held
 		}
 	}
 }
