@@ -136,6 +136,41 @@ func TestMergesHideNoWrite(t *testing.T) {
 	})
 }
 
+// isUnopened reports whether start names a shard of which no node has had a session.
+func (c *testCluster) isUnopened(start boundary) bool {
+	for _, node := range c.nodes[1:] {
+		if node.server.findSession(shardKey{testBucket, start.Shard}) != nil {
+			return false
+		}
+	}
+	return start.Name != endOfNames
+}
+
+// One shard merges between the list of shards and the walk of each pass.
+func TestRebuildFinishesWhileShardsMerge(t *testing.T) {
+	c := newTestCluster(t, 1, 4)
+	for count := 4; count <= 120; count += 4 {
+		c.writeSequence(count)
+		c.world.RunFor(time.Second)
+	}
+	c.checkIndex()
+	c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+		next := c.readHeader(rootShard).Next
+		if request, isRepair := message.(*repairRequest); !isRepair || request.Address.Shard != rootShard || next.Name == endOfNames {
+			return 0, false
+		}
+		end := c.readHeader(next.Shard).Next.Name
+		for index := range 120 {
+			if name := formatName(index); next.Name <= name && name < end {
+				c.gateway.Go(func() { c.writeSummary(name, object.Summary{}) })
+			}
+		}
+		return attemptTimeout * 3 / 4, false
+	}
+	c.rebuildIndex()
+	c.checkIndex()
+}
+
 func TestMergesUnderFaults(t *testing.T) {
 	runSeeds(t, 6, func(t *testing.T, seed uint64) {
 		c, isRunning := newTestCluster(t, seed, 4), true
@@ -164,7 +199,12 @@ func TestMergesUnderFaults(t *testing.T) {
 		c.checkIndex()
 		c.deleteSequence("", 120)
 		c.world.RunFor(time.Minute)
+		// A shard that a split has created empty merges at its first request, which is then part of this listing.
+		wasUnopened := c.isUnopened(c.readHeader(rootShard).Next)
 		c.checkIndex()
+		if wasUnopened {
+			c.world.RunFor(time.Second)
+		}
 		if c.countLiveRecords(headerTag) != 1 || c.sumBacklogs() != 0 {
 			t.Errorf("shard_count=%d backlog=%d, expected 1 and 0", c.countLiveRecords(headerTag), c.sumBacklogs())
 		}

@@ -52,7 +52,17 @@ func (r rebuild) repairShards() (unreachable []uint64, hasRestored bool, err err
 			err = r.sendBoundary(removeBoundaryMethod, r.bucket, boundaries[index])
 		}
 	}
-	return slices.DeleteFunc(existing, func(id uint64) bool { return isReachable[id] }), hasRestored, err
+	unreachable = slices.DeleteFunc(existing, func(id uint64) bool { return isReachable[id] })
+	if err != nil || len(unreachable) == 0 {
+		return nil, hasRestored, err
+	}
+	// A shard that a merge has dropped since the first list needs no further pass.
+	remaining, err := r.listShards()
+	slices.Sort(remaining)
+	return slices.DeleteFunc(unreachable, func(id uint64) bool {
+		_, exists := slices.BinarySearch(remaining, id)
+		return !exists
+	}), hasRestored, err
 }
 
 // listShards returns the ID of every shard but the root that has a record.
