@@ -70,7 +70,7 @@ var requestGroups = []mutationGroup{
 		{"listing-is-fed-while-joint", "replication/register/monitor.go", "isUnsettled = isUnsettled &&", "isUnsettled = isUnsettled && !placement.IsJoint() &&"},
 		{"listing-supersedes-lost-writes", "domain/listing/feeder_read.go", "Epoch: order.Epoch", ""},
 		{"listing-rereads-lost-writes", "domain/listing/feeder_stream.go", "queued.value.source().Less(findMinSource(m, queued.partition))", "m == nil"},
-		{"listing-feeds-repeated-complete", "domain/object/complete.go", "output, h.waitUntilListed(id)", "output, nil"},
+		{"listing-feeds-repeated-complete", "domain/object/complete.go", "h.waitUntilListed(id)", "nil"},
 		{"listing-commits-shown-record", "domain/listing/pages.go", "source.Less(list.RecordVersion)", "false"},
 		{"listing-refuses-stale-index", "domain/listing/client.go", "err = t.waitUntilRebuilt(m)", ""},
 		{"listing-overload-has-unknown-outcome", "replication/register/client_write.go", "if reply.Status == statusUnlisted {", "if false {"},

@@ -44,11 +44,21 @@ func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
 	if GetCode(err) != CodeNoSuchUpload {
 		return PutOutput{}, err
 	}
-	output, err := h.findCompletedVersion(&value, id, input.Parts)
+	version, parts, err := h.findCompletedVersion(&value, id, input.Parts)
+	if err == nil {
+		err = h.waitUntilListed(id)
+	}
+	if err == nil {
+		// The first completion may have failed because the version had lost copies.
+		err = convertError(h.restoreWriteRule(append(listPartBlobs(parts), version.Blob)...), CodeServiceUnavailable)
+	}
 	if err != nil {
 		return PutOutput{}, err
 	}
-	return output, h.waitUntilListed(id)
+	if version.IsNull {
+		return h.makePutOutput(version, ""), nil
+	}
+	return h.makePutOutput(version, version.formatID()), nil
 }
 
 // waitUntilListed precedes the answer to a repeated completion, because the first may still wait for the listing index.
@@ -61,7 +71,7 @@ func (h *objectRequest) waitUntilListed(closed catalog.UploadID) error {
 	return err
 }
 
-func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.UploadID, requested []CompletedPart) (PutOutput, error) {
+func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.UploadID, requested []CompletedPart) (*descriptor, []part, error) {
 	parts := make([]part, len(requested))
 	for index := range requested {
 		parts[index].MD5 = parsePartETag(requested[index].ETag)
@@ -71,18 +81,15 @@ func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.Uplo
 		if version := &value.Versions[index]; version.Upload != nil && *version.Upload == id && version.MD5 == digest {
 			stored, err := h.readVersionParts(version)
 			if err != nil {
-				return PutOutput{}, err
+				return nil, nil, err
 			}
 			if !slices.EqualFunc(stored, requested, func(a part, b CompletedPart) bool { return a.Number == b.Number }) {
 				break
 			}
-			if version.IsNull {
-				return h.makePutOutput(version, ""), nil
-			}
-			return h.makePutOutput(version, version.formatID()), nil
+			return version, stored, nil
 		}
 	}
-	return PutOutput{}, newNoSuchUploadError(id)
+	return nil, nil, newNoSuchUploadError(id)
 }
 
 // parsePartETag returns the zero digest, which matches no part, for a malformed etag.
@@ -242,18 +249,24 @@ func (i *CompleteUploadInput) checkExpectations(version *descriptor) error {
 	return nil
 }
 
+// listPartBlobs omits empty blobs.
+func listPartBlobs(parts []part) []blob.Ref {
+	refs := make([]blob.Ref, 0, len(parts))
+	for index := range parts {
+		if parts[index].Blob.Size > 0 {
+			refs = append(refs, parts[index].Blob)
+		}
+	}
+	return refs
+}
+
 // commitManifest writes the manifest of parts, and applies put if they all still meet the write rule.
 func (h *objectRequest) commitManifest(put *putCommand, upload *openUpload, parts []part) (PutOutput, error) {
 	for index := range parts {
 		parts[index].CRCs = nil
 	}
 	m := &mutation{key: h.key, command: command{Put: put}, blobRef: &put.Version.Blob, data: encode(&manifest{parts})}
-	m.referenced = make([]blob.Ref, 0, len(parts))
-	for index := range parts {
-		if parts[index].Blob.Size > 0 {
-			m.referenced = append(m.referenced, parts[index].Blob)
-		}
-	}
+	m.referenced = listPartBlobs(parts)
 	applied, err := h.commitWithPaging(m)
 	if err != nil {
 		return PutOutput{}, err

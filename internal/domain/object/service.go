@@ -234,9 +234,13 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
 	change.CheckCanceled = h.findCancellationCheck()
+	startedAt := h.runtime.BootNow()
 	encoded, err := h.records.Commit(write, change)
 	if upload != nil && upload.Inline != nil {
 		upload.Inline.Buffer.Release()
+		if m.command.Put != nil && h.runtime.BootNow().Sub(startedAt) > blob.MaxReceiptAge && err == nil && !hasNoEffect(encoded, nil) {
+			err = h.confirmInlineBlob(upload.Ref)
+		}
 	}
 	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) {
 		h.records.Abandon(write)

@@ -32,6 +32,7 @@ type Client struct {
 
 	environment           catalog.Environment
 	putHedges, readHedges hedgeSet
+	inventoryHedge        quorum.Hedge
 	slowPuts              quorum.SlowRequestCounts
 	cache                 readCache
 	// plainHitRate is the recent share, of fullHitRate, of the reads of small cold blobs that found a plain copy.

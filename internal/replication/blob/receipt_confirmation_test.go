@@ -1,0 +1,81 @@
+package blob
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+// requireRefreshWithout requires that the refreshed receipts of set omit the device at position.
+func (c *testCluster) requireRefreshWithout(set *ReceiptSet, position int) {
+	c.t.Helper()
+	c.requireSuccess(func() error { return c.client.RefreshReceipts(set, c.gateway.Now().Add(time.Minute)) })
+	c.checkReceipts(set.Receipts)
+	if slices.ContainsFunc(slices.Concat(set.Receipts...), func(r Receipt) bool { return r.Device == c.placement.Current[position] }) {
+		c.t.Errorf("receipts=%v include the failed device=%d", set.Receipts, c.placement.Current[position])
+	}
+}
+
+func (c *testCluster) uploadReceiptSet() *ReceiptSet {
+	upload, _ := c.uploadBlob(100_000)
+	return &ReceiptSet{Owner: c.owner, Refs: []Ref{upload.Ref}, Receipts: upload.Receipts}
+}
+
+func TestRecentReceiptOfFailedHolderDoesNotCount(t *testing.T) {
+	for name, markFailed := range map[string]func(*catalog.Map, ring.DeviceID) *catalog.Map{
+		"down": func(m *catalog.Map, id ring.DeviceID) *catalog.Map {
+			return catalogtest.SetNodeDown(m, ring.NodeID(id), true)
+		},
+		"lost disk": func(m *catalog.Map, id ring.DeviceID) *catalog.Map {
+			device := *m.FindDevice(id)
+			device.Incarnation, device.LostIncarnation = 2, 2
+			return catalogtest.Apply(m, catalog.Delta{Devices: []*catalog.Device{&device}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, ring.Hot, 5)
+			set := c.uploadReceiptSet()
+			c.stores[c.placement.Current[0]].SetOffline(true)
+			c.publisher.Publish(markFailed(c.publisher.Latest(), c.placement.Current[0]))
+			c.world.RunFor(time.Minute)
+			set.RequestedAt = c.gateway.BootNow()
+			c.requireRefreshWithout(set, 0)
+		})
+	}
+}
+
+func TestConfirmationExpiresDuringSuspension(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot, 5)
+	set := c.uploadReceiptSet()
+	c.network.Intercept = func(_, to rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if to == c.publisher.Latest().DevicePeer(c.placement.Current[2]) {
+			return 100 * time.Millisecond, false
+		}
+		return 0, false
+	}
+	// The first holder has answered by then.
+	c.world.Schedule(50*time.Millisecond, func() {
+		c.gateway.AddSuspension(time.Minute)
+		c.stores[c.placement.Current[0]].SetOffline(true)
+	})
+	c.requireRefreshWithout(set, 0)
+}
+
+func TestReceiptsAreConfirmedAfterSlowReplacement(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot, 5)
+	set := c.uploadReceiptSet()
+	c.getProcess(0).Kill()
+	c.network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name != "blob.put" {
+			return 0, false
+		}
+		c.stores[c.placement.Current[1]].SetOffline(true)
+		return 2 * MaxReceiptAge, false
+	}
+	c.requireRefreshWithout(set, 1)
+}
