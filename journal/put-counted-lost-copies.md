@@ -13,7 +13,7 @@ down was rejected: the mark comes late, and never without controllers.
 The first version refused a buffered PUT whose blob had been collected during a stall, which `TestColdPutStallsBeforeItsCommit` showed. Such a body is now uploaded again.
 
 **Limits.** No protocol notices a death after the holder's last message; that window is now about 500 ms. The replicas of a small hot blob are the votes of its record,
-which one round collects, and are not confirmed again.
+which one round collects, and are [confirmed separately](small-put-counted-lost-replicas.md).
 
 **Cost.** One more round of 3 or 12 requests for a blob of several extents, and up to two for a write that takes over 500 ms. After the loss of a holder, the PUT
 waits for the new copies, and gets 503 `SlowDown` if they take over 20 s.
