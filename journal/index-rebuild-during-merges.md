@@ -6,6 +6,6 @@
 A pass now lists the shards again before it counts one. That costs one more request to each hot partition. Test: `TestRebuildFinishesWhileShardsMerge`.
 
 **Eight seeds: the test.** A split during the final deletes created an empty shard, which merges at its first request. That was the test's last listing,
-right before it counted the shards. The test now allows 1 s for that merge, only if no node had opened the shard.
+right before it counted the shards. The test now allows 1 s for that merge, only if no Feeder or reader had reached the shard.
 
 **Not reproduced.** `TestListingContinuesWithCutLinkBetweenPrimaries` had failed once at an intermediate commit. It passes with 1,200 seeds.

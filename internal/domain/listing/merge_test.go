@@ -136,10 +136,10 @@ func TestMergesHideNoWrite(t *testing.T) {
 	})
 }
 
-// isUnopened reports whether start names a shard of which no node has had a session.
-func (c *testCluster) isUnopened(start boundary) bool {
+// isUnpublished reports whether start names a shard that no Feeder or reader has reached.
+func (c *testCluster) isUnpublished(start boundary) bool {
 	for _, node := range c.nodes[1:] {
-		if node.server.findSession(shardKey{testBucket, start.Shard}) != nil {
+		if session := node.server.findSession(shardKey{testBucket, start.Shard}); session != nil && session.split.isPublished {
 			return false
 		}
 	}
@@ -200,9 +200,9 @@ func TestMergesUnderFaults(t *testing.T) {
 		c.deleteSequence("", 120)
 		c.world.RunFor(time.Minute)
 		// A shard that a split has created empty merges at its first request, which is then part of this listing.
-		wasUnopened := c.isUnopened(c.readHeader(rootShard).Next)
+		wasUnpublished := c.isUnpublished(c.readHeader(rootShard).Next)
 		c.checkIndex()
-		if wasUnopened {
+		if wasUnpublished {
 			c.world.RunFor(time.Second)
 		}
 		if c.countLiveRecords(headerTag) != 1 || c.sumBacklogs() != 0 {
