@@ -5,7 +5,7 @@ The partitions answered 503 with [`placement_lost`](restore-below-disk-epochs.md
 
 **Cause.** The only protection was that no ballot of the restored placement could exceed the voters' promises. Any move starts an epoch above them.
 
-**Fix.** A restore records the epochs that it skips in the catalog. A voter whose promise lies among them refuses every Prepare
+**Fix.** A restore records the epochs that it skips in the catalog. A voter whose promise lies among them refuses every Prepare and [every read](restored-moves.md)
 until the partition has a later rebuild order, whatever has started the move.
 
 **Cost.** One range in the catalog for each restore. The moves of such partitions [wait for the order](discarded-moves-used-limits.md).

@@ -34,6 +34,7 @@ var startGroups = []mutationGroup{
 			" || predatesRestriction(c.server.environment.Maps.Current(), key, &record)", ""},
 		{"reinstated-blob-meets-write-rule", "replication/register/forgotten_writes.go", "len(degraded) > 0", "false"},
 		{"discarded-epoch-needs-order", "replication/register/acceptor.go", "err = checkEpochNotDiscarded(d)", ""},
+		{"discarded-epoch-serves-no-read", "replication/register/acceptor.go", ", checkEpochNotDiscarded(d))", ")"},
 		{"returned-disk-needs-idle-replacement", "replication/register/returned_disks.go", "> disk.LastIncarnation", "> 1<<30"},
 		{"returned-disk-needs-same-placement", "replication/register/returned_disks.go", "placement.Epoch > disk.Epoch", "false"},
 		{"returned-disk-was-refilled", "replication/register/returned_disks.go", "< disk.LostIncarnation", "> 1<<30"},

@@ -173,7 +173,7 @@ func (l *leader) runRebalancer() {
 		m := l.state.Map()
 		input := scheduler.Input{
 			Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m),
-			DiscardedPartitions: l.monitor.ListDiscardedPartitions(),
+			DiscardedPartitions: l.monitor.ListDiscardedPartitions(), ConfirmedMoves: l.monitor.ListConfirmedMoves(m),
 		}
 		l.movingCount = testutil.MustSucceed(planner.UpdatePlan(input)).MovingCount
 		if change := testutil.MustSucceed(planner.SelectChanges(input)); change != nil {

@@ -130,6 +130,10 @@ type Heartbeat struct {
 	// DiscardedPartitions holds, in order, the partitions of the replicas that Statistics.DiscardedEpochCount counts. It only
 	// affects the order of moves, so it needs no cluster version: an earlier release skips it.
 	DiscardedPartitions []ring.PartitionID
+	// ConfirmedMoves holds, in order, the moves from before the restore at RestoreEpoch in which the node's voter is active and
+	// knows no discarded placement. Both are zero before rpc.ClusterVersion3.
+	ConfirmedMoves []ring.PartitionID
+	RestoreEpoch   ring.Epoch
 }
 
 // MaxDiscardedPartitionCount bounds Heartbeat.DiscardedPartitions.

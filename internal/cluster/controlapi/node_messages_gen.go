@@ -536,8 +536,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -591,6 +591,19 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "DiscardedPartitions", za0004)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ConfirmedMoves)))
+	for za0005 := range z.ConfirmedMoves {
+		o, err = z.ConfirmedMoves[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedMoves", za0005)
+			return
+		}
+	}
+	o, err = z.RestoreEpoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RestoreEpoch")
+		return
 	}
 	return
 }
@@ -788,6 +801,39 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedMoves")
+			return
+		}
+		if zb0008 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ConfirmedMoves) >= int(zb0008) {
+			z.ConfirmedMoves = (z.ConfirmedMoves)[:zb0008]
+		} else {
+			z.ConfirmedMoves = make([]ring.PartitionID, zb0008)
+		}
+		for za0005 := range z.ConfirmedMoves {
+			bts, err = z.ConfirmedMoves[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConfirmedMoves", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.RestoreEpoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoreEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -818,6 +864,11 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0004 := range z.DiscardedPartitions {
 		s += z.DiscardedPartitions[za0004].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.ConfirmedMoves {
+		s += z.ConfirmedMoves[za0005].Msgsize()
+	}
+	s += z.RestoreEpoch.Msgsize()
 	return
 }
 

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"errors"
 
 	"ringstore/internal/cluster/catalog"
@@ -48,7 +49,7 @@ func (s *Server) checkReadHeader(caller rpc.Peer, h header) (destination, error)
 	d, err := s.checkRoute(caller, h.Route)
 	if err == nil && h.Ballot.IsZero() {
 		// A ballot knows the incarnations of its voters, but a reader has only its Map.
-		err = d.m.CheckKnowsIncarnations(h.Route, d.placement.Voters())
+		err = cmp.Or(d.m.CheckKnowsIncarnations(h.Route, d.placement.Voters()), checkEpochNotDiscarded(d))
 	}
 	if err != nil {
 		return d, err

@@ -21,7 +21,7 @@ func isEpochDiscarded(m *catalog.Map, placement ring.Placement, promise version.
 	})
 }
 
-// checkEpochNotDiscarded keeps the voters of an outdated list from electing a coordinator, also in the epoch of a later move.
+// checkEpochNotDiscarded keeps the voters of an outdated list from serving reads or electing a coordinator, also in a later epoch.
 func checkEpochNotDiscarded(d destination) error {
 	if promise := d.visible.Load().promise; isEpochDiscarded(d.m, d.placement, promise) {
 		return rpc.Errorf(rpc.CodeRecovering, "a restore has discarded the epoch of ballot=%v, so partition=%v needs a rebuild order",
@@ -52,4 +52,30 @@ func (s *Server) ListDiscardedPartitions() (partitions []ring.PartitionID) {
 	}
 	slices.Sort(partitions)
 	return partitions
+}
+
+// ListConfirmedMoves returns, in order, the moves from before the restore at restoreEpoch whose local voter is active and
+// knows no discarded placement. It omits a replica that is locked.
+func (s *Server) ListConfirmedMoves() (partitions []ring.PartitionID, restoreEpoch ring.Epoch) {
+	m := s.environment.Maps.Current()
+	for _, policyRing := range m.Rings {
+		for placement := range policyRing.JointPlacements() {
+			if m.IsRestoredMove(placement) && slices.ContainsFunc(s.devices.ListValues(), func(d *device) bool {
+				return slices.Contains(placement.Voters(), d.ID) && d.getReplica(placement.Partition).confirmsMove(m, placement)
+			}) {
+				partitions = append(partitions, placement.Partition)
+			}
+		}
+	}
+	return partitions, m.GetRestoreEpoch()
+}
+
+// confirmsMove considers a queued promise, and does not wait for the mutex, whose holder may be reading a hung disk.
+func (r *replica) confirmsMove(m *catalog.Map, placement ring.Placement) bool {
+	isLocked := r.mutex.TryLock()
+	if !isLocked {
+		return false
+	}
+	defer r.mutex.Unlock()
+	return !r.isRecovering.Load() && !isEpochDiscarded(m, placement, r.state.Promise)
 }

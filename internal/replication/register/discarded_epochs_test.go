@@ -27,3 +27,15 @@ func TestActiveVotersOfADiscardedPlacementElectNoCoordinator(t *testing.T) {
 	c.requireValue(firstKey, 1)
 	c.writeValue(firstKey, 2)
 }
+
+func TestActiveVotersOfADiscardedPlacementServeNoRead(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	skipped := catalog.EpochRange{After: c.Map().Epoch - 1, Before: c.Map().Epoch + 1}
+	c.Publisher.Publish(catalogtest.Apply(c.Map(), catalog.Delta{SkippedEpochs: []catalog.EpochRange{skipped}}))
+	c.World.RunFor(10 * time.Second)
+	c.requireUnavailable(firstKey)
+	c.Publisher.Publish(catalogtest.OrderRebuild(c.Map(), hotPartition))
+	c.World.RunFor(10 * time.Second)
+	c.requireValue(firstKey, 1)
+}

@@ -33,12 +33,13 @@ type rebalanceProgress struct {
 func (l *leader) runRebalancer() {
 	var planner scheduler.Scheduler
 	var idleRevision catalog.Revision
-	var idleDiscarded map[ring.NodeID][]ring.PartitionID
+	var idleDiscarded, idleConfirmed map[ring.NodeID][]ring.PartitionID
 	var nextEpochAt time.Time
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
-		isUnchanged := input.Map.Revision == idleRevision && maps.EqualFunc(input.DiscardedPartitions, idleDiscarded, slices.Equal)
+		isUnchanged := input.Map.Revision == idleRevision && maps.EqualFunc(input.DiscardedPartitions, idleDiscarded, slices.Equal) &&
+			maps.EqualFunc(input.ConfirmedMoves, idleConfirmed, slices.Equal)
 		if isUnchanged && len(input.FinishedMoves) == 0 || startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
 			continue
 		}
@@ -57,7 +58,7 @@ func (l *leader) runRebalancer() {
 		default:
 			// Unrelated revisions may keep the scheduler busy for at most half of the time.
 			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))
-			idleDiscarded = input.DiscardedPartitions
+			idleDiscarded, idleConfirmed = input.DiscardedPartitions, input.ConfirmedMoves
 		}
 	}
 }
@@ -67,6 +68,7 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 		return scheduler.Input{
 			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
 			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()), DiscardedPartitions: l.monitor.ListDiscardedPartitions(),
+			ConfirmedMoves: l.monitor.ListConfirmedMoves(s.Map()),
 		}
 	})
 }

@@ -6,22 +6,29 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/transport/rpc"
 )
 
 // versionSelector returns the cluster version that a restore of selected activates.
 type versionSelector func(selected *catalog.Map, mayLackMoves bool) (rpc.ClusterVersion, error)
 
-// mayLackMovesLocked reports whether the nodes whose catalogs selected does not contain, or that are silent, hold a quorum.
+// mayLackMovesLocked reports whether the devices that may have voted under a catalog that selected does not contain hold
+// a quorum of any list. A node without a cluster time has followed no leader since its start, so its catalog may predate its disks.
 func (r *restoration) mayLackMovesLocked(selected *catalog.Map) bool {
-	var devices []ring.DeviceID
+	mayBeAhead := make([]bool, len(selected.Devices))
 	for device := range selected.AllDevices() {
-		if offer := r.offers[device.Node]; offer.Fingerprint != selected.Fingerprint() || !selected.Contains(offer.Revision, offer.Hash) {
-			devices = append(devices, device.ID)
+		offer := r.offers[device.Node]
+		mayBeAhead[device.ID] = offer.ClusterTime == 0 ||
+			offer.Fingerprint != selected.Fingerprint() || !selected.Contains(offer.Revision, offer.Hash)
+	}
+	isMember := func(device ring.DeviceID) bool { return mayBeAhead[device] }
+	for placement := range selected.AllPlacements() {
+		policy := placement.Partition.Policy()
+		if placement.Current.HasQuorum(policy, isMember) || placement.Target().HasQuorum(policy, isMember) {
+			return true
 		}
 	}
-	return new(monitor.QuorumFinder).ContainsQuorum(selected, devices)
+	return false
 }
 
 // selectRestoredVersion is a versionSelector. Only rpc.ClusterVersion3 keeps the voters of a discarded placement from
@@ -39,7 +46,7 @@ func (l *leader) selectRestoredVersion(selected *catalog.Map, mayLackMoves bool)
 	}
 	if len(names) > 0 {
 		slices.Sort(names)
-		return 0, rpc.Errorf(rpc.CodeConflict, "a restore without the catalogs of a partition's quorum needs cluster_version=%d: "+
+		return 0, rpc.Errorf(rpc.CodeConflict, "a restore without a running quorum of each partition needs cluster_version=%d: "+
 			"upgrade process_count=%d processes (%s), and try again",
 			rpc.ClusterVersion3, len(names), strings.Join(names[:min(len(names), maxReportedNames)], ", "))
 	}

@@ -163,6 +163,7 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	discarded := s.Records.ListDiscardedPartitions()
 	heartbeat.Statistics.DiscardedEpochCount = int64(len(discarded))
 	heartbeat.DiscardedPartitions = discarded[:min(len(discarded), controlapi.MaxDiscardedPartitionCount)]
+	heartbeat.ConfirmedMoves, heartbeat.RestoreEpoch = s.Records.ListConfirmedMoves()
 	return heartbeat
 }
 

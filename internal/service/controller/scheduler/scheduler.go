@@ -23,6 +23,8 @@ type Input struct {
 	LateNodes []ring.NodeID
 	// DiscardedPartitions holds, in order, the partitions in which each node gives no vote before a rebuild order.
 	DiscardedPartitions map[ring.NodeID][]ring.PartitionID
+	// ConfirmedMoves holds, in order, the restored moves in which each node's voter is active and knows no discarded placement.
+	ConfirmedMoves map[ring.NodeID][]ring.PartitionID
 }
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.

@@ -1,0 +1,17 @@
+package catalog
+
+import "ringstore/internal/cluster/ring"
+
+// GetRestoreEpoch returns the ring epoch of the latest restore in SkippedEpochs, or 0.
+func (m *Map) GetRestoreEpoch() ring.Epoch {
+	if len(m.SkippedEpochs) == 0 {
+		return 0
+	}
+	return m.SkippedEpochs[len(m.SkippedEpochs)-1].Before
+}
+
+// IsRestoredMove reports whether placement is joint and predates a restore. The lost controllers may have committed or
+// aborted it, after which the voters of one list alone may know of the latest records.
+func (m *Map) IsRestoredMove(placement ring.Placement) bool {
+	return placement.IsJoint() && placement.Epoch < m.GetRestoreEpoch()
+}

@@ -1,0 +1,34 @@
+# An abort after a restore let the former voters serve old objects
+
+**Found.** A model tester backed up during moves to five new nodes, let them complete, overwrote or deleted 64 keys, and restored without the nodes' catalogs.
+After `ring abort --all`, or the removal of the new nodes, [`placement_lost`](restore-below-disk-epochs.md) vanished and all 64 GETs returned old bodies.
+A model then found the commit and the read below by reading.
+
+**Cause.** After the discarded commit, only the voters of the next list had promised a [skipped epoch](move-after-discarded-placement.md). The abort dropped that list.
+
+**Invariant.** If a discarded placement has chosen a record, a quorum of some list of the restored placement has promised a skipped epoch. So until a rebuild order,
+such a voter counts in no quorum, and no restored list is dropped before a quorum of its voters has shown that it holds no such promise.
+
+| After the restore | Why the invariant holds |
+|---|---|
+| Election or recovery | Those voters refuse Prepare. An emptied disk has no vote before a recovery. |
+| Read | It needs no ballot, so voters that had adopted the restored catalog without a restart served it. **Now they refuse reads too.** |
+| Start of a move, and its abort | The restored list stays. |
+| Commit of that move | Its report follows an election by both lists in the new epoch. |
+| Abort of a restored move, by an order or because a device is removed or out | It dropped the next list. **Now it waits for the renewal.** |
+| Commit of a restored move | A verification from before a discarded abort could drop the current list. **Now it waits for the renewal.** |
+| Rebuild order | It keeps both lists, and the operator accepts the loss. No epoch of the scheduler precedes its end. |
+| New ring | It has no restored list. |
+| Another restore | It keeps the earlier ranges, and every joint placement is a restored move again. |
+
+**Fix.** A heartbeat lists the restored moves in which the node's voter is active and has promised no skipped epoch. Once a quorum of each list has done so,
+the scheduler **renews** the move: a new epoch with the same lists, which records the evidence and voids earlier reports.
+
+**Cost.** One more election and verification for each move that is in progress at a restore. If its next list has no running quorum, it cannot be aborted
+until those nodes return, with empty disks and a rebuild if necessary.
+
+**Rejected.** Refusing the abort only while heartbeats list the partition as discarded: those voters may be silent. Requiring a rebuild for every such abort:
+one dead target would block a healthy partition's moves.
+
+**Tests.** `TestAbortDoesNotUndoAMoveWhoseCommitARestoreHasDiscarded`, `TestRestoredMoveIsRenewedOnceItsVotersConfirmIt`, `TestActiveVotersOfADiscardedPlacementServeNoRead`,
+`TestRestoredMoveCompletesWithoutARebuildOrder` and `TestRestoredMoveToAStoppedNodeIsAbortedWithoutARebuildOrder`.

@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/testing/testutil"
+)
+
+// backUpDuringMove writes s.key, and replaces one of its voters. The move waits until s.network.Intercept is cleared.
+func (s *scenario) backUpDuringMove() (backup *state.State, joint ring.Placement, etag string) {
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	etag, _ = s.putCheckpointedObject()
+	s.dropRequests("redundancy.finish_moves")
+	placement := testutil.MustSucceed(s.getMap().Locate(s.key))
+	move := ring.Change{Index: placement.Partition.Index(), Current: placement.Current, Next: slices.Clone(placement.Current)}
+	for device := range s.getMap().AllDevices() {
+		if !slices.Contains(move.Current, device.ID) {
+			move.Next[1] = device.ID
+		}
+	}
+	testutil.MustSucceed(s.cluster.controllers.applyCommand(state.Command{Epoch: &state.EpochChange{
+		Epoch: s.getMap().Epoch + 1, RingChanges: []catalog.RingChanges{{Policy: placement.Partition.Policy(), Changes: []ring.Change{move}}},
+	}}))
+	backup = testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
+	return backup, testutil.MustSucceed(s.getMap().Locate(s.key)), etag
+}
+
+func (s *scenario) waitForList(expected ring.List) {
+	s.waitForPlacement(func(placement ring.Placement) bool {
+		return !placement.IsJoint() && slices.Equal(placement.Current, expected)
+	})
+}
+
+func TestAbortDoesNotUndoAMoveWhoseCommitARestoreHasDiscarded(t *testing.T) {
+	for _, condition := range []string{"running", "stopped", "emptied"} {
+		t.Run(condition, func(t *testing.T) {
+			s := newScenario(t, ring.Hot)
+			backup, joint, etag := s.backUpDuringMove()
+			// Only the primaries of joint.Next learn of the commit. They are no quorum of joint.Current.
+			for _, device := range joint.Next[ring.Hot.QuorumSize():] {
+				s.hosts[device-1].cutPower()
+			}
+			s.network.Intercept = nil
+			s.waitForList(joint.Next)
+			if condition != "emptied" {
+				s.runTask(func() { etag = s.requireCode(s.putObject(s.key, 100, object.PutInput{}), "").added.etag })
+			}
+			s.restoreWithoutNodeCatalogs(backup)
+			primaries := joint.Next[:ring.Hot.QuorumSize()]
+			for _, device := range primaries {
+				switch h := s.hosts[device-1]; condition {
+				case "stopped":
+					h.cutPower()
+				case "emptied":
+					h.replaceDisk(nil)
+					h.startNode()
+				}
+			}
+			s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{Partitions: []ring.PartitionID{joint.Partition}}})
+			s.world.RunFor(30 * time.Second)
+			if placement := testutil.MustSucceed(s.getMap().Locate(s.key)); placement.Epoch != joint.Epoch {
+				t.Fatalf("placement=%+v, expected %+v until a rebuild order", placement, joint)
+			}
+			for _, device := range primaries {
+				if condition == "stopped" {
+					s.hosts[device-1].restorePower()
+				}
+			}
+			s.world.RunFor(10 * time.Second)
+			s.applyChange(controlapi.AdminChange{OrderRebuild: &controlapi.RebuildRequest{
+				Partitions: []controlapi.PartitionEpoch{{Partition: joint.Partition, Epoch: joint.Epoch}}, Reason: "test",
+			}})
+			s.runUntil(time.Minute, s.checkNodesAreActive)
+			order := s.getMap().FindLatestRebuildOrder(joint.Partition)
+			// The simulated nodes do not report finished rebuilds.
+			testutil.MustSucceed(s.cluster.controllers.applyCommand(state.Command{Node: ring.NodeID(primaries[0]), Report: &state.Report{
+				FinishedRebuilds: []controlapi.PartitionEpoch{{Partition: joint.Partition, Epoch: order.Epoch}},
+			}}))
+			s.waitForList(joint.Current)
+			s.requireETag(s.key, etag)
+		})
+	}
+}
+
+func TestRestoredMoveCompletesWithoutARebuildOrder(t *testing.T) {
+	runForPolicies(t, func(s *scenario) {
+		backup, joint, etag := s.backUpDuringMove()
+		s.restoreWithoutNodeCatalogs(backup)
+		s.network.Intercept = nil
+		s.waitForList(joint.Next)
+		s.requireETag(s.key, etag)
+	})
+}
+
+func TestRestoredMoveToAStoppedNodeIsAbortedWithoutARebuildOrder(t *testing.T) {
+	runForPolicies(t, func(s *scenario) {
+		backup, joint, etag := s.backUpDuringMove()
+		s.restoreWithoutNodeCatalogs(backup)
+		s.hosts[joint.Next[1]-1].cutPower()
+		s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}})
+		s.waitForList(joint.Current)
+		s.requireETag(s.key, etag)
+	})
+}
