@@ -6,8 +6,11 @@
 
 **Cause.** Each listing reserves 14 MiB, so some queued for milliseconds. Any wait closed transfers below 200 KB/s.
 
-**Fix.** A transfer that advances is closed only for a request that has waited 5 s. A silent one is still closed at once.
+**Failed attempt.** The first fix still closed a connection at once if a single call took 5 s. A second model tester showed that this truncated
+19 of 56 downloads, which write 1 MiB in each call.
 
-**Cost.** A request can wait 5 s for the memory of trickling transfers.
+**Fix.** A transfer is closed only for a request that has waited 5 s, or if so many wait that the pool would soon refuse them.
 
-**Test.** `TestBriefWaitAbortsOnlySilentTransfer`. The tester's script now keeps all 100 uploads.
+**Cost.** A request can wait 5 s for the memory of stalled transfers.
+
+**Test.** `TestBriefWaitAbortsTransferOnlyBeforeOverload`. The testers' scripts now keep all uploads and downloads.

@@ -28,8 +28,6 @@ type clientState struct {
 	// blockedAfter is the time from the grant of the memory to the start of the read or write in progress, less waitedFor, plus 1.
 	// It is 0 between them.
 	blockedAfter atomic.Int64
-	// callStartedAfter is the time from the grant of the memory to the start of the latest read or write.
-	callStartedAfter atomic.Int64
 	// waitedFor is the duration of the finished calls that have moved progressBytes, which is below minProgressBytes.
 	waitedFor     time.Duration
 	progressBytes int
@@ -123,9 +121,7 @@ func (p *Permit) releaseMemoryLocked(now time.Time) {
 // BeginClientCall precedes a read from the client or a write to it.
 func (p *Permit) BeginClientCall() {
 	if p.hasMemory {
-		heldFor := time.Since(p.memory.since)
-		p.client.callStartedAfter.Store(int64(heldFor))
-		p.client.blockedAfter.Store(int64(max(heldFor-p.client.waitedFor, 0)) + 1)
+		p.client.blockedAfter.Store(int64(max(time.Since(p.memory.since)-p.client.waitedFor, 0)) + 1)
 	}
 }
 
@@ -156,25 +152,22 @@ func (c *Controller) applyMemoryTimeoutsLocked(now time.Time) {
 }
 
 // findVictimLocked returns a stalled transfer of the tenant that uses most, or nil. Without that
-// transfer, its tenant must still use as much as some tenant that waits. A transfer that advances
-// slowly counts as stalled only once a request has waited as long, because listings queue briefly in ordinary use.
+// transfer, its tenant must still use as much as some tenant that waits. Listings cause brief waits in
+// ordinary use, so a wait counts only once it is as long as a stall, or the pool is about to be overloaded.
 func (c *Controller) findVictimLocked(now time.Time) (victim *claim) {
 	var neediest *account
 	for _, a := range c.memory.backlogged {
-		if neediest == nil || a.getTenantUsage() < neediest.getTenantUsage() {
+		isDelayed := a.getQueueDelay(now) >= c.maxWait/stallDivisor || c.memory.waiterCount >= overloadWaiterCount/2
+		if isDelayed && (neediest == nil || a.getTenantUsage() < neediest.getTenantUsage()) {
 			neediest = a
 		}
 	}
 	if neediest == nil {
 		return nil
 	}
-	stallDuration := c.maxWait / stallDivisor
 	for _, entry := range c.memory.holders {
 		blockedAfter := time.Duration(entry.permit.client.blockedAfter.Load())
-		if blockedAfter > 0 && neediest.getQueueDelay(now) < stallDuration {
-			blockedAfter = time.Duration(entry.permit.client.callStartedAfter.Load()) + 1
-		}
-		isStalled := blockedAfter > 0 && now.Sub(entry.since)-blockedAfter >= stallDuration
+		isStalled := blockedAfter > 0 && now.Sub(entry.since)-blockedAfter >= c.maxWait/stallDivisor
 		usage := entry.account.getTenantUsage()
 		if isStalled && usage-entry.amount >= neediest.getTenantUsage() && (victim == nil || usage > victim.account.getTenantUsage()) {
 			victim = entry

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,21 +25,24 @@ func TestTricklingTransferYieldsToAnotherTenant(t *testing.T) {
 	})
 }
 
-func TestBriefWaitAbortsOnlySilentTransfer(t *testing.T) {
-	for byteCount, isAbortExpected := range map[int]bool{100 << 10: false, 0: true} {
+func TestBriefWaitAbortsTransferOnlyBeforeOverload(t *testing.T) {
+	for waiterCount, isAbortExpected := range map[int]bool{64: false, overloadWaiterCount / 2: true} {
 		synctest.Test(t, func(t *testing.T) {
 			c := NewController(Limits{MaxBufferedBytes: mebibyte})
 			slow, _ := startRequest(c, busyTenant, mebibyte)
-			time.AfterFunc(7*time.Second, func() { startRequest(c, quietTenant, mebibyte) })
 			slow.BeginClientCall()
-			for range 9 {
-				time.Sleep(time.Second)
-				if byteCount > 0 {
-					slow.EndClientCall(byteCount)
-					slow.BeginClientCall()
-				}
+			time.Sleep(7 * time.Second)
+			var waiters sync.WaitGroup
+			for range waiterCount {
+				waiters.Go(func() {
+					waiter, isAdmitted := startRequest(c, quietTenant, mebibyte)
+					checkEqual(t, "is the other tenant admitted", isAdmitted, true)
+					waiter.Release()
+				})
 			}
+			time.Sleep(2 * time.Second)
 			slow.Release()
+			waiters.Wait()
 			checkEqual(t, "is aborted", slow.isAborted.Load(), isAbortExpected)
 		})
 	}
