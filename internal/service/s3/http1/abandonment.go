@@ -11,6 +11,9 @@ var (
 	ErrRequestExpired = errors.New("the connection has carried no data, or the server was paused, for MaxRequestAge")
 )
 
+// minClientWait exceeds the usual duration of a read of buffered data.
+const minClientWait = time.Millisecond
+
 // peerState is the kernel's view of the client. The kernel keeps it current while the process is stopped.
 type peerState struct {
 	// isClosed includes a half-close, which TCP does not distinguish from a close.
@@ -49,7 +52,24 @@ func (e *Exchange) RecordExpiry() {
 // recordStart counts the wait of a request in its socket as a pause, before a transfer hides it.
 func (e *Exchange) recordStart() {
 	c := e.connection
-	e.initialPausedDuration = c.server.measurePauses() - readPeerState(c.socket.credit.raw).inputIdleDuration - c.measureSuspensions()
+	e.latestPausedDuration = c.server.measurePauses()
+	e.initialPausedDuration = e.latestPausedDuration - readPeerState(c.socket.credit.raw).inputIdleDuration - c.measureSuspensions()
+}
+
+// offsetPauses follows a read that received data after waitDuration. The client was then still sending, so that
+// wait offsets earlier pauses, which would otherwise add up over a long upload.
+func (e *Exchange) offsetPauses(waitDuration time.Duration) {
+	c := e.connection
+	if waitDuration < minClientWait || !e.mayWrite() {
+		return
+	}
+	c.expiryMutex.Lock()
+	defer c.expiryMutex.Unlock()
+	pausedDuration := c.server.measurePauses()
+	if age := pausedDuration - e.initialPausedDuration; age <= c.server.MaxRequestAge {
+		e.initialPausedDuration += min(age, max(waitDuration-(pausedDuration-e.latestPausedDuration), 0))
+	}
+	e.latestPausedDuration = pausedDuration
 }
 
 // measureSuspensions returns the time for which the host has been suspended since c began to wait for the current request.

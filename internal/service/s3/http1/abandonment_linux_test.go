@@ -36,3 +36,22 @@ func TestSuspensionAddsToIdleDuration(t *testing.T) {
 	}
 	expectResponse(t, startServer(t, server)(), putHead+"\r\n", expiredResponse)
 }
+
+func TestWritePipelinedBehindLongDownload(t *testing.T) {
+	const maxRequestAge, writeCount = 200 * time.Millisecond, 40
+	client := startServer(t, &Server{MaxRequestAge: maxRequestAge, Handle: func(e *Exchange) {
+		if e.Method != "GET" {
+			sendText(e, 200, fmt.Sprint(e.CheckAbandoned(false)))
+			return
+		}
+		e.StartUnsizedResponse(200, nil)
+		for range writeCount {
+			time.Sleep(2 * maxRequestAge / writeCount)
+			_, _ = e.Write([]byte{'a'})
+		}
+	}})()
+	testutil.MustSucceed(io.WriteString(client, nextRequest+putHead+"\r\n"))
+	reader := bufio.NewReader(client)
+	readResponse(t, reader)
+	testutil.ExpectFailure(t, "a write expires while its client reads the previous response", readResponse(t, reader) == expiredResponse)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http/httputil"
+	"time"
 )
 
 // maxDiscardedSize is the largest unread rest of a body that the server skips to keep the connection.
@@ -42,12 +43,16 @@ func (e *Exchange) Read(destination []byte) (byteCount int, err error) {
 			e.readErr = err
 		}
 	}
+	startedAt := time.Now()
 	switch {
 	case e.readErr != nil:
 	case e.chunks != nil:
 		byteCount, e.readErr = e.readChunked(destination)
 	default:
 		byteCount, e.readErr = e.readSized(destination)
+	}
+	if byteCount > 0 {
+		e.offsetPauses(time.Since(startedAt))
 	}
 	e.ReceivedBytes += int64(byteCount)
 	return byteCount, e.readErr

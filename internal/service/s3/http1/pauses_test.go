@@ -25,3 +25,31 @@ func TestPauseDuringBodyExpiresRequest(t *testing.T) {
 	expectResponse(t, client, "PUT /paused"+suffix, "200 "+ErrRequestExpired.Error())
 	expectResponse(t, client, "PUT /next"+suffix, "200 <nil>")
 }
+
+func TestWaitForActiveClientOffsetsPauses(t *testing.T) {
+	server, reading := &Server{MaxRequestAge: time.Hour}, make(chan struct{})
+	addPause := func(duration time.Duration) {
+		server.pauses.mutex.Lock()
+		defer server.pauses.mutex.Unlock()
+		server.pauses.pausedDuration += duration
+	}
+	server.Handle = func(e *Exchange) {
+		addPause(server.MaxRequestAge/2 + e.initialPausedDuration)
+		for range e.ContentLength {
+			reading <- struct{}{}
+			if _, err := io.ReadFull(e, make([]byte, 1)); err != nil {
+				t.Error(err)
+			}
+		}
+		addPause(server.MaxRequestAge/2 + time.Microsecond)
+		sendText(e, 200, fmt.Sprint(e.CheckAbandoned(true)))
+	}
+	client := startServer(t, server)()
+	_, _ = io.WriteString(client, "PUT / HTTP/1.1\r\nHost: h\r\nContent-Length: 20\r\n\r\n")
+	for range 20 {
+		<-reading
+		time.Sleep(20 * minClientWait)
+		_, _ = io.WriteString(client, "a")
+	}
+	expectResponse(t, client, "", acceptedResponse)
+}

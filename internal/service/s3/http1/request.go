@@ -38,6 +38,8 @@ type Exchange struct {
 	// initialPausedDuration is the result of Server.measurePauses at the start of a request that may write, less the time
 	// for which the request may have waited unread.
 	initialPausedDuration time.Duration
+	// latestPausedDuration is the result of measurePauses at the latest wait for the client.
+	latestPausedDuration time.Duration
 	requestBody
 	response
 }

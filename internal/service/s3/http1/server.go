@@ -147,7 +147,7 @@ type connection struct {
 	exchange Exchange
 	// unprotectedSince is in Unix nanoseconds, or 0 during Exchange.SetProtected.
 	unprotectedSince atomic.Int64
-	// expiryMutex guards exchange.isExpired.
+	// expiryMutex guards exchange.isExpired and its paused durations.
 	expiryMutex sync.Mutex
 	// initialSuspendedDuration covers only suspensions that ended before the current request was sent.
 	initialSuspendedDuration time.Duration
