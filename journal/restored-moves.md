@@ -2,7 +2,7 @@
 
 **Found.** A model tester backed up during moves to five new nodes, let them complete, overwrote or deleted 64 keys, and restored without the nodes' catalogs.
 After `ring abort --all`, or the removal of the new nodes, [`placement_lost`](restore-below-disk-epochs.md) vanished and all 64 GETs returned old bodies.
-A model then found the commit and the read below by reading.
+A model then found the commit and the read below by reading. With the former voters paused during the restore, 64 of 64 GETs returned old bodies.
 
 **Cause.** After the discarded commit, only the voters of the next list had promised a [skipped epoch](move-after-discarded-placement.md). The abort dropped that list.
 
