@@ -3,6 +3,8 @@ package object
 import (
 	"testing"
 
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/testing/testutil"
 )
@@ -40,5 +42,25 @@ func TestExpiryOfManyVersionsOnFullDevices(t *testing.T) {
 			err = f.node.ExecuteRemoval(removals[index], f.makePermit())
 		}
 		testutil.ExpectFailure(t, "on full devices the expiry of a key stops once its trash needs a page", GetCode(err) == CodeSlowDown)
+	})
+}
+
+func TestDeleteIsNotRefusedWithAPutOnFullDevices(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.putObject(f.makeData(100))
+		f.setDevicesFull(true)
+		put, refusedCount := f.makePut(2000), 0
+		sched.ForEach(f.runtime, 400, 16, func(index int) {
+			if index%4 != 0 {
+				// A PUT succeeds if a DELETE follows it in the same proposal.
+				if err := put(f.gateway); err != nil {
+					checkCode(t, err, CodeSlowDown)
+				}
+			} else if _, err := f.gateway.Delete(DeleteInput{Target: f.target}); err != nil {
+				refusedCount++
+			}
+		})
+		checkEqual(t, "refused_count", refusedCount, 0)
+		checkEqual(t, "is_live", f.readRecord().IsLive(), false)
 	})
 }

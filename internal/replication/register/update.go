@@ -143,7 +143,7 @@ func (c *coordinator) newDraft(current view) *draft {
 	return d
 }
 
-// applyUpdates evaluates updates in order, with at most one proposal, and answers them.
+// applyUpdates evaluates updates in order, and answers them. They share one proposal unless it lacks space.
 func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	s := c.server
 	views, err := c.loadForUpdate(key)
@@ -191,7 +191,13 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		if rpc.HasUnknownOutcome(err) && s.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
 			c.retainPredecessor(key, d.record, views[0].getContents())
 		}
-		if err != nil {
+		if rpc.GetCode(err) == rpc.CodeNoSpace && !request.UsesReserve && len(evaluated) > 1 {
+			// No device has stored the proposal, and a delete among its updates may use the reserve.
+			for _, update := range evaluated {
+				update.reply = updateReply{}
+				c.applyUpdates(key, []*queuedUpdate{update})
+			}
+		} else if err != nil {
 			c.answerUpdates(evaluated, err)
 		}
 	}
