@@ -22,7 +22,6 @@ func (c *coordinator) retainPredecessor(key catalog.Key, proposed, predecessor R
 // rewriteProposal does nothing unless the replica holds the version of proposed above its floor and its seal.
 func (r *replica) rewriteProposal(key catalog.Key, proposed Record) error {
 	return r.update(func(batch *replicaBatch) error {
-		batch.UsesReserve = false
 		held, err := r.readVersionLocked(key)
 		if err == nil && held == proposed.Version && version.Max(r.state.Markers.Floor, r.state.SealedThrough).Less(held) {
 			// The entry of the change index stays.
