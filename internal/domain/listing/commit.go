@@ -33,6 +33,11 @@ type logState struct {
 	passiveWaiterCount int
 	// maxEntryCount is the size above which the log may not use the reserve of full devices, or 0 while they have space.
 	maxEntryCount int
+	// reserveEntryCount counts the updates other than tombstones that have been committed since the devices became full.
+	// reserveByteCount is the size of all updates since then that no compaction has covered.
+	reserveEntryCount, reserveByteCount int
+	// needsReserve means that a page or a stop waits for the next commit.
+	needsReserve bool
 }
 
 // countBatch returns how many of the first of count elements fit into one request or proposal.
@@ -97,7 +102,8 @@ func (s *shard) commitGeneration() {
 	if err == nil && s.isCompactionDueLocked() {
 		compacted = s.takeSnapshotLocked()
 	}
-	mayUseReserve := s.mayUseReserveLocked()
+	mayUseReserve, needsProbe := s.mayUseReserveLocked(), len(updates) == 0 && s.isFullLocked()
+	s.log.needsReserve = false
 	s.mutex.Unlock()
 
 	var isFull bool
@@ -108,14 +114,18 @@ func (s *shard) commitGeneration() {
 	}
 	s.mutex.Lock()
 	switch code := rpc.GetCode(err); {
-	case s.failure != nil || code == rpc.CodeNoSpace || code == rpc.CodeOverloaded:
+	case s.failure != nil || code == rpc.CodeOverloaded:
+	case code == rpc.CodeNoSpace:
+		s.setDevicesFullLocked(true)
 	case err != nil:
 		s.closeLocked(err)
 	default:
+		// The register lets an extension of the tail use the reserve, so only a new record shows that the devices have space.
+		isFull = isFull || s.log.maxEntryCount > 0 && len(records.slots) == len(s.log.records.slots)
 		s.log.usedSlots.markSlots(true, records.slots[len(s.log.records.slots):]...)
 		s.log.records, s.log.committedGeneration, s.log.committedSequence = records, generation, sequence
 		s.finishCommitLocked(updates, isFull)
-		if compacted != nil {
+		if compacted != nil && !s.isCompactionPostponedLocked() {
 			s.startCompactionLocked(compacted)
 		}
 	}
@@ -125,6 +135,8 @@ func (s *shard) commitGeneration() {
 	}
 	if err != nil {
 		s.ended.Wait(s.runtime, s.server.makeDeadline(commitDelay))
+	} else if needsProbe {
+		s.probeSpace()
 	}
 }
 
@@ -134,15 +146,17 @@ func (s *shard) finishCommitLocked(sorted []update, isFull bool) {
 	}
 	s.log.uncommitted = append([]update(nil), s.log.uncommitted[len(sorted):]...)
 	s.split.recentName = sorted[len(sorted)/2].Name
-	if !isFull {
-		s.log.maxEntryCount = 0
-	} else if s.log.maxEntryCount == 0 {
-		s.log.maxEntryCount = s.directory.entryCount + s.memtable.items.Len() + commitThreshold
+	for _, change := range sorted {
+		s.log.reserveByteCount += len(change.Name) + len(change.Value)
+		if !entry(change.Value).isTombstone() {
+			s.log.reserveEntryCount++
+		}
 	}
+	s.setDevicesFullLocked(isFull)
 }
 
-// waitForCommit returns once the memtable items through sequence are durable, or the devices are full.
-// Clients need listings in order to free space.
+// waitForCommit returns once the memtable items through sequence are durable. It lets the commit use the reserve,
+// because clients need listings in order to free space.
 func (s *shard) waitForCommit(sequence uint64) (err error) {
 	var finished sched.Event
 	s.mutex.Lock()
@@ -154,11 +168,10 @@ func (s *shard) waitForCommit(sequence uint64) (err error) {
 		finished.Set()
 	default:
 		s.log.waiters = append(s.log.waiters, func(commitErr error) {
-			if rpc.GetCode(commitErr) != rpc.CodeNoSpace {
-				err = commitErr
-			}
+			err = commitErr
 			finished.Set()
 		})
+		s.log.needsReserve = true
 		s.scheduleCommitLocked()
 	}
 	s.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -40,6 +41,9 @@ type compactionState struct {
 func (h *header) hasMovedEntries() bool { return h.Compacted.End > h.Next.Name }
 
 func (s *shard) isCompactionDueLocked() bool {
+	if s.isCompactionPostponedLocked() {
+		return false
+	}
 	logLimit := min(max(s.directory.byteCount, minLogBytes), maxLogBytes)
 	if s.log.maxEntryCount > 0 || s.server.memoryBytes.Load() > memoryPressureBytes {
 		logLimit /= pressureDivisor
@@ -70,6 +74,7 @@ type compaction struct {
 	// usedSlots has the slots of the old and the new blocks, and replacedSlots those of the rewritten ones.
 	usedSlots     slotSet
 	replacedSlots []int
+	mayUseReserve bool
 
 	// open describes the block in writer.
 	open   blockReference
@@ -84,6 +89,7 @@ type compaction struct {
 // startCompactionLocked runs on the commit task, when the log holds exactly the memtable of compacted.
 func (s *shard) startCompactionLocked(compacted *snapshot) {
 	c, wasClean := &compaction{snapshot: compacted, logStart: s.observeVersion()}, s.compaction.isClean
+	c.mayUseReserve, s.log.reserveByteCount = s.mayCompactInReserveLocked(), 0
 	logSlots := slices.Concat(s.compaction.logSlots, s.log.records.slots)
 	s.log.records, s.compaction = logRecords{}, compactionState{isRunning: true, logSlots: logSlots}
 	s.startTaskLocked(func() {
@@ -98,6 +104,8 @@ func (s *shard) startCompactionLocked(compacted *snapshot) {
 		if err == nil {
 			s.compaction = compactionState{isClean: true}
 			s.log.usedSlots.markSlots(false, logSlots...)
+		} else if rpc.GetCode(err) == rpc.CodeNoSpace {
+			s.setDevicesFullLocked(true)
 		}
 	})
 }
@@ -247,7 +255,7 @@ func (c *compaction) queueRecord(key catalog.Key, payload []byte) {
 func (c *compaction) flushRecords() {
 	c.writeErr = cmp.Or(c.writeErr, c.shard.getFailure())
 	if c.writeErr == nil && len(c.keys) > 0 {
-		_, c.writeErr = c.shard.putValues(c.keys, c.values, true)
+		_, c.writeErr = c.shard.putValues(c.keys, c.values, c.mayUseReserve)
 	}
 	c.keys, c.values, c.byteCount = nil, nil, 0
 }

@@ -222,10 +222,11 @@ func (f *Feeder) advanceStreamLocked(s *stream, now time.Time) {
 }
 
 func (s *stream) isPollDue(now time.Time) bool {
-	return len(s.acknowledged) > 0 && !now.Before(s.pollAt)
+	return (len(s.acknowledged) > 0 || s.refusesNewKeys()) && !now.Before(s.pollAt)
 }
 
 func (f *Feeder) discardChangesLocked(s *stream) {
+	s.isFull = false
 	for _, discarded := range s.queue {
 		delete(f.unreadKeys, discarded.key)
 	}
@@ -345,6 +346,7 @@ func (f *Feeder) finishAttemptLocked(s *stream, reply *feedReply, err error) {
 func (f *Feeder) applyErrorLocked(s *stream, err error) {
 	code := rpc.GetCode(err)
 	s.hasRoute = code == rpc.CodeOverloaded
+	s.isFull = s.isFull && s.hasRoute
 	if !s.hasRoute && !register.IsCoordinatorFailure(err) {
 		s.route = catalog.Route{}
 	}

@@ -231,24 +231,6 @@ func TestServerRefusesMalformedUpdates(t *testing.T) {
 	}
 }
 
-func TestFullShardKeepsListing(t *testing.T) {
-	c := newTestCluster(t, 1, 0)
-	c.writeSequence(50)
-	c.checkIndex()
-	c.modifyFailureRate, c.modifyFailureCode = 1, rpc.CodeNoSpace
-	c.writeSequence(100)
-	c.runTask(func() error {
-		sizes, err := listSizes(c.client, MaxPageSize)
-		if len(sizes) < 50 {
-			t.Errorf("listed_count=%d, expected at least 50", len(sizes))
-		}
-		return err
-	})
-	c.modifyFailureRate = 0
-	c.world.RunFor(5 * time.Second)
-	c.checkIndex()
-}
-
 func TestRepeatedUpdatesCauseNoWriteOrRecount(t *testing.T) {
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(3000)

@@ -25,7 +25,7 @@ func (f *Feeder) runTimer() {
 			f.advanceStreamLocked(s, now)
 		}
 		f.activeStreams = slices.DeleteFunc(f.activeStreams, func(s *stream) bool {
-			s.isActive = s.isBusy || len(s.queue)+len(s.acknowledged)+len(s.recovered)+len(s.deferred) > 0
+			s.isActive = s.isBusy || s.refusesNewKeys() || len(s.queue)+len(s.acknowledged)+len(s.recovered)+len(s.deferred) > 0
 			if !s.isActive {
 				s.queue, s.acknowledged, s.recovered, s.deferred, s.announcements = nil, nil, nil, nil, nil
 			}

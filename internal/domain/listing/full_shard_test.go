@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func formatLongName(index int) string { return fmt.Sprintf("%-1000d", index) }
@@ -82,4 +83,136 @@ func TestFullShardRefusesOnlyNewKeys(t *testing.T) {
 	c.World.RunFor(time.Minute)
 	c.putObject(refusedName)
 	c.checkIndex()
+}
+
+// restartShardWithoutFeeders leaves the next session of the root shard only its records.
+func (c *testCluster) restartShardWithoutFeeders() {
+	for device := range ring.DeviceID(testNodeCount) {
+		c.nodes[device+1].process.Kill()
+		c.startNode(device + 1)
+	}
+	_, partition, _ := c.locateKey(shardKey{testBucket, rootShard}.makeHeaderKey())
+	partition.electDevice(partition.latest.Ballot.Device)
+}
+
+func TestFullShardCommitsBeforeAPageOrAStop(t *testing.T) {
+	for name, commit := range map[string]func(*testCluster){
+		"page": (*testCluster).checkIndex,
+		"stop": func(c *testCluster) {
+			_, _, node := c.locateKey(shardKey{testBucket, rootShard}.makeHeaderKey())
+			node.process.Run(time.Minute, node.server.Drain)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 0)
+			c.isFull = true
+			c.writeSequence(8000)
+			c.world.RunFor(5 * time.Second)
+			c.writeConcurrently(100, func(index int) { c.writeSummary(formatName(index), object.Summary{}) })
+			commit(c)
+			c.restartShardWithoutFeeders()
+			c.checkIndex()
+		})
+	}
+}
+
+func TestShardWithoutReserveRefusesOnlyPagesWithUncommittedChanges(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(50)
+	c.checkIndex()
+	c.modifyFailureRate, c.modifyFailureCode = 1, rpc.CodeNoSpace
+	c.writeConcurrently(50, func(index int) { c.writeSummary(formatName(50+index), makeObjectSummary(1)) })
+	c.runTask(func() error {
+		if _, err := listSizes(c.client, MaxPageSize); err == nil {
+			t.Error("a page has shown uncommitted changes")
+		}
+		page, err := c.client.ListObjects(Query{Bucket: testBucket, MaxKeys: 40})
+		if len(page.Objects) != 40 {
+			t.Errorf("listed_count=%d, expected 40", len(page.Objects))
+		}
+		return err
+	})
+	c.modifyFailureRate = 0
+	c.world.RunFor(5 * time.Second)
+	c.checkIndex()
+}
+
+// newLargeFullCluster has entryCount names of 1,000 bytes in the root shard.
+func newLargeFullCluster(t *testing.T, entryCount int) *testCluster {
+	c := newTestCluster(t, 1, 0)
+	c.writeConcurrently(entryCount, func(index int) { c.writeSummary(formatLongName(index), makeObjectSummary(1)) })
+	c.world.RunFor(5 * time.Second)
+	c.isFull, c.indexByteCount = true, 0
+	return c
+}
+
+func TestPagesDoNotLetAFullShardGrow(t *testing.T) {
+	const entryCount = 5000
+	c := newLargeFullCluster(t, entryCount)
+	isRefused := func(name string) bool {
+		key := catalog.MakeObjectKey(testBucket, name)
+		_, _, node := c.locateKey(key)
+		return node.feeder.IsShardFull(key)
+	}
+	c.runTask(func() error {
+		for index := range 3 * commitThreshold {
+			if name := formatName(index); !isRefused(name) {
+				c.writeSummary(name, makeObjectSummary(1))
+				testutil.MustSucceed(c.client.ListObjects(Query{Bucket: testBucket, Prefix: name, MaxKeys: 1}))
+			}
+			c.gateway.Sleep(commitDelay)
+		}
+		return nil
+	})
+	if addedCount := len(c.sizes) - entryCount; addedCount > commitThreshold+2*testNodeCount {
+		t.Errorf("added_count=%d, expected about %d", addedCount, commitThreshold)
+	}
+	c.isFull = false
+	c.world.RunFor(2 * time.Second)
+	for index := range 100 {
+		if isRefused(formatName(index)) {
+			t.Fatalf("name=%q is refused although the devices have space", formatName(index))
+		}
+	}
+	c.restartShardWithoutFeeders()
+	c.checkIndex()
+}
+
+func TestScatteredDeletesDoNotRewriteAFullShard(t *testing.T) {
+	const entryCount, deleteCount = 9000, 1500
+	c := newLargeFullCluster(t, entryCount)
+	c.writeConcurrently(deleteCount, func(index int) { c.writeSummary(formatLongName(index*entryCount/deleteCount), object.Summary{}) })
+	c.world.RunFor(5 * time.Second)
+	c.restartShardWithoutFeeders()
+	c.checkIndex()
+	if limit := deleteCount * 1100; c.indexByteCount > limit {
+		t.Errorf("index_byte_count=%d from the reserve, expected at most %d", c.indexByteCount, limit)
+	}
+	c.isFull = false
+	// The first write may only extend the tail of the log.
+	for index := 0; index < 2 && c.countLiveRecords(string(logTag)) > 0; index++ {
+		c.writeConcurrently(1, func(int) { c.writeSummary(formatLongName(index), makeObjectSummary(2)) })
+		c.world.RunFor(5 * time.Second)
+	}
+	if count := c.countLiveRecords(string(logTag)); count != 0 {
+		t.Errorf("log_record_count=%d with free space, expected 0 after the postponed compaction", count)
+	}
+	c.checkIndex()
+}
+
+func TestShardWithoutReserveRefusesNewKeys(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.writeSequence(50)
+	c.checkIndex()
+	key := catalog.MakeObjectKey(testBucket, "new")
+	_, _, node := c.locateKey(key)
+	c.modifyFailureRate, c.modifyFailureCode = 1, rpc.CodeNoSpace
+	c.writeSequence(2 * commitThreshold)
+	for _, expected := range []bool{true, false} {
+		c.world.RunFor(5 * time.Second)
+		if node.feeder.IsShardFull(key) != expected {
+			t.Fatalf("is_full=%t, expected %t", !expected, expected)
+		}
+		c.modifyFailureRate = 0
+	}
 }

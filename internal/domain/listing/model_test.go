@@ -2,6 +2,7 @@ package listing
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -131,7 +132,11 @@ func (l modelCoordinator) Modify(
 	if err := l.checkBallot(); err != nil {
 		return err
 	}
-	if len(keys) > 0 && l.cluster.isFull && !mayUseReserve {
+	isAbsent := func(key catalog.Key) bool {
+		current, exists := l.partition.records.Get(key)
+		return !exists || !current.IsLive()
+	}
+	if l.cluster.isFull && !mayUseReserve && slices.ContainsFunc(keys, isAbsent) {
 		return rpc.Errorf(rpc.CodeNoSpace, "device is full")
 	}
 	isFailing := len(keys) > 0 && l.cluster.world.DrawBool(l.cluster.modifyFailureRate)

@@ -87,7 +87,7 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 		s.markPublishedLocked()
 	}
 	hasEntry := slices.ContainsFunc(updates, func(change update) bool { return !change.isHint() })
-	s.log.isGenerationUsed = s.log.isGenerationUsed || hasEntry
+	s.log.isGenerationUsed = s.log.isGenerationUsed || hasEntry || s.isFullLocked()
 	reply := &feedReply{
 		Next: s.header.Next, MinObserved: s.feed.minObserved, Observed: s.observeVersion(),
 		Session: s.feed.sessionID, Generation: s.log.generation, CommittedGeneration: s.log.committedGeneration,
