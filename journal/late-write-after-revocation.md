@@ -23,7 +23,8 @@ A key with an obsolete proposal answers 503 while its holders and the silent vot
 **The predecessor.** The proposal replaces the chosen record on its holders. With the other holders down, the key answered 503, and after their loss the proposal
 was completed. So a coordinator whose round fails now stores that record with the proposal, which costs every other record one byte (`retained_predecessor_test.go`).
 
-**Limits.** Both symptoms remain if the coordinator crashes during the round, if its disk is full, or if the two records exceed 100 KiB. Storing the predecessor in every
+**Limits.** Both symptoms remain if the coordinator crashes during the round, if even the reserve of its disk is exhausted, or if the two records exceed 100 KiB
+(`TestFailedWriteOfALargeRecord`). A message has up to 256 records, so larger pairs could exceed a frame and block a recovery. Storing the predecessor in every
 accept would cover a crash. It would also double the records of all overwrites, and those of deletes on full disks, so it was not built. A listing settles nothing.
 
 **Tests.** The `put` cases of `TestProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt`, and `TestObsoleteProposalDoesNotBlockRecoveryOfLostDisk`.

@@ -59,6 +59,8 @@ var requestGroups = []mutationGroup{
 		{"split-is-still-due", "domain/listing/split.go", " || !s.isSplitDueLocked()", ""},
 		{"failed-shard-has-bounded-backlog", "domain/listing/feeder_timer.go", "f.isBacklogFullLocked(s)", "false"},
 		{"full-shard-refuses-new-keys", "replication/register/update.go", "feed.IsShardFull(input.Key)", "false"},
+		{"page-needs-its-commit", "domain/listing/commit.go", "err = commitErr", "_ = commitErr"},
+		{"page-commits-from-reserve", "domain/listing/commit.go", "s.log.needsReserve = true", ""},
 		{"split-target-has-quorum", "domain/listing/split.go", "return id, err", "_ = err; return id, nil"},
 		{"third-primary-ends-contention", "replication/register/election_contention.go", "if !isContended ||", "if true || !isContended ||"},
 		{"relay-delivers-updates", "domain/listing/handover.go", "reply, err = s.relayHandover(", "reply = &handoverReply{}; _, err = s.relayHandover("},

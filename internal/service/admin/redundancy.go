@@ -107,7 +107,7 @@ func (r *Report) assessDaemons() {
 	}
 	if r.Health < HealthDegraded {
 		r.addNames(HealthAttention, "uninspected_writes", "nodes whose recent writes repair has not checked since a device failed or started",
-			uninspected, "run `ringstore status` again in a few seconds")
+			uninspected, "run `ringstore status` again in a few seconds, or once no partition moves")
 	}
 	r.addNames(HealthAttention, "daemon_work_unserved", "nodes whose daemon is silent, and for which no other daemon works yet", unserved,
 		"resume or restart each daemon")
