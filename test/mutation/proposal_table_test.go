@@ -36,6 +36,7 @@ var proposalGroups = []mutationGroup{
 		{"obsolete-proposal-is-not-completed", "replication/register/stale_proposals.go", "return dropObsolete, nil", "return dropNever, nil"},
 		{"drop-needs-quorum", "replication/register/stale_proposals.go", "c.placement.HasQuorum(below.isTrusted)", "len(below.votes) > 0"},
 		{"drop-awaits-silent-voters", "replication/register/stale_proposals.go", "policy < dropAwaitsSilent", "true"},
+		{"drop-awaits-predecessor", "replication/register/stale_proposals.go", "mayBeDropped := isDisproved || ", "mayBeDropped := "},
 		{"drop-ignores-lost-disk", "replication/register/stale_proposals.go", " || !status.IsIntact", ""},
 		{"proposal-needs-readable-blob", "replication/register/stale_proposals.go", "if !hasBlobs ||", "if hasBlobs ||"},
 		{"late-removal-restarts-retention", "replication/register/stale_proposals.go", "if !hasPeriods {", "if hasPeriods || true {"},

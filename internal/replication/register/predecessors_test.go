@@ -154,3 +154,22 @@ func TestRetainedPredecessorDoesNotReplaceAChosenWrite(t *testing.T) {
 	c.dropRequests("")
 	c.requireValue(firstKey, 2)
 }
+
+// Nodes 3 and 5 are no quorum, but node 3 has the predecessor.
+func TestObsoleteProposalWaitsForOneSilentVoter(t *testing.T) {
+	for name, endWait := range map[string]func(c *scriptedCluster){
+		"voter returns":        func(c *scriptedCluster) { c.resumeNodes(3); c.requireCheckpointedValue(2) },
+		"voter loses its disk": func(c *scriptedCluster) { c.RestartWithLoss(3, nil); c.requireActive(); c.requireCheckpointedValue(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithUndecidedKey(t, func(c *scriptedCluster, _ map[ring.NodeID]*memstore.Snapshot) {
+				for _, id := range []ring.NodeID{2, 4} {
+					c.RestartWithLoss(id, nil)
+					c.requireActive()
+					c.requireOnlyFirstKeyUnavailable()
+				}
+				endWait(c)
+			})
+		})
+	}
+}

@@ -80,7 +80,9 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (
 		lower, err = c.restorePredecessor(key, lower, v.record)
 		return lower, true, err
 	}
-	if policy < dropAwaitsSilent || len(below.silent) == 0 || !c.placement.HasQuorum(below.mayVote) {
+	// A disproved proposal needs no quorum: any one silent voter may have its predecessor.
+	mayBeDropped := isDisproved || c.placement.HasQuorum(below.mayVote)
+	if policy < dropAwaitsSilent || len(below.silent) == 0 || !mayBeDropped {
 		return v, false, nil
 	}
 	c.recordUndecided(key, v.record.Version)
