@@ -37,6 +37,7 @@ var proposalGroups = []mutationGroup{
 		{"drop-needs-quorum", "replication/register/stale_proposals.go", "c.placement.HasQuorum(below.isTrusted)", "len(below.votes) > 0"},
 		{"drop-awaits-silent-voters", "replication/register/stale_proposals.go", "policy < dropAwaitsSilent", "true"},
 		{"drop-awaits-predecessor", "replication/register/stale_proposals.go", "mayBeDropped := isDisproved || ", "mayBeDropped := "},
+		{"rebuild-ignores-void-record", "replication/register/rebuild.go", "findIntactMarkers(replies, key)", "markers{}"},
 		{"drop-ignores-lost-disk", "replication/register/stale_proposals.go", " || !status.IsIntact", ""},
 		{"proposal-needs-readable-blob", "replication/register/stale_proposals.go", "if !hasBlobs ||", "if hasBlobs ||"},
 		{"late-removal-restarts-retention", "replication/register/stale_proposals.go", "if !hasPeriods {", "if hasPeriods || true {"},

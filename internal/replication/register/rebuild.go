@@ -129,29 +129,37 @@ func (c *coordinator) proposeSurvivors(changes []change) error {
 	if err != nil {
 		return err
 	}
-	latest := make([]*Record, len(keys))
 	for _, v := range replies {
 		if len(v.Reply.Records) != len(keys) {
 			return rpc.Errorf(rpc.CodeInternal, "device=%d returned %d records for %d keys", v.Device, len(v.Reply.Records), len(keys))
 		}
-		for index, held := range v.Reply.Records {
-			if latest[index].GetVersion().Less(held.Version) {
-				latest[index], err = held.decode()
-			}
-			if err != nil {
-				return err
-			}
-		}
 	}
 	var proposals []proposal
-	for index, held := range latest {
-		if held != nil && held.Version.Ballot.Less(c.ballot) {
+	for index, key := range keys {
+		// A skipped key may have no record above the checkpoint, and a void one on a voter that has missed its deletion.
+		latest, err := evaluateKey(c.placement, replies, findIntactMarkers(replies, key), func(replyIndex int) heldRecord {
+			return replies[replyIndex].Reply.Records[index]
+		})
+		if err != nil {
+			return err
+		}
+		if held := latest.record; held != nil && held.Version.Ballot.Less(c.ballot) {
 			record := *held
 			record.Attached, record.Revision = nil, 0
-			proposals = append(proposals, proposal{Key: keys[index], Record: &record})
+			proposals = append(proposals, proposal{Key: key, Record: &record})
 		}
 	}
 	return c.proposeAll(proposals, true, false)
+}
+
+// findIntactMarkers returns the highest markers of the voters in replies that have not lost key.
+func findIntactMarkers(replies quorum.Votes[*readReply], key catalog.Key) (highest markers) {
+	for _, v := range replies {
+		if !slices.ContainsFunc(v.Reply.SkippedKeys, func(skipped skippedKey) bool { return skipped.Key == key && skipped.HasLostData }) {
+			highest = mergeMarkers(highest, v.Reply.Markers)
+		}
+	}
+	return highest
 }
 
 func (s *Server) handleRaiseFloor(caller rpc.Peer, request *checkpointRequest) (*rpc.Empty, error) {

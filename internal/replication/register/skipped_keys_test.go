@@ -225,3 +225,30 @@ func TestImageIsDistrustedUntilItsSkippedKeysAreDurable(t *testing.T) {
 	c.World.RunFor(5 * time.Second)
 	c.requireOnlyFirstKeyUnavailable()
 }
+
+// Node 4 holds the deleted value 1. Node 3 is intact, and has reclaimed the tombstone.
+func TestRebuildDoesNotReviveAVoidRecordOfASkippedKey(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.dropRequests("register.accept", 3, 5)
+	c.writeValue(firstKey, 1)
+	c.dropRequests("")
+	c.omitNodes(4)
+	c.writeValue(firstKey, 0)
+	c.requireNoError(c.takeCheckpoint())
+	for _, node := range c.Nodes[:3] {
+		plan, err := node.Server.PlanRecordRemoval(node.Disk.ID, hotPartition)
+		c.requireNoError(err)
+		c.requireNoError(c.executeRemoval(plan))
+	}
+	c.strandObsoleteProposal()
+	c.pauseNodes(2, 3)
+	c.restartNodes(1, 4)
+	c.requireActive()
+	for _, id := range []ring.NodeID{2, 1, 5} {
+		c.RestartWithLoss(id, nil)
+		c.requireActive()
+	}
+	c.resumeNodes(3)
+	c.completeRebuild()
+	c.requireCheckpointedValue(0)
+}
