@@ -21,3 +21,15 @@
 **Cost.** A healthy device that needs 15 s more than another opens twice, and is offline meanwhile although its node is ready.
 
 **Test.** `TestSlowDiskDoesNotBlockOtherDevices`.
+
+## A faulty disk that opened first then kept the node down
+
+**Found by** a model tester, in that unreleased fix. A healthy disk opened in 20 s. The other opened at once, and then hung or failed. The node never started.
+
+**Cause.** The abandoned device was closed, and only a started node restarts devices.
+
+**Fix.** It stays open until the node has loaded its services. If all other disks hang or fail before that, the start is repeated with it.
+
+**Rerun.** The node started after 46 s with a frozen disk, and after 20 s with EIO. A failed load of replicas was run only as a Go test.
+
+**Tests.** `late_devices_test.go`.

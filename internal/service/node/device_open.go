@@ -35,6 +35,8 @@ type deviceOpener struct {
 	mustWait func() bool
 	// mustStayOpen is the storage.Options.MustWait of each device.
 	mustStayOpen func() bool
+	// offerLateDevice, unless it is nil, reports whether it has taken ownership of the result of an abandoned opening.
+	offerLateDevice func(*device) bool
 }
 
 // openAll fails only if no device opens, so that one dead, hung or slow disk does not keep the others down.
@@ -79,7 +81,7 @@ type openResult struct {
 	lateClose <-chan struct{}
 }
 
-// openUnlessStalled cannot interrupt a system call, so it closes a device that opens after the timeout.
+// openUnlessStalled cannot interrupt a system call, so it offers or closes a device that opens after the timeout.
 func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 	progress, opened, abandoned := make(chan struct{}, 1), make(chan openResult), make(chan struct{})
 	closed := make(chan struct{})
@@ -95,6 +97,10 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 		case opened <- openResult{device: d, err: err}:
 		case <-abandoned:
 			if err == nil {
+				isAdopted := o.offerLateDevice != nil && o.offerLateDevice(d)
+				if isAdopted {
+					return
+				}
 				err = d.store.Close()
 				d.store.WaitUntilClosed()
 			}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 
 	"ringstore/internal/cluster/controlapi"
@@ -18,6 +19,12 @@ func (s *restartSet) markDue(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.due = append(s.due, name)
+}
+
+func (s *restartSet) removeDue(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.due = slices.DeleteFunc(s.due, func(other string) bool { return other == name })
 }
 
 func (s *restartSet) takeDue() (names []string) {

@@ -46,6 +46,7 @@ type deviceManager struct {
 	services *Services
 	// hasStarted means that startInitialDisks has succeeded.
 	hasStarted atomic.Bool
+	late       lateDevices
 	// reloadMutex orders the reloads.
 	reloadMutex  sync.Mutex
 	reservations stopReservations
@@ -78,17 +79,25 @@ func openDevices(ctx context.Context, connection *member.Connection, settings []
 			}
 		}
 	}
+	return m, m.openInitialDevices(ctx, allowEmpty)
+}
+
+func (m *deviceManager) openInitialDevices(ctx context.Context, allowEmpty bool) error {
+	m.late = newLateDevices(ctx)
 	initial := m.opener
-	initial.allowEmpty = allowEmpty
-	opened, err := initial.openAll(ctx, settings, func(name string, lateClose <-chan struct{}) {
+	initial.allowEmpty, initial.offerLateDevice = allowEmpty, m.late.offerDevice
+	var lateCloses []<-chan struct{}
+	opened, err := initial.openAll(ctx, m.listSettings(), func(name string, lateClose <-chan struct{}) {
+		lateCloses = append(lateCloses, lateClose)
 		// No other task takes a lock yet.
 		unlock, _ := m.lockDevice(name)
 		go m.finishAbandonedOpen(name, lateClose, unlock)
 	})
+	go m.late.closeAfter(lateCloses)
 	for _, d := range opened {
 		m.running[d.setting.Name] = d
 	}
-	return m, err
+	return err
 }
 
 // listRunning returns the devices in the order of their IDs.
@@ -117,24 +126,47 @@ func (m *deviceManager) listSettings() []config.Device {
 }
 
 // startInitialDisks is StartDisks. It waits for the controllers and one disk until ctx ends, and closes the devices that do not start.
-func (m *deviceManager) startInitialDisks(ctx context.Context) (err error) {
+func (m *deviceManager) startInitialDisks(ctx context.Context) error {
+	m.hasStarted.Store(false)
+	if m.disks == nil {
+		m.disks = newDiskSet(m.connection.Environment, m.listRunning()[0].ID)
+	}
+	for {
+		err := m.startRunningDevices(ctx)
+		isDiskError := errors.As(err, new(allDisksError))
+		var shouldRetry bool
+		switch {
+		case isStartRetryable(err):
+			slog.Warn("waiting for the controllers or a disk", "error", err)
+			shouldRetry = sched.SleepContext(ctx, startRetryDelay)
+			if isDiskError {
+				m.pollLateDevice()
+			}
+		case isDiskError:
+			shouldRetry = m.awaitLateDevice(ctx, err)
+		}
+		if !shouldRetry {
+			return err
+		}
+	}
+}
+
+// startRunningDevices is one attempt of startInitialDisks. It replaces the disks of earlier attempts.
+func (m *deviceManager) startRunningDevices(ctx context.Context) error {
 	var opened []register.Disk
+	acknowledgers := map[ring.DeviceID]func(){}
 	for _, d := range m.listRunning() {
-		opened = append(opened, d.Disk)
+		m.disks.removeDisk(d.ID)
+		opened, acknowledgers[d.ID] = append(opened, d.Disk), d.acknowledgeLoss
 	}
-	m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
-	for isStartRetryable(err) && sched.SleepContext(ctx, startRetryDelay) {
-		slog.Warn("waiting for the controllers or a disk", "error", err)
-		m.disks, err = StartDisks(m.connection.Environment, m.connection.Client, opened)
-	}
+	started, err := m.disks.startDisks(m.connection.Client, opened)
 	if err != nil {
 		return err
 	}
-	acknowledgers := map[ring.DeviceID]func(){}
-	for _, d := range m.listRunning() {
-		acknowledgers[d.ID] = d.acknowledgeLoss
+	for _, disk := range started {
+		m.disks.addDisk(disk)
 	}
-	if err := m.disks.acknowledgeLosses(ctx, acknowledgers); err != nil {
+	if err := m.disks.acknowledgeLosses(ctx, acknowledgers, m.pollLateDevice); err != nil {
 		return err
 	}
 	m.closeOmittedDevices()

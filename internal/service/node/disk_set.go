@@ -163,6 +163,11 @@ func waitForRevision(environment catalog.Environment, revision catalog.Revision)
 	return nil
 }
 
+// allDisksError means that all disks of a call have failed or hung.
+type allDisksError struct{ error }
+
+func (e allDisksError) Unwrap() error { return e.error }
+
 // mapDisks returns the results of the disks for which process succeeds within diskStallTimeout. It fails if there is none.
 func mapDisks[Result any](runtime sched.Runtime, disks []register.Disk, process func(register.Disk) (Result, error)) ([]Result, error) {
 	type call struct {
@@ -197,8 +202,8 @@ func mapDisks[Result any](runtime sched.Runtime, disks []register.Disk, process 
 			results = append(results, c.result)
 		}
 	}
-	if len(results) == 0 {
-		return nil, errors.Join(errs...)
+	if len(results) == 0 && errs != nil {
+		return nil, allDisksError{errors.Join(errs...)}
 	}
 	if errs != nil {
 		slog.Error("continuing without some devices", "error", errors.Join(errs...))

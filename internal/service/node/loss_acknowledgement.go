@@ -11,8 +11,9 @@ import (
 )
 
 // acknowledgeLosses calls the acknowledger of each disk once, and removes the disks whose call exceeds diskStallTimeout.
-// It waits for the first disk until ctx ends. It blocks in sync.OnceFunc, so the seeded simulation cannot use it.
-func (s *DiskSet) acknowledgeLosses(ctx context.Context, acknowledgers map[ring.DeviceID]func()) error {
+// It waits for the first disk until ctx ends or adoptDevice succeeds.
+// It blocks in sync.OnceFunc, so the seeded simulation cannot use it.
+func (s *DiskSet) acknowledgeLosses(ctx context.Context, acknowledgers map[ring.DeviceID]func(), adoptDevice func() bool) error {
 	disks, calls := slices.Clone(s.ListDisks()), map[ring.DeviceID]func(){}
 	for id, acknowledge := range acknowledgers {
 		calls[id] = sync.OnceFunc(acknowledge)
@@ -22,7 +23,7 @@ func (s *DiskSet) acknowledgeLosses(ctx context.Context, acknowledgers map[ring.
 		return disk.ID, nil
 	}
 	finished, err := mapDisks(s.environment.Runtime, disks, acknowledge)
-	for err != nil && ctx.Err() == nil {
+	for err != nil && ctx.Err() == nil && !adoptDevice() {
 		slog.Warn("waiting for a disk", "error", err)
 		finished, err = mapDisks(s.environment.Runtime, disks, acknowledge)
 	}

@@ -19,7 +19,7 @@ func TestHangInLossAcknowledgementOmitsDisk(t *testing.T) {
 		disks.addDisk(register.Disk{ID: id, Store: memstore.New(sched.System{}, memstore.Options{})})
 	}
 	synctest.Test(t, func(t *testing.T) {
-		err := disks.acknowledgeLosses(t.Context(), map[ring.DeviceID]func(){1: func() { time.Sleep(time.Hour) }, 2: func() {}})
+		err := disks.acknowledgeLosses(t.Context(), map[ring.DeviceID]func(){1: func() { time.Sleep(time.Hour) }, 2: func() {}}, nil)
 		if started := disks.ListDisks(); err != nil || len(started) != 1 || started[0].ID != 2 {
 			t.Errorf("started=%v error=%v, expected only device=2", started, err)
 		}
@@ -36,7 +36,8 @@ func TestLossAcknowledgementWaitsForOnlyDisk(t *testing.T) {
 	environment := catalog.Environment{Runtime: sched.System{}}
 	disks := &DiskSet{environment: environment, witness: newWitness(environment, 1)}
 	disks.addDisk(register.Disk{ID: 1, Store: memstore.New(sched.System{}, memstore.Options{})})
-	err := disks.acknowledgeLosses(t.Context(), map[ring.DeviceID]func(){1: func() { time.Sleep(diskStallTimeout + time.Second) }})
+	err := disks.acknowledgeLosses(t.Context(), map[ring.DeviceID]func(){1: func() { time.Sleep(diskStallTimeout + time.Second) }},
+		func() bool { return false })
 	if started := disks.ListDisks(); err != nil || len(started) != 1 {
 		t.Errorf("started=%v error=%v, expected device=1", started, err)
 	}

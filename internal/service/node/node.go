@@ -70,10 +70,12 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 
 	c, mux := newClients(connection, settings.S3), rpc.NewMux()
 	c.Blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
-	services, err := disks.loadServices(Dependencies{
-		Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
-		GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
-	}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, mux)
+	services, err := devices.loadInitialServices(ctx, func() (*Services, error) {
+		return disks.loadServices(Dependencies{
+			Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
+			GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
+		}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, mux)
+	})
 	if err != nil {
 		return err
 	}
