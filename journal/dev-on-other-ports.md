@@ -9,3 +9,13 @@
 **Fix.** `dev` starts the nodes first.
 
 **Test.** `TestFaultsGrowthAndResumeAtOtherPorts`, `TestEarlierFormatsOpenWhole`.
+
+## It then hung on overlapping ports
+
+**Found by** a model tester, in that fix. With `--base-port` raised by 1, `dev` neither became ready nor exited.
+
+**Cause.** It retried every refusal of the change, also that a new address belongs to another node.
+
+**Fix.** That conflict ends the start. In the rerun, `dev` exited with 1 and named the address.
+
+**Test.** `TestResumeAtOverlappingPortsFails`.

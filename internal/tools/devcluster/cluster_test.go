@@ -62,6 +62,25 @@ func TestFaultsGrowthAndResumeAtOtherPorts(t *testing.T) {
 	}
 }
 
+func TestResumeAtOverlappingPortsFails(t *testing.T) {
+	options := devcluster.Options{
+		Directory: t.TempDir(), Executable: devclustertest.BuildExecutable(t), NodeCount: 5, PartitionCount: 16,
+		BasePort: testutil.MustSucceed(devcluster.FindFreePorts(t.Context(), 6)),
+	}
+	testutil.RequireNoError(t, devclustertest.Start(t, options).Stop())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	overlapping := options
+	overlapping.BasePort++
+	cluster, err := devcluster.Start(ctx, overlapping)
+	if err == nil {
+		testutil.RequireNoError(t, cluster.Stop())
+	}
+	if err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "belongs to node=") {
+		t.Fatalf("error=%v, expected an address conflict before the timeout", err)
+	}
+}
+
 func TestStartReportsLogOfCrashedProcess(t *testing.T) {
 	options := devcluster.Options{Directory: t.TempDir(), Executable: filepath.Join(t.TempDir(), "crash"), NodeCount: 5}
 	testutil.RequireNoError(t, os.WriteFile(options.Executable, []byte("#!/bin/sh\necho cause of the crash\nexit 3\n"), 0o700))

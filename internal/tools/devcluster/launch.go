@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -150,10 +151,16 @@ func (c *Cluster) readdressNodes(ctx context.Context, status *controlapi.Status)
 	if err := c.addProcesses(&c.nodes, c.layout.NodeCount, c.defineNode); err != nil {
 		return err
 	}
-	return c.waitForSuccess(ctx, func() error {
+	var conflictErr error
+	err := c.waitForSuccess(ctx, func() error {
 		_, err := c.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change})
+		// A new address is the old one of another node, which no retry changes.
+		if rpc.GetCode(err) == rpc.CodeConflict {
+			conflictErr, err = err, nil
+		}
 		return err
 	})
+	return cmp.Or(err, conflictErr)
 }
 
 func ignoreConflict(_ *controlapi.ChangeReply, err error) error {
