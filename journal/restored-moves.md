@@ -21,8 +21,11 @@ such a voter counts in no quorum, and no restored list is dropped before a quoru
 | New ring | It has no restored list. |
 | Another restore | It keeps the earlier ranges, and every joint placement is a restored move again. |
 
-**Fix.** A heartbeat lists the restored moves in which the node's voter is active and has promised no skipped epoch. Once a quorum of each list has done so,
+**Fix.** A heartbeat lists the restored moves in which each device is an active voter and has promised no skipped epoch. Once a quorum of each list has done so,
 the scheduler **renews** the move: a new epoch with the same lists, which records the evidence and voids earlier reports.
+
+**Failed attempt.** The first fix confirmed for each node. In a move between two disks of one node, the former disk then confirmed for the new one.
+A model tester got 64 old bodies in 64 GETs after such an abort. A confirmation now counts only for its device, and only from its latest incarnation.
 
 **Cost.** One more election and verification for each move that is in progress at a restore. If its next list has no running quorum, it cannot be aborted
 until those nodes return, with empty disks and a rebuild if necessary.
@@ -31,4 +34,5 @@ until those nodes return, with empty disks and a rebuild if necessary.
 one dead target would block a healthy partition's moves.
 
 **Tests.** `TestAbortDoesNotUndoAMoveWhoseCommitARestoreHasDiscarded`, `TestRestoredMoveIsRenewedOnceItsVotersConfirmIt`, `TestActiveVotersOfADiscardedPlacementServeNoRead`,
+`TestDeviceConfirmsNoRestoredMoveForAnotherDeviceOfItsNode`, `TestOnlyTheLatestIncarnationConfirmsMoves`,
 `TestRestoredMoveCompletesWithoutARebuildOrder` and `TestRestoredMoveToAStoppedNodeIsAbortedWithoutARebuildOrder`.

@@ -21,14 +21,19 @@ func (c *cluster) restoreWithoutNodeCatalogs(backup *state.State) {
 	for _, h := range c.hosts {
 		h.cutPower()
 	}
+	c.startRestoredLeader(backup, clusterTime)
+	for _, h := range c.hosts {
+		h.restorePower()
+	}
+}
+
+// startRestoredLeader requires that no leader runs.
+func (c *cluster) startRestoredLeader(backup *state.State, clusterTime int64) {
 	c.controllers.state = state.New()
 	backup.RaiseClusterTime(clusterTime)
 	testutil.MustSucceed(c.controllers.applyCommand(state.Command{Restore: testutil.MustSucceed(state.PrepareRestore(backup, backup.Map()))}))
 	c.applyChange(controlapi.AdminChange{ResumeRemovals: true})
 	c.controllers.startLeader(1)
-	for _, h := range c.hosts {
-		h.restorePower()
-	}
 }
 
 func TestRecordsOfDroppedBucketStayAndBlockNothing(t *testing.T) {

@@ -15,27 +15,56 @@ import (
 
 // backUpDuringMove writes s.key, and replaces one of its voters. The move waits until s.network.Intercept is cleared.
 func (s *scenario) backUpDuringMove() (backup *state.State, joint ring.Placement, etag string) {
+	return s.backUpDuringListChange(func(next ring.List) {
+		if unlisted := s.findUnlistedDevice(next); unlisted != 0 {
+			next[1] = unlisted
+		} else {
+			next[1], next[len(next)-1] = next[len(next)-1], next[1]
+		}
+	})
+}
+
+func (s *scenario) findUnlistedDevice(list ring.List) (unlisted ring.DeviceID) {
+	for device := range s.getMap().AllDevices() {
+		if !slices.Contains(list, device.ID) {
+			unlisted = device.ID
+		}
+	}
+	return unlisted
+}
+
+// backUpDuringListChange is backUpDuringMove to the list that editList makes of the current one.
+func (s *scenario) backUpDuringListChange(editList func(ring.List)) (backup *state.State, joint ring.Placement, etag string) {
 	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
 	etag, _ = s.putCheckpointedObject()
 	s.dropRequests("redundancy.finish_moves")
+	joint = s.startListChange(editList)
+	return testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode())), joint, etag
+}
+
+// startListChange starts a move of the partition of s.key to the list that editList makes of the current one.
+func (s *scenario) startListChange(editList func(ring.List)) (joint ring.Placement) {
 	placement := testutil.MustSucceed(s.getMap().Locate(s.key))
 	move := ring.Change{Index: placement.Partition.Index(), Current: placement.Current, Next: slices.Clone(placement.Current)}
-	for device := range s.getMap().AllDevices() {
-		if !slices.Contains(move.Current, device.ID) {
-			move.Next[1] = device.ID
-		}
-	}
+	editList(move.Next)
 	testutil.MustSucceed(s.cluster.controllers.applyCommand(state.Command{Epoch: &state.EpochChange{
 		Epoch: s.getMap().Epoch + 1, RingChanges: []catalog.RingChanges{{Policy: placement.Partition.Policy(), Changes: []ring.Change{move}}},
 	}}))
-	backup = testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
-	return backup, testutil.MustSucceed(s.getMap().Locate(s.key)), etag
+	return testutil.MustSucceed(s.getMap().Locate(s.key))
 }
 
 func (s *scenario) waitForList(expected ring.List) {
 	s.waitForPlacement(func(placement ring.Placement) bool {
 		return !placement.IsJoint() && slices.Equal(placement.Current, expected)
 	})
+}
+
+func (s *scenario) requireAbortWaits(joint ring.Placement) {
+	s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{Partitions: []ring.PartitionID{joint.Partition}}})
+	s.world.RunFor(30 * time.Second)
+	if placement := testutil.MustSucceed(s.getMap().Locate(s.key)); placement.Epoch != joint.Epoch {
+		s.t.Fatalf("placement=%+v, expected %+v until a rebuild order", placement, joint)
+	}
 }
 
 func TestAbortDoesNotUndoAMoveWhoseCommitARestoreHasDiscarded(t *testing.T) {
@@ -63,11 +92,7 @@ func TestAbortDoesNotUndoAMoveWhoseCommitARestoreHasDiscarded(t *testing.T) {
 					h.startNode()
 				}
 			}
-			s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{Partitions: []ring.PartitionID{joint.Partition}}})
-			s.world.RunFor(30 * time.Second)
-			if placement := testutil.MustSucceed(s.getMap().Locate(s.key)); placement.Epoch != joint.Epoch {
-				t.Fatalf("placement=%+v, expected %+v until a rebuild order", placement, joint)
-			}
+			s.requireAbortWaits(joint)
 			for _, device := range primaries {
 				if condition == "stopped" {
 					s.hosts[device-1].restorePower()
@@ -108,4 +133,34 @@ func TestRestoredMoveToAStoppedNodeIsAbortedWithoutARebuildOrder(t *testing.T) {
 		s.waitForList(joint.Current)
 		s.requireETag(s.key, etag)
 	})
+}
+
+func TestDeviceConfirmsNoRestoredMoveForAnotherDeviceOfItsNode(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	_, joint, _ := s.backUpDuringListChange(func(next ring.List) {
+		for position, device := range next[:ring.Hot.QuorumSize()] {
+			h := s.hosts[device-1]
+			// With this weight, no later move lists the first device.
+			addition := controlapi.DeviceWeight{Selector: controlapi.DeviceSelector{Node: h.getName(), Device: "second"}, Weight: 1000}
+			s.changeMembership(controlapi.MembershipChange{AddDevices: []controlapi.DeviceWeight{addition}})
+			next[position] = h.attached[1].device
+			h.stopNode()
+			h.startNode()
+		}
+	})
+	s.runUntil(time.Minute, s.checkNodesAreActive)
+	// This backup has the starts of the nodes.
+	backup := testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
+	// Only the added devices learn of the commit.
+	for _, device := range joint.Next[ring.Hot.QuorumSize():] {
+		s.hosts[device-1].cutPower()
+	}
+	s.network.Intercept = nil
+	s.waitForList(joint.Next)
+	s.runTask(func() { s.requireCode(s.putObject(s.key, 100, object.PutInput{}), "") })
+	// The nodes keep running, so their first devices stay active.
+	clusterTime := s.getClusterTime()
+	s.cluster.controllers.stopLeader()
+	s.startRestoredLeader(backup, clusterTime)
+	s.requireAbortWaits(joint)
 }

@@ -79,6 +79,12 @@ type DeviceHeartbeat struct {
 	// AuditedAt and IsAuditOverdue are those of DeviceStatus.
 	AuditedAt      int64
 	IsAuditOverdue bool
+	// DiscardedPartitions holds, in order, the partitions of the device's replicas that Statistics.DiscardedEpochCount counts. It only
+	// affects the order of moves, so it needs no cluster version: an earlier release skips it.
+	DiscardedPartitions []ring.PartitionID
+	// ConfirmedMoves holds, in order, the moves from before the restore at Heartbeat.RestoreEpoch in which the device is an active
+	// voter and knows no discarded placement. It is empty before rpc.ClusterVersion3.
+	ConfirmedMoves []ring.PartitionID
 }
 
 // Statistics holds a node's gauges. Status sums them over the nodes that are up.
@@ -127,16 +133,11 @@ type Heartbeat struct {
 	CollectedAt LeaderTime
 	// Witnessed holds the positions that other nodes have announced to this one.
 	Witnessed []DevicePosition
-	// DiscardedPartitions holds, in order, the partitions of the replicas that Statistics.DiscardedEpochCount counts. It only
-	// affects the order of moves, so it needs no cluster version: an earlier release skips it.
-	DiscardedPartitions []ring.PartitionID
-	// ConfirmedMoves holds, in order, the moves from before the restore at RestoreEpoch in which the node's voter is active and
-	// knows no discarded placement. Both are zero before rpc.ClusterVersion3.
-	ConfirmedMoves []ring.PartitionID
-	RestoreEpoch   ring.Epoch
+	// RestoreEpoch is that of the catalog to which each DeviceHeartbeat.ConfirmedMoves refers.
+	RestoreEpoch ring.Epoch
 }
 
-// MaxDiscardedPartitionCount bounds Heartbeat.DiscardedPartitions.
+// MaxDiscardedPartitionCount bounds DeviceHeartbeat.DiscardedPartitions.
 const MaxDiscardedPartitionCount = 1 << 16
 
 // HeartbeatReply grants a CatalogLease, which counts once the node has Revision.

@@ -229,8 +229,8 @@ func (z *ConfirmRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Device.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Device")
@@ -250,6 +250,22 @@ func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CorruptCopyCount)
 	o = msgp.AppendInt64(o, z.AuditedAt)
 	o = msgp.AppendBool(o, z.IsAuditOverdue)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DiscardedPartitions)))
+	for za0001 := range z.DiscardedPartitions {
+		o, err = z.DiscardedPartitions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DiscardedPartitions", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ConfirmedMoves)))
+	for za0002 := range z.ConfirmedMoves {
+		o, err = z.ConfirmedMoves[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedMoves", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -352,6 +368,56 @@ func (z *DeviceHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiscardedPartitions")
+			return
+		}
+		if zb0003 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DiscardedPartitions) >= int(zb0003) {
+			z.DiscardedPartitions = (z.DiscardedPartitions)[:zb0003]
+		} else {
+			z.DiscardedPartitions = make([]ring.PartitionID, zb0003)
+		}
+		for za0001 := range z.DiscardedPartitions {
+			bts, err = z.DiscardedPartitions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardedPartitions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedMoves")
+			return
+		}
+		if zb0004 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ConfirmedMoves) >= int(zb0004) {
+			z.ConfirmedMoves = (z.ConfirmedMoves)[:zb0004]
+		} else {
+			z.ConfirmedMoves = make([]ring.PartitionID, zb0004)
+		}
+		for za0002 := range z.ConfirmedMoves {
+			bts, err = z.ConfirmedMoves[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConfirmedMoves", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -366,7 +432,14 @@ func (z *DeviceHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceHeartbeat) Msgsize() (s int) {
-	s = 1 + z.Device.Msgsize() + 1 + z.Position.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Device.Msgsize() + 1 + z.Position.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.DiscardedPartitions {
+		s += z.DiscardedPartitions[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.ConfirmedMoves {
+		s += z.ConfirmedMoves[za0002].Msgsize()
+	}
 	return
 }
 
@@ -536,8 +609,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -581,22 +654,6 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Witnessed[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Witnessed", za0003)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.DiscardedPartitions)))
-	for za0004 := range z.DiscardedPartitions {
-		o, err = z.DiscardedPartitions[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "DiscardedPartitions", za0004)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ConfirmedMoves)))
-	for za0005 := range z.ConfirmedMoves {
-		o, err = z.ConfirmedMoves[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ConfirmedMoves", za0005)
 			return
 		}
 	}
@@ -776,56 +833,6 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DiscardedPartitions")
-			return
-		}
-		if zb0007 > zc76a82f1limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.DiscardedPartitions) >= int(zb0007) {
-			z.DiscardedPartitions = (z.DiscardedPartitions)[:zb0007]
-		} else {
-			z.DiscardedPartitions = make([]ring.PartitionID, zb0007)
-		}
-		for za0004 := range z.DiscardedPartitions {
-			bts, err = z.DiscardedPartitions[za0004].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DiscardedPartitions", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ConfirmedMoves")
-			return
-		}
-		if zb0008 > zc76a82f1limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.ConfirmedMoves) >= int(zb0008) {
-			z.ConfirmedMoves = (z.ConfirmedMoves)[:zb0008]
-		} else {
-			z.ConfirmedMoves = make([]ring.PartitionID, zb0008)
-		}
-		for za0005 := range z.ConfirmedMoves {
-			bts, err = z.ConfirmedMoves[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ConfirmedMoves", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		bts, err = z.RestoreEpoch.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RestoreEpoch")
@@ -859,14 +866,6 @@ func (z *Heartbeat) Msgsize() (s int) {
 	s += z.Repair.Msgsize() + 1 + msgp.Int64Size + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Witnessed {
 		s += z.Witnessed[za0003].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.DiscardedPartitions {
-		s += z.DiscardedPartitions[za0004].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.ConfirmedMoves {
-		s += z.ConfirmedMoves[za0005].Msgsize()
 	}
 	s += z.RestoreEpoch.Msgsize()
 	return

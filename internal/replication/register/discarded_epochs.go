@@ -38,32 +38,36 @@ func isPlacementLost(m *catalog.Map, placement ring.Placement, statuses quorum.V
 	return len(others) < len(statuses) && !placement.HasQuorum(makeActiveTest(others))
 }
 
-// ListDiscardedPartitions returns, in order, the partitions whose local voter has promised a ballot of a discarded placement.
-func (s *Server) ListDiscardedPartitions() (partitions []ring.PartitionID) {
+// ListDiscardedPartitions returns, in order, the partitions in which each device has promised a ballot of a discarded placement.
+func (s *Server) ListDiscardedPartitions() map[ring.DeviceID][]ring.PartitionID {
 	m := s.environment.Maps.Current()
 	if s.isRecovered.Load() && len(m.SkippedEpochs) == 0 {
 		return nil
 	}
+	partitions := map[ring.DeviceID][]ring.PartitionID{}
 	for _, r := range s.listReplicas(func(r *replica) bool {
 		placement, found := m.FindPlacement(r.partition)
 		return found && isEpochDiscarded(m, placement, r.visible.Load().promise) && slices.Contains(placement.Voters(), r.device.ID)
 	}) {
-		partitions = append(partitions, r.partition)
+		partitions[r.device.ID] = append(partitions[r.device.ID], r.partition)
 	}
-	slices.Sort(partitions)
 	return partitions
 }
 
-// ListConfirmedMoves returns, in order, the moves from before the restore at restoreEpoch whose local voter is active and
-// knows no discarded placement. It omits a replica that is locked.
-func (s *Server) ListConfirmedMoves() (partitions []ring.PartitionID, restoreEpoch ring.Epoch) {
-	m := s.environment.Maps.Current()
+// ListConfirmedMoves returns, in order, the moves from before the restore at restoreEpoch in which each device is an active voter
+// and knows no discarded placement. It omits a replica that is locked.
+func (s *Server) ListConfirmedMoves() (partitions map[ring.DeviceID][]ring.PartitionID, restoreEpoch ring.Epoch) {
+	m, devices := s.environment.Maps.Current(), s.devices.ListValues()
+	partitions = map[ring.DeviceID][]ring.PartitionID{}
 	for _, policyRing := range m.Rings {
 		for placement := range policyRing.JointPlacements() {
-			if m.IsRestoredMove(placement) && slices.ContainsFunc(s.devices.ListValues(), func(d *device) bool {
-				return slices.Contains(placement.Voters(), d.ID) && d.getReplica(placement.Partition).confirmsMove(m, placement)
-			}) {
-				partitions = append(partitions, placement.Partition)
+			if !m.IsRestoredMove(placement) {
+				continue
+			}
+			for _, d := range devices {
+				if slices.Contains(placement.Voters(), d.ID) && d.getReplica(placement.Partition).confirmsMove(m, placement) {
+					partitions[d.ID] = append(partitions[d.ID], placement.Partition)
+				}
 			}
 		}
 	}

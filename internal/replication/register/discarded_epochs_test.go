@@ -19,7 +19,7 @@ func TestActiveVotersOfADiscardedPlacementElectNoCoordinator(t *testing.T) {
 	if c.commitWrite(write, 2, nil) == nil {
 		t.Fatal("a write succeeded without a rebuild order")
 	}
-	if count := len(c.Node(1).Server.ListDiscardedPartitions()); count != 1 {
+	if count := len(c.Node(1).Server.ListDiscardedPartitions()[1]); count != 1 {
 		t.Errorf("discarded_epoch_count=%d, expected 1", count)
 	}
 	c.Publisher.Publish(catalogtest.OrderRebuild(c.Map(), hotPartition))

@@ -30,7 +30,8 @@ func TestMovesStartOnceNoVoterReportsADiscardedPlacement(t *testing.T) {
 		entry := controlapi.DeviceHeartbeat{Device: device, Position: controlapi.Position{Incarnation: reply.Devices[0].Incarnation}}
 		endpoint := c.newEndpoint(rpc.NodePeer(device))
 		sendHeartbeat := func() {
-			heartbeat := &controlapi.Heartbeat{Devices: []controlapi.DeviceHeartbeat{entry}, DiscardedPartitions: discarded}
+			entry.DiscardedPartitions = discarded
+			heartbeat := &controlapi.Heartbeat{Devices: []controlapi.DeviceHeartbeat{entry}}
 			deadline := time.Now().Add(testTimeout)
 			testutil.MustSucceed(controlapi.HeartbeatMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), heartbeat, deadline))
 		}

@@ -33,7 +33,7 @@ type rebalanceProgress struct {
 func (l *leader) runRebalancer() {
 	var planner scheduler.Scheduler
 	var idleRevision catalog.Revision
-	var idleDiscarded, idleConfirmed map[ring.NodeID][]ring.PartitionID
+	var idleDiscarded, idleConfirmed map[ring.DeviceID][]ring.PartitionID
 	var nextEpochAt time.Time
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()

@@ -34,8 +34,9 @@ func TestRestoredMoveIsRenewedOnceItsVotersConfirmIt(t *testing.T) {
 	c.syncFollower(follower)
 	report := controlapi.Report{FinishedMoves: []controlapi.PartitionEpoch{moveID}}
 	testutil.RequireNoError(t, follower.Client().WithTimeout(testTimeout).Report(report))
-	heartbeat := &controlapi.Heartbeat{ConfirmedMoves: []ring.PartitionID{moveID.Partition}, RestoreEpoch: follower.Current().GetRestoreEpoch()}
 	for _, node := range []ring.NodeID{2, 4, 5} {
+		entry := controlapi.DeviceHeartbeat{Device: ring.DeviceID(node), ConfirmedMoves: []ring.PartitionID{moveID.Partition}}
+		heartbeat := &controlapi.Heartbeat{Devices: []controlapi.DeviceHeartbeat{entry}, RestoreEpoch: follower.Current().GetRestoreEpoch()}
 		endpoint, deadline := c.newEndpoint(rpc.NodePeer(node)), time.Now().Add(testTimeout)
 		testutil.MustSucceed(controlapi.HeartbeatMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), heartbeat, deadline))
 	}

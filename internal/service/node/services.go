@@ -161,9 +161,14 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat.Statistics = s.Repairs.Statistics()
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
 	discarded := s.Records.ListDiscardedPartitions()
-	heartbeat.Statistics.DiscardedEpochCount = int64(len(discarded))
-	heartbeat.DiscardedPartitions = discarded[:min(len(discarded), controlapi.MaxDiscardedPartitionCount)]
-	heartbeat.ConfirmedMoves, heartbeat.RestoreEpoch = s.Records.ListConfirmedMoves()
+	confirmed, restoreEpoch := s.Records.ListConfirmedMoves()
+	heartbeat.RestoreEpoch = restoreEpoch
+	for index, entry := range heartbeat.Devices {
+		partitions := discarded[entry.Device]
+		heartbeat.Statistics.DiscardedEpochCount += int64(len(partitions))
+		heartbeat.Devices[index].DiscardedPartitions = partitions[:min(len(partitions), controlapi.MaxDiscardedPartitionCount)]
+		heartbeat.Devices[index].ConfirmedMoves = confirmed[entry.Device]
+	}
 	return heartbeat
 }
 

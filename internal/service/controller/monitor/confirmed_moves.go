@@ -5,13 +5,18 @@ import (
 	"ringstore/internal/cluster/ring"
 )
 
-// ListConfirmedMoves returns the ConfirmedMoves of the latest heartbeat of each node that has any for the latest restore of current.
-func (m *Monitor) ListConfirmedMoves(current *catalog.Map) map[ring.NodeID][]ring.PartitionID {
-	partitions := map[ring.NodeID][]ring.PartitionID{}
-	for node, observed := range m.nodes {
-		heartbeat := observed.heartbeat
-		if heartbeat != nil && len(heartbeat.ConfirmedMoves) > 0 && heartbeat.RestoreEpoch == current.GetRestoreEpoch() {
-			partitions[node] = heartbeat.ConfirmedMoves
+// ListConfirmedMoves returns the ConfirmedMoves of each device whose latest incarnation reports any for the latest restore of current.
+func (m *Monitor) ListConfirmedMoves(current *catalog.Map) map[ring.DeviceID][]ring.PartitionID {
+	partitions := map[ring.DeviceID][]ring.PartitionID{}
+	for _, observed := range m.nodes {
+		if observed.heartbeat == nil || observed.heartbeat.RestoreEpoch != current.GetRestoreEpoch() {
+			continue
+		}
+		for _, entry := range observed.heartbeat.Devices {
+			device := current.FindDevice(entry.Device)
+			if len(entry.ConfirmedMoves) > 0 && device != nil && device.Incarnation == entry.Position.Incarnation {
+				partitions[entry.Device] = entry.ConfirmedMoves
+			}
 		}
 	}
 	return partitions

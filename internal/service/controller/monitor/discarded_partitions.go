@@ -2,12 +2,17 @@ package monitor
 
 import "ringstore/internal/cluster/ring"
 
-// ListDiscardedPartitions returns the DiscardedPartitions of the latest heartbeat of each node that has any.
-func (m *Monitor) ListDiscardedPartitions() map[ring.NodeID][]ring.PartitionID {
-	partitions := map[ring.NodeID][]ring.PartitionID{}
-	for node, observed := range m.nodes {
-		if observed.heartbeat != nil && len(observed.heartbeat.DiscardedPartitions) > 0 {
-			partitions[node] = observed.heartbeat.DiscardedPartitions
+// ListDiscardedPartitions returns the DiscardedPartitions of each device that has any in the latest heartbeat of its node.
+func (m *Monitor) ListDiscardedPartitions() map[ring.DeviceID][]ring.PartitionID {
+	partitions := map[ring.DeviceID][]ring.PartitionID{}
+	for _, observed := range m.nodes {
+		if observed.heartbeat == nil {
+			continue
+		}
+		for _, entry := range observed.heartbeat.Devices {
+			if len(entry.DiscardedPartitions) > 0 {
+				partitions[entry.Device] = entry.DiscardedPartitions
+			}
 		}
 	}
 	return partitions

@@ -65,7 +65,7 @@ func (b *batch) isObsolete(placement ring.Placement) bool {
 // A move of placement then does no work.
 func (b *batch) needsRebuildOrder(placement ring.Placement) bool {
 	isDiscarded := func(device ring.DeviceID) bool {
-		_, found := slices.BinarySearch(b.DiscardedPartitions[b.Map.Devices[device].Node], placement.Partition)
+		_, found := slices.BinarySearch(b.DiscardedPartitions[device], placement.Partition)
 		return found
 	}
 	return len(b.DiscardedPartitions) > 0 && slices.ContainsFunc(placement.Voters(), isDiscarded) &&

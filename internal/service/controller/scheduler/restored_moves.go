@@ -10,7 +10,7 @@ import (
 // placement has chosen a record. An earlier abort or commit could drop the only voters that know of such a placement.
 func (b *batch) renewRestoredMove(placement ring.Placement) {
 	isConfirmed := placement.HasQuorum(func(device ring.DeviceID) bool {
-		_, found := slices.BinarySearch(b.ConfirmedMoves[b.Map.Devices[device].Node], placement.Partition)
+		_, found := slices.BinarySearch(b.ConfirmedMoves[device], placement.Partition)
 		return found
 	})
 	if isConfirmed {

@@ -21,10 +21,10 @@ type Input struct {
 	FinishedMoves map[ring.PartitionID]ring.Epoch
 	// LateNodes have missed a heartbeat. The moves off their devices have the priority that they will have once the nodes are down.
 	LateNodes []ring.NodeID
-	// DiscardedPartitions holds, in order, the partitions in which each node gives no vote before a rebuild order.
-	DiscardedPartitions map[ring.NodeID][]ring.PartitionID
-	// ConfirmedMoves holds, in order, the restored moves in which each node's voter is active and knows no discarded placement.
-	ConfirmedMoves map[ring.NodeID][]ring.PartitionID
+	// DiscardedPartitions holds, in order, the partitions in which each device gives no vote before a rebuild order.
+	DiscardedPartitions map[ring.DeviceID][]ring.PartitionID
+	// ConfirmedMoves holds, in order, the restored moves in which each device is an active voter and knows no discarded placement.
+	ConfirmedMoves map[ring.DeviceID][]ring.PartitionID
 }
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.
