@@ -53,7 +53,8 @@ func (e *Exchange) RecordExpiry() {
 func (e *Exchange) recordStart() {
 	c := e.connection
 	e.latestPausedDuration = c.server.measurePauses()
-	e.initialPausedDuration = e.latestPausedDuration - readPeerState(c.socket.credit.raw).inputIdleDuration - c.measureSuspensions()
+	age := c.progress.computeRequestAge(readPeerState(c.socket.credit.raw).inputIdleDuration, time.Now(), e.latestPausedDuration)
+	e.initialPausedDuration = e.latestPausedDuration - age - c.measureSuspensions()
 }
 
 // offsetPauses follows a read that received data after waitDuration. The client was then still sending, so that

@@ -151,6 +151,7 @@ type connection struct {
 	expiryMutex sync.Mutex
 	// initialSuspendedDuration covers only suspensions that ended before the current request was sent.
 	initialSuspendedDuration time.Duration
+	progress                 outputProgress
 }
 
 func (c *connection) shouldStopWaiting() bool { return c.server.isClosing.Load() && !c.isBusy.Load() }
@@ -165,6 +166,9 @@ func (c *connection) interruptIfIdle() {
 func (c *connection) run() {
 	s := c.server
 	c.socket.input.isCanceled = c.shouldStopWaiting
+	if s.MaxRequestAge > 0 {
+		c.socket.output.onAttempt, c.socket.output.attemptInterval = c.sampleOutput, s.MaxRequestAge/pauseSampleCount
+	}
 	defer func() {
 		if value := recover(); value != nil {
 			s.Logger.Error("http: handler panicked", "remote_address", c.remoteAddress, "value", value, "stack", string(debug.Stack()))

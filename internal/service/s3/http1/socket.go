@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/cpuload"
 	"ringstore/internal/base/rawio"
+	"ringstore/internal/base/sched"
 )
 
 // minProgressBytes is how much of a body a client must transfer in each StallTimeout.
@@ -42,6 +43,9 @@ type direction struct {
 	mayExtend func() bool
 	// isCanceled, if not nil, reports whether a deadline ends the wait although budget remains.
 	isCanceled func() bool
+	// onAttempt, if not nil, precedes each system call, which a wait then repeats after each attemptInterval.
+	onAttempt       func()
+	attemptInterval time.Duration
 
 	// budget is the remaining time to wait. If renewal is not zero, it replaces budget after each minProgressBytes.
 	budget, renewal time.Duration
@@ -164,6 +168,9 @@ func (d *direction) extendBudget() bool {
 
 // attemptTransfer returns false to wait until the descriptor is ready.
 func (d *direction) attemptTransfer(descriptor uintptr) bool {
+	if d.onAttempt != nil {
+		d.onAttempt()
+	}
 	for d.err = syscall.EINTR; d.err == syscall.EINTR; { //nolint:errorlint // It is never wrapped.
 		d.byteCount, d.err = d.transfer(descriptor, d.data)
 	}
@@ -173,7 +180,11 @@ func (d *direction) attemptTransfer(descriptor uintptr) bool {
 	if d.waitingSince.IsZero() {
 		d.waitingSince = time.Now()
 	}
-	if limit := d.waitingSince.Add(d.budget); d.deadline.IsZero() || limit.Before(d.deadline) {
+	limit := d.waitingSince.Add(d.budget)
+	if d.onAttempt != nil {
+		limit = sched.Earliest(limit, time.Now().Add(d.attemptInterval))
+	}
+	if d.deadline.IsZero() || limit.Before(d.deadline) {
 		d.deadline, d.err = limit, d.setDeadline(limit)
 		return d.err != nil
 	}

@@ -1,0 +1,41 @@
+package http1
+
+import "time"
+
+// outputSample is the state of a connection and its server at one time.
+type outputSample struct {
+	takenAt           time.Time
+	acknowledgedBytes int64
+	pausedDuration    time.Duration
+}
+
+// outputProgress finds the latest interval in which the client acknowledged output at least once in every MaxRequestAge.
+type outputProgress struct {
+	// An acknowledgment has followed first and last, which bound that interval.
+	first, last, latest outputSample
+}
+
+func (p *outputProgress) addSample(sample outputSample, maxGap time.Duration) {
+	if sample.acknowledgedBytes > p.latest.acknowledgedBytes {
+		if p.latest.takenAt.Sub(p.last.takenAt) > maxGap {
+			p.first = p.latest
+		}
+		p.last = p.latest
+	}
+	p.latest = sample
+}
+
+// computeRequestAge returns the part of waitDuration, the wait of a request in its socket, after which the client may have
+// abandoned it: the longer of the silences before and after the interval, plus the pauses since the interval began.
+func (p *outputProgress) computeRequestAge(waitDuration time.Duration, now time.Time, pausedDuration time.Duration) time.Duration {
+	silence := max(waitDuration-now.Sub(p.first.takenAt), min(waitDuration, now.Sub(p.last.takenAt)))
+	return min(waitDuration, silence+pausedDuration-p.first.pausedDuration)
+}
+
+// sampleOutput precedes each attempt to write to the socket.
+func (c *connection) sampleOutput() {
+	if now := time.Now(); now.Sub(c.progress.latest.takenAt) >= c.socket.output.attemptInterval {
+		sample := outputSample{now, readDelivery(c.socket.credit.raw).acknowledgedBytes, c.server.measurePauses()}
+		c.progress.addSample(sample, c.server.MaxRequestAge)
+	}
+}
