@@ -9,7 +9,6 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -93,5 +92,7 @@ func TestContendingPrimariesWaitForSilentThirdPrimary(t *testing.T) {
 		}
 		node.Process.Sleep(sched.Jitter(node.Process, 100*time.Millisecond))
 	})
-	testutil.ExpectFailure(t, "no ballot lasts long enough to skip the handover of a silent primary", timeoutCount > 0)
+	if timeoutCount > 0 {
+		t.Errorf("timeout_count=%d, expected 0", timeoutCount)
+	}
 }

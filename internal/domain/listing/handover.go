@@ -65,6 +65,9 @@ func (s *shard) collectHandovers() error {
 // onUnreachable follows each request that fails while device is suspected.
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int, onUnreachable func()) []update {
 	deadline := s.server.makeDeadline(maxClientDelay)
+	if s.server.hasSilenceTimedOut(silenceKey{placement.Partition, device}) {
+		deadline = s.runtime.Now()
+	}
 	// The last attempt starts after deadline, because device may have returned while an earlier one waited for a lost request.
 	for retryCount, isExpired := 0, false; !isExpired; retryCount++ {
 		isExpired = !s.runtime.Now().Before(deadline)
@@ -73,19 +76,17 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 		}
 		m := s.server.Maps.Current()
 		if s.server.IsKnownDown(m, device) || s.getFailure() != nil {
+			if retryCount > 0 && s.getFailure() != nil {
+				s.startSilenceProbes(placement, device)
+			}
 			break
 		}
 		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
-		reply, err := quorum.CallDevice(s.server.Environment, handoverMethod, request.Address.Route, request,
-			s.server.makeDeadline(attemptTimeout))
-		if err != nil && !s.server.IsReachable(m, device) {
-			onUnreachable()
-			relayDeadline := s.server.makeDeadline(attemptTimeout)
-			if !isExpired {
-				relayDeadline = sched.Earliest(relayDeadline, deadline)
-			}
-			reply, err = s.relayHandover(placement, request, retryCount, relayDeadline)
+		relayDeadline := deadline
+		if isExpired {
+			relayDeadline = s.server.makeDeadline(callTimeout)
 		}
+		reply, err := s.requestHandover(placement, request, retryCount, relayDeadline, onUnreachable)
 		if err == nil {
 			return reply.Updates
 		}
@@ -95,6 +96,19 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 		handoverBackoff.Sleep(s.runtime, retryCount)
 	}
 	return nil
+}
+
+// requestHandover sends request directly and, if that fails while its device is suspected, through a relay until relayDeadline.
+func (s *shard) requestHandover(
+	placement ring.Placement, request *handoverRequest, retryCount int, relayDeadline time.Time, onUnreachable func(),
+) (*handoverReply, error) {
+	route := request.Address.Route
+	reply, err := quorum.CallDevice(s.server.Environment, handoverMethod, route, request, s.server.makeDeadline(attemptTimeout))
+	if err != nil && !s.server.IsReachable(s.server.Maps.Current(), route.Device) {
+		onUnreachable()
+		reply, err = s.relayHandover(placement, request, retryCount, sched.Earliest(s.server.makeDeadline(attemptTimeout), relayDeadline))
+	}
+	return reply, err
 }
 
 // handleHandover ends a session of a lower ballot, so that it acknowledges nothing that the reply lacks.

@@ -46,6 +46,7 @@ type Server struct {
 	isDraining atomic.Bool
 	// The rebuilds for which pages wait do not queue behind those that the usage counts of all buckets start.
 	pageRebuilds, usageRebuilds *rebuildQueue
+	silences                    silenceTable
 
 	mutex  sync.Mutex
 	shards map[shardKey]*list.Element
@@ -72,6 +73,7 @@ func NewServer(
 		splitThreshold: defaultSplitThreshold,
 		pageRebuilds:   newRebuildQueue(environment.Runtime), usageRebuilds: newRebuildQueue(environment.Runtime),
 		shards: map[shardKey]*list.Element{}, lockedShards: map[shardKey]bool{},
+		silences: silenceTable{entries: map[silenceKey]*silence{}},
 	}
 	if options.SplitThreshold > 0 {
 		s.splitThreshold = max(options.SplitThreshold, 2)

@@ -1,0 +1,79 @@
+package listing
+
+import (
+	"sync"
+	"time"
+
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/transport/rpc"
+)
+
+// While two primaries contend, no session lasts for maxClientDelay. So a task that outlives the session measures the silence
+// of a primary whose handover is missing.
+
+type silenceKey struct {
+	partition ring.PartitionID
+	device    ring.DeviceID
+}
+
+type silence struct {
+	// usedAt is the last time at which a session needed the result.
+	usedAt time.Time
+	// hasTimedOut means that every probe has failed for maxClientDelay.
+	hasTimedOut bool
+}
+
+// silenceTable has an entry for each running probeSilentPrimary.
+type silenceTable struct {
+	mutex   sync.Mutex
+	entries map[silenceKey]*silence
+}
+
+// hasSilenceTimedOut reports whether the device of key has been silent for the last maxClientDelay. It prolongs the probes.
+func (s *Server) hasSilenceTimedOut(key silenceKey) bool {
+	s.silences.mutex.Lock()
+	defer s.silences.mutex.Unlock()
+	found := s.silences.entries[key]
+	if found == nil {
+		return false
+	}
+	found.usedAt = s.Runtime.Now()
+	return found.hasTimedOut
+}
+
+// startSilenceProbes needs relays. Without them, a primary that only this node cannot reach may be the contending coordinator.
+func (s *shard) startSilenceProbes(placement ring.Placement, device ring.DeviceID) {
+	table, key := &s.server.silences, silenceKey{placement.Partition, device}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.entries[key] != nil || s.server.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
+		return
+	}
+	measured := &silence{usedAt: s.runtime.Now()}
+	table.entries[key] = measured
+	s.runtime.Go(func() {
+		s.probeSilentPrimary(placement, device, measured)
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		delete(table.entries, key)
+	})
+}
+
+// probeSilentPrimary returns once device is not silent, placement is outdated, or no session has used measured for callTimeout.
+func (s *shard) probeSilentPrimary(placement ring.Placement, device ring.DeviceID, measured *silence) {
+	deadline := s.server.makeDeadline(maxClientDelay)
+	for retryCount, isUsed := 0, true; isUsed; retryCount++ {
+		m, startedAt := s.server.Maps.Current(), s.runtime.Now()
+		// A request with the zero ballot ends no session.
+		request := &handoverRequest{Address: shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}}
+		_, err := s.requestHandover(placement, request, retryCount, s.server.makeDeadline(callTimeout), func() {})
+		if err == nil || rpc.GetCode(err) == rpc.CodeOverloaded || quorum.CheckPlacement(s.server.Maps.Current(), placement) != nil {
+			return
+		}
+		s.server.silences.mutex.Lock()
+		measured.hasTimedOut, isUsed = !startedAt.Before(deadline), startedAt.Sub(measured.usedAt) < callTimeout
+		s.server.silences.mutex.Unlock()
+		handoverBackoff.Sleep(s.runtime, retryCount)
+	}
+}
