@@ -75,6 +75,8 @@ type Fanout[Request, Reply rpc.Message] struct {
 	Deadline time.Time
 	// Hedge is nil if no request becomes late.
 	Hedge *Hedge
+	// WriteHedge, if set, names further slow devices, for requests of which only some wait for a write. It requires Hedge.
+	WriteHedge *Hedge
 	// TransferSize is the number of bytes of blob data in each request or its reply.
 	TransferSize int
 	// FaultTolerance is the number of silent devices above which large transfers indicate congestion.
@@ -229,7 +231,7 @@ func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, n
 	slot := f.getSlotLocked(index)
 	slot.pendingRequest = pendingRequest[Reply]{device: device, state: Pending, sentAt: now}
 	f.unconfirmedCount++
-	if f.Hedge != nil && f.Hedge.IsSlow(device) {
+	if f.Hedge != nil && f.Hedge.IsSlow(device) || f.WriteHedge != nil && f.WriteHedge.IsSlow(device) {
 		slot.state, slot.isSlow, f.needsAlternative = Late, true, true
 		f.unreplacedCount++
 		return slot

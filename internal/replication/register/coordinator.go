@@ -233,6 +233,8 @@ func newBallotRound[Request, Reply rpc.Message](
 	}
 	if r.Targets == nil {
 		r.First, r.Hedge = c.replica.device.ID, &c.server.readHedge
+		// A hung disk answers at once under the ballots that it has already promised, so readHedge does not find it.
+		r.WriteHedge = &c.server.writeHedge
 	}
 	return r
 }

@@ -13,13 +13,14 @@ import (
 )
 
 // checkRevokedWrite runs sendWrite, which must write the value 2 without success and kill failedNodes, for up to two failed voters.
+// knownIssue, unless empty, is expected with two.
 func checkRevokedWrite(t *testing.T, knownIssue string, sendWrite func(c *scriptedCluster, failedNodes []ring.NodeID)) {
 	for _, failedNodes := range [][]ring.NodeID{{}, {2}, {5}, {4, 5}} {
 		t.Run(fmt.Sprint("failed_nodes=", failedNodes), func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
 			c.writeValue(firstKey, 1)
 			sendWrite(c, failedNodes)
-			if len(failedNodes) < 2 {
+			if len(failedNodes) < 2 || knownIssue == "" {
 				c.requireValue(firstKey, 1)
 				return
 			}
@@ -34,11 +35,9 @@ func checkRevokedWrite(t *testing.T, knownIssue string, sendWrite func(c *script
 }
 
 func TestWriteUnderCatalogLeaseOfStoppedClock(t *testing.T) {
-	checkRevokedWrite(t, "a coordinator whose clocks stopped accepts a revoked write", func(c *scriptedCluster, failedNodes []ring.NodeID) {
+	checkRevokedWrite(t, "", func(c *scriptedCluster, failedNodes []ring.NodeID) {
 		c.Node(1).Source.KeepsCatalogLease = true
-		if c.commitRevokedWrite(operation{value: 2}, failedNodes...) == nil {
-			c.t.Fatal("the revoked write succeeded")
-		}
+		c.requireCode(c.commitRevokedWrite(operation{value: 2}, failedNodes...), rpc.CodeForbidden)
 	})
 }
 

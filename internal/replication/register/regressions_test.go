@@ -3,6 +3,7 @@ package register_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,7 +67,27 @@ func TestWriteAuthorizedBeforeRestrictingChangeIsNotCompleted(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.Node(1).Source.KeepsCatalogLease = true
-	c.requireCode(c.commitRevokedWrite(operation{value: 2}), rpc.CodeUnavailable)
+	write, restricted := c.beginWrite(firstKey), catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {})
+	// The change reaches nodes 2 to 5 after they have confirmed the access, and before the proposal.
+	publishChange := sync.OnceFunc(func() {
+		c.Publisher.MaxDelay = 1000 * time.Hour
+		c.Publisher.Publish(restricted)
+		for _, id := range []ring.NodeID{2, 3, 4, 5} {
+			c.Node(id).Source.RequestRevision(restricted.Revision, rpc.Peer{})
+		}
+	})
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name != "register.accept" {
+			return 0, false
+		}
+		publishChange()
+		return 5 * time.Millisecond, false
+	}
+	change := register.Change{Command: operation{value: 2}.encode(), Authorizer: revokedAuthorizer(restricted.Revision)}
+	c.requireCode(c.runTask(c.gateway, func() error {
+		_, err := c.gateway.Records.Commit(write, change)
+		return err
+	}), rpc.CodeUnavailable)
 	c.requireValue(firstKey, 1)
 }
 
@@ -116,8 +137,11 @@ func TestCoordinatorFindsProposalOfBucketThatItLacks(t *testing.T) {
 	key := catalog.MakeObjectKey(bucket.ID, "first")
 	created := catalogtest.Apply(c.Map(), catalog.Delta{Buckets: []*catalog.Bucket{&bucket}})
 	c.publishMapTo(created, c.gateway, &c.Node(1).Client, &c.Node(3).Client, &c.Node(4).Client, &c.Node(5).Client)
-	c.dropRequests("register.accept", 2)
+	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, to.ID == 2 && (method.Name == "register.fetch" || method.Name == "register.accept")
+	}
 	c.writeValue(key, 2)
+	c.dropRequests("register.accept", 2)
 	c.Kill(1)
 	// The daemon lacks the bucket too, so node 2 takes over without a request that names its revision.
 	var route catalog.Route

@@ -154,8 +154,6 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		c.answerUpdates(updates, toRefusal(err))
 		return
 	}
-	// The lease is checked after the updates have arrived, and before the Map that evaluates them is read.
-	holdsLease := s.environment.Maps.HoldsCatalogLease()
 	d := c.newDraft(views[0])
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
@@ -165,9 +163,8 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		}
 		return err != nil
 	})
-	if !holdsLease {
-		err = c.confirmAccesses(key, d.accesses)
-	}
+	// The catalog lease cannot replace this round: it outlasts a pause that stops every clock of the host.
+	err = c.confirmAccesses(key, d.accesses)
 	switch {
 	case len(evaluated) == 0:
 	case err != nil:

@@ -30,6 +30,9 @@ func runLoadThroughStall(duration time.Duration) *modelReport {
 func TestBacklogOfLongStallBelowCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		report := runLoadThroughStall(1500 * time.Millisecond)
+		if limit := maxSlotWait + timerInterval; report.successCount == 0 || report.maxAdmissionWait > limit {
+			t.Errorf("success_count=%d max_admission_wait=%v, expected successes and at most %v", report.successCount, report.maxAdmissionWait, limit)
+		}
 		testutil.ExpectFailure(t, "a stall of over 1 s causes refusals at 70% of the capacity", report.refusalCount > 0)
 	})
 }
