@@ -29,7 +29,7 @@ var requestGroups = []mutationGroup{
 		{"bucket-name-characters", "cluster/catalog/bucket_name.go", "!bucketNamePattern.MatchString(name)", "false"},
 	}},
 	{[]string{"internal/replication/register"}, []mutation{
-		{"lapsed-lease-asks-quorum", "replication/register/update.go", "if !holdsLease {", "if false && !holdsLease {"},
+		{"write-confirms-access", "replication/register/update.go", "err = c.confirmAccesses(key, d.accesses)", ""},
 		{"unauthorized-proposal-is-dropped", "replication/register/stale_proposals.go", "c.mayHaveLostAuthority(key, v.record)", "false"},
 		{"older-map-may-lack-bucket", "replication/register/stale_proposals.go", "bucket != nil && bucket.IsFinished()", "bucket.IsFinished()"},
 	}},
@@ -65,6 +65,7 @@ var requestGroups = []mutationGroup{
 		{"third-primary-ends-contention", "replication/register/election_contention.go", "if !isContended ||", "if true || !isContended ||"},
 		{"relay-delivers-updates", "domain/listing/handover.go", "reply, err = s.relayHandover(", "reply = &handoverReply{}; _, err = s.relayHandover("},
 		{"handover-waits-during-overload", "domain/listing/handover.go", "rpc.GetCode(err) == rpc.CodeOverloaded", "false"},
+		{"answer-ends-silence", "domain/listing/handover_silence.go", "err == nil || ", ""},
 		{"listing-asks-former-coordinator", "domain/listing/handover.go", "!slices.Contains(devices, former)", "false"},
 		{"listing-asks-joint-primaries", "replication/register/succession.go", "if placement.IsJoint() {", "if false {"},
 		{"listing-waits-for-silent-primary", "domain/listing/handover.go", "!isExpired;", "!isExpired && retryCount < 5;"},
