@@ -15,6 +15,6 @@ The second release answered with stale pages there.
 
 **Cost.** During such contention the slowest PUT took 2.7 s instead of 1.1 s, and the same clients completed a quarter fewer requests.
 
-**Still open.** A dead third primary that is not marked down is skipped only after 5 s within one ballot, so pages get 503 until the controllers mark it.
+A dead third primary that is not marked down needed [another fix](contention-with-silent-primary.md).
 
-**Tests.** `TestContendingPrimariesServeTheirRequests` and `TestCutLinkBetweenTheLastTwoPrimaries`. `TestContendingPrimariesWaitForSilentThirdPrimary` is expected to fail.
+**Tests.** `TestContendingPrimariesServeTheirRequests` and `TestCutLinkBetweenTheLastTwoPrimaries`.

@@ -9,6 +9,3 @@
 **Fix.** The time for which the gateway then waits for more of the body offsets the pauses. A request that has expired stays expired.
 
 **Test.** `TestWaitForActiveClientOffsetsPauses`. The tester's script now stores both uploads.
-
-**Open.** A write that is pipelined behind a response of over 25 s gets 503 (`TestWritePipelinedBehindLongDownload`). Its wait in the socket counts
-whether or not the client reads that response. No fix was tried; no tested client pipelines.
