@@ -96,6 +96,8 @@ type Statistics struct {
 	ScanningPartitionCount int64 `json:"scanning_partitions"`
 	// DiscardedEpochCount counts the recovering replicas that have promised a ballot of a placement that a restore has discarded.
 	DiscardedEpochCount int64 `json:"-" msg:",omitempty"`
+	// PartialReplicaCount counts the replicas that have recovered without a key that they had lost.
+	PartialReplicaCount int64 `json:"-" msg:",omitempty"`
 }
 
 // Add adds every gauge of other to s.
@@ -105,6 +107,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.LostObjectCount += other.LostObjectCount
 	s.ScanningPartitionCount += other.ScanningPartitionCount
 	s.DiscardedEpochCount += other.DiscardedEpochCount
+	s.PartialReplicaCount += other.PartialReplicaCount
 }
 
 // PeerProbe is the result of a node's recent probes of another.

@@ -122,7 +122,7 @@ type statusReply struct {
 	ObsoleteRanges  []versionRange
 	// ActiveIncarnation is the latest one that was activated in the partition on this disk, or 0.
 	ActiveIncarnation catalog.Incarnation
-	// HasLostKey means that the replica has a skippedKey with HasLostData.
+	// HasLostKey means that the replica has a skippedKey with HasLostData, and no record at or above its version.
 	HasLostKey bool
 }
 

@@ -464,7 +464,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		IsRecovering: isRecovering, IsFull: status.IsFull,
 		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: r.visible.Load().activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
-		HasLostKey: slices.ContainsFunc(r.state.SkippedKeys, func(skipped skippedKey) bool { return skipped.HasLostData }),
+		HasLostKey: r.hasLostKeyLocked(),
 	}, nil
 }
 

@@ -42,6 +42,24 @@ func (r *replica) includeSkippedKeysLocked() {
 	}
 }
 
+// CountPartialReplicas returns the number of replicas that have a skippedKey with HasLostData.
+func (s *Server) CountPartialReplicas() int {
+	return len(s.listReplicas(func(r *replica) bool {
+		return slices.ContainsFunc(r.visible.Load().skippedKeys, func(skipped skippedKey) bool { return skipped.HasLostData })
+	}))
+}
+
+// hasLostKeyLocked ignores the skipped keys of which the replica has since received a record.
+func (r *replica) hasLostKeyLocked() bool {
+	return slices.ContainsFunc(r.state.SkippedKeys, func(skipped skippedKey) bool {
+		if !skipped.HasLostData {
+			return false
+		}
+		held, err := r.readVersionLocked(skipped.Key)
+		return err != nil || held.Less(skipped.Version)
+	})
+}
+
 func pruneSkippedKeys(keys []skippedKey, floor version.Version) []skippedKey {
 	return slices.DeleteFunc(slices.Clone(keys), func(skipped skippedKey) bool { return !floor.Less(skipped.Version) })
 }

@@ -77,7 +77,15 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 	intact := slices.DeleteFunc(statuses, func(status quorum.Vote[*statusReply]) bool { return !status.Reply.IsIntact || status.Reply.HasLostKey })
 	if placement.HasQuorum(intact.Contains) {
 		state.PossibleLoss = LossNone
-	} else if slices.ContainsFunc(placement.Primaries(), intact.Contains) {
+		return state
+	}
+	// A voter that has lost only a key is shown as such once that costs the quorum.
+	for _, device := range placement.Voters() {
+		if state.Voters[device] != VoterSilent && !intact.Contains(device) {
+			state.Voters[device] = VoterLostData
+		}
+	}
+	if slices.ContainsFunc(placement.Primaries(), intact.Contains) {
 		if _, err := makeSurvey(intact); err == nil {
 			state.PossibleLoss = LossRecentChanges
 		}

@@ -94,11 +94,16 @@ func KeepLostQuorums(partitions []Partition) []Partition {
 // FindLostQuorums inspects, once, the partitions that may have lost their quorum according to status. The Map of
 // environment must be at least as new as status.
 func FindLostQuorums(environment catalog.Environment, status *controlapi.Status) []Partition {
-	if status.Statistics.RecoveringPartitionCount == 0 && status.Statistics.DiscardedEpochCount == 0 {
+	if status.Statistics.RecoveringPartitionCount == 0 && status.Statistics.DiscardedEpochCount == 0 &&
+		status.Statistics.PartialReplicaCount == 0 {
 		return nil
 	}
 	m := environment.Maps.Current()
-	isCertainlyIntact := status.MakeIntactTest(m)
+	isRecovered, hasPartialReplica := status.MakeIntactTest(m), map[ring.NodeID]bool{}
+	for _, node := range status.Nodes {
+		hasPartialReplica[node.ID] = node.Statistics.PartialReplicaCount > 0
+	}
+	isCertainlyIntact := func(id ring.DeviceID) bool { return isRecovered(id) && !hasPartialReplica[m.FindDevice(id).Node] }
 	var candidates []ring.Placement
 	for placement := range m.AllPlacements() {
 		// The only primary that took part in a rebuild may have lost its data before the others returned.

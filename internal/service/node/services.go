@@ -159,6 +159,7 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	// The counts are read last, so that they include those of every checkpoint that Repair reports.
 	heartbeat.Repair = s.Repairs.DescribeRepair()
 	heartbeat.Statistics = s.Repairs.Statistics()
+	heartbeat.Statistics.PartialReplicaCount = int64(s.Records.CountPartialReplicas())
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
 	discarded := s.Records.ListDiscardedPartitions()
 	confirmed, restoreEpoch := s.Records.ListConfirmedMoves()
