@@ -12,5 +12,9 @@ version has been replaced. A repeated Complete does the same for the manifest an
 
 **Cost.** Three more requests for a small hot PUT of over 500 ms, and a survey for a repeated Complete.
 
+**Regression.** A model tester got 503 for 35 of 48 slow overwrites of a key with paged versions, while versioning was suspended. A version that was absent
+from the record was assumed to be in a page, so the gateway searched for a blob that its proposal had omitted. A null version is never in a page,
+and now counts as replaced.
+
 **Tests.** `internal/domain/object/inline_replicas_test.go`, `TestRepeatedCompleteNeedsWriteRule`. `internal/replication/blob/receipt_confirmation_test.go`
 covers four earlier checks of `RefreshReceipts`.

@@ -100,3 +100,40 @@ func TestConfirmationOfSmallPutDoesNotWaitForPausedNode(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowSmallPutsThatReplaceNullVersionOfPagedKeySucceed(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.updateBucket(setVersioning(VersioningEnabled))
+		f.spillExistingVersions()
+		f.updateBucket(setVersioning(VersioningSuspended))
+		f.gateway.records = delayedRecords{f.gateway.records, func() { f.runtime.Sleep(time.Second) }}
+		sched.ForEach(f.runtime, 8, 8, func(int) { f.putObject(f.makeData(100)) })
+	})
+}
+
+// spillExistingVersions adds versions until the key has a page.
+func (f *fixture) spillExistingVersions() {
+	for range keptVersionCount + 1 {
+		f.putObject(f.makeData(1))
+	}
+	checkCode(f.t, f.openRequest().spillVersions(new(f.readValue()), false), "")
+	checkEqual(f.t, "page_count", len(f.readValue().Pages), 1)
+}
+
+func TestSlowSmallPutNeedsReplicasAfterItsVersionIsPaged(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.updateBucket(setVersioning(VersioningEnabled))
+		records := f.gateway.records
+		f.gateway.records = delayedRecords{records, func() {
+			f.gateway.records = records
+			f.spillExistingVersions()
+			f.killHolders(1)
+			f.cluster.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+				return 0, method.Name == "blob.put"
+			}
+			f.runtime.Sleep(time.Second)
+		}}
+		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: makePayload(f.makeData(100))})
+		checkCode(t, err, CodeServiceUnavailable)
+	})
+}

@@ -239,7 +239,7 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	if upload != nil && upload.Inline != nil {
 		upload.Inline.Buffer.Release()
 		if m.command.Put != nil && h.runtime.BootNow().Sub(startedAt) > blob.MaxReceiptAge && err == nil && !hasNoEffect(encoded, nil) {
-			err = h.confirmInlineBlob(upload.Ref)
+			err = h.confirmInlineBlob(upload.Ref, encoded)
 		}
 	}
 	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) {

@@ -30,14 +30,21 @@ func (h *objectRequest) makeUnconfirmedError(cause error) error {
 
 // confirmInlineBlob precedes the answer to an applied put whose commit was slow. The replicas of ref were the votes for its record.
 // Their holders may have failed since, during a retry or the wait for the listing index.
-func (h *objectRequest) confirmInlineBlob(ref blob.Ref) error {
+// encodedResult is that of the put.
+func (h *objectRequest) confirmInlineBlob(ref blob.Ref, encodedResult []byte) error {
 	if h.blobs.ConfirmInlineReplicas(blob.Name{Owner: h.key, ID: ref.ID}, h.runtime.Now().Add(replicaQueryTimeout)) {
 		return nil
+	}
+	applied, err := decodeResult(encodedResult, nil)
+	if err != nil {
+		return h.makeUnconfirmedError(err)
 	}
 	// A replaced version needs no copies, and has none if the same proposal replaced it.
 	value, err := h.readValue()
 	isInRecord := slices.ContainsFunc(value.Versions, func(version descriptor) bool { return version.Blob.ID == ref.ID })
-	if err != nil || !isInRecord && len(value.Pages) == 0 {
+	// A null version has no VersionID in its result, and is never in a page.
+	mayBeInPage := len(value.Pages) > 0 && applied.VersionID != ""
+	if err != nil || !isInRecord && !mayBeInPage {
 		return h.makeUnconfirmedError(err)
 	}
 	return h.restoreWriteRule(ref)
